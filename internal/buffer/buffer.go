@@ -1,0 +1,51 @@
+// Package buffer pools byte slices by size class, so that the data paths neither allocate nor clear memory.
+package buffer
+
+import (
+	"math/bits"
+	"sync"
+)
+
+const (
+	minCapacityBits = 12
+	// Each power of two has 1<<stepBits size classes, which wastes at most a quarter of a buffer.
+	stepBits = 2
+)
+
+var pools [bits.UintSize << stepBits]sync.Pool
+
+// Buffer is a pooled byte slice. One that is never released is collected as garbage.
+type Buffer struct {
+	// Bytes has arbitrary initial contents. It must not be used after Release.
+	Bytes []byte
+
+	storage []byte
+}
+
+// Get returns a buffer of length size.
+func Get(size int) *Buffer {
+	class, capacity := getSizeClass(size)
+	buffer, found := pools[class].Get().(*Buffer)
+	if !found {
+		buffer = &Buffer{storage: make([]byte, capacity)}
+	}
+	buffer.Bytes = buffer.storage[:size]
+	return buffer
+}
+
+// Release returns b to the pool. It must be called at most once. It does nothing if b is nil.
+func (b *Buffer) Release() {
+	if b == nil || b.storage == nil {
+		return
+	}
+	b.Bytes = nil
+	class, _ := getSizeClass(len(b.storage))
+	pools[class].Put(b)
+}
+
+func getSizeClass(size int) (class, capacity int) {
+	lastIndex := max(size, 1<<minCapacityBits) - 1
+	shift := bits.Len(uint(lastIndex)) - 1 - stepBits
+	step := lastIndex >> shift
+	return shift<<stepBits + step, (step + 1) << shift
+}

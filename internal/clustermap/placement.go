@@ -1,0 +1,137 @@
+package clustermap
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+)
+
+const (
+	// DataShardCount is the number of shards that hold needles, and the number that a decode needs.
+	DataShardCount = 10
+	// ParityShardCount is the number of shards that a volume can lose.
+	ParityShardCount = 4
+	// ShardCount is the number of slots in a placement. Slot i holds shard i.
+	ShardCount = DataShardCount + ParityShardCount
+	// QuorumSize is the number of distinct slots that a lease, a delete or a catch-up needs.
+	QuorumSize = 10
+	// ReplicaCount is the number of members that hold the log of a writable volume.
+	ReplicaCount = 3
+)
+
+// Epoch orders the placements of one volume.
+type Epoch struct {
+	// Incarnation rises when the masters recover without a leader to catch up from.
+	Incarnation uint64 `cbor:"1,keyasint,omitempty" json:"incarnation"`
+	Counter     uint64 `cbor:"2,keyasint,omitempty" json:"counter"`
+}
+
+// Compare returns -1, 0 or 1 if e is older than, equal to or newer than other.
+func (e Epoch) Compare(other Epoch) int {
+	return cmp.Or(cmp.Compare(e.Incarnation, other.Incarnation), cmp.Compare(e.Counter, other.Counter))
+}
+
+// IsAfter reports whether e is newer than other.
+func (e Epoch) IsAfter(other Epoch) bool { return e.Compare(other) > 0 }
+
+func (e Epoch) String() string { return fmt.Sprintf("%d.%d", e.Incarnation, e.Counter) }
+
+// State is the lifecycle state of a volume. It never decreases.
+type State uint8
+
+// The states of a volume. Their values are stored on disk.
+const (
+	Writable State = iota
+	Sealing
+	Sealed
+)
+
+var stateNames = []string{"writable", "sealing", "sealed"}
+
+func (s State) String() string {
+	if int(s) >= len(stateNames) {
+		return fmt.Sprintf("state(%d)", uint8(s))
+	}
+	return stateNames[s]
+}
+
+// MarshalText returns the name of s.
+func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText parses the name of a state.
+func (s *State) UnmarshalText(text []byte) error {
+	index := slices.Index(stateNames, string(text))
+	if index < 0 {
+		return fmt.Errorf("invalid volume state %q: expected one of %v", text, stateNames)
+	}
+	*s = State(index)
+	return nil
+}
+
+// Placement assigns the slots of a volume to servers. A Placement is shared by pointer and is
+// immutable once shared: change a copy.
+type Placement struct {
+	Volume VolumeID `cbor:"1,keyasint"`
+	Epoch  Epoch    `cbor:"2,keyasint"`
+	State  State    `cbor:"3,keyasint,omitempty"`
+	// Generation is zero until State is Sealed.
+	Generation Generation           `cbor:"4,keyasint,omitempty"`
+	Members    [ShardCount]ServerID `cbor:"5,keyasint"`
+	// MoveTarget, if nonzero, is a second holder of slot MoveSlot.
+	MoveTarget ServerID `cbor:"6,keyasint,omitempty"`
+	MoveSlot   uint8    `cbor:"7,keyasint,omitempty"`
+	// Replicas hold the needle log, primary first. The list is fixed at creation and is cleared once
+	// all shards are verified. After the freeze it may name a server that is no longer a member.
+	Replicas []ServerID `cbor:"8,keyasint,omitempty"`
+	// SizeLimit is the log size in bytes at which the primary refuses uploads. It is zero once sealed.
+	SizeLimit int64 `cbor:"9,keyasint,omitempty"`
+}
+
+// Holders yields the slot and ID of every member, the move target last.
+func (p *Placement) Holders() iter.Seq2[int, ServerID] {
+	return func(yield func(int, ServerID) bool) {
+		for slot, server := range p.Members {
+			if !yield(slot, server) {
+				return
+			}
+		}
+		if p.MoveTarget != 0 {
+			yield(int(p.MoveSlot), p.MoveTarget)
+		}
+	}
+}
+
+// FindSlot returns the slot that server holds, as a member or as the move target.
+func (p *Placement) FindSlot(server ServerID) (slot int, found bool) {
+	for slot, holder := range p.Holders() {
+		if holder == server {
+			return slot, true
+		}
+	}
+	return 0, false
+}
+
+// HasMember reports whether server holds a slot.
+func (p *Placement) HasMember(server ServerID) bool {
+	_, found := p.FindSlot(server)
+	return found
+}
+
+// HasReplica reports whether server is listed in Replicas.
+func (p *Placement) HasReplica(server ServerID) bool { return slices.Contains(p.Replicas, server) }
+
+// Server is one entry of the address book.
+type Server struct {
+	ID      ServerID `cbor:"1,keyasint" json:"id"`
+	Address string   `cbor:"2,keyasint" json:"address"`
+	Rack    string   `cbor:"3,keyasint,omitempty" json:"rack"`
+	// Version orders the entries of one ID. Only the server itself raises it.
+	Version uint64 `cbor:"4,keyasint,omitempty" json:"-"`
+}
+
+// Route is a placement with the known address book entries of its members and replicas.
+type Route struct {
+	Placement *Placement `cbor:"1,keyasint"`
+	Servers   []Server   `cbor:"2,keyasint"`
+}

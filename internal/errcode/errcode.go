@@ -1,0 +1,91 @@
+// Package errcode classifies errors by what the caller does next. The classes survive the wire.
+package errcode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
+
+// Code is an error class. Test for one with errors.Is(err, errcode.NotFound).
+type Code string
+
+const (
+	// Internal is any error that has no other class.
+	Internal Code = "internal"
+	// InvalidArgument means that the request is malformed and a retry cannot succeed.
+	InvalidArgument Code = "invalid_argument"
+	// Unauthorized means that the credentials are missing, invalid or lack the scope.
+	Unauthorized Code = "unauthorized"
+	// NotFound is proof that a photo was never stored or is deleted. It is used for nothing else.
+	NotFound Code = "not_found"
+	// TooLarge means that a photo or a message exceeds its size limit.
+	TooLarge Code = "too_large"
+	// Moved means that the server does not hold what the request named. Error.Route corrects the caller.
+	Moved Code = "moved"
+	// WrongServer means that another server than the expected one listens on the address.
+	WrongServer Code = "wrong_server"
+	// NotLeader means that the node is not the leading master. Error.Masters lists the candidates.
+	NotLeader Code = "not_leader"
+	// NoLease means that the member cannot prove that its deletion journal is current.
+	NoLease Code = "no_lease"
+	// Corrupt means that stored or received bytes fail their checksum.
+	Corrupt Code = "corrupt"
+	// Conflict means that the request was built from an outdated epoch, incarnation or state.
+	Conflict Code = "conflict"
+	// Overloaded means that a queue or a budget is full. The caller must not escalate to costlier work.
+	Overloaded Code = "overloaded"
+	// OutOfSpace means that a disk is full.
+	OutOfSpace Code = "out_of_space"
+	// Unreachable means that the caller's own connection to the peer failed.
+	Unreachable Code = "unreachable"
+	// Unavailable is any other condition that a retry may clear, including unproved absence.
+	Unavailable Code = "unavailable"
+)
+
+func (c Code) Error() string { return string(c) }
+
+// Errorf returns an error of class c.
+func (c Code) Errorf(format string, arguments ...any) error {
+	return &Error{Code: c, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Error is the wire form of an error. Message never holds a photo's cookie or a token.
+type Error struct {
+	Code    Code   `cbor:"1,keyasint"`
+	Message string `cbor:"2,keyasint"`
+	// Route is the sender's route for the volume of the request, if it has one.
+	Route *clustermap.Route `cbor:"3,keyasint,omitempty"`
+	// Masters lists master addresses, the presumed leader first.
+	Masters []string `cbor:"4,keyasint,omitempty"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func (e *Error) Unwrap() error { return e.Code }
+
+// Classify returns the class of err, which must not be nil.
+func Classify(err error) Code {
+	if code, found := errors.AsType[Code](err); found {
+		return code
+	}
+	switch {
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return OutOfSpace
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return Unavailable
+	}
+	return Internal
+}
+
+// Convert returns a new wire form of err, which must not be nil.
+func Convert(err error) *Error {
+	converted := &Error{Code: Classify(err), Message: err.Error()}
+	if cause, found := errors.AsType[*Error](err); found {
+		converted.Route, converted.Masters = cause.Route, cause.Masters
+	}
+	return converted
+}

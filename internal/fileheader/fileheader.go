@@ -1,0 +1,90 @@
+// Package fileheader encodes the self-describing header that starts every stored file.
+package fileheader
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+// A header is: magic (8 bytes), version (4), length of the fields (4), the fields as CBOR, and the
+// CRC-32C of all that precedes it. Integers are big-endian.
+const (
+	versionOffset = 8
+	lengthOffset  = 12
+	fieldsOffset  = 16
+
+	maxFieldsSize = 16 << 20
+)
+
+// ErrUnsupportedVersion reports an intact header of another format version. Such a file is not
+// corrupt, and must not be repaired or overwritten.
+var ErrUnsupportedVersion = errors.New("unsupported format version")
+
+// Format names one file format.
+type Format struct {
+	// Magic has exactly 8 bytes.
+	Magic   string
+	Version uint32
+}
+
+// Encode returns the header that holds fields.
+func (f Format) Encode(fields any) ([]byte, error) {
+	encoded, err := cbor.Marshal(fields)
+	if err != nil {
+		return nil, err
+	}
+	if len(encoded) > maxFieldsSize {
+		return nil, fmt.Errorf("%s header has %d bytes, limit is %d", f.Magic, len(encoded), maxFieldsSize)
+	}
+	header := binary.BigEndian.AppendUint32([]byte(f.Magic), f.Version)
+	header = binary.BigEndian.AppendUint32(header, uint32(len(encoded)))
+	header = append(header, encoded...)
+	return binary.BigEndian.AppendUint32(header, checksum.Compute(header)), nil
+}
+
+// Decode reads the header at the start of file into fields and returns its size. A damaged or
+// truncated header is errcode.Corrupt.
+func (f Format) Decode(file io.ReaderAt, fields any) (size int64, err error) {
+	prefix, err := f.readPrefix(file, fieldsOffset)
+	if err != nil {
+		return 0, err
+	}
+	fieldsSize := binary.BigEndian.Uint32(prefix[lengthOffset:])
+	if magic := string(prefix[:versionOffset]); magic != f.Magic || fieldsSize > maxFieldsSize {
+		return 0, errcode.Corrupt.Errorf("%s header has magic %q and length %d", f.Magic, magic, fieldsSize)
+	}
+	checksumOffset := fieldsOffset + int(fieldsSize)
+	header, err := f.readPrefix(file, checksumOffset+checksum.Size)
+	if err != nil {
+		return 0, err
+	}
+	if checksum.Compute(header[:checksumOffset]) != binary.BigEndian.Uint32(header[checksumOffset:]) {
+		return 0, errcode.Corrupt.Errorf("%s header fails its checksum", f.Magic)
+	}
+	if version := binary.BigEndian.Uint32(header[versionOffset:]); version != f.Version {
+		return 0, fmt.Errorf("%w: %s file has version %d, expected %d", ErrUnsupportedVersion, f.Magic, version, f.Version)
+	}
+	if err := cbor.Unmarshal(header[fieldsOffset:checksumOffset], fields); err != nil {
+		return 0, errcode.Corrupt.Errorf("%s header has invalid fields: %v", f.Magic, err)
+	}
+	return int64(len(header)), nil
+}
+
+func (f Format) readPrefix(file io.ReaderAt, size int) ([]byte, error) {
+	prefix := make([]byte, size)
+	count, err := file.ReadAt(prefix, 0)
+	switch {
+	case count == size:
+		return prefix, nil
+	case errors.Is(err, io.EOF):
+		return nil, errcode.Corrupt.Errorf("%s header is truncated at %d of %d bytes", f.Magic, count, size)
+	}
+	return nil, err
+}

@@ -1,0 +1,75 @@
+// Package protocol declares every RPC between clients, servers and masters.
+// Method IDs, CBOR keys and the names of untagged fields are part of the wire format.
+package protocol
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/auth"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+// Empty is a message with no fields.
+type Empty struct{}
+
+// The photo methods of a server. Errors other than NotFound and Overloaded carry the server's route
+// for the volume, if it has one.
+var (
+	// Read replies with the needle record as its body. The caller verifies it.
+	Read = transport.Method[ReadRequest, ReadResponse]{ID: 1, Name: "Read", Scope: auth.ScopeRead}
+	// Upload takes the content as its body, and is answered by the volume's primary. A full or frozen
+	// volume is errcode.Conflict.
+	Upload = transport.Method[UploadRequest, UploadResponse]{ID: 2, Name: "Upload", Scope: auth.ScopeWrite}
+	// Delete makes any member coordinate a delete. A photo that was never stored is errcode.NotFound.
+	Delete = transport.Method[PhotoRequest, Empty]{ID: 3, Name: "Delete", Scope: auth.ScopeWrite}
+	// Stat looks a photo up in the member's own index or log. It checks the journal but needs no
+	// lease, so success does not prove that the photo is undeleted.
+	Stat = transport.Method[PhotoRequest, NeedleLocation]{ID: 4, Name: "Stat", Scope: auth.ScopeShards}
+	// ReportCorruption makes a server verify its own copy of a photo, and request repair if it is damaged.
+	ReportCorruption = transport.Method[PhotoRequest, Empty]{ID: 5, Name: "ReportCorruption", Scope: auth.ScopeRead}
+)
+
+// PhotoRequest names one photo.
+type PhotoRequest struct {
+	ID photoid.ID `cbor:"1,keyasint"`
+}
+
+// ReadRequest asks for one photo.
+type ReadRequest struct {
+	ID photoid.ID `cbor:"1,keyasint"`
+	// SenderTime is a wall time in Unix nanoseconds, read by another process than the receiver after
+	// the read started. Zero makes the receiver wait for a sync.
+	SenderTime int64 `cbor:"2,keyasint,omitempty"`
+	// Reconstruct asks a member that lacks the photo to act as its reconstruction coordinator.
+	Reconstruct bool `cbor:"3,keyasint,omitempty"`
+	// FailedAddress is the address of the shard's owner that the caller tried or skipped. A coordinator
+	// that knows another address replies errcode.Moved. If it is empty, the coordinator never redirects.
+	FailedAddress string `cbor:"4,keyasint,omitempty"`
+}
+
+// ReadResponse precedes a needle record.
+type ReadResponse struct {
+	// MapCursor is the position of the server's map.
+	MapCursor clustermap.Cursor `cbor:"1,keyasint"`
+}
+
+// UploadRequest precedes the content of a photo.
+type UploadRequest struct {
+	Volume      clustermap.VolumeID `cbor:"1,keyasint"`
+	ContentType string              `cbor:"2,keyasint"`
+	// Checksum is the CRC-32C of the content.
+	Checksum uint32 `cbor:"3,keyasint"`
+}
+
+// UploadResponse acknowledges that all replicas have synced the photo.
+type UploadResponse struct {
+	ID photoid.ID `cbor:"1,keyasint"`
+}
+
+// NeedleLocation is the range of a needle record in its data shard.
+type NeedleLocation struct {
+	// Generation and Offset are zero if the needle was found in a log.
+	Generation clustermap.Generation `cbor:"1,keyasint,omitempty"`
+	Offset     int64                 `cbor:"2,keyasint,omitempty"`
+	RecordSize uint32                `cbor:"3,keyasint"`
+}

@@ -1,0 +1,59 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/auth"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+var (
+	// Lookup is answered from the local map by servers and by every master. A master counts it in
+	// bellstore_master_lookups_total.
+	Lookup = transport.Method[LookupRequest, LookupResponse]{ID: 10, Name: "Lookup", Scope: auth.ScopeRead}
+	// GetMap returns a server's map changes after a cursor, without waiting.
+	GetMap = transport.Method[clustermap.Cursor, clustermap.Delta]{ID: 11, Name: "GetMap", Scope: auth.ScopeRead}
+	// WatchMap is the map stream: a master that follows a leader, or is one, replies when it has changes
+	// after the cursor, or with an empty delta after WatchMapTimeout.
+	WatchMap = transport.Method[clustermap.Cursor, clustermap.Delta]{ID: 12, Name: "WatchMap", Scope: auth.ScopeNode}
+	// ExchangeAddresses merges address book entries between two servers.
+	ExchangeAddresses = transport.Method[AddressExchange, AddressExchange]{ID: 13, Name: "ExchangeAddresses", Scope: auth.ScopeNode}
+)
+
+// WatchMapTimeout is the longest time that a master holds a WatchMap request.
+const WatchMapTimeout = 5 * time.Second
+
+// LookupRequest selects map entries.
+type LookupRequest struct {
+	// Volume, if nonzero, selects the placement of that volume.
+	Volume clustermap.VolumeID `cbor:"1,keyasint,omitempty"`
+	// Writable selects the placements of the writable volumes.
+	Writable bool `cbor:"2,keyasint,omitempty"`
+}
+
+// LookupResponse holds the selected placements that the node knows. Servers holds the entries that
+// the placement names if the request named a known volume, and otherwise the whole address book.
+type LookupResponse struct {
+	Placements []*clustermap.Placement `cbor:"1,keyasint,omitempty"`
+	Servers    []clustermap.Server     `cbor:"2,keyasint,omitempty"`
+}
+
+// Select answers r from clusterMap.
+func (r *LookupRequest) Select(clusterMap *clustermap.Map) *LookupResponse {
+	if r.Writable {
+		return &LookupResponse{Placements: clusterMap.ListWritable(), Servers: clusterMap.ListServers()}
+	}
+	if route := clusterMap.GetRoute(r.Volume); route != nil {
+		return &LookupResponse{Placements: []*clustermap.Placement{route.Placement}, Servers: route.Servers}
+	}
+	return &LookupResponse{Servers: clusterMap.ListServers()}
+}
+
+// AddressExchange carries address book entries. The reply holds the whole address book if the
+// request's Digest is nonzero and differs from the receiver's.
+type AddressExchange struct {
+	Cluster clustermap.ClusterID `cbor:"1,keyasint"`
+	Digest  uint64               `cbor:"2,keyasint,omitempty"`
+	Servers []clustermap.Server  `cbor:"3,keyasint,omitempty"`
+}

@@ -1,0 +1,125 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// Files hold photo cookies, so only their owner may read them.
+const (
+	fileMode      = 0o600
+	directoryMode = 0o700
+)
+
+// OS is the file system of the operating system.
+var OS FS = osFS{}
+
+type osFS struct{}
+
+func (osFS) Create(path string) (File, error) { return openFile(path, os.O_CREATE|os.O_TRUNC) }
+
+func (osFS) Open(path string) (File, error) { return openFile(path, 0) }
+
+func openFile(path string, flags int) (File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|flags, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+func (osFS) Remove(path string) error { return os.Remove(path) }
+
+func (fs osFS) CreateDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := fs.CreateDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, directoryMode); err != nil {
+		return err
+	}
+	return fs.SyncDirectory(parent)
+}
+
+func (osFS) ListDirectory(path string) ([]string, error) {
+	entries, err := os.ReadDir(path)
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+func (osFS) SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (osFS) LockDirectory(path string) (io.Closer, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("directory %s is locked by another process: %w", path, err), directory.Close())
+	}
+	return directory, nil
+}
+
+func (osFS) GetUsage(path string) (Usage, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(path, &stat); err != nil {
+		return Usage{}, &os.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return Usage{CapacityBytes: int64(stat.Blocks) * stat.Frsize, FreeBytes: int64(stat.Bavail) * stat.Frsize}, nil
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
+
+func (f osFile) StartWriteback(offset, length int64) {
+	// The Sync that follows reports any write error.
+	_ = f.callWithDescriptor("sync_file_range", func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE)
+	})
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// callWithDescriptor keeps the descriptor open during call, so a concurrent Close cannot recycle it.
+func (f osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var callErr error
+	err = raw.Control(func(descriptor uintptr) {
+		for callErr = unix.EINTR; errors.Is(callErr, unix.EINTR); {
+			callErr = call(int(descriptor))
+		}
+	})
+	if err = errors.Join(err, callErr); err != nil {
+		return &os.PathError{Op: operation, Path: f.Name(), Err: err}
+	}
+	return nil
+}

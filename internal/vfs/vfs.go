@@ -1,0 +1,109 @@
+// Package vfs is the one interface to the disk, so that tests can drop unsynced writes and inject errors.
+package vfs
+
+import (
+	"errors"
+	"io"
+	"path/filepath"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+)
+
+// TemporarySuffix ends the name of a file that is not installed yet and can be removed after a restart.
+const TemporarySuffix = ".tmp"
+
+// FS is a file system. Create, Rename and Remove are durable only after SyncDirectory.
+type FS interface {
+	// Create creates or truncates a file and opens it for reading and writing.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(path string) (File, error)
+	Rename(oldPath, newPath string) error
+	Remove(path string) error
+	// CreateDirectory durably creates a directory and its missing parents.
+	CreateDirectory(path string) error
+	// ListDirectory returns the sorted names in a directory.
+	ListDirectory(path string) ([]string, error)
+	SyncDirectory(path string) error
+	// LockDirectory takes an exclusive lock, and fails at once if another owner holds it.
+	LockDirectory(path string) (io.Closer, error)
+	GetUsage(path string) (Usage, error)
+}
+
+// File is an open file, safe for concurrent use. A file of the operating system is also a syscall.Conn.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes the contents and the size durable. After an error, unsynced writes may be lost even
+	// if a later Sync succeeds.
+	Sync() error
+	// StartWriteback starts writing a range to the device without waiting. It guarantees nothing.
+	StartWriteback(offset, length int64)
+	Truncate(size int64) error
+	Size() (int64, error)
+}
+
+// Usage is the space of a file system in bytes.
+type Usage struct {
+	CapacityBytes int64
+	FreeBytes     int64
+}
+
+// Section is a byte range of an open file. Reading it fails if the file is closed first.
+type Section struct {
+	File   File
+	Offset int64
+	Length int64
+}
+
+// Read returns the bytes of s in a pooled buffer.
+func (s Section) Read() (*buffer.Buffer, error) {
+	contents := buffer.Get(int(s.Length))
+	if _, err := s.File.ReadAt(contents.Bytes, s.Offset); err != nil {
+		contents.Release()
+		return nil, err
+	}
+	return contents, nil
+}
+
+// ReadFile returns the contents of the file at path.
+func ReadFile(fs FS, path string) (contents []byte, err error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	contents = make([]byte, size)
+	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), contents)
+	return contents, err
+}
+
+// ReplaceFile durably replaces the file at path. A crash leaves the old or the new contents.
+func ReplaceFile(fs FS, path string, contents []byte) (err error) {
+	file, err := fs.Create(path + TemporarySuffix)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if _, err := file.WriteAt(contents, 0); err != nil {
+		return err
+	}
+	return InstallFile(fs, file, path+TemporarySuffix, path)
+}
+
+// InstallFile syncs file, renames it from temporaryPath to path in the same directory, and syncs
+// the directory. The file stays open.
+func InstallFile(fs FS, file File, temporaryPath, path string) error {
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := fs.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return fs.SyncDirectory(filepath.Dir(path))
+}
