@@ -1,0 +1,128 @@
+package datadir
+
+import (
+	"errors"
+	"io"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
+)
+
+// Subdirectory holds one kind of file in a data directory.
+type Subdirectory string
+
+// The subdirectories of a data directory.
+const (
+	Journals Subdirectory = "journals"
+	Replicas Subdirectory = "replicas"
+	Shards   Subdirectory = "shards"
+)
+
+const probeFileName = "probe"
+
+// Directory is one data directory, usually a disk.
+type Directory struct {
+	Path string
+
+	set  *Set
+	lock io.Closer
+	// failure is set once: a failed directory stays out of service until the next start.
+	failure   atomic.Pointer[error]
+	isProbing atomic.Bool
+}
+
+// Join returns the path of a file in a subdirectory.
+func (d *Directory) Join(subdirectory Subdirectory, name string) string {
+	return filepath.Join(d.Path, string(subdirectory), name)
+}
+
+// ListFiles returns the file names in a subdirectory.
+func (d *Directory) ListFiles(subdirectory Subdirectory) ([]string, error) {
+	return d.set.FS.ListDirectory(d.Join(subdirectory, ""))
+}
+
+// IsFailed reports whether the directory is out of service.
+func (d *Directory) IsFailed() bool { return d.failure.Load() != nil }
+
+// ReportError starts a write probe in the background, and takes the directory out of service if the
+// probe fails too. One bad file or a full disk therefore does not cost the directory's other files.
+func (d *Directory) ReportError(err error) {
+	if !isDeviceError(err) || d.IsFailed() || !d.isProbing.CompareAndSwap(false, true) {
+		return
+	}
+	d.set.probes.Go(func() {
+		defer d.isProbing.Store(false)
+		if err := d.probe(); isDeviceError(err) {
+			d.markFailed(err)
+		}
+	})
+}
+
+// isDeviceError reports whether err may come from a failed device rather than an exhausted resource.
+func isDeviceError(err error) bool {
+	return err != nil && errcode.Classify(err) == errcode.Internal &&
+		!errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) && !errors.Is(err, syscall.ENOMEM)
+}
+
+func (d *Directory) probe() error {
+	if err := d.checkPresence(); err != nil {
+		return err
+	}
+	path := filepath.Join(d.Path, probeFileName)
+	if err := vfs.ReplaceFile(d.set.FS, path, []byte(probeFileName)); err != nil {
+		return err
+	}
+	return d.set.FS.Remove(path)
+}
+
+// checkPresence detects a directory that was emptied or unmounted while its files are still open.
+func (d *Directory) checkPresence() error {
+	_, err := vfs.ReadFile(d.set.FS, filepath.Join(d.Path, identityFile.Name))
+	return err
+}
+
+func (d *Directory) markFailed(err error) {
+	if !d.failure.CompareAndSwap(nil, &err) {
+		return
+	}
+	d.set.logger.Error("data directory is out of service", "path", d.Path, "error", err)
+	d.set.mutex.Lock()
+	handlers := d.set.failureHandlers
+	d.set.mutex.Unlock()
+	for _, handleFailure := range handlers {
+		handleFailure(d)
+	}
+}
+
+// prepareSubdirectories creates the subdirectories and removes the files of interrupted installs.
+func (d *Directory) prepareSubdirectories() error {
+	for _, subdirectory := range []Subdirectory{Journals, Replicas, Shards} {
+		if err := d.set.FS.CreateDirectory(d.Join(subdirectory, "")); err != nil {
+			return err
+		}
+		names, err := d.ListFiles(subdirectory)
+		for _, name := range names {
+			if strings.HasSuffix(name, vfs.TemporarySuffix) {
+				err = errors.Join(err, d.set.FS.Remove(d.Join(subdirectory, name)))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Directory) open() (err error) {
+	if err := d.set.FS.CreateDirectory(d.Path); err != nil {
+		return err
+	}
+	if d.lock, err = d.set.FS.LockDirectory(d.Path); err != nil {
+		return err
+	}
+	return d.prepareSubdirectories()
+}

@@ -1,0 +1,180 @@
+// Package placement chooses the servers of volumes. It does no I/O.
+package placement
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+const (
+	// MinFreeBytes is the free space below which a server gets no new slot while another can take it.
+	MinFreeBytes = 16 << 20
+
+	// sampleCount is the number of random candidates of which the least loaded is chosen. Two keep the
+	// load even without sending every new slot to a new, empty server.
+	sampleCount = 2
+)
+
+// Candidate is a server that may get slots.
+type Candidate struct {
+	ID            clustermap.ServerID
+	Rack          string
+	FreeBytes     int64
+	CapacityBytes int64
+	// SlotCount and ReplicaCount are the numbers that the server is assigned now.
+	SlotCount    int
+	ReplicaCount int
+	IsLive       bool
+}
+
+func (c *Candidate) canStore() bool { return c.IsLive && c.FreeBytes >= MinFreeBytes }
+
+// getLoad returns the slots per byte of capacity that c would have with addedCount more slots.
+func (c *Candidate) getLoad(addedCount int) float64 {
+	return float64(c.SlotCount+addedCount) / float64(max(c.CapacityBytes, 1))
+}
+
+// Policy spreads each volume as evenly over racks as the candidates allow, and weights servers by
+// free space. It counts its own choices, so one Policy serves a batch. It is not safe for concurrent use.
+type Policy struct {
+	candidates    []*Candidate
+	byID          map[clustermap.ServerID]*Candidate
+	primaryCounts map[clustermap.ServerID]int
+	random        *rand.Rand
+}
+
+// NewPolicy returns a policy over candidates, which include dead servers but not draining ones.
+func NewPolicy(candidates []Candidate, random *rand.Rand) *Policy {
+	policy := &Policy{
+		byID:          make(map[clustermap.ServerID]*Candidate, len(candidates)),
+		primaryCounts: map[clustermap.ServerID]int{},
+		random:        random,
+	}
+	for _, candidate := range candidates {
+		policy.candidates = append(policy.candidates, &candidate)
+		policy.byID[candidate.ID] = &candidate
+	}
+	slices.SortFunc(policy.candidates, func(a, b *Candidate) int { return cmp.Compare(a.ID, b.ID) })
+	return policy
+}
+
+// ChooseMembers returns the members and the replicas, primary first, of a new volume. Dead or full
+// servers fill the slots beyond a quorum, so that a small cluster takes uploads with a rack down.
+func (p *Policy) ChooseMembers() (members [clustermap.ShardCount]clustermap.ServerID, replicas []clustermap.ServerID, err error) {
+	var chosen []*Candidate
+	rackCounts := map[string]int{}
+	addMembers := func(total int, isEligible func(*Candidate) bool, choose func([]*Candidate) *Candidate) {
+		for len(chosen) < total {
+			options := p.listOptions(rackCounts, func(c *Candidate) bool { return isEligible(c) && !slices.Contains(chosen, c) })
+			if len(options) == 0 {
+				return
+			}
+			member := choose(options)
+			chosen = append(chosen, member)
+			rackCounts[member.Rack]++
+		}
+	}
+	addMembers(clustermap.ReplicaCount, (*Candidate).canStore, p.chooseReplica)
+	addMembers(clustermap.ShardCount, (*Candidate).canStore, p.chooseByFreeSpace)
+	usableCount := len(chosen)
+	addMembers(clustermap.ShardCount, func(*Candidate) bool { return true }, p.chooseByFreeSpace)
+	if usableCount < clustermap.QuorumSize || len(chosen) < clustermap.ShardCount {
+		return members, nil, errcode.Unavailable.Errorf("a volume needs %d servers, %d of them live with free space; the cluster has %d and %d",
+			clustermap.ShardCount, clustermap.QuorumSize, len(p.candidates), usableCount)
+	}
+	replicas = p.assignReplicas(chosen[:clustermap.ReplicaCount])
+	// Only data shards serve healthy reads, so the order of choice must not decide the slot.
+	for slot, index := range p.random.Perm(len(chosen)) {
+		members[slot] = chosen[index].ID
+		chosen[index].SlotCount++
+	}
+	return members, replicas, nil
+}
+
+// ChooseTarget returns a live non-member to take over a slot.
+func (p *Policy) ChooseTarget(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
+	options := p.listOptions(p.countRacks(placement, slot), func(c *Candidate) bool {
+		return c.canStore() && !placement.HasMember(c.ID) && !slices.Contains(excluded, c.ID)
+	})
+	if len(options) == 0 {
+		return 0, errcode.Unavailable.Errorf("no live server with free space is outside volume %s to take shard %d", placement.Volume, slot)
+	}
+	target := p.chooseByFreeSpace(options)
+	p.transferSlot(placement.Members[slot], target)
+	return target.ID, nil
+}
+
+func (p *Policy) transferSlot(sourceID clustermap.ServerID, target *Candidate) {
+	target.SlotCount++
+	if source := p.byID[sourceID]; source != nil {
+		source.SlotCount--
+	}
+}
+
+func (p *Policy) assignReplicas(holders []*Candidate) []clustermap.ServerID {
+	var replicas []clustermap.ServerID
+	for _, index := range p.random.Perm(len(holders)) {
+		holders[index].ReplicaCount++
+		replicas = append(replicas, holders[index].ID)
+	}
+	slices.SortStableFunc(replicas, func(a, b clustermap.ServerID) int { return p.primaryCounts[a] - p.primaryCounts[b] })
+	p.primaryCounts[replicas[0]]++
+	return replicas
+}
+
+// countRacks counts the members of placement by rack, without the one in skippedSlot.
+func (p *Policy) countRacks(placement *clustermap.Placement, skippedSlot int) map[string]int {
+	rackCounts := make(map[string]int, clustermap.ShardCount)
+	for slot, id := range placement.Members {
+		if member := p.byID[id]; member != nil && slot != skippedSlot {
+			rackCounts[member.Rack]++
+		}
+	}
+	return rackCounts
+}
+
+// listOptions returns the eligible candidates in the racks that have the fewest members.
+func (p *Policy) listOptions(rackCounts map[string]int, isEligible func(*Candidate) bool) []*Candidate {
+	var options []*Candidate
+	lowestCount := clustermap.ShardCount
+	for _, candidate := range p.candidates {
+		if !isEligible(candidate) {
+			continue
+		}
+		count := rackCounts[candidate.Rack]
+		if count < lowestCount {
+			lowestCount, options = count, options[:0]
+		}
+		if count == lowestCount {
+			options = append(options, candidate)
+		}
+	}
+	return options
+}
+
+// chooseReplica prefers the fewest replicas, because replicas carry all upload traffic.
+func (p *Policy) chooseReplica(options []*Candidate) *Candidate {
+	lowestCount := slices.MinFunc(options, func(a, b *Candidate) int { return a.ReplicaCount - b.ReplicaCount }).ReplicaCount
+	return p.chooseByFreeSpace(slices.DeleteFunc(options, func(c *Candidate) bool { return c.ReplicaCount > lowestCount }))
+}
+
+func (p *Policy) chooseByFreeSpace(options []*Candidate) *Candidate {
+	cumulativeWeights := make([]float64, len(options))
+	var totalWeight float64
+	for index, option := range options {
+		totalWeight += float64(max(option.FreeBytes, 1))
+		cumulativeWeights[index] = totalWeight
+	}
+	var best *Candidate
+	for range sampleCount {
+		index, _ := slices.BinarySearch(cumulativeWeights, p.random.Float64()*totalWeight)
+		if best == nil || options[index].getLoad(1) < best.getLoad(1) {
+			best = options[index]
+		}
+	}
+	return best
+}
