@@ -17,6 +17,11 @@ type Cursor struct {
 	Revision    uint64 `cbor:"2,keyasint,omitempty"`
 }
 
+// IsAfter reports whether c is a later position than other.
+func (c Cursor) IsAfter(other Cursor) bool {
+	return Epoch{c.Incarnation, c.Revision}.IsAfter(Epoch{other.Incarnation, other.Revision})
+}
+
 // Delta holds the entries that bring a follower to Cursor.
 type Delta struct {
 	Cursor Cursor `cbor:"1,keyasint"`
@@ -43,10 +48,10 @@ type changeLog struct {
 }
 
 func (l *changeLog) recordDelta(delta *Delta) {
-	isSameIncarnation := delta.Cursor.Incarnation == l.cursor.Incarnation
-	if isSameIncarnation && delta.Cursor.Revision <= l.cursor.Revision {
+	if !delta.Cursor.IsAfter(l.cursor) {
 		return
 	}
+	isSameIncarnation := delta.Cursor.Incarnation == l.cursor.Incarnation
 	l.cursor = delta.Cursor
 	close(l.advanced)
 	l.advanced = make(chan struct{})
@@ -120,7 +125,7 @@ func (m *Map) WaitForChange(ctx context.Context, since Cursor) {
 		m.mutex.RLock()
 		cursor, advanced := m.changes.cursor, m.changes.advanced
 		m.mutex.RUnlock()
-		if cursor.Incarnation != since.Incarnation || cursor.Revision > since.Revision {
+		if cursor.IsAfter(since) {
 			return
 		}
 		select {

@@ -16,8 +16,9 @@ var (
 // MasterState is a master's part in the consensus.
 type MasterState struct {
 	// Address is the master's own name in the Raft configuration.
-	Address  string
-	IsLeader bool
+	Address   string
+	IsLeader  bool
+	HasLeader bool
 	// IsCaughtUp is set if the master's log is known not to be an old copy.
 	IsCaughtUp bool
 	// LastIndex is zero for an empty log.

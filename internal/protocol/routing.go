@@ -51,7 +51,7 @@ func (r *LookupRequest) Select(clusterMap *clustermap.Map) *LookupResponse {
 }
 
 // AddressExchange carries address book entries. The reply holds the whole address book if the
-// request's Digest is nonzero and differs from the receiver's.
+// request's Digest differs from the receiver's.
 type AddressExchange struct {
 	Cluster clustermap.ClusterID `cbor:"1,keyasint"`
 	Digest  uint64               `cbor:"2,keyasint,omitempty"`
