@@ -1,0 +1,258 @@
+// Package localcluster runs a cluster on one machine, each node as its own process on a loopback port.
+package localcluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+)
+
+// The roles of a Node. Each is the name of the command that runs it.
+const (
+	RoleMaster = "master"
+	RoleServer = "server"
+)
+
+const (
+	descriptionFileName = "cluster.json"
+	logDirectoryName    = "logs"
+	// maxConcurrentStartCount bounds the processes that are being started or polled at one time.
+	maxConcurrentStartCount = 32
+)
+
+// Node is one entry of cluster.json. A restart rewrites PID, Address and Argv, and WaitUntilReady
+// rewrites ID after a wipe, so do not read those fields concurrently with these calls on the same node.
+type Node struct {
+	Role      string   `json:"role"`
+	ID        string   `json:"id"`
+	PID       int      `json:"pid"`
+	Address   string   `json:"address"`
+	Rack      string   `json:"rack"`
+	Directory string   `json:"dir"`
+	Argv      []string `json:"argv"`
+
+	// process is the latest process, or nil before the first start. Cluster.mutex guards it.
+	process *process
+}
+
+// Name returns the name of the node's data directory and log file, such as "server-03".
+func (n *Node) Name() string { return filepath.Base(n.Directory) }
+
+// Cluster is a set of child processes. Its methods are safe for concurrent use on different nodes.
+type Cluster struct {
+	config        Config
+	ports         *portAllocator
+	httpClient    *http.Client
+	directoryLock *os.File
+
+	mutex   sync.Mutex
+	masters []*Node
+	servers []*Node
+	// isDescribed is set while cluster.json exists: from the first successful upload until Close.
+	isDescribed bool
+	isClosed    bool
+}
+
+// Start starts every node, and returns once uploads work and cluster.json is written. ctx bounds only
+// the start-up. The nodes run until Close, or until this process ends.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	if err := config.normalize(); err != nil {
+		return nil, err
+	}
+	directoryLock, err := lockDirectory(config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{
+		config:        config,
+		ports:         newPortAllocator(config.BasePort),
+		httpClient:    newHTTPClient(config.TLS),
+		directoryLock: directoryLock,
+	}
+	if err := cluster.startNodes(ctx); err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
+}
+
+func lockDirectory(path string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Join(path, logDirectoryName), 0o750); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		directory.Close()
+		return nil, fmt.Errorf("directory %s is locked by another running cluster: %w", path, err)
+	}
+	return directory, nil
+}
+
+func (c *Cluster) startNodes(ctx context.Context) error {
+	// Scripts wait for cluster.json, so the file of a killed run must not signal readiness.
+	if err := os.RemoveAll(c.DescriptionPath()); err != nil {
+		return err
+	}
+	for index := range c.config.MasterCount + c.config.ServerCount {
+		role := RoleServer
+		if index < c.config.MasterCount {
+			role = RoleMaster
+		}
+		if _, err := c.addNode(role, ""); err != nil {
+			return err
+		}
+	}
+	nodes := c.listNodes()
+	if err := forEachNode(ctx, nodes, func(_ context.Context, node *Node) error { return c.Restart(node) }); err != nil {
+		return err
+	}
+	if err := c.waitUntilServing(ctx, nodes); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isDescribed = true
+	return c.writeDescriptionLocked()
+}
+
+func forEachNode(ctx context.Context, nodes []*Node, action func(context.Context, *Node) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentStartCount)
+	for _, node := range nodes {
+		group.Go(func() error {
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
+			return action(ctx, node)
+		})
+	}
+	return group.Wait()
+}
+
+// addNode registers a node without starting it. An empty rack assigns servers round-robin.
+func (c *Cluster) addNode(role, rack string) (*Node, error) {
+	address, err := c.AllocateAddress()
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	nodes := &c.masters
+	if role == RoleServer {
+		nodes = &c.servers
+		if rack == "" {
+			rack = fmt.Sprintf("rack-%d", len(c.servers)%c.config.RackCount)
+		}
+	}
+	name := fmt.Sprintf("%s-%02d", role, len(*nodes))
+	node := &Node{Role: role, ID: name, Address: address, Rack: rack, Directory: filepath.Join(c.config.Directory, name)}
+	*nodes = append(*nodes, node)
+	return node, nil
+}
+
+// AddServer starts a server with an empty directory in rack, and waits until it is ready.
+func (c *Cluster) AddServer(ctx context.Context, rack string) (*Node, error) {
+	node, err := c.addNode(RoleServer, rack)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Restart(node); err != nil {
+		return nil, err
+	}
+	return node, c.WaitUntilReady(ctx, node)
+}
+
+// AllocateAddress returns a free loopback address that no node of this cluster has used.
+func (c *Cluster) AllocateAddress() (string, error) { return c.ports.allocateAddress() }
+
+// Masters returns the masters, running or not.
+func (c *Cluster) Masters() []*Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.masters)
+}
+
+// Servers returns the servers, running or not.
+func (c *Cluster) Servers() []*Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.servers)
+}
+
+func (c *Cluster) listNodes() []*Node { return append(c.Masters(), c.Servers()...) }
+
+// Endpoints returns the current address of every node, masters first.
+func (c *Cluster) Endpoints() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return append(listAddresses(c.masters), listAddresses(c.servers)...)
+}
+
+func listAddresses(nodes []*Node) []string {
+	addresses := make([]string, len(nodes))
+	for index, node := range nodes {
+		addresses[index] = node.Address
+	}
+	return addresses
+}
+
+// FindServer returns the server with the given ID, or nil.
+func (c *Cluster) FindServer(id string) *Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, server := range c.servers {
+		if server.ID == id {
+			return server
+		}
+	}
+	return nil
+}
+
+// LogPath returns the file that receives the output of node. It is outside the node's data directory.
+func (c *Cluster) LogPath(node *Node) string {
+	return filepath.Join(c.config.Directory, logDirectoryName, node.Name()+".log")
+}
+
+// DescriptionPath returns the path of cluster.json.
+func (c *Cluster) DescriptionPath() string {
+	return filepath.Join(c.config.Directory, descriptionFileName)
+}
+
+func (c *Cluster) writeDescriptionLocked() error {
+	if !c.isDescribed {
+		return nil
+	}
+	encoded, err := json.MarshalIndent(map[string][]*Node{"nodes": slices.Concat(c.masters, c.servers)}, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(c.DescriptionPath(), append(encoded, '\n'), 0o644, renameio.WithTempDir(c.config.Directory))
+}
+
+// Close terminates every node and removes cluster.json. The data and the logs remain.
+func (c *Cluster) Close() error {
+	c.mutex.Lock()
+	wasClosed := c.isClosed
+	c.isClosed, c.isDescribed = true, false
+	c.mutex.Unlock()
+	if wasClosed {
+		return nil
+	}
+	var group errgroup.Group
+	for _, node := range c.listNodes() {
+		group.Go(func() error { return c.Terminate(node) })
+	}
+	return errors.Join(group.Wait(), os.RemoveAll(c.DescriptionPath()), c.ports.releasePorts(), c.directoryLock.Close())
+}

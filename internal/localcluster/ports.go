@@ -1,0 +1,93 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// Automatic ports lie below Linux's ephemeral range, where no outgoing connection can take the port
+// of a stopped node.
+const (
+	firstAutomaticPort = 20000
+	firstEphemeralPort = 32768
+	portBlockSize      = 32
+)
+
+// portAllocator hands out each port at most once.
+type portAllocator struct {
+	isAutomatic bool
+
+	mutex        sync.Mutex
+	nextPort     int
+	blockEndPort int
+	// reservations holds one abstract Unix socket per reserved block. Such a name is exclusive within
+	// the network namespace, and the kernel releases it when this process ends.
+	reservations []net.Listener
+}
+
+func newPortAllocator(basePort int) *portAllocator {
+	return &portAllocator{isAutomatic: basePort == 0, nextPort: basePort}
+}
+
+func (a *portAllocator) allocateAddress() (string, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for {
+		if a.isAutomatic && a.nextPort == a.blockEndPort {
+			if err := a.reserveBlock(); err != nil {
+				return "", err
+			}
+		}
+		port := a.nextPort
+		a.nextPort++
+		err := checkPortIsFree(port)
+		if err == nil {
+			return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)), nil
+		}
+		if !a.isAutomatic {
+			return "", fmt.Errorf("port %d is not available: %w", port, err)
+		}
+	}
+}
+
+// checkPortIsFree binds without listening. A concurrently forked child holds a copy of the socket until
+// its exec, and only a listening copy would block the node's own bind.
+func checkPortIsFree(port int) error {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(socket)
+	if err := unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1); err != nil {
+		return err
+	}
+	return unix.Bind(socket, &unix.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
+}
+
+func (a *portAllocator) reserveBlock() error {
+	for _, blockIndex := range rand.Perm((firstEphemeralPort - firstAutomaticPort) / portBlockSize) {
+		firstPort := firstAutomaticPort + blockIndex*portBlockSize
+		if reservation, err := net.Listen("unix", fmt.Sprintf("@bellstore-ports-%d", firstPort)); err == nil {
+			a.reservations = append(a.reservations, reservation)
+			a.nextPort, a.blockEndPort = firstPort, firstPort+portBlockSize
+			return nil
+		}
+	}
+	return fmt.Errorf("all ports from %d to %d are reserved", firstAutomaticPort, firstEphemeralPort-1)
+}
+
+func (a *portAllocator) releasePorts() (err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, reservation := range a.reservations {
+		err = errors.Join(err, reservation.Close())
+	}
+	a.reservations = nil
+	return err
+}
