@@ -1,6 +1,12 @@
 // Package auth implements the cluster key, scoped bearer tokens and the authentication of nodes.
 package auth
 
+import (
+	"strings"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
 // Scope is the permission that an operation needs.
 type Scope string
 
@@ -18,3 +24,25 @@ const (
 	// ScopeNode is held only by callers that prove the cluster key. It includes every scope.
 	ScopeNode Scope = "node"
 )
+
+// ParseScope returns the token scope that text names. It ignores letter case and surrounding white space.
+func ParseScope(text string) (Scope, error) {
+	switch scope := Scope(strings.ToLower(strings.TrimSpace(text))); scope {
+	case ScopeRead, ScopeWrite, ScopeShards, ScopeAdmin:
+		return scope, nil
+	}
+	return "", errcode.InvalidArgument.Errorf("scope %q is not one of read, write, shards, admin", text)
+}
+
+// Includes reports whether a holder of s may perform an operation that needs required.
+func (s Scope) Includes(required Scope) bool {
+	switch {
+	case required == ScopePublic, s == ScopeNode:
+		return true
+	case s == ScopeAdmin:
+		return required != ScopeNode
+	case s == ScopeRead, s == ScopeWrite, s == ScopeShards:
+		return required == s || required == ScopeRead
+	}
+	return false
+}

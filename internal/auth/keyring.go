@@ -1,0 +1,121 @@
+package auth
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
+)
+
+const (
+	keySize     = 32
+	keyIDSize   = 8
+	keyFileMode = 0o600
+	// reloadInterval is the longest time that a change of the key file takes to apply.
+	reloadInterval = time.Second
+)
+
+type clusterKey struct {
+	id     string
+	secret []byte
+}
+
+// keySet is the immutable result of one read of the key file. It holds at least one key.
+type keySet struct {
+	keys     []clusterKey
+	loadTime time.Time
+}
+
+// Keyring holds the keys of a key file and follows changes to it. The first key signs; all verify.
+type Keyring struct {
+	path    string
+	current atomic.Pointer[keySet]
+}
+
+// GenerateKeyFile durably writes a new cluster key to path. It fails if path exists.
+func GenerateKeyFile(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, keyFileMode)
+	if err != nil {
+		return fmt.Errorf("create key file: %w", err)
+	}
+	secret := make([]byte, keySize)
+	rand.Read(secret)
+	_, err = fmt.Fprintf(file, "%x\n", secret)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("write key file: %w", errors.Join(err, os.Remove(path)))
+	}
+	return vfs.OS.SyncDirectory(filepath.Dir(path))
+}
+
+// LoadKeyring reads the key file at path.
+func LoadKeyring(path string) (*Keyring, error) {
+	keys, err := readKeyFile(path)
+	if err != nil {
+		return nil, err
+	}
+	keyring := &Keyring{path: path}
+	keyring.current.Store(&keySet{keys: keys, loadTime: time.Now()})
+	return keyring, nil
+}
+
+func readKeyFile(path string) ([]clusterKey, error) {
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read key file: %w", err)
+	}
+	var keys []clusterKey
+	for index, line := range strings.Split(string(contents), "\n") {
+		if line = strings.TrimSpace(strings.TrimPrefix(line, "\ufeff")); line == "" {
+			continue
+		}
+		secret, err := hex.DecodeString(line)
+		if err != nil || len(secret) != keySize {
+			return nil, fmt.Errorf("key file %s, line %d: expected %d hexadecimal digits, as written by bellstore keygen",
+				path, index+1, hex.EncodedLen(keySize))
+		}
+		digest := sha256.Sum256(secret)
+		keys = append(keys, clusterKey{id: hex.EncodeToString(digest[:keyIDSize]), secret: secret})
+	}
+	if len(keys) == 0 {
+		return nil, fmt.Errorf("key file %s holds no key", path)
+	}
+	return keys, nil
+}
+
+// getKeys returns the current keys. One caller per reloadInterval reads the file; the others do not wait.
+func (k *Keyring) getKeys() []clusterKey {
+	previous := k.current.Load()
+	if time.Since(previous.loadTime) < reloadInterval {
+		return previous.keys
+	}
+	renewed := &keySet{keys: previous.keys, loadTime: time.Now()}
+	if !k.current.CompareAndSwap(previous, renewed) {
+		return previous.keys
+	}
+	keys, err := readKeyFile(k.path)
+	if err != nil {
+		// A partially written file must not disconnect the node from its cluster.
+		slog.Warn("key file reload failed; the previous keys stay in use", "error", err)
+		return previous.keys
+	}
+	k.current.CompareAndSwap(renewed, &keySet{keys: keys, loadTime: renewed.loadTime})
+	return keys
+}
+
+func (k *Keyring) findSecret(keyID string) (secret []byte, found bool) {
+	for _, key := range k.getKeys() {
+		if key.id == keyID {
+			return key.secret, true
+		}
+	}
+	return nil, false
+}

@@ -1,0 +1,82 @@
+package auth
+
+import (
+	"errors"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+const keyIDHeader = "kid"
+
+var (
+	errExpiredToken = errcode.Unauthorized.Errorf("the token has expired")
+	errInvalidToken = errcode.Unauthorized.Errorf("the token is malformed or was not signed by a key of this cluster")
+)
+
+type tokenClaims struct {
+	jwt.RegisteredClaims
+	Scope string `json:"scope"`
+}
+
+// Credential is a verified token or node proof.
+type Credential struct {
+	scope Scope
+	keyID string
+	// expiry is zero for a node.
+	expiry time.Time
+}
+
+// IssueToken returns a bearer token that grants scope until lifetime has passed.
+func (k *Keyring) IssueToken(scope Scope, lifetime time.Duration) (string, error) {
+	if _, err := ParseScope(string(scope)); err != nil {
+		return "", err
+	}
+	if lifetime <= 0 {
+		return "", errcode.InvalidArgument.Errorf("token lifetime %s is not positive", lifetime)
+	}
+	claims := tokenClaims{Scope: string(scope)}
+	claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(lifetime))
+	key := k.getKeys()[0]
+	token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims)
+	token.Header[keyIDHeader] = key.id
+	return token.SignedString(key.secret)
+}
+
+// VerifyToken checks the signature and the expiry of token. Its error never quotes the token.
+func (k *Keyring) VerifyToken(token string) (Credential, error) {
+	var claims tokenClaims
+	var keyID string
+	_, err := jwt.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
+		keyID, _ = parsed.Header[keyIDHeader].(string)
+		if secret, found := k.findSecret(keyID); found {
+			return secret, nil
+		}
+		return nil, errInvalidToken
+	}, jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithExpirationRequired(), jwt.WithStrictDecoding())
+	if errors.Is(err, jwt.ErrTokenExpired) {
+		return Credential{}, errExpiredToken
+	}
+	scope, scopeErr := ParseScope(claims.Scope)
+	if err != nil || scopeErr != nil {
+		return Credential{}, errInvalidToken
+	}
+	return Credential{scope: scope, keyID: keyID, expiry: claims.ExpiresAt.Time}, nil
+}
+
+// Authorize checks that credential includes required and is still valid. It runs for every request,
+// so expiry and key removal also apply to open connections.
+func (k *Keyring) Authorize(credential Credential, required Scope) error {
+	if !credential.scope.Includes(required) {
+		return errcode.Unauthorized.Errorf("the operation needs scope %q, but the token has scope %q", required, credential.scope)
+	}
+	if !credential.expiry.IsZero() && !time.Now().Before(credential.expiry) {
+		return errExpiredToken
+	}
+	if _, found := k.findSecret(credential.keyID); !found {
+		return errcode.Unauthorized.Errorf("cluster key %s was removed from the key file", credential.keyID)
+	}
+	return nil
+}

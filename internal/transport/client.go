@@ -1,0 +1,193 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	probeInterval = 500 * time.Millisecond
+	probeTimeout  = time.Second
+	// expiryInterval is the least time after which an unused connection or address is dropped.
+	expiryInterval = 30 * time.Second
+)
+
+// ClientConfig configures a Client. A client with Keys authenticates as a node and ignores Token.
+type ClientConfig struct {
+	Security
+	Token string
+}
+
+// Client makes calls over pooled connections. It is safe for concurrent use.
+type Client struct {
+	config ClientConfig
+	// ctx ends when the client is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// endpoints maps an address to its *endpoint.
+	endpoints sync.Map
+}
+
+// NewClient returns a client, which the caller must close.
+func NewClient(config ClientConfig) *Client {
+	config.Token = strings.TrimSpace(config.Token)
+	client := &Client{config: config}
+	client.ctx, client.cancel = context.WithCancel(context.Background())
+	go func() {
+		for wait.Sleep(client.ctx, expiryInterval) {
+			client.removeEndpoints((*endpoint).expireIdle)
+		}
+	}()
+	return client
+}
+
+// Close stops the probes and closes the idle connections. Calls in flight finish; later calls fail.
+func (c *Client) Close() {
+	c.cancel()
+	c.removeEndpoints(func(*endpoint) bool { return true })
+}
+
+func (c *Client) removeEndpoints(shouldRemove func(*endpoint) bool) {
+	for address, value := range c.endpoints.Range {
+		if target := value.(*endpoint); shouldRemove(target) {
+			c.endpoints.CompareAndDelete(address, target)
+			target.close()
+		}
+	}
+}
+
+func (c *Client) findEndpoint(address string) *endpoint {
+	value, _ := c.endpoints.Load(address)
+	target, _ := value.(*endpoint)
+	return target
+}
+
+func (c *Client) getOrCreateEndpoint(address string) *endpoint {
+	if target := c.findEndpoint(address); target != nil {
+		return target
+	}
+	value, _ := c.endpoints.LoadOrStore(address, new(endpoint))
+	return value.(*endpoint)
+}
+
+// GetLoad returns the number of calls in flight to address.
+func (c *Client) GetLoad(address string) int {
+	if target := c.findEndpoint(address); target != nil {
+		return int(target.callCount.Load())
+	}
+	return 0
+}
+
+// IsSuspect reports whether address was marked and has not replied since. A mark never blocks a call.
+func (c *Client) IsSuspect(address string) bool {
+	target := c.findEndpoint(address)
+	if target == nil || !target.isSuspect.Load() {
+		return false
+	}
+	target.wasUsed.Store(true)
+	return true
+}
+
+// MarkSuspect marks address until a probe or any other call gets a reply from it.
+func (c *Client) MarkSuspect(address string) {
+	target := c.getOrCreateEndpoint(address)
+	target.wasUsed.Store(true)
+	if target.markSuspect() {
+		go func() {
+			for wait.Sleep(c.ctx, probeInterval) && target.continueProbing() {
+				// Probes do not count as use, so they stop when nobody asks about the address.
+				_ = c.probeEndpoint(c.ctx, target, address, probeTimeout)
+			}
+		}()
+	}
+}
+
+// Probe checks that a node on address replies within timeout.
+func (c *Client) Probe(ctx context.Context, address string, timeout time.Duration) error {
+	return c.probeEndpoint(ctx, c.getOrCreateEndpoint(address), address, timeout)
+}
+
+func (c *Client) probeEndpoint(ctx context.Context, target *endpoint, address string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	call := outgoingCall{methodID: probeMethod.ID, peer: Peer{Address: address}, response: new(struct{})}
+	if err := c.sendCall(ctx, target, &call); err != nil {
+		return classifyFailure(ctx, probeMethod.Name, address, err)
+	}
+	call.replyBody.Release()
+	return nil
+}
+
+// DialStream opens a raw stream to the StreamListener of the node on address.
+func (c *Client) DialStream(ctx context.Context, address string) (net.Conn, error) {
+	stream, err := c.dialConnection(ctx, address, true)
+	if err != nil {
+		return nil, classifyFailure(ctx, openStreamMethod.Name, address, err)
+	}
+	return stream, nil
+}
+
+func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {
+	if c.ctx.Err() != nil {
+		return errcode.Unavailable.Errorf("call %s on %s: the client is closed", call.methodName, call.peer.Address)
+	}
+	target := c.getOrCreateEndpoint(call.peer.Address)
+	target.wasUsed.Store(true)
+	target.callCount.Add(1)
+	defer target.callCount.Add(-1)
+	err := c.sendCall(ctx, target, call)
+	if err == nil {
+		return call.replyErr
+	}
+	if err = classifyFailure(ctx, call.methodName, call.peer.Address, err); errors.Is(err, errcode.Unreachable) {
+		c.MarkSuspect(call.peer.Address)
+	}
+	return err
+}
+
+// sendCall returns nil if call received a reply, which may be an error reply.
+func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingCall) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if pooled := target.takeConnection(c.config.getSigningKeyID()); pooled != nil {
+		err := target.exchangeFrames(ctx, pooled, call)
+		if _, isLocal := errors.AsType[*sendError](err); err == nil || isLocal || call.hasReplyStarted || ctx.Err() != nil {
+			return err
+		}
+		// The peer restarted or evicted the connection. The rest of the pool has been idle for longer.
+		target.closeIdle()
+	}
+	dialed, err := c.dialConnection(ctx, call.peer.Address, false)
+	if err != nil {
+		return err
+	}
+	return target.exchangeFrames(ctx, dialed, call)
+}
+
+// classifyFailure gives a class to the error of a call that received no reply.
+func classifyFailure(ctx context.Context, methodName, address string, err error) error {
+	if local, isLocal := errors.AsType[*sendError](err); isLocal {
+		return local.error
+	}
+	if _, isClassified := errors.AsType[*errcode.Error](err); isClassified {
+		return err
+	}
+	contextErr := ctx.Err()
+	// A dial can observe the deadline before the timer of ctx fires.
+	if deadline, hasDeadline := ctx.Deadline(); contextErr == nil && hasDeadline && time.Until(deadline) <= 0 {
+		contextErr = context.DeadlineExceeded
+	}
+	if contextErr != nil {
+		return fmt.Errorf("%w: %w", errcode.Unavailable.Errorf("call %s on %s", methodName, address), contextErr)
+	}
+	return errcode.Unreachable.Errorf("call %s on %s: %v", methodName, address, err)
+}

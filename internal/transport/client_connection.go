@@ -1,0 +1,128 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+// dialTimeout bounds the TCP, TLS and authentication handshakes together.
+const dialTimeout = 5 * time.Second
+
+// outgoingCall holds the arguments and the results of one call.
+type outgoingCall struct {
+	methodID   uint8
+	methodName string
+	peer       Peer
+	request    any
+	body       Body
+
+	hasReplyStarted bool
+	// A complete reply sets either response and replyBody, or replyErr.
+	response  any
+	replyBody *buffer.Buffer
+	replyErr  error
+}
+
+type clientConnection struct {
+	connection
+	signingKeyID string
+	// isBroken means that a request was not sent completely.
+	isBroken bool
+	// isExpiring is guarded by the mutex of the pool.
+	isExpiring bool
+}
+
+func (c *Client) dialConnection(ctx context.Context, address string, isStream bool) (*clientConnection, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	stream, socket, err := dialSocket(ctx, address, c.config.TLS)
+	if err != nil {
+		return nil, err
+	}
+	dialed := &clientConnection{connection: newConnection(stream, socket), signingKeyID: c.config.getSigningKeyID()}
+	stopAbort := context.AfterFunc(ctx, dialed.abort)
+	err = dialed.authenticate(ctx, c.config)
+	if err == nil && isStream {
+		_, err = openStreamMethod.callOnConnection(ctx, dialed, nil)
+	}
+	if !stopAbort() || err != nil {
+		dialed.abort()
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	return dialed, nil
+}
+
+func dialSocket(ctx context.Context, address string, config *tls.Config) (stream, socket net.Conn, err error) {
+	if config == nil {
+		socket, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+		return socket, socket, err
+	}
+	if stream, err = (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address); err != nil {
+		return nil, nil, err
+	}
+	return stream, stream.(*tls.Conn).NetConn(), nil
+}
+
+// callOnConnection makes a call that is part of the handshake of dialed.
+func (m Method[Request, Response]) callOnConnection(ctx context.Context, dialed *clientConnection, request *Request) (*Response, error) {
+	response := new(Response)
+	call := outgoingCall{methodID: m.ID, request: request, response: response}
+	err := dialed.exchangeFrames(ctx, &call)
+	call.replyBody.Release()
+	return response, cmp.Or(err, call.replyErr)
+}
+
+// exchangeFrames returns nil if call received a complete reply.
+func (c *clientConnection) exchangeFrames(ctx context.Context, call *outgoingCall) error {
+	header := frameHeader{kind: kindRequest, methodID: call.methodID, target: call.peer.ID}
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		header.timeout = max(time.Until(deadline), time.Nanosecond)
+	}
+	err := c.writeFrame(header, call.request, call.body)
+	if _, isLocal := errors.AsType[*sendError](err); isLocal {
+		return err
+	}
+	// A server that refuses a large body replies and closes the connection, so a reply can follow a failed write.
+	c.isBroken = err != nil
+	return c.readReply(ctx, call)
+}
+
+func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) error {
+	header, err := c.readHeader()
+	if err != nil {
+		return err
+	}
+	call.hasReplyStarted = true
+	if header.kind == kindRequest || header.methodID != call.methodID || header.messageSize > maxMessageSize ||
+		header.kind == kindError && header.bodySize != 0 {
+		return fmt.Errorf("reply header %+v is invalid for method %d", header, call.methodID)
+	}
+	message, err := c.readBuffer(header.messageSize)
+	if err != nil {
+		return err
+	}
+	defer message.Release()
+	if header.kind == kindError {
+		call.replyErr = &errcode.Error{Code: errcode.Internal}
+		return messageDecoder.Unmarshal(message.Bytes, call.replyErr)
+	}
+	if err := messageDecoder.Unmarshal(message.Bytes, call.response); err != nil {
+		return err
+	}
+	if header.bodySize > 0 {
+		if err := admission.ReserveBuffer(ctx, header.bodySize); err != nil {
+			return err
+		}
+	}
+	call.replyBody, err = c.readBuffer(header.bodySize)
+	return err
+}

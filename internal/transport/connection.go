@@ -1,0 +1,152 @@
+package transport
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+)
+
+const (
+	// readBufferSize holds the header and the message of most frames. Larger reads bypass the buffer.
+	readBufferSize = 512
+	// progressSize is the number of bytes that a transfer must advance per progress timeout.
+	progressSize = 1 << 20
+)
+
+// connection reads and writes frames. One goroutine uses it at a time; any goroutine may call abort.
+type connection struct {
+	// Conn is socket, or the TLS connection on it.
+	net.Conn
+	socket net.Conn
+	// rawSocket is nil unless sendfile can write to the connection.
+	rawSocket syscall.RawConn
+	reader    *bufio.Reader
+	// pendingParts is a field because a local variable would be allocated for every writev.
+	pendingParts net.Buffers
+	// progressTimeout is zero on a client, where the context of the call bounds each transfer.
+	progressTimeout time.Duration
+	// receivedBytes counts the bytes since the read deadline was set.
+	receivedBytes int
+}
+
+// sendError is a failure of the sender's own message or file, not of the connection.
+type sendError struct {
+	error
+	// isPartial means that a part of the frame was sent, so the connection must be closed.
+	isPartial bool
+}
+
+func newConnection(stream, socket net.Conn) connection {
+	c := connection{Conn: stream, socket: socket, reader: bufio.NewReaderSize(stream, readBufferSize)}
+	if plain, isPlain := stream.(*net.TCPConn); isPlain {
+		// SyscallConn fails only on a nil connection.
+		c.rawSocket, _ = plain.SyscallConn()
+	}
+	return c
+}
+
+// abort closes the socket without a TLS alert, which could block.
+func (c *connection) abort() { _ = c.socket.Close() }
+
+func (c *connection) Read(destination []byte) (int, error) {
+	if c.progressTimeout != 0 && c.receivedBytes >= progressSize {
+		c.setReadTimeout(c.progressTimeout)
+	}
+	count, err := c.reader.Read(destination)
+	c.receivedBytes += count
+	return count, err
+}
+
+// setReadTimeout ignores the error of a closed connection, which the next read reports.
+func (c *connection) setReadTimeout(timeout time.Duration) {
+	c.receivedBytes = 0
+	_ = c.SetReadDeadline(time.Now().Add(timeout))
+}
+
+func (c *connection) extendWriteDeadline() {
+	if c.progressTimeout != 0 {
+		_ = c.SetWriteDeadline(time.Now().Add(c.progressTimeout))
+	}
+}
+
+// clearDeadlines prepares c for a protocol that sets its own deadlines.
+func (c *connection) clearDeadlines() {
+	c.progressTimeout = 0
+	_ = c.SetDeadline(time.Time{})
+}
+
+func (c *connection) readHeader() (frameHeader, error) {
+	encoded, err := c.reader.Peek(headerSize)
+	if err != nil {
+		return frameHeader{}, err
+	}
+	header, err := parseHeader((*[headerSize]byte)(encoded))
+	if err == nil {
+		_, err = c.reader.Discard(headerSize)
+	}
+	return header, err
+}
+
+func (c *connection) readBuffer(size int64) (*buffer.Buffer, error) {
+	contents := buffer.Get(int(size))
+	if _, err := io.ReadFull(c, contents.Bytes); err != nil {
+		contents.Release()
+		return nil, err
+	}
+	return contents, nil
+}
+
+// writeFrame sends one frame. It does not release body.
+func (c *connection) writeFrame(header frameHeader, message any, body Body) error {
+	encoder := encoderPool.Get().(*frameEncoder)
+	defer encoder.release()
+	if err := encoder.encodeFrame(header, message, body); err != nil {
+		return &sendError{error: err}
+	}
+	if file, isOSFile := body.Section.File.(syscall.Conn); isOSFile && c.rawSocket != nil && body.Section.Length >= minSendfileSize {
+		return c.writeWithSendfile(encoder.parts, file, body.Section)
+	}
+	if body.Section.Length > 0 {
+		contents, err := body.Section.Read()
+		if err != nil {
+			return newSectionError(body.Section, err, false)
+		}
+		defer contents.Release()
+		encoder.parts = append(encoder.parts, contents.Bytes)
+	}
+	return c.writeParts(encoder.parts)
+}
+
+// writeParts sends parts in one writev, unless they need more than one progress deadline.
+func (c *connection) writeParts(parts [][]byte) error {
+	if c.progressTimeout == 0 || sumLengths(parts) <= progressSize {
+		c.extendWriteDeadline()
+		c.pendingParts = parts
+		_, err := c.pendingParts.WriteTo(c.Conn)
+		c.pendingParts = nil
+		return err
+	}
+	for _, part := range parts {
+		for chunk := range slices.Chunk(part, progressSize) {
+			c.extendWriteDeadline()
+			if _, err := c.Write(chunk); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// CloseWrite lets net/http deliver an error response before it closes a connection with unread input.
+func (c *connection) CloseWrite() error {
+	if closer, isSupported := c.Conn.(interface{ CloseWrite() error }); isSupported {
+		return closer.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}

@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// maxIdleConnectionCount bounds the pool of one address.
+const maxIdleConnectionCount = 256
+
+// endpoint is a client's state for one address.
+type endpoint struct {
+	callCount atomic.Int64
+	isSuspect atomic.Bool
+	// wasUsed is cleared once per expiryInterval.
+	wasUsed atomic.Bool
+
+	mutex sync.Mutex
+	// idle is a stack, so the connections that a burst added stay unused and expire.
+	idle      []*clientConnection
+	isProbing bool
+	isClosed  bool
+}
+
+// takeConnection returns an idle connection, or nil. It discards those that authenticated with another
+// key than signingKeyID, because a key rotation is about to revoke them.
+func (e *endpoint) takeConnection(signingKeyID string) *clientConnection {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for index, pooled := range slices.Backward(e.idle) {
+		e.idle = slices.Delete(e.idle, index, index+1)
+		if pooled.signingKeyID == signingKeyID {
+			return pooled
+		}
+		pooled.abort()
+	}
+	return nil
+}
+
+func (e *endpoint) returnConnection(used *clientConnection) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.isClosed || len(e.idle) >= maxIdleConnectionCount {
+		used.abort()
+		return
+	}
+	used.isExpiring = false
+	e.idle = append(e.idle, used)
+}
+
+// exchangeFrames runs call on active, and then returns active to the pool or closes it.
+func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection, call *outgoingCall) error {
+	stopAbort := context.AfterFunc(ctx, active.abort)
+	err := active.exchangeFrames(ctx, call)
+	if stopAbort() && err == nil && !active.isBroken {
+		e.returnConnection(active)
+	} else {
+		active.abort()
+	}
+	if err == nil {
+		e.isSuspect.Store(false)
+	}
+	return err
+}
+
+// expireIdle closes the connections that have been idle since its last call, and reports whether the
+// address has been unused for as long.
+func (e *endpoint) expireIdle() (isUnused bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.idle = slices.DeleteFunc(e.idle, func(pooled *clientConnection) bool {
+		isExpired := pooled.isExpiring
+		if pooled.isExpiring = true; isExpired {
+			pooled.abort()
+		}
+		return isExpired
+	})
+	return !e.wasUsed.Swap(false) && e.callCount.Load() == 0
+}
+
+func (e *endpoint) closeIdle() {
+	e.mutex.Lock()
+	idle := e.idle
+	e.idle = nil
+	e.mutex.Unlock()
+	for _, pooled := range idle {
+		pooled.abort()
+	}
+}
+
+func (e *endpoint) close() {
+	e.mutex.Lock()
+	e.isClosed = true
+	e.mutex.Unlock()
+	e.closeIdle()
+}
+
+// markSuspect sets the mark, and reports whether the caller must start the one probe loop of e.
+func (e *endpoint) markSuspect() (mustProbe bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isSuspect.Store(true)
+	mustProbe, e.isProbing = !e.isProbing, true
+	return mustProbe
+}
+
+func (e *endpoint) continueProbing() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isProbing = e.isSuspect.Load() && !e.isClosed
+	return e.isProbing
+}

@@ -1,0 +1,128 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+const (
+	// frameMarker starts every frame. No HTTP request and no TLS record starts with it.
+	frameMarker = 0xB5
+	wireVersion = 1
+	headerSize  = 24
+
+	maxTimeout = math.MaxUint32 * time.Millisecond
+	// maxMessageSize bounds replies, and the requests of nodes and administrators.
+	maxMessageSize = 1 << 30
+	// maxClientMessageSize bounds all other requests.
+	maxClientMessageSize = 16 << 10
+	maxPooledEncoderSize = 64 << 10
+)
+
+type frameKind uint8
+
+const (
+	kindRequest frameKind = iota
+	kindResponse
+	kindError
+)
+
+// frameHeader precedes a CBOR message and a raw body. See docs/formats/wire.md.
+type frameHeader struct {
+	kind     frameKind
+	methodID uint8
+	// timeout is zero if the caller has no deadline.
+	timeout     time.Duration
+	target      clustermap.ServerID
+	messageSize int64
+	bodySize    int64
+}
+
+func (h frameHeader) appendTo(destination []byte) []byte {
+	milliseconds := (min(h.timeout, maxTimeout) + time.Millisecond - 1) / time.Millisecond
+	destination = append(destination, frameMarker, wireVersion, byte(h.kind), h.methodID)
+	destination = binary.LittleEndian.AppendUint32(destination, uint32(milliseconds))
+	destination = binary.LittleEndian.AppendUint64(destination, uint64(h.target))
+	destination = binary.LittleEndian.AppendUint32(destination, uint32(h.messageSize))
+	return binary.LittleEndian.AppendUint32(destination, uint32(h.bodySize))
+}
+
+func parseHeader(encoded *[headerSize]byte) (frameHeader, error) {
+	if encoded[0] != frameMarker || encoded[1] != wireVersion || frameKind(encoded[2]) > kindError {
+		return frameHeader{}, fmt.Errorf("frame prefix %x is not bellstore wire version %d", encoded[:3], wireVersion)
+	}
+	return frameHeader{
+		kind:        frameKind(encoded[2]),
+		methodID:    encoded[3],
+		timeout:     time.Duration(binary.LittleEndian.Uint32(encoded[4:])) * time.Millisecond,
+		target:      clustermap.ServerID(binary.LittleEndian.Uint64(encoded[8:])),
+		messageSize: int64(binary.LittleEndian.Uint32(encoded[16:])),
+		bodySize:    int64(binary.LittleEndian.Uint32(encoded[20:])),
+	}, nil
+}
+
+// frameEncoder is the pooled scratch space of one outgoing frame, so an idle connection holds none.
+type frameEncoder struct {
+	prefix bytes.Buffer
+	parts  [][]byte
+}
+
+var encoderPool = sync.Pool{New: func() any { return new(frameEncoder) }}
+
+// encodeFrame sets e.parts to all bytes of a frame that precede body.Section.
+func (e *frameEncoder) encodeFrame(header frameHeader, message any, body Body) error {
+	var placeholder [headerSize]byte
+	e.prefix.Write(placeholder[:])
+	if err := cbor.MarshalToBuffer(message, &e.prefix); err != nil {
+		return errcode.Internal.Errorf("encode %T: %v", message, err)
+	}
+	header.messageSize = int64(e.prefix.Len() - headerSize)
+	header.bodySize = sumLengths(body.Parts) + body.Section.Length
+	if header.messageSize > maxMessageSize || header.bodySize > math.MaxUint32 {
+		return errcode.TooLarge.Errorf("a message of %d bytes with a body of %d bytes exceeds the frame limit", header.messageSize, header.bodySize)
+	}
+	header.appendTo(e.prefix.Bytes()[:0])
+	e.parts = append(append(e.parts, e.prefix.Bytes()), body.Parts...)
+	return nil
+}
+
+func (e *frameEncoder) release() {
+	if e.prefix.Cap() <= maxPooledEncoderSize {
+		e.prefix.Reset()
+		clear(e.parts)
+		e.parts = e.parts[:0]
+		encoderPool.Put(e)
+	}
+}
+
+func sumLengths(parts [][]byte) (total int64) {
+	for _, part := range parts {
+		total += int64(len(part))
+	}
+	return total
+}
+
+// messageDecoder bounds element counts only by the message size. Strings may hold any bytes, as in Go.
+var messageDecoder = func() cbor.DecMode {
+	mode, err := cbor.DecOptions{MaxArrayElements: maxMessageSize, MaxMapPairs: maxMessageSize, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	if err != nil {
+		panic(err)
+	}
+	return mode
+}()
+
+func decodeMessage(encoded []byte, message any) error {
+	if err := messageDecoder.Unmarshal(encoded, message); err != nil {
+		return errcode.InvalidArgument.Errorf("decode %T: %v", message, err)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package transport
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"net/http"
+	"strings"
+
+	"github.com/bellhaven-photos/bellstore/internal/auth"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+// The transport's own methods.
+var (
+	probeMethod        = Method[struct{}, struct{}]{ID: 0, Name: "Probe", Scope: auth.ScopePublic}
+	presentTokenMethod = Method[string, struct{}]{ID: 252, Name: "PresentToken", Scope: auth.ScopePublic}
+	getChallengeMethod = Method[auth.Nonce, auth.Nonce]{ID: 253, Name: "GetChallenge", Scope: auth.ScopePublic}
+	proveKeyMethod     = Method[[]byte, []byte]{ID: 254, Name: "ProveKey", Scope: auth.ScopePublic}
+	openStreamMethod   = Method[struct{}, struct{}]{ID: 255, Name: "OpenStream", Scope: auth.ScopeNode}
+)
+
+// The tls-exporter channel binding of RFC 9266.
+const (
+	channelBindingLabel = "EXPORTER-Channel-Binding"
+	channelBindingSize  = 32
+)
+
+// identity is the result of a caller's authentication. The zero value is an anonymous caller.
+type identity struct {
+	credential auth.Credential
+	// err is reported only to operations that need credentials.
+	err error
+}
+
+func (c *connection) getChannelBinding() ([]byte, error) {
+	encrypted, isEncrypted := c.Conn.(*tls.Conn)
+	if !isEncrypted {
+		return nil, nil
+	}
+	state := encrypted.ConnectionState()
+	return state.ExportKeyingMaterial(channelBindingLabel, nil, channelBindingSize)
+}
+
+func (c *clientConnection) authenticate(ctx context.Context, config ClientConfig) (err error) {
+	if config.Keys != nil {
+		return c.proveKey(ctx, config.Keys)
+	}
+	if config.Token != "" {
+		_, err = presentTokenMethod.callOnConnection(ctx, c, &config.Token)
+	}
+	return err
+}
+
+func (c *clientConnection) proveKey(ctx context.Context, keys *auth.Keyring) error {
+	binding, err := c.getChannelBinding()
+	if err != nil {
+		return err
+	}
+	challenge := &auth.Challenge{ChannelBinding: binding}
+	rand.Read(challenge.ClientNonce[:])
+	serverNonce, err := getChallengeMethod.callOnConnection(ctx, c, &challenge.ClientNonce)
+	if err != nil {
+		return err
+	}
+	challenge.ServerNonce = *serverNonce
+	serverProof, err := proveKeyMethod.callOnConnection(ctx, c, new(keys.SignChallenge(challenge, auth.RoleClient)))
+	if err == nil {
+		_, err = keys.VerifyProof(challenge, auth.RoleServer, *serverProof)
+	}
+	return err
+}
+
+func (s *Server) handlePresentToken(_ context.Context, call *Call, token *string) (*struct{}, error) {
+	call.connection.identity = s.verifyToken(*token)
+	return &struct{}{}, nil
+}
+
+func (s *Server) handleGetChallenge(_ context.Context, call *Call, clientNonce *auth.Nonce) (*auth.Nonce, error) {
+	if s.config.Keys == nil {
+		return nil, errcode.Unauthorized.Errorf("the caller has a cluster key, but the node on %s has none; check --key-file", call.connection.LocalAddr())
+	}
+	binding, err := call.connection.getChannelBinding()
+	if err != nil {
+		return nil, err
+	}
+	challenge := &auth.Challenge{ClientNonce: *clientNonce, ChannelBinding: binding}
+	rand.Read(challenge.ServerNonce[:])
+	call.connection.challenge = challenge
+	return &challenge.ServerNonce, nil
+}
+
+// handleProveKey signs the challenge only after the caller has, so an anonymous caller obtains no proof.
+func (s *Server) handleProveKey(_ context.Context, call *Call, proof *[]byte) (*[]byte, error) {
+	challenge := call.connection.challenge
+	if call.connection.challenge = nil; challenge == nil {
+		return nil, errcode.Unauthorized.Errorf("ProveKey must follow GetChallenge")
+	}
+	credential, err := s.config.Keys.VerifyProof(challenge, auth.RoleClient, *proof)
+	if err != nil {
+		return nil, err
+	}
+	call.connection.identity = identity{credential: credential}
+	return new(s.config.Keys.SignChallenge(challenge, auth.RoleServer)), nil
+}
+
+func (s *Server) verifyToken(token string) (caller identity) {
+	if s.config.Keys != nil && token != "" {
+		caller.credential, caller.err = s.config.Keys.VerifyToken(token)
+	}
+	return caller
+}
+
+func (s *Server) allowsAnonymous(scope auth.Scope) bool {
+	return s.config.Keys == nil || scope == auth.ScopePublic || scope == auth.ScopeRead && !s.config.RequireReadToken
+}
+
+func (s *Server) authorizeCaller(caller identity, scope auth.Scope) error {
+	switch {
+	case s.allowsAnonymous(scope):
+		return nil
+	case caller.err != nil:
+		return caller.err
+	case caller.credential != auth.Credential{}:
+		return s.config.Keys.Authorize(caller.credential, scope)
+	case scope == auth.ScopeNode:
+		return errcode.Unauthorized.Errorf("the operation needs the cluster key; check --key-file")
+	}
+	return errcode.Unauthorized.Errorf("the operation needs a bearer token with scope %q", scope)
+}
+
+// AuthorizeHTTP returns errcode.Unauthorized unless request may perform an operation that needs scope.
+func (s *Server) AuthorizeHTTP(request *http.Request, scope auth.Scope) error {
+	if s.allowsAnonymous(scope) {
+		return nil
+	}
+	var caller identity
+	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		caller = s.verifyToken(strings.TrimSpace(token))
+	}
+	return s.authorizeCaller(caller, scope)
+}

@@ -1,0 +1,121 @@
+package transport
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
+)
+
+const (
+	// minSendfileSize is the section length below which pread and writev cost less than sendfile.
+	minSendfileSize = 16 << 10
+	// maxVectorCount is the kernel's IOV_MAX.
+	maxVectorCount = 1024
+)
+
+func newSectionError(section vfs.Section, cause error, isPartial bool) error {
+	code := errcode.Unavailable
+	if errors.Is(cause, io.EOF) || errors.Is(cause, unix.EIO) {
+		code = errcode.Corrupt
+	}
+	return &sendError{code.Errorf("read %d bytes at file offset %d: %v", section.Length, section.Offset, cause), isPartial}
+}
+
+// writeWithSendfile sends parts and then section. Control keeps the descriptor open without
+// serializing readers, so a concurrent Close either fails the frame before its first byte or is deferred.
+func (c *connection) writeWithSendfile(parts [][]byte, file syscall.Conn, section vfs.Section) error {
+	transfer := &fileTransfer{connection: c, parts: parts, section: section}
+	rawFile, err := file.SyscallConn()
+	if err == nil {
+		err = rawFile.Control(transfer.sendFrame)
+	}
+	if err != nil {
+		return newSectionError(section, err, false)
+	}
+	return transfer.err
+}
+
+// fileTransfer holds the unsent remainder of a frame.
+type fileTransfer struct {
+	connection     *connection
+	parts          [][]byte
+	section        vfs.Section
+	fileDescriptor int
+	// sentBytes counts the bytes since the write deadline was set.
+	sentBytes int
+	err       error
+}
+
+func (t *fileTransfer) sendFrame(fileDescriptor uintptr) {
+	t.fileDescriptor = int(fileDescriptor)
+	// After the header is sent, a short file could only be reported by closing the connection.
+	var status unix.Stat_t
+	if err := unix.Fstat(t.fileDescriptor, &status); err != nil || status.Size < t.section.Offset+t.section.Length {
+		t.err = newSectionError(t.section, cmp.Or(err, io.EOF), false)
+		return
+	}
+	t.connection.extendWriteDeadline()
+	if err := t.connection.rawSocket.Write(t.fillSocket); err != nil {
+		t.err = err
+	}
+}
+
+// fillSocket writes until the frame is complete or has failed. It returns false if the socket is full.
+func (t *fileTransfer) fillSocket(socketDescriptor uintptr) (isDone bool) {
+	for t.section.Length > 0 {
+		var err error
+		if len(t.parts) > 0 {
+			err = t.sendParts(int(socketDescriptor))
+		} else {
+			err = t.sendSection(int(socketDescriptor))
+		}
+		if errors.Is(err, unix.EAGAIN) {
+			return false
+		}
+		if err != nil && !errors.Is(err, unix.EINTR) {
+			t.err = err
+			break
+		}
+	}
+	return true
+}
+
+// sendParts uses MSG_MORE, so that the header shares a packet with the section.
+func (t *fileTransfer) sendParts(socketDescriptor int) error {
+	vectors := t.parts[:min(len(t.parts), maxVectorCount)]
+	count, err := unix.SendmsgBuffers(socketDescriptor, vectors, nil, nil, unix.MSG_MORE|unix.MSG_NOSIGNAL)
+	if err != nil {
+		return err
+	}
+	for len(t.parts) > 0 && count >= len(t.parts[0]) {
+		count -= len(t.parts[0])
+		t.parts = t.parts[1:]
+	}
+	if count > 0 {
+		t.parts[0] = t.parts[0][count:]
+	}
+	return nil
+}
+
+// sendSection passes an explicit offset, so the file position that all readers share is not used.
+func (t *fileTransfer) sendSection(socketDescriptor int) error {
+	count, err := unix.Sendfile(socketDescriptor, t.fileDescriptor, &t.section.Offset, int(t.section.Length))
+	if errors.Is(err, unix.EIO) || err == nil && count == 0 {
+		return newSectionError(t.section, cmp.Or(err, io.EOF), true)
+	}
+	if err != nil {
+		return err
+	}
+	t.section.Length -= int64(count)
+	if t.sentBytes += count; t.sentBytes >= progressSize {
+		t.sentBytes = 0
+		t.connection.extendWriteDeadline()
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// minNodeBodyLimit admits shard chunks, and the needle record of a photo of the default maximum size.
+	minNodeBodyLimit = 65 << 20
+	// defaultProgressTimeout bounds a handshake, a request header, and each progressSize bytes of a frame.
+	defaultProgressTimeout = 15 * time.Second
+	// idleTimeout exceeds the lifetime of a client's idle connection, so the client closes first.
+	idleTimeout       = 4 * expiryInterval
+	maxHTTPHeaderSize = 32 << 10
+	acceptRetryDelay  = 20 * time.Millisecond
+	drainPollInterval = 5 * time.Millisecond
+)
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	Security
+	// ID is zero on a master.
+	ID               clustermap.ServerID
+	RequireReadToken bool
+	// MaxBodySize bounds a request body. It defaults to 65 MiB, and is never lower for auth.ScopeNode methods.
+	MaxBodySize int64
+	Logger      *slog.Logger
+}
+
+// Server serves RPC, HTTP and raw streams on one listener.
+type Server struct {
+	config          ServerConfig
+	progressTimeout time.Duration
+	handlers        [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
+	connections     *connectionSet
+	// An upload holds its body while its replicas receive theirs. With one budget for both, servers
+	// that are full of uploads would wait for each other.
+	clientBodies *admission.Budget
+	nodeBodies   *semaphore.Weighted
+
+	listener       atomic.Pointer[net.Listener]
+	httpQueue      *connectionQueue
+	streamQueue    *connectionQueue
+	acceptsStreams atomic.Bool
+	// acceptCtx ends when Shutdown starts, and handlerCtx when it returns.
+	acceptCtx, handlerCtx         context.Context
+	stopAccepting, cancelHandlers context.CancelFunc
+}
+
+// NewServer returns a server that has only the transport's own methods.
+func NewServer(config ServerConfig) *Server {
+	config.MaxBodySize = cmp.Or(config.MaxBodySize, minNodeBodyLimit)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	budgetSize := admission.GetBudgetSize(config.MaxBodySize)
+	s := &Server{
+		config:          config,
+		progressTimeout: defaultProgressTimeout,
+		connections:     newConnectionSet(),
+		clientBodies:    admission.NewBudget(budgetSize),
+		nodeBodies:      semaphore.NewWeighted(budgetSize),
+	}
+	s.acceptCtx, s.stopAccepting = context.WithCancel(context.Background())
+	s.handlerCtx, s.cancelHandlers = context.WithCancel(context.Background())
+	s.httpQueue, s.streamQueue = newConnectionQueue(s), newConnectionQueue(s)
+	probeMethod.Handle(s, func(context.Context, *Call, *struct{}) (*struct{}, error) { return nil, nil })
+	presentTokenMethod.Handle(s, s.handlePresentToken)
+	getChallengeMethod.Handle(s, s.handleGetChallenge)
+	proveKeyMethod.Handle(s, s.handleProveKey)
+	openStreamMethod.Handle(s, s.handleOpenStream)
+	return s
+}
+
+// StreamListener returns the listener for the streams of Client.DialStream. Its caller owns the
+// accepted connections; Shutdown does not close them.
+func (s *Server) StreamListener() net.Listener {
+	s.acceptsStreams.Store(true)
+	return s.streamQueue
+}
+
+func (s *Server) handleOpenStream(_ context.Context, call *Call, _ *struct{}) (*struct{}, error) {
+	if !s.acceptsStreams.Load() {
+		return nil, errcode.Unavailable.Errorf("the node on %s accepts no streams", call.connection.LocalAddr())
+	}
+	call.connection.isStream = true
+	return &struct{}{}, nil
+}
+
+// Serve accepts connections until Shutdown, and then returns nil. It closes listener.
+func (s *Server) Serve(listener net.Listener, httpHandler http.Handler) error {
+	s.listener.Store(&listener)
+	defer listener.Close()
+	defer s.httpQueue.Close()
+	go s.serveHTTP(httpHandler)
+	for s.acceptCtx.Err() == nil {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.startConnection(socket)
+		case s.acceptCtx.Err() != nil:
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			// Files and outgoing connections can exhaust the descriptors below the connection limit.
+			s.config.Logger.Warn("accept failed", "error", err)
+			s.connections.evictConnection()
+			wait.Sleep(s.acceptCtx, acceptRetryDelay)
+		}
+	}
+	return nil
+}
+
+func (s *Server) startConnection(socket net.Conn) {
+	stream := socket
+	if s.config.TLS != nil {
+		stream = tls.Server(socket, s.config.TLS)
+	}
+	accepted := &serverConnection{connection: newConnection(stream, socket), server: s}
+	accepted.progressTimeout = s.progressTimeout
+	if !s.connections.addConnection(accepted) || s.acceptCtx.Err() != nil {
+		s.connections.closeConnection(accepted)
+		return
+	}
+	go accepted.serve()
+}
+
+func (s *Server) serveHTTP(handler http.Handler) {
+	if handler == nil {
+		handler = http.NotFoundHandler()
+	}
+	httpServer := &http.Server{
+		Handler: handler,
+		// Handlers that transfer photos or profiles extend the read and write deadlines.
+		ReadTimeout:    s.progressTimeout,
+		WriteTimeout:   idleTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHTTPHeaderSize,
+		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+		BaseContext:    func(net.Listener) context.Context { return s.handlerCtx },
+		ConnState:      s.connections.recordHTTPState,
+	}
+	// Serve fails only when the queue is closed.
+	_ = httpServer.Serve(s.httpQueue)
+}
+
+// Shutdown closes the listener and waits for the RPC and HTTP requests in flight. If ctx ends first,
+// it cancels them, closes their connections and returns the error of ctx.
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer s.cancelHandlers()
+	s.stopAccepting()
+	if listener := s.listener.Load(); listener != nil {
+		_ = (*listener).Close()
+	}
+	for s.connections.closeUpTo(stateIdle) > 0 {
+		if !wait.Sleep(ctx, drainPollInterval) {
+			s.connections.closeUpTo(stateNodeRequest)
+			return ctx.Err()
+		}
+	}
+	return nil
+}
