@@ -21,8 +21,9 @@ const (
 	DirectRead Class = iota
 	Reconstruction
 	Upload
-	// Gateway is an HTTP request that waits for other servers, or for another class on this server.
-	Gateway
+	// HTTPRead and HTTPWrite are requests that wait for other servers, or for another class on this one.
+	HTTPRead
+	HTTPWrite
 	Seal
 	Repair
 	Move
@@ -50,8 +51,9 @@ var classPolicies = [classCount]struct {
 }{
 	DirectRead:     {"direct read", 20, rate.Inf},
 	Reconstruction: {"reconstruction", 25, rate.Inf},
-	Upload:         {"upload", 20, rate.Inf},
-	Gateway:        {"gateway", 15, rate.Inf},
+	Upload:         {"upload", 15, rate.Inf},
+	HTTPRead:       {"HTTP read", 12, rate.Inf},
+	HTTPWrite:      {"HTTP write", 8, rate.Inf},
 	Seal:           {"seal", 6, 192 << 20},
 	Repair:         {"repair", 8, 192 << 20},
 	Move:           {"move", 4, 96 << 20},

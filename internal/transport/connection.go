@@ -2,7 +2,6 @@ package transport
 
 import (
 	"bufio"
-	"errors"
 	"io"
 	"net"
 	"slices"
@@ -16,7 +15,8 @@ const (
 	// readBufferSize holds the header and the message of most frames. Larger reads bypass the buffer.
 	readBufferSize = 512
 	// progressSize is the number of bytes that a transfer must advance per progress timeout.
-	progressSize = 1 << 20
+	progressSize  = 1 << 20
+	lingerTimeout = 2 * time.Second
 )
 
 // connection reads and writes frames. One goroutine uses it at a time; any goroutine may call abort.
@@ -143,10 +143,15 @@ func (c *connection) writeParts(parts [][]byte) error {
 	return nil
 }
 
-// CloseWrite lets net/http deliver an error response before it closes a connection with unread input.
+// CloseWrite is called by net/http before it closes a connection with an unread request body. Discarding
+// that body for lingerTimeout lets a client that reads only after it has written see the response.
 func (c *connection) CloseWrite() error {
 	if closer, isSupported := c.Conn.(interface{ CloseWrite() error }); isSupported {
-		return closer.CloseWrite()
+		if err := closer.CloseWrite(); err != nil {
+			return err
+		}
 	}
-	return errors.ErrUnsupported
+	c.setReadTimeout(lingerTimeout)
+	_, err := io.Copy(io.Discard, c.socket)
+	return err
 }

@@ -1,0 +1,153 @@
+// Package httpapi implements the public HTTP interface of servers and masters.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/auth"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/reader"
+)
+
+const (
+	photosPath    = "/v1/photos"
+	photoPath     = photosPath + "/{id}"
+	placementPath = photoPath + "/placement"
+	// storeTimeout bounds one call of the Store.
+	storeTimeout = 30 * time.Second
+)
+
+// Store reaches any photo of the cluster.
+type Store interface {
+	// Upload must not use content after it returns.
+	Upload(ctx context.Context, content []byte, contentType string) (photoid.ID, error)
+	// Read takes the caller's wall time in Unix nanoseconds, or zero.
+	Read(ctx context.Context, id photoid.ID, senderTime int64) (*reader.Photo, error)
+	Delete(ctx context.Context, id photoid.ID) error
+	Locate(ctx context.Context, id photoid.ID) (*reader.Placement, error)
+}
+
+// Config configures the photo API.
+type Config struct {
+	Store        Store
+	Authorize    func(*http.Request, auth.Scope) error
+	Admission    *admission.Controller
+	MaxPhotoSize int64
+	// CacheMaxAge is how long a cache may serve a photo, even a deleted one, without revalidation.
+	CacheMaxAge time.Duration
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+}
+
+type photoAPI struct {
+	Config
+	// Slow uploads and slow downloads have separate budgets, so neither can lock out the other.
+	uploadBudget, downloadBudget *admission.Budget
+	// photoHeaders holds the headers that all photo responses share. It is immutable.
+	photoHeaders http.Header
+	durations    *prometheus.HistogramVec
+	errorCounts  *prometheus.CounterVec
+}
+
+// Register adds the photo API to mux.
+func Register(mux *http.ServeMux, config Config) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	metrics := promauto.With(config.Metrics)
+	budgetSize := admission.GetBudgetSize(config.MaxPhotoSize)
+	api := &photoAPI{
+		Config:         config,
+		uploadBudget:   admission.NewBudget(budgetSize),
+		downloadBudget: admission.NewBudget(budgetSize),
+		photoHeaders:   buildPhotoHeaders(config),
+		durations: metrics.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "bellstore_http_request_duration_seconds",
+			Help:    "Duration of photo API requests, including the transfer.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 16),
+		}, []string{"operation"}),
+		errorCounts: metrics.NewCounterVec(prometheus.CounterOpts{
+			Name: "bellstore_http_errors_total",
+			Help: "Photo API requests that failed, by error class.",
+		}, []string{"operation", "code"}),
+	}
+	mux.Handle("POST "+photosPath, api.wrapHandler("upload", auth.ScopeWrite, api.handleUpload))
+	mux.Handle("GET "+photoPath, api.wrapHandler("read", auth.ScopeRead, withPhotoID(api.handleRead)))
+	mux.Handle("DELETE "+photoPath, api.wrapHandler("delete", auth.ScopeWrite, withPhotoID(api.handleDelete)))
+	mux.Handle("GET "+placementPath, api.wrapHandler("locate", auth.ScopeRead, withPhotoID(api.handleLocate)))
+	rejectOtherMethods(mux, photosPath, "POST")
+	rejectOtherMethods(mux, photoPath, "GET, HEAD, DELETE")
+	rejectOtherMethods(mux, placementPath, "GET, HEAD")
+}
+
+// wrapHandler adds authorization, metrics and error responses to handle, which must not fail after it has written.
+func (a *photoAPI) wrapHandler(operation string, scope auth.Scope, handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	duration := a.durations.WithLabelValues(operation)
+	return func(writer http.ResponseWriter, request *http.Request) {
+		defer prometheus.NewTimer(duration).ObserveDuration()
+		err := a.Authorize(request, scope)
+		if err == nil {
+			err = handle(writer, request)
+		}
+		if err == nil {
+			return
+		}
+		code := errcode.Classify(err)
+		if code == errcode.Internal {
+			a.Logger.Error("HTTP request failed", "operation", operation, "error", err)
+		}
+		a.errorCounts.WithLabelValues(operation, string(code)).Inc()
+		WriteError(writer, err)
+	}
+}
+
+func withPhotoID(handle func(http.ResponseWriter, *http.Request, photoid.ID) error) func(http.ResponseWriter, *http.Request) error {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		id, err := photoid.Parse(request.PathValue("id"))
+		if err != nil {
+			return err
+		}
+		return handle(writer, request, id)
+	}
+}
+
+// callStore runs call under admission. Transfers stay outside it, so a slow client holds no share.
+func (a *photoAPI) callStore(ctx context.Context, class admission.Class, call func(context.Context) error) error {
+	release, err := a.Admission.Admit(ctx, class, 0)
+	if err != nil {
+		return err
+	}
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return call(ctx)
+}
+
+func (a *photoAPI) handleDelete(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
+	err := a.callStore(request.Context(), admission.HTTPWrite, func(ctx context.Context) error {
+		return a.Store.Delete(ctx, id)
+	})
+	if err == nil {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
+
+func (a *photoAPI) handleLocate(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
+	var placement *reader.Placement
+	err := a.callStore(request.Context(), admission.HTTPRead, func(ctx context.Context) (err error) {
+		placement, err = a.Store.Locate(ctx, id)
+		return err
+	})
+	if err == nil {
+		WriteJSON(writer, http.StatusOK, placement)
+	}
+	return err
+}

@@ -1,0 +1,57 @@
+package httpapi
+
+import (
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/bellhaven-photos/bellstore/internal/auth"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+const maxConcurrentScrapeCount = 16
+
+// NewMux returns a mux with the routes that every node has. It adds the Go and process collectors to registry.
+func NewMux(registry *prometheus.Registry, isReady func() bool) *http.ServeMux {
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	for path, handler := range map[string]http.Handler{
+		"/healthz": newStatusHandler(func() bool { return true }),
+		"/readyz":  newStatusHandler(isReady),
+		"/metrics": promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapeCount}),
+	} {
+		mux.Handle("GET "+path, handler)
+		rejectOtherMethods(mux, path, "GET, HEAD")
+	}
+	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
+		// The path may hold a photo ID, so the message does not quote it.
+		WriteJSON(writer, http.StatusNotFound, errorResponse{"unknown_path", "this node has no such path; servers serve photos under " + photosPath})
+	})
+	return mux
+}
+
+func newStatusHandler(isReady func() bool) http.HandlerFunc {
+	return func(writer http.ResponseWriter, _ *http.Request) {
+		if !isReady() {
+			WriteError(writer, errcode.Unavailable.Errorf("the node has not caught up"))
+			return
+		}
+		WriteJSON(writer, http.StatusOK, map[string]string{"status": "ok"})
+	}
+}
+
+// RegisterProfiler adds /debug/pprof/ to mux, for callers with the admin scope.
+func RegisterProfiler(mux *http.ServeMux, authorize func(*http.Request, auth.Scope) error) {
+	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		mux.HandleFunc("GET /debug/pprof/"+name, func(writer http.ResponseWriter, request *http.Request) {
+			if err := authorize(request, auth.ScopeAdmin); err != nil {
+				WriteError(writer, err)
+				return
+			}
+			handler(writer, request)
+		})
+	}
+}

@@ -1,0 +1,57 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+const retryAfterSeconds = "1"
+
+type errorResponse struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// WriteJSON sends value as an uncacheable JSON response.
+func WriteJSON(writer http.ResponseWriter, status int, value any) {
+	header := writer.Header()
+	header.Set("Content-Type", "application/json")
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Content-Type-Options", "nosniff")
+	writer.WriteHeader(status)
+	// A write fails only if the client has disconnected.
+	_ = json.NewEncoder(writer).Encode(value)
+}
+
+// WriteError sends err with the status of its class. Classes that only steer routing become "unavailable".
+func WriteError(writer http.ResponseWriter, err error) {
+	code, status := errcode.Classify(err), http.StatusServiceUnavailable
+	switch code {
+	case errcode.InvalidArgument:
+		status = http.StatusBadRequest
+	case errcode.Unauthorized:
+		status = http.StatusUnauthorized
+		writer.Header().Set("WWW-Authenticate", `Bearer realm="bellstore"`)
+	case errcode.NotFound:
+		status = http.StatusNotFound
+	case errcode.TooLarge:
+		status = http.StatusRequestEntityTooLarge
+	case errcode.Overloaded, errcode.OutOfSpace, errcode.Internal:
+	default:
+		code = errcode.Unavailable
+	}
+	if status == http.StatusServiceUnavailable {
+		writer.Header().Set("Retry-After", retryAfterSeconds)
+	}
+	WriteJSON(writer, status, errorResponse{string(code), err.Error()})
+}
+
+// rejectOtherMethods answers the methods that no other pattern for path matches.
+func rejectOtherMethods(mux *http.ServeMux, path, allowedMethods string) {
+	mux.HandleFunc(path, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Allow", allowedMethods)
+		WriteJSON(writer, http.StatusMethodNotAllowed, errorResponse{"method_not_allowed", path + " allows only " + allowedMethods})
+	})
+}

@@ -1,0 +1,154 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"mime"
+	"mime/multipart"
+	"net/http"
+	"strings"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/needle"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+)
+
+const (
+	// maxMultipartOverhead bounds the boundaries, part headers and form fields around the file.
+	maxMultipartOverhead = 1 << 20
+	// curlDefaultType is what curl --data-binary and many HTTP libraries send when the caller sets no type.
+	curlDefaultType = "application/x-www-form-urlencoded"
+)
+
+type uploadResponse struct {
+	ID   string `json:"id"`
+	Size int    `json:"size"`
+}
+
+// upload is a photo that is being received.
+type upload struct {
+	maxSize     int64
+	reservation *admission.Reservation
+	content     *buffer.Buffer
+	contentType string
+}
+
+// handleUpload calls the Store only after the whole request has arrived, so an interrupted upload stores nothing.
+func (a *photoAPI) handleUpload(writer http.ResponseWriter, request *http.Request) error {
+	photo := &upload{maxSize: a.MaxPhotoSize, reservation: a.uploadBudget.NewReservation()}
+	defer photo.release()
+	if err := photo.readRequest(writer, request); err != nil {
+		return photo.classifyReadError(err)
+	}
+	var id photoid.ID
+	err := a.callStore(request.Context(), admission.HTTPWrite, func(ctx context.Context) (err error) {
+		id, err = a.Store.Upload(ctx, photo.content.Bytes, photo.contentType)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Location", photosPath+"/"+id.String())
+	WriteJSON(writer, http.StatusCreated, uploadResponse{ID: id.String(), Size: len(photo.content.Bytes)})
+	return nil
+}
+
+func (u *upload) release() {
+	u.content.Release()
+	u.reservation.Release()
+}
+
+func (u *upload) classifyReadError(err error) error {
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return errcode.TooLarge.Errorf("the upload exceeds the photo size limit of %d bytes", u.maxSize)
+	}
+	if errcode.Classify(err) == errcode.Internal {
+		return errcode.InvalidArgument.Errorf("the request body is incomplete or malformed: %v", err)
+	}
+	return err
+}
+
+func (u *upload) readRequest(writer http.ResponseWriter, request *http.Request) error {
+	contentType := request.Header.Get("Content-Type")
+	// readContent reports a malformed type.
+	mediaType, parameters, _ := mime.ParseMediaType(contentType)
+	isMultipart := mediaType == "multipart/form-data"
+	maxBodySize := u.maxSize
+	if isMultipart {
+		maxBodySize += maxMultipartOverhead
+	}
+	if request.ContentLength > maxBodySize {
+		return &http.MaxBytesError{Limit: maxBodySize}
+	}
+	// The additional byte detects an oversized photo of undeclared length.
+	bufferLimit := u.maxSize + 1
+	if request.ContentLength >= 0 {
+		bufferLimit = min(bufferLimit, request.ContentLength)
+	}
+	body := http.MaxBytesReader(writer, &progressReader{ReadCloser: request.Body, controller: http.NewResponseController(writer)}, maxBodySize)
+	if !isMultipart {
+		return u.readContent(body, bufferLimit, contentType)
+	}
+	if err := u.readMultipart(multipart.NewReader(body, parameters["boundary"]), bufferLimit); err != nil {
+		return err
+	}
+	_, err := io.Copy(io.Discard, body)
+	return err
+}
+
+func (u *upload) readMultipart(parts *multipart.Reader, bufferLimit int64) error {
+	for {
+		part, err := parts.NextPart()
+		isComplete := err == io.EOF //nolint:errorlint // NextPart reports a truncated body as a wrapped io.EOF.
+		switch {
+		case isComplete && u.content == nil:
+			return errcode.InvalidArgument.Errorf("the multipart body has no part with a filename")
+		case isComplete:
+			return nil
+		case err != nil:
+			return err
+		case part.FileName() == "":
+			continue
+		case u.content != nil:
+			return errcode.InvalidArgument.Errorf("the multipart body has more than one file; upload one photo per request")
+		}
+		if err := u.readContent(part, bufferLimit, part.Header.Get("Content-Type")); err != nil {
+			return err
+		}
+	}
+}
+
+func (u *upload) readContent(source io.Reader, bufferLimit int64, declaredType string) (err error) {
+	if u.contentType, err = parseContentType(declaredType); err != nil {
+		return err
+	}
+	u.content, err = u.reservation.ReadAtMost(source, bufferLimit)
+	switch {
+	case err != nil:
+		return err
+	case len(u.content.Bytes) == 0:
+		return errcode.InvalidArgument.Errorf("the photo is empty")
+	case int64(len(u.content.Bytes)) > u.maxSize:
+		return &http.MaxBytesError{Limit: u.maxSize}
+	case u.contentType == "":
+		u.contentType = http.DetectContentType(u.content.Bytes)
+	}
+	return nil
+}
+
+// parseContentType returns the type to store, or an empty string if it must be detected.
+func parseContentType(declaredType string) (string, error) {
+	mediaType, _, err := mime.ParseMediaType(declaredType)
+	switch {
+	case declaredType == "" || mediaType == curlDefaultType:
+		return "", nil
+	case len(declaredType) > needle.MaxContentTypeLength:
+		return "", errcode.InvalidArgument.Errorf("Content-Type has %d bytes; the limit is %d", len(declaredType), needle.MaxContentTypeLength)
+	case err != nil || !strings.Contains(mediaType, "/"):
+		return "", errcode.InvalidArgument.Errorf("Content-Type %q is not a media type, such as image/jpeg", declaredType)
+	}
+	return declaredType, nil
+}
