@@ -1,0 +1,119 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+const (
+	catchUpInterval = 100 * time.Millisecond
+	stateTimeout    = 500 * time.Millisecond
+	// leaderlessDelay gives the masters that have caught up time to elect a leader among themselves.
+	leaderlessDelay = 4 * electionTimeout
+)
+
+// catchUp is the state of the loop that decides when the master may vote.
+type catchUp struct {
+	*Node
+	lastLeaderTime time.Time
+	// targetIndex is the last index that a leader reported.
+	targetIndex uint64
+}
+
+func (n *Node) runCatchUp(ctx context.Context) error {
+	loop := catchUp{Node: n, lastLeaderTime: time.Now()}
+	for ticks := time.Tick(catchUpInterval); ; {
+		if n.IsCaughtUp() {
+			loop.lastLeaderTime, loop.targetIndex = time.Now(), 0
+		} else if err := loop.pollMasters(ctx); err != nil {
+			return err
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (c *catchUp) pollMasters(ctx context.Context) error {
+	addresses := mergeAddresses(c.config.Peers, c.listVoters())
+	states := c.getMasterStates(ctx, addresses)
+	isColdStart, hasAnyLog := true, false
+	for index, state := range states {
+		isColdStart = isColdStart && state != nil && !state.IsCaughtUp
+		switch {
+		case state == nil:
+		case state.Address != addresses[index]:
+			return fmt.Errorf("the master at %s advertises %s: list each master in --peers by its advertised address", addresses[index], state.Address)
+		case state.IsLeader:
+			c.followLeader(ctx, state)
+			return nil
+		case state.LastIndex > 0:
+			hasAnyLog = true
+		}
+	}
+	isLeaderless := isColdStart || time.Since(c.lastLeaderTime) > leaderlessDelay
+	c.gate.isLeaderless.Store(isLeaderless)
+	if isLeaderless && !hasAnyLog {
+		c.bootstrap()
+	}
+	return nil
+}
+
+func (c *catchUp) followLeader(ctx context.Context, leader *protocol.MasterState) {
+	c.lastLeaderTime = time.Now()
+	c.gate.isLeaderless.Store(false)
+	switch {
+	case !leader.IsCaughtUp:
+		// The leader has not committed its recovery yet.
+	case !slices.Contains(leader.Masters, c.config.Address):
+		c.requestJoin(ctx, leader.Address)
+	default:
+		// The target trails the leader by one poll, so that a busy log can be caught.
+		if c.targetIndex != 0 && c.getLeader() == leader.Address && c.raft.AppliedIndex() >= c.targetIndex {
+			c.gate.isCaughtUp.Store(true)
+		}
+		c.targetIndex = leader.LastIndex
+	}
+}
+
+// getMasterStates returns nil for each master that does not answer.
+func (n *Node) getMasterStates(ctx context.Context, addresses []string) []*protocol.MasterState {
+	states := make([]*protocol.MasterState, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() { states[index] = getMasterState(ctx, n.config.Client, address) })
+	}
+	calls.Wait()
+	return states
+}
+
+func getMasterState(ctx context.Context, client *transport.Client, address string) *protocol.MasterState {
+	ctx, cancel := context.WithTimeout(ctx, stateTimeout)
+	defer cancel()
+	state, err := protocol.GetMasterState.Call(ctx, client, transport.Peer{Address: address}, &protocol.Empty{})
+	if err != nil {
+		return nil
+	}
+	return state
+}
+
+func (n *Node) handleGetMasterState(context.Context, *transport.Call, *protocol.Empty) (*protocol.MasterState, error) {
+	return &protocol.MasterState{
+		Address:    n.config.Address,
+		IsLeader:   n.raft.State() == raft.Leader,
+		HasLeader:  n.getLeader() != "",
+		IsCaughtUp: n.gate.isCaughtUp.Load(),
+		LastIndex:  n.raft.LastIndex(),
+		Masters:    n.listVoters(),
+	}, nil
+}

@@ -1,0 +1,131 @@
+// Package masterlink is a server's side of the control plane: it sends heartbeats to the leader and
+// follows the map stream. Reads and deletes depend on neither.
+package masterlink
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// minHeartbeatGap merges a burst of changes into few heartbeats. A single change is sent at once.
+	minHeartbeatGap  = 20 * time.Millisecond
+	heartbeatTimeout = 10 * time.Second
+	// joinInterval is the heartbeat interval until the server has joined a cluster and is ready.
+	joinInterval = 100 * time.Millisecond
+)
+
+// Inventory is the server as its heartbeats describe it.
+type Inventory interface {
+	// DescribeServer returns a heartbeat without its sequence numbers and volume reports.
+	DescribeServer() *protocol.HeartbeatRequest
+	// ListVolumes returns every volume of which the server stores anything. It may repeat a volume.
+	ListVolumes() []clustermap.VolumeID
+	BuildReport(clustermap.VolumeID) protocol.VolumeReport
+	// JoinCluster persists the leader's cluster ID, or fails if the server belongs to another cluster.
+	JoinCluster(clustermap.ClusterID) error
+}
+
+// Reporter sends the heartbeats of one server.
+type Reporter struct {
+	masters *leaderclient.Client
+	logger  *slog.Logger
+	wakeUp  wait.Signal
+
+	mutex sync.Mutex
+	// changed holds every volume whose report may differ from the last one that was sent.
+	changed map[clustermap.VolumeID]struct{}
+
+	sequence             uint64
+	acknowledgedSequence uint64
+}
+
+// NewReporter returns a reporter that sends nothing before Run.
+func NewReporter(masters *leaderclient.Client, logger *slog.Logger) *Reporter {
+	return &Reporter{masters: masters, logger: logger, wakeUp: wait.NewSignal(), changed: map[clustermap.VolumeID]struct{}{}}
+}
+
+// MarkChanged schedules a heartbeat with the report of volume. It never blocks.
+func (r *Reporter) MarkChanged(volume clustermap.VolumeID) {
+	r.mutex.Lock()
+	r.changed[volume] = struct{}{}
+	r.mutex.Unlock()
+	r.wakeUp.Notify()
+}
+
+// Run sends heartbeats until ctx ends.
+func (r *Reporter) Run(ctx context.Context, inventory Inventory) {
+	for wasFailing := false; ctx.Err() == nil; {
+		request := r.buildRequest(inventory)
+		startTime := time.Now()
+		err := r.sendRequest(ctx, inventory, request)
+		if isFailing := err != nil && ctx.Err() == nil; isFailing != wasFailing {
+			r.logTransition(err)
+			wasFailing = isFailing
+		}
+		if err != nil || request.Cluster == 0 || !request.IsReady {
+			wait.Sleep(ctx, joinInterval)
+			continue
+		}
+		// A busy leader answers slowly, and so gets fewer and larger heartbeats.
+		gap := min(max(minHeartbeatGap, time.Since(startTime)), protocol.HeartbeatInterval)
+		wait.Sleep(ctx, gap)
+		r.wakeUp.Wait(ctx, protocol.HeartbeatInterval-gap)
+	}
+}
+
+func (r *Reporter) logTransition(err error) {
+	if err != nil {
+		r.logger.Warn("heartbeats fail; reads and deletes continue", "error", err)
+	} else {
+		r.logger.Info("heartbeats succeed again")
+	}
+}
+
+func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest {
+	r.mutex.Lock()
+	volumes := r.changed
+	r.changed = map[clustermap.VolumeID]struct{}{}
+	r.mutex.Unlock()
+	if r.acknowledgedSequence == 0 {
+		for _, volume := range inventory.ListVolumes() {
+			volumes[volume] = struct{}{}
+		}
+	}
+	r.sequence++
+	request := inventory.DescribeServer()
+	request.Sequence, request.BaseSequence = r.sequence, r.acknowledgedSequence
+	for volume := range volumes {
+		request.Volumes = append(request.Volumes, inventory.BuildReport(volume))
+	}
+	return request
+}
+
+func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request *protocol.HeartbeatRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	response, err := leaderclient.Call(ctx, r.masters, protocol.Heartbeat, request)
+	if err != nil {
+		for _, report := range request.Volumes {
+			r.MarkChanged(report.Volume)
+		}
+		return err
+	}
+	r.masters.AddAddresses(response.Masters)
+	r.acknowledgedSequence = request.Sequence
+	if response.NeedsInventory {
+		r.acknowledgedSequence = 0
+		r.wakeUp.Notify()
+	}
+	if response.Cluster == 0 {
+		return nil
+	}
+	return inventory.JoinCluster(response.Cluster)
+}
