@@ -1,0 +1,157 @@
+// Package needleindex defines the sorted index of a sealed volume. The pages stay on disk and only
+// their fence keys are on the heap, so a lookup reads one page. See docs/formats/index.md.
+package needleindex
+
+import (
+	"encoding/binary"
+	"io"
+	"slices"
+	"sort"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+)
+
+// A page is: entries, zero padding, CRC-32C. An entry is: key (4 bytes), cookie (8), content
+// checksum (4), offset (8), record size (4). Integers are big-endian.
+const (
+	// PageSize is the length of a page in bytes.
+	PageSize = 4096
+
+	entrySize      = 28
+	checksumOffset = PageSize - checksum.Size
+	entriesPerPage = checksumOffset / entrySize
+)
+
+// Entry locates a needle record in the data shard that its key names.
+type Entry struct {
+	ID         photoid.ID
+	Offset     int64
+	RecordSize uint32
+}
+
+// Summary is the part of an index that stays in memory.
+type Summary struct {
+	EntryCount int `cbor:"1,keyasint"`
+	// Checksum is the CRC-32C of all entries. It seeds the page checksums, so a page of another index
+	// fails verification.
+	Checksum uint32 `cbor:"2,keyasint"`
+	// FenceKeys holds the first key of each page.
+	FenceKeys []photoid.Key `cbor:"3,keyasint,omitempty"`
+}
+
+// Encode returns the index of entries, which must be sorted by photoid.Compare.
+func Encode(entries []Entry) (summary Summary, pages []byte) {
+	summary.EntryCount = len(entries)
+	pages = make([]byte, countPages(len(entries))*PageSize)
+	for pageEntries := range slices.Chunk(entries, entriesPerPage) {
+		page := pages[summary.Size():]
+		for entryIndex, entry := range pageEntries {
+			encodeEntry(page[entryIndex*entrySize:], entry)
+		}
+		summary.Checksum = checksum.Update(summary.Checksum, page[:len(pageEntries)*entrySize])
+		summary.FenceKeys = append(summary.FenceKeys, pageEntries[0].ID.Key)
+	}
+	for pageIndex := range summary.FenceKeys {
+		page := pages[pageIndex*PageSize:]
+		binary.BigEndian.PutUint32(page[checksumOffset:], summary.computePageChecksum(page, pageIndex))
+	}
+	return summary, pages
+}
+
+// Size returns the length of all pages in bytes.
+func (s *Summary) Size() int64 { return int64(len(s.FenceKeys)) * PageSize }
+
+// IsValid reports whether the fence keys are sorted and match the entry count.
+func (s *Summary) IsValid() bool {
+	return s.EntryCount >= 0 && len(s.FenceKeys) == countPages(s.EntryCount) && slices.IsSorted(s.FenceKeys)
+}
+
+func (s *Summary) computePageChecksum(page []byte, pageIndex int) uint32 {
+	return checksum.Update(s.Checksum+uint32(pageIndex), page[:checksumOffset])
+}
+
+func countPages(entryCount int) int { return (entryCount + entriesPerPage - 1) / entriesPerPage }
+
+// Reader reads the index of one volume. It is safe for concurrent use.
+type Reader struct {
+	Volume  clustermap.VolumeID
+	Summary Summary
+	Pages   io.ReaderAt
+}
+
+// Find returns the entry of id. A damaged page is errcode.Corrupt.
+func (r *Reader) Find(id photoid.ID) (entry Entry, found bool, err error) {
+	page := buffer.Get(PageSize)
+	defer page.Release()
+	fenceKeys := r.Summary.FenceKeys
+	pageIndex := sort.Search(len(fenceKeys), func(index int) bool { return fenceKeys[index] > id.Key }) - 1
+	// Keys can repeat, so an ID that sorts before the first entry of its page may be in an earlier page.
+	for ; pageIndex >= 0; pageIndex-- {
+		entryCount, err := r.readPage(page.Bytes, pageIndex)
+		if err != nil {
+			return Entry{}, false, err
+		}
+		entryIndex, found := sort.Find(entryCount, func(index int) int {
+			return photoid.Compare(id, r.decodeEntry(page.Bytes, index).ID)
+		})
+		if found {
+			return r.decodeEntry(page.Bytes, entryIndex), true, nil
+		}
+		if entryIndex > 0 {
+			break
+		}
+	}
+	return Entry{}, false, nil
+}
+
+// ListEntries returns all entries in order. A damaged page is errcode.Corrupt.
+func (r *Reader) ListEntries() ([]Entry, error) {
+	page := make([]byte, PageSize)
+	entries := make([]Entry, 0, r.Summary.EntryCount)
+	for pageIndex := range r.Summary.FenceKeys {
+		entryCount, err := r.readPage(page, pageIndex)
+		if err != nil {
+			return nil, err
+		}
+		for entryIndex := range entryCount {
+			entries = append(entries, r.decodeEntry(page, entryIndex))
+		}
+	}
+	return entries, nil
+}
+
+func (r *Reader) readPage(page []byte, pageIndex int) (entryCount int, err error) {
+	if _, err := r.Pages.ReadAt(page, int64(pageIndex)*PageSize); err != nil {
+		return 0, err
+	}
+	if r.Summary.computePageChecksum(page, pageIndex) != binary.BigEndian.Uint32(page[checksumOffset:]) {
+		return 0, errcode.Corrupt.Errorf("index page %d of volume %s fails its checksum", pageIndex, r.Volume)
+	}
+	return min(entriesPerPage, r.Summary.EntryCount-pageIndex*entriesPerPage), nil
+}
+
+func encodeEntry(encoded []byte, entry Entry) {
+	binary.BigEndian.PutUint32(encoded, uint32(entry.ID.Key))
+	binary.BigEndian.PutUint64(encoded[4:], entry.ID.Cookie)
+	binary.BigEndian.PutUint32(encoded[12:], entry.ID.Checksum)
+	binary.BigEndian.PutUint64(encoded[16:], uint64(entry.Offset))
+	binary.BigEndian.PutUint32(encoded[24:], entry.RecordSize)
+}
+
+func (r *Reader) decodeEntry(page []byte, entryIndex int) Entry {
+	encoded := page[entryIndex*entrySize:][:entrySize]
+	return Entry{
+		ID: photoid.ID{
+			Volume:   r.Volume,
+			Key:      photoid.Key(binary.BigEndian.Uint32(encoded)),
+			Cookie:   binary.BigEndian.Uint64(encoded[4:]),
+			Checksum: binary.BigEndian.Uint32(encoded[12:]),
+		},
+		Offset:     int64(binary.BigEndian.Uint64(encoded[16:])),
+		RecordSize: binary.BigEndian.Uint32(encoded[24:]),
+	}
+}
