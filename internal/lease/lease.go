@@ -1,0 +1,35 @@
+// Package lease holds the decisions of the sync, lease and delete protocol (docs/deletes.md).
+//
+// Its two state machines, Member and Deletion, do no I/O, read no clock and are deterministic.
+// Neither is safe for concurrent use.
+package lease
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
+
+const (
+	// Duration is the time after which a grant has expired on every clock.
+	Duration = 2 * time.Second
+	// Margin is subtracted by the holder of a grant, to allow for clock drift and skew.
+	Margin = 250 * time.Millisecond
+	// PollTimeout is the time after which the caller must fail an unanswered poll.
+	PollTimeout = time.Second
+
+	grantLifetime = Duration - Margin
+)
+
+// Instant is a reading of one process's monotonic clock. It is never negative.
+type Instant = time.Duration
+
+// slotSet has bit i set if it holds slot i. The two holders of a moving slot count once.
+type slotSet uint16
+
+func (s *slotSet) addSlot(slot int) { *s |= 1 << slot }
+
+func (s slotSet) countSlots() int { return bits.OnesCount16(uint16(s)) }
+
+func (s slotSet) isQuorum() bool { return s.countSlots() >= clustermap.QuorumSize }

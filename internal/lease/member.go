@@ -1,0 +1,174 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+)
+
+// Member is the protocol state of one server process, for all of its volumes.
+//
+// The routes and tombstones of every received message are handled first, in three steps: PlanUpdate,
+// a durable write of its result, and ObserveJournal. Member therefore only sees durable state.
+type Member struct {
+	id         clustermap.ServerID
+	bootID     clustermap.BootID
+	buildRoute func(*clustermap.Placement) *clustermap.Route
+
+	volumes map[clustermap.VolumeID]*volume
+	peers   map[clustermap.ServerID]*peer
+	// nextSequence numbers the polls to all peers. It orders polls and reads without a clock.
+	nextSequence uint64
+	actions      Actions
+}
+
+// Actions lists what the caller must do after an event. Entries may repeat.
+type Actions struct {
+	// PollPeers may have a poll due earlier than StartPoll last said.
+	PollPeers []clustermap.ServerID
+	// WakeReads names the volumes for which the result of CheckRead may have changed.
+	WakeReads []clustermap.VolumeID
+	// ReportVolumes have a new epoch, lease epoch or tombstone.
+	ReportVolumes []clustermap.VolumeID
+	// MarkIntact names the damaged journals that have caught up.
+	MarkIntact []clustermap.VolumeID
+}
+
+// Status describes a server's membership of one volume.
+type Status struct {
+	// Placement is nil if the server has no journal. It may have other members only.
+	Placement  *clustermap.Placement
+	IsCaughtUp bool
+	// LeaseEpoch is the highest epoch under which the process has had a lease.
+	LeaseEpoch   clustermap.Epoch
+	DeletedBytes int64
+}
+
+// NewMember returns a member with no volumes. buildRoute adds addresses to an outgoing placement.
+func NewMember(id clustermap.ServerID, bootID clustermap.BootID, buildRoute func(*clustermap.Placement) *clustermap.Route) *Member {
+	return &Member{
+		id: id, bootID: bootID, buildRoute: buildRoute, nextSequence: 1,
+		volumes: map[clustermap.VolumeID]*volume{},
+		peers:   map[clustermap.ServerID]*peer{},
+	}
+}
+
+// TakeActions returns and clears the actions of the preceding events.
+func (m *Member) TakeActions() Actions {
+	actions := m.actions
+	m.actions = Actions{}
+	return actions
+}
+
+// GetStatus returns the status of a volume.
+func (m *Member) GetStatus(id clustermap.VolumeID) Status {
+	v := m.volumes[id]
+	if v == nil || v.Condition == tombstone.Dropped {
+		return Status{}
+	}
+	return Status{Placement: v.Placement, IsCaughtUp: v.isCaughtUp, LeaseEpoch: v.leaseEpoch, DeletedBytes: v.Log.DeletedBytes}
+}
+
+// IsCaughtUp reports whether the server has caught up on every volume of which it is a member.
+func (m *Member) IsCaughtUp() bool {
+	for _, v := range m.volumes {
+		if v.isMember && !v.isCaughtUp {
+			return false
+		}
+	}
+	return true
+}
+
+// PlanUpdate returns what the server must persist of a received placement, which may be nil, and tombstones.
+func (m *Member) PlanUpdate(id clustermap.VolumeID, placement *clustermap.Placement, tombstones []tombstone.Tombstone) tombstone.Update {
+	if m.GetStatus(id).Placement == nil && (placement == nil || !placement.HasMember(m.id)) {
+		return tombstone.Update{}
+	}
+	return tombstone.Update{Placement: placement, Tombstones: tombstones}
+}
+
+// LoadJournal adds a journal that was read at start. Its placement is not sent until a peer lacks it.
+func (m *Member) LoadJournal(state tombstone.State) { m.updateVolume(state, false) }
+
+// ObserveJournal records the state of a journal after a write. States must be passed in order.
+func (m *Member) ObserveJournal(state tombstone.State) { m.updateVolume(state, true) }
+
+func (m *Member) updateVolume(state tombstone.State, sendsRoute bool) {
+	if state.Placement == nil {
+		return
+	}
+	id := state.Placement.Volume
+	v := m.volumes[id]
+	if v == nil {
+		v = &volume{id: id}
+		m.volumes[id] = v
+	}
+	isNewEpoch := v.Placement == nil || v.Placement.Epoch != state.Placement.Epoch
+	digest := computeDigest(state)
+	if digest != v.digest || state.Condition != v.Condition {
+		m.actions.ReportVolumes = append(m.actions.ReportVolumes, id)
+	}
+	v.State, v.digest = state, digest
+	if isNewEpoch {
+		m.enterEpoch(v, sendsRoute)
+	}
+}
+
+// enterEpoch replaces the links of v, so grants of different epochs never mix. A lease of the
+// previous epoch stays valid until it expires.
+func (m *Member) enterEpoch(v *volume, sendsRoute bool) {
+	for _, old := range v.links {
+		old.peer.links = slices.DeleteFunc(old.peer.links, func(l *link) bool { return l == old })
+	}
+	v.links = nil
+	slot, isMember := v.Placement.FindSlot(m.id)
+	if isMember != v.isMember || slot != v.slot {
+		v.slot, v.isMember, v.isCaughtUp, v.leaseExpiry = slot, isMember, false, 0
+		v.joinSequence = m.nextSequence
+		m.wakeReads(v)
+	}
+	if !isMember {
+		return
+	}
+	for peerSlot, id := range v.Placement.Holders() {
+		if id == m.id {
+			continue
+		}
+		if m.peers[id] == nil {
+			m.peers[id] = &peer{id: id}
+		}
+		l := &link{volume: v, peer: m.peers[id], slot: peerSlot, firstSequence: m.nextSequence, needsRoute: sendsRoute}
+		v.links = append(v.links, l)
+		l.peer.links = append(l.peer.links, l)
+		m.requestQuery(l)
+	}
+}
+
+// requestQuery makes the next poll of the link's peer due at once, and include the link's volume.
+func (m *Member) requestQuery(l *link) {
+	if l.priority != urgentQuery {
+		l.priority = urgentQuery
+		m.actions.PollPeers = append(m.actions.PollPeers, l.peer.id)
+	}
+}
+
+// getNewerRoute returns the route of v if it is newer than epoch. v may be nil.
+func (m *Member) getNewerRoute(v *volume, epoch clustermap.Epoch) *clustermap.Route {
+	if v == nil || !v.Placement.Epoch.IsAfter(epoch) {
+		return nil
+	}
+	return m.buildRoute(v.Placement)
+}
+
+// ConfirmTombstone answers one round of a delete, after the request's route and tombstone are persisted.
+func (m *Member) ConfirmTombstone(request *protocol.TombstoneRequest, now Instant) *protocol.TombstoneResponse {
+	v := m.volumes[request.ID.Volume]
+	response := &protocol.TombstoneResponse{BootID: m.bootID, Route: m.getNewerRoute(v, request.Route.Placement.Epoch)}
+	if v != nil && v.isCaughtUp {
+		response.Epoch = v.Placement.Epoch
+		response.HaveOlderLeasesExpired = v.hasLeasedEpoch() && now >= v.leaseEpochStart+Duration
+	}
+	return response
+}

@@ -1,0 +1,175 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+const (
+	activePollInterval  = Duration / 3
+	activeRetryInterval = 200 * time.Millisecond
+	idlePollInterval    = 30 * time.Second
+	maxQueriesPerPoll   = 256
+)
+
+// peer is another server that shares, or once shared, a volume with this one.
+type peer struct {
+	id     clustermap.ServerID
+	bootID clustermap.BootID
+	links  []*link
+	// refreshTime is the start of the last poll that renewed, or led to a query of, every link.
+	refreshTime    Instant
+	activityExpiry Instant
+	isPolling      bool
+	// isFailing is set if the last poll failed, at failureTime, and the peer has been silent since.
+	isFailing   bool
+	failureTime Instant
+}
+
+// Poll is a poll in flight. It ends with one call of FinishPoll or FailPoll.
+type Poll struct {
+	// Request lacks the address of Sender, which the caller adds.
+	Request *protocol.SyncRequest
+
+	peer      *peer
+	sequence  uint64
+	startTime Instant
+	queried   []*link
+}
+
+func (p *peer) computeDigest() (digest uint64) {
+	for _, l := range p.links {
+		digest += l.volume.digest
+	}
+	return digest
+}
+
+// selectInterval returns activeInterval if a shared volume was read lately or awaits its epoch's first lease.
+func (p *peer) selectInterval(activeInterval time.Duration, now Instant) time.Duration {
+	if now < p.activityExpiry || slices.ContainsFunc(p.links, func(l *link) bool { return !l.volume.hasLeasedEpoch() }) {
+		return activeInterval
+	}
+	return idlePollInterval
+}
+
+func (p *peer) getRefreshDueTime(now Instant) Instant {
+	return p.refreshTime + p.selectInterval(activePollInterval, now)
+}
+
+func (p *peer) getDueTime(now Instant) Instant {
+	switch {
+	case p.isPolling || len(p.links) == 0:
+		return now + idlePollInterval
+	case p.isFailing:
+		return p.failureTime + p.selectInterval(activeRetryInterval, now)
+	case slices.ContainsFunc(p.links, func(l *link) bool { return l.priority != noQuery }):
+		return now
+	}
+	return p.getRefreshDueTime(now)
+}
+
+// StartPoll returns the poll to send to a peer that Actions.PollPeers has named. If none is due, it
+// returns nil and the time of the next one. The caller calls it again after each poll has ended.
+func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant) {
+	p := m.peers[id]
+	if dueTime := p.getDueTime(now); dueTime > now {
+		return nil, dueTime
+	}
+	request := &protocol.SyncRequest{Sender: clustermap.Server{ID: m.id}, BootID: m.bootID, Digest: p.computeDigest()}
+	poll := &Poll{Request: request, peer: p, sequence: m.nextSequence, startTime: now}
+	m.nextSequence++
+	p.isPolling = true
+	for _, priority := range [...]queryPriority{urgentQuery, backgroundQuery} {
+		for _, l := range p.links {
+			if l.priority == priority && len(poll.queried) < maxQueriesPerPoll {
+				l.priority = noQuery
+				poll.queried = append(poll.queried, l)
+				request.Queries = append(request.Queries, m.buildQuery(l))
+			}
+		}
+	}
+	return poll, now
+}
+
+func (m *Member) buildQuery(l *link) protocol.JournalQuery {
+	v := l.volume
+	query := protocol.JournalQuery{
+		Volume: v.id, Epoch: v.Placement.Epoch, IsCaughtUp: v.isCaughtUp,
+		TombstoneCount: uint32(len(v.Log.Entries)), PrefixDigests: v.Log.ListPrefixDigests(), Cursor: l.cursor,
+	}
+	if l.needsRoute {
+		query.Route = m.buildRoute(v.Placement)
+	}
+	return query
+}
+
+// FailPoll ends a poll that got an error or no reply.
+func (m *Member) FailPoll(poll *Poll, now Instant) {
+	p := poll.peer
+	p.isPolling, p.isFailing, p.failureTime = false, true, now
+	for _, l := range poll.queried {
+		l.queueQuery()
+	}
+	for _, l := range p.links {
+		m.wakeReads(l.volume)
+	}
+}
+
+func (l *link) queueQuery() { l.priority = max(l.priority, backgroundQuery) }
+
+// FinishPoll ends a poll with its response. The caller has persisted each delta or removed it.
+func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Instant) {
+	p := poll.peer
+	p.isPolling, p.isFailing = false, false
+	received := grant{sequence: poll.sequence, expiry: poll.startTime + grantLifetime, wallTime: response.WallTime}
+	if response.GrantsAll {
+		p.refreshTime = poll.startTime
+		for _, l := range p.links {
+			if l.firstSequence <= poll.sequence {
+				m.applyDelta(l, &protocol.JournalDelta{Epoch: l.volume.Placement.Epoch, Cursor: l.cursor, IsCaughtUp: true}, received, now)
+			}
+		}
+		return
+	}
+	for index := range response.Deltas {
+		delta := &response.Deltas[index]
+		if l := m.volumes[delta.Volume].findLink(p.id); l != nil && l.volume.joinSequence <= poll.sequence {
+			m.applyDelta(l, delta, received, now)
+		}
+	}
+	// The digest does not say which volume differs, so all are queried, but only once per interval.
+	if poll.startTime >= p.getRefreshDueTime(poll.startTime) {
+		p.refreshTime = poll.startTime
+		for _, l := range p.links {
+			if l.grant.sequence != poll.sequence {
+				l.queueQuery()
+			}
+		}
+	}
+}
+
+func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, received grant, now Instant) {
+	v := l.volume
+	if delta.Epoch != v.Placement.Epoch {
+		// A peer that was sent the route and could not persist it is not asked again at once.
+		if !l.needsRoute {
+			l.needsRoute = true
+			m.requestQuery(l)
+		}
+		return
+	}
+	l.needsRoute, l.cursor, l.isPeerCaughtUp = false, delta.Cursor, delta.IsCaughtUp
+	if delta.IsTruncated {
+		l.queueQuery()
+		return
+	}
+	l.isMerged, l.isIntact = true, l.isIntact || !delta.IsDamaged
+	m.updateCatchUp(v)
+	if delta.IsCaughtUp {
+		l.grant = received
+		m.updateLease(v, now)
+	}
+}

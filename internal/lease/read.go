@@ -1,0 +1,91 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
+
+// activityDuration is the longest time after a read for which the volume's lease is kept warm.
+const activityDuration = 20 * time.Second
+
+// Verdict is the result of the lease check of a read.
+type Verdict uint8
+
+const (
+	// Waiting means that the read needs more replies.
+	Waiting Verdict = iota
+	// Allowed means that the journal holds every delete that was acknowledged before the read started.
+	Allowed
+	// NotMember means that the server holds no slot of the volume.
+	NotMember
+	// NoQuorum means that polls of too many slots have failed since the read arrived.
+	NoQuorum
+)
+
+// Read is a read that waits for a sync that starts after its arrival.
+type Read struct {
+	volume      *volume
+	sequence    uint64
+	arrivalTime Instant
+}
+
+// HasWarmLease is the fast path of StartRead. It does not modify m, and false only means that
+// StartRead must decide.
+func (m *Member) HasWarmLease(id clustermap.VolumeID, senderTime int64, now Instant) bool {
+	v := m.volumes[id]
+	return v != nil && now < v.activityRenewal && v.hasLease(senderTime, now)
+}
+
+func (v *volume) hasLease(senderTime int64, now Instant) bool {
+	return now < v.leaseExpiry && senderTime > 0 && senderTime < v.senderTimeLimit
+}
+
+// StartRead checks a read that has arrived. senderTime is another process's wall time in Unix
+// nanoseconds, or zero. If the verdict is Waiting, the caller passes the Read to CheckRead later.
+func (m *Member) StartRead(id clustermap.VolumeID, senderTime int64, now Instant) (Read, Verdict) {
+	v := m.volumes[id]
+	if v == nil || !v.isMember {
+		return Read{}, NotMember
+	}
+	if now >= v.activityRenewal {
+		v.activityRenewal = now + activityDuration/2
+		for _, l := range v.links {
+			if now >= l.peer.activityExpiry {
+				m.actions.PollPeers = append(m.actions.PollPeers, l.peer.id)
+			}
+			l.peer.activityExpiry = now + activityDuration
+		}
+	}
+	if v.hasLease(senderTime, now) {
+		return Read{}, Allowed
+	}
+	v.awaitedSequence = m.nextSequence
+	for _, l := range v.links {
+		m.requestQuery(l)
+	}
+	return Read{volume: v, sequence: m.nextSequence, arrivalTime: now}, Waiting
+}
+
+// CheckRead returns the verdict on a waiting read. It does not modify m, and Allowed depends on no clock.
+func (m *Member) CheckRead(read Read) Verdict {
+	v := read.volume
+	canReply := func(l *link) bool {
+		return !l.peer.isFailing || l.peer.failureTime < read.arrivalTime || l.grant.sequence >= read.sequence
+	}
+	switch {
+	case !v.isMember:
+		return NotMember
+	case v.isCaughtUp && v.syncedSequence >= read.sequence:
+		return Allowed
+	case !v.selectSlots(true, canReply).isQuorum():
+		return NoQuorum
+	}
+	return Waiting
+}
+
+func (m *Member) wakeReads(v *volume) {
+	if v.awaitedSequence > v.syncedSequence {
+		m.actions.WakeReads = append(m.actions.WakeReads, v.id)
+	}
+}

@@ -1,0 +1,174 @@
+package lease
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+)
+
+// minIntactSlotCount exceeds the number of intact journals that can lack an acknowledged tombstone:
+// those of the slots outside the delete's quorum, and that of a member that has just joined.
+const minIntactSlotCount = clustermap.ShardCount - clustermap.QuorumSize + 2
+
+type volume struct {
+	tombstone.State
+	id       clustermap.VolumeID
+	digest   uint64
+	isMember bool
+	slot     int
+	// links has an entry for each other member of the current epoch, and none unless isMember.
+	links []*link
+	// joinSequence is that of the first poll since the server got its slot. An earlier poll may
+	// describe tombstones that were dropped since.
+	joinSequence uint64
+	// isCaughtUp implies isMember.
+	isCaughtUp bool
+
+	// The lease covers a read that arrives before leaseExpiry with a sender time below senderTimeLimit.
+	leaseExpiry     Instant
+	senderTimeLimit int64
+	// leaseEpochStart is the time of the first lease under leaseEpoch.
+	leaseEpoch      clustermap.Epoch
+	leaseEpochStart Instant
+
+	// A quorum has granted, under one epoch, polls numbered syncedSequence or higher.
+	syncedSequence uint64
+	// awaitedSequence is the syncedSequence that the latest waiting read needs.
+	awaitedSequence uint64
+	// activityRenewal is the time after which a read must extend the activity of the peers.
+	activityRenewal Instant
+}
+
+type queryPriority uint8
+
+const (
+	noQuery queryPriority = iota
+	backgroundQuery
+	urgentQuery
+)
+
+// link is what a member knows of one peer's journal of one volume, under one epoch.
+type link struct {
+	volume *volume
+	peer   *peer
+	slot   int
+	// firstSequence is that of the first poll whose digest covers the link.
+	firstSequence  uint64
+	priority       queryPriority
+	needsRoute     bool
+	cursor         protocol.JournalCursor
+	isPeerCaughtUp bool
+	// isMerged is set once all of the peer's journal is persisted here, and isIntact if it was undamaged.
+	isMerged, isIntact bool
+	grant              grant
+}
+
+// grant is a complete reply of a caught-up peer. The zero value is no grant.
+type grant struct {
+	sequence uint64
+	expiry   Instant
+	wallTime int64
+}
+
+func computeDigest(state tombstone.State) uint64 {
+	placement := state.Placement
+	encoded := make([]byte, 0, 32)
+	for _, field := range [...]uint64{uint64(placement.Volume), placement.Epoch.Incarnation, placement.Epoch.Counter, state.Log.Digest} {
+		encoded = binary.BigEndian.AppendUint64(encoded, field)
+	}
+	return xxhash.Sum64(encoded)
+}
+
+// findLink returns nil unless both this server and id are members. v may be nil.
+func (v *volume) findLink(id clustermap.ServerID) *link {
+	if v == nil {
+		return nil
+	}
+	for _, l := range v.links {
+		if l.peer.id == id {
+			return l
+		}
+	}
+	return nil
+}
+
+func (v *volume) hasLeasedEpoch() bool { return v.leaseEpoch == v.Placement.Epoch }
+
+// selectSlots returns the slots of the links that match, and the server's own if includesSelf.
+func (v *volume) selectSlots(includesSelf bool, matches func(*link) bool) (slots slotSet) {
+	if includesSelf {
+		slots.addSlot(v.slot)
+	}
+	for _, l := range v.links {
+		if matches(l) {
+			slots.addSlot(l.slot)
+		}
+	}
+	return slots
+}
+
+func (m *Member) updateCatchUp(v *volume) {
+	if v.isCaughtUp {
+		return
+	}
+	merged := v.selectSlots(true, func(l *link) bool { return l.isMerged })
+	intact := v.selectSlots(v.Condition == tombstone.Intact, func(l *link) bool { return l.isIntact })
+	if !merged.isQuorum() || intact.countSlots() < minIntactSlotCount {
+		return
+	}
+	v.isCaughtUp = true
+	if v.Condition == tombstone.Damaged {
+		m.actions.MarkIntact = append(m.actions.MarkIntact, v.id)
+	}
+	// The queries tell the peers that this member gives grants now.
+	for _, l := range v.links {
+		m.requestQuery(l)
+	}
+}
+
+func (m *Member) updateLease(v *volume, now Instant) {
+	if !v.isCaughtUp {
+		return
+	}
+	var grants [clustermap.ShardCount]grant
+	for _, l := range v.links {
+		if l.slot != v.slot && l.grant.sequence > grants[l.slot].sequence {
+			grants[l.slot] = l.grant
+		}
+	}
+	// A later poll expires no earlier, so this order is by expiry too.
+	slices.SortFunc(grants[:], func(a, b grant) int { return cmp.Compare(b.sequence, a.sequence) })
+	const peerGrantCount = clustermap.QuorumSize - 1
+	oldest := grants[peerGrantCount-1]
+	if oldest.sequence > v.syncedSequence {
+		m.wakeReads(v)
+		v.syncedSequence = oldest.sequence
+	}
+	if oldest.expiry <= now {
+		return
+	}
+	v.leaseExpiry = oldest.expiry
+	v.senderTimeLimit = computeMedianWallTime(grants[:], now) + grantLifetime.Nanoseconds()
+	if !v.hasLeasedEpoch() {
+		v.leaseEpoch, v.leaseEpochStart = v.Placement.Epoch, now
+		m.actions.ReportVolumes = append(m.actions.ReportVolumes, v.id)
+	}
+}
+
+// computeMedianWallTime returns the lower median over the unexpired grants.
+func computeMedianWallTime(grants []grant, now Instant) int64 {
+	wallTimes := make([]int64, 0, clustermap.ShardCount)
+	for _, g := range grants {
+		if g.expiry > now {
+			wallTimes = append(wallTimes, g.wallTime)
+		}
+	}
+	slices.Sort(wallTimes)
+	return wallTimes[(len(wallTimes)-1)/2]
+}

@@ -1,0 +1,132 @@
+package tombstone
+
+import (
+	"math/bits"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+)
+
+// Condition says how far a journal can be trusted. Its values are stored on disk.
+type Condition uint8
+
+const (
+	// Intact means that no loss of records was detected.
+	Intact Condition = iota
+	// Damaged means that records were lost, and the server has not caught up since.
+	Damaged
+	// Dropped means that a former member discarded its tombstones. The placement remains, so that
+	// an outdated peer cannot make the server a member of an old epoch with an empty journal.
+	Dropped
+)
+
+// State is an immutable snapshot of a journal.
+type State struct {
+	// Placement is nil if no placement record is readable.
+	Placement *clustermap.Placement
+	Log       Log
+	Condition Condition
+}
+
+// Update is an idempotent change to a journal.
+type Update struct {
+	// Placement is ignored unless it is newer than the journal's.
+	Placement  *clustermap.Placement
+	Tombstones []Tombstone
+	// IsCaughtUp makes a damaged journal intact.
+	IsCaughtUp bool
+}
+
+// IsEmpty reports whether u changes no journal.
+func (u Update) IsEmpty() bool { return u.Placement == nil && len(u.Tombstones) == 0 && !u.IsCaughtUp }
+
+// Contents is a journal in memory. The zero value is empty. It is not safe for concurrent use.
+type Contents struct {
+	State
+	// buckets is a hash table with linear probing. A bucket holds 1 plus an index in Log.Entries, or
+	// zero. It costs 5 to 11 bytes per tombstone, where a Go map would repeat each key and cookie.
+	buckets []uint32
+}
+
+// Apply merges update into c.
+func (c *Contents) Apply(update Update) {
+	if c.isOlderThan(update.Placement) {
+		c.Placement = update.Placement
+		if c.Condition == Dropped {
+			c.Condition = Damaged
+		}
+	}
+	if c.Condition == Dropped {
+		return
+	}
+	for _, tombstone := range update.Tombstones {
+		c.addTombstone(tombstone)
+	}
+	if update.IsCaughtUp {
+		c.Condition = Intact
+	}
+}
+
+// Find returns the tombstone with the key and cookie of id.
+func (c *Contents) Find(id photoid.ID) (tombstone Tombstone, found bool) {
+	if len(c.buckets) > 0 {
+		if bucket := *c.findBucket(New(id, 0)); bucket != 0 {
+			return c.Log.Entries[bucket-1], true
+		}
+	}
+	return Tombstone{}, false
+}
+
+// selectChanges returns the part of update that c lacks.
+func (c *Contents) selectChanges(update Update) Update {
+	changes := Update{IsCaughtUp: update.IsCaughtUp && c.Condition == Damaged}
+	if c.isOlderThan(update.Placement) {
+		changes.Placement = update.Placement
+	}
+	for _, tombstone := range update.Tombstones {
+		if _, found := c.Find(photoid.ID{Key: tombstone.Key, Cookie: tombstone.Cookie}); !found {
+			changes.Tombstones = append(changes.Tombstones, tombstone)
+		}
+	}
+	return changes
+}
+
+func (c *Contents) isOlderThan(placement *clustermap.Placement) bool {
+	return placement != nil && (c.Placement == nil || placement.Epoch.IsAfter(c.Placement.Epoch))
+}
+
+func (c *Contents) addTombstone(tombstone Tombstone) {
+	c.reserveBuckets(len(c.Log.Entries) + 1)
+	bucket := c.findBucket(tombstone)
+	if *bucket != 0 {
+		return
+	}
+	c.Log.Entries = append(c.Log.Entries, tombstone)
+	c.Log.Digest += tombstone.computeHash()
+	c.Log.DeletedBytes += int64(tombstone.RecordSize)
+	*bucket = uint32(len(c.Log.Entries))
+}
+
+// reserveBuckets keeps the load factor at or below 3/4 for entryCount entries.
+func (c *Contents) reserveBuckets(entryCount int) {
+	if 4*entryCount <= 3*len(c.buckets) {
+		return
+	}
+	c.buckets = make([]uint32, 1<<bits.Len(uint(4*entryCount/3)))
+	for index, entry := range c.Log.Entries {
+		*c.findBucket(entry) = uint32(index + 1)
+	}
+}
+
+// findBucket returns the bucket of tombstone, or the empty bucket in which it belongs.
+func (c *Contents) findBucket(tombstone Tombstone) *uint32 {
+	for probe := tombstone.computeHash(); ; probe++ {
+		bucket := &c.buckets[probe&uint64(len(c.buckets)-1)]
+		if *bucket == 0 {
+			return bucket
+		}
+		if entry := c.Log.Entries[*bucket-1]; entry.Key == tombstone.Key && entry.Cookie == tombstone.Cookie {
+			return bucket
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package tombstone
+
+import (
+	"errors"
+
+	"github.com/bellhaven-photos/bellstore/internal/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
+)
+
+const fileSuffix = ".journal"
+
+// journalFile is opened for each operation, so a server's journals hold no descriptors.
+type journalFile struct {
+	codec
+	directories *datadir.Set
+	// directory is nil until the file exists.
+	directory *datadir.Directory
+	layout    fileLayout
+}
+
+func (f *journalFile) getPath(directory *datadir.Directory) string {
+	return directory.Join(datadir.Journals, f.volume.String()+fileSuffix)
+}
+
+// readCopy decodes the file in directory. The bytes that cannot be read count as damage.
+func (f *journalFile) readCopy(directory *datadir.Directory) (Contents, fileLayout, error) {
+	encoded, err := vfs.ReadFile(f.directories.FS, f.getPath(directory))
+	directory.ReportError(err)
+	return f.decodeFile(encoded)
+}
+
+// removeCopy may fail without harm: the next start merges the copies.
+func (f *journalFile) removeCopy(directory *datadir.Directory) {
+	if directory != nil && directory != f.directory && !directory.IsFailed() {
+		directory.ReportError(f.directories.FS.Remove(f.getPath(directory)))
+	}
+}
+
+func (f *journalFile) hasState(expected State) bool {
+	stored, layout, err := f.readCopy(f.directory)
+	return err == nil && layout == f.layout &&
+		stored.Log.Digest == expected.Log.Digest && stored.Placement.Epoch == expected.Placement.Epoch
+}
+
+// appendUpdate fails if the file does not end where the last successful write left it.
+func (f *journalFile) appendUpdate(update Update) (err error) {
+	if f.directory.IsFailed() {
+		return errcode.Unavailable.Errorf("data directory %s is out of service", f.directory.Path)
+	}
+	records, err := f.encodeRecords(update.Placement, update.Tombstones)
+	if err != nil {
+		return err
+	}
+	file, err := f.directories.FS.Open(f.getPath(f.directory))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if size, err := file.Size(); err != nil || size != f.layout.fileSize {
+		return errors.Join(err, errcode.Corrupt.Errorf("journal has %d bytes, expected %d", size, f.layout.fileSize))
+	}
+	if _, err := file.WriteAt(records, f.layout.fileSize); err != nil {
+		return errors.Join(err, file.Truncate(f.layout.fileSize))
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	f.layout.fileSize += int64(len(records))
+	// The synced size is a lower bound, so it is written after the sync and needs none of its own.
+	_, err = file.WriteAt(f.encodeSyncedSize(f.layout.fileSize), f.layout.headerSize)
+	return err
+}
+
+// replaceContents atomically replaces the file, in another directory if its own is failed or full.
+func (f *journalFile) replaceContents(state State) error {
+	encoded, layout, err := f.encodeFile(f.directories.Cluster(), state)
+	if err != nil {
+		return err
+	}
+	previous := f.directory
+	if previous != nil && !previous.IsFailed() {
+		if err = f.writeCopy(previous, encoded, layout); err == nil {
+			return nil
+		}
+	}
+	chosen, chooseErr := f.directories.Choose(layout.fileSize)
+	if chooseErr != nil {
+		return errors.Join(err, chooseErr)
+	}
+	if err := f.writeCopy(chosen, encoded, layout); err != nil {
+		return err
+	}
+	f.removeCopy(previous)
+	return nil
+}
+
+func (f *journalFile) writeCopy(directory *datadir.Directory, encoded []byte, layout fileLayout) error {
+	path := f.getPath(directory)
+	if err := vfs.ReplaceFile(f.directories.FS, path, encoded); err != nil {
+		directory.ReportError(err)
+		_ = f.directories.FS.Remove(path + vfs.TemporarySuffix) // Otherwise the next start removes it.
+		return err
+	}
+	f.directory, f.layout = directory, layout
+	return nil
+}

@@ -1,0 +1,160 @@
+package tombstone
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+)
+
+// Journal is the durable journal of one volume. It is safe for concurrent use.
+type Journal struct {
+	// writeMutex guards file and serializes the changes of contents. It is taken before mutex.
+	writeMutex sync.Mutex
+	file       journalFile
+
+	// mutex is never held during I/O.
+	mutex sync.RWMutex
+	// contents changes only after the change is durable, so it can replace a lost or damaged file.
+	contents Contents
+	// isDurable is set while the file is known to hold all of contents.
+	isDurable bool
+	// nextBatch collects the updates that arrive during a write.
+	nextBatch *batch
+}
+
+// batch is the union of the updates that share one sync.
+type batch struct {
+	contents   Contents
+	isCaughtUp bool
+	commitOnce sync.Once
+	err        error
+}
+
+// GetState returns what the journal has persisted.
+func (j *Journal) GetState() State {
+	j.mutex.RLock()
+	defer j.mutex.RUnlock()
+	return j.contents.State
+}
+
+// Find returns the tombstone with the key and cookie of id.
+func (j *Journal) Find(id photoid.ID) (tombstone Tombstone, found bool) {
+	j.mutex.RLock()
+	defer j.mutex.RUnlock()
+	return j.contents.Find(id)
+}
+
+// Append returns once update is durable. Concurrent calls share a sync.
+func (j *Journal) Append(update Update) error {
+	joined := j.joinBatch(update)
+	if joined == nil {
+		return nil
+	}
+	joined.commitOnce.Do(func() { joined.err = j.commitNextBatch() })
+	return joined.err
+}
+
+// joinBatch returns nil if update is already durable.
+func (j *Journal) joinBatch(update Update) *batch {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if update = j.contents.selectChanges(update); update.IsEmpty() && j.isDurable {
+		return nil
+	}
+	if j.nextBatch == nil {
+		j.nextBatch = &batch{}
+	}
+	j.nextBatch.contents.Apply(update)
+	j.nextBatch.isCaughtUp = j.nextBatch.isCaughtUp || update.IsCaughtUp
+	return j.nextBatch
+}
+
+func (j *Journal) commitNextBatch() error {
+	j.writeMutex.Lock()
+	defer j.writeMutex.Unlock()
+	j.mutex.Lock()
+	next := j.nextBatch
+	j.nextBatch = nil
+	j.mutex.Unlock()
+
+	update := j.contents.selectChanges(Update{next.contents.Placement, next.contents.Log.Entries, next.isCaughtUp})
+	// The condition is in the header, so only a rewrite changes it.
+	canAppend := j.isDurable && !update.IsCaughtUp && j.contents.Condition != Dropped
+	if canAppend && (update.IsEmpty() || j.finishWrite(update, j.file.appendUpdate(update)) == nil) {
+		return nil
+	}
+	return j.rewriteFile(update)
+}
+
+// rewriteFile replaces the file with contents and update. The caller holds writeMutex.
+func (j *Journal) rewriteFile(update Update) error {
+	updated := Contents{State: j.contents.State}
+	updated.Log.Entries = slices.Clip(updated.Log.Entries)
+	updated.Apply(update)
+	return j.finishWrite(update, j.file.replaceContents(updated.State))
+}
+
+func (j *Journal) finishWrite(update Update, err error) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	// A full disk loses no earlier record, and must not fail the orders that would free space.
+	j.isDurable = err == nil || j.isDurable && errcode.Classify(err) == errcode.OutOfSpace
+	if err != nil {
+		return fmt.Errorf("write the journal of volume %s: %w", j.file.volume, err)
+	}
+	j.contents.Apply(update)
+	return nil
+}
+
+// Verify reads the file back, and rewrites it from memory if it differs.
+func (j *Journal) Verify() (wasCorrupt bool, err error) {
+	j.writeMutex.Lock()
+	defer j.writeMutex.Unlock()
+	if j.contents.Placement == nil || j.isDurable && j.file.hasState(j.contents.State) {
+		return false, nil
+	}
+	return true, j.restoreFile()
+}
+
+// restoreFile replaces a file that is known to be lost or damaged. The caller holds writeMutex.
+func (j *Journal) restoreFile() error {
+	j.mutex.Lock()
+	j.isDurable = false
+	j.mutex.Unlock()
+	return j.rewriteFile(Update{})
+}
+
+// Drop discards the tombstones. It is errcode.Conflict if owner is a member of the journal's placement.
+func (j *Journal) Drop(owner clustermap.ServerID) error {
+	j.writeMutex.Lock()
+	defer j.writeMutex.Unlock()
+	placement := j.contents.Placement
+	if placement == nil || j.contents.Condition == Dropped {
+		return nil
+	}
+	if placement.HasMember(owner) {
+		return errcode.Conflict.Errorf("server %s is a member of volume %s at epoch %s", owner, placement.Volume, placement.Epoch)
+	}
+	dropped := State{Placement: placement, Condition: Dropped}
+	err := j.file.replaceContents(dropped)
+	if err == nil {
+		j.mutex.Lock()
+		j.contents = Contents{State: dropped}
+		j.mutex.Unlock()
+	}
+	return j.finishWrite(Update{}, err)
+}
+
+// leaveFailedDirectory moves the file if its directory is out of service.
+func (j *Journal) leaveFailedDirectory() error {
+	j.writeMutex.Lock()
+	defer j.writeMutex.Unlock()
+	if j.file.directory == nil || !j.file.directory.IsFailed() {
+		return nil
+	}
+	return j.restoreFile()
+}

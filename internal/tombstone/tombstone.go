@@ -1,0 +1,71 @@
+// Package tombstone stores the deletion journal of each volume: its tombstones and its committed placement.
+package tombstone
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+)
+
+const (
+	// EncodedSize is the length of a tombstone in bytes, on disk and on the wire.
+	EncodedSize = 16
+	// identitySize is the length of the key and the cookie, which start the encoding.
+	identitySize = 12
+)
+
+// Tombstone marks a needle as deleted. Key and Cookie identify it.
+type Tombstone struct {
+	Cookie     uint64
+	Key        photoid.Key
+	RecordSize uint32
+}
+
+// New returns the tombstone of the needle of id.
+func New(id photoid.ID, recordSize uint32) Tombstone {
+	return Tombstone{Key: id.Key, Cookie: id.Cookie, RecordSize: recordSize}
+}
+
+func (t Tombstone) appendEncoding(destination []byte) []byte {
+	destination = binary.BigEndian.AppendUint32(destination, uint32(t.Key))
+	destination = binary.BigEndian.AppendUint64(destination, t.Cookie)
+	return binary.BigEndian.AppendUint32(destination, t.RecordSize)
+}
+
+func decodeTombstone(encoded []byte) Tombstone {
+	return Tombstone{
+		Key:        photoid.Key(binary.BigEndian.Uint32(encoded)),
+		Cookie:     binary.BigEndian.Uint64(encoded[4:]),
+		RecordSize: binary.BigEndian.Uint32(encoded[identitySize:]),
+	}
+}
+
+func (t Tombstone) computeHash() uint64 {
+	var encoded [EncodedSize]byte
+	return xxhash.Sum64(t.appendEncoding(encoded[:0])[:identitySize])
+}
+
+// EncodeList concatenates the encodings of tombstones.
+func EncodeList(tombstones []Tombstone) []byte {
+	encoded := make([]byte, 0, len(tombstones)*EncodedSize)
+	for _, tombstone := range tombstones {
+		encoded = tombstone.appendEncoding(encoded)
+	}
+	return encoded
+}
+
+// DecodeList is the inverse of EncodeList.
+func DecodeList(encoded []byte) ([]Tombstone, error) {
+	if len(encoded)%EncodedSize != 0 {
+		return nil, errcode.Corrupt.Errorf("tombstone list has %d bytes, expected a multiple of %d", len(encoded), EncodedSize)
+	}
+	tombstones := make([]Tombstone, 0, len(encoded)/EncodedSize)
+	for entry := range slices.Chunk(encoded, EncodedSize) {
+		tombstones = append(tombstones, decodeTombstone(entry))
+	}
+	return tombstones, nil
+}
