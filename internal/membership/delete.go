@@ -1,0 +1,150 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+// maxPendingDeletes limits the deletes that one server coordinates at a time.
+const maxPendingDeletes = 4096
+
+// pendingDelete is shared by a delete and its retries. err is set before done is closed.
+type pendingDelete struct {
+	done chan struct{}
+	err  error
+}
+
+type roundReply struct {
+	round    *lease.Round
+	server   clustermap.ServerID
+	response *protocol.TombstoneResponse
+	err      error
+}
+
+// Delete returns nil once no read can return the photo. The caller has checked that the photo
+// exists or has a local tombstone, in which case recordSize is ignored. The delete continues after
+// ctx ends, so that a retry can join it.
+func (t *Table) Delete(ctx context.Context, id photoid.ID, recordSize uint32) error {
+	if existing, found := t.findTombstone(id); found {
+		recordSize = existing.RecordSize
+	}
+	pending, err := t.startOrJoinDelete(id, recordSize)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-pending.done:
+		return pending.err
+	case <-ctx.Done():
+		return errcode.Unavailable.Errorf("delete of photo %s is still in progress: %v", id.Redacted(), ctx.Err())
+	case <-t.lifetime.Done():
+		return errClosed
+	}
+}
+
+var errClosed = errcode.Unavailable.Errorf("server is shutting down")
+
+func (t *Table) startOrJoinDelete(id photoid.ID, recordSize uint32) (*pendingDelete, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if pending := t.deletes[id]; pending != nil {
+		return pending, nil
+	}
+	placement := t.member.GetStatus(id.Volume).Placement
+	if placement == nil || !placement.HasMember(t.node.ID) {
+		return nil, t.newNotMemberError(id.Volume)
+	}
+	if len(t.deletes) >= maxPendingDeletes {
+		return nil, errcode.Overloaded.Errorf("server %s has %d deletes in progress", t.node.ID, maxPendingDeletes)
+	}
+	pending := &pendingDelete{done: make(chan struct{})}
+	t.deletes[id] = pending
+	t.startTask(func() {
+		pending.err = t.coordinateDelete(placement, protocol.TombstoneRequest{ID: id, RecordSize: recordSize})
+		t.mutex.Lock()
+		delete(t.deletes, id)
+		t.mutex.Unlock()
+		close(pending.done)
+	})
+	return pending, nil
+}
+
+func (t *Table) coordinateDelete(placement *clustermap.Placement, request protocol.TombstoneRequest) error {
+	ctx, cancel := context.WithCancel(t.lifetime)
+	defer cancel()
+	deletion := lease.NewDeletion(placement, t.readClock())
+	replies := make(chan roundReply)
+	lastFailure := "members are silent or catching up"
+	for {
+		step := deletion.Advance(t.readClock())
+		if step.Outcome != lease.InProgress {
+			t.metrics.deletes[step.Outcome].Inc()
+			if step.Outcome != lease.TimedOut {
+				return nil
+			}
+			return errcode.Unavailable.Errorf("fewer than %d slots confirmed the delete of photo %s: %s",
+				clustermap.QuorumSize, request.ID.Redacted(), lastFailure)
+		}
+		if step.Round != nil {
+			t.sendRound(ctx, step.Round, request, replies)
+		}
+		select {
+		case reply := <-replies:
+			if reply.err != nil {
+				lastFailure = fmt.Sprintf("server %s: %v", reply.server, reply.err)
+			} else {
+				deletion.HandleReply(reply.round, reply.server, reply.response)
+			}
+		case <-time.After(step.WakeTime - t.readClock()):
+		case <-ctx.Done():
+			return errClosed
+		}
+	}
+}
+
+// sendRound runs in a task, so it may add tasks while Close waits.
+func (t *Table) sendRound(ctx context.Context, round *lease.Round, request protocol.TombstoneRequest, replies chan<- roundReply) {
+	request.Route = t.node.Map.BuildRoute(round.Placement)
+	for _, server := range round.Placement.Holders() {
+		t.tasks.Go(func() {
+			response, err := t.sendTombstone(ctx, server, &request)
+			select {
+			case replies <- roundReply{round, server, response, err}:
+			case <-ctx.Done():
+			}
+		})
+	}
+}
+
+func (t *Table) sendTombstone(ctx context.Context, server clustermap.ServerID, request *protocol.TombstoneRequest) (*protocol.TombstoneResponse, error) {
+	if server == t.node.ID {
+		return t.handleStoreTombstone(ctx, nil, request)
+	}
+	response, err := protocol.StoreTombstone.Call(ctx, t.node.Client, t.node.GetPeer(server), request)
+	if err == nil && response.Route != nil {
+		err = t.persistReceived(request.ID.Volume, response.Route, nil)
+	}
+	return response, err
+}
+
+func (t *Table) handleStoreTombstone(_ context.Context, _ *transport.Call, request *protocol.TombstoneRequest) (*protocol.TombstoneResponse, error) {
+	if err := validateRoute(request.Route); err != nil {
+		return nil, err
+	}
+	tombstones := []tombstone.Tombstone{tombstone.New(request.ID, request.RecordSize)}
+	if err := t.persistReceived(request.ID.Volume, request.Route, tombstones); err != nil {
+		return nil, err
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.member.ConfirmTombstone(request, t.readClock()), nil
+}

@@ -1,0 +1,73 @@
+package membership
+
+import (
+	"context"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+)
+
+// syncWaitTimeout leaves a reader time to reconstruct the photo itself within the 2-second bound.
+const syncWaitTimeout = 750 * time.Millisecond
+
+// AcquireLease returns nil once the journal is known to hold every delete that was acknowledged
+// before the read started. The caller checks IsDeleted afterwards. senderTime is the wall time of
+// the request in Unix nanoseconds, read by another process; zero forces a sync.
+// The errors are errcode.Moved and errcode.NoLease.
+func (t *Table) AcquireLease(ctx context.Context, volume clustermap.VolumeID, senderTime int64) error {
+	t.mutex.RLock()
+	isWarm := t.member.HasWarmLease(volume, senderTime, t.readClock())
+	t.mutex.RUnlock()
+	if isWarm {
+		return nil
+	}
+	var read lease.Read
+	var verdict lease.Verdict
+	t.applyEvent(func() { read, verdict = t.member.StartRead(volume, senderTime, t.readClock()) })
+	if verdict == lease.Waiting {
+		t.metrics.leaseWaits.Inc()
+		verdict = t.waitForSync(ctx, volume, read)
+	}
+	switch verdict {
+	case lease.Allowed:
+		return nil
+	case lease.NotMember:
+		return t.newNotMemberError(volume)
+	default:
+		t.metrics.leaseFailures.Inc()
+		return errcode.NoLease.Errorf("server %s cannot sync volume %s with %d slots", t.node.ID, volume, clustermap.QuorumSize)
+	}
+}
+
+func (t *Table) newNotMemberError(volume clustermap.VolumeID) error {
+	return errcode.Moved.Errorf("server %s is not a member of volume %s", t.node.ID, volume)
+}
+
+// waitForSync returns lease.Waiting if it times out.
+func (t *Table) waitForSync(ctx context.Context, volume clustermap.VolumeID, read lease.Read) lease.Verdict {
+	ctx, cancel := context.WithTimeout(ctx, syncWaitTimeout)
+	defer cancel()
+	for {
+		verdict, wakeup := t.checkRead(volume, read)
+		if verdict != lease.Waiting || ctx.Err() != nil {
+			return verdict
+		}
+		select {
+		case <-wakeup:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// checkRead returns the verdict on read and, for lease.Waiting, a channel that is closed when it may have changed.
+func (t *Table) checkRead(volume clustermap.VolumeID, read lease.Read) (lease.Verdict, <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	verdict := t.member.CheckRead(read)
+	if verdict == lease.Waiting && t.readWakeups[volume] == nil {
+		t.readWakeups[volume] = make(chan struct{})
+	}
+	return verdict, t.readWakeups[volume]
+}

@@ -1,0 +1,136 @@
+package membership
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// addressCheckInterval is how often an unanswered poll looks for a new address of its peer.
+	addressCheckInterval = 100 * time.Millisecond
+	// maxWritesPerMessage limits the journals that one poll or response writes concurrently.
+	maxWritesPerMessage = 8
+)
+
+// wakePoller starts the goroutine of peer on first use. Each peer has its own, so a silent one
+// delays no other. The caller holds mutex.
+func (t *Table) wakePoller(peer clustermap.ServerID) {
+	if signal := t.pollers[peer]; signal != nil {
+		signal.Notify()
+		return
+	}
+	signal := wait.NewSignal()
+	t.pollers[peer] = signal
+	t.startTask(func() { t.runPoller(peer, signal) })
+}
+
+func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
+	select {
+	case <-t.started:
+	case <-t.lifetime.Done():
+	}
+	for t.lifetime.Err() == nil {
+		var poll *lease.Poll
+		var dueTime lease.Instant
+		t.applyEvent(func() { poll, dueTime = t.member.StartPoll(peer, t.readClock()) })
+		if poll == nil {
+			signal.Wait(t.lifetime, dueTime-t.readClock())
+			continue
+		}
+		t.metrics.polls.Inc()
+		poll.Request.Sender = t.node.Self()
+		response, err := t.sendPoll(peer, poll.Request)
+		if err != nil {
+			t.metrics.pollFailures.Inc()
+			t.applyEvent(func() { t.member.FailPoll(poll, t.readClock()) })
+			continue
+		}
+		response.Deltas = t.persistDeltas(response.Deltas)
+		t.applyEvent(func() { t.member.FinishPoll(poll, response, t.readClock()) })
+	}
+}
+
+// sendPoll abandons the call and repeats it whenever the address of the peer changes.
+func (t *Table) sendPoll(id clustermap.ServerID, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
+	deadline := time.Now().Add(lease.PollTimeout)
+	for {
+		peer := t.node.GetPeer(id)
+		ctx, cancel := context.WithDeadline(t.lifetime, deadline)
+		addressWatcher := time.AfterFunc(addressCheckInterval, func() {
+			defer cancel()
+			for ctx.Err() == nil && t.node.GetPeer(id) == peer {
+				wait.Sleep(ctx, addressCheckInterval)
+			}
+		})
+		response, err := protocol.Sync.Call(ctx, t.node.Client, peer, request)
+		addressWatcher.Stop()
+		cancel()
+		if err == nil || t.node.GetPeer(id) == peer {
+			return response, err
+		}
+	}
+}
+
+// persistDeltas returns the deltas whose contents are durable.
+func (t *Table) persistDeltas(deltas []protocol.JournalDelta) []protocol.JournalDelta {
+	failures := make([]error, len(deltas))
+	var writes errgroup.Group
+	writes.SetLimit(maxWritesPerMessage)
+	for index := range deltas {
+		if delta := &deltas[index]; delta.Route != nil || len(delta.Tombstones) > 0 {
+			writes.Go(func() error {
+				failures[index] = t.persistDelta(delta)
+				return failures[index]
+			})
+		}
+	}
+	t.logSyncError(writes.Wait())
+	persisted := deltas[:0]
+	for index, err := range failures {
+		if err == nil {
+			persisted = append(persisted, deltas[index])
+		}
+	}
+	return persisted
+}
+
+func (t *Table) persistDelta(delta *protocol.JournalDelta) error {
+	tombstones, err := tombstone.DecodeList(delta.Tombstones)
+	if err != nil {
+		return err
+	}
+	t.metrics.receivedTombstones.Add(float64(len(tombstones)))
+	return t.persistReceived(delta.Volume, delta.Route, tombstones)
+}
+
+// handleSync bypasses admission, because every read depends on it.
+func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
+	t.node.Map.MergeServers(request.Sender)
+	var writes errgroup.Group
+	writes.SetLimit(maxWritesPerMessage)
+	for index := range request.Queries {
+		if query := &request.Queries[index]; query.Route != nil {
+			writes.Go(func() error { return t.persistReceived(query.Volume, query.Route, nil) })
+		}
+	}
+	// A volume whose route was not persisted is answered under its old epoch, which is no grant.
+	t.logSyncError(writes.Wait())
+	var response *protocol.SyncResponse
+	t.applyEvent(func() { response = t.member.AnswerPoll(request, time.Now().UnixNano()) })
+	return response, nil
+}
+
+func (t *Table) logSyncError(err error) {
+	if err != nil {
+		t.syncErrorLog.Do(func() { t.node.Logger.Error("cannot persist the changes of a peer", "error", err) })
+	}
+}
