@@ -1,0 +1,145 @@
+package volume
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/needle"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
+)
+
+// searchWindowSize is the read size of the search for the next frame after a damaged range.
+const searchWindowSize = 256 << 10
+
+// Open recovers the log at path. It reads every frame header, but only the content that a crash may
+// have torn. If the file cannot be written, the log serves reads and reports a Failure.
+func Open(fs vfs.FS, path string, identity Identity) (*Log, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	log := newLog(file, identity.Volume)
+	if err := log.loadFile(identity); err != nil {
+		return nil, errors.Join(fmt.Errorf("open log %s: %w", path, err), file.Close())
+	}
+	return log, nil
+}
+
+func (l *Log) loadFile(identity Identity) (err error) {
+	if l.salt, err = l.readSalt(identity); err != nil {
+		return err
+	}
+	fileSize, err := l.file.Size()
+	if err != nil {
+		return err
+	}
+	l.size = max(fileSize, firstFrameOffset)
+	tail, err := l.indexSyncedFrames()
+	if err != nil {
+		return err
+	}
+	for index := range tail {
+		if err := l.recoverFrame(&tail[index]); err != nil {
+			return err
+		}
+	}
+	if l.failure == nil && l.size > firstFrameOffset {
+		l.failure = l.file.Sync()
+	}
+	return nil
+}
+
+func (l *Log) readSalt(expected Identity) (salt, error) {
+	var header logHeader
+	_, err := logFormat.Decode(l.file, &header)
+	if errors.Is(err, errcode.Corrupt) {
+		frame, isValid, readErr := l.readFrameHeader(firstFrameOffset)
+		if isValid {
+			return frame.salt, nil
+		}
+		return salt{}, errors.Join(err, readErr)
+	}
+	// The cluster ID is zero in a log that was created before the server's first heartbeat.
+	if err == nil && (header.Volume != expected.Volume || header.Cluster != 0 && header.Cluster != expected.Cluster) {
+		err = errcode.Conflict.Errorf("log holds volume %s of cluster %s, expected volume %s of cluster %s",
+			header.Volume, header.Cluster, expected.Volume, expected.Cluster)
+	}
+	return header.Salt, err
+}
+
+func (l *Log) readFrameHeader(offset int64) (frame frameHeader, isValid bool, err error) {
+	encoded := buffer.Get(maxFrameHeaderSize)
+	defer encoded.Release()
+	count, err := l.file.ReadAt(encoded.Bytes, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return frameHeader{}, false, err
+	}
+	frame, isValid = parseFrameHeader(offset, encoded.Bytes[:count])
+	return frame, isValid && frame.needle.ID.Volume == l.volume, nil
+}
+
+// indexSyncedFrames indexes the frames that a later frame proves to be synced, and returns the rest.
+func (l *Log) indexSyncedFrames() (tail []frameHeader, err error) {
+	for offset := int64(firstFrameOffset); offset < l.size; {
+		frame, isValid, err := l.readFrameHeader(offset)
+		if err != nil {
+			return nil, err
+		}
+		if !isValid || frame.salt != l.salt {
+			if offset, err = l.findSalt(offset + 1); err != nil {
+				return nil, err
+			}
+			continue
+		}
+		for ; len(tail) > 0 && tail[0].endOffset() <= frame.syncedOffset; tail = tail[1:] {
+			l.countFrame(&tail[0])
+			l.indexFrame(&tail[0])
+		}
+		tail = append(tail, frame)
+		offset = frame.endOffset()
+	}
+	return tail, nil
+}
+
+// findSalt returns the first position of the salt at or after offset, or the size of the log.
+func (l *Log) findSalt(offset int64) (int64, error) {
+	window := buffer.Get(searchWindowSize)
+	defer window.Release()
+	for ; offset < l.size; offset += searchWindowSize - (saltSize - 1) {
+		count, err := l.file.ReadAt(window.Bytes, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+		if index := bytes.Index(window.Bytes[:count], l.salt[:]); index >= 0 {
+			return offset + int64(index), nil
+		}
+	}
+	return l.size, nil
+}
+
+// recoverFrame settles a frame that may not have been synced, before a new frame declares it synced.
+// It erases a torn frame. It writes an intact one again, because after a failed sync the page cache
+// can hold clean pages that never reached the disk.
+func (l *Log) recoverFrame(frame *frameHeader) error {
+	replacement := make([]byte, framePrefixSize)
+	if frame.endOffset() <= l.size {
+		contents, err := vfs.Section{File: l.file, Offset: frame.offset, Length: frame.size()}.Read()
+		if err != nil {
+			return err
+		}
+		defer contents.Release()
+		if _, _, err := needle.Verify(frame.needle.ID, contents.Bytes[framePrefixSize:]); err == nil {
+			l.countFrame(frame)
+			l.indexFrame(frame)
+			replacement = contents.Bytes
+		}
+	}
+	if l.failure == nil {
+		_, l.failure = l.file.WriteAt(replacement, frame.offset)
+	}
+	return nil
+}
