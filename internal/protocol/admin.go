@@ -103,6 +103,8 @@ type ClusterStatus struct {
 	Masters          []string       `json:"masters"`
 	Servers          []ServerStatus `json:"servers"`
 	VolumeCounts     VolumeCounts   `json:"volume_counts"`
+	// PoolFailure is the reason why no further writable volume can be created, or empty.
+	PoolFailure string `json:"pool_failure,omitempty"`
 	// NeedleCount and NeedleBytes include deleted photos until compaction. GarbageBytes is their part.
 	NeedleCount  int64 `json:"needle_count"`
 	NeedleBytes  int64 `json:"needle_bytes"`
@@ -124,6 +126,8 @@ type VolumeCounts struct {
 	Sealed     int `json:"sealed"`
 	Degraded   int `json:"degraded"`
 	Unreadable int `json:"unreadable"`
+	// AcceptingUploads counts the writable volumes with a quorum, three live replicas and space.
+	AcceptingUploads int `json:"accepting_uploads"`
 	// BySurvivingShards[i] counts the sealed volumes with i intact shards on live servers.
 	BySurvivingShards [clustermap.ShardCount + 1]int `json:"by_surviving_shards"`
 }
@@ -154,6 +158,8 @@ type VolumeStatus struct {
 	NeedleCount      int64 `json:"needle_count"`
 	NeedleBytes      int64 `json:"needle_bytes"`
 	GarbageBytes     int64 `json:"garbage_bytes"`
+	// WaitReason is the condition that unfinished work on the volume waits for, or empty.
+	WaitReason string `json:"wait_reason,omitempty"`
 }
 
 // TaskStatus describes the work in progress on one volume.

@@ -1,0 +1,89 @@
+package lifecycle
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+const (
+	// compactionDelay lets a burst of deletes end, so that one compaction covers all of it.
+	compactionDelay      = 2 * time.Minute
+	expiredGarbageReason = "deleted photos have reached the maximum garbage age"
+)
+
+// scrubProgress describes the scrub that runs for operation, which is zero for a periodic one.
+type scrubProgress struct {
+	operation        uint64
+	servers          []clustermap.ServerID
+	corruptFileCount int
+}
+
+func (p *pass) isGarbageExpired() bool {
+	return !p.record.GarbageTime.IsZero() && p.decision.Status.GarbageBytes > 0 && p.hasReached(p.record.GarbageTime.Add(p.MaxGarbageAge))
+}
+
+// compactVolume tracks the age of the garbage, and encodes a generation without it.
+func (p *pass) compactVolume() bool {
+	status := &p.decision.Status
+	if status.Health == protocol.Unreadable {
+		p.waitFor("the volume is unreadable")
+		return false
+	}
+	hasGarbage := status.GarbageBytes > 0
+	if hasGarbage && p.record.GarbageTime.IsZero() {
+		p.changeRecord().GarbageTime = p.Now
+		return true
+	}
+	if !p.isSealed() {
+		return false
+	}
+	exceedsThreshold := hasGarbage && float64(status.GarbageBytes) >= p.GarbageThreshold*float64(status.NeedleBytes)
+	isThresholdDue := p.hasLasted(exceedsThreshold, &p.thresholdTime, compactionDelay)
+	intent, isRequested := p.findIntent(protocol.OperationCompact)
+	switch {
+	case p.hasLasted(isRequested && !hasGarbage, &p.noGarbageTime, reportDelay):
+		p.endIntent(intent, Outcome{})
+	case isRequested && !hasGarbage:
+		p.waitFor("recent deletes may not be reported yet")
+	case isRequested:
+		p.proposeEncode(nil, PriorityRequested, describeIntent(intent))
+	case isThresholdDue:
+		p.proposeEncode(nil, PriorityBackground, fmt.Sprintf("%d of %d bytes are deleted photos", status.GarbageBytes, status.NeedleBytes))
+	case p.isGarbageExpired():
+		p.proposeEncode(nil, PriorityBackground, expiredGarbageReason)
+	}
+	return p.decision.Change != nil || p.decision.Job != nil
+}
+
+// scrubVolume verifies the files of each live member in turn. Repairs run between its jobs.
+func (p *pass) scrubVolume() {
+	intent, isRequested := p.findIntent(protocol.OperationScrub)
+	job := Job{Kind: protocol.JobScrub, Priority: PriorityBackground, Reason: "periodic scrub"}
+	if isRequested {
+		job.Priority, job.Reason = PriorityRequested, describeIntent(intent)
+	} else if !p.hasReached(p.record.ScrubTime.Add(p.ScrubInterval)) {
+		return
+	}
+	if p.scrub.operation != intent.Operation {
+		p.scrub = scrubProgress{operation: intent.Operation}
+	}
+	for _, report := range p.reports {
+		if !slices.Contains(p.scrub.servers, report.Server) {
+			job.Executor = report.Server
+			p.proposeJob(job)
+			return
+		}
+	}
+	p.changeRecord().ScrubTime = p.Now
+	if isRequested {
+		p.endIntent(intent, Outcome{CorruptFileCount: p.scrub.corruptFileCount})
+	}
+	if p.scrub.corruptFileCount > 0 {
+		p.describeChange("scrub", fmt.Sprintf("found %d corrupt files", p.scrub.corruptFileCount), job.Reason)
+	}
+	p.scrub = scrubProgress{}
+}

@@ -1,0 +1,173 @@
+package lifecycle
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+// maxReplicaDelay caps the grace period of a replica, because a log has less redundancy than shards.
+const maxReplicaDelay = 30 * time.Second
+
+func (p *pass) canAcceptUploads() bool {
+	if p.placement.State != clustermap.Writable || p.liveSlotCount < clustermap.QuorumSize || p.hasIntent(protocol.OperationSeal) {
+		return false
+	}
+	return !slices.ContainsFunc(p.placement.Replicas, func(server clustermap.ServerID) bool {
+		log := p.getReport(server).Replica
+		return !p.GetServer(server).IsLive || log != nil && log.NeedsSeal
+	})
+}
+
+// sealVolume freezes a writable volume that needs it, and encodes a frozen one.
+func (p *pass) sealVolume() bool {
+	if p.placement.State != clustermap.Writable {
+		return !p.isSealed() && p.encodeFrozenLogs()
+	}
+	reason := p.findSealReason()
+	if reason == "" {
+		return false
+	}
+	p.decision.AcceptsUploads = false
+	if next := p.issueEpoch(); next != nil {
+		next.State, p.missingLogTime = clustermap.Sealing, time.Time{}
+		p.describeChange("seal", "stopped uploads", reason)
+	}
+	return true
+}
+
+func (p *pass) findSealReason() string {
+	for _, intent := range p.record.Intents {
+		if intent.Kind == protocol.OperationSeal {
+			return describeIntent(intent)
+		}
+		if intent.isPendingMove() && p.placement.HasReplica(p.placement.Members[intent.Slot]) {
+			return describeIntent(intent) + " moves a replica"
+		}
+	}
+	hasMissingLog := false
+	for _, server := range p.placement.Replicas {
+		log := p.getReport(server).Replica
+		if log != nil && log.NeedsSeal {
+			return fmt.Sprintf("the log on server %s is full or takes no appends", server)
+		}
+		if p.isLost(server, min(p.RepairDelay, maxReplicaDelay)) {
+			return fmt.Sprintf("replica server %s is down", server)
+		}
+		hasMissingLog = hasMissingLog || log == nil && p.GetServer(server).IsLive
+	}
+	if p.hasLasted(hasMissingLog, &p.missingLogTime, maxReplicaDelay) {
+		return "a replica has lost its log"
+	}
+	if p.isGarbageExpired() {
+		return expiredGarbageReason
+	}
+	return ""
+}
+
+func (p *pass) encodeFrozenLogs() bool {
+	logs := p.listLogs()
+	if len(logs) == 0 {
+		p.waitFor("no replica is live")
+		return false
+	}
+	if p.requireFreeze() {
+		p.proposeEncode(logs, PriorityRedundancy, "the volume is frozen")
+	}
+	return true
+}
+
+// requireFreeze reports whether no upload can be acknowledged any more: every replica has persisted
+// the freeze, or every lease from before it has expired.
+func (p *pass) requireFreeze() bool {
+	if !p.requireLeaseQuorum() {
+		return false
+	}
+	isUnconfirmed := slices.ContainsFunc(p.placement.Replicas, func(server clustermap.ServerID) bool {
+		return p.getReport(server).Epoch != p.placement.Epoch
+	})
+	if !p.hasLasted(true, &p.freezeTime, p.LeaseDuration) && isUnconfirmed {
+		p.waitFor("a replica has not confirmed the freeze, and its lease has not expired")
+		return false
+	}
+	return true
+}
+
+// proposeEncode proposes a new generation on every member that can store a shard.
+func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
+	var targets []Holder
+	for slot, server := range p.placement.Members {
+		if p.canStoreShard(server) {
+			targets = append(targets, Holder{server, slot})
+		}
+	}
+	if requiredCount := getRequiredShardCount(logs); len(targets) < requiredCount {
+		p.waitFor("%d members are live with space for a shard, expected %d", len(targets), requiredCount)
+		p.wakeAt(p.Now.Add(targetRetryInterval))
+		return
+	}
+	p.proposeJob(Job{
+		Kind: protocol.JobEncode, Executor: p.chooseExecutor(logs, targets), Sources: logs, Targets: targets,
+		Generation: clustermap.Generation(p.Random.Uint64N(math.MaxUint64) + 1), Priority: priority, Reason: reason,
+	})
+}
+
+// getRequiredShardCount returns the number of shards that a new generation needs. A compaction, which
+// has no logs, saves no needle, so it must not lower the redundancy.
+func getRequiredShardCount(logs []Holder) int {
+	if len(logs) == 0 {
+		return clustermap.ShardCount
+	}
+	return clustermap.DataShardCount
+}
+
+// chooseExecutor returns one of candidates: one with a log if possible, and another after each failure.
+func (p *pass) chooseExecutor(logs, candidates []Holder) clustermap.ServerID {
+	local := slices.DeleteFunc(slices.Clone(logs), func(log Holder) bool { return !containsServer(candidates, log.Server) })
+	if len(local) > 0 {
+		return local[p.failures.count%len(local)].Server
+	}
+	return candidates[(int(p.record.Volume)+p.failures.count)%len(candidates)].Server
+}
+
+func containsServer(holders []Holder, server clustermap.ServerID) bool {
+	return slices.ContainsFunc(holders, func(holder Holder) bool { return holder.Server == server })
+}
+
+// commitGeneration makes the result of an encode job the current generation.
+func (p *pass) commitGeneration() bool {
+	job := p.encodeJob
+	if job == nil {
+		return false
+	}
+	shardCount := p.countSlots(func(holder Holder) bool { return p.findIntactShard(holder, job.Generation) != nil })
+	if job.Incarnation != p.Incarnation || job.Placement.Epoch != p.placement.Epoch || shardCount < getRequiredShardCount(job.Sources) {
+		p.encodeJob = nil
+		p.failures.recordFailure(job.Kind, fmt.Sprintf("generation %s was discarded with %d reported shards", job.Generation, shardCount), p.Now)
+		return false
+	}
+	next := p.issueEpoch()
+	if next == nil {
+		return true
+	}
+	next.State, next.Generation, next.SizeLimit = clustermap.Sealed, job.Generation, 0
+	record := p.changeRecord()
+	record.GarbageTime = time.Time{}
+	for index, intent := range record.Intents {
+		if intent.Kind == protocol.OperationCompact && slices.Contains(job.intents, intent) {
+			record.Intents[index].IsCommitted = true
+		}
+	}
+	kind := protocol.OperationSeal
+	if len(job.Sources) == 0 {
+		kind = protocol.OperationCompact
+	}
+	p.describeChange(string(kind), fmt.Sprintf("encoded generation %s on %d members", job.Generation, shardCount), job.Reason)
+	p.encodeJob, p.prepared, p.failures = nil, nil, failureHistory{}
+	p.logs = logProgress{generation: job.Generation, encoded: job.Sources}
+	return true
+}

@@ -1,0 +1,59 @@
+package master
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+// The defaults of the Config fields of the same names.
+const (
+	DefaultVolumeSize       = 30_000_000_000
+	DefaultRepairDelay      = 5 * time.Minute
+	DefaultGarbageThreshold = 0.3
+	DefaultMaxGarbageAge    = 7 * 24 * time.Hour
+	DefaultScrubInterval    = 14 * 24 * time.Hour
+)
+
+// Config configures a master. A zero number selects the default.
+type Config struct {
+	Directory string
+	Listen    string
+	// Advertise is the address that other nodes use. It defaults to that of the listener.
+	Advertise string
+	// Peers lists the addresses of the masters.
+	Peers []string
+	// VolumeSize is the log size in bytes at which a new volume is sealed.
+	VolumeSize int64
+	// RepairDelay, GarbageThreshold, MaxGarbageAge and ScrubInterval are those of lifecycle.Config.
+	RepairDelay      time.Duration
+	GarbageThreshold float64
+	MaxGarbageAge    time.Duration
+	ScrubInterval    time.Duration
+	Security         transport.Security
+	RequireReadToken bool
+	Logger           *slog.Logger
+}
+
+func (c *Config) applyDefaults() error {
+	c.VolumeSize = cmp.Or(c.VolumeSize, DefaultVolumeSize)
+	c.RepairDelay = cmp.Or(c.RepairDelay, DefaultRepairDelay)
+	c.GarbageThreshold = cmp.Or(c.GarbageThreshold, DefaultGarbageThreshold)
+	c.MaxGarbageAge = cmp.Or(c.MaxGarbageAge, DefaultMaxGarbageAge)
+	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	isThresholdValid := c.GarbageThreshold > 0 && c.GarbageThreshold <= 1
+	switch {
+	case c.VolumeSize < 0:
+		return errcode.InvalidArgument.Errorf("volume size is %d, expected a positive number of bytes", c.VolumeSize)
+	case !isThresholdValid:
+		return errcode.InvalidArgument.Errorf("garbage threshold is %v, expected more than 0 and at most 1", c.GarbageThreshold)
+	case min(c.RepairDelay, c.MaxGarbageAge, c.ScrubInterval) < 0:
+		return errcode.InvalidArgument.Errorf("repair delay is %s, maximum garbage age %s and scrub interval %s, expected positive durations",
+			c.RepairDelay, c.MaxGarbageAge, c.ScrubInterval)
+	}
+	return nil
+}

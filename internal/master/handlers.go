@@ -1,0 +1,99 @@
+package master
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/dashboard"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/httpapi"
+	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/scheduler"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+// registerMethods registers the RPC handlers. Long polls return when processCtx ends.
+func (m *master) registerMethods(processCtx context.Context) {
+	protocol.Lookup.Handle(m.server, m.handleLookup)
+	protocol.WatchMap.Handle(m.server, func(_ context.Context, _ *transport.Call, cursor *clustermap.Cursor) (*clustermap.Delta, error) {
+		return m.watchMap(processCtx, *cursor)
+	})
+	handleOnLeader(m, protocol.Heartbeat, m.handleHeartbeat)
+	handleOnLeader(m, protocol.GetStatus, m.getLeaderStatus)
+	handleOnLeader(m, protocol.StartOperation, (*scheduler.Scheduler).StartOperation)
+	handleOnLeader(m, protocol.WaitForOperation, (*scheduler.Scheduler).WaitForOperation)
+	handleOnLeader(m, protocol.CheckStop, (*scheduler.Scheduler).CheckStop)
+}
+
+// handleOnLeader registers a method that any other master answers with the addresses to try.
+func handleOnLeader[Request, Response any](m *master, method transport.Method[Request, Response],
+	handler func(*scheduler.Scheduler, context.Context, *Request) (*Response, error),
+) {
+	method.Handle(m.server, func(ctx context.Context, _ *transport.Call, request *Request) (*Response, error) {
+		if current := m.scheduler.Load(); current != nil {
+			if response, err := handler(current, ctx, request); !errors.Is(err, errcode.NotLeader) {
+				return response, err
+			}
+		}
+		return nil, m.newRedirect("this master is not the leader")
+	})
+}
+
+func (m *master) newRedirect(message string) error {
+	return &errcode.Error{Code: errcode.NotLeader, Message: message, Masters: m.consensus.ListMasters()}
+}
+
+func (m *master) handleHeartbeat(current *scheduler.Scheduler, ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
+	response, err := current.HandleHeartbeat(ctx, request)
+	if err == nil {
+		response.Masters = m.consensus.ListMasters()
+	}
+	return response, err
+}
+
+func (m *master) getLeaderStatus(current *scheduler.Scheduler, ctx context.Context, request *protocol.StatusRequest) (*protocol.ClusterStatus, error) {
+	status, err := current.GetStatus(ctx, request)
+	if err == nil {
+		status.Leader, status.Masters = m.address, m.consensus.ListMasters()
+	}
+	return status, err
+}
+
+// getStatus answers on any master.
+func (m *master) getStatus(ctx context.Context, request *protocol.StatusRequest) (*protocol.ClusterStatus, error) {
+	if current := m.scheduler.Load(); current != nil {
+		return m.getLeaderStatus(current, ctx, request)
+	}
+	return leaderclient.Call(ctx, leaderclient.New(m.client, m.consensus.ListMasters()), protocol.GetStatus, request)
+}
+
+// handleLookup needs no leader: the answer is a hint, and an old address book still leads to the servers.
+func (m *master) handleLookup(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	m.metrics.lookupCount.Inc()
+	return request.Select(m.state.Map), nil
+}
+
+func (m *master) watchMap(ctx context.Context, cursor clustermap.Cursor) (*clustermap.Delta, error) {
+	if !m.consensus.IsCaughtUp() {
+		return nil, m.newRedirect("this master follows no leader")
+	}
+	ctx, cancel := context.WithTimeout(ctx, protocol.WatchMapTimeout)
+	defer cancel()
+	m.state.Map.WaitForChange(ctx, cursor)
+	return m.state.Map.GetDelta(cursor), nil
+}
+
+func (m *master) isReady() bool {
+	current := m.scheduler.Load()
+	return m.consensus.IsCaughtUp() && (current == nil || current.IsSettled())
+}
+
+func (m *master) newHTTPHandler() http.Handler {
+	mux := httpapi.NewMux(m.metrics.registry, m.isReady)
+	httpapi.RegisterProfiler(mux, m.server.AuthorizeHTTP)
+	dashboard.Register(mux, dashboard.Config{GetStatus: m.getStatus, Map: m.state.Map, Authorize: m.server.AuthorizeHTTP})
+	return mux
+}

@@ -1,0 +1,103 @@
+// Package master is the master process. It wires Raft, the replicated state and the scheduler to the network.
+package master
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/consensus"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/scheduler"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	shutdownTimeout = 5 * time.Second
+	// schedulerRestartDelay gives Raft the time to report a lost leadership after a failed commit.
+	schedulerRestartDelay = 200 * time.Millisecond
+)
+
+type master struct {
+	config    Config
+	address   string
+	state     *masterstate.State
+	consensus *consensus.Node
+	client    *transport.Client
+	server    *transport.Server
+	// scheduler is nil unless this master is the leader.
+	scheduler atomic.Pointer[scheduler.Scheduler]
+	metrics   *metrics
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	if err := config.applyDefaults(); err != nil {
+		return err
+	}
+	listener, err := transport.Listen(config.Listen, config.Security)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	address, err := transport.GetAdvertisedAddress(listener, config.Listen, config.Advertise)
+	if err != nil {
+		return err
+	}
+	m := &master{
+		config: config, address: address, state: masterstate.New(),
+		client: transport.NewClient(transport.ClientConfig{Security: config.Security}),
+		server: transport.NewServer(transport.ServerConfig{Security: config.Security, RequireReadToken: config.RequireReadToken, Logger: config.Logger}),
+	}
+	defer m.client.Close()
+	m.consensus, err = consensus.Open(consensus.Config{
+		Directory: config.Directory, Address: address, Peers: config.Peers, FSM: m.state, Client: m.client, Server: m.server, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	m.metrics = newMetrics(m)
+	m.registerMethods(ctx)
+	config.Logger.Info("master is listening", "address", address)
+	group.Go(func() error { return m.server.Serve(listener, m.newHTTPHandler()) })
+	group.Go(func() error {
+		err := m.consensus.Run(ctx, m.runSchedulers)
+		shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+		defer cancel()
+		return errors.Join(err, m.server.Shutdown(shutdownCtx))
+	})
+	return group.Wait()
+}
+
+// runSchedulers leads until ctx ends.
+func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
+	config := scheduler.Config{
+		Config: lifecycle.Config{
+			LeaseDuration: lease.Duration, RepairDelay: m.config.RepairDelay, ScrubInterval: m.config.ScrubInterval,
+			GarbageThreshold: m.config.GarbageThreshold, MaxGarbageAge: m.config.MaxGarbageAge,
+		},
+		VolumeSize: m.config.VolumeSize, IsRecovery: isRecovery,
+		State: m.state, Log: m.consensus, Servers: scheduler.NewServerClient(m.client), Logger: m.config.Logger,
+	}
+	for {
+		current := scheduler.New(config)
+		m.scheduler.Store(current)
+		err := current.Run(ctx)
+		m.scheduler.Store(nil)
+		// The failed command may still commit. The next scheduler must start from the state after it.
+		for err != nil && wait.Sleep(ctx, schedulerRestartDelay) {
+			m.config.Logger.Warn("restarting the scheduler", "error", err)
+			err = scheduler.CommitCommand(m.consensus, &masterstate.Command{})
+		}
+		if ctx.Err() != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package master
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+type metrics struct {
+	registry    *prometheus.Registry
+	lookupCount prometheus.Counter
+}
+
+func newMetrics(m *master) *metrics {
+	lookupCount := prometheus.NewCounter(prometheus.CounterOpts{
+		Name: "bellstore_master_lookups_total", Help: "Placement and address requests that this master answered, without the map stream.",
+	})
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(lookupCount, statusCollector{m})
+	return &metrics{registry: registry, lookupCount: lookupCount}
+}
+
+// statusCollector exports the cluster's status. Only the leader does, so that sums count it once.
+type statusCollector struct{ master *master }
+
+// Describe sends nothing, which makes the collector unchecked: its metrics come and go with the leadership.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c statusCollector) Collect(output chan<- prometheus.Metric) {
+	current, gauges := c.master.scheduler.Load(), gaugeWriter(output)
+	var isLeader int64
+	if current != nil {
+		isLeader = 1
+	}
+	gauges.writeGauge("is_leader", "1 on the leading master, and 0 on the others.", isLeader)
+	if current == nil || !current.IsSettled() {
+		return
+	}
+	if status, err := current.GetStatus(context.Background(), &protocol.StatusRequest{}); err == nil {
+		gauges.writeVolumeGauges(status)
+		gauges.writeServerGauges(status.Servers)
+	}
+}
+
+type gaugeWriter chan<- prometheus.Metric
+
+func (w gaugeWriter) writeGauge(name, help string, value int64) {
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("bellstore_master_"+name, help, nil, nil), prometheus.GaugeValue, float64(value))
+}
+
+func (w gaugeWriter) writeCounts(name, help, label string, counts map[string]int) {
+	description := prometheus.NewDesc("bellstore_master_"+name, help, []string{label}, nil)
+	for labelValue, count := range counts {
+		w <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(count), labelValue)
+	}
+}
+
+func (w gaugeWriter) writeVolumeGauges(status *protocol.ClusterStatus) {
+	counts := &status.VolumeCounts
+	w.writeCounts("volumes", "Volumes by state.", "state", map[string]int{
+		clustermap.Writable.String(): counts.Writable, clustermap.Sealing.String(): counts.Sealing, clustermap.Sealed.String(): counts.Sealed,
+	})
+	countsByShards := map[string]int{}
+	for shardCount, volumeCount := range counts.BySurvivingShards {
+		countsByShards[strconv.Itoa(shardCount)] = volumeCount
+	}
+	w.writeCounts("sealed_volumes", "Sealed volumes by their number of intact shards on live servers.", "surviving_shards", countsByShards)
+	w.writeGauge("degraded_volumes", "Readable volumes with reduced redundancy.", int64(counts.Degraded))
+	w.writeGauge("unreadable_volumes", "Volumes with too few live members, shards or replicas.", int64(counts.Unreadable))
+	w.writeGauge("volumes_accepting_uploads", "Writable volumes with a quorum, three live replicas and space.", int64(counts.AcceptingUploads))
+	w.writeGauge("failure_tolerance", "Further server failures that every volume survives.", int64(status.FailureTolerance))
+	w.writeGauge("tasks", "Queued and running jobs.", int64(status.TaskCount))
+	w.writeGauge("needles", "Stored photos, including deleted ones until compaction.", status.NeedleCount)
+	w.writeGauge("needle_bytes", "Bytes of the stored photos, without redundancy.", status.NeedleBytes)
+	w.writeGauge("garbage_bytes", "Bytes of deleted photos that compaction has not removed.", status.GarbageBytes)
+}
+
+func (w gaugeWriter) writeServerGauges(servers []protocol.ServerStatus) {
+	var liveCount int
+	var failedDirectoryCount, capacityBytes, freeBytes int64
+	for _, server := range servers {
+		if !server.IsLive {
+			continue
+		}
+		liveCount++
+		for _, directory := range server.Directories {
+			if directory.Failure != "" {
+				failedDirectoryCount++
+				continue
+			}
+			capacityBytes += directory.CapacityBytes
+			freeBytes += directory.FreeBytes
+		}
+	}
+	w.writeCounts("servers", "Registered servers by liveness.", "state", map[string]int{"live": liveCount, "down": len(servers) - liveCount})
+	w.writeGauge("failed_directories", "Data directories of live servers that are out of service.", failedDirectoryCount)
+	w.writeGauge("capacity_bytes", "Capacity of the data directories in service on live servers.", capacityBytes)
+	w.writeGauge("free_bytes", "Free space of the data directories in service on live servers.", freeBytes)
+}

@@ -1,0 +1,161 @@
+package scheduler
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+// A job starts only while the running jobs of all priorities are below the limits of its own. The
+// lower limits keep capacity free for repairs and seals.
+var (
+	maxJobCounts       = [...]int{lifecycle.PriorityRedundancy: 1024, lifecycle.PriorityRequested: 512, lifecycle.PriorityBackground: 256}
+	maxServerJobCounts = [...]int{lifecycle.PriorityRedundancy: 4, lifecycle.PriorityRequested: 2, lifecycle.PriorityBackground: 1}
+)
+
+// task is a queued or running job.
+type task struct {
+	volume *volume
+	job    *lifecycle.Job
+	// servers are those whose job limit the task counts against.
+	servers []clustermap.ServerID
+	// heapIndex is the position in jobQueue.ready, or -1.
+	heapIndex int
+	// blockingServer is the key in jobQueue.blocked, or zero.
+	blockingServer clustermap.ServerID
+	// cancel and status are set once the task runs.
+	cancel context.CancelCauseFunc
+	status protocol.TaskStatus
+}
+
+func newTask(entry *volume, job *lifecycle.Job) *task {
+	servers := []clustermap.ServerID{job.Executor}
+	switch {
+	case job.Kind == protocol.JobCopy && len(job.Sources) > 0:
+		servers = append(servers, job.Sources[0].Server)
+	case job.Kind == protocol.JobRebuild:
+		for _, target := range job.Targets {
+			if target.Server != job.Executor {
+				servers = append(servers, target.Server)
+			}
+		}
+	}
+	return &task{volume: entry, job: job, servers: servers}
+}
+
+// taskHeap puts the most endangered volume first, and then the hottest.
+type taskHeap []*task
+
+func (h taskHeap) Len() int { return len(h) }
+
+func (h taskHeap) Less(i, j int) bool {
+	a, b := h[i], h[j]
+	return cmp.Or(
+		cmp.Compare(a.job.Priority, b.job.Priority),
+		cmp.Compare(a.job.FailureTolerance, b.job.FailureTolerance),
+		cmp.Compare(b.volume.reconstructionCount, a.volume.reconstructionCount),
+		// A stable order finishes the jobs of one volume before it starts those of the next.
+		cmp.Compare(a.volume.id, b.volume.id),
+	) < 0
+}
+
+func (h taskHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].heapIndex, h[j].heapIndex = i, j
+}
+
+func (h *taskHeap) Push(element any) {
+	pushed := element.(*task)
+	pushed.heapIndex = len(*h)
+	*h = append(*h, pushed)
+}
+
+func (h *taskHeap) Pop() any {
+	last := len(*h) - 1
+	popped := (*h)[last]
+	*h, popped.heapIndex = slices.Delete(*h, last, last+1), -1
+	return popped
+}
+
+// jobQueue orders tasks and enforces the job limits. A task that meets a busy server waits in that
+// server's set, so it is not examined again until the server finishes a job.
+type jobQueue struct {
+	ready           taskHeap
+	blocked         map[clustermap.ServerID]map[*task]struct{}
+	running         map[*task]struct{}
+	serverJobCounts map[clustermap.ServerID]int
+	// taskCount counts queued and running tasks.
+	taskCount int
+}
+
+func newJobQueue() jobQueue {
+	return jobQueue{
+		blocked:         map[clustermap.ServerID]map[*task]struct{}{},
+		running:         map[*task]struct{}{},
+		serverJobCounts: map[clustermap.ServerID]int{},
+	}
+}
+
+func (q *jobQueue) addTask(queued *task) {
+	q.taskCount++
+	heap.Push(&q.ready, queued)
+}
+
+// removeTask removes a queued task.
+func (q *jobQueue) removeTask(queued *task) {
+	q.taskCount--
+	delete(q.blocked[queued.blockingServer], queued)
+	if queued.heapIndex >= 0 {
+		heap.Remove(&q.ready, queued.heapIndex)
+	}
+}
+
+func (q *jobQueue) updatePriority(changed *task) {
+	if changed != nil && changed.heapIndex >= 0 {
+		heap.Fix(&q.ready, changed.heapIndex)
+	}
+}
+
+// takeRunnableTask returns the first task within the limits, or nil. Pass it to startTask or removeTask.
+func (q *jobQueue) takeRunnableTask() *task {
+	for len(q.ready) > 0 && len(q.running) < maxJobCounts[q.ready[0].job.Priority] {
+		next := heap.Pop(&q.ready).(*task)
+		index := slices.IndexFunc(next.servers, func(server clustermap.ServerID) bool {
+			return q.serverJobCounts[server] >= maxServerJobCounts[next.job.Priority]
+		})
+		if index < 0 {
+			return next
+		}
+		next.blockingServer = next.servers[index]
+		if q.blocked[next.blockingServer] == nil {
+			q.blocked[next.blockingServer] = map[*task]struct{}{}
+		}
+		q.blocked[next.blockingServer][next] = struct{}{}
+	}
+	return nil
+}
+
+func (q *jobQueue) startTask(started *task) {
+	q.running[started] = struct{}{}
+	for _, server := range started.servers {
+		q.serverJobCounts[server]++
+	}
+}
+
+func (q *jobQueue) finishTask(finished *task) {
+	q.taskCount--
+	delete(q.running, finished)
+	for _, server := range finished.servers {
+		q.serverJobCounts[server]--
+		for waiting := range q.blocked[server] {
+			waiting.blockingServer = 0
+			heap.Push(&q.ready, waiting)
+		}
+		delete(q.blocked, server)
+	}
+}

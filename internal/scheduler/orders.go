@@ -1,0 +1,100 @@
+package scheduler
+
+import (
+	"context"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+const (
+	// maxConcurrentOrderCount bounds the orders in flight to one server.
+	maxConcurrentOrderCount = 8
+	orderTimeout            = 10 * time.Second
+)
+
+type orderKey struct {
+	volume clustermap.VolumeID
+	kind   lifecycle.OrderKind
+}
+
+// outbox queues the orders of one server, so that a slow server delays only its own. A newer order
+// replaces a queued one with the same key, which bounds the queue by the server's volume count.
+type outbox struct {
+	keys        []orderKey
+	orders      map[orderKey]*lifecycle.Order
+	workerCount int
+}
+
+func (s *Scheduler) enqueueOrder(ctx context.Context, order *lifecycle.Order) {
+	queue := s.outboxes[order.Server]
+	if queue == nil {
+		queue = &outbox{orders: map[orderKey]*lifecycle.Order{}}
+		s.outboxes[order.Server] = queue
+	}
+	key := orderKey{order.Volume, order.Kind}
+	if queue.orders[key] == nil {
+		queue.keys = append(queue.keys, key)
+	}
+	queue.orders[key] = order
+	if queue.workerCount < maxConcurrentOrderCount {
+		queue.workerCount++
+		s.workers.Go(func() {
+			for order := s.takeOrder(ctx, queue); order != nil; order = s.takeOrder(ctx, queue) {
+				if err := s.sendOrder(ctx, order); err != nil {
+					s.config.Logger.Debug("order failed", "volume", order.Volume, "server", order.Server, "error", err)
+				}
+			}
+		})
+	}
+}
+
+// takeOrder returns the next order, or nil if the calling worker must exit.
+func (s *Scheduler) takeOrder(ctx context.Context, queue *outbox) *lifecycle.Order {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(queue.keys) == 0 || ctx.Err() != nil {
+		queue.workerCount--
+		return nil
+	}
+	order := queue.orders[queue.keys[0]]
+	delete(queue.orders, queue.keys[0])
+	queue.keys = queue.keys[1:]
+	return order
+}
+
+func (s *Scheduler) getPeer(id clustermap.ServerID) transport.Peer {
+	server, _ := s.state.Map.GetServer(id)
+	return transport.Peer{Address: server.Address, ID: id}
+}
+
+func (s *Scheduler) sendOrder(ctx context.Context, order *lifecycle.Order) error {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	if order.Kind == lifecycle.OrderFence {
+		return s.sendFence(ctx, order)
+	}
+	common := protocol.Order{Incarnation: order.Incarnation, Route: s.state.Map.BuildRoute(order.Placement)}
+	if order.Kind == lifecycle.OrderPush {
+		return s.config.Servers.ApplyPlacement(ctx, s.getPeer(order.Server), &common)
+	}
+	return s.config.Servers.Drop(ctx, s.getPeer(order.Server), &protocol.DropOrder{Order: common, Shards: order.Shards, Replica: order.Replica, Journal: order.Journal})
+}
+
+func (s *Scheduler) sendFence(ctx context.Context, order *lifecycle.Order) error {
+	request := &protocol.FenceRequest{Incarnation: order.Incarnation, Volumes: []clustermap.VolumeID{order.Volume}}
+	response, err := s.config.Servers.Fence(ctx, s.getPeer(order.Server), request)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.observeIncarnation(response.Incarnation)
+	entry := s.getVolume(order.Volume)
+	entry.planner.RecordFence(order, response)
+	s.markDirty(entry)
+	return nil
+}

@@ -1,0 +1,212 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/registry"
+)
+
+const (
+	// registrationQuietPeriod is the time without a new server after which a new cluster counts as complete.
+	registrationQuietPeriod = protocol.HeartbeatInterval
+	// incarnationRandomBits keep two leaders that cannot see each other from choosing one incarnation.
+	incarnationRandomBits = 20
+)
+
+// startup tracks what a leader must learn from the servers before it acts.
+type startup struct {
+	startTime time.Time
+	// serverIncarnation is the highest that a server has reported.
+	serverIncarnation uint64
+	needsIncarnation  bool
+	// clusterVotes holds the cluster ID of each server, while the masters have none.
+	clusterVotes map[clustermap.ServerID]clustermap.ClusterID
+	lastVoteTime time.Time
+	// hasInventories is set once every server has reported or timed out.
+	hasInventories bool
+	isSettled      bool
+}
+
+// HandleHeartbeat implements protocol.Heartbeat, except for HeartbeatResponse.Masters.
+func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
+	if request.Server.ID == 0 || request.Server.Address == "" {
+		return nil, errcode.InvalidArgument.Errorf("heartbeat has server ID %s and address %q, expected both", request.Server.ID, request.Server.Address)
+	}
+	if s.state.Cluster() == 0 {
+		s.recordClusterVote(request)
+		if err := s.waitForCommit(ctx, func() bool { return s.state.Cluster() != 0 }); err != nil {
+			return nil, err
+		}
+	}
+	cluster := s.state.Cluster()
+	if cluster == 0 {
+		return &protocol.HeartbeatResponse{NeedsInventory: true}, nil
+	}
+	if request.Cluster != 0 && request.Cluster != cluster {
+		return nil, errcode.Conflict.Errorf("server %s belongs to cluster %s, and these masters to cluster %s", request.Server.ID, request.Cluster, cluster)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.observeIncarnation(request.Incarnation)
+	server := s.registry.GetServer(request.Server.ID)
+	if server == nil || !server.IsLive || server.Entry != request.Server {
+		s.wake.Notify()
+	}
+	needsInventory := s.registry.ApplyHeartbeat(request, time.Now())
+	for id, count := range request.Traffic.ReconstructionCounts {
+		if entry := s.volumes[id]; entry != nil && entry.status.Health != protocol.Healthy {
+			entry.reconstructionCount += count
+			s.jobs.updatePriority(entry.task)
+		}
+	}
+	return &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: needsInventory}, nil
+}
+
+// waitForCommit returns when isDone holds, or after protocol.JobPollTimeout.
+func (s *Scheduler) waitForCommit(ctx context.Context, isDone func() bool) error {
+	ctx, cancel := context.WithTimeout(ctx, protocol.JobPollTimeout)
+	defer cancel()
+	for {
+		s.mutex.Lock()
+		committed := s.committed
+		s.mutex.Unlock()
+		if isDone() {
+			return nil
+		}
+		select {
+		case <-committed:
+		case <-ctx.Done():
+			return nil
+		case <-s.stopped:
+			return errStopped
+		}
+	}
+}
+
+func (s *Scheduler) observeIncarnation(incarnation uint64) {
+	if incarnation > s.startup.serverIncarnation {
+		s.startup.serverIncarnation = incarnation
+		s.wake.Notify()
+	}
+}
+
+// raiseIncarnation fills current with a new incarnation if the log may lack something that a server holds.
+func (s *Scheduler) raiseIncarnation(current *batch) bool {
+	committed := s.state.Incarnation()
+	if !s.startup.needsIncarnation && s.startup.serverIncarnation <= committed {
+		return false
+	}
+	// The clock usually puts it above the incarnations that only unreachable servers know. Safety does
+	// not depend on that: any fence of a quorum reveals them.
+	sequence := max(max(committed, s.startup.serverIncarnation)>>incarnationRandomBits+1, uint64(max(current.now.UnixMilli(), 0)))
+	current.command.Incarnation = sequence<<incarnationRandomBits | s.random.Uint64N(1<<incarnationRandomBits)
+	current.addEvent("recover", 0, fmt.Sprintf("started incarnation %d", current.command.Incarnation), "the log is new or may lack committed entries")
+	s.startup.needsIncarnation = false
+	for _, entry := range s.volumes {
+		s.markDirty(entry)
+	}
+	return true
+}
+
+func (s *Scheduler) recordClusterVote(request *protocol.HeartbeatRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.startup.clusterVotes == nil {
+		s.startup.clusterVotes = map[clustermap.ServerID]clustermap.ClusterID{}
+	}
+	if _, hasVoted := s.startup.clusterVotes[request.Server.ID]; !hasVoted {
+		s.startup.lastVoteTime = time.Now()
+	}
+	s.startup.clusterVotes[request.Server.ID] = request.Cluster
+}
+
+// chooseCluster reports whether the cluster ID is still missing. Once the servers have reported, it
+// fills current with the ID that most of them hold, or with a new one if none holds any.
+func (s *Scheduler) chooseCluster(current *batch) bool {
+	if s.state.Cluster() != 0 {
+		return false
+	}
+	if len(s.startup.clusterVotes) == 0 && current.now.Sub(s.startup.startTime) > registry.HeartbeatTimeout {
+		s.markSettled()
+	}
+	if len(s.startup.clusterVotes) == 0 || current.now.Sub(s.startup.lastVoteTime) < registrationQuietPeriod {
+		return true
+	}
+	voteCounts := map[clustermap.ClusterID]int{}
+	cluster, reason := clustermap.NewRandomID[clustermap.ClusterID](), "no server has joined a cluster"
+	for _, vote := range s.startup.clusterVotes {
+		if voteCounts[vote]++; vote != 0 && voteCounts[vote] > voteCounts[cluster] {
+			cluster, reason = vote, "the masters have no state, and most servers belong to this cluster"
+		}
+	}
+	if voteCounts[cluster] == 0 {
+		// A new cluster has no servers that are still to return.
+		s.registry.RepairHoldTime = time.Time{}
+	}
+	current.command.Cluster = cluster
+	current.addEvent("recover", 0, fmt.Sprintf("chose cluster ID %s", cluster), reason)
+	return true
+}
+
+// hasInventories reports whether the servers have had the time to report to this leader.
+func (s *Scheduler) hasInventories() bool {
+	if s.startup.hasInventories {
+		return true
+	}
+	if _, awaitedCount := s.registry.CountServers(); awaitedCount > 0 {
+		return false
+	}
+	for id, vote := range s.startup.clusterVotes {
+		isAwaited := (vote == 0 || vote == s.state.Cluster()) && s.registry.GetServer(id) == nil
+		if isAwaited && time.Since(s.startup.lastVoteTime) < registrationQuietPeriod+registry.HeartbeatTimeout {
+			return false
+		}
+	}
+	s.startup.hasInventories = true
+	return true
+}
+
+// updateSettled reports whether every volume has been planned with the newest placement of any live server.
+func (s *Scheduler) updateSettled(isTick bool) bool {
+	if s.startup.isSettled || !isTick && len(s.dirtyVolumes) > 0 {
+		return s.startup.isSettled
+	}
+	for _, entry := range s.volumes {
+		if entry.isAdopting || entry.isDirty && entry.placement == nil {
+			return false
+		}
+	}
+	s.markSettled()
+	return true
+}
+
+func (s *Scheduler) markSettled() {
+	if !s.startup.isSettled {
+		s.startup.isSettled = true
+		close(s.settled)
+	}
+}
+
+// IsSettled reports whether the leader has merged the servers' reports.
+func (s *Scheduler) IsSettled() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.startup.isSettled
+}
+
+// WaitUntilSettled returns once the leader's view is fit to answer from.
+func (s *Scheduler) WaitUntilSettled(ctx context.Context) error {
+	select {
+	case <-s.settled:
+		return nil
+	case <-s.stopped:
+		return errStopped
+	case <-ctx.Done():
+		return errcode.Unavailable.Errorf("the new leader is still collecting the reports of the servers")
+	}
+}

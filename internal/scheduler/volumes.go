@@ -1,0 +1,152 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+// maxBatchVolumeCount bounds the size of a command, and the time for which a cycle blocks heartbeats.
+const maxBatchVolumeCount = 1024
+
+// volume is the scheduler's volatile state of a volume that has a record or a report.
+type volume struct {
+	id      clustermap.VolumeID
+	planner lifecycle.Planner
+	isDirty bool
+	// task is the queued or running job, or nil.
+	task *task
+	// reconstructionCount counts degraded reads since the volume was last healthy.
+	reconstructionCount uint64
+	timer               *time.Timer
+	wakeTime            time.Time
+
+	// The other fields are from the last decision. placement is nil for a volume without a record.
+	placement      *clustermap.Placement
+	status         protocol.VolumeStatus
+	isAdopting     bool
+	acceptsUploads bool
+}
+
+func (s *Scheduler) getVolume(id clustermap.VolumeID) *volume {
+	entry := s.volumes[id]
+	if entry == nil {
+		entry = &volume{id: id}
+		s.volumes[id] = entry
+	}
+	return entry
+}
+
+func (s *Scheduler) markDirty(entry *volume) {
+	if !entry.isDirty {
+		entry.isDirty = true
+		s.dirtyVolumes = append(s.dirtyVolumes, entry)
+		s.wake.Notify()
+	}
+}
+
+func (s *Scheduler) setWakeTime(entry *volume, wakeTime time.Time) {
+	if entry.wakeTime.Equal(wakeTime) {
+		return
+	}
+	if entry.timer != nil {
+		entry.timer.Stop()
+	}
+	entry.wakeTime, entry.timer = wakeTime, nil
+	if !wakeTime.IsZero() {
+		entry.timer = time.AfterFunc(time.Until(wakeTime), func() {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.setWakeTime(entry, time.Time{})
+			s.markDirty(s.getVolume(entry.id))
+		})
+	}
+}
+
+// applyServerChanges commits the registry's changes and replans the volumes that they may affect.
+func (s *Scheduler) applyServerChanges(current *batch) {
+	changes := s.registry.TakeChanges()
+	if len(changes.Servers) == 0 {
+		return
+	}
+	for id, needsCommit := range changes.Servers {
+		if needsCommit {
+			current.command.Servers = append(current.command.Servers, s.registry.GetServer(id).Server)
+		}
+	}
+	current.command.Events = append(current.command.Events, changes.Events...)
+	s.policy, s.pool.retryTime = nil, time.Time{}
+	s.pool.liveServerCount, s.pool.awaitedServerCount = s.registry.CountServers()
+	s.rebalanceTime = current.now.Add(rebalanceInterval)
+	if !s.startup.hasInventories {
+		return
+	}
+	isChanged := func(id clustermap.ServerID) bool {
+		_, found := changes.Servers[id]
+		return found
+	}
+	for _, entry := range s.volumes {
+		if !entry.isDirty && entry.dependsOn(isChanged, s.registry.GetReports(entry.id)) {
+			s.markDirty(entry)
+		}
+	}
+}
+
+// dependsOn reports whether the last decision may depend on a server that matches. Unfinished work
+// depends on every server, because any of them can be a target.
+func (v *volume) dependsOn(matches func(clustermap.ServerID) bool, reports []lifecycle.Report) bool {
+	return v.task != nil || v.status.WaitReason != "" || v.status.Health != protocol.Healthy || v.status.State != clustermap.Sealed ||
+		slices.ContainsFunc(reports, func(report lifecycle.Report) bool { return matches(report.Server) })
+}
+
+func (s *Scheduler) planDirtyVolumes(current *batch) {
+	environment := &lifecycle.Environment{
+		Config: s.config.Config, Now: current.now, Incarnation: s.state.Incarnation(), RepairHoldTime: s.registry.RepairHoldTime,
+		Random: s.random, GetServer: s.registry.GetServerState,
+		ChooseTarget: func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
+			return s.getPolicy(current.now).ChooseTarget(placement, slot, excluded...)
+		},
+	}
+	count := min(len(s.dirtyVolumes), maxBatchVolumeCount)
+	for _, entry := range s.dirtyVolumes[:count] {
+		s.planVolume(current, environment, entry)
+	}
+	if s.dirtyVolumes = s.dirtyVolumes[count:]; len(s.dirtyVolumes) > 0 {
+		s.wake.Notify()
+	}
+}
+
+func (s *Scheduler) planVolume(current *batch, environment *lifecycle.Environment, entry *volume) {
+	record, reports := s.state.GetRecord(entry.id), s.registry.GetReports(entry.id)
+	if record == nil {
+		record = &lifecycle.Record{Volume: entry.id}
+	}
+	decision := entry.planner.Plan(environment, record, reports)
+	entry.isDirty, entry.placement, entry.isAdopting = false, record.Placement, decision.IsAdopting
+	entry.status = decision.Status
+	entry.status.WaitReason = decision.WaitReason
+	if entry.status.Health == protocol.Healthy {
+		entry.reconstructionCount = 0
+	}
+	s.pool.updateVolume(entry, decision.AcceptsUploads)
+	s.setWakeTime(entry, decision.WakeTime)
+	s.updateTask(entry, &decision)
+	s.startup.needsIncarnation = s.startup.needsIncarnation || decision.NeedsIncarnation
+	for _, order := range decision.Orders {
+		current.orders = append(current.orders, order)
+		current.hasDropOrder = current.hasDropOrder || order.Kind == lifecycle.OrderDrop
+	}
+	if change := decision.Change; change != nil {
+		s.pool.throttleAfterEmptySeal(record, change.Record, entry, current.now)
+		current.records[entry.id] = change.Record
+		if change.Event != nil {
+			current.command.Events = append(current.command.Events, *change.Event)
+		}
+		for _, outcome := range change.Outcomes {
+			recordOutcome(current.editOperation(outcome.Operation), outcome)
+		}
+	}
+}
