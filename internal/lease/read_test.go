@@ -1,0 +1,124 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
+
+func TestLeaseNeedsTenSlots(t *testing.T) {
+	c := newCluster(t)
+	setIsolated(c.servers[10:], true)
+	for range 2 * activityDuration / timeStep {
+		require.True(t, c.hasLease(c.servers[0]), "time %v", c.now)
+		c.advanceTime(timeStep)
+	}
+	c.servers[9].isIsolated = true
+	c.advanceTime(grantLifetime)
+	require.False(t, c.hasLease(c.servers[0]))
+}
+
+func TestBothHoldersOfASlotCountOnce(t *testing.T) {
+	for _, moveSlot := range []uint8{0, 1} {
+		c := newCluster(t)
+		c.commitEpoch(func(p *clustermap.Placement) { p.MoveTarget, p.MoveSlot = c.servers[spareIndex].id, moveSlot })
+		c.deliverPolls()
+		c.requireLeasedEpoch(c.servers)
+		require.True(t, c.hasLease(c.servers[0]))
+		setIsolated(c.servers[9:14], true)
+		outcome, _ := c.finishDeletion(NewDeletion(c.placement, c.now))
+		require.Equal(t, TimedOut, outcome)
+		require.False(t, c.hasLease(c.servers[0]))
+	}
+}
+
+func TestGrantExpiresRelativeToTheStartOfItsPoll(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	read, _ := server.StartRead(testVolume, 0, c.now)
+	delayed := c.sendPolls(server)
+	senderTime := c.getWallTime()
+	c.now += grantLifetime
+	deliverResults(delayed)
+	require.Equal(t, Allowed, server.CheckRead(read), "a sync after the arrival needs no clock")
+	require.False(t, server.HasWarmLease(testVolume, senderTime, c.now))
+}
+
+func TestReadWithoutSenderTimeIgnoresEarlierPolls(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	first, verdict := server.StartRead(testVolume, 0, c.now)
+	require.Equal(t, Waiting, verdict)
+	earlier := c.sendPolls(server)
+	second, _ := server.StartRead(testVolume, 0, c.now)
+	third, _ := server.StartRead(testVolume, 0, c.now)
+	deliverResults(earlier)
+	require.Equal(t, Allowed, server.CheckRead(first))
+
+	later := c.sendPolls(server)
+	deliverResults(later[:8])
+	require.Equal(t, Waiting, server.CheckRead(second))
+	server.TakeActions()
+	deliverResults(later[8:9])
+	require.Contains(t, server.TakeActions().WakeReads, testVolume)
+	require.Equal(t, Allowed, server.CheckRead(second))
+	require.Equal(t, Allowed, server.CheckRead(third))
+}
+
+func TestWaitingReadFailsOnceFiveSlotsHaveFailed(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	setIsolated(c.servers[9:], true)
+	read, _ := server.StartRead(testVolume, 0, c.now)
+	c.advanceTime(2 * timeStep)
+	require.Equal(t, NoQuorum, server.CheckRead(read))
+
+	setIsolated(c.servers, false)
+	read, _ = server.StartRead(testVolume, 0, c.now)
+	require.Equal(t, Waiting, server.CheckRead(read), "failures before the arrival must not count")
+	c.advanceTime(activeRetryInterval)
+	require.Equal(t, Allowed, server.CheckRead(read))
+}
+
+func TestSenderTimeDetectsAFrozenClockDespiteOneWrongPeerClock(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Minute, 0, time.Minute} {
+		c := newCluster(t)
+		c.servers[5].clockSkew = skew
+		server := c.servers[0]
+		server.StartRead(testVolume, 0, c.now)
+		c.deliverPolls()
+		require.True(t, server.HasWarmLease(testVolume, c.getWallTime()+int64(grantLifetime)-1, c.now))
+		require.False(t, server.HasWarmLease(testVolume, c.getWallTime()+int64(grantLifetime), c.now))
+	}
+}
+
+func TestReadsContinueAcrossAnEpochChange(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	read, _ := server.StartRead(testVolume, 0, c.now)
+	oldEpochReplies := c.sendPolls(server)
+	c.replaceLastMember()
+	require.True(t, c.hasLease(server))
+	deliverResults(oldEpochReplies)
+	require.NotEqual(t, c.placement.Epoch, server.GetStatus(testVolume).LeaseEpoch, "grants of the old epoch must not count")
+
+	server.TakeActions()
+	c.deliverPolls()
+	require.Equal(t, Allowed, server.CheckRead(read))
+	require.Contains(t, server.TakeActions().ReportVolumes, testVolume)
+	c.requireLeasedEpoch(c.servers[:13])
+	c.requireLeasedEpoch(c.servers[spareIndex:])
+}
+
+func TestRemovedMemberGetsThePlacementInsteadOfAGrant(t *testing.T) {
+	c := newCluster(t)
+	c.replaceLastMember()
+	c.deliverPolls()
+	read, verdict := c.servers[13].StartRead(testVolume, 0, c.now)
+	require.Equal(t, Waiting, verdict)
+	c.deliverPolls()
+	require.Equal(t, NotMember, c.servers[13].CheckRead(read))
+}
