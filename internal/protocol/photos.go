@@ -42,15 +42,23 @@ type ReadRequest struct {
 	SenderTime int64 `cbor:"2,keyasint,omitempty"`
 	// Reconstruct asks a member that lacks the photo to act as its reconstruction coordinator.
 	Reconstruct bool `cbor:"3,keyasint,omitempty"`
-	// FailedAddress is the address of the shard's owner that the caller tried or skipped. A coordinator
-	// that knows another address replies errcode.Moved. If it is empty, the coordinator never redirects.
-	FailedAddress string `cbor:"4,keyasint,omitempty"`
+	// KnownSources lists the owners and replicas that the caller has tried or skipped. A coordinator
+	// that knows another one replies errcode.Moved. If it is empty, the coordinator never redirects.
+	KnownSources []transport.Peer `cbor:"4,keyasint,omitempty"`
+	// IsHedge means that a responsive server is working on the same read. A record larger than
+	// MaxHedgedRecordSize is then refused with errcode.TooLarge.
+	IsHedge bool `cbor:"5,keyasint,omitempty"`
 }
+
+// MaxHedgedRecordSize is the size in bytes above which a slow read is explained by the transfer itself.
+const MaxHedgedRecordSize = 4 << 20
 
 // ReadResponse precedes a needle record.
 type ReadResponse struct {
 	// MapCursor is the position of the server's map.
 	MapCursor clustermap.Cursor `cbor:"1,keyasint"`
+	// VolumeCount is the size of the server's map, from which a reader estimates the cost of fetching it.
+	VolumeCount int `cbor:"2,keyasint,omitempty"`
 }
 
 // UploadRequest precedes the content of a photo.

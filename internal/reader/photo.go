@@ -26,8 +26,11 @@ func verifyRecord(id photoid.ID, record *buffer.Buffer) (*Photo, error) {
 }
 
 // Release makes the memory of Content available to later reads, and sets Content to nil. Calling it is
-// optional: a photo that is never released is collected as garbage.
+// optional: a photo that is never released is collected as garbage. It does nothing if p is nil.
 func (p *Photo) Release() {
+	if p == nil {
+		return
+	}
 	p.record.Release()
 	p.Content, p.record = nil, nil
 }

@@ -1,8 +1,11 @@
 package reader
 
 import (
+	"context"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/routecache"
 )
 
 // Placement describes where a photo is stored. Its JSON form is part of the public interface.
@@ -27,12 +30,22 @@ type Member struct {
 	Address string `json:"address"`
 }
 
+// Locate returns the placement that the servers report now for the volume of id. It does not check
+// that the photo exists.
+func (r *Reader) Locate(ctx context.Context, id photoid.ID) (*Placement, error) {
+	if err := validateID(id); err != nil {
+		return nil, err
+	}
+	route, err := r.resolver.FetchRoute(ctx, id.Volume)
+	if err != nil {
+		return nil, describeFailure(ctx, "locate photo "+id.Redacted(), err)
+	}
+	return BuildPlacement(id, route), nil
+}
+
 // BuildPlacement returns the placement of the photo id, whose volume has the given route.
 func BuildPlacement(id photoid.ID, route *clustermap.Route) *Placement {
-	addresses := make(map[clustermap.ServerID]string, len(route.Servers))
-	for _, server := range route.Servers {
-		addresses[server.ID] = server.Address
-	}
+	addresses := routecache.NewView(route).Addresses
 	placement := &Placement{
 		Volume:     id.Volume.String(),
 		State:      route.Placement.State.String(),
@@ -40,10 +53,10 @@ func BuildPlacement(id photoid.ID, route *clustermap.Route) *Placement {
 		Replicas:   []string{},
 	}
 	for shardIndex, server := range route.Placement.Members {
-		placement.Members = append(placement.Members, Member{shardIndex, server.String(), addresses[server]})
+		placement.Members = append(placement.Members, Member{shardIndex, server.String(), addresses.GetPeer(server).Address})
 	}
 	for _, server := range route.Placement.Replicas {
-		placement.Replicas = append(placement.Replicas, addresses[server])
+		placement.Replicas = append(placement.Replicas, addresses.GetPeer(server).Address)
 	}
 	return placement
 }

@@ -1,0 +1,137 @@
+// Package client is the Go client of bellstore. It talks to the server that stores a photo directly,
+// verifies every photo against its ID, and recovers by itself from moved shards and failed servers.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/reader"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+// Config configures a Client.
+type Config struct {
+	// Endpoints lists the host:port addresses of masters or servers. One that answers is enough.
+	Endpoints []string
+	// Token is a bearer token from "bellstore token". A cluster without a key needs none.
+	Token string
+	// TLS, if not nil, encrypts every connection.
+	TLS *tls.Config
+}
+
+type (
+	// Photo is a verified photo, with the fields Content []byte and ContentType string. Its optional
+	// method Release makes the memory of Content available to later reads.
+	Photo = reader.Photo
+	// Placement describes where a photo is stored, with the fields Volume, State, ShardIndex, Members and Replicas.
+	Placement = reader.Placement
+	// Member is the holder of one shard, with the fields ShardIndex, Server and Address.
+	Member = reader.Member
+	// Counters totals the requests, hedges, redirects, lookups and map bytes of a client and its clones.
+	Counters = reader.Counters
+)
+
+// Client is safe for concurrent use. Share one in a process: it pools connections and caches placements.
+type Client struct {
+	reader    *reader.Reader
+	transport *transport.Client
+	// original is the client that New returned, which owns transport.
+	original *Client
+	isClosed atomic.Bool
+}
+
+// New returns a client, which the caller must close. It connects on first use.
+func New(config Config) (*Client, error) {
+	endpoints, err := parseEndpoints(config.Endpoints)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	connections := transport.NewClient(transport.ClientConfig{Security: transport.Security{TLS: config.TLS}, Token: config.Token})
+	client := &Client{
+		reader:    reader.New(reader.Config{Transport: connections, Bootstrap: func() []string { return endpoints }}),
+		transport: connections,
+	}
+	client.original = client
+	return client, nil
+}
+
+func parseEndpoints(endpoints []string) ([]string, error) {
+	var addresses []string
+	for _, endpoint := range endpoints {
+		if endpoint = strings.TrimSpace(endpoint); endpoint == "" {
+			continue
+		}
+		if _, port, err := net.SplitHostPort(endpoint); err != nil || port == "" || strings.Contains(endpoint, "/") {
+			return nil, errcode.InvalidArgument.Errorf("invalid endpoint %q: expected host:port", endpoint)
+		}
+		addresses = append(addresses, endpoint)
+	}
+	if len(addresses) == 0 {
+		return nil, errcode.InvalidArgument.Errorf("no endpoint is configured: expected at least one host:port")
+	}
+	return addresses, nil
+}
+
+// Clone returns a client with its own empty placement cache that shares the connections of c, as one
+// logical reader of a load generator. It needs no Close, and works until the original is closed.
+func (c *Client) Clone() *Client { return &Client{reader: c.reader.Clone(), original: c.original} }
+
+// Close closes the connections, and makes later calls return ErrClosed. On a clone it does nothing.
+func (c *Client) Close() error {
+	if c == c.original {
+		c.isClosed.Store(true)
+		c.transport.Close()
+	}
+	return nil
+}
+
+// Put stores content and returns its ID once 3 servers have synced it. An empty contentType is detected
+// from content. If ctx has no deadline, the timeout is 2 minutes.
+func (c *Client) Put(ctx context.Context, content []byte, contentType string) (ID, error) {
+	if c.original.isClosed.Load() {
+		return ID{}, ErrClosed
+	}
+	if contentType = strings.TrimSpace(contentType); contentType == "" {
+		contentType = http.DetectContentType(content)
+	}
+	id, err := c.reader.Upload(ctx, content, contentType)
+	return ID{id}, convertError(err)
+}
+
+// Get returns exactly the photo that was stored as id. It retries for about 2 seconds before it returns
+// ErrUnavailable. If ctx has no deadline, the timeout of a transfer is 1 minute.
+func (c *Client) Get(ctx context.Context, id ID) (*Photo, error) {
+	if c.original.isClosed.Load() {
+		return nil, ErrClosed
+	}
+	photo, err := c.reader.Read(ctx, id.value, 0)
+	return photo, convertError(err)
+}
+
+// Delete returns nil once no later read can return the photo, which takes over 2 seconds while a server
+// of its volume is down. Repeating it succeeds. After ErrUnavailable it may still take effect. If ctx
+// has no deadline, the timeout is 30 seconds.
+func (c *Client) Delete(ctx context.Context, id ID) error {
+	if c.original.isClosed.Load() {
+		return ErrClosed
+	}
+	return convertError(c.reader.Delete(ctx, id.value))
+}
+
+// Locate asks the servers where the photo is stored now. It does not check that the photo exists.
+func (c *Client) Locate(ctx context.Context, id ID) (*Placement, error) {
+	if c.original.isClosed.Load() {
+		return nil, ErrClosed
+	}
+	placement, err := c.reader.Locate(ctx, id.value)
+	return placement, convertError(err)
+}
+
+// GetCounters returns the totals of the original client and all its clones.
+func (c *Client) GetCounters() Counters { return c.reader.GetCounters() }

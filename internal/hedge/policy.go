@@ -1,0 +1,72 @@
+// Package hedge decides when a slow request is duplicated, and tells slow servers from silent ones.
+package hedge
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	minDelay = 10 * time.Millisecond
+	maxDelay = 100 * time.Millisecond
+	// delayFactor is the ratio of the delay to the tracked latency quantile.
+	delayFactor = 3
+	// The delay rises by 1/riseDivisor for a sample above the quantile and falls by 1/fallDivisor for
+	// any other, so it is stable when about 3% of the samples are above.
+	riseDivisor = 8
+	fallDivisor = 256
+
+	// maxSpentBytes is the largest burst of hedges.
+	maxSpentBytes = 64 << 20
+	// refundDivisor limits sustained hedge bytes to this fraction of the useful bytes.
+	refundDivisor = 10
+	// requestOverheadBytes is the fixed cost of a request, as the number of bytes that cost as much CPU.
+	requestOverheadBytes = 64 << 10
+	// meanSizeDivisor is the inverse weight of one sample in the moving average of sizes.
+	meanSizeDivisor = 64
+)
+
+// Policy holds the hedge delay and the hedge budget of one kind of request. It is safe for concurrent
+// use. Concurrent samples may overwrite each other, which only slows the adaptation.
+type Policy struct {
+	delay      atomic.Int64
+	meanSize   atomic.Int64
+	spentBytes atomic.Int64
+}
+
+// NewPolicy returns a policy with the longest delay and a full budget.
+func NewPolicy() *Policy {
+	policy := new(Policy)
+	policy.delay.Store(int64(maxDelay))
+	return policy
+}
+
+// GetDelay returns the time after which an unanswered request counts as slow.
+func (p *Policy) GetDelay() time.Duration { return time.Duration(p.delay.Load()) }
+
+// GetMeanSize returns the moving average of the recorded reply sizes.
+func (p *Policy) GetMeanSize() int { return int(p.meanSize.Load()) }
+
+// RecordSuccess adapts the delay to a request that returned size bytes, and refills the budget.
+func (p *Policy) RecordSuccess(latency time.Duration, size int) {
+	delay := p.GetDelay()
+	if latency*delayFactor > delay {
+		p.delay.Store(int64(min(delay+delay/riseDivisor, maxDelay)))
+	} else if delay > minDelay {
+		p.delay.Store(int64(max(delay-delay/fallDivisor, minDelay)))
+	}
+	meanSize := p.meanSize.Load()
+	p.meanSize.Store(meanSize + (int64(size)-meanSize)/meanSizeDivisor)
+	if spentBytes := p.spentBytes.Load(); spentBytes > 0 {
+		p.spentBytes.Add(-min(spentBytes, int64(size+requestOverheadBytes)/refundDivisor))
+	}
+}
+
+// SpendBudget charges requestCount requests of size bytes each. It returns false if the budget is empty.
+func (p *Policy) SpendBudget(requestCount, size int) bool {
+	if p.spentBytes.Load() >= maxSpentBytes {
+		return false
+	}
+	p.spentBytes.Add(int64(requestCount * (size + requestOverheadBytes)))
+	return true
+}

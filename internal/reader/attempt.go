@@ -1,0 +1,119 @@
+package reader
+
+import (
+	"context"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/routecache"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+const (
+	// stallTimeout is the time after which a responsive server is hedged even with an empty budget.
+	stallTimeout = 600 * time.Millisecond
+	// noLeaseStallTimeout replaces stallTimeout once a member has reported that it has no lease, because
+	// each further member may take most of a second to report the same.
+	noLeaseStallTimeout = 100 * time.Millisecond
+	// coordinatorDelayFactor lengthens the hedge delay of a coordinator, which hedges its own sources.
+	coordinatorDelayFactor = 4
+)
+
+type attemptKind uint8
+
+const (
+	// directAttempt asks an owner or a replica for its copy.
+	directAttempt attemptKind = iota
+	// coordinatorAttempt asks a member to reconstruct the photo.
+	coordinatorAttempt
+	// localAttempt reconstructs the photo in this process.
+	localAttempt
+)
+
+// localPeer is the peer of a localAttempt.
+var localPeer transport.Peer
+
+// attempt identifies one way to get the photo.
+type attempt struct {
+	kind attemptKind
+	peer transport.Peer
+	// sourceCount is the number of sources named in a coordinatorAttempt. A coordinator that has
+	// redirected the read to another source is therefore asked again.
+	sourceCount int
+}
+
+// chooseAttempt returns the best attempt that the round has not made: the direct sources, then the
+// coordinators. Without a lease, local reconstruction follows the first coordinator.
+func (r *recovery) chooseAttempt(view routecache.View) (next attempt, found bool) {
+	for _, source := range r.sources {
+		if next = (attempt{kind: directAttempt, peer: source}); r.isCandidate(next) {
+			return next, true
+		}
+	}
+	local := attempt{kind: localAttempt, peer: localPeer}
+	mayReconstruct := r.isLeaseMissing && r.overloadCount == 0 && view.Placement.State == clustermap.Sealed
+	for _, member := range view.RankCoordinators(r.id.Key) {
+		if next = (attempt{kind: coordinatorAttempt, peer: member, sourceCount: len(r.sources)}); r.isCandidate(next) {
+			return next, true
+		}
+		if mayReconstruct && r.round.started[next] && r.isCandidate(local) {
+			return local, true
+		}
+	}
+	return attempt{}, false
+}
+
+func (r *recovery) isCandidate(next attempt) bool {
+	_, isPending := r.pending[next.peer]
+	return !isPending && !r.round.started[next] && !r.prober.IsSuspect(next.peer.Address)
+}
+
+// mayStart reports whether next is due, and charges the budget for it if it is optional work. isWaiting
+// means that a responsive server is working on the read.
+func (r *recovery) mayStart(next attempt, isWaiting bool) bool {
+	if !isWaiting {
+		return !r.round.isOverloaded || next.kind == directAttempt || r.spendBudget(next)
+	}
+	elapsed, delay := time.Since(r.lastStart), r.hedges.GetDelay()
+	if r.lastAttempt.kind != directAttempt {
+		delay *= coordinatorDelayFactor
+	}
+	hasStalled := elapsed >= stallTimeout || r.isLeaseMissing && elapsed >= noLeaseStallTimeout
+	return !r.isLarge && (hasStalled || elapsed >= delay && r.spendBudget(next))
+}
+
+// spendBudget charges for a photo of the mean size, because a reader learns the size only with the content.
+func (r *recovery) spendBudget(next attempt) bool {
+	requestCount := clustermap.DataShardCount
+	if next.kind == directAttempt {
+		requestCount = 1
+	}
+	return r.hedges.SpendBudget(requestCount, r.hedges.GetMeanSize())
+}
+
+func (r *recovery) recordStart(started attempt, startTime time.Time) {
+	if len(r.pending) > 0 {
+		r.hedgeCount.Add(1)
+	}
+	r.round.started[started] = true
+	r.pending[started.peer] = startTime
+	r.lastAttempt, r.lastStart = started, startTime
+}
+
+func (r *recovery) startAttempt(ctx context.Context, next attempt, view routecache.View, isHedge bool) {
+	r.recordStart(next, time.Now())
+	request := &protocol.ReadRequest{ID: r.id, IsHedge: isHedge}
+	if next.kind == coordinatorAttempt {
+		request.Reconstruct, request.KnownSources = true, r.sources
+	}
+	go func() {
+		result := &attemptResult{attempt: next, placement: view.Placement}
+		if next.kind == localAttempt {
+			result.photo, result.err = r.reconstructPhoto(ctx, view)
+		} else {
+			result.photo, result.err = r.requestPhoto(ctx, next.peer, request)
+		}
+		deliverResult(ctx, r.results, result)
+	}()
+}

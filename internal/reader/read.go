@@ -1,0 +1,148 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/reconstruct"
+	"github.com/bellhaven-photos/bellstore/internal/routecache"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+const corruptionReportTimeout = 5 * time.Second
+
+// readOperation holds the arguments of one call of Read.
+type readOperation struct {
+	*Reader
+	id         photoid.ID
+	senderTime int64
+	startTime  time.Time
+}
+
+// attemptResult is the outcome of an attempt that was chosen from placement.
+type attemptResult struct {
+	attempt
+	placement *clustermap.Placement
+	photo     *Photo
+	err       error
+}
+
+// Read returns the verified photo id. senderTime is the wall time of a server's HTTP caller in Unix
+// nanoseconds, or zero. It is used only for requests to that server itself.
+func (r *Reader) Read(ctx context.Context, id photoid.ID, senderTime int64) (*Photo, error) {
+	if err := validateID(id); err != nil {
+		return nil, err
+	}
+	operation := readOperation{Reader: r, id: id, senderTime: senderTime, startTime: time.Now()}
+	view := r.Routes().GetView(id.Volume)
+	for _, source := range view.AppendSources(make([]transport.Peer, 0, routecache.MaxSourceCount), id.Key) {
+		if !r.prober.IsSuspect(source.Address) {
+			return operation.readInline(ctx, view.Placement, source)
+		}
+	}
+	return newRecovery(operation, make(chan *attemptResult)).run(ctx)
+}
+
+// readInline asks source on the caller's goroutine. If the reply is late, a timer starts the recovery
+// beside it, and the end of the recovery cancels the request.
+func (o readOperation) readInline(ctx context.Context, placement *clustermap.Placement, source transport.Peer) (*Photo, error) {
+	inlineCtx, cancelInline := context.WithCancel(ctx)
+	defer cancelInline()
+	first := attempt{kind: directAttempt, peer: source}
+	results := make(chan *attemptResult)
+	var hedged struct {
+		sync.WaitGroup
+		photo *Photo
+		err   error
+	}
+	hedged.Add(1)
+	timer := time.AfterFunc(o.hedges.GetDelay(), func() {
+		defer hedged.Done()
+		defer cancelInline()
+		recovery := newRecovery(o, results)
+		recovery.recordStart(first, o.startTime)
+		hedged.photo, hedged.err = recovery.run(ctx)
+	})
+
+	photo, err := o.requestPhoto(inlineCtx, source, &protocol.ReadRequest{ID: o.id})
+	if !timer.Stop() {
+		deliverResult(inlineCtx, results, &attemptResult{first, placement, photo, err})
+		hedged.Wait()
+		return hedged.photo, hedged.err
+	}
+	if err == nil || isFinal(err) {
+		return photo, err
+	}
+	recovery := newRecovery(o, results)
+	recovery.recordStart(first, o.startTime)
+	recovery.recordFailure(&attemptResult{first, placement, nil, err})
+	return recovery.run(ctx)
+}
+
+func deliverResult(ctx context.Context, results chan<- *attemptResult, result *attemptResult) {
+	select {
+	case results <- result:
+	case <-ctx.Done():
+		result.photo.Release()
+	}
+}
+
+// requestPhoto sends one read request and verifies the reply.
+func (o readOperation) requestPhoto(ctx context.Context, peer transport.Peer, request *protocol.ReadRequest) (photo *Photo, err error) {
+	sendTime := time.Now()
+	record, err := o.requestRecord(ctx, peer, request, sendTime)
+	if err == nil {
+		photo, err = verifyRecord(o.id, record)
+	}
+	if err == nil && !request.Reconstruct {
+		o.hedges.RecordSuccess(time.Since(sendTime), len(photo.Content))
+	} else if errors.Is(err, errcode.Corrupt) {
+		go o.reportCorruption(peer)
+	}
+	return photo, err
+}
+
+func (o readOperation) requestRecord(ctx context.Context, peer transport.Peer, request *protocol.ReadRequest, sendTime time.Time) (*buffer.Buffer, error) {
+	if o.config.ReadLocal != nil && peer.ID == o.config.ServerID {
+		// A server's own clock cannot show that the server was frozen.
+		request.SenderTime = o.senderTime
+		return o.config.ReadLocal(ctx, request)
+	}
+	request.SenderTime = sendTime.UnixNano()
+	o.requestCount.Add(1)
+	response, record, err := protocol.Read.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{})
+	if err == nil {
+		o.resolver.FollowMap(peer, response)
+	}
+	return record, err
+}
+
+func (o readOperation) reportCorruption(peer transport.Peer) {
+	ctx, cancel := context.WithTimeout(context.Background(), corruptionReportTimeout)
+	defer cancel()
+	// If the report is lost, the next read or the scrub finds the damage again.
+	_, _ = protocol.ReportCorruption.Call(ctx, o.config.Transport, peer, &protocol.PhotoRequest{ID: o.id})
+}
+
+// reconstructPhoto decodes the photo in this process, without a lease.
+func (o readOperation) reconstructPhoto(ctx context.Context, view routecache.View) (*Photo, error) {
+	location, err := o.reconstructor.FindNeedle(ctx, o.id, view, true)
+	if errors.Is(err, errcode.Unauthorized) {
+		return nil, errcode.Unavailable.Errorf("no member has a lease, and reconstruction in the client needs a token with scope shards")
+	} else if err != nil {
+		return nil, err
+	}
+	record, err := o.reconstructor.ReconstructRecord(ctx, reconstruct.Request{ID: o.id, View: view, Location: location})
+	if err != nil {
+		return nil, err
+	}
+	o.reconstructionCount.Add(1)
+	return verifyRecord(o.id, record)
+}

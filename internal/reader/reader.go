@@ -1,0 +1,141 @@
+// Package reader routes reads, uploads and deletes to the right servers while every cached route may
+// be wrong. The Go client and the servers' HTTP API share it. See docs/read-path.md.
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/hedge"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/reconstruct"
+	"github.com/bellhaven-photos/bellstore/internal/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/routecache"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+// Config configures a Reader. A client sets only Transport and Bootstrap.
+type Config struct {
+	// Transport stays owned by the caller.
+	Transport *transport.Client
+	// Bootstrap returns the addresses, of masters or servers, to ask when the known servers do not answer.
+	Bootstrap func() []string
+
+	// ServerID is the server that the reader runs in.
+	ServerID clustermap.ServerID
+	// Map is the map of that server.
+	Map *clustermap.Map
+	// ReadLocal replaces protocol.Read for requests to ServerID.
+	ReadLocal func(context.Context, *protocol.ReadRequest) (*buffer.Buffer, error)
+}
+
+// Reader is one logical reader with its own route cache. It is safe for concurrent use, and has no
+// goroutine while idle.
+type Reader struct {
+	*sharedState
+	resolver *resolver.Resolver
+}
+
+// sharedState is common to a reader and its clones.
+type sharedState struct {
+	config        Config
+	prober        *hedge.Prober
+	hedges        *hedge.Policy
+	reconstructor *reconstruct.Reconstructor
+	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
+	excludedVolumes sync.Map
+
+	requestCount, hedgeCount, reconstructionCount atomic.Uint64
+}
+
+// New returns a reader with an empty cache. It does not use the network.
+func New(config Config) *Reader {
+	prober := hedge.NewProber(config.Transport)
+	return &Reader{
+		sharedState: &sharedState{
+			config:        config,
+			prober:        prober,
+			hedges:        hedge.NewPolicy(),
+			reconstructor: reconstruct.New(reconstruct.Config{Transport: config.Transport, Prober: prober}),
+		},
+		resolver: resolver.New(resolver.Config{Transport: config.Transport, Prober: prober, Bootstrap: config.Bootstrap, Map: config.Map}),
+	}
+}
+
+// Clone returns a reader with an empty cache. It shares the connections, suspect marks, budgets and counters.
+func (r *Reader) Clone() *Reader {
+	return &Reader{sharedState: r.sharedState, resolver: r.resolver.Clone()}
+}
+
+// Routes returns the reader's cache.
+func (r *Reader) Routes() *routecache.Cache { return r.resolver.Routes }
+
+// Counters totals the traffic of a reader and its clones.
+type Counters struct {
+	// RequestCount counts the read requests to owners, replicas and coordinators.
+	RequestCount uint64 `json:"request_count"`
+	// HedgeCount counts the attempts that started while another attempt of the same read was in flight.
+	HedgeCount uint64 `json:"hedge_count"`
+	// ReconstructionCount counts the photos that the reader decoded by itself.
+	ReconstructionCount uint64 `json:"reconstruction_count"`
+	resolver.Counters
+}
+
+// GetCounters returns the totals since New.
+func (r *Reader) GetCounters() Counters {
+	return Counters{
+		RequestCount:        r.requestCount.Load(),
+		HedgeCount:          r.hedgeCount.Load(),
+		ReconstructionCount: r.reconstructionCount.Load(),
+		Counters:            r.resolver.GetCounters(),
+	}
+}
+
+// validateID rejects an ID that no upload can have returned.
+func validateID(id photoid.ID) error {
+	if id.Key.ShardIndex() >= clustermap.DataShardCount {
+		return errcode.InvalidArgument.Errorf("photo ID names shard %d, which is not a data shard", id.Key.ShardIndex())
+	}
+	if id.Volume == 0 {
+		return errcode.NotFound.Errorf("photo %s was never stored: no volume has ID zero", id.Redacted())
+	}
+	return nil
+}
+
+// isFinal reports whether no other server would answer differently than err.
+func isFinal(err error) bool {
+	return errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Unauthorized) ||
+		errors.Is(err, errcode.InvalidArgument) || errors.Is(err, resolver.ErrUnknownVolume)
+}
+
+// describeFailure returns the error of an operation that has stopped retrying. Classes that only guide
+// routing become errcode.Unavailable. The result wraps the error of ctx, if ctx has ended.
+func describeFailure(ctx context.Context, operation string, cause error) error {
+	code := errcode.Unavailable
+	if errors.Is(cause, errcode.Overloaded) || errors.Is(cause, errcode.OutOfSpace) || isFinal(cause) {
+		code = errcode.Classify(cause)
+	}
+	switch {
+	case ctx.Err() == nil:
+		return code.Errorf("%s: %v", operation, cause)
+	case cause == nil || errors.Is(cause, ctx.Err()):
+		return fmt.Errorf("%w: %w", code.Errorf("%s", operation), ctx.Err())
+	}
+	return fmt.Errorf("%w: %w", code.Errorf("%s: %v", operation, cause), ctx.Err())
+}
+
+// applyDefaultTimeout limits ctx to timeout unless it has a deadline.
+func applyDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, timeout)
+}

@@ -1,0 +1,200 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/hedge"
+	"github.com/bellhaven-photos/bellstore/internal/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/routecache"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+const (
+	// defaultReadTimeout applies if the context has no deadline. Only a responsive server is waited for that long.
+	defaultReadTimeout = time.Minute
+	// readRetryWindow is the time after which a read starts no new round.
+	readRetryWindow = 2 * time.Second
+	// maxRefreshWait is the time after which a read stops waiting for a refresh.
+	maxRefreshWait = 3 * time.Second
+	// The interval between two rounds doubles from minRetryInterval to maxRetryInterval.
+	minRetryInterval = 25 * time.Millisecond
+	maxRetryInterval = 200 * time.Millisecond
+	// maxOverloadCount is the number of errcode.Overloaded replies after which an operation fails.
+	maxOverloadCount = 3
+)
+
+var errNoMember = errors.New("no member of the volume is reachable")
+
+// recovery drives a read whose first request failed, is slow or could not be sent. It works in rounds:
+// a round makes each attempt at most once, and ends with a refresh of the route. Only the goroutine of
+// run uses its fields.
+type recovery struct {
+	readOperation
+	results chan *attemptResult
+
+	// sources holds the direct sources of every route that the read has seen, accepted by the cache or not.
+	sources []transport.Peer
+	// pending holds the start time of the attempt in flight at each peer.
+	pending     map[transport.Peer]time.Time
+	lastAttempt attempt
+	lastStart   time.Time
+	refresh     *resolver.Task
+
+	round         roundState
+	retryInterval time.Duration
+	overloadCount int
+	// isLarge is set once a server has refused a hedge because of the photo's size.
+	isLarge bool
+	// isLeaseMissing is set once a member has replied errcode.NoLease.
+	isLeaseMissing bool
+	// failure is the most relevant error so far.
+	failure error
+}
+
+type roundState struct {
+	started map[attempt]bool
+	// confirmations holds the members that replied with the epoch that the attempt was chosen from.
+	confirmations map[clustermap.ServerID]bool
+	isOverloaded  bool
+	hasRefreshed  bool
+}
+
+func newRoundState() roundState {
+	return roundState{started: map[attempt]bool{}, confirmations: map[clustermap.ServerID]bool{}}
+}
+
+func newRecovery(operation readOperation, results chan *attemptResult) *recovery {
+	return &recovery{
+		readOperation: operation,
+		results:       results,
+		pending:       map[transport.Peer]time.Time{},
+		lastStart:     operation.startTime,
+		round:         newRoundState(),
+		retryInterval: minRetryInterval,
+	}
+}
+
+func (r *recovery) run(ctx context.Context) (*Photo, error) {
+	ctx, cancel := applyDefaultTimeout(ctx, defaultReadTimeout)
+	defer cancel()
+	ticker := time.NewTicker(hedge.PollInterval)
+	defer ticker.Stop()
+	for ctx.Err() == nil && r.advanceRound(ctx) {
+		var refreshDone <-chan struct{}
+		if r.refresh != nil {
+			refreshDone = r.refresh.Done
+		}
+		select {
+		case result := <-r.results:
+			if result.err == nil || isFinal(result.err) {
+				return result.photo, result.err
+			}
+			r.recordFailure(result)
+		case <-refreshDone:
+			if isFinal(r.refresh.Err) {
+				return nil, r.refresh.Err
+			}
+			r.failure, r.refresh = cmp.Or(r.failure, r.refresh.Err), nil
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+	return nil, describeFailure(ctx, "read photo "+r.id.Redacted(), cmp.Or(r.failure, ctx.Err(), errNoMember))
+}
+
+// advanceRound starts the next attempt, refresh or round if it is due. It returns false when the read has failed.
+func (r *recovery) advanceRound(ctx context.Context) bool {
+	view := r.Routes().GetView(r.id.Volume)
+	r.sources = view.AppendSources(r.sources, r.id.Key)
+	isWaiting := r.probePending(view)
+	if r.overloadCount >= maxOverloadCount {
+		return isWaiting
+	}
+	next, found := r.chooseAttempt(view)
+	if found && r.mayStart(next, isWaiting) {
+		r.startAttempt(ctx, next, view, isWaiting)
+		return true
+	}
+	if found && isWaiting {
+		return true
+	}
+	if !found && !r.round.hasRefreshed {
+		r.startRefresh(view)
+	}
+	elapsed := time.Since(r.startTime)
+	if elapsed >= readRetryWindow {
+		return isWaiting || r.refresh != nil && elapsed < maxRefreshWait
+	}
+	if time.Since(r.lastStart) >= r.retryInterval {
+		r.round, r.lastStart = newRoundState(), time.Now()
+		r.retryInterval = min(2*r.retryInterval, maxRetryInterval)
+	}
+	return true
+}
+
+// probePending probes the peers of the slow attempts, and reports whether any attempt is in flight at
+// a peer that is not suspect.
+func (r *recovery) probePending(view routecache.View) (isWaiting bool) {
+	silentCount := 0
+	for peer, startTime := range r.pending {
+		switch {
+		case peer == localPeer:
+		case r.prober.IsSuspect(peer.Address):
+			silentCount++
+		case time.Since(startTime) >= r.hedges.GetDelay():
+			r.prober.StartProbe(peer.Address)
+		}
+	}
+	if silentCount > 0 {
+		// Failures are correlated, and finding each silent member in turn would take too long.
+		r.probeMembers(view)
+	}
+	return silentCount < len(r.pending)
+}
+
+func (s *sharedState) probeMembers(view routecache.View) {
+	for _, member := range view.ListMembers() {
+		s.prober.StartProbe(member.Address)
+	}
+}
+
+// startRefresh rechecks the suspect marks, and searches for another route unless 5 members have
+// confirmed this one: the other 9 are too few to establish a later epoch.
+func (r *recovery) startRefresh(view routecache.View) {
+	r.round.hasRefreshed = true
+	r.probeMembers(view)
+	if r.refresh == nil && len(r.round.confirmations) <= clustermap.ParityShardCount {
+		r.refresh = r.resolver.StartRefresh(r.id.Volume, view.Placement)
+	}
+}
+
+func (r *recovery) recordFailure(result *attemptResult) {
+	delete(r.pending, result.peer)
+	if route := r.resolver.ApplyCorrection(result.placement, result.peer, result.err); route != nil {
+		r.sources = routecache.NewView(route).AppendSources(r.sources, r.id.Key)
+		if route.Placement.Epoch == result.placement.Epoch && route.Placement.HasMember(result.peer.ID) {
+			r.round.confirmations[result.peer.ID] = true
+		}
+	}
+	switch errcode.Classify(result.err) {
+	case errcode.TooLarge:
+		if !r.isLarge {
+			r.isLarge = true
+			delete(r.round.started, result.attempt)
+		}
+	case errcode.Moved, errcode.WrongServer, errcode.Unreachable:
+		r.failure = cmp.Or(r.failure, result.err)
+	case errcode.Overloaded:
+		r.overloadCount++
+		r.failure, r.round.isOverloaded = result.err, true
+	case errcode.NoLease:
+		r.failure, r.isLeaseMissing = result.err, true
+	default:
+		r.failure = result.err
+	}
+}

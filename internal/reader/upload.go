@@ -1,0 +1,136 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/needle"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/routecache"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// defaultUploadTimeout applies if the context has no deadline.
+	defaultUploadTimeout = 2 * time.Minute
+	// maxPoolWait is the total time that an upload waits for a usable volume. It covers a master failover.
+	maxPoolWait           = 8 * time.Second
+	maxUploadAttemptCount = 16
+	// volumeExclusionTime is the time for which no upload goes to a volume that has refused one.
+	volumeExclusionTime = 500 * time.Millisecond
+)
+
+var errNoWritableVolume = errors.New("no writable volume has 3 reachable replicas")
+
+// Upload stores content and returns its ID. An attempt whose reply is lost may leave a copy that no
+// returned ID names.
+func (r *Reader) Upload(ctx context.Context, content []byte, contentType string) (photoid.ID, error) {
+	if err := validateUpload(content, contentType); err != nil {
+		return photoid.ID{}, err
+	}
+	ctx, cancel := applyDefaultTimeout(ctx, defaultUploadTimeout)
+	defer cancel()
+	request := protocol.UploadRequest{ContentType: contentType, Checksum: checksum.Compute(content)}
+	failureCounts := map[errcode.Code]int{}
+	remainingWait := maxPoolWait
+	var failure error
+	for range maxUploadAttemptCount {
+		waitDeadline := time.Now().Add(remainingWait)
+		view, err := r.waitForVolume(ctx, waitDeadline)
+		if err != nil {
+			return photoid.ID{}, describeFailure(ctx, "upload", cmp.Or(failure, err))
+		}
+		remainingWait = time.Until(waitDeadline)
+		id, err := r.uploadToVolume(ctx, view, request, content, failureCounts[errcode.Unreachable])
+		if err == nil || isFinal(err) || errors.Is(err, errcode.TooLarge) {
+			return id, err
+		}
+		failure = err
+		if failureCounts[errcode.Classify(err)]++; ctx.Err() != nil || failureCounts[errcode.Overloaded] >= maxOverloadCount {
+			break
+		}
+		r.excludeVolume(view.Placement.Volume)
+	}
+	return photoid.ID{}, describeFailure(ctx, "upload", failure)
+}
+
+func validateUpload(content []byte, contentType string) error {
+	switch {
+	case len(content) == 0:
+		return errcode.InvalidArgument.Errorf("photo content is empty")
+	case len(content) > needle.MaxContentSize:
+		return errcode.TooLarge.Errorf("photo has %d bytes, and no server accepts more than %d", len(content), needle.MaxContentSize)
+	case len(contentType) > needle.MaxContentTypeLength:
+		return errcode.InvalidArgument.Errorf("content type has %d bytes, expected at most %d", len(contentType), needle.MaxContentTypeLength)
+	}
+	return nil
+}
+
+func (r *Reader) uploadToVolume(ctx context.Context, view routecache.View, request protocol.UploadRequest, content []byte, retryCount int) (photoid.ID, error) {
+	request.Volume = view.Placement.Volume
+	replicas := view.ListReplicas()
+	var id photoid.ID
+	err := r.callWatched(ctx, replicas, retryCount, func(ctx context.Context) error {
+		response, body, err := protocol.Upload.CallWithBody(ctx, r.config.Transport, replicas[0], &request, transport.Body{Parts: [][]byte{content}})
+		if err == nil {
+			id = response.ID
+			body.Release()
+		}
+		return err
+	})
+	r.resolver.ApplyCorrection(view.Placement, replicas[0], err)
+	return id, err
+}
+
+// waitForVolume returns a usable writable volume, refreshing the pool until it has one or deadline passes.
+func (r *Reader) waitForVolume(ctx context.Context, deadline time.Time) (routecache.View, error) {
+	var refreshErr error
+	for interval := time.Duration(0); ; interval = min(max(2*interval, minRetryInterval), maxRetryInterval) {
+		if view, found := r.chooseVolume(); found {
+			return view, nil
+		}
+		if isFinal(refreshErr) || time.Now().After(deadline) || !wait.Sleep(ctx, interval) {
+			return routecache.View{}, cmp.Or(refreshErr, errNoWritableVolume)
+		}
+		refreshErr = r.resolver.RefreshWritable(ctx)
+	}
+}
+
+// chooseVolume returns a random usable volume. A server prefers those of which it is the primary,
+// which saves one transfer between machines.
+func (r *Reader) chooseVolume() (chosen routecache.View, found bool) {
+	isSuspect := func(peer transport.Peer) bool { return r.prober.IsSuspect(peer.Address) }
+	placements := r.resolver.ListWritable()
+	for _, index := range rand.Perm(len(placements)) {
+		placement := placements[index]
+		isLocal := slices.Index(placement.Replicas, r.config.ServerID) == 0
+		if found && !isLocal {
+			continue
+		}
+		view := routecache.View{Placement: placement, Addresses: r.Routes()}
+		replicas := view.ListReplicas()
+		_, isExcluded := r.excludedVolumes.Load(placement.Volume)
+		if isExcluded || len(replicas) != clustermap.ReplicaCount || slices.ContainsFunc(replicas, isSuspect) {
+			continue
+		}
+		if chosen, found = view, true; isLocal {
+			break
+		}
+	}
+	return chosen, found
+}
+
+func (s *sharedState) excludeVolume(volume clustermap.VolumeID) {
+	if _, isExcluded := s.excludedVolumes.LoadOrStore(volume, nil); !isExcluded {
+		time.AfterFunc(volumeExclusionTime, func() { s.excludedVolumes.Delete(volume) })
+	}
+}

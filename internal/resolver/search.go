@@ -1,0 +1,138 @@
+package resolver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/hedge"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+const (
+	// knownServerTimeout is the time after which a search turns from the known servers to the bootstrap addresses.
+	knownServerTimeout = 500 * time.Millisecond
+	// bootstrapTimeout bounds the bootstrap, and also the fan-out that follows it.
+	bootstrapTimeout = time.Second
+)
+
+// search sends one lookup to more and more servers.
+type search struct {
+	request protocol.LookupRequest
+	// preferred are asked first, in order. Other servers are asked in random order.
+	preferred []transport.Peer
+	// handleAnswer is called for one answer at a time.
+	handleAnswer func(*protocol.LookupResponse) (isDone bool)
+
+	answerCount int
+	isDone      bool
+	// err is the first failure, or a refusal of the credentials.
+	err error
+}
+
+// runSearch asks the known servers. If that does not finish s and most of them failed, the address
+// book itself is in doubt, so it asks the servers that the bootstrap addresses list. It returns an
+// error if no server answered.
+func (r *Resolver) runSearch(ctx context.Context, s *search) error {
+	peers := listPeers(s.preferred, append(r.Routes.ListServers(), r.getSeeds()...))
+	r.askPeers(ctx, s, peers, knownServerTimeout, &r.counters.lookupCount)
+	var bootstrapErr error
+	if !s.isDone && 2*s.answerCount <= len(peers) {
+		bootstrapErr = r.bootstraps.startOrJoin(struct{}{}, r.fetchSeeds).Wait(ctx)
+		peers = listPeers(listPeers(nil, r.getSeeds()), r.Routes.ListServers())
+		r.askPeers(ctx, s, peers, bootstrapTimeout, &r.counters.lookupCount)
+	}
+	if s.answerCount > 0 {
+		return nil
+	}
+	return cmp.Or(bootstrapErr, s.describeFailure("no server answered"))
+}
+
+// fetchSeeds asks the bootstrap addresses for the address book alone, so that a cold process costs
+// the masters one request whatever the number of its readers and volumes.
+func (s *sharedState) fetchSeeds() error {
+	addresses := s.config.Bootstrap()
+	servers := make([]clustermap.Server, len(addresses))
+	for index, address := range addresses {
+		servers[index].Address = address
+	}
+	var seeds []clustermap.Server
+	bootstrap := &search{handleAnswer: func(response *protocol.LookupResponse) bool {
+		seeds = response.Servers
+		return len(seeds) > 0
+	}}
+	s.askPeers(context.Background(), bootstrap, listPeers(nil, servers), bootstrapTimeout, &s.counters.bootstrapCount)
+	if len(seeds) == 0 {
+		return bootstrap.describeFailure("no endpoint returned a server list")
+	}
+	s.seedMutex.Lock()
+	defer s.seedMutex.Unlock()
+	s.seeds = seeds
+	return nil
+}
+
+func (s *sharedState) getSeeds() []clustermap.Server {
+	s.seedMutex.Lock()
+	defer s.seedMutex.Unlock()
+	return s.seeds
+}
+
+func (s *sharedState) askPeers(ctx context.Context, query *search, peers []transport.Peer, timeout time.Duration, requestCount *atomic.Uint64) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	sendLookup := func(ctx context.Context, peer transport.Peer) (*protocol.LookupResponse, error) {
+		requestCount.Add(1)
+		return protocol.Lookup.Call(ctx, s.config.Transport, peer, &query.request)
+	}
+	for response, err := range hedge.FanOut(ctx, s.config.Prober, s.config.Prober.SortSuspectsLast(peers), sendLookup) {
+		switch {
+		case err == nil:
+			s.counters.addMapBytes(response)
+			query.answerCount++
+			query.isDone = query.handleAnswer(response)
+		case errors.Is(err, errcode.Unauthorized):
+			query.err, query.isDone = err, true
+		default:
+			query.err = cmp.Or(query.err, err)
+		}
+		if query.isDone {
+			return
+		}
+	}
+}
+
+func (s *search) describeFailure(summary string) error {
+	switch {
+	case s.err == nil:
+		return errcode.Unavailable.Errorf("%s", summary)
+	case errors.Is(s.err, errcode.Unauthorized):
+		return s.err
+	}
+	return errcode.Unavailable.Errorf("%s: %v", summary, s.err)
+}
+
+// listPeers returns the distinct addresses of preferred in order, then those of others in random
+// order. The peers have no IDs, because any server on an address can answer a lookup.
+func listPeers(preferred []transport.Peer, others []clustermap.Server) []transport.Peer {
+	peers := make([]transport.Peer, 0, len(preferred)+len(others))
+	isListed := make(map[string]bool, cap(peers))
+	addAddress := func(address string) {
+		if !isListed[address] {
+			isListed[address] = true
+			peers = append(peers, transport.Peer{Address: address})
+		}
+	}
+	for _, peer := range preferred {
+		addAddress(peer.Address)
+	}
+	for _, index := range rand.Perm(len(others)) {
+		addAddress(others[index].Address)
+	}
+	return peers
+}
