@@ -122,3 +122,10 @@ func (m *Map) mergePlacement(placement *Placement) {
 		delete(m.writable, placement.Volume)
 	}
 }
+
+// CountVolumes returns the number of known volumes.
+func (m *Map) CountVolumes() int {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return len(m.placements)
+}

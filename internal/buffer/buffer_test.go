@@ -1,0 +1,29 @@
+package buffer
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSizeClassesFitAndAreStable(t *testing.T) {
+	capacities := map[int]int{}
+	for size := 0; size < 1<<30; size += 1 + size/1000 {
+		class, capacity := getSizeClass(size)
+		require.GreaterOrEqual(t, capacity, size)
+		require.LessOrEqual(t, capacity, max(1<<minCapacityBits, size+size/4))
+		releasedClass, _ := getSizeClass(capacity)
+		require.Equal(t, class, releasedClass)
+		if previous, found := capacities[class]; found {
+			require.Equal(t, previous, capacity)
+		}
+		capacities[class] = capacity
+	}
+}
+
+func TestReslicedBufferIsReusedWhole(t *testing.T) {
+	first := Get(5000)
+	first.Bytes = first.Bytes[4000:]
+	first.Release()
+	require.Len(t, Get(5100).Bytes, 5100)
+}
