@@ -42,7 +42,7 @@ type Node struct {
 	Argv      []string `json:"argv"`
 
 	// process is the latest process, or nil before the first start. Cluster.mutex guards it.
-	process *process
+	process *Process
 }
 
 // Name returns the name of the node's data directory and log file, such as "server-03".

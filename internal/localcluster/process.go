@@ -13,14 +13,15 @@ import (
 // terminateTimeout is the time that a node has to drain after SIGTERM before it is killed.
 const terminateTimeout = 20 * time.Second
 
-// process is one run of a node.
-type process struct {
+// Process is a child process that cannot outlive this one.
+type Process struct {
 	command *exec.Cmd
 	// exited is closed once the process is reaped. command.ProcessState is valid from then on.
 	exited chan struct{}
 }
 
-func startProcess(argv, environment []string, logPath string) (*process, error) {
+// StartProcess runs argv with environment added to that of this process, and appends its output to logPath.
+func StartProcess(argv, environment []string, logPath string) (*Process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
 	if err != nil {
 		return nil, err
@@ -33,7 +34,7 @@ func startProcess(argv, environment []string, logPath string) (*process, error) 
 	// and is SIGKILL because a paused process handles no other signal.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 
-	child := &process{command: command, exited: make(chan struct{})}
+	child := &Process{command: command, exited: make(chan struct{})}
 	startResult := make(chan error)
 	go func() {
 		// The kernel sends Pdeathsig when the parent thread exits, so that thread must outlive the child.
@@ -46,7 +47,10 @@ func startProcess(argv, environment []string, logPath string) (*process, error) 
 	return child, <-startResult
 }
 
-func (p *process) isRunning() bool {
+// PID returns the process ID.
+func (p *Process) PID() int { return p.command.Process.Pid }
+
+func (p *Process) isRunning() bool {
 	if p == nil {
 		return false
 	}
@@ -59,7 +63,7 @@ func (p *process) isRunning() bool {
 }
 
 // sendSignal does nothing if the process has exited.
-func (p *process) sendSignal(signal syscall.Signal) error {
+func (p *Process) sendSignal(signal syscall.Signal) error {
 	if !p.isRunning() {
 		return nil
 	}
@@ -69,7 +73,8 @@ func (p *process) sendSignal(signal syscall.Signal) error {
 	return nil
 }
 
-func (p *process) killAndWait() error {
+// Kill sends SIGKILL, unless the process has exited, and waits until it is reaped.
+func (p *Process) Kill() error {
 	if !p.isRunning() {
 		return nil
 	}
@@ -80,7 +85,7 @@ func (p *process) killAndWait() error {
 	return nil
 }
 
-func (c *Cluster) getProcess(node *Node) *process {
+func (c *Cluster) getProcess(node *Node) *Process {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return node.process
@@ -96,7 +101,7 @@ func (c *Cluster) Pause(node *Node) error { return c.getProcess(node).sendSignal
 func (c *Cluster) Resume(node *Node) error { return c.getProcess(node).sendSignal(syscall.SIGCONT) }
 
 // Kill sends SIGKILL to node, if it is running, and waits until it has exited.
-func (c *Cluster) Kill(node *Node) error { return c.getProcess(node).killAndWait() }
+func (c *Cluster) Kill(node *Node) error { return c.getProcess(node).Kill() }
 
 // Terminate sends SIGTERM to node, paused or not, and waits until it has exited. A node that does not
 // exit in time is killed, which is an error.
@@ -113,7 +118,7 @@ func (c *Cluster) Terminate(node *Node) error {
 		return nil
 	case <-time.After(terminateTimeout):
 		timeoutError := fmt.Errorf("%s did not exit within %s of SIGTERM and was killed", node.Name(), terminateTimeout)
-		return errors.Join(timeoutError, child.killAndWait())
+		return errors.Join(timeoutError, child.Kill())
 	}
 }
 
@@ -132,15 +137,15 @@ func (c *Cluster) RestartAt(node *Node, address string) error {
 	node.Argv = c.config.buildArgv(node, listAddresses(c.masters))
 	c.mutex.Unlock()
 
-	child, err := startProcess(node.Argv, c.config.Environment, c.LogPath(node))
+	child, err := StartProcess(node.Argv, c.config.Environment, c.LogPath(node))
 	if err != nil {
 		return fmt.Errorf("start %s: %w", node.Name(), err)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isClosed {
-		return errors.Join(fmt.Errorf("start %s: cluster is closed", node.Name()), child.killAndWait())
+		return errors.Join(fmt.Errorf("start %s: cluster is closed", node.Name()), child.Kill())
 	}
-	node.process, node.PID = child, child.command.Process.Pid
+	node.process, node.PID = child, child.PID()
 	return c.writeDescriptionLocked()
 }
