@@ -13,7 +13,19 @@ var (
 	ListNeedles = transport.Method[ListNeedlesRequest, ListNeedlesResponse]{ID: 30, Name: "ListNeedles", Scope: auth.ScopeNode}
 	// FetchNeedle replies with a needle record as its body. The caller verifies it.
 	FetchNeedle = transport.Method[PhotoRequest, Empty]{ID: 31, Name: "FetchNeedle", Scope: auth.ScopeNode}
+	// ProbeLog is ListNeedles without the needles and without the wait.
+	ProbeLog = transport.Method[ListNeedlesRequest, ListNeedlesResponse]{ID: 32, Name: "ProbeLog", Scope: auth.ScopeNode}
 )
+
+// Replicate takes the content of a photo as its body, and returns once the secondary has synced it.
+// A frozen volume is errcode.Conflict.
+var Replicate = transport.Method[ReplicateRequest, Empty]{ID: 33, Name: "Replicate", Scope: auth.ScopeNode}
+
+// ReplicateRequest precedes the content of a needle that the primary has written.
+type ReplicateRequest struct {
+	ID          photoid.ID `cbor:"1,keyasint"`
+	ContentType string     `cbor:"2,keyasint"`
+}
 
 // ListNeedlesRequest names a log.
 type ListNeedlesRequest struct {
@@ -23,10 +35,14 @@ type ListNeedlesRequest struct {
 
 // ListNeedlesResponse lists the needles of a log.
 type ListNeedlesResponse struct {
+	// BootID is that of the log. It changes with each start, and when a failed directory's log is replaced.
 	BootID clustermap.BootID
+	// Route holds the placement in the server's journal, which is its freeze mark. It is nil without a journal.
+	Route *clustermap.Route
 	// IsCaughtUp is set if the log is known to hold every acknowledged upload.
 	IsCaughtUp bool
-	Needles    []NeedleSummary
+	// Needles is in file order.
+	Needles []NeedleSummary
 }
 
 // NeedleSummary describes one needle of a log.

@@ -1,0 +1,214 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/fileheader"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/volume"
+)
+
+const (
+	logSuffix = ".log"
+	// maxConcurrentOpens is the number of logs that a start scans at once.
+	maxConcurrentOpens = 16
+)
+
+// logFile locates a log. It is zero for a log that could not be created.
+type logFile struct {
+	directory *datadir.Directory
+	path      string
+}
+
+func (f logFile) reportError(err error) {
+	if f.directory != nil {
+		f.directory.ReportError(err)
+	}
+}
+
+func (f logFile) isLost() bool { return f.directory != nil && f.directory.IsFailed() }
+
+func (f logFile) remove(fs vfs.FS) error {
+	if f.directory == nil {
+		return nil
+	}
+	err := fs.Remove(f.path)
+	if err == nil || errors.Is(err, os.ErrNotExist) {
+		err = fs.SyncDirectory(filepath.Dir(f.path))
+	}
+	f.reportError(err)
+	return err
+}
+
+func (s *Store) getIdentity(id clustermap.VolumeID) volume.Identity {
+	return volume.Identity{Cluster: s.node.Directories.Cluster(), Volume: id}
+}
+
+func (s *Store) loadLogs() error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentOpens)
+	for _, directory := range s.node.Directories.List() {
+		names, err := directory.ListFiles(datadir.Replicas)
+		directory.ReportError(err)
+		for _, name := range names {
+			var id clustermap.VolumeID
+			if prefix, _, _ := strings.Cut(name, "-"); strings.HasSuffix(name, logSuffix) && id.UnmarshalText([]byte(prefix)) == nil {
+				group.Go(func() error { return s.loadLog(id, logFile{directory, directory.Join(datadir.Replicas, name)}) })
+			}
+		}
+	}
+	return group.Wait()
+}
+
+func (s *Store) loadLog(id clustermap.VolumeID, file logFile) error {
+	log, err := volume.Open(s.node.Directories.FS, file.path, s.getIdentity(id))
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	switch {
+	case errors.Is(err, fileheader.ErrUnsupportedVersion):
+		return err
+	case errors.Is(err, errcode.Conflict):
+		s.node.Logger.Error("ignoring a log of another volume or cluster", "error", err)
+	case err != nil:
+		s.keepUnreadableFile(id, file, err)
+	case s.getReplica(id) != nil:
+		s.addReplica(s.combineLogs(s.getReplica(id), newReplica(id, log, file)))
+	default:
+		s.addReplica(newReplica(id, log, file))
+	}
+	return nil
+}
+
+// combineLogs moves the needles of the smaller log to the larger one, which it returns. A volume has
+// two logs when a directory returns to service after its log was replaced.
+func (s *Store) combineLogs(target, source *replica) *replica {
+	if target.log.GetStatus(0).NeedleCount < source.log.GetStatus(0).NeedleCount {
+		target, source = source, target
+	}
+	err := errors.Join(target.log.MergeLog(source.log), source.log.Close())
+	if err == nil {
+		err = source.file.remove(s.node.Directories.FS)
+	}
+	if err != nil {
+		s.keepUnreadableFile(source.volume, source.file, err)
+	}
+	return target
+}
+
+func (s *Store) keepUnreadableFile(id clustermap.VolumeID, file logFile, err error) {
+	s.node.Logger.Error("log is unreadable, and is kept until the replica has caught up", "path", file.path, "error", err)
+	file.reportError(err)
+	s.unreadableFiles[id] = append(s.unreadableFiles[id], file)
+}
+
+func (s *Store) hasUnreadableFiles(id clustermap.VolumeID) bool {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	return len(s.unreadableFiles[id]) > 0
+}
+
+func (s *Store) removeUnreadableFiles(id clustermap.VolumeID) {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	for _, file := range s.unreadableFiles[id] {
+		if err := file.remove(s.node.Directories.FS); err != nil {
+			s.node.Logger.Warn("cannot remove a replaced log", "error", err)
+		}
+	}
+	delete(s.unreadableFiles, id)
+}
+
+// getOrCreateReplica creates a missing log if the journal lists the server as a replica.
+func (s *Store) getOrCreateReplica(id clustermap.VolumeID) (*replica, error) {
+	if r := s.getReplica(id); r != nil {
+		return r, nil
+	}
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	switch r := s.getReplica(id); {
+	case r != nil:
+		return r, nil
+	case s.isClosed:
+		return nil, errcode.Unavailable.Errorf("server %s is shutting down", s.node.ID)
+	case s.getListedPlacement(id) == nil:
+		return nil, s.newNoLogError(id)
+	}
+	r, err := s.createReplica(id)
+	if err != nil {
+		s.node.Logger.Error("cannot create a log", "volume", id, "error", err)
+		r = newReplica(id, volume.NewFailed(id, err), logFile{})
+	}
+	s.addReplica(r)
+	s.node.MarkChanged(id)
+	s.scanSignal.Notify()
+	return r, nil
+}
+
+func (s *Store) createReplica(id clustermap.VolumeID) (*replica, error) {
+	directory, err := s.node.Directories.Choose(0)
+	if err != nil {
+		return nil, err
+	}
+	// The random part keeps a new log from replacing an unreadable one.
+	file := logFile{directory, directory.Join(datadir.Replicas, fmt.Sprintf("%s-%016x%s", id, rand.Uint64(), logSuffix))}
+	log, err := volume.Create(s.node.Directories.FS, file.path, s.getIdentity(id))
+	if err != nil {
+		file.reportError(err)
+		return nil, errors.Join(err, file.remove(s.node.Directories.FS))
+	}
+	return newReplica(id, log, file), nil
+}
+
+// Drop removes the log of a volume, if there is one. It is errcode.Conflict while the journal lists
+// the server as a replica. That list never grows, so a dropped log is not created again.
+func (s *Store) Drop(id clustermap.VolumeID) error {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	if placement := s.getListedPlacement(id); placement != nil {
+		return errcode.Conflict.Errorf("volume %s still lists server %s as a replica at epoch %s", id, s.node.ID, placement.Epoch)
+	}
+	r := s.getReplica(id)
+	if r == nil {
+		return nil
+	}
+	if err := r.file.remove(s.node.Directories.FS); err != nil {
+		return err
+	}
+	defer s.node.MarkChanged(id)
+	return s.closeReplica(r)
+}
+
+// closeLostReplicas closes the logs in failed directories.
+func (s *Store) closeLostReplicas() {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	for _, r := range s.listReplicas() {
+		if r.file.isLost() {
+			_ = s.closeReplica(r) // The directory's failure is already reported.
+			s.node.MarkChanged(r.volume)
+		}
+	}
+}
+
+func (s *Store) addReplica(r *replica) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.replicas[r.volume] = r
+}
+
+func (s *Store) closeReplica(r *replica) error {
+	s.mutex.Lock()
+	delete(s.replicas, r.volume)
+	s.mutex.Unlock()
+	return r.log.Close()
+}
