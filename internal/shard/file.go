@@ -62,13 +62,9 @@ func (f *File) Size() int64 {
 func (f *File) VerifySize() error {
 	size, err := f.file.Size()
 	if err == nil && size != f.Size() {
-		return f.newSizeError(size)
+		return errcode.Corrupt.Errorf("shard %d of volume %s has %d bytes, expected %d", f.Header.ShardIndex, f.Header.Volume, size, f.Size())
 	}
 	return err
-}
-
-func (f *File) newSizeError(size int64) error {
-	return errcode.Corrupt.Errorf("shard %d of volume %s has %d bytes, expected %d", f.Header.ShardIndex, f.Header.Volume, size, f.Size())
 }
 
 // FindNeedle looks id up in the index.
@@ -81,14 +77,6 @@ func (f *File) GetSection(offset, length int64) (vfs.Section, error) {
 	start, end, err := f.clipToStoredData(offset, length)
 	if err != nil {
 		return vfs.Section{}, err
-	}
-	// A short sendfile would break the connection, so truncation is detected before the reply starts.
-	size, err := f.file.Size()
-	if err != nil {
-		return vfs.Section{}, err
-	}
-	if size < f.bodyOffset+end {
-		return vfs.Section{}, f.newSizeError(size)
 	}
 	section := vfs.Section{File: f.file, Offset: f.bodyOffset + offset, Length: length}
 	if end-start < length {

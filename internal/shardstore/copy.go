@@ -28,6 +28,12 @@ type storedCopy struct {
 
 func (c *storedCopy) getPath() string { return c.directory.Join(datadir.Shards, c.name.String()) }
 
+func (c *storedCopy) closeFile() {
+	if c.file != nil {
+		_ = c.file.Close() // Every write was synced before the install.
+	}
+}
+
 func (c *storedCopy) buildReport() protocol.ShardReport {
 	report := protocol.ShardReport{
 		ShardCopy: protocol.ShardCopy{Generation: c.name.Generation, ShardIndex: c.name.ShardIndex, InstallID: c.name.InstallID},

@@ -12,15 +12,10 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/node"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/shard"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-const (
-	maintenanceInterval = 2 * time.Second
-	// closeDelay lets the replies that are being sent from a dropped file finish.
-	closeDelay = 3 * time.Second
-)
+const maintenanceInterval = 2 * time.Second
 
 // Store is the shard files of one server. It is safe for concurrent use.
 type Store struct {
@@ -33,17 +28,14 @@ type Store struct {
 	// volumes lists the copies of each volume, newest first. A slice is immutable once stored.
 	volumes   map[clustermap.VolumeID][]*storedCopy
 	transfers map[clustermap.InstallID]*incomingTransfer
-	// closeTimes holds the files of dropped copies that are still open.
-	closeTimes map[*shard.File]time.Time
 }
 
 // Open reads the header of every shard file, and registers the transfer methods on n.Server.
 func Open(n *node.Node) (*Store, error) {
 	store := &Store{
-		node:       n,
-		volumes:    map[clustermap.VolumeID][]*storedCopy{},
-		transfers:  map[clustermap.InstallID]*incomingTransfer{},
-		closeTimes: map[*shard.File]time.Time{},
+		node:      n,
+		volumes:   map[clustermap.VolumeID][]*storedCopy{},
+		transfers: map[clustermap.InstallID]*incomingTransfer{},
 	}
 	n.Directories.OnFailure(store.forgetDirectory)
 	if err := store.loadFiles(); err != nil {
@@ -53,7 +45,7 @@ func Open(n *node.Node) (*Store, error) {
 	return store, nil
 }
 
-// Run expires abandoned transfers, closes dropped files and detects removed ones, until ctx ends.
+// Run expires abandoned transfers and detects removed files until ctx ends.
 func (s *Store) Run(ctx context.Context) {
 	for wait.Sleep(ctx, maintenanceInterval) {
 		s.runMaintenance(time.Now())
@@ -61,7 +53,7 @@ func (s *Store) Run(ctx context.Context) {
 }
 
 func (s *Store) runMaintenance(now time.Time) {
-	err := errors.Join(s.expireTransfers(now), s.closeDroppedFiles(now))
+	err := s.expireTransfers(now)
 	// A new server learns which of its files belong to its cluster only when it joins one.
 	if s.loadedCluster != s.node.Directories.Cluster() {
 		err = errors.Join(err, s.loadFiles())
@@ -77,7 +69,7 @@ func (s *Store) Close() error {
 	for _, stored := range s.listAllCopies() {
 		s.forgetCopy(stored)
 	}
-	return errors.Join(s.expireTransfers(time.Now().Add(transferExpiry)), s.closeDroppedFiles(time.Now().Add(closeDelay)))
+	return s.expireTransfers(time.Now().Add(transferExpiry))
 }
 
 // ListVolumes returns the volumes that have a shard file here.
@@ -113,58 +105,42 @@ func (s *Store) listAllCopies() []*storedCopy {
 
 // addCopy takes ownership of stored.file. It returns false if the name is known or the directory has failed.
 func (s *Store) addCopy(stored *storedCopy) (isAdded bool) {
-	volume := stored.name.Volume
-	defer s.node.MarkChanged(volume)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if stored.directory.IsFailed() || findCopy(s.volumes[volume], stored.name) != nil {
-		s.scheduleClose(stored.file)
-		return false
+	if isAdded = s.replaceCopy(stored.name.Volume, nil, stored); !isAdded {
+		stored.closeFile()
 	}
-	s.replaceCopy(volume, nil, stored)
-	return true
+	return isAdded
 }
 
-// forgetCopy stops serving and reporting stored, and leaves its file on disk.
+// forgetCopy stops serving and reporting stored, and leaves its file on disk. A sendfile in progress
+// keeps the descriptor open until it ends.
 func (s *Store) forgetCopy(stored *storedCopy) {
-	volume := stored.name.Volume
-	defer s.node.MarkChanged(volume)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if slices.Contains(s.volumes[volume], stored) {
-		s.replaceCopy(volume, stored, nil)
-		s.scheduleClose(stored.file)
+	if s.replaceCopy(stored.name.Volume, stored, nil) {
+		stored.closeFile()
 	}
 }
 
-// replaceCopy requires s.mutex. Either of removed and added may be nil.
-func (s *Store) replaceCopy(volume clustermap.VolumeID, removed, added *storedCopy) {
-	copies := append([]*storedCopy{added}, s.volumes[volume]...)
-	s.volumes[volume] = slices.DeleteFunc(copies, func(stored *storedCopy) bool { return stored == nil || stored == removed })
-	if len(s.volumes[volume]) == 0 {
+// replaceCopy changes nothing if removed is not listed, or if added has a known name or a failed
+// directory. Either may be nil.
+func (s *Store) replaceCopy(volume clustermap.VolumeID, removed, added *storedCopy) (isReplaced bool) {
+	defer s.node.MarkChanged(volume)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	copies := s.volumes[volume]
+	if removed != nil {
+		index := slices.Index(copies, removed)
+		if index < 0 {
+			return false
+		}
+		copies = slices.Concat(copies[:index], copies[index+1:])
+	}
+	if added != nil {
+		if added.directory.IsFailed() || findCopy(copies, added.name) != nil {
+			return false
+		}
+		copies = append([]*storedCopy{added}, copies...)
+	}
+	if s.volumes[volume] = copies; len(copies) == 0 {
 		delete(s.volumes, volume)
 	}
-}
-
-// scheduleClose requires s.mutex.
-func (s *Store) scheduleClose(file *shard.File) {
-	if file != nil {
-		s.closeTimes[file] = time.Now().Add(closeDelay)
-	}
-}
-
-func (s *Store) closeDroppedFiles(now time.Time) (err error) {
-	var dueFiles []*shard.File
-	s.mutex.Lock()
-	for file, closeTime := range s.closeTimes {
-		if !closeTime.After(now) {
-			dueFiles = append(dueFiles, file)
-			delete(s.closeTimes, file)
-		}
-	}
-	s.mutex.Unlock()
-	for _, file := range dueFiles {
-		err = errors.Join(err, file.Close())
-	}
-	return err
+	return true
 }

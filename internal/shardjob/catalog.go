@@ -1,0 +1,150 @@
+package shardjob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/needleindex"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+// catalogEntry lists the copies of one needle.
+type catalogEntry struct {
+	// Entry.Offset is valid only if isIndexed is set.
+	needleindex.Entry
+	// isIndexed is set if the placement's generation holds the needle.
+	isIndexed bool
+	// logServers hold the needle in their logs. The local server is first.
+	logServers []clustermap.ServerID
+	// isLost is set once every copy has failed verification.
+	isLost bool
+}
+
+// catalog is the union of a volume's generation and its logs, less the tombstones.
+type catalog struct {
+	// entries is sorted by photoid.Compare.
+	entries []*catalogEntry
+	// generation is nil before the first seal.
+	generation    *generationReader
+	excludedBytes int64
+	// isComplete is set if entries is known to hold every acknowledged, undeleted needle.
+	isComplete bool
+}
+
+// buildCatalog freezes and lists the logs on the sources of the job. shardHolders are the preferred
+// sources of the placement's generation.
+func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.ShardHolder) (*catalog, error) {
+	logs, err := e.listLogs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result := &catalog{isComplete: e.areLogsComplete(logs)}
+	var indexed []needleindex.Entry
+	if e.placement.Generation != 0 {
+		if result.generation, err = e.openGeneration(ctx, e.placement.Generation, shardHolders); err != nil {
+			return nil, err
+		}
+		if indexed, err = result.generation.listEntries(ctx); err != nil {
+			return nil, err
+		}
+		result.isComplete = result.isComplete || !result.generation.manifest.IsIncomplete
+	}
+	// A sender time of zero forces a sync, so the snapshot has every delete acknowledged before the job.
+	if err := e.members.AcquireLease(ctx, e.placement.Volume, 0); err != nil {
+		return nil, err
+	}
+	isDeleted, deletedBytes := e.members.SnapshotTombstones(e.placement.Volume)
+	result.excludedBytes = deletedBytes
+	result.entries = slices.DeleteFunc(e.mergeListings(indexed, logs), func(entry *catalogEntry) bool { return isDeleted(entry.ID) })
+	return result, nil
+}
+
+// listLogs returns one listing for each source of the job, and fails unless all reply.
+func (e *execution) listLogs(ctx context.Context) ([]*protocol.ListNeedlesResponse, error) {
+	if e.placement.State == clustermap.Writable {
+		return nil, errcode.InvalidArgument.Errorf("job %d needs frozen logs, but volume %s is writable", e.job.ID, e.placement.Volume)
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	calls, ctx := errgroup.WithContext(ctx)
+	logs := make([]*protocol.ListNeedlesResponse, len(e.job.Sources))
+	for index, holder := range e.job.Sources {
+		calls.Go(func() (err error) {
+			request := &protocol.ListNeedlesRequest{Route: e.job.Route}
+			if logs[index], err = protocol.ListNeedles.Call(ctx, e.node.Client, e.node.GetPeer(holder.Server.ID), request); err != nil {
+				return fmt.Errorf("list the log on server %s: %w", holder.Server.ID, err)
+			}
+			return nil
+		})
+	}
+	return logs, calls.Wait()
+}
+
+// areLogsComplete reports whether one log is caught up or every replica is a source.
+func (e *execution) areLogsComplete(logs []*protocol.ListNeedlesResponse) bool {
+	listedReplicas := map[clustermap.ServerID]bool{}
+	for index, holder := range e.job.Sources {
+		if logs[index].IsCaughtUp {
+			return true
+		}
+		if e.placement.HasReplica(holder.Server.ID) {
+			listedReplicas[holder.Server.ID] = true
+		}
+	}
+	return len(listedReplicas) == clustermap.ReplicaCount
+}
+
+func (e *execution) mergeListings(indexed []needleindex.Entry, logs []*protocol.ListNeedlesResponse) []*catalogEntry {
+	entries := make(map[photoid.ID]*catalogEntry, len(indexed))
+	for _, entry := range indexed {
+		entries[entry.ID] = &catalogEntry{Entry: entry, isIndexed: true}
+	}
+	for index, holder := range e.job.Sources {
+		for _, listed := range logs[index].Needles {
+			entry := entries[listed.ID]
+			if entry == nil {
+				entry = &catalogEntry{Entry: needleindex.Entry{ID: listed.ID, RecordSize: listed.RecordSize}}
+				entries[listed.ID] = entry
+			}
+			if holder.Server.ID == e.node.ID {
+				entry.logServers = slices.Insert(entry.logServers, 0, e.node.ID)
+			} else {
+				entry.logServers = append(entry.logServers, holder.Server.ID)
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(entries), func(a, b *catalogEntry) int { return photoid.Compare(a.ID, b.ID) })
+}
+
+// checkReplicas counts the needles that another encode would add. It skips one that is corrupt in all
+// of the logs, because no encode can add it, and the master would repeat the encode forever.
+func (e *execution) checkReplicas(ctx context.Context) error {
+	needles, err := e.buildCatalog(ctx, nil)
+	if err != nil {
+		return err
+	}
+	logs := e.newLogReader()
+	for _, entry := range needles.entries {
+		if entry.isIndexed {
+			continue
+		}
+		record := buffer.Get(int(entry.RecordSize))
+		err := logs.readNeedle(ctx, entry, record.Bytes)
+		record.Release()
+		if err == nil {
+			e.result.MissingNeedleCount++
+		} else if !errors.Is(err, errNoIntactLog) {
+			return err
+		}
+	}
+	return nil
+}

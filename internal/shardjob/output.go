@@ -1,0 +1,169 @@
+package shardjob
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/shard"
+	"github.com/bellhaven-photos/bellstore/internal/shardstore"
+)
+
+const (
+	// maxStripesInFlight bounds the memory of a job: a stripe has at most 14 chunks.
+	maxStripesInFlight = 3
+
+	// requestTimeout bounds a request that no other server can answer instead.
+	requestTimeout = 20 * time.Second
+	commitTimeout  = 5 * time.Minute
+	abortTimeout   = time.Second
+)
+
+// shardSlices holds the same range of several shards, by shard index. Unused elements are nil.
+type shardSlices = [clustermap.ShardCount][]byte
+
+// stripe is the chunks of several shards at one offset.
+type stripe struct {
+	offset  int64
+	length  int64
+	chunks  shardSlices
+	buffers [clustermap.ShardCount]*buffer.Buffer
+}
+
+// allocateChunk returns the chunk of a shard, which initially has arbitrary contents.
+func (s *stripe) allocateChunk(shardIndex int) []byte {
+	if s.buffers[shardIndex] == nil {
+		s.buffers[shardIndex] = buffer.Get(int(s.length))
+		s.chunks[shardIndex] = s.buffers[shardIndex].Bytes
+	}
+	return s.chunks[shardIndex]
+}
+
+func releaseBuffers(buffers []*buffer.Buffer) {
+	for _, pooled := range buffers {
+		pooled.Release()
+	}
+}
+
+// output describes the shards that a job writes.
+type output struct {
+	manifest   *shard.Manifest
+	indexPages []byte
+	class      admission.Class
+	// startStripe, if set, is called for one stripe at a time, in offset order.
+	startStripe func(context.Context, *stripe) error
+	// finishStripe fills the chunk of every target. Its calls overlap.
+	finishStripe func(context.Context, *stripe) error
+}
+
+// installShards streams out to the targets of the job. No target commits before all have every block.
+func (e *execution) installShards(ctx context.Context, out *output) (err error) {
+	if len(e.job.Targets) == 0 {
+		return errcode.InvalidArgument.Errorf("job %d has no targets", e.job.ID)
+	}
+	var transfers []*shardstore.Transfer
+	for _, target := range e.job.Targets {
+		transfers = append(transfers, e.shards.NewTransfer(target.Server.ID, out.manifest.GetHeader(target.ShardIndex)))
+		e.totalBytes.Add(out.manifest.GetBodySize(target.ShardIndex))
+	}
+	defer func() {
+		if err != nil {
+			// A transfer that cannot be aborted expires.
+			_ = callEach(context.WithoutCancel(ctx), transfers, abortTimeout, (*shardstore.Transfer).Abort)
+		}
+	}()
+	if err := callEach(ctx, transfers, requestTimeout, (*shardstore.Transfer).Begin); err != nil {
+		return err
+	}
+	if err := e.sendIndex(ctx, transfers, out); err != nil {
+		return err
+	}
+	if err := e.sendStripes(ctx, transfers, out); err != nil {
+		return err
+	}
+	return callEach(ctx, transfers, commitTimeout, (*shardstore.Transfer).Commit)
+}
+
+// callEach calls method on all transfers at once, waits for all, and returns the first error.
+func callEach(ctx context.Context, transfers []*shardstore.Transfer, timeout time.Duration, method func(*shardstore.Transfer, context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var calls errgroup.Group
+	for _, transfer := range transfers {
+		calls.Go(func() error { return method(transfer, ctx) })
+	}
+	return calls.Wait()
+}
+
+func (e *execution) sendIndex(ctx context.Context, transfers []*shardstore.Transfer, out *output) error {
+	var indexOffset int64
+	for pages := range slices.Chunk(out.indexPages, shard.ChunkSize) {
+		err := e.sendChunks(ctx, transfers, out.class, func(shardIndex int) (int64, []byte) {
+			return out.manifest.GetDataSize(shardIndex) + indexOffset, pages
+		})
+		if err != nil {
+			return err
+		}
+		indexOffset += shard.ChunkSize
+	}
+	return nil
+}
+
+func (e *execution) sendStripes(ctx context.Context, transfers []*shardstore.Transfer, out *output) (err error) {
+	pipeline, ctx := errgroup.WithContext(ctx)
+	pipeline.SetLimit(maxStripesInFlight)
+	var size int64
+	for _, target := range e.job.Targets {
+		size = max(size, out.manifest.GetDataSize(target.ShardIndex))
+	}
+	for offset := int64(0); offset < size; offset += shard.ChunkSize {
+		current := &stripe{offset: offset, length: min(shard.ChunkSize, size-offset)}
+		if err = ctx.Err(); err == nil && out.startStripe != nil {
+			err = out.startStripe(ctx, current)
+		}
+		if err != nil {
+			break
+		}
+		pipeline.Go(func() error {
+			defer releaseBuffers(current.buffers[:])
+			if err := out.finishStripe(ctx, current); err != nil {
+				return err
+			}
+			// A data shard that has ended gets empty writes, which keep its transfer from expiring.
+			return e.sendChunks(ctx, transfers, out.class, func(shardIndex int) (int64, []byte) {
+				storedLength := getStoredLength(out.manifest, shardIndex, offset, current.length)
+				return min(offset, out.manifest.GetDataSize(shardIndex)), current.chunks[shardIndex][:storedLength]
+			})
+		})
+	}
+	return cmp.Or(pipeline.Wait(), err)
+}
+
+// sendChunks writes one chunk to each transfer. The throttle counts the bytes written.
+func (e *execution) sendChunks(ctx context.Context, transfers []*shardstore.Transfer, class admission.Class, getChunk func(shardIndex int) (offset int64, blocks []byte)) error {
+	byteCount := 0
+	for _, transfer := range transfers {
+		_, blocks := getChunk(transfer.Header.ShardIndex)
+		byteCount += len(blocks)
+	}
+	if err := e.node.Admission.Throttle(ctx, class, byteCount); err != nil {
+		return err
+	}
+	defer e.doneBytes.Add(int64(byteCount))
+	return callEach(ctx, transfers, requestTimeout, func(transfer *shardstore.Transfer, ctx context.Context) error {
+		offset, blocks := getChunk(transfer.Header.ShardIndex)
+		return transfer.WriteBlocks(ctx, offset, blocks)
+	})
+}
+
+// getStoredLength returns how many of the length bytes at offset precede the zero padding of a shard.
+func getStoredLength(manifest *shard.Manifest, shardIndex int, offset, length int64) int64 {
+	return min(max(manifest.GetDataSize(shardIndex)-offset, 0), length)
+}
