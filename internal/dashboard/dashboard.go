@@ -38,6 +38,8 @@ func Register(mux *http.ServeMux, config Config) {
 	mux.Handle("GET /{$}", http.RedirectHandler(Path, http.StatusFound))
 	mux.HandleFunc("GET "+Path+"{$}", serveAsset)
 	mux.HandleFunc("GET "+Path+"{name}", serveAsset)
+	mux.Handle("GET "+Path+"api/status", config.newEndpoint(config.fetchStatus))
+	mux.Handle("POST "+Path+"api/placement", config.newEndpoint(config.locatePhoto))
 }
 
 func serveAsset(w http.ResponseWriter, request *http.Request) {
