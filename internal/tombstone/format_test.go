@@ -72,7 +72,7 @@ func TestEveryBitFlipIsDamageAndCostsAtMostOneRecord(t *testing.T) {
 
 func TestEveryTruncationIsDamage(t *testing.T) {
 	file := encodeTestFile(t, 5)
-	for size := range len(file) {
+	for size := range file {
 		require.Equal(t, Damaged, decodeTestFile(t, file[:size]).Condition, "size %d", size)
 	}
 }

@@ -46,8 +46,8 @@ func createJournal(t *testing.T) (*Journal, *memfs.FS) {
 	return journal, fs
 }
 
-func recoverState(t *testing.T, fs *memfs.FS, extraPaths ...string) State {
-	journal, _ := openJournal(t, fs.Crash(), extraPaths...)
+func recoverState(t *testing.T, fs *memfs.FS) State {
+	journal, _ := openJournal(t, fs.Crash())
 	return journal.GetState()
 }
 
