@@ -108,6 +108,7 @@ func (c *Client) recordFailure(address string, err error) {
 	hints := errcode.Convert(err).Masters
 	c.AddAddresses(hints)
 	if len(hints) > 0 {
+		// In a full list, a later hint has replaced the first.
 		c.AddAddresses(hints[:1])
 		c.moveAddress(hints[0], 0)
 	}

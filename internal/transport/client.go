@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	probeInterval = 500 * time.Millisecond
-	probeTimeout  = time.Second
+	// firstProbeDelay is short, because reads avoid a server that was only late until its mark clears.
+	firstProbeDelay = 20 * time.Millisecond
+	probeInterval   = 500 * time.Millisecond
+	probeTimeout    = time.Second
 	// expiryInterval is the least time after which an unused connection or address is dropped.
 	expiryInterval = 30 * time.Second
 )
@@ -102,7 +104,7 @@ func (c *Client) MarkSuspect(address string) {
 	target.wasUsed.Store(true)
 	if target.markSuspect() {
 		go func() {
-			for wait.Sleep(c.ctx, probeInterval) && target.continueProbing() {
+			for delay := firstProbeDelay; wait.Sleep(c.ctx, delay) && target.continueProbing(); delay = probeInterval {
 				// Probes do not count as use, so they stop when nobody asks about the address.
 				_ = c.probeEndpoint(c.ctx, target, address, probeTimeout)
 			}

@@ -102,7 +102,7 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 		return err
 	}
 	call.hasReplyStarted = true
-	if header.kind == kindRequest || header.methodID != call.methodID || header.messageSize > maxMessageSize ||
+	if header.kind == kindRequest || header.methodID != call.methodID || max(header.messageSize, header.bodySize) > maxPayloadSize ||
 		header.kind == kindError && header.bodySize != 0 {
 		return fmt.Errorf("reply header %+v is invalid for method %d", header, call.methodID)
 	}

@@ -21,9 +21,9 @@ const (
 	headerSize  = 24
 
 	maxTimeout = math.MaxUint32 * time.Millisecond
-	// maxMessageSize bounds replies, and the requests of nodes and administrators.
-	maxMessageSize = 1 << 30
-	// maxClientMessageSize bounds all other requests.
+	// maxPayloadSize bounds the message and the body of every frame.
+	maxPayloadSize = 1 << 30
+	// maxClientMessageSize bounds the request message of a method below the admin scope.
 	maxClientMessageSize = 16 << 10
 	maxPooledEncoderSize = 64 << 10
 )
@@ -87,7 +87,7 @@ func (e *frameEncoder) encodeFrame(header frameHeader, message any, body Body) e
 	}
 	header.messageSize = int64(e.prefix.Len() - headerSize)
 	header.bodySize = sumLengths(body.Parts) + body.Section.Length
-	if header.messageSize > maxMessageSize || header.bodySize > math.MaxUint32 {
+	if max(header.messageSize, header.bodySize) > maxPayloadSize {
 		return errcode.TooLarge.Errorf("a message of %d bytes with a body of %d bytes exceeds the frame limit", header.messageSize, header.bodySize)
 	}
 	header.appendTo(e.prefix.Bytes()[:0])
@@ -113,7 +113,7 @@ func sumLengths(parts [][]byte) (total int64) {
 
 // messageDecoder bounds element counts only by the message size. Strings may hold any bytes, as in Go.
 var messageDecoder = func() cbor.DecMode {
-	mode, err := cbor.DecOptions{MaxArrayElements: maxMessageSize, MaxMapPairs: maxMessageSize, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	mode, err := cbor.DecOptions{MaxArrayElements: maxPayloadSize, MaxMapPairs: maxPayloadSize, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 	if err != nil {
 		panic(err)
 	}

@@ -48,9 +48,9 @@ func (s *Server) selectHandler(header frameHeader, caller identity) (*methodHand
 func (s *Server) getSizeLimits(scope auth.Scope) (messageLimit, bodyLimit int64) {
 	switch scope {
 	case auth.ScopeNode:
-		return maxMessageSize, max(s.config.MaxBodySize, minNodeBodyLimit)
+		return maxPayloadSize, max(s.config.MaxBodySize, minNodeBodyLimit)
 	case auth.ScopeAdmin:
-		return maxMessageSize, s.config.MaxBodySize
+		return maxPayloadSize, s.config.MaxBodySize
 	case auth.ScopeWrite:
 		return maxClientMessageSize, s.config.MaxBodySize
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -79,4 +80,22 @@ func LoadTLS(files TLSFiles) (*tls.Config, error) {
 		}
 	}
 	return config, nil
+}
+
+// rejectPlainClient names the cause to a client whose TLS handshake failed because it does not use TLS.
+func rejectPlainClient(handshakeErr error) {
+	const message = "the node accepts only TLS connections; use https:// or --tls-ca"
+	record, isPlain := errors.AsType[tls.RecordHeaderError](handshakeErr)
+	if !isPlain || record.Conn == nil {
+		return
+	}
+	// The caller closes the connection whether or not these writes succeed.
+	plain := newConnection(record.Conn, record.Conn)
+	if prefix := record.RecordHeader; prefix[0] == frameMarker {
+		_ = plain.writeFrame(frameHeader{kind: kindError, methodID: prefix[3]}, errcode.Unauthorized.Errorf(message), Body{})
+	} else {
+		_, _ = fmt.Fprintf(&plain, "HTTP/1.0 400 Bad Request\r\nContent-Type: application/json\r\n\r\n"+`{"code":%q,"message":%q}`+"\n",
+			errcode.InvalidArgument, message)
+	}
+	_ = plain.CloseWrite()
 }

@@ -154,6 +154,7 @@ func (s *Server) serveHTTP(handler http.Handler) {
 		BaseContext:    func(net.Listener) context.Context { return s.handlerCtx },
 		ConnState:      s.connections.recordHTTPState,
 	}
+	context.AfterFunc(s.acceptCtx, func() { httpServer.SetKeepAlivesEnabled(false) })
 	// Serve fails only when the queue is closed.
 	_ = httpServer.Serve(s.httpQueue)
 }

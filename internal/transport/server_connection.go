@@ -32,6 +32,7 @@ func (c *serverConnection) serve() {
 	prefix, err := c.reader.Peek(1)
 	switch {
 	case err != nil:
+		rejectPlainClient(err)
 	case prefix[0] != frameMarker:
 		if c.server.httpQueue.offerConnection(c) {
 			return

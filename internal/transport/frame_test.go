@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/hex"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// memoryConn reads from a fixed input and records its output.
+type memoryConn struct {
+	net.Conn
+	input  io.Reader
+	output bytes.Buffer
+}
+
+func (c *memoryConn) Read(destination []byte) (int, error) { return c.input.Read(destination) }
+func (c *memoryConn) Write(source []byte) (int, error)     { return c.output.Write(source) }
+func (c *memoryConn) SetReadDeadline(time.Time) error      { return nil }
+func (c *memoryConn) SetWriteDeadline(time.Time) error     { return nil }
+
+func TestFrameGoldenBytes(t *testing.T) {
+	stream := new(memoryConn)
+	sender := newConnection(stream, stream)
+	header := frameHeader{methodID: 2, timeout: 1500 * time.Millisecond, target: 0x0102030405060708}
+	require.NoError(t, sender.writeFrame(header, "hi", Body{Parts: [][]byte{{0xaa}, {0xbb}}}))
+	expected := "b5010002" + "dc050000" + "0807060504030201" + "03000000" + "02000000" + "626869" + "aabb"
+	require.Equal(t, expected, hex.EncodeToString(stream.output.Bytes()))
+}
+
+func FuzzParseHeader(f *testing.F) {
+	f.Add(frameHeader{kind: kindError, methodID: 9, timeout: maxTimeout, target: 1, messageSize: 2, bodySize: 3}.appendTo(nil))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		var encoded [headerSize]byte
+		copy(encoded[:], input)
+		if header, err := parseHeader(&encoded); err == nil {
+			require.Equal(t, encoded[:], header.appendTo(nil))
+		}
+	})
+}
+
+// FuzzServeCalls checks that any input from an anonymous caller yields complete reply frames, and no
+// response of a method that needs credentials.
+func FuzzServeCalls(f *testing.F) {
+	f.Add(slices.Concat(encodeRequest(readMethod.ID, 0), encodeRequest(echoMethod.ID, 1), []byte{1}))
+	f.Add(slices.Concat(encodeRequest(getChallengeMethod.ID, 0), encodeRequest(proveKeyMethod.ID, 0), encodeRequest(nodeMethod.ID, 0)))
+	f.Add(slices.Concat(encodeRequest(presentTokenMethod.ID, 0), encodeRequest(openStreamMethod.ID, 0)))
+	server := newEchoServer(ServerConfig{Security: Security{Keys: createKeyring(f)}})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		stream := &memoryConn{input: bytes.NewReader(input)}
+		accepted := &serverConnection{connection: newConnection(stream, stream), server: server}
+		require.Error(t, accepted.serveCalls())
+		for output := stream.output.Bytes(); len(output) > 0; {
+			header, err := parseHeader((*[headerSize]byte)(output))
+			require.NoError(t, err)
+			if header.kind != kindError {
+				require.Contains(t, []uint8{probeMethod.ID, readMethod.ID, presentTokenMethod.ID, getChallengeMethod.ID}, header.methodID)
+			}
+			output = output[headerSize+header.messageSize+header.bodySize:]
+		}
+	})
+}
