@@ -1,0 +1,181 @@
+package photoservice
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/hedge"
+	"github.com/bellhaven-photos/bellstore/internal/needle"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/reconstruct"
+	"github.com/bellhaven-photos/bellstore/internal/routecache"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+const (
+	// The timeout of a transfer between servers is minTransferTimeout plus its time at minTransferRate
+	// bytes per second.
+	minTransferTimeout = 2 * time.Second
+	minTransferRate    = 1 << 20
+)
+
+// coordinateRead returns the verified record of a photo whose direct sources have failed the caller.
+// leaseErr is nil or errcode.NoLease.
+func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequest, view routecache.View, leaseErr error) ([]byte, error) {
+	id := request.ID
+	isUnknown := func(source transport.Peer) bool { return !slices.Contains(request.KnownSources, source) }
+	if len(request.KnownSources) > 0 && slices.ContainsFunc(view.AppendSources(nil, id.Key), isUnknown) {
+		return nil, errcode.Moved.Errorf("needle %s has a source that the caller has not tried", id.Redacted())
+	}
+	if leaseErr != nil {
+		return s.readWithoutLease(ctx, request, view, leaseErr)
+	}
+	if contents, found := s.findCached(id); found {
+		return contents, checkHedgeSize(request, int64(len(contents)))
+	}
+	if contents, err := s.readVerifiedCopy(ctx, request, view.Placement); err == nil {
+		return contents, nil
+	}
+	location, err := s.findNeedle(ctx, id, view)
+	if err == nil {
+		err = checkHedgeSize(request, int64(location.RecordSize))
+	}
+	if err != nil {
+		return nil, err
+	}
+	results := s.reconstructions.DoChan(id.String(), func() (any, error) {
+		return s.loadRecord(reconstruct.Request{ID: id, View: view, Location: location, HasLease: true})
+	})
+	select {
+	case result := <-results:
+		return result.Val.([]byte), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// readWithoutLease uses neither the cache nor another read's reconstruction: the journals of 10 members
+// must be checked after this request has arrived.
+func (s *Service) readWithoutLease(ctx context.Context, request *protocol.ReadRequest, view routecache.View, leaseErr error) ([]byte, error) {
+	location, err := s.shards.Find(request.ID, view.Placement.Generation)
+	if err != nil {
+		return nil, leaseErr
+	}
+	if err := checkHedgeSize(request, int64(location.RecordSize)); err != nil {
+		return nil, err
+	}
+	contents, err := s.reconstructRecord(ctx, reconstruct.Request{ID: request.ID, View: view, Location: location})
+	if errors.Is(err, errcode.Unavailable) {
+		return nil, leaseErr
+	}
+	return contents, err
+}
+
+func (s *Service) findCached(id photoid.ID) (contents []byte, found bool) {
+	if s.cache == nil {
+		return nil, false
+	}
+	if contents, found = s.cache.GetIfPresent(id); found {
+		s.traffic.cacheHits.Inc()
+	}
+	return contents, found
+}
+
+// readVerifiedCopy verifies the server's own copy, because the caller may have rejected it already.
+func (s *Service) readVerifiedCopy(ctx context.Context, request *protocol.ReadRequest, placement *clustermap.Placement) ([]byte, error) {
+	section, release, err := s.admitDirectRead(ctx, request, placement)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	contents, err := section.Read()
+	if err != nil {
+		return nil, err
+	}
+	return verifyContents(request.ID, contents)
+}
+
+// loadRecord gets a record from the other servers for all the reads that wait for it, and caches it.
+func (s *Service) loadRecord(request reconstruct.Request) (contents []byte, err error) {
+	// A load that finished after the caller's own check has filled the cache.
+	if contents, found := s.findCached(request.ID); found {
+		return contents, nil
+	}
+	if request.Location.Generation != 0 {
+		contents, err = s.reconstructRecord(s.ctx, request)
+	}
+	if request.Location.Generation == 0 || errors.Is(err, errcode.Unavailable) && len(request.View.Placement.Replicas) > 0 {
+		contents, err = s.fetchFromReplicas(request)
+	}
+	if err == nil && s.cache != nil {
+		s.cache.Set(request.ID, contents)
+	}
+	return contents, err
+}
+
+// admitTransfer bounds the memory and the time of receiving copyCount ranges of location.
+func (s *Service) admitTransfer(ctx context.Context, location protocol.NeedleLocation, copyCount int64) (_ context.Context, finish func(), err error) {
+	size := int64(location.RecordSize) * copyCount
+	release, err := s.node.Admission.Admit(ctx, admission.Reconstruction, size)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, minTransferTimeout+time.Duration(size/minTransferRate)*time.Second)
+	return ctx, func() { cancel(); release() }, nil
+}
+
+func (s *Service) reconstructRecord(ctx context.Context, request reconstruct.Request) ([]byte, error) {
+	ctx, finish, err := s.admitTransfer(ctx, request.Location, clustermap.DataShardCount)
+	if err != nil {
+		return nil, err
+	}
+	defer finish()
+	contents, err := s.reconstructor.ReconstructRecord(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	s.traffic.recordReconstruction(request.ID.Volume)
+	// The buffer is left to the garbage collector, because the cache and other reads may share it.
+	return contents.Bytes, nil
+}
+
+// fetchFromReplicas serves the bytes of a replica that cannot answer reads itself, because it has no
+// lease or is no longer a member, or that the caller cannot reach.
+func (s *Service) fetchFromReplicas(request reconstruct.Request) ([]byte, error) {
+	ctx, finish, err := s.admitTransfer(s.ctx, request.Location, clustermap.ReplicaCount)
+	if err != nil {
+		return nil, err
+	}
+	defer finish()
+	replicas := slices.DeleteFunc(request.View.ListReplicas(), func(peer transport.Peer) bool {
+		return peer.ID == s.node.ID || s.prober.IsSuspect(peer.Address)
+	})
+	fetchRecord := func(ctx context.Context, peer transport.Peer) ([]byte, error) {
+		_, contents, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, &protocol.PhotoRequest{ID: request.ID}, transport.Body{})
+		if err != nil {
+			return nil, err
+		}
+		s.traffic.shardReadBytes.Add(float64(len(contents.Bytes)))
+		return verifyContents(request.ID, contents)
+	}
+	for contents, err := range hedge.FanOut(ctx, s.prober, replicas, fetchRecord) {
+		if err == nil {
+			return contents, nil
+		}
+	}
+	return nil, errcode.Unavailable.Errorf("no reachable replica has an intact copy of needle %s", request.ID.Redacted())
+}
+
+func verifyContents(id photoid.ID, contents *buffer.Buffer) ([]byte, error) {
+	if _, _, err := needle.Verify(id, contents.Bytes); err != nil {
+		return nil, err
+	}
+	return contents.Bytes, nil
+}
