@@ -1,0 +1,54 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/needle"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+const (
+	// DefaultMaxPhotoSize is the default of Config.MaxPhotoSize.
+	DefaultMaxPhotoSize = 64 << 20
+	// DefaultReconstructionCacheSize is the recommended Config.ReconstructionCacheSize.
+	DefaultReconstructionCacheSize = 128 << 20
+)
+
+// Config configures a storage server.
+type Config struct {
+	// Directories are the data directories, one per disk.
+	Directories []string
+	Listen      string
+	// Advertise is the address that others use, if it is not Listen.
+	Advertise string
+	Rack      string
+	Masters   []string
+	// MaxPhotoSize is the upload limit in bytes.
+	MaxPhotoSize int64
+	// ReconstructionCacheSize bounds the cache of reconstructed photos in bytes. Zero disables it.
+	ReconstructionCacheSize int64
+	// CacheMaxAge is how long an HTTP cache may serve a photo without revalidating it.
+	CacheMaxAge      time.Duration
+	Security         transport.Security
+	RequireReadToken bool
+	Logger           *slog.Logger
+}
+
+func (c *Config) normalize() error {
+	c.MaxPhotoSize = cmp.Or(c.MaxPhotoSize, DefaultMaxPhotoSize)
+	switch {
+	case len(c.Masters) == 0:
+		return errors.New("a server needs the address of at least one master")
+	case c.MaxPhotoSize < 0 || c.MaxPhotoSize > needle.MaxContentSize:
+		return fmt.Errorf("maximum photo size is %d bytes, expected 1 to %d", c.MaxPhotoSize, needle.MaxContentSize)
+	case c.ReconstructionCacheSize < 0 || c.CacheMaxAge < 0:
+		return fmt.Errorf("reconstruction cache size %d and cache max age %s must not be negative", c.ReconstructionCacheSize, c.CacheMaxAge)
+	case c.RequireReadToken && c.Security.Keys == nil:
+		return errors.New("requiring read tokens needs a cluster key")
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/masterlink"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+var _ masterlink.Inventory = (*server)(nil)
+
+func (s *server) DescribeServer() *protocol.HeartbeatRequest {
+	traffic := s.photos.TakeTraffic()
+	traffic.UploadCount = s.replicas.TakeUploadCount()
+	return &protocol.HeartbeatRequest{
+		Server:      s.Self(),
+		Cluster:     s.Directories.Cluster(),
+		BootID:      s.BootID,
+		Directories: s.Directories.Inspect(),
+		Traffic:     traffic,
+		Incarnation: s.getHighestIncarnation(),
+		IsReady:     s.isReady(),
+	}
+}
+
+func (s *server) ListVolumes() []clustermap.VolumeID {
+	return slices.Concat(s.members.ListVolumes(), s.replicas.ListVolumes(), s.shards.ListVolumes())
+}
+
+func (s *server) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport {
+	report := protocol.VolumeReport{Volume: volume}
+	s.members.FillReport(&report)
+	s.replicas.FillReport(&report)
+	s.shards.FillReport(&report)
+	return report
+}
+
+func (s *server) JoinCluster(cluster clustermap.ClusterID) error {
+	return s.Directories.JoinCluster(cluster)
+}
+
+func (s *server) getHighestIncarnation() uint64 {
+	return max(s.Directories.Fence(), s.members.HighestIncarnation())
+}

@@ -1,0 +1,116 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+func (s *server) registerOrders() {
+	protocol.Fence.Handle(s.Server, s.handleFence)
+	protocol.ApplyPlacement.Handle(s.Server, func(_ context.Context, _ *transport.Call, order *protocol.Order) (*protocol.Empty, error) {
+		return nil, s.applyOrder(order, nil)
+	})
+	protocol.Drop.Handle(s.Server, func(_ context.Context, _ *transport.Call, order *protocol.DropOrder) (*protocol.Empty, error) {
+		return nil, s.applyOrder(&order.Order, func() error { return s.dropFiles(order) })
+	})
+	// A job only adds files, so it may outlast a fence.
+	protocol.RunJob.Handle(s.Server, func(ctx context.Context, _ *transport.Call, job *protocol.Job) (*protocol.JobStatus, error) {
+		if err := s.applyOrder(&job.Order, nil); err != nil {
+			return nil, err
+		}
+		return s.jobs.RunJob(ctx, job)
+	})
+}
+
+func (s *server) handleFence(_ context.Context, _ *transport.Call, request *protocol.FenceRequest) (*protocol.FenceResponse, error) {
+	if err := s.raiseFence(request.Incarnation); err != nil {
+		return nil, err
+	}
+	response := &protocol.FenceResponse{Incarnation: s.getHighestIncarnation()}
+	for _, volume := range request.Volumes {
+		if placement := s.members.GetPlacement(volume); placement != nil {
+			response.Placements = append(response.Placements, placement)
+		}
+	}
+	return response, nil
+}
+
+func (s *server) raiseFence(incarnation uint64) error {
+	if incarnation <= s.Directories.Fence() {
+		return nil
+	}
+	s.fenceMutex.Lock()
+	defer s.fenceMutex.Unlock()
+	return s.Directories.RaiseFence(incarnation)
+}
+
+// applyOrder persists the order's placement and then runs action, if any, with no fence in between.
+func (s *server) applyOrder(order *protocol.Order, action func() error) error {
+	if order.Route == nil || order.Route.Placement == nil {
+		return errcode.InvalidArgument.Errorf("order has no placement")
+	}
+	s.fenceMutex.RLock()
+	defer s.fenceMutex.RUnlock()
+	if fence := s.Directories.Fence(); order.Incarnation < fence {
+		return errcode.Conflict.Errorf("order has incarnation %d, but server %s is fenced at %d", order.Incarnation, s.ID, fence)
+	}
+	if err := s.members.ApplyRoute(order.Route); err != nil || action == nil {
+		return err
+	}
+	return action()
+}
+
+func (s *server) dropFiles(order *protocol.DropOrder) error {
+	volume := order.Route.Placement.Volume
+	if err := checkDropOrder(s.ID, order, s.BuildReport(volume)); err != nil {
+		return err
+	}
+	defer s.MarkChanged(volume)
+	s.Logger.Info("dropping files", "volume", volume, "shards", order.Shards, "replica", order.Replica, "journal", order.Journal)
+	for _, shardCopy := range order.Shards {
+		if err := s.shards.Drop(volume, shardCopy); err != nil {
+			return err
+		}
+	}
+	if order.Replica {
+		if err := s.replicas.Drop(volume); err != nil {
+			return err
+		}
+	}
+	if order.Journal {
+		return s.members.DropJournal(volume)
+	}
+	return nil
+}
+
+// checkDropOrder refuses an order that is outdated, or that removes a file which its own placement needs.
+func checkDropOrder(self clustermap.ServerID, order *protocol.DropOrder, report protocol.VolumeReport) error {
+	placement := order.Route.Placement
+	slot, isMember := placement.FindSlot(self)
+	dropsNeededShard, keepsNeededShard := false, false
+	for _, shard := range report.Shards {
+		if isMember && shard.ShardIndex == slot && shard.Generation == placement.Generation && !shard.IsCorrupt {
+			isDropped := slices.Contains(order.Shards, shard.ShardCopy)
+			dropsNeededShard, keepsNeededShard = dropsNeededShard || isDropped, keepsNeededShard || !isDropped
+		}
+	}
+	var neededFile string
+	switch {
+	case report.Epoch.IsAfter(placement.Epoch):
+		return errcode.Conflict.Errorf("drop order for volume %s has epoch %s, but the server has %s", placement.Volume, placement.Epoch, report.Epoch)
+	case dropsNeededShard && !keepsNeededShard:
+		neededFile = "shard"
+	case order.Replica && (placement.State != clustermap.Sealed || placement.HasReplica(self)):
+		neededFile = "log"
+	case order.Journal && isMember:
+		neededFile = "journal"
+	default:
+		return nil
+	}
+	return errcode.Conflict.Errorf("volume %s still needs the %s on server %s under epoch %s", placement.Volume, neededFile, self, placement.Epoch)
+}

@@ -1,0 +1,30 @@
+package server
+
+import (
+	"context"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+// registerRouting lets a caller find any volume, and the leader, through any server.
+func (s *server) registerRouting() {
+	protocol.Lookup.Handle(s.Server, func(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+		return request.Select(s.Map), nil
+	})
+	protocol.GetMap.Handle(s.Server, func(_ context.Context, _ *transport.Call, since *clustermap.Cursor) (*clustermap.Delta, error) {
+		return s.Map.GetDelta(*since), nil
+	})
+	redirectToMasters(s, protocol.GetStatus)
+	redirectToMasters(s, protocol.StartOperation)
+	redirectToMasters(s, protocol.WaitForOperation)
+	redirectToMasters(s, protocol.CheckStop)
+}
+
+func redirectToMasters[Request, Response any](s *server, method transport.Method[Request, Response]) {
+	method.Handle(s.Server, func(context.Context, *transport.Call, *Request) (*Response, error) {
+		return nil, &errcode.Error{Code: errcode.NotLeader, Message: s.Self().Address + " is a storage server", Masters: s.masters.Addresses()}
+	})
+}

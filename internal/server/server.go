@@ -1,0 +1,193 @@
+// Package server is the storage server process. It wires the services together and obeys the leader.
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/gossip"
+	"github.com/bellhaven-photos/bellstore/internal/httpapi"
+	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/masterlink"
+	"github.com/bellhaven-photos/bellstore/internal/membership"
+	"github.com/bellhaven-photos/bellstore/internal/needle"
+	"github.com/bellhaven-photos/bellstore/internal/node"
+	"github.com/bellhaven-photos/bellstore/internal/photoservice"
+	"github.com/bellhaven-photos/bellstore/internal/replica"
+	"github.com/bellhaven-photos/bellstore/internal/shardjob"
+	"github.com/bellhaven-photos/bellstore/internal/shardstore"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
+)
+
+// drainTimeout bounds the wait for requests in flight at shutdown.
+const drainTimeout = 10 * time.Second
+
+type server struct {
+	*node.Node
+	registry *prometheus.Registry
+	masters  *leaderclient.Client
+	reporter *masterlink.Reporter
+	gossip   *gossip.Service
+	members  *membership.Table
+	replicas *replica.Store
+	shards   *shardstore.Store
+	jobs     *shardjob.Runner
+	photos   *photoservice.Service
+	// closers run in reverse order.
+	closers []func() error
+	// fenceMutex is held shared while an order is applied and exclusively by a fence, so that no order
+	// of a lower incarnation takes effect after a fence has replied.
+	fenceMutex sync.RWMutex
+}
+
+// Run serves until ctx ends, then drains the requests in flight.
+func Run(ctx context.Context, config Config) (err error) {
+	if err := config.normalize(); err != nil {
+		return err
+	}
+	listener, err := transport.Listen(config.Listen, config.Security)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if config.Advertise, err = transport.GetAdvertisedAddress(listener, config.Listen, config.Advertise); err != nil {
+		return err
+	}
+	s := &server{registry: prometheus.NewRegistry()}
+	defer func() { err = errors.Join(err, s.close()) }()
+	if err := s.openNode(&config); err != nil {
+		return err
+	}
+	if err := s.openServices(&config); err != nil {
+		return err
+	}
+	s.registerRouting()
+	s.registerOrders()
+	return s.serve(ctx, listener, s.newHTTPHandler(&config))
+}
+
+func (s *server) openNode(config *Config) error {
+	directories, err := datadir.Open(vfs.OS, config.Directories, config.Logger)
+	if err != nil {
+		return err
+	}
+	client := transport.NewClient(transport.ClientConfig{Security: config.Security})
+	s.closers = append(s.closers, directories.Close, adaptCloser(client.Close))
+	s.masters = leaderclient.New(client, config.Masters)
+	s.reporter = masterlink.NewReporter(s.masters, config.Logger)
+	s.Node = &node.Node{
+		ID:          directories.ServerID(),
+		BootID:      clustermap.NewRandomID[clustermap.BootID](),
+		Directories: directories,
+		Map:         clustermap.NewMap(),
+		Client:      client,
+		Server: transport.NewServer(transport.ServerConfig{
+			Security:         config.Security,
+			ID:               directories.ServerID(),
+			RequireReadToken: config.RequireReadToken,
+			MaxBodySize:      config.MaxPhotoSize + needle.MaxHeaderSize,
+			Logger:           config.Logger,
+		}),
+		Admission:   admission.New(admission.Config{}),
+		Logger:      config.Logger,
+		Metrics:     s.registry,
+		MarkChanged: s.reporter.MarkChanged,
+	}
+	s.gossip = gossip.Open(s.Node, s.masters, config.Advertise, config.Rack)
+	return nil
+}
+
+func (s *server) openServices(config *Config) (err error) {
+	if s.members, err = membership.Open(s.Node); err != nil {
+		return err
+	}
+	s.closers = append(s.closers, s.members.Close)
+	if s.replicas, err = replica.Open(s.Node, s.members, config.MaxPhotoSize); err != nil {
+		return err
+	}
+	s.closers = append(s.closers, s.replicas.Close)
+	if s.shards, err = shardstore.Open(s.Node); err != nil {
+		return err
+	}
+	s.members.ExpectJournals(append(s.shards.ListVolumes(), s.replicas.ListVolumes()...))
+	s.jobs = shardjob.New(s.Node, s.shards, s.members, s.replicas)
+	s.closers = append(s.closers, s.shards.Close, adaptCloser(s.jobs.Close))
+	photoConfig := photoservice.Config{ReconstructionCacheSize: config.ReconstructionCacheSize, GetMasters: s.masters.Addresses}
+	if s.photos, err = photoservice.New(s.Node, s.members, s.replicas, s.shards, photoConfig); err != nil {
+		return err
+	}
+	s.closers = append(s.closers, adaptCloser(s.photos.Close))
+	return nil
+}
+
+func (s *server) newHTTPHandler(config *Config) http.Handler {
+	mux := httpapi.NewMux(s.registry, s.isReady)
+	httpapi.RegisterProfiler(mux, s.Server.AuthorizeHTTP)
+	httpapi.Register(mux, httpapi.Config{
+		Store:        s.photos.Reader(),
+		Authorize:    s.Server.AuthorizeHTTP,
+		Admission:    s.Admission,
+		MaxPhotoSize: config.MaxPhotoSize,
+		CacheMaxAge:  config.CacheMaxAge,
+		Logger:       s.Logger,
+		Metrics:      s.registry,
+	})
+	return mux
+}
+
+func (s *server) isReady() bool { return s.Directories.Cluster() != 0 && s.members.IsReady() }
+
+func (s *server) serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	// Draining requests need leases, so the loops outlive ctx.
+	loopCtx, stopLoops := context.WithCancel(context.WithoutCancel(ctx))
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	defer stopLoops()
+	for _, run := range []func(context.Context){s.gossip.Run, s.members.Run, s.replicas.Run, s.shards.Run} {
+		loops.Go(func() { run(loopCtx) })
+	}
+	loops.Go(func() { s.reporter.Run(loopCtx, s) })
+	loops.Go(func() { masterlink.FollowMap(loopCtx, s.Client, s.masters, s.Map) })
+
+	s.Logger.Info("server started", "id", s.ID, "address", s.Self().Address, "rack", s.Self().Rack)
+	served := make(chan error, 1)
+	go func() { served <- s.Server.Serve(listener, handler) }()
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+	s.Logger.Info("draining requests")
+	drainCtx, cancel := context.WithTimeout(loopCtx, drainTimeout)
+	defer cancel()
+	if err := s.Server.Shutdown(drainCtx); err != nil {
+		s.Logger.Warn("requests were still in flight at the drain timeout", "timeout", drainTimeout, "error", err)
+	}
+	return nil
+}
+
+func (s *server) close() error {
+	var err error
+	for _, closeService := range slices.Backward(s.closers) {
+		err = errors.Join(err, closeService())
+	}
+	return err
+}
+
+func adaptCloser(closeService func()) func() error {
+	return func() error {
+		closeService()
+		return nil
+	}
+}
