@@ -1,0 +1,170 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/bench/target"
+	"github.com/bellhaven-photos/bellstore/internal/bench/traffic"
+	"github.com/bellhaven-photos/bellstore/internal/bench/workload"
+	"github.com/bellhaven-photos/bellstore/internal/history"
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+)
+
+// runner holds the state that the phases share.
+type runner struct {
+	Config
+	// cluster is nil for an existing cluster.
+	cluster    *localcluster.Cluster
+	connection *target.Connection
+	driver     traffic.Driver
+	histories  []*history.History
+	peakRate   float64
+	// recoveryError fails the run without hiding the verdict on its history.
+	recoveryError error
+}
+
+// Run runs the selected phases. A broken promise or a missed limit is in the report, and is no error.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	r := &runner{Config: config}
+	r.driver = traffic.Driver{Catalog: traffic.NewCatalog(r.Workload.Seed, r.Workload.Dataset.Sizes, r.Partition), BatchConcurrency: r.Concurrency}
+	if err := r.restoreDatasets(); err != nil {
+		return nil, err
+	}
+	if r.isRemote() {
+		return r.runRemote(ctx)
+	}
+	return r.runLocal(ctx)
+}
+
+// restoreDatasets also applies to the load phase, which then continues the dataset: overwriting the
+// file would lose the IDs of stored photos.
+func (r *runner) restoreDatasets() error {
+	paths := r.OtherDatasetPaths
+	if _, err := os.Stat(r.DatasetPath); r.DatasetPath != "" && (!errors.Is(err, fs.ErrNotExist) || !r.hasPhase(PhaseLoad)) {
+		paths = slices.Concat([]string{r.DatasetPath}, paths)
+	}
+	if len(paths) > 0 && !r.isRemote() {
+		return fmt.Errorf("dataset %s belongs to an existing cluster, and needs --endpoints", paths[0])
+	}
+	return r.driver.Catalog.RestoreDatasets(paths)
+}
+
+func (r *runner) runRemote(ctx context.Context) (report *Report, err error) {
+	if r.connection, err = target.Connect(r.Remote); err != nil {
+		return nil, err
+	}
+	defer r.connection.Close()
+	usesHTTP := r.Workload.Traffic.Interface == workload.InterfaceHTTP || r.Workload.Traffic.RangeReadFraction > 0
+	if usesHTTP || r.isCoordinator() && r.hasPhase(PhaseTraffic) {
+		if err := r.connection.DiscoverNodes(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return r.runPhases(ctx)
+}
+
+func (r *runner) runLocal(ctx context.Context) (report *Report, err error) {
+	if r.Directory, err = CreateDataDirectory(r.Directory); err != nil {
+		return nil, err
+	}
+	if !r.KeepsData {
+		defer os.RemoveAll(r.Directory)
+	}
+	size := r.Workload.Cluster
+	r.Logger.Info("starting cluster", "servers", size.ServerCount, "directory", r.Directory)
+	r.cluster, err = localcluster.Start(ctx, localcluster.Config{
+		Binary: r.Binary, Directory: r.Directory, BasePort: r.BasePort,
+		ServerCount: size.ServerCount, RackCount: size.RackCount, VolumeSize: size.VolumeMiB << 20, RepairDelay: size.RepairDelay.Duration(),
+		MasterArguments: r.MasterArguments, ServerArguments: r.ServerArguments,
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.cluster.Close()) }()
+	if r.connection, err = target.ConnectLocal(r.cluster); err != nil {
+		return nil, err
+	}
+	defer r.connection.Close()
+	return r.runPhases(ctx)
+}
+
+// CreateDataDirectory creates a new directory in parent, so that removing it removes no other data.
+func CreateDataDirectory(parent string) (string, error) {
+	if err := os.MkdirAll(parent, 0o750); err != nil {
+		return "", err
+	}
+	directory, err := os.MkdirTemp(parent, "bellbench-")
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(directory)
+}
+
+func (r *runner) runPhases(ctx context.Context) (*Report, error) {
+	r.driver.Store = r.connection.OpenStore(r.Workload.Traffic)
+	phases := map[string]func(context.Context) error{
+		PhaseLoad: r.loadDataset, PhaseSeal: r.connection.SealVolumes, PhaseTraffic: r.runTraffic, PhaseAudit: r.auditPhotos,
+	}
+	phaseSeconds := map[string]history.Figure{}
+	for _, phase := range AllPhases {
+		if !r.hasPhase(phase) {
+			continue
+		}
+		// Saving first reports an unwritable path before the phase has run.
+		if err := r.saveFiles(); err != nil {
+			return nil, err
+		}
+		r.Logger.Info("starting phase", "phase", phase)
+		start := time.Now()
+		if err := phases[phase](ctx); err != nil {
+			return nil, errors.Join(fmt.Errorf("%s phase: %w", phase, err), r.saveFiles())
+		}
+		phaseSeconds[phase] = history.Figure(time.Since(start).Seconds())
+	}
+	report := BuildReport(r.mergeHistories(), r.Workload, 0)
+	report.PhaseSeconds, report.HealthyPeakRate = phaseSeconds, history.Figure(r.peakRate)
+	if r.recoveryError != nil {
+		report.addFailure("recovery after the faults: %v", r.recoveryError)
+	}
+	return report, r.saveFiles()
+}
+
+func (r *runner) mergeHistories() *history.History {
+	return history.Merge(append(r.histories, &history.History{Photos: r.driver.Catalog.ListPhotos()})...)
+}
+
+func (r *runner) saveFiles() (err error) {
+	if r.DatasetPath != "" {
+		err = r.driver.Catalog.SaveDataset(r.DatasetPath)
+	}
+	if r.HistoryPath != "" {
+		err = errors.Join(err, history.Format.Save(r.HistoryPath, r.mergeHistories()))
+	}
+	return err
+}
+
+func (r *runner) loadDataset(ctx context.Context) error {
+	photoCount, maxBytes := r.Workload.Dataset.PhotoCount, r.Workload.Expect.MaxTotalPhotoBytes
+	if maxBytes > 0 && r.driver.Catalog.CountPhotosWithin(maxBytes, photoCount) < photoCount {
+		return fmt.Errorf("%d photos exceed expect.max_total_photo_bytes %d", photoCount, maxBytes)
+	}
+	return r.driver.LoadDataset(ctx, photoCount)
+}
+
+func (r *runner) auditPhotos(ctx context.Context) error {
+	audit, err := r.driver.AuditPhotos(ctx)
+	if err == nil {
+		r.histories = append(r.histories, audit)
+	}
+	return err
+}

@@ -1,0 +1,109 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/bench/fault"
+	"github.com/bellhaven-photos/bellstore/internal/bench/traffic"
+	"github.com/bellhaven-photos/bellstore/internal/history"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// The warm-up opens connections and fills the readers' map caches before the peak is measured.
+	warmUpDuration = time.Second
+	peakDuration   = 3 * time.Second
+	// preparationDuration is the time allowed for the first metrics sample and disk scan.
+	preparationDuration = 500 * time.Millisecond
+)
+
+func (r *runner) runTraffic(ctx context.Context) error {
+	plan := r.buildPlan()
+	r.driver.Store = r.connection.OpenStore(plan.Traffic)
+	if plan.LoadFraction > 0 {
+		if err := r.measurePeak(ctx, plan); err != nil {
+			return err
+		}
+		plan.Rate = plan.LoadFraction * r.peakRate
+	}
+	plan.Start = cmp.Or(r.TrafficStart, history.Now().Add(preparationDuration))
+	if lateness := history.Now().Sub(plan.Start); lateness > 0 {
+		return fmt.Errorf("--start-at passed %s ago", lateness)
+	}
+	wait.Sleep(ctx, plan.Start.Sub(history.Now())-preparationDuration)
+	if !r.isCoordinator() {
+		return r.recordTraffic(ctx, plan)
+	}
+	return r.recordTrafficWithFaults(ctx, plan)
+}
+
+// buildPlan returns this driver's share of the traffic.
+func (r *runner) buildPlan() traffic.Plan {
+	driverCount := r.Partition.Count
+	plan := traffic.Plan{Traffic: r.Workload.Traffic, Seed: r.Workload.Seed, MaxDeletedFraction: r.Workload.Expect.MaxDeletedFraction}
+	plan.Rate /= float64(driverCount)
+	plan.Concurrency = (plan.Concurrency + driverCount - 1) / driverCount
+	plan.ReaderCount = (plan.ReaderCount + driverCount - 1) / driverCount
+	plan.MaxTotalBytes = r.Workload.Expect.MaxTotalPhotoBytes / int64(driverCount)
+	return plan
+}
+
+func (r *runner) measurePeak(ctx context.Context, plan traffic.Plan) error {
+	for _, duration := range []time.Duration{warmUpDuration, peakDuration} {
+		probe := traffic.NewReadPlan(plan.Popularity, duration, r.Concurrency)
+		probe.RangeReadFraction = plan.RangeReadFraction
+		recorded, err := r.driver.RunTraffic(ctx, probe)
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		// These reads are checked, but lie outside the traffic interval and so outside its figures.
+		r.histories = append(r.histories, &history.History{Reads: recorded.Reads, ErrorSamples: recorded.ErrorSamples})
+		r.peakRate = history.NewChecker(recorded, history.Options{}).GetGoodput()
+	}
+	if r.peakRate == 0 {
+		return errors.New("no read succeeded while measuring the healthy peak")
+	}
+	r.Logger.Info("measured healthy peak", "reads_per_s", int(r.peakRate))
+	return nil
+}
+
+func (r *runner) recordTraffic(ctx context.Context, plan traffic.Plan) error {
+	recorded, err := r.driver.RunTraffic(ctx, plan)
+	if err == nil {
+		r.histories = append(r.histories, recorded)
+	}
+	return cmp.Or(err, context.Cause(ctx))
+}
+
+func (r *runner) recordTrafficWithFaults(ctx context.Context, plan traffic.Plan) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	meter := r.connection.StartMeter(ctx)
+	injector := fault.NewInjector(fault.Config{
+		Cluster: r.cluster, Connection: r.connection, Meter: meter, Seed: r.Workload.Seed, Logger: r.Logger,
+		SnapshotDirectory: filepath.Join(r.Directory, "snapshots"),
+		FindHottest:       func() (traffic.Reference, error) { return r.driver.Catalog.FindHottest(plan.Popularity) },
+	})
+	var faults sync.WaitGroup
+	faults.Go(func() {
+		if err := injector.ApplyFaults(ctx, plan.GetInterval(), r.Workload.Faults); err != nil {
+			cancel(err)
+		}
+	})
+	if err := r.recordTraffic(ctx, plan); err != nil {
+		cancel(err)
+	}
+	if faults.Wait(); ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	clusterHistory := &history.History{Counters: meter.TakeSample(ctx)}
+	clusterHistory.FaultLog, r.recoveryError = injector.RecoverCluster(ctx)
+	r.histories = append(r.histories, clusterHistory)
+	return context.Cause(ctx)
+}
