@@ -62,14 +62,21 @@ func (c *Client) dialConnection(ctx context.Context, address string, isStream bo
 }
 
 func dialSocket(ctx context.Context, address string, config *tls.Config) (stream, socket net.Conn, err error) {
-	if config == nil {
-		socket, err = new(net.Dialer).DialContext(ctx, "tcp", address)
+	if socket, err = new(net.Dialer).DialContext(ctx, "tcp", address); err != nil || config == nil {
 		return socket, socket, err
 	}
-	if stream, err = (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address); err != nil {
+	if config.ServerName == "" {
+		config = config.Clone()
+		// The dial has validated address.
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	socket = &tlsSocket{Conn: socket}
+	encrypted := tls.Client(socket, config)
+	if err := encrypted.HandshakeContext(ctx); err != nil {
+		_ = socket.Close()
 		return nil, nil, err
 	}
-	return stream, stream.(*tls.Conn).NetConn(), nil
+	return encrypted, socket, nil
 }
 
 // callOnConnection makes a call that is part of the handshake of dialed.

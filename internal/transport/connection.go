@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"io"
 	"net"
 	"slices"
@@ -124,7 +125,11 @@ func (c *connection) writeFrame(header frameHeader, message any, body Body) erro
 }
 
 // writeParts sends parts in one writev, unless they need more than one progress deadline.
-func (c *connection) writeParts(parts [][]byte) error {
+func (c *connection) writeParts(parts [][]byte) (err error) {
+	if socket, isEncrypted := c.socket.(*tlsSocket); isEncrypted {
+		socket.startBatch()
+		defer func() { err = cmp.Or(err, socket.finishBatch()) }()
+	}
 	if c.progressTimeout == 0 || sumLengths(parts) <= progressSize {
 		c.extendWriteDeadline()
 		c.pendingParts = parts

@@ -128,6 +128,7 @@ func (s *Server) Serve(listener net.Listener, httpHandler http.Handler) error {
 func (s *Server) startConnection(socket net.Conn) {
 	stream := socket
 	if s.config.TLS != nil {
+		socket = &tlsSocket{Conn: socket}
 		stream = tls.Server(socket, s.config.TLS)
 	}
 	accepted := &serverConnection{connection: newConnection(stream, socket), server: s}
