@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+// maxConsecutiveOutageCount is the number of items in a row that may fail because of the cluster before a
+// batch stops. Without it, each of 100,000 files would wait for its own timeout.
+const maxConsecutiveOutageCount = 64
+
+// batch processes items in parallel. It reports each failure and continues, unless the remaining
+// items would fail too.
+type batch struct {
+	// stopContext ends when no further item may start.
+	stopContext context.Context
+	stop        context.CancelCauseFunc
+	name        string
+	output      *printer
+	progress    *progressBar
+	workers     errgroup.Group
+
+	// totalCount is an estimate for the progress bar.
+	totalCount             atomic.Int64
+	doneCount              atomic.Int64
+	failureCount           atomic.Int64
+	consecutiveOutageCount atomic.Int64
+}
+
+func startBatch(ctx context.Context, output *printer, name string, concurrency int) *batch {
+	b := &batch{name: name, output: output, progress: output.startProgress(name)}
+	b.stopContext, b.stop = context.WithCancelCause(ctx)
+	b.workers.SetLimit(concurrency)
+	return b
+}
+
+// runItem blocks until a worker is free, then calls process unless the batch has stopped. A started item
+// is never canceled, because an abandoned upload may be stored without its ID being recorded.
+func (b *batch) runItem(item string, process func(context.Context) error) {
+	b.workers.Go(func() error {
+		if b.stopContext.Err() == nil {
+			b.recordResult(item, process(context.WithoutCancel(b.stopContext)))
+		}
+		return nil
+	})
+}
+
+func (b *batch) recordResult(item string, err error) {
+	doneCount := b.doneCount.Add(1)
+	b.progress.setProgress(doneCount, max(doneCount, b.totalCount.Load()))
+	if err == nil {
+		b.consecutiveOutageCount.Store(0)
+		return
+	}
+	b.failureCount.Add(1)
+	b.output.printItemError(item, err)
+	if errors.Is(err, errcode.Unauthorized) || isOutage(err) && b.consecutiveOutageCount.Add(1) >= maxConsecutiveOutageCount {
+		b.stop(err)
+	}
+}
+
+func isOutage(err error) bool {
+	switch errcode.Classify(err) {
+	case errcode.Unavailable, errcode.Unreachable, errcode.Overloaded, errcode.OutOfSpace:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitForItems returns once the started items have ended. It fails unless every item succeeded.
+func (b *batch) waitForItems() error {
+	err := errors.Join(b.workers.Wait(), context.Cause(b.stopContext))
+	b.stop(nil)
+	b.progress.removeBar()
+	doneCount, failureCount := b.doneCount.Load(), b.failureCount.Load()
+	if err != nil {
+		return fmt.Errorf("%s stopped early, with %d done and %d failed: %w", b.name, doneCount-failureCount, failureCount, err)
+	}
+	if failureCount > 0 {
+		return fmt.Errorf("%s: %d of %d failed", b.name, failureCount, doneCount)
+	}
+	return nil
+}

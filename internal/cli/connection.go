@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/auth"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+const (
+	defaultBasePort = 9300
+	connectTimeout  = 3 * time.Second
+	// defaultAdminTimeout covers a leader election, and defaultPhotoTimeout the transfer of a large photo.
+	defaultAdminTimeout = 10 * time.Second
+	defaultPhotoTimeout = time.Minute
+	// commandTokenLifetime outlasts any one command, such as the drain of a full server.
+	commandTokenLifetime = 7 * 24 * time.Hour
+)
+
+// connectionFlags are the flags of every client command.
+type connectionFlags struct {
+	endpoints     []string
+	endpointsFlag addressListValue
+	token         string
+	keyFile       string
+	tlsCA         string
+	timeout       time.Duration
+}
+
+func addConnectionFlags(flags *pflag.FlagSet, defaultTimeout time.Duration) *connectionFlags {
+	f := &connectionFlags{}
+	// The masters and the first server of a default "cluster up": reads need no master.
+	for index := range localcluster.DefaultMasterCount + 1 {
+		f.endpoints = append(f.endpoints, fmt.Sprintf("127.0.0.1:%d", defaultBasePort+index))
+	}
+	f.endpointsFlag.addresses = &f.endpoints
+	flags.Var(&f.endpointsFlag, "endpoints", "addresses of masters or servers")
+	flags.StringVar(&f.token, "token", "", "bearer token; prefer BELLSTORE_TOKEN, which other users cannot see")
+	flags.StringVar(&f.keyFile, "key-file", "", "cluster key `file` from which to issue a token, if --token is not set")
+	flags.StringVar(&f.tlsCA, "tls-ca", "", "connect with TLS, and trust the CA certificates in this PEM `file`")
+	addDurationFlag(flags, &f.timeout, "timeout", defaultTimeout, "time limit of each request")
+	return f
+}
+
+// buildConfig loads the credentials for scope, and checks that an endpoint accepts connections.
+func (f *connectionFlags) buildConfig(ctx context.Context, scope auth.Scope) (config client.Config, err error) {
+	config = client.Config{Endpoints: f.endpoints, Token: strings.TrimSpace(f.token)}
+	if f.timeout == 0 {
+		return config, errcode.InvalidArgument.Errorf("--timeout must be positive")
+	}
+	if config.Token == "" && f.keyFile != "" {
+		if config.Token, err = issueToken(f.keyFile, scope, commandTokenLifetime); err != nil {
+			return config, err
+		}
+	}
+	if config.TLS, err = transport.LoadTLS(transport.TLSFiles{CA: f.tlsCA}); err != nil {
+		return config, err
+	}
+	if config.TLS == nil && f.endpointsFlag.hasHTTPS {
+		config.TLS = &tls.Config{} // Trusts the system's roots.
+	}
+	return config, checkReachable(ctx, f.endpoints)
+}
+
+// checkReachable fails at once if no endpoint listens. The clients would retry until their timeout.
+func checkReachable(ctx context.Context, endpoints []string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	results := make(chan error, len(endpoints))
+	for _, endpoint := range endpoints {
+		go func() {
+			connection, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
+			if err == nil {
+				connection.Close()
+			}
+			results <- err
+		}()
+	}
+	for range endpoints {
+		if err = <-results; err == nil {
+			return nil
+		}
+	}
+	return errcode.Unreachable.Errorf("cannot reach the cluster at %s: %v\nSet --endpoints, or start a cluster with 'bellstore cluster up'.",
+		strings.Join(endpoints, ", "), err)
+}
+
+// runRequest calls request under the timeout of flags, and adds the likely remedy to its error.
+func runRequest[Result any](ctx context.Context, flags *connectionFlags, request func(context.Context) (Result, error)) (Result, error) {
+	requestContext, cancel := context.WithTimeout(ctx, flags.timeout)
+	defer cancel()
+	result, err := request(requestContext)
+	switch {
+	case err == nil:
+	case ctx.Err() != nil:
+		err = context.Cause(ctx)
+	case errors.Is(err, errcode.Unauthorized):
+		err = fmt.Errorf("%w (check --token or --key-file)", err)
+	case errors.Is(err, errcode.Unreachable) || requestContext.Err() != nil:
+		err = fmt.Errorf("%w (endpoints %s; check --endpoints, --tls-ca and --timeout)", err, strings.Join(flags.endpoints, ", "))
+	}
+	return result, err
+}
+
+func (f *connectionFlags) openPhotoClient(ctx context.Context, scope auth.Scope) (*client.Client, error) {
+	config, err := f.buildConfig(ctx, scope)
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
+func (f *connectionFlags) openLeaderClient(ctx context.Context) (leader *leaderclient.Client, closeLeader func(), err error) {
+	config, err := f.buildConfig(ctx, auth.ScopeAdmin)
+	if err != nil {
+		return nil, nil, err
+	}
+	transportClient := transport.NewClient(transport.ClientConfig{Security: transport.Security{TLS: config.TLS}, Token: config.Token})
+	return leaderclient.New(transportClient, f.endpoints), transportClient.Close, nil
+}
+
+// callLeader connects to the leading master for one call.
+func callLeader[Request, Response any](ctx context.Context, flags *connectionFlags, method transport.Method[Request, Response], request *Request) (*Response, error) {
+	leader, closeLeader, err := flags.openLeaderClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer closeLeader()
+	return runRequest(ctx, flags, func(ctx context.Context) (*Response, error) { return leaderclient.Call(ctx, leader, method, request) })
+}

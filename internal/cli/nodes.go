@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/bellhaven-photos/bellstore/internal/auth"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/master"
+	"github.com/bellhaven-photos/bellstore/internal/server"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+// nodeFlags are the flags that masters, servers and "cluster up" share.
+type nodeFlags struct {
+	keyFile          string
+	tlsFiles         transport.TLSFiles
+	requireReadToken bool
+	logLevel         slog.Level
+}
+
+func addNodeFlags(flags *pflag.FlagSet) *nodeFlags {
+	f := &nodeFlags{}
+	flags.Var((*pathValue)(&f.keyFile), "key-file", "cluster key; required to listen on a non-loopback address")
+	flags.Var((*pathValue)(&f.tlsFiles.Certificate), "tls-cert", "PEM certificate; enables TLS for all traffic")
+	flags.Var((*pathValue)(&f.tlsFiles.Key), "tls-key", "PEM private key of --tls-cert")
+	flags.Var((*pathValue)(&f.tlsFiles.CA), "tls-ca", "PEM certificates that verify the other nodes")
+	flags.BoolVar(&f.requireReadToken, "require-read-token", false, "refuse reads that carry no token")
+	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	return f
+}
+
+func (f *nodeFlags) loadSecurity() (security transport.Security, err error) {
+	if f.requireReadToken && f.keyFile == "" {
+		return security, errcode.InvalidArgument.Errorf("--require-read-token needs --key-file")
+	}
+	if f.tlsFiles.CA != "" && f.tlsFiles.Certificate == "" {
+		return security, errcode.InvalidArgument.Errorf("--tls-ca on a node needs --tls-cert and --tls-key")
+	}
+	if f.keyFile != "" {
+		if security.Keys, err = auth.LoadKeyring(f.keyFile); err != nil {
+			return security, err
+		}
+	}
+	security.TLS, err = transport.LoadTLS(f.tlsFiles)
+	return security, err
+}
+
+// newLogger logs to stderr: key=value text on a terminal, and JSON otherwise.
+func (f *nodeFlags) newLogger(output *printer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.logLevel}
+	if isTerminal(output.stderr) && !output.isJSON {
+		return slog.New(slog.NewTextHandler(output.stderr, options))
+	}
+	return slog.New(slog.NewJSONHandler(output.stderr, options))
+}
+
+func addListenFlags(flags *pflag.FlagSet, listen, advertise *string) {
+	flags.StringVar(listen, "listen", "", "`address` for all protocols; an empty host means loopback")
+	flags.StringVar(advertise, "advertise", "", "`address` that others use to reach this node (default: --listen)")
+}
+
+func addMasterTuningFlags(flags *pflag.FlagSet, config *master.Config, defaultVolumeSize int64) {
+	addSizeFlag(flags, &config.VolumeSize, "volume-size", defaultVolumeSize, "size at which a volume is sealed")
+	addDurationFlag(flags, &config.RepairDelay, "repair-delay", master.DefaultRepairDelay, "grace period before the shards of an unreachable server are rebuilt")
+	flags.Float64Var(&config.GarbageThreshold, "garbage-threshold", master.DefaultGarbageThreshold, "deleted fraction of a sealed volume that starts its compaction")
+	addDurationFlag(flags, &config.MaxGarbageAge, "max-garbage-age", master.DefaultMaxGarbageAge, "longest time that a deleted photo's bytes stay on disk")
+	addDurationFlag(flags, &config.ScrubInterval, "scrub-interval", master.DefaultScrubInterval, "time between background scrubs of a volume")
+}
+
+func addServerTuningFlags(flags *pflag.FlagSet, config *server.Config) {
+	addSizeFlag(flags, &config.MaxPhotoSize, "max-photo-size", server.DefaultMaxPhotoSize, "largest accepted upload")
+	addSizeFlag(flags, &config.ReconstructionCacheSize, "reconstruction-cache-size", server.DefaultReconstructionCacheSize, "memory for reconstructed photos on each server")
+	addDurationFlag(flags, &config.CacheMaxAge, "cache-max-age", 0, "time for which HTTP caches may serve a photo, even a deleted one, without revalidation")
+}
+
+func newMasterCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "master --dir DIR --listen ADDR [--peers ADDR,...]",
+		Short: "Run a master",
+		Args:  cobra.NoArgs,
+	}
+	var config master.Config
+	flags := command.Flags()
+	flags.StringVar(&config.Directory, "dir", "", "`directory` of the Raft log and snapshots")
+	addListenFlags(flags, &config.Listen, &config.Advertise)
+	addAddressListFlag(flags, &config.Peers, "peers", "addresses of all masters; omit for a single master")
+	addMasterTuningFlags(flags, &config, master.DefaultVolumeSize)
+	node := addNodeFlags(flags)
+	requireFlags(command, "dir", "listen")
+
+	command.RunE = func(*cobra.Command, []string) (err error) {
+		if config.Security, err = node.loadSecurity(); err != nil {
+			return err
+		}
+		if min(config.VolumeSize, int64(config.MaxGarbageAge), int64(config.ScrubInterval)) == 0 || config.GarbageThreshold == 0 {
+			return errcode.InvalidArgument.Errorf("--volume-size, --garbage-threshold, --max-garbage-age and --scrub-interval must not be 0")
+		}
+		config.RepairDelay = max(config.RepairDelay, time.Nanosecond) // Zero would select the default.
+		config.RequireReadToken, config.Logger = node.requireReadToken, node.newLogger(output)
+		return master.Run(command.Context(), config)
+	}
+	return command
+}
+
+func newServerCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "server --dir DIR [--dir DIR]... --listen ADDR --masters ADDR,...",
+		Short: "Run a storage server",
+		Args:  cobra.NoArgs,
+	}
+	var config server.Config
+	flags := command.Flags()
+	flags.StringArrayVar(&config.Directories, "dir", nil, "data `directory`; repeat for each disk")
+	addListenFlags(flags, &config.Listen, &config.Advertise)
+	addAddressListFlag(flags, &config.Masters, "masters", "addresses of the masters")
+	flags.StringVar(&config.Rack, "rack", "", "`name` of this server's failure domain")
+	addServerTuningFlags(flags, &config)
+	node := addNodeFlags(flags)
+	requireFlags(command, "dir", "listen", "masters")
+
+	command.RunE = func(*cobra.Command, []string) (err error) {
+		if config.Security, err = node.loadSecurity(); err != nil {
+			return err
+		}
+		config.RequireReadToken, config.Logger = node.requireReadToken, node.newLogger(output)
+		return server.Run(command.Context(), config)
+	}
+	return command
+}

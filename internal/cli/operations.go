@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/operation"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+// operationParser fills request from the positional arguments and flags of its command.
+type operationParser func(request *protocol.Operation, arguments []string) error
+
+func newOperationCommands(output *printer) []*cobra.Command {
+	return []*cobra.Command{
+		newVolumeCommand(output, protocol.OperationSeal, "Convert writable volumes into 14 shards"),
+		newVolumeCommand(output, protocol.OperationScrub, "Verify the checksums of volumes, and repair any damage"),
+		newVolumeCommand(output, protocol.OperationCompact, "Reclaim the space of deleted photos in sealed volumes"),
+		newMoveCommand(output),
+		newRebalanceCommand(output),
+		newDrainCommand(output),
+	}
+}
+
+func newVolumeCommand(output *printer, kind protocol.OperationKind, summary string) *cobra.Command {
+	command := &cobra.Command{Use: string(kind) + " (--all | VOLUME...)", Short: summary}
+	selectsAll := command.Flags().Bool("all", false, "select every volume")
+	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) (err error) {
+		if *selectsAll == (len(arguments) > 0) {
+			return errcode.InvalidArgument.Errorf("give either --all or at least one VOLUME")
+		}
+		request.All = *selectsAll
+		request.Volumes, err = parseVolumeIDs(arguments)
+		return err
+	})
+}
+
+func newMoveCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{Use: "move VOLUME SHARD_INDEX --to SERVER", Short: "Move one shard to another server", Args: cobra.ExactArgs(2)}
+	target := command.Flags().String("to", "", "ID or address of the target `server`")
+	requireFlags(command, "to")
+	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) (err error) {
+		request.ShardIndex, err = strconv.Atoi(strings.TrimSpace(arguments[1]))
+		if err != nil || request.ShardIndex < 0 || request.ShardIndex >= clustermap.ShardCount {
+			return errcode.InvalidArgument.Errorf("SHARD_INDEX is %q, but must be from 0 to %d", arguments[1], clustermap.ShardCount-1)
+		}
+		request.Server = normalizeServerName(*target)
+		request.Volumes, err = parseVolumeIDs(arguments[:1])
+		return err
+	})
+}
+
+func newRebalanceCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{Use: "rebalance", Short: "Even out shards over servers and racks", Args: cobra.NoArgs}
+	fraction := command.Flags().Float64("fraction", 0, "move this share of all shards, such as 0.05, even if balanced")
+	return attachOperation(command, output, func(request *protocol.Operation, _ []string) error {
+		if isInRange := *fraction >= 0 && *fraction <= 1; !isInRange {
+			return errcode.InvalidArgument.Errorf("--fraction is %v, but must be from 0 to 1", *fraction)
+		}
+		request.Fraction = *fraction
+		return nil
+	})
+}
+
+func newDrainCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{Use: "drain SERVER", Short: "Move all data off a server, given by ID or address", Args: cobra.ExactArgs(1)}
+	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) error {
+		request.Server = normalizeServerName(arguments[0])
+		return nil
+	})
+}
+
+func parseVolumeIDs(arguments []string) ([]clustermap.VolumeID, error) {
+	volumes := make([]clustermap.VolumeID, len(arguments))
+	for index, argument := range arguments {
+		// The error omits the argument, which may be a photo ID given by mistake.
+		if volumes[index].UnmarshalText([]byte(argument)) != nil {
+			return nil, errcode.InvalidArgument.Errorf("argument %d is not a volume ID of 8 hexadecimal digits; 'bellstore locate ID' prints a photo's volume", index+1)
+		}
+	}
+	return volumes, nil
+}
+
+// attachOperation makes command start the operation whose kind is the command's name.
+func attachOperation(command *cobra.Command, output *printer, parse operationParser) *cobra.Command {
+	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
+	shouldWait := command.Flags().Bool("wait", false, "return when the work is committed and its sources are dropped")
+	command.ValidArgsFunction = cobra.NoFileCompletions
+
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		request := &protocol.Operation{Kind: protocol.OperationKind(command.Name())}
+		if err := parse(request, arguments); err != nil {
+			return err
+		}
+		leader, closeLeader, err := connection.openLeaderClient(command.Context())
+		if err != nil {
+			return err
+		}
+		defer closeLeader()
+		status, err := runRequest(command.Context(), connection, func(ctx context.Context) (*protocol.OperationStatus, error) {
+			return operation.Start(ctx, leader, request)
+		})
+		if err == nil && *shouldWait && !status.IsDone {
+			progress := output.startProgress(command.Name())
+			status, err = operation.Wait(command.Context(), leader, request, func(status *protocol.OperationStatus) {
+				progress.setProgress(int64(status.DoneCount), int64(status.TotalCount))
+			})
+			progress.removeBar()
+		}
+		if err != nil {
+			return err
+		}
+		return output.printResult(status, formatOperation(request.Kind, status))
+	}
+	return command
+}
+
+func formatOperation(kind protocol.OperationKind, status *protocol.OperationStatus) string {
+	unit := "volume"
+	if kind == protocol.OperationMove || kind == protocol.OperationRebalance || kind == protocol.OperationDrain {
+		unit = "shard move"
+	}
+	if !status.IsDone {
+		return fmt.Sprintf("Started %s: %s. 'bellstore status' shows the progress.", kind, formatCount(status.TotalCount, unit))
+	}
+	text := fmt.Sprintf("Finished %s: %s", kind, formatCount(status.DoneCount, unit))
+	if kind == protocol.OperationScrub {
+		text += fmt.Sprintf(", %s found", formatCount(status.CorruptFileCount, "corrupt file"))
+	}
+	return text + "."
+}

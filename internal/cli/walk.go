@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// walkFiles calls visit for everything below roots that is not a directory, and with an error for each
+// directory that cannot be listed, until ctx ends. A symbolic link to a directory is followed only if it
+// is a root, which rules out cycles.
+func walkFiles(ctx context.Context, roots []string, visit func(path string, err error)) {
+	for _, root := range roots {
+		info, err := os.Stat(root)
+		walkEntry(ctx, root, err == nil && info.IsDir(), visit)
+	}
+}
+
+// walkEntry keeps the caller's spelling of the root. filepath.WalkDir cleans it, which changes the meaning
+// of ".." after a symbolic link.
+func walkEntry(ctx context.Context, path string, isDirectory bool, visit func(path string, err error)) {
+	if ctx.Err() != nil {
+		return
+	}
+	if !isDirectory {
+		visit(path, nil)
+		return
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		visit(path, err)
+	}
+	prefix := strings.TrimRight(path, string(filepath.Separator)) + string(filepath.Separator)
+	for _, entry := range entries {
+		walkEntry(ctx, prefix+entry.Name(), entry.IsDir(), visit)
+	}
+}
+
+// stripPath removes the unquoted file name from a file system error. The caller names the file.
+func stripPath(err error) error {
+	if pathError, isPathError := errors.AsType[*fs.PathError](err); isPathError {
+		return pathError.Err
+	}
+	return err
+}
