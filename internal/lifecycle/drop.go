@@ -47,7 +47,12 @@ func (p *pass) buildDropOrder(report *Report) Order {
 
 func (p *pass) isShardObsolete(server clustermap.ServerID, shard protocol.ShardCopy) bool {
 	if shard.Generation == p.placement.Generation {
-		return p.isSurplusCopy(Holder{server, shard.ShardIndex}) && p.hasVerifiedShard(p.getMember(shard.ShardIndex))
+		member := p.getMember(shard.ShardIndex)
+		kept := p.findIntactShard(member, shard.Generation)
+		if kept == nil || !kept.IsVerified {
+			return false
+		}
+		return p.isSurplusCopy(Holder{server, shard.ShardIndex}) || server == member.Server && shard != kept.ShardCopy
 	}
 	if p.encodeJob != nil && p.encodeJob.Generation == shard.Generation {
 		return false

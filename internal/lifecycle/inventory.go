@@ -58,15 +58,20 @@ func (v *inventory) countSlots(matches func(Holder) bool) int {
 	return bits.OnesCount16(slots)
 }
 
-// findIntactShard returns the holder's uncorrupted shard of generation, or nil.
-func (v *inventory) findIntactShard(holder Holder, generation clustermap.Generation) *protocol.ShardReport {
+// findIntactShard returns the holder's uncorrupted shard of generation, or nil. Of several copies it
+// returns a verified one, and the same one whatever their order.
+func (v *inventory) findIntactShard(holder Holder, generation clustermap.Generation) (best *protocol.ShardReport) {
 	shards := v.getReport(holder.Server).Shards
 	for index := range shards {
-		if shard := &shards[index]; shard.Generation == generation && shard.ShardIndex == holder.Slot && !shard.IsCorrupt {
-			return shard
+		shard := &shards[index]
+		if shard.Generation != generation || shard.ShardIndex != holder.Slot || shard.IsCorrupt {
+			continue
+		}
+		if best == nil || shard.IsVerified && (!best.IsVerified || shard.InstallID > best.InstallID) {
+			best = shard
 		}
 	}
-	return nil
+	return best
 }
 
 func (v *inventory) hasIntactShard(holder Holder) bool {

@@ -149,8 +149,9 @@ func (p *pass) waitForJobReports() bool {
 	}
 	timeout := shardReportTimeout
 	isUnreported := slices.ContainsFunc(job.Targets, func(target Holder) bool {
-		shard := p.findIntactShard(target, job.Generation)
-		return p.GetServer(target.Server).IsLive && (shard == nil || slices.Contains(p.installIDs, shard.InstallID))
+		return p.GetServer(target.Server).IsLive && !slices.ContainsFunc(p.getReport(target.Server).Shards, func(shard protocol.ShardReport) bool {
+			return shard.Generation == job.Generation && shard.ShardIndex == target.Slot && !slices.Contains(p.installIDs, shard.InstallID)
+		})
 	})
 	if job.Kind == protocol.JobScrub {
 		isUnreported, timeout = true, reportDelay

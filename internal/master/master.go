@@ -87,13 +87,18 @@ func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 		State: m.state, Log: m.consensus, Servers: scheduler.NewServerClient(m.client), Logger: m.config.Logger,
 	}
 	for {
-		current := scheduler.New(config)
+		incarnation, current := m.state.Incarnation(), scheduler.New(config)
 		m.scheduler.Store(current)
 		err := current.Run(ctx)
 		m.scheduler.Store(nil)
-		// The failed command may still commit. The next scheduler must start from the state after it.
+		config.IsRecovery = config.IsRecovery && m.state.Incarnation() == incarnation
 		for err != nil && wait.Sleep(ctx, schedulerRestartDelay) {
 			m.config.Logger.Warn("restarting the scheduler", "error", err)
+			if config.IsRecovery {
+				// The failed command was an incarnation, and the next one must be one too.
+				break
+			}
+			// The failed command may still commit. The next scheduler must start from the state after it.
 			err = scheduler.CommitCommand(m.consensus, &masterstate.Command{})
 		}
 		if ctx.Err() != nil {
