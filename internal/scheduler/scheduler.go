@@ -22,6 +22,9 @@ import (
 const (
 	// tickInterval paces the work that depends on time alone. Everything else runs on an event.
 	tickInterval = 100 * time.Millisecond
+	// cycleGapPerJob separates the cycles of a busy leader, so that one pass covers the reports of all
+	// members of a volume. An idle leader reacts at once.
+	cycleGapPerJob = 50 * time.Microsecond
 	// maxColdStartDelay caps how long repair waits for servers that start after the masters.
 	maxColdStartDelay = 30 * time.Second
 )
@@ -124,6 +127,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		if err := s.runCycle(ctx, isTick); err != nil {
 			return err
 		}
+		time.Sleep(s.getCycleGap())
 		select {
 		case <-ctx.Done():
 			return nil
@@ -133,6 +137,15 @@ func (s *Scheduler) Run(ctx context.Context) error {
 			isTick = true
 		}
 	}
+}
+
+func (s *Scheduler) getCycleGap() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.dirtyVolumes) >= maxBatchVolumeCount {
+		return 0
+	}
+	return time.Duration(len(s.jobs.running)) * cycleGapPerJob
 }
 
 func (s *Scheduler) stop() {
