@@ -98,33 +98,29 @@ func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency 
 	if u.batch.progress != nil {
 		go walkFiles(u.batch.stopContext, paths, func(string, error) { u.batch.totalCount.Add(1) })
 	}
-	walkFiles(u.batch.stopContext, paths, func(path string, err error) {
-		if err != nil {
+	walkFiles(u.batch.stopContext, paths, func(path string, listError error) {
+		info, err := os.Stat(path)
+		if err := cmp.Or(listError, err); err != nil {
 			u.batch.recordResult(path, stripPath(err))
-			return
+		} else if !slices.ContainsFunc(u.outputFiles, func(other os.FileInfo) bool { return os.SameFile(info, other) }) {
+			u.batch.runItem(path, func(ctx context.Context) error { return u.uploadFile(ctx, path, info) })
 		}
-		u.batch.runItem(path, func(ctx context.Context) error { return u.uploadFile(ctx, path) })
 	})
 	return u.batch.waitForItems()
 }
 
 func (u *uploader) excludeOutput(writer io.Writer) {
 	if file, isFile := writer.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
 			u.outputFiles = append(u.outputFiles, info)
 		}
 	}
 }
 
-func (u *uploader) uploadFile(ctx context.Context, path string) error {
-	info, err := os.Stat(path)
+func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo) error {
 	switch {
-	case err != nil:
-		return stripPath(err)
 	case !info.Mode().IsRegular():
 		return errcode.InvalidArgument.Errorf("not a regular file (mode %s)", info.Mode())
-	case slices.ContainsFunc(u.outputFiles, func(other os.FileInfo) bool { return os.SameFile(info, other) }):
-		return nil
 	case info.Size() > needle.MaxContentSize:
 		return errcode.TooLarge.Errorf("file size %d exceeds the limit of %d bytes", info.Size(), needle.MaxContentSize)
 	}

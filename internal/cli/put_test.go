@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+)
+
+const (
+	testManifestPath = "photos/manifest.tsv"
+	testConcurrency  = 4
+)
+
+type putOutcome struct {
+	lines       []string
+	stderr      string
+	uploadCount int
+	err         error
+}
+
+// runPut uploads root to a fake store. beforeUpload, if not nil, decides the result of each upload.
+func runPut(ctx context.Context, root string, beforeUpload func(uploadNumber uint64) error) putOutcome {
+	var stdout, stderr strings.Builder
+	var uploadCount atomic.Uint64
+	u := &uploader{output: &printer{stdout: &stdout, stderr: &stderr}}
+	u.putPhoto = func(ctx context.Context, content []byte, _ string) (client.ID, error) {
+		uploadNumber := uploadCount.Add(1)
+		id, err := client.ParseID(photoid.ID{Volume: 1, Cookie: uploadNumber, Checksum: checksum.Compute(content)}.String())
+		if beforeUpload != nil {
+			err = beforeUpload(uploadNumber)
+		}
+		return id, errors.Join(err, ctx.Err())
+	}
+	var err error
+	if u.manifest, err = openManifest(testManifestPath); err == nil {
+		err = errors.Join(u.uploadPaths(ctx, []string{root}, testConcurrency), u.manifest.Close())
+	}
+	return putOutcome{slices.Sorted(strings.Lines(stdout.String())), stderr.String(), int(uploadCount.Load()), err}
+}
+
+// createPhotos enters a new working directory and fills photos/ with files that contain their names.
+func createPhotos(t *testing.T, numberedCount int, names ...string) {
+	t.Chdir(t.TempDir())
+	for index := range numberedCount {
+		names = append(names, fmt.Sprint(index))
+	}
+	for _, name := range names {
+		path := filepath.Join("photos", name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+		require.NoError(t, os.WriteFile(path, []byte(name), 0o644))
+	}
+}
+
+func TestPutResumesWithUnusualNames(t *testing.T) {
+	names := []string{"a b.jpg", "tab\t", "line\nbreak", "return\r", "\x1b[31m", "\xff\xfe", `"quoted"`, `back\slash`, "日本/語.png", "space "}
+	createPhotos(t, 0, names...)
+	first := runPut(t.Context(), "photos", nil)
+	require.NoError(t, first.err)
+	assert.Len(t, first.lines, len(names))
+	for _, line := range first.lines {
+		assert.Regexp(t, `^[a-z2-7]{32}\t\P{Cc}+\n$`, line)
+	}
+	second := runPut(t.Context(), "photos/", nil)
+	assert.Equal(t, putOutcome{lines: first.lines}, second)
+
+	require.NoError(t, os.WriteFile("photos/a b.jpg", []byte("changed"), 0o644))
+	assert.Equal(t, 1, runPut(t.Context(), "./photos", nil).uploadCount)
+}
+
+func TestPutResumesFromEveryTruncationOfCRLFManifest(t *testing.T) {
+	createPhotos(t, 0, "1", "10")
+	lines := runPut(t.Context(), "photos", nil).lines
+	manifestText := strings.ReplaceAll(strings.Join(lines, "\n"), "\n", "\r\n")
+	for length := range len(manifestText) + 1 {
+		require.NoError(t, os.WriteFile(testManifestPath, []byte(manifestText[:length]), 0o600))
+		missingLines := slices.DeleteFunc(slices.Clone(lines), func(line string) bool {
+			return strings.Contains(manifestText[:length], strings.TrimSpace(line))
+		})
+		resumed := runPut(t.Context(), "photos", nil)
+		require.NoError(t, resumed.err)
+		require.Equal(t, len(missingLines), resumed.uploadCount, "length %d", length)
+		require.Equal(t, putOutcome{lines: resumed.lines}, runPut(t.Context(), "photos", nil), "length %d", length)
+	}
+}
+
+func TestPutLeavesForeignManifestUnchanged(t *testing.T) {
+	createPhotos(t, 1, "manifest.tsv")
+	outcome := runPut(t.Context(), "photos", nil)
+	assert.ErrorContains(t, outcome.err, "line 1")
+	content, err := os.ReadFile(testManifestPath)
+	require.NoError(t, err)
+	assert.Equal(t, "manifest.tsv", string(content))
+}
+
+func TestPutReportsFailuresAndContinues(t *testing.T) {
+	createPhotos(t, 5, "huge")
+	require.NoError(t, errors.Join(os.Truncate("photos/huge", 1<<36), unix.Mkfifo("photos/fifo", 0o600),
+		os.Symlink("missing", "photos/dangling"), os.Symlink(".", "photos/cycle")))
+	outcome := runPut(t.Context(), "photos", nil)
+	assert.ErrorContains(t, outcome.err, "4 of 9 failed")
+	assert.Len(t, outcome.lines, 5)
+	for _, name := range []string{"huge", "fifo", "dangling", "cycle"} {
+		assert.Contains(t, outcome.stderr, "photos/"+name+": ")
+	}
+}
+
+func TestInterruptedPutRecordsEveryUpload(t *testing.T) {
+	createPhotos(t, 100)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	first := runPut(ctx, "photos", func(uploadNumber uint64) error {
+		if uploadNumber >= 30 {
+			interrupt()
+		}
+		return nil
+	})
+	assert.ErrorIs(t, first.err, context.Canceled)
+	assert.Less(t, first.uploadCount, 30+testConcurrency)
+	assert.Equal(t, 100, first.uploadCount+runPut(t.Context(), "photos", nil).uploadCount)
+}
+
+func TestPutStopsWhenEveryUploadWouldFail(t *testing.T) {
+	createPhotos(t, 200)
+	for code, failureLimit := range map[errcode.Code]int{errcode.Unauthorized: 1, errcode.Unavailable: maxConsecutiveOutageCount} {
+		outcome := runPut(t.Context(), "photos", func(uint64) error { return code })
+		assert.ErrorIs(t, outcome.err, code)
+		assert.Less(t, outcome.uploadCount, failureLimit+testConcurrency)
+	}
+}
+
+func TestWriteOutputFileKeepsSymbolicLink(t *testing.T) {
+	createPhotos(t, 1)
+	require.NoError(t, os.Symlink("photos/0", "link"))
+	require.NoError(t, writeOutputFile("link", []byte("new")))
+	content, err := os.ReadFile("photos/0")
+	require.NoError(t, err)
+	assert.Equal(t, "new", string(content))
+}

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"encoding/json"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/auth"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+)
+
+func runCommand(arguments ...string) (code exitCode, stdout, stderr string) {
+	var stdoutBuffer, stderrBuffer strings.Builder
+	code = exitCode(Run(arguments, &stdoutBuffer, &stderrBuffer))
+	return code, stdoutBuffer.String(), stderrBuffer.String()
+}
+
+// useClosedEndpoint points the client commands at a port that this test has just closed.
+func useClosedEndpoint(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	t.Setenv("BELLSTORE_ENDPOINTS", listener.Addr().String())
+	return listener.Addr().String()
+}
+
+func TestUsageErrorsNameTheCause(t *testing.T) {
+	useClosedEndpoint(t)
+	t.Chdir(t.TempDir())
+	for commandLine, expectedText := range map[string]string{
+		"statsu":                   "Did you mean",
+		"cluster down":             "unknown command",
+		"get":                      "accepts 1 arg",
+		"get abc":                  "photo ID has 3 characters",
+		"seal":                     "either --all or",
+		"seal --all 0000000a":      "either --all or",
+		"scrub xyz":                "not a volume ID",
+		"move 0000000a 14 --to a":  "from 0 to 13",
+		"move 0000000a 1":          `"to" not set`,
+		"rebalance --fraction 5":   "from 0 to 1",
+		"rebalance --fraction NaN": "from 0 to 1",
+		"check-stop":               "at least one SERVER",
+		"put --concurrency 0 a":    "--concurrency is 0",
+		"status --endpoints host":  "not HOST:PORT",
+		"status --timeout -1s":     "nonnegative duration",
+		"cluster up --racks 0":     "--racks is 0",
+		"master --dir d --listen :0 --volume-size 0":      "must not be 0",
+		"master --dir d --listen :0 --require-read-token": "needs --key-file",
+	} {
+		code, stdout, stderr := runCommand(strings.Fields(commandLine)...)
+		assert.Equal(t, exitUsage, code, commandLine)
+		assert.Empty(t, stdout, commandLine)
+		assert.Contains(t, stderr, expectedText, commandLine)
+	}
+}
+
+func TestUnreachableClusterNamesEndpoints(t *testing.T) {
+	endpoint := useClosedEndpoint(t)
+	for _, arguments := range [][]string{{"status"}, {"seal", "--all"}, {"get", photoid.ID{Volume: 1}.String()}, {"put", "root.go"}} {
+		code, _, stderr := runCommand(append(arguments, "--json")...)
+		assert.Equal(t, exitFailure, code)
+		var failure struct{ Code, Message string }
+		require.NoError(t, json.Unmarshal([]byte(stderr), &failure))
+		assert.Equal(t, "unreachable", failure.Code)
+		assert.Contains(t, failure.Message, endpoint)
+	}
+}
+
+func TestKeygenAndToken(t *testing.T) {
+	keyFile := filepath.Join(t.TempDir(), "cluster.key")
+	code, _, _ := runCommand("keygen", keyFile)
+	require.Zero(t, code)
+	code, _, _ = runCommand("keygen", keyFile)
+	assert.NotZero(t, code, "keygen must not replace a key")
+
+	t.Setenv("BELLSTORE_KEY_FILE", keyFile)
+	t.Setenv("BELLSTORE_SCOPE", "admin")
+	code, token, stderr := runCommand("token", "--scope", "Write", "--lifetime", "1h")
+	require.Zero(t, code, stderr)
+	keyring, err := auth.LoadKeyring(keyFile)
+	require.NoError(t, err)
+	credential, err := keyring.VerifyToken(strings.TrimSpace(token))
+	require.NoError(t, err)
+	assert.NoError(t, keyring.Authorize(credential, auth.ScopeWrite))
+	assert.Error(t, keyring.Authorize(credential, auth.ScopeAdmin), "the flag must override the variable")
+}
+
+func TestVersionAndCompletion(t *testing.T) {
+	_, stdout, _ := runCommand("--version")
+	assert.Regexp(t, `^bellstore version \S+`, stdout)
+	_, stdout, _ = runCommand("completion", "bash")
+	assert.Contains(t, stdout, "__start_bellstore")
+	_, stdout, _ = runCommand("__complete", "token", "--scope", "")
+	assert.Contains(t, stdout, "shards\n")
+}
