@@ -92,7 +92,7 @@ func Call[Request, Response any](ctx context.Context, c *Client, method transpor
 		wasAborted := err != nil && attemptCtx.Err() != nil
 		cancel()
 		if !wasAborted && !errors.Is(err, errcode.NotLeader) && !errors.Is(err, errcode.Unreachable) {
-			c.moveAddress(address, 0)
+			c.recordResult(address, err)
 			return response, err
 		}
 		c.recordFailure(address, err)
@@ -102,6 +102,15 @@ func Call[Request, Response any](ctx context.Context, c *Client, method transpor
 	}
 	summary := errcode.Unavailable.Errorf("no leading master among %s", strings.Join(c.Addresses(), ", "))
 	return nil, fmt.Errorf("%w: %w", summary, cmp.Or(lastErr, ctx.Err()))
+}
+
+// recordResult makes the next call start elsewhere after errcode.Unavailable, which any node may reply.
+func (c *Client) recordResult(address string, err error) {
+	if errors.Is(err, errcode.Unavailable) {
+		c.recordFailure(address, err)
+	} else {
+		c.moveAddress(address, 0)
+	}
 }
 
 func (c *Client) recordFailure(address string, err error) {

@@ -95,11 +95,15 @@ func (e *frameEncoder) encodeFrame(header frameHeader, message any, body Body) e
 	return nil
 }
 
+func (e *frameEncoder) clearParts() {
+	clear(e.parts)
+	e.parts = e.parts[:0]
+}
+
 func (e *frameEncoder) release() {
 	if e.prefix.Cap() <= maxPooledEncoderSize {
 		e.prefix.Reset()
-		clear(e.parts)
-		e.parts = e.parts[:0]
+		e.clearParts()
 		encoderPool.Put(e)
 	}
 }

@@ -53,6 +53,8 @@ type Server struct {
 	// that are full of uploads would wait for each other.
 	clientBodies *admission.Budget
 	nodeBodies   *semaphore.Weighted
+	// replyBodies bounds the memory that clients hold by reading their replies slowly.
+	replyBodies *admission.Budget
 
 	listener       atomic.Pointer[net.Listener]
 	httpQueue      *connectionQueue
@@ -73,6 +75,7 @@ func NewServer(config ServerConfig) *Server {
 		progressTimeout: defaultProgressTimeout,
 		connections:     newConnectionSet(),
 		clientBodies:    admission.NewBudget(budgetSize),
+		replyBodies:     admission.NewBudget(budgetSize),
 		nodeBodies:      semaphore.NewWeighted(budgetSize),
 	}
 	s.acceptCtx, s.stopAccepting = context.WithCancel(context.Background())

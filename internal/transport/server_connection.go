@@ -152,6 +152,13 @@ func (c *serverConnection) answerRequest(ctx context.Context, request incomingRe
 	if err != nil {
 		return c.writeError(request.header, err)
 	}
+	if size := sumLengths(request.call.Reply.Parts); size > 0 && request.handler.scope != auth.ScopeNode {
+		reservation := c.server.replyBodies.NewReservation()
+		defer reservation.Release()
+		if err := reservation.GrowTo(size); err != nil {
+			return c.writeError(request.header, err)
+		}
+	}
 	err = c.writeFrame(frameHeader{kind: kindResponse, methodID: request.header.methodID}, response, request.call.Reply)
 	local, isLocal := errors.AsType[*sendError](err)
 	if isLocal && !local.isPartial {

@@ -51,6 +51,19 @@ func TestFullUploadBudgetDoesNotBlockNodes(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestUnreadRepliesAreBounded(t *testing.T) {
+	configured := newEchoServer(ServerConfig{})
+	configured.replyBodies = admission.NewBudget(128 << 20)
+	server, client := startServerAt(t, configured, ":0"), newTestClient(t, ClientConfig{})
+	server.setReadReply(Body{Parts: [][]byte{make([]byte, 64<<20)}}, nil)
+	_, err := server.dialRaw(t, encodeRequest(readMethod.ID, 0)).Read(make([]byte, 1))
+	require.NoError(t, err)
+	_, err = readMethod.Call(t.Context(), client, server.peer, nil)
+	require.ErrorIs(t, err, errcode.Overloaded)
+	_, _, err = echoMethod.CallWithBody(t.Context(), client, server.peer, nil, Body{Parts: [][]byte{make([]byte, 1<<20)}})
+	require.NoError(t, err)
+}
+
 func TestStalledClientsAreDisconnected(t *testing.T) {
 	configured := newEchoServer(ServerConfig{})
 	configured.progressTimeout = 500 * time.Millisecond
