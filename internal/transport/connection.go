@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
 const (
