@@ -146,7 +146,7 @@ func (s *Store) getOrCreateReplica(id clustermap.VolumeID) (*replica, error) {
 	r, err := s.createReplica(id)
 	if err != nil {
 		s.node.Logger.Error("cannot create a log", "volume", id, "error", err)
-		r = newReplica(id, volume.NewFailed(id, err), logFile{})
+		r = newReplica(id, volume.NewFailed(err), logFile{})
 	}
 	s.addReplica(r)
 	s.node.MarkChanged(id)

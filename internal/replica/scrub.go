@@ -19,21 +19,24 @@ func (s *Store) VerifyNeedle(id photoid.ID) {
 	}
 }
 
-// Scrub verifies every needle of a volume's log, if there is one, and replaces the damaged ones.
+// Scrub verifies a volume's log, if there is one, and replaces its damaged parts.
 func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID) (corruptFileCount int, err error) {
 	r := s.getReplica(id)
 	if r == nil {
 		return 0, nil
 	}
+	wasDamaged, err := r.log.RepairHeader()
+	r.file.reportError(err)
 	for _, entry := range r.log.ListNeedles() {
 		if err := s.node.Admission.Throttle(ctx, admission.Scrub, int(entry.RecordSize)); err != nil {
-			return corruptFileCount, err
+			return 0, err
 		}
-		if s.verifyNeedle(ctx, r, entry.ID) {
-			corruptFileCount = 1
-		}
+		wasDamaged = s.verifyNeedle(ctx, r, entry.ID) || wasDamaged
 	}
-	return corruptFileCount, nil
+	if wasDamaged {
+		corruptFileCount = 1
+	}
+	return corruptFileCount, err
 }
 
 // verifyNeedle shares one check between the concurrent calls for a needle.

@@ -54,7 +54,7 @@ func (l *Log) reserveFrameWithNewKey(header needle.Header, sizeLimit int64) (*Pe
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isFull(sizeLimit) {
-		return nil, errcode.Conflict.Errorf("volume %s is full: it has %d bytes and %d needles", l.volume, l.size, l.frameCount)
+		return nil, errcode.Conflict.Errorf("volume %s is full: it has %d bytes and %d needles", l.identity.Volume, l.size, l.frameCount)
 	}
 	shardIndex := slices.Index(l.shardBytes[:], slices.Min(l.shardBytes[:]))
 	header.ID.Key = photoid.NewKey(shardIndex, l.nextSequence)

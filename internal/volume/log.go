@@ -18,9 +18,9 @@ const MaxNeedleCount = 1_000_000
 
 // Log is the needle log of one volume. It is safe for concurrent use.
 type Log struct {
-	file   vfs.File
-	volume clustermap.VolumeID
-	salt   salt
+	file     vfs.File
+	identity Identity
+	salt     salt
 
 	// mutex guards the fields below, and is never held during I/O.
 	mutex sync.RWMutex
@@ -72,8 +72,8 @@ type Status struct {
 	Failure error
 }
 
-func newLog(file vfs.File, volume clustermap.VolumeID) *Log {
-	log := &Log{file: file, volume: volume, index: map[indexKey]indexValue{}}
+func newLog(file vfs.File, identity Identity) *Log {
+	log := &Log{file: file, identity: identity, index: map[indexKey]indexValue{}}
 	log.syncEnded.L = &log.mutex
 	return log
 }
@@ -98,8 +98,8 @@ func createWithHeader(fs vfs.FS, path string, header logHeader) (*Log, error) {
 
 // NewFailed returns an empty log with no file, whose appends fail with failure. It stands in for a
 // log that could not be created.
-func NewFailed(volume clustermap.VolumeID, failure error) *Log {
-	log := newLog(nil, volume)
+func NewFailed(failure error) *Log {
+	log := newLog(nil, Identity{})
 	log.failure = failure
 	return log
 }
@@ -117,7 +117,7 @@ func (l *Log) Find(id photoid.ID) (record vfs.Section, found bool) {
 	l.mutex.RLock()
 	value, found := l.index[newIndexKey(id)]
 	l.mutex.RUnlock()
-	if !found || id.Volume != l.volume {
+	if !found || id.Volume != l.identity.Volume {
 		return vfs.Section{}, false
 	}
 	return vfs.Section{File: l.file, Offset: value.recordOffset, Length: int64(value.recordSize)}, true
@@ -128,7 +128,7 @@ func (l *Log) ListNeedles() []Entry {
 	l.mutex.RLock()
 	entries := make([]Entry, 0, len(l.index))
 	for key, value := range l.index {
-		id := photoid.ID{Volume: l.volume, Key: key.key, Cookie: key.cookie, Checksum: key.checksum}
+		id := photoid.ID{Volume: l.identity.Volume, Key: key.key, Cookie: key.cookie, Checksum: key.checksum}
 		entries = append(entries, Entry{ID: id, RecordOffset: value.recordOffset, RecordSize: value.recordSize})
 	}
 	l.mutex.RUnlock()

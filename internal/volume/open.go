@@ -22,15 +22,15 @@ func Open(fs vfs.FS, path string, identity Identity) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	log := newLog(file, identity.Volume)
-	if err := log.loadFile(identity); err != nil {
+	log := newLog(file, identity)
+	if err := log.loadFile(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", path, err), file.Close())
 	}
 	return log, nil
 }
 
-func (l *Log) loadFile(identity Identity) (err error) {
-	if l.salt, err = l.readSalt(identity); err != nil {
+func (l *Log) loadFile() (err error) {
+	if l.salt, err = l.readSalt(); err != nil {
 		return err
 	}
 	fileSize, err := l.file.Size()
@@ -53,7 +53,7 @@ func (l *Log) loadFile(identity Identity) (err error) {
 	return nil
 }
 
-func (l *Log) readSalt(expected Identity) (salt, error) {
+func (l *Log) readSalt() (salt, error) {
 	var header logHeader
 	_, err := logFormat.Decode(l.file, &header)
 	if errors.Is(err, errcode.Corrupt) {
@@ -64,9 +64,9 @@ func (l *Log) readSalt(expected Identity) (salt, error) {
 		return salt{}, errors.Join(err, readErr)
 	}
 	// The cluster ID is zero in a log that was created before the server's first heartbeat.
-	if err == nil && (header.Volume != expected.Volume || header.Cluster != 0 && header.Cluster != expected.Cluster) {
+	if err == nil && (header.Volume != l.identity.Volume || header.Cluster != 0 && header.Cluster != l.identity.Cluster) {
 		err = errcode.Conflict.Errorf("log holds volume %s of cluster %s, expected volume %s of cluster %s",
-			header.Volume, header.Cluster, expected.Volume, expected.Cluster)
+			header.Volume, header.Cluster, l.identity.Volume, l.identity.Cluster)
 	}
 	return header.Salt, err
 }
@@ -79,7 +79,7 @@ func (l *Log) readFrameHeader(offset int64) (frame frameHeader, isValid bool, er
 		return frameHeader{}, false, err
 	}
 	frame, isValid = parseFrameHeader(offset, encoded.Bytes[:count])
-	return frame, isValid && frame.needle.ID.Volume == l.volume, nil
+	return frame, isValid && frame.needle.ID.Volume == l.identity.Volume, nil
 }
 
 // indexSyncedFrames indexes the frames that a later frame proves to be synced, and returns the rest.

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -26,6 +27,22 @@ func (l *Log) VerifyNeedle(id photoid.ID) error {
 	}
 	_, _, err = needle.Verify(id, contents.Bytes[framePrefixSize:])
 	return err
+}
+
+// RepairHeader rewrites a damaged file header from memory. The write needs no sync, because losing
+// it leaves the log as it was.
+func (l *Log) RepairHeader() (wasDamaged bool, err error) {
+	if l.file == nil {
+		return false, nil
+	}
+	if _, err := logFormat.Decode(l.file, &logHeader{}); !errors.Is(err, errcode.Corrupt) {
+		return false, err
+	}
+	encoded, err := logFormat.Encode(logHeader{l.identity, l.salt})
+	if err == nil {
+		_, err = l.file.WriteAt(encoded, 0)
+	}
+	return true, err
 }
 
 // AppendRecord is Append for an unverified needle record.
