@@ -33,8 +33,10 @@ type catalogEntry struct {
 type catalog struct {
 	// entries is sorted by photoid.Compare.
 	entries []*catalogEntry
-	// generation is nil before the first seal.
-	generation    *generationReader
+	// generation is nil before the first seal, or if indexErr is set.
+	generation *generationReader
+	// indexErr is set if the generation is unreadable, and a caught-up log replaces it.
+	indexErr      error
 	excludedBytes int64
 	// isComplete is set if entries is known to hold every acknowledged, undeleted needle.
 	isComplete bool
@@ -47,16 +49,15 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 	if err != nil {
 		return nil, err
 	}
-	result := &catalog{isComplete: e.areLogsComplete(logs)}
+	result := &catalog{isComplete: slices.ContainsFunc(logs, isCaughtUp) || e.areAllReplicasSources()}
 	var indexed []needleindex.Entry
 	if e.placement.Generation != 0 {
-		if result.generation, err = e.openGeneration(ctx, e.placement.Generation, shardHolders); err != nil {
-			return nil, err
+		result.generation, indexed, result.indexErr = e.listGeneration(ctx, shardHolders)
+		if result.indexErr == nil {
+			result.isComplete = result.isComplete || !result.generation.manifest.IsIncomplete
+		} else if !slices.ContainsFunc(logs, isCaughtUp) {
+			return nil, result.indexErr
 		}
-		if indexed, err = result.generation.listEntries(ctx); err != nil {
-			return nil, err
-		}
-		result.isComplete = result.isComplete || !result.generation.manifest.IsIncomplete
 	}
 	// A sender time of zero forces a sync, so the snapshot has every delete acknowledged before the job.
 	if err := e.members.AcquireLease(ctx, e.placement.Volume, 0); err != nil {
@@ -89,13 +90,11 @@ func (e *execution) listLogs(ctx context.Context) ([]*protocol.ListNeedlesRespon
 	return logs, calls.Wait()
 }
 
-// areLogsComplete reports whether one log is caught up or every replica is a source.
-func (e *execution) areLogsComplete(logs []*protocol.ListNeedlesResponse) bool {
+func isCaughtUp(log *protocol.ListNeedlesResponse) bool { return log.IsCaughtUp }
+
+func (e *execution) areAllReplicasSources() bool {
 	listedReplicas := map[clustermap.ServerID]bool{}
-	for index, holder := range e.job.Sources {
-		if logs[index].IsCaughtUp {
-			return true
-		}
+	for _, holder := range e.job.Sources {
 		if e.placement.HasReplica(holder.Server.ID) {
 			listedReplicas[holder.Server.ID] = true
 		}
@@ -131,6 +130,9 @@ func (e *execution) checkReplicas(ctx context.Context) error {
 	needles, err := e.buildCatalog(ctx, nil)
 	if err != nil {
 		return err
+	}
+	if needles.indexErr != nil {
+		return needles.indexErr
 	}
 	logs := e.newLogReader()
 	for _, entry := range needles.entries {

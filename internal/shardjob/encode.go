@@ -30,6 +30,10 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 	if err := e.encodeCatalog(ctx, needles); !errors.Is(err, errNoIntactLog) {
 		return err
 	}
+	if needles.indexErr != nil {
+		// The unreadable generation may hold the only intact copy.
+		return errors.Join(needles.indexErr, errNoIntactLog)
+	}
 	// A lost needle must not leave the others without parity. Its absence from an incomplete index is
 	// a retryable error, and a later encode adds it if a replica returns with an intact copy.
 	needleCount := len(needles.entries)

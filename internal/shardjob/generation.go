@@ -65,13 +65,19 @@ func (g *generationReader) readIndex(ctx context.Context) ([]byte, error) {
 	return pages, nil
 }
 
-func (g *generationReader) listEntries(ctx context.Context) ([]needleindex.Entry, error) {
-	pages, err := g.readIndex(ctx)
+// listGeneration opens the placement's generation and decodes its index.
+func (e *execution) listGeneration(ctx context.Context, holders []protocol.ShardHolder) (*generationReader, []needleindex.Entry, error) {
+	reader, err := e.openGeneration(ctx, e.placement.Generation, holders)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	index := needleindex.Reader{Volume: g.manifest.Volume, Summary: g.manifest.Index, Pages: bytes.NewReader(pages)}
-	return index.ListEntries()
+	pages, err := reader.readIndex(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	index := needleindex.Reader{Volume: e.placement.Volume, Summary: reader.manifest.Index, Pages: bytes.NewReader(pages)}
+	entries, err := index.ListEntries()
+	return reader, entries, err
 }
 
 // readShards fills each non-nil element of outputs with the length bytes at offset of that shard, which

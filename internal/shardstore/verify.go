@@ -3,7 +3,6 @@ package shardstore
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -48,15 +47,9 @@ func (s *Store) renewInstallID(stored *storedCopy) error {
 	err := s.syncDirectory(stored.directory)
 	stored.directory.ReportError(err)
 	adopted.isVerified.Store(err == nil)
-
-	volume := stored.name.Volume
-	defer s.node.MarkChanged(volume)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !slices.Contains(s.volumes[volume], stored) {
+	if !s.replaceCopy(stored.name.Volume, stored, adopted) {
 		return newFailedDirectoryError(stored)
 	}
-	s.replaceCopy(volume, stored, adopted)
 	return err
 }
 
