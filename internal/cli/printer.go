@@ -81,7 +81,7 @@ func quoteIfNeeded(text string) string {
 
 // formatCount returns count with the matching form of noun, such as "1,200 volumes".
 func formatCount[T int | int64](count T, noun string) string {
-	return humanize.Comma(int64(count)) + " " + english.PluralWord(int(count), noun, "")
+	return humanize.Comma(int64(count)) + " " + english.PluralWord(int(count), noun, noun+"s")
 }
 
 func formatBytes(size int64) string { return humanize.Bytes(uint64(max(size, 0))) }
