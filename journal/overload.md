@@ -37,6 +37,10 @@ serves 800 with a service time of 10 ms.
 This models a server that is limited by its disk or its peers. When the CPU is the limit, requests wait in the kernel and
 in Go's run queue before they reach admission, which then sees no queue. That case is not measured here.
 
+A direct read touches the disk in sendfile, after its handler has returned its share. Holding the share through the send
+would let slow clients occupy it. The transport instead counts the sends that are inside a system call, and refuses
+further client reads at 512, so a saturated disk cannot exhaust the process's threads that way.
+
 ## Memory that a client controls
 
 A transfer lasts as long as the client likes, so it holds no class share. It draws on a byte budget that never queues.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
-	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
 const (
@@ -118,31 +117,6 @@ func (c *connection) writeFrame(header frameHeader, message any, body Body) erro
 		return c.writeWithCopy(encoder, body.Section)
 	}
 	return c.writeParts(encoder.parts)
-}
-
-// writeWithCopy sends the parts of encoder and then section, through a buffer of at most progressSize bytes.
-func (c *connection) writeWithCopy(encoder *frameEncoder, section vfs.Section) error {
-	scratch := buffer.Get(int(min(section.Length, progressSize)))
-	defer scratch.Release()
-	end := section.Offset + section.Length
-	if section.Length > progressSize {
-		// A short file must be detected before the header is sent.
-		if _, err := section.File.ReadAt(scratch.Bytes[:1], end-1); err != nil {
-			return newSectionError(section, err, false)
-		}
-	}
-	for offset := section.Offset; offset < end; offset += progressSize {
-		chunk := scratch.Bytes[:min(end-offset, progressSize)]
-		if _, err := section.File.ReadAt(chunk, offset); err != nil {
-			return newSectionError(section, err, offset > section.Offset)
-		}
-		encoder.parts = append(encoder.parts, chunk)
-		if err := c.writeParts(encoder.parts); err != nil {
-			return err
-		}
-		encoder.clearParts()
-	}
-	return nil
 }
 
 // writeParts sends parts in one writev, unless they need more than one progress deadline.

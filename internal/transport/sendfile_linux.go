@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
@@ -18,14 +17,6 @@ const (
 	// maxVectorCount is the kernel's IOV_MAX.
 	maxVectorCount = 1024
 )
-
-func newSectionError(section vfs.Section, cause error, isPartial bool) error {
-	code := errcode.Unavailable
-	if errors.Is(cause, io.EOF) || errors.Is(cause, unix.EIO) {
-		code = errcode.Corrupt
-	}
-	return &sendError{code.Errorf("read %d bytes at file offset %d: %v", section.Length, section.Offset, cause), isPartial}
-}
 
 // writeWithSendfile sends parts and then section. Control keeps the descriptor open without
 // serializing readers, so a concurrent Close either fails the frame before its first byte or is deferred.
@@ -105,6 +96,8 @@ func (t *fileTransfer) sendParts(socketDescriptor int) error {
 
 // sendSection passes an explicit offset, so the file position that all readers share is not used.
 func (t *fileTransfer) sendSection(socketDescriptor int) error {
+	fileReadCount.Add(1)
+	defer fileReadCount.Add(-1)
 	count, err := unix.Sendfile(socketDescriptor, t.fileDescriptor, &t.section.Offset, int(t.section.Length))
 	if errors.Is(err, unix.EIO) || err == nil && count == 0 {
 		return newSectionError(t.section, cmp.Or(err, io.EOF), true)

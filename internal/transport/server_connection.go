@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/auth"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
@@ -152,10 +153,10 @@ func (c *serverConnection) answerRequest(ctx context.Context, request incomingRe
 	if err != nil {
 		return c.writeError(request.header, err)
 	}
-	if size := sumLengths(request.call.Reply.Parts); size > 0 && request.handler.scope != auth.ScopeNode {
+	if request.handler.scope != auth.ScopeNode {
 		reservation := c.server.replyBodies.NewReservation()
 		defer reservation.Release()
-		if err := reservation.GrowTo(size); err != nil {
+		if err := admitReply(request.call.Reply, reservation); err != nil {
 			return c.writeError(request.header, err)
 		}
 	}
@@ -168,6 +169,17 @@ func (c *serverConnection) answerRequest(ctx context.Context, request incomingRe
 		c.server.config.Logger.Error("reply aborted", "method", request.handler.name, "error", err)
 	}
 	return err
+}
+
+// admitReply bounds the memory and the threads that replies hold after their handlers have returned.
+func admitReply(reply Body, reservation *admission.Reservation) error {
+	if reply.Section.Length > 0 && fileReadCount.Load() >= maxFileReadCount {
+		return errcode.Overloaded.Errorf("the server is overloaded: %d reads are waiting for its disks", maxFileReadCount)
+	}
+	if len(reply.Parts) == 0 {
+		return nil
+	}
+	return reservation.GrowTo(sumLengths(reply.Parts))
 }
 
 // refuseRequest replies before it skips unreadSize bytes, so the caller gets the error even if they
