@@ -1,0 +1,56 @@
+package mainjob
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/test/harness"
+)
+
+func TestDeletedPhotosStayDeletedOnMembersThatMissedTheDelete(t *testing.T) {
+	cluster, sealedPhotos := startSealedCluster(t, localcluster.Config{})
+	writablePhotos := cluster.UploadPhotos(100)
+	members := cluster.ListMembers(sealedPhotos[0])
+	paused, killed, rolledBack := members[:2], members[2], members[3]
+	cluster.Apply(cluster.Kill, cluster.Masters()...)
+	cluster.Apply(cluster.Kill, killed, rolledBack)
+	restoreDisk := cluster.SnapshotDisk(rolledBack)
+	cluster.RestartNodes(rolledBack)
+	cluster.Apply(cluster.Pause, paused...)
+	cluster.VerifyPhotos(members[3:]...) // This fills the reconstruction caches.
+
+	cluster.DeletePhotos(slices.Concat(sealedPhotos[:150], writablePhotos[:75])...)
+	cluster.VerifyPhotos(members[3:]...)
+	restoreDisk()
+	cluster.RestartNodes(killed, rolledBack)
+	cluster.Apply(cluster.Resume, paused...)
+	for _, server := range members[:4] {
+		cluster.VerifyPhotos(server)
+	}
+}
+
+func TestDeletesRaceWithSealsAndMoves(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, localcluster.Config{ServerCount: 18})
+	photos := cluster.UploadPhotos(600)
+	var tasks errgroup.Group
+	for batch := range slices.Chunk(photos[:500], 5) {
+		tasks.Go(func() (err error) {
+			for _, photo := range batch {
+				err = errors.Join(err, cluster.TryDelete(photo), cluster.CheckClientRead(cluster.Client, photo))
+			}
+			return err
+		})
+	}
+	cluster.SealAll()
+	cluster.RunCommand("rebalance", "--fraction", "0.5", "--wait")
+	require.NoError(t, tasks.Wait())
+	cluster.VerifyPhotos(cluster.Servers()...)
+	cluster.Apply(cluster.Kill, cluster.Servers()[:4]...)
+	cluster.VerifyPhotos(cluster.Servers()[4:]...)
+}

@@ -1,0 +1,106 @@
+package mainjob
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/reader"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/test/harness"
+)
+
+// verifyDirectReads checks that reads succeed now, and need no reconstruction ReadBound after changeTime.
+func verifyDirectReads(t *testing.T, cluster *harness.Cluster, changeTime time.Time, readAll func()) {
+	readAll()
+	time.Sleep(time.Until(changeTime.Add(harness.ReadBound)))
+	expected := cluster.SumCounter("bellstore_reconstructions_total", cluster.Servers()...)
+	readAll()
+	require.Equal(t, expected, cluster.SumCounter("bellstore_reconstructions_total", cluster.Servers()...))
+}
+
+func TestAllFourteenShardsMove(t *testing.T) {
+	cluster, photos := startSealedCluster(t, localcluster.Config{ServerCount: 28})
+	formerMembers := cluster.ListMembers(photos[0])
+	for shardIndex, target := range cluster.ListServersExcept(formerMembers...) {
+		cluster.MoveShard(photos[0], shardIndex, target)
+	}
+	require.ElementsMatch(t, cluster.ListServersExcept(formerMembers...), cluster.ListMembers(photos[0]))
+	expected := cluster.SumCounter("bellstore_master_lookups_total", cluster.Masters()...)
+	verifyDirectReads(t, cluster, time.Now(), func() {
+		for index, photo := range photos {
+			require.NoError(t, cluster.CheckClientRead(cluster.Client, photo))
+			require.NoError(t, cluster.CheckHTTPRead(formerMembers[index%len(formerMembers)], photo))
+		}
+	})
+	require.Equal(t, expected, cluster.SumCounter("bellstore_master_lookups_total", cluster.Masters()...))
+}
+
+func TestAllMembersChangeAddressWithNoMaster(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"new", "swapped"} {
+		t.Run(name, func(t *testing.T) {
+			cluster, photos := startSealedCluster(t, localcluster.Config{})
+			members := cluster.ListMembers(photos[0])
+			cluster.Apply(cluster.Kill, slices.Concat(cluster.Masters(), members)...)
+			addresses := make([]string, len(members))
+			for index := range members {
+				addresses[index] = members[(index+1)%len(members)].Address
+				if name == "new" {
+					var err error
+					addresses[index], err = cluster.AllocateAddress()
+					require.NoError(t, err)
+				}
+			}
+			for index, member := range members {
+				require.NoError(t, cluster.RestartAt(member, addresses[index]))
+			}
+			changeTime := time.Now()
+			require.NoError(t, cluster.CheckClientRead(cluster.Client, photos[0]))
+			cluster.WaitForNodes(members...)
+			verifyDirectReads(t, cluster, changeTime, func() { cluster.VerifyPhotos(cluster.Servers()...) })
+		})
+	}
+}
+
+func TestCacheWithWrongEntriesAtAHigherEpoch(t *testing.T) {
+	cluster, photos := startSealedCluster(t, localcluster.Config{})
+	connections := transport.NewClient(transport.ClientConfig{})
+	defer connections.Close()
+	snapshot, err := protocol.GetMap.Call(t.Context(), connections, transport.Peer{Address: cluster.Servers()[0].Address}, &clustermap.Cursor{})
+	require.NoError(t, err)
+	wrongServers := slices.Clone(snapshot.Servers)
+	for index := range wrongServers {
+		wrongServers[index].Address = snapshot.Servers[(index+1)%len(wrongServers)].Address
+		wrongServers[index].Version++
+	}
+	misledReader := reader.New(reader.Config{Transport: connections, Bootstrap: cluster.Endpoints})
+	for _, placement := range snapshot.Placements {
+		slices.Reverse(placement.Members[:])
+		placement.Epoch.Incarnation++
+		placement.Generation++
+		misledReader.Routes().OverwriteRoute(&clustermap.Route{Placement: placement, Servers: wrongServers})
+	}
+
+	expected := cluster.SumCounter("bellstore_master_lookups_total", cluster.Masters()...)
+	verifyDirectReads(t, cluster, time.Now(), func() {
+		for _, photo := range photos {
+			id, err := photoid.Parse(photo.ID.String())
+			require.NoError(t, err)
+			require.NoError(t, photo.CheckRead(func() ([]byte, error) {
+				result, err := misledReader.Read(t.Context(), id, 0)
+				if err != nil {
+					return nil, err
+				}
+				return result.Content, nil
+			}))
+		}
+	})
+	require.Equal(t, expected, cluster.SumCounter("bellstore_master_lookups_total", cluster.Masters()...))
+}
