@@ -51,3 +51,6 @@ A transfer lasts as long as the client likes, so it holds no class share. It dra
 - An HTTP read does not know the photo's size in advance. It passes its reservation in the context, and the transport
   grows it between the reply's header and the allocation.
 - Uploads and replication have separate budgets, because an upload holds its body until its replicas have received theirs.
+
+In one run on 16 local servers with TLS, 200 clients requested a 64 MiB photo from one server and did not read it. 6 got
+200 and 194 got 503. The server's peak RSS was 568 MiB, and a 300 KB read succeeded meanwhile.
