@@ -1,8 +1,6 @@
 package lease
 
 import (
-	"slices"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/tombstone"
@@ -15,9 +13,9 @@ const maxTombstonesPerResponse = 16384
 func (m *Member) AnswerPoll(request *protocol.SyncRequest, wallTime int64) *protocol.SyncResponse {
 	response := &protocol.SyncResponse{WallTime: wallTime}
 	if p := m.peers[request.Sender.ID]; p != nil {
-		isEqual := p.computeDigest() == request.Digest
+		isEqual := p.digest == request.Digest
 		m.observePoll(p, request, isEqual)
-		if isEqual && !slices.ContainsFunc(p.links, func(l *link) bool { return !l.volume.isCaughtUp }) {
+		if isEqual && !p.hasUnsettledLink(func(l *link) bool { return !l.volume.isCaughtUp }) {
 			response.GrantsAll = true
 			return response
 		}

@@ -110,6 +110,9 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool) {
 	if digest != v.digest || state.Condition != v.Condition {
 		m.actions.ReportVolumes = append(m.actions.ReportVolumes, id)
 	}
+	for _, l := range v.links {
+		l.peer.digest += digest - v.digest
+	}
 	v.State, v.digest = state, digest
 	if isNewEpoch {
 		m.enterEpoch(v, sendsRoute)
@@ -120,6 +123,7 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool) {
 // previous epoch stays valid until it expires.
 func (m *Member) enterEpoch(v *volume, sendsRoute bool) {
 	for _, old := range v.links {
+		old.peer.digest -= v.digest
 		old.peer.links = slices.DeleteFunc(old.peer.links, func(l *link) bool { return l == old })
 	}
 	v.links = nil
@@ -142,6 +146,7 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool) {
 		l := &link{volume: v, peer: m.peers[id], slot: peerSlot, firstSequence: m.nextSequence, needsRoute: sendsRoute}
 		v.links = append(v.links, l)
 		l.peer.links = append(l.peer.links, l)
+		l.peer.digest += v.digest
 		m.requestQuery(l)
 	}
 }
@@ -149,7 +154,7 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool) {
 // requestQuery makes the next poll of the link's peer due at once, and include the link's volume.
 func (m *Member) requestQuery(l *link) {
 	if l.priority != urgentQuery {
-		l.priority = urgentQuery
+		l.priority, l.peer.isSettled = urgentQuery, false
 		m.actions.PollPeers = append(m.actions.PollPeers, l.peer.id)
 	}
 }

@@ -20,6 +20,13 @@ type peer struct {
 	id     clustermap.ServerID
 	bootID clustermap.BootID
 	links  []*link
+	// digest is the sum of the digests of the volumes of links.
+	digest uint64
+	// sharedGrant is the last grant for all volumes. It covers the links that existed at its poll.
+	sharedGrant grant
+	// isSettled implies that no link needs a query, a first lease or a sync for a waiting read. It
+	// makes a poll with equal digests cost constant time on both sides.
+	isSettled bool
 	// refreshTime is the start of the last poll that renewed, or led to a query of, every link.
 	refreshTime    Instant
 	activityExpiry Instant
@@ -40,16 +47,14 @@ type Poll struct {
 	queried   []*link
 }
 
-func (p *peer) computeDigest() (digest uint64) {
-	for _, l := range p.links {
-		digest += l.volume.digest
-	}
-	return digest
+// hasUnsettledLink reports whether a link matches a condition that isSettled excludes.
+func (p *peer) hasUnsettledLink(matches func(*link) bool) bool {
+	return !p.isSettled && slices.ContainsFunc(p.links, matches)
 }
 
 // selectInterval returns activeInterval if a shared volume was read lately or awaits its epoch's first lease.
 func (p *peer) selectInterval(activeInterval time.Duration, now Instant) time.Duration {
-	if now < p.activityExpiry || slices.ContainsFunc(p.links, func(l *link) bool { return !l.volume.hasLeasedEpoch() }) {
+	if now < p.activityExpiry || p.hasUnsettledLink(func(l *link) bool { return !l.volume.hasLeasedEpoch() }) {
 		return activeInterval
 	}
 	return idlePollInterval
@@ -65,7 +70,7 @@ func (p *peer) getDueTime(now Instant) Instant {
 		return now + idlePollInterval
 	case p.isFailing:
 		return p.failureTime + p.selectInterval(activeRetryInterval, now)
-	case slices.ContainsFunc(p.links, func(l *link) bool { return l.priority != noQuery }):
+	case p.hasUnsettledLink(func(l *link) bool { return l.priority != noQuery }):
 		return now
 	}
 	return p.getRefreshDueTime(now)
@@ -78,10 +83,13 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 	if dueTime := p.getDueTime(now); dueTime > now {
 		return nil, dueTime
 	}
-	request := &protocol.SyncRequest{Sender: clustermap.Server{ID: m.id}, BootID: m.bootID, Digest: p.computeDigest()}
+	request := &protocol.SyncRequest{Sender: clustermap.Server{ID: m.id}, BootID: m.bootID, Digest: p.digest}
 	poll := &Poll{Request: request, peer: p, sequence: m.nextSequence, startTime: now}
 	m.nextSequence++
 	p.isPolling = true
+	if p.isSettled {
+		return poll, now
+	}
 	for _, priority := range [...]queryPriority{urgentQuery, backgroundQuery} {
 		for _, l := range p.links {
 			if l.priority == priority && len(poll.queried) < maxQueriesPerPoll {
@@ -118,7 +126,7 @@ func (m *Member) FailPoll(poll *Poll, now Instant) {
 	}
 }
 
-func (l *link) queueQuery() { l.priority = max(l.priority, backgroundQuery) }
+func (l *link) queueQuery() { l.priority, l.peer.isSettled = max(l.priority, backgroundQuery), false }
 
 // FinishPoll ends a poll with its response. The caller has persisted each delta or removed it.
 func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Instant) {
@@ -127,11 +135,7 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 	received := grant{sequence: poll.sequence, expiry: poll.startTime + grantLifetime, wallTime: response.WallTime}
 	if response.GrantsAll {
 		p.refreshTime = poll.startTime
-		for _, l := range p.links {
-			if l.firstSequence <= poll.sequence {
-				m.applyDelta(l, &protocol.JournalDelta{Epoch: l.volume.Placement.Epoch, Cursor: l.cursor, IsCaughtUp: true}, received, now)
-			}
-		}
+		m.applySharedGrant(p, received, now)
 		return
 	}
 	for index := range response.Deltas {
@@ -149,6 +153,19 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 			}
 		}
 	}
+}
+
+func (m *Member) applySharedGrant(p *peer, received grant, now Instant) {
+	p.sharedGrant = received
+	if p.isSettled {
+		return
+	}
+	for _, l := range p.links {
+		if l.firstSequence <= received.sequence {
+			m.applyDelta(l, &protocol.JournalDelta{Epoch: l.volume.Placement.Epoch, Cursor: l.cursor, IsCaughtUp: true}, received, now)
+		}
+	}
+	p.isSettled = !p.hasUnsettledLink(func(l *link) bool { return l.priority != noQuery || l.volume.awaitsGrants() })
 }
 
 func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, received grant, now Instant) {
@@ -170,6 +187,9 @@ func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, received gran
 	m.updateCatchUp(v)
 	if delta.IsCaughtUp {
 		l.grant = received
+	}
+	// Otherwise the next read that outlives the current lease computes the new one.
+	if v.awaitsGrants() {
 		m.updateLease(v, now)
 	}
 }

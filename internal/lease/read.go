@@ -57,6 +57,7 @@ func (m *Member) StartRead(id clustermap.VolumeID, senderTime int64, now Instant
 			l.peer.activityExpiry = now + activityDuration
 		}
 	}
+	m.updateLease(v, now)
 	if v.hasLease(senderTime, now) {
 		return Read{}, Allowed
 	}
@@ -85,7 +86,7 @@ func (m *Member) CheckRead(read Read) Verdict {
 }
 
 func (m *Member) wakeReads(v *volume) {
-	if v.awaitedSequence > v.syncedSequence {
+	if v.hasWaitingReads() {
 		m.actions.WakeReads = append(m.actions.WakeReads, v.id)
 	}
 }

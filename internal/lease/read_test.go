@@ -44,7 +44,8 @@ func TestGrantExpiresRelativeToTheStartOfItsPoll(t *testing.T) {
 	c.now += grantLifetime
 	deliverResults(delayed)
 	require.Equal(t, Allowed, server.CheckRead(read), "a sync after the arrival needs no clock")
-	require.False(t, server.HasWarmLease(testVolume, senderTime, c.now))
+	_, verdict := server.StartRead(testVolume, senderTime, c.now)
+	require.Equal(t, Waiting, verdict)
 }
 
 func TestReadWithoutSenderTimeIgnoresEarlierPolls(t *testing.T) {

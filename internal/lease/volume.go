@@ -100,6 +100,17 @@ func (v *volume) findLink(id clustermap.ServerID) *link {
 
 func (v *volume) hasLeasedEpoch() bool { return v.leaseEpoch == v.Placement.Epoch }
 
+func (v *volume) hasWaitingReads() bool { return v.awaitedSequence > v.syncedSequence }
+
+func (v *volume) awaitsGrants() bool { return v.hasWaitingReads() || !v.hasLeasedEpoch() }
+
+func (l *link) getLatestGrant() grant {
+	if shared := l.peer.sharedGrant; shared.sequence >= max(l.firstSequence, l.grant.sequence) {
+		return shared
+	}
+	return l.grant
+}
+
 // selectSlots returns the slots of the links that match, and the server's own if includesSelf.
 func (v *volume) selectSlots(includesSelf bool, matches func(*link) bool) (slots slotSet) {
 	if includesSelf {
@@ -138,8 +149,8 @@ func (m *Member) updateLease(v *volume, now Instant) {
 	}
 	var grants [clustermap.ShardCount]grant
 	for _, l := range v.links {
-		if l.slot != v.slot && l.grant.sequence > grants[l.slot].sequence {
-			grants[l.slot] = l.grant
+		if latest := l.getLatestGrant(); l.slot != v.slot && latest.sequence > grants[l.slot].sequence {
+			grants[l.slot] = latest
 		}
 	}
 	// A later poll expires no earlier, so this order is by expiry too.
