@@ -106,6 +106,9 @@ func (r *recovery) startAttempt(ctx context.Context, next attempt, view routecac
 	request := &protocol.ReadRequest{ID: r.id, IsHedge: isHedge}
 	if next.kind == coordinatorAttempt {
 		request.Reconstruct, request.KnownSources = true, r.sources
+		if len(r.sources) == 0 {
+			request.KnownSources = []transport.Peer{{}} // An empty list would turn redirects off.
+		}
 	}
 	go func() {
 		result := &attemptResult{attempt: next, placement: view.Placement}

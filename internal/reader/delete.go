@@ -42,8 +42,10 @@ func (r *Reader) Delete(ctx context.Context, id photoid.ID) error {
 			if failure = r.deleteOnMember(ctx, id, view, members[index], retryCount); failure == nil || isFinal(failure) {
 				return failure
 			}
-			isAttempted[members[index]] = true
-			retryCount++
+			if isAttempted[members[index]] = true; errors.Is(failure, errcode.Unreachable) {
+				retryCount++
+				r.probeMembers(view)
+			}
 			continue
 		}
 		if err := r.resolver.StartRefresh(id.Volume, view.Placement).Wait(ctx); isFinal(err) {
@@ -63,8 +65,5 @@ func (r *Reader) deleteOnMember(ctx context.Context, id photoid.ID, view routeca
 		return err
 	})
 	r.resolver.ApplyCorrection(view.Placement, member, err)
-	if errors.Is(err, errcode.Unreachable) {
-		r.probeMembers(view)
-	}
 	return err
 }

@@ -43,6 +43,9 @@ func (r *Reader) Read(ctx context.Context, id photoid.ID, senderTime int64) (*Ph
 	operation := readOperation{Reader: r, id: id, senderTime: senderTime, startTime: time.Now()}
 	view := r.Routes().GetView(id.Volume)
 	for _, source := range view.AppendSources(make([]transport.Peer, 0, routecache.MaxSourceCount), id.Key) {
+		if source.ID == r.config.ServerID {
+			break // A local disk read cannot be cancelled, so it must not block the caller's goroutine.
+		}
 		if !r.prober.IsSuspect(source.Address) {
 			return operation.readInline(ctx, view.Placement, source)
 		}

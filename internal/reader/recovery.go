@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/hedge"
 	"github.com/bellhaven-photos/bellstore/internal/resolver"
@@ -19,6 +18,9 @@ const (
 	defaultReadTimeout = time.Minute
 	// readRetryWindow is the time after which a read starts no new round.
 	readRetryWindow = 2 * time.Second
+	// maxCoordinatorFailureCount is the number of failed reconstructions after which a read that is past
+	// readRetryWindow does not finish its round.
+	maxCoordinatorFailureCount = 3
 	// maxRefreshWait is the time after which a read stops waiting for a refresh.
 	maxRefreshWait = 3 * time.Second
 	// The interval between two rounds doubles from minRetryInterval to maxRetryInterval.
@@ -45,9 +47,9 @@ type recovery struct {
 	lastStart   time.Time
 	refresh     *resolver.Task
 
-	round         roundState
-	retryInterval time.Duration
-	overloadCount int
+	round                                  roundState
+	retryInterval                          time.Duration
+	overloadCount, coordinatorFailureCount int
 	// isLarge is set once a server has refused a hedge because of the photo's size.
 	isLarge bool
 	// isLeaseMissing is set once a member has replied errcode.NoLease.
@@ -57,15 +59,13 @@ type recovery struct {
 }
 
 type roundState struct {
-	started map[attempt]bool
-	// confirmations holds the members that replied with the epoch that the attempt was chosen from.
-	confirmations map[clustermap.ServerID]bool
-	isOverloaded  bool
-	hasRefreshed  bool
+	started      map[attempt]bool
+	isOverloaded bool
+	hasRefreshed bool
 }
 
 func newRoundState() roundState {
-	return roundState{started: map[attempt]bool{}, confirmations: map[clustermap.ServerID]bool{}}
+	return roundState{started: map[attempt]bool{}}
 }
 
 func newRecovery(operation readOperation, results chan *attemptResult) *recovery {
@@ -112,7 +112,8 @@ func (r *recovery) advanceRound(ctx context.Context) bool {
 	view := r.Routes().GetView(r.id.Volume)
 	r.sources = view.AppendSources(r.sources, r.id.Key)
 	isWaiting := r.probePending(view)
-	if r.overloadCount >= maxOverloadCount {
+	elapsed := time.Since(r.startTime)
+	if r.overloadCount >= maxOverloadCount || elapsed >= readRetryWindow && r.coordinatorFailureCount >= maxCoordinatorFailureCount {
 		return isWaiting
 	}
 	next, found := r.chooseAttempt(view)
@@ -126,7 +127,6 @@ func (r *recovery) advanceRound(ctx context.Context) bool {
 	if !found && !r.round.hasRefreshed {
 		r.startRefresh(view)
 	}
-	elapsed := time.Since(r.startTime)
 	if elapsed >= readRetryWindow {
 		return isWaiting || r.refresh != nil && elapsed < maxRefreshWait
 	}
@@ -163,12 +163,12 @@ func (s *sharedState) probeMembers(view routecache.View) {
 	}
 }
 
-// startRefresh rechecks the suspect marks, and searches for another route unless 5 members have
-// confirmed this one: the other 9 are too few to establish a later epoch.
+// startRefresh rechecks the suspect marks, and searches for another route. Members that agree with the
+// cache do not make that unnecessary: they may all be former members with old maps.
 func (r *recovery) startRefresh(view routecache.View) {
 	r.round.hasRefreshed = true
 	r.probeMembers(view)
-	if r.refresh == nil && len(r.round.confirmations) <= clustermap.ParityShardCount {
+	if r.refresh == nil {
 		r.refresh = r.resolver.StartRefresh(r.id.Volume, view.Placement)
 	}
 }
@@ -177,9 +177,6 @@ func (r *recovery) recordFailure(result *attemptResult) {
 	delete(r.pending, result.peer)
 	if route := r.resolver.ApplyCorrection(result.placement, result.peer, result.err); route != nil {
 		r.sources = routecache.NewView(route).AppendSources(r.sources, r.id.Key)
-		if route.Placement.Epoch == result.placement.Epoch && route.Placement.HasMember(result.peer.ID) {
-			r.round.confirmations[result.peer.ID] = true
-		}
 	}
 	switch errcode.Classify(result.err) {
 	case errcode.TooLarge:
@@ -195,6 +192,8 @@ func (r *recovery) recordFailure(result *attemptResult) {
 	case errcode.NoLease:
 		r.failure, r.isLeaseMissing = result.err, true
 	default:
-		r.failure = result.err
+		if r.failure = result.err; result.kind == coordinatorAttempt {
+			r.coordinatorFailureCount++
+		}
 	}
 }

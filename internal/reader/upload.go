@@ -22,11 +22,15 @@ import (
 const (
 	// defaultUploadTimeout applies if the context has no deadline.
 	defaultUploadTimeout = 2 * time.Minute
-	// maxPoolWait is the total time that an upload waits for a usable volume. It covers a master failover.
-	maxPoolWait           = 8 * time.Second
-	maxUploadAttemptCount = 16
-	// volumeExclusionTime is the time for which no upload goes to a volume that has refused one.
-	volumeExclusionTime = 500 * time.Millisecond
+	// uploadRetryWindow is the time after which an upload stops waiting for a usable volume, and stops
+	// retrying once it has made minUploadAttemptCount attempts. It covers a master failover.
+	uploadRetryWindow     = 8 * time.Second
+	minUploadAttemptCount = 4
+	// maxUnreachableWait ends the wait for a volume sooner while no server answers at all.
+	maxUnreachableWait = 2 * time.Second
+	// No upload goes to a volume for as long as its failed attempt took, within these bounds.
+	minExclusionTime = 200 * time.Millisecond
+	maxExclusionTime = 2 * time.Second
 )
 
 var errNoWritableVolume = errors.New("no writable volume has 3 reachable replicas")
@@ -41,15 +45,14 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 	defer cancel()
 	request := protocol.UploadRequest{ContentType: contentType, Checksum: checksum.Compute(content)}
 	failureCounts := map[errcode.Code]int{}
-	remainingWait := maxPoolWait
+	deadline := time.Now().Add(uploadRetryWindow)
 	var failure error
-	for range maxUploadAttemptCount {
-		waitDeadline := time.Now().Add(remainingWait)
-		view, err := r.waitForVolume(ctx, waitDeadline)
+	for attemptCount := 0; attemptCount < minUploadAttemptCount || time.Now().Before(deadline); attemptCount++ {
+		view, err := r.waitForVolume(ctx, deadline)
 		if err != nil {
 			return photoid.ID{}, describeFailure(ctx, "upload", cmp.Or(failure, err))
 		}
-		remainingWait = time.Until(waitDeadline)
+		startTime := time.Now()
 		id, err := r.uploadToVolume(ctx, view, request, content, failureCounts[errcode.Unreachable])
 		if err == nil || isFinal(err) || errors.Is(err, errcode.TooLarge) {
 			return id, err
@@ -58,7 +61,8 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 		if failureCounts[errcode.Classify(err)]++; ctx.Err() != nil || failureCounts[errcode.Overloaded] >= maxOverloadCount {
 			break
 		}
-		r.excludeVolume(view.Placement.Volume)
+		r.excludeVolume(view.Placement.Volume, min(max(time.Since(startTime), minExclusionTime), maxExclusionTime))
+		_ = r.resolver.RefreshWritable(ctx) // The cached pool may still have a usable volume.
 	}
 	return photoid.ID{}, describeFailure(ctx, "upload", failure)
 }
@@ -94,11 +98,13 @@ func (r *Reader) uploadToVolume(ctx context.Context, view routecache.View, reque
 // waitForVolume returns a usable writable volume, refreshing the pool until it has one or deadline passes.
 func (r *Reader) waitForVolume(ctx context.Context, deadline time.Time) (routecache.View, error) {
 	var refreshErr error
+	startTime := time.Now()
 	for interval := time.Duration(0); ; interval = min(max(2*interval, minRetryInterval), maxRetryInterval) {
 		if view, found := r.chooseVolume(); found {
 			return view, nil
 		}
-		if isFinal(refreshErr) || time.Now().After(deadline) || !wait.Sleep(ctx, interval) {
+		isUnreachable := refreshErr != nil && time.Since(startTime) > maxUnreachableWait
+		if isFinal(refreshErr) || isUnreachable || time.Now().After(deadline) || !wait.Sleep(ctx, interval) {
 			return routecache.View{}, cmp.Or(refreshErr, errNoWritableVolume)
 		}
 		refreshErr = r.resolver.RefreshWritable(ctx)
@@ -129,8 +135,8 @@ func (r *Reader) chooseVolume() (chosen routecache.View, found bool) {
 	return chosen, found
 }
 
-func (s *sharedState) excludeVolume(volume clustermap.VolumeID) {
+func (s *sharedState) excludeVolume(volume clustermap.VolumeID, duration time.Duration) {
 	if _, isExcluded := s.excludedVolumes.LoadOrStore(volume, nil); !isExcluded {
-		time.AfterFunc(volumeExclusionTime, func() { s.excludedVolumes.Delete(volume) })
+		time.AfterFunc(duration, func() { s.excludedVolumes.Delete(volume) })
 	}
 }

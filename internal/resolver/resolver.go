@@ -4,7 +4,6 @@ package resolver
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -45,9 +44,7 @@ type sharedState struct {
 	unknownVolumeLimiter, knownVolumeLimiter *rate.Limiter
 
 	bootstraps taskGroup[struct{}]
-	seedMutex  sync.Mutex
-	// seeds is the address book from the last bootstrap. Its elements are immutable.
-	seeds []clustermap.Server
+	seeds      atomic.Pointer[seedList]
 }
 
 // New returns a resolver with an empty cache.

@@ -20,7 +20,15 @@ const (
 	knownServerTimeout = 500 * time.Millisecond
 	// bootstrapTimeout bounds the bootstrap, and also the fan-out that follows it.
 	bootstrapTimeout = time.Second
+	// minBootstrapInterval bounds the rate at which one process asks the masters.
+	minBootstrapInterval = 500 * time.Millisecond
 )
+
+// seedList is the immutable result of a bootstrap.
+type seedList struct {
+	servers   []clustermap.Server
+	fetchTime time.Time
+}
 
 // search sends one lookup to more and more servers.
 type search struct {
@@ -57,6 +65,9 @@ func (r *Resolver) runSearch(ctx context.Context, s *search) error {
 // fetchSeeds asks the bootstrap addresses for the address book alone, so that a cold process costs
 // the masters one request whatever the number of its readers and volumes.
 func (s *sharedState) fetchSeeds() error {
+	if last := s.seeds.Load(); last != nil && time.Since(last.fetchTime) < minBootstrapInterval {
+		return nil
+	}
 	addresses := s.config.Bootstrap()
 	servers := make([]clustermap.Server, len(addresses))
 	for index, address := range addresses {
@@ -71,16 +82,15 @@ func (s *sharedState) fetchSeeds() error {
 	if len(seeds) == 0 {
 		return bootstrap.describeFailure("no endpoint returned a server list")
 	}
-	s.seedMutex.Lock()
-	defer s.seedMutex.Unlock()
-	s.seeds = seeds
+	s.seeds.Store(&seedList{servers: seeds, fetchTime: time.Now()})
 	return nil
 }
 
 func (s *sharedState) getSeeds() []clustermap.Server {
-	s.seedMutex.Lock()
-	defer s.seedMutex.Unlock()
-	return s.seeds
+	if last := s.seeds.Load(); last != nil {
+		return last.servers
+	}
+	return nil
 }
 
 func (s *sharedState) askPeers(ctx context.Context, query *search, peers []transport.Peer, timeout time.Duration, requestCount *atomic.Uint64) {

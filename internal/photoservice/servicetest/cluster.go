@@ -1,0 +1,143 @@
+// Package servicetest runs real photo services over real connections, on fake stores and leases, so that
+// tests of the read path control every map, address and fault.
+package servicetest
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/needle"
+	"github.com/bellhaven-photos/bellstore/internal/node"
+	"github.com/bellhaven-photos/bellstore/internal/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/photoservice"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/reader"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
+)
+
+const cacheSize = 1 << 20
+
+// Cluster is a set of servers, each with its own map, and a master that only answers lookups.
+type Cluster struct {
+	Servers []*Server
+	// Master holds the true map.
+	Master *node.Node
+	// MasterLookupCount counts the lookups that Master has answered.
+	MasterLookupCount atomic.Int64
+
+	t             testing.TB
+	masterAddress string
+	// uploads maps a photo ID to its record. It stands for the logs of all replicas.
+	uploads sync.Map
+}
+
+// Server is one photo service.
+type Server struct {
+	store
+	Node    *node.Node
+	Service *photoservice.Service
+	// Proxy is the server's first advertised address, and DirectAddress bypasses it.
+	Proxy         *Proxy
+	DirectAddress string
+
+	cluster *Cluster
+}
+
+// Start returns a cluster that runs until the test ends.
+func Start(t testing.TB, serverCount int) *Cluster {
+	c := &Cluster{t: t, Master: nodetest.Start(t, memfs.New(), clustermap.NewMap())}
+	// A master is not in the address book.
+	c.masterAddress, c.Master.Map = c.Master.Self().Address, clustermap.NewMap()
+	protocol.Lookup.Handle(c.Master.Server, func(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+		c.MasterLookupCount.Add(1)
+		return request.Select(c.Master.Map), nil
+	})
+	for range serverCount {
+		c.Servers = append(c.Servers, c.startServer())
+	}
+	for _, server := range c.Servers {
+		server.Proxy.ForwardTo(server)
+		c.AnnounceAddress(server, server.Proxy.Address)
+	}
+	return c
+}
+
+func (c *Cluster) startServer() *Server {
+	started := nodetest.Start(c.t, memfs.New(), clustermap.NewMap())
+	server := &Server{Node: started, Proxy: StartProxy(c.t), DirectAddress: started.Self().Address, cluster: c}
+	server.state.Tombstones = map[photoid.ID]bool{}
+	var err error
+	server.Service, err = photoservice.New(started, fakeMembership{server}, fakeReplicas{server}, fakeShards{server},
+		photoservice.Config{ReconstructionCacheSize: cacheSize, GetMasters: c.ListMasters})
+	require.NoError(c.t, err)
+	c.t.Cleanup(server.Service.Close)
+	protocol.Lookup.Handle(started.Server, func(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+		return request.Select(started.Map), nil
+	})
+	protocol.GetMap.Handle(started.Server, func(_ context.Context, _ *transport.Call, since *clustermap.Cursor) (*clustermap.Delta, error) {
+		return started.Map.GetDelta(*since), nil
+	})
+	protocol.Upload.Handle(started.Server, server.handleUpload)
+	protocol.FetchNeedle.Handle(started.Server, func(_ context.Context, call *transport.Call, request *protocol.PhotoRequest) (_ *protocol.Empty, err error) {
+		call.Reply.Section, err = fakeReplicas{server}.Find(request.ID)
+		return nil, err
+	})
+	return server
+}
+
+func (s *Server) handleUpload(_ context.Context, call *transport.Call, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {
+	if err := s.GetState().UploadErr; err != nil {
+		return nil, err
+	}
+	id := photoid.ID{Volume: request.Volume, Cookie: photoid.NewCookie(), Checksum: request.Checksum}
+	s.cluster.uploads.Store(id, encodeRecord(id, request.ContentType, call.Body.Bytes))
+	return &protocol.UploadResponse{ID: id}, nil
+}
+
+func encodeRecord(id photoid.ID, contentType string, content []byte) []byte {
+	return append(needle.Header{ID: id, ContentSize: uint32(len(content)), ContentType: contentType}.Append(nil), content...)
+}
+
+// ListMasters returns the address of Master.
+func (c *Cluster) ListMasters() []string { return []string{c.masterAddress} }
+
+// NewReader returns a cold reader with its own connections, which bootstraps from Master.
+func (c *Cluster) NewReader() *reader.Reader {
+	connections := transport.NewClient(transport.ClientConfig{})
+	c.t.Cleanup(connections.Close)
+	return reader.New(reader.Config{Transport: connections, Bootstrap: c.ListMasters})
+}
+
+// AnnounceAddress gives moved a new address in every map.
+func (c *Cluster) AnnounceAddress(moved *Server, address string) {
+	entry := clustermap.Server{ID: moved.Node.ID, Address: address, Version: moved.Node.Self().Version + 1}
+	c.publishDelta(&clustermap.Delta{Servers: []clustermap.Server{entry}}, c.Servers)
+}
+
+// PublishPlacement adds placement to the maps of Master and informed.
+func (c *Cluster) PublishPlacement(placement clustermap.Placement, informed []*Server) {
+	c.publishDelta(&clustermap.Delta{Placements: []*clustermap.Placement{&placement}}, informed)
+}
+
+func (c *Cluster) publishDelta(delta *clustermap.Delta, informed []*Server) {
+	delta.Cursor = clustermap.Cursor{Incarnation: 1, Revision: c.Master.Map.Cursor().Revision + 1}
+	c.Master.Map.ApplyDelta(delta)
+	for _, server := range informed {
+		server.Node.Map.ApplyDelta(delta)
+	}
+}
+
+// TakeReconstructionCount returns the number of reconstructions on all servers since its last call.
+func (c *Cluster) TakeReconstructionCount() (count int) {
+	for _, server := range c.Servers {
+		count += int(server.Service.TakeTraffic().ReconstructionCounts[SealedVolume])
+	}
+	return count
+}
