@@ -8,7 +8,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
-// Config holds the policies of the planner. Every value must be positive.
+// Config holds the policies of the planner. Only RepairDelay may be zero.
 type Config struct {
 	LeaseDuration time.Duration
 	// RepairDelay is how long a member may be down before it is replaced.
@@ -138,4 +138,6 @@ type Job struct {
 	Reason           string
 	// intents are those that were committed before the job started.
 	intents []Intent
+	// logVersions describes the logs among Sources.
+	logVersions []logVersion
 }

@@ -38,8 +38,8 @@ func (p *pass) buildDropOrder(report *Report) Order {
 			order.Shards = append(order.Shards, shard.ShardCopy)
 		}
 	}
-	order.Replica = report.Replica != nil && len(p.placement.Replicas) == 0 &&
-		p.decision.Status.ShardCount == clustermap.ShardCount && p.isLogChecked(report.Server)
+	order.Replica = report.hasLog() && len(p.placement.Replicas) == 0 &&
+		p.decision.Status.ShardCount == clustermap.ShardCount && p.isLogRedundant(report.Server)
 	keepsFiles := len(order.Shards) < len(report.Shards) || report.Replica != nil && !order.Replica
 	order.Journal = !keepsFiles && report.Epoch != (clustermap.Epoch{}) && !p.placement.HasMember(report.Server)
 	return order

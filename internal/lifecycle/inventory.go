@@ -113,7 +113,7 @@ func (v *inventory) listLogs() []Holder {
 	var caughtUp, others []Holder
 	for _, report := range v.reports {
 		switch {
-		case report.Replica == nil:
+		case !report.hasLog():
 		case report.Replica.IsCaughtUp:
 			caughtUp = append(caughtUp, Holder{Server: report.Server})
 		default:
@@ -142,7 +142,7 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 	}
 	for _, report := range v.reports {
 		status.GarbageBytes = max(status.GarbageBytes, report.DeletedBytes-generation.ExcludedBytes)
-		if report.Replica == nil {
+		if !report.hasLog() {
 			continue
 		}
 		status.ReplicaCount++

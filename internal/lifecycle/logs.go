@@ -12,32 +12,39 @@ type logVersion struct {
 	server      clustermap.ServerID
 	fileBytes   int64
 	needleCount int64
+	isCaughtUp  bool
 }
 
 // logProgress holds the results of comparing the logs of a sealed volume with one generation.
 type logProgress struct {
 	generation clustermap.Generation
 	// encoded lists the logs that this leader encoded the generation from.
-	encoded []Holder
-	// proposed are the sources of the last proposed check. checked have no needle that the generation lacks.
-	proposed, checked []logVersion
+	encoded []logVersion
+	// checked lists the logs of the last check, and hasMissingNeedles is its result.
+	checked           []logVersion
 	hasMissingNeedles bool
-}
-
-func (l *logProgress) recordCheck(missingNeedleCount int) {
-	l.hasMissingNeedles = missingNeedleCount > 0
-	if !l.hasMissingNeedles {
-		l.checked = l.proposed
-	}
 }
 
 func (p *pass) getLogVersion(server clustermap.ServerID) logVersion {
 	log := p.getReport(server).Replica
-	return logVersion{server, log.FileBytes, log.NeedleCount}
+	return logVersion{server, log.FileBytes, log.NeedleCount, log.IsCaughtUp}
 }
 
-func (p *pass) isLogChecked(server clustermap.ServerID) bool {
-	return p.logs.generation == p.placement.Generation && slices.Contains(p.logs.checked, p.getLogVersion(server))
+func (p *pass) listLogVersions(logs []Holder) []logVersion {
+	var versions []logVersion
+	for _, log := range logs {
+		versions = append(versions, p.getLogVersion(log.Server))
+	}
+	return versions
+}
+
+func containsAll(versions, subset []logVersion) bool {
+	return !slices.ContainsFunc(subset, func(version logVersion) bool { return !slices.Contains(versions, version) })
+}
+
+// isLogRedundant reports whether each needle of the log on server is indexed or tombstoned.
+func (p *pass) isLogRedundant(server clustermap.ServerID) bool {
+	return p.logs.generation == p.placement.Generation && !p.logs.hasMissingNeedles && slices.Contains(p.logs.checked, p.getLogVersion(server))
 }
 
 // retireLogs makes the logs of a sealed volume obsolete, once the shards hold all of their needles.
@@ -49,8 +56,14 @@ func (p *pass) retireLogs() bool {
 	if p.logs.generation != p.placement.Generation {
 		p.logs = logProgress{generation: p.placement.Generation}
 	}
-	if logs := p.listLogs(); len(logs) > 0 && (p.encodeMissingNeedles(logs) || p.checkLogs(logs)) {
-		return true
+	if logs := p.listLogs(); len(logs) > 0 {
+		if p.checkLogs(logs) || p.encodeMissingNeedles(logs) {
+			return true
+		}
+		if p.logs.hasMissingNeedles {
+			p.waitFor("the logs are kept because they hold needles that could not be encoded")
+			return false
+		}
 	}
 	if status.ShardCount < clustermap.ShardCount {
 		p.waitFor("the logs are kept because only %d of %d shards are intact", status.ShardCount, clustermap.ShardCount)
@@ -74,13 +87,16 @@ func (p *pass) retireLogs() bool {
 
 // encodeMissingNeedles encodes the volume again if logs can add needles or complete its index.
 func (p *pass) encodeMissingNeedles(logs []Holder) bool {
+	// The encoder omits a needle that is corrupt in every log, and would do so again.
+	if containsAll(p.logs.encoded, p.listLogVersions(logs)) {
+		return false
+	}
 	if p.logs.hasMissingNeedles {
 		p.proposeEncode(logs, PriorityRedundancy, "a log holds needles that the shards lack")
 		return true
 	}
 	isUnionComplete := len(logs) >= clustermap.ReplicaCount || p.getReport(logs[0].Server).Replica.IsCaughtUp
-	hasNewLog := slices.ContainsFunc(logs, func(log Holder) bool { return !slices.Contains(p.logs.encoded, log) })
-	if p.describeGeneration().IsIncomplete && isUnionComplete && hasNewLog {
+	if p.describeGeneration().IsIncomplete && isUnionComplete {
 		p.proposeEncode(logs, PriorityRedundancy, "the index is incomplete and a replica has returned")
 		return true
 	}
@@ -88,12 +104,9 @@ func (p *pass) encodeMissingNeedles(logs []Holder) bool {
 }
 
 func (p *pass) checkLogs(logs []Holder) bool {
-	if !slices.ContainsFunc(logs, func(log Holder) bool { return !p.isLogChecked(log.Server) }) {
+	versions := p.listLogVersions(logs)
+	if containsAll(p.logs.checked, versions) && (!p.logs.hasMissingNeedles || len(versions) == len(p.logs.checked)) {
 		return false
-	}
-	p.logs.proposed = nil
-	for _, log := range logs {
-		p.logs.proposed = append(p.logs.proposed, p.getLogVersion(log.Server))
 	}
 	var indexHolders []Holder
 	for slot, server := range p.placement.Holders() {
@@ -103,7 +116,7 @@ func (p *pass) checkLogs(logs []Holder) bool {
 	}
 	p.proposeJob(Job{
 		Kind: protocol.JobCheckReplica, Executor: p.chooseExecutor(logs, indexHolders), Sources: logs,
-		Priority: PriorityRedundancy, Reason: "a sealed volume still has logs",
+		Priority: PriorityRedundancy, Reason: "a sealed volume still has logs", logVersions: versions,
 	})
 	return true
 }

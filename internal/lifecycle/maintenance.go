@@ -71,12 +71,16 @@ func (p *pass) scrubVolume() {
 	if p.scrub.operation != intent.Operation {
 		p.scrub = scrubProgress{operation: intent.Operation}
 	}
+	var remaining []Holder
 	for _, report := range p.reports {
 		if !slices.Contains(p.scrub.servers, report.Server) {
-			job.Executor = report.Server
-			p.proposeJob(job)
-			return
+			remaining = append(remaining, Holder{Server: report.Server})
 		}
+	}
+	if len(remaining) > 0 {
+		job.Executor = p.chooseExecutor(nil, remaining)
+		p.proposeJob(job)
+		return
 	}
 	p.changeRecord().ScrubTime = p.Now
 	if isRequested {

@@ -120,7 +120,7 @@ func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time
 	case protocol.JobCopy, protocol.JobRebuild:
 		state.prepared = append(state.prepared, job.Targets...)
 	case protocol.JobCheckReplica:
-		state.logs.recordCheck(status.MissingNeedleCount)
+		state.logs.checked, state.logs.hasMissingNeedles = job.logVersions, status.MissingNeedleCount > 0
 	case protocol.JobScrub:
 		state.scrub.servers = append(state.scrub.servers, job.Executor)
 		state.scrub.corruptFileCount += status.CorruptFileCount

@@ -62,6 +62,29 @@ func TestLateLogWithMissingNeedlesIsEncoded(t *testing.T) {
 	assert.Equal(t, []Holder{{Server: spareServer}}, f.runJob(protocol.JobEncode, protocol.JobStatus{}).Sources)
 }
 
+func TestNeedleThatCannotBeEncodedKeepsItsLogsWithoutALoop(t *testing.T) {
+	f := newFixture(t, clustermap.Sealing)
+	f.runJob(protocol.JobEncode, protocol.JobStatus{})
+	f.planAfter(0)
+	f.grantLeases(f.record.Placement.Members[:]...)
+	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 1})
+	decision := f.planAfter(time.Minute)
+	assert.Nil(t, decision.Job)
+	assert.Nil(t, decision.Change)
+	assert.Contains(t, decision.WaitReason, "could not be encoded")
+}
+
+func TestFaultyLogDoesNotBlockTheSeal(t *testing.T) {
+	f := newFixture(t, clustermap.Sealing)
+	for range clustermap.ReplicaCount {
+		job := f.planAfter(time.Minute).Job
+		assert.Len(t, job.Sources, clustermap.ReplicaCount)
+		f.planner.StartJob(job, f.reports)
+		f.planner.FinishJob(nil, errcode.Unavailable, f.environment.Now)
+	}
+	assert.Len(t, f.planAfter(time.Minute).Job.Sources, 1)
+}
+
 func TestIncompleteIndexKeepsItsLogsUntilTheReplicasReturn(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
 	f.record.Placement.Replicas = []clustermap.ServerID{1, 2, spareServer}
@@ -69,12 +92,13 @@ func TestIncompleteIndexKeepsItsLogsUntilTheReplicasReturn(t *testing.T) {
 		f.reports[index].Shards[0].IsIncomplete = true
 	}
 	for _, replica := range f.record.Placement.Replicas {
-		f.editReport(replica).Replica = &protocol.ReplicaReport{}
+		f.editReport(replica).Replica = &protocol.ReplicaReport{NeedleCount: 1}
 	}
 	f.stopServers(spareServer)
 	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{})
 	assert.Nil(t, f.planAfter(0).Change)
 	clear(f.downTimes)
+	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{})
 	assert.Len(t, f.runJob(protocol.JobEncode, protocol.JobStatus{}).Sources, clustermap.ReplicaCount)
 }
 

@@ -51,3 +51,6 @@ type Report struct {
 	Server clustermap.ServerID
 	protocol.VolumeReport
 }
+
+// hasLog is false for a listed replica that has not created its file, which reports a zero ReplicaReport.
+func (r *Report) hasLog() bool { return r.Replica != nil && *r.Replica != protocol.ReplicaReport{} }

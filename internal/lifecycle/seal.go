@@ -58,7 +58,7 @@ func (p *pass) findSealReason() string {
 		if p.isLost(server, min(p.RepairDelay, maxReplicaDelay)) {
 			return fmt.Sprintf("replica server %s is down", server)
 		}
-		hasMissingLog = hasMissingLog || log == nil && p.GetServer(server).IsLive
+		hasMissingLog = hasMissingLog || !p.getReport(server).hasLog() && p.GetServer(server).IsLive
 	}
 	if p.hasLasted(hasMissingLog, &p.missingLogTime, maxReplicaDelay) {
 		return "a replica has lost its log"
@@ -74,6 +74,10 @@ func (p *pass) encodeFrozenLogs() bool {
 	if len(logs) == 0 {
 		p.waitFor("no replica is live")
 		return false
+	}
+	// An encode needs all of its sources. One caught-up log is enough, so a faulty one cannot block it.
+	if only := logs[p.failures.count%len(logs)]; p.failures.count >= len(logs) && p.getReport(only.Server).Replica.IsCaughtUp {
+		logs = []Holder{only}
 	}
 	if p.requireFreeze() {
 		p.proposeEncode(logs, PriorityRedundancy, "the volume is frozen")
@@ -113,6 +117,7 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 	p.proposeJob(Job{
 		Kind: protocol.JobEncode, Executor: p.chooseExecutor(logs, targets), Sources: logs, Targets: targets,
 		Generation: clustermap.Generation(p.Random.Uint64N(math.MaxUint64) + 1), Priority: priority, Reason: reason,
+		logVersions: p.listLogVersions(logs),
 	})
 }
 
@@ -168,6 +173,6 @@ func (p *pass) commitGeneration() bool {
 	}
 	p.describeChange(string(kind), fmt.Sprintf("encoded generation %s on %d members", job.Generation, shardCount), job.Reason)
 	p.encodeJob, p.prepared, p.failures = nil, nil, failureHistory{}
-	p.logs = logProgress{generation: job.Generation, encoded: job.Sources}
+	p.logs = logProgress{generation: job.Generation, encoded: job.logVersions}
 	return true
 }

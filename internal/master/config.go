@@ -1,7 +1,6 @@
 package master
 
 import (
-	"cmp"
 	"log/slog"
 	"time"
 
@@ -9,7 +8,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
-// The defaults of the Config fields of the same names.
+// The recommended values of the Config fields of the same names.
 const (
 	DefaultVolumeSize       = 30_000_000_000
 	DefaultRepairDelay      = 5 * time.Minute
@@ -18,7 +17,7 @@ const (
 	DefaultScrubInterval    = 14 * 24 * time.Hour
 )
 
-// Config configures a master. A zero number selects the default.
+// Config configures a master.
 type Config struct {
 	Directory string
 	Listen    string
@@ -38,22 +37,19 @@ type Config struct {
 	Logger           *slog.Logger
 }
 
-func (c *Config) applyDefaults() error {
-	c.VolumeSize = cmp.Or(c.VolumeSize, DefaultVolumeSize)
-	c.RepairDelay = cmp.Or(c.RepairDelay, DefaultRepairDelay)
-	c.GarbageThreshold = cmp.Or(c.GarbageThreshold, DefaultGarbageThreshold)
-	c.MaxGarbageAge = cmp.Or(c.MaxGarbageAge, DefaultMaxGarbageAge)
-	c.ScrubInterval = cmp.Or(c.ScrubInterval, DefaultScrubInterval)
-	c.Logger = cmp.Or(c.Logger, slog.Default())
+func (c *Config) validate() error {
 	isThresholdValid := c.GarbageThreshold > 0 && c.GarbageThreshold <= 1
 	switch {
-	case c.VolumeSize < 0:
+	case c.VolumeSize <= 0:
 		return errcode.InvalidArgument.Errorf("volume size is %d, expected a positive number of bytes", c.VolumeSize)
 	case !isThresholdValid:
 		return errcode.InvalidArgument.Errorf("garbage threshold is %v, expected more than 0 and at most 1", c.GarbageThreshold)
-	case min(c.RepairDelay, c.MaxGarbageAge, c.ScrubInterval) < 0:
-		return errcode.InvalidArgument.Errorf("repair delay is %s, maximum garbage age %s and scrub interval %s, expected positive durations",
-			c.RepairDelay, c.MaxGarbageAge, c.ScrubInterval)
+	case c.RepairDelay < 0:
+		return errcode.InvalidArgument.Errorf("repair delay is %s, expected 0 or more", c.RepairDelay)
+	case c.MaxGarbageAge <= 0:
+		return errcode.InvalidArgument.Errorf("maximum garbage age is %s, expected a positive duration", c.MaxGarbageAge)
+	case c.ScrubInterval <= 0:
+		return errcode.InvalidArgument.Errorf("scrub interval is %s, expected a positive duration", c.ScrubInterval)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/dashboard"
@@ -13,7 +14,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/scheduler"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
+
+// watchDelayPerWatcher makes a reply to WatchMap cover several commits. It caps a master at 2,000
+// replies per second, and adds 10 ms with 20 watchers.
+const watchDelayPerWatcher = 500 * time.Microsecond
 
 // registerMethods registers the RPC handlers. Long polls return when processCtx ends.
 func (m *master) registerMethods(processCtx context.Context) {
@@ -82,7 +88,10 @@ func (m *master) watchMap(ctx context.Context, cursor clustermap.Cursor) (*clust
 	}
 	ctx, cancel := context.WithTimeout(ctx, protocol.WatchMapTimeout)
 	defer cancel()
+	watcherCount := m.watcherCount.Add(1)
+	defer m.watcherCount.Add(-1)
 	m.state.Map.WaitForChange(ctx, cursor)
+	wait.Sleep(ctx, time.Duration(watcherCount)*watchDelayPerWatcher)
 	return m.state.Map.GetDelta(cursor), nil
 }
 

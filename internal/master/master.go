@@ -34,11 +34,13 @@ type master struct {
 	// scheduler is nil unless this master is the leader.
 	scheduler atomic.Pointer[scheduler.Scheduler]
 	metrics   *metrics
+	// watcherCount is the number of pending WatchMap calls.
+	watcherCount atomic.Int64
 }
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	if err := config.applyDefaults(); err != nil {
+	if err := config.validate(); err != nil {
 		return err
 	}
 	listener, err := transport.Listen(config.Listen, config.Security)

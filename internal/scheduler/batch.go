@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -111,5 +112,26 @@ func (s *Scheduler) publishCommit(command *masterstate.Command) {
 	s.committed = make(chan struct{})
 	for _, record := range command.Volumes {
 		s.markDirty(s.getVolume(record.Volume))
+	}
+}
+
+// waitForCommit returns when isDone holds, or after protocol.JobPollTimeout.
+func (s *Scheduler) waitForCommit(ctx context.Context, isDone func() bool) error {
+	ctx, cancel := context.WithTimeout(ctx, protocol.JobPollTimeout)
+	defer cancel()
+	for {
+		s.mutex.Lock()
+		committed := s.committed
+		s.mutex.Unlock()
+		if isDone() {
+			return nil
+		}
+		select {
+		case <-committed:
+		case <-ctx.Done():
+			return nil
+		case <-s.stopped:
+			return errStopped
+		}
 	}
 }

@@ -3,12 +3,16 @@ package scheduler
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
+
+// jobStallTimeout ends a job that makes no progress on a live server, as on a hung disk.
+const jobStallTimeout = 5 * time.Minute
 
 var errJobCanceled = errors.New("canceled because a server is down")
 
@@ -72,7 +76,7 @@ func (s *Scheduler) pollJob(ctx context.Context, running *task) (*protocol.JobSt
 		ID:    clustermap.NewRandomID[uint64](), Kind: job.Kind, Generation: job.Generation,
 		Sources: s.resolveHolders(job.Sources), Targets: s.resolveHolders(job.Targets),
 	}
-	for {
+	for progressTime := time.Now(); time.Since(progressTime) < jobStallTimeout; {
 		pollCtx, cancel := context.WithTimeout(ctx, protocol.JobExpiry)
 		status, err := s.config.Servers.RunJob(pollCtx, s.getPeer(job.Executor), request)
 		cancel()
@@ -80,9 +84,13 @@ func (s *Scheduler) pollJob(ctx context.Context, running *task) (*protocol.JobSt
 			return status, err
 		}
 		s.mutex.Lock()
+		if status.DoneBytes != running.status.DoneBytes {
+			progressTime = time.Now()
+		}
 		running.status.DoneBytes, running.status.TotalBytes = status.DoneBytes, status.TotalBytes
 		s.mutex.Unlock()
 	}
+	return nil, fmt.Errorf("no progress for %s", jobStallTimeout)
 }
 
 func (s *Scheduler) resolveHolders(holders []lifecycle.Holder) []protocol.ShardHolder {

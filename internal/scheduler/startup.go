@@ -32,62 +32,6 @@ type startup struct {
 	isSettled      bool
 }
 
-// HandleHeartbeat implements protocol.Heartbeat, except for HeartbeatResponse.Masters.
-func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
-	if request.Server.ID == 0 || request.Server.Address == "" {
-		return nil, errcode.InvalidArgument.Errorf("heartbeat has server ID %s and address %q, expected both", request.Server.ID, request.Server.Address)
-	}
-	if s.state.Cluster() == 0 {
-		s.recordClusterVote(request)
-		if err := s.waitForCommit(ctx, func() bool { return s.state.Cluster() != 0 }); err != nil {
-			return nil, err
-		}
-	}
-	cluster := s.state.Cluster()
-	if cluster == 0 {
-		return &protocol.HeartbeatResponse{NeedsInventory: true}, nil
-	}
-	if request.Cluster != 0 && request.Cluster != cluster {
-		return nil, errcode.Conflict.Errorf("server %s belongs to cluster %s, and these masters to cluster %s", request.Server.ID, request.Cluster, cluster)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.observeIncarnation(request.Incarnation)
-	server := s.registry.GetServer(request.Server.ID)
-	if server == nil || !server.IsLive || server.Entry != request.Server {
-		s.wake.Notify()
-	}
-	needsInventory := s.registry.ApplyHeartbeat(request, time.Now())
-	for id, count := range request.Traffic.ReconstructionCounts {
-		if entry := s.volumes[id]; entry != nil && entry.status.Health != protocol.Healthy {
-			entry.reconstructionCount += count
-			s.jobs.updatePriority(entry.task)
-		}
-	}
-	return &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: needsInventory}, nil
-}
-
-// waitForCommit returns when isDone holds, or after protocol.JobPollTimeout.
-func (s *Scheduler) waitForCommit(ctx context.Context, isDone func() bool) error {
-	ctx, cancel := context.WithTimeout(ctx, protocol.JobPollTimeout)
-	defer cancel()
-	for {
-		s.mutex.Lock()
-		committed := s.committed
-		s.mutex.Unlock()
-		if isDone() {
-			return nil
-		}
-		select {
-		case <-committed:
-		case <-ctx.Done():
-			return nil
-		case <-s.stopped:
-			return errStopped
-		}
-	}
-}
-
 func (s *Scheduler) observeIncarnation(incarnation uint64) {
 	if incarnation > s.startup.serverIncarnation {
 		s.startup.serverIncarnation = incarnation

@@ -1,0 +1,106 @@
+package master
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+func newTestConfig(t *testing.T) Config {
+	// Outgoing connections use 127.0.0.1, so none of them takes the port during a restart.
+	listener, err := net.Listen("tcp", "127.0.0.2:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	return Config{
+		Directory: t.TempDir(), Listen: listener.Addr().String(), Logger: slog.New(slog.DiscardHandler),
+		VolumeSize: DefaultVolumeSize, GarbageThreshold: DefaultGarbageThreshold, MaxGarbageAge: DefaultMaxGarbageAge, ScrubInterval: DefaultScrubInterval,
+	}
+}
+
+func startMaster(t *testing.T, config Config) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var process sync.WaitGroup
+	process.Go(func() { assert.NoError(t, Run(ctx, config)) })
+	stop = func() {
+		cancel()
+		process.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestRegistrationSurvivesARestart(t *testing.T) {
+	config := newTestConfig(t)
+	address := config.Listen
+	client := transport.NewClient(transport.ClientConfig{})
+	defer client.Close()
+	masters := leaderclient.New(client, []string{address})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+
+	stop := startMaster(t, config)
+	heartbeat := &protocol.HeartbeatRequest{Server: clustermap.Server{ID: 1, Address: address}, BootID: 1}
+	registerServer := func() {
+		for needsInventory := true; needsInventory; {
+			heartbeat.Sequence++
+			response, err := leaderclient.Call(ctx, masters, protocol.Heartbeat, heartbeat)
+			require.NoError(t, err)
+			heartbeat.Cluster, needsInventory = response.Cluster, response.NeedsInventory
+		}
+	}
+	registerServer()
+	for delta := (&clustermap.Delta{}); len(delta.Servers) == 0; {
+		var err error
+		delta, err = leaderclient.Call(ctx, masters, protocol.WatchMap, &delta.Cursor)
+		require.NoError(t, err)
+	}
+	stop()
+
+	startMaster(t, config)
+	snapshot, err := leaderclient.Call(ctx, masters, protocol.WatchMap, &clustermap.Cursor{})
+	require.NoError(t, err)
+	assert.Equal(t, []clustermap.Server{heartbeat.Server}, snapshot.Servers)
+	registerServer()
+	status, err := leaderclient.Call(ctx, masters, protocol.GetStatus, &protocol.StatusRequest{})
+	require.NoError(t, err)
+	assert.Equal(t, address, status.Leader)
+	assert.Contains(t, status.PoolFailure, "needs 14 servers")
+
+	_, err = leaderclient.Call(ctx, masters, protocol.Lookup, &protocol.LookupRequest{})
+	require.NoError(t, err)
+	response, err := http.Get("http://" + address + "/metrics")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	assert.Contains(t, string(body), "\nbellstore_master_lookups_total 1\n")
+	assert.Contains(t, string(body), "\nbellstore_master_volumes_accepting_uploads 0\n")
+}
+
+func TestInvalidConfigIsRefused(t *testing.T) {
+	for expected, edit := range map[string]func(*Config){
+		"volume size":       func(config *Config) { config.VolumeSize = 0 },
+		"garbage threshold": func(config *Config) { config.GarbageThreshold = 30 },
+		"scrub interval":    func(config *Config) { config.ScrubInterval = 0 },
+	} {
+		config := newTestConfig(t)
+		edit(&config)
+		err := Run(t.Context(), config)
+		require.ErrorIs(t, err, errcode.InvalidArgument)
+		require.ErrorContains(t, err, expected)
+	}
+}
