@@ -66,8 +66,12 @@ type peerLog struct {
 	bootID clustermap.BootID
 }
 
+func (s *Store) newRecovery(r *replica) *recovery {
+	return &recovery{Store: s, replica: r, copiedBootIDs: map[clustermap.ServerID]clustermap.BootID{}}
+}
+
 func (s *Store) recoverReplica(ctx context.Context, r *replica) {
-	state := recovery{Store: s, replica: r, copiedBootIDs: map[clustermap.ServerID]clustermap.BootID{}}
+	state := s.newRecovery(r)
 	warnings := rate.Sometimes{Interval: time.Minute}
 	for delay := minRetryDelay; s.isOpen(r); delay = min(2*delay, maxRetryDelay) {
 		err := state.mergePeers(ctx)
@@ -147,23 +151,23 @@ func (c *recovery) copySurvivors(ctx context.Context, sources []peerLog, request
 	return nil
 }
 
-// mergeLogs succeeds if the log then holds every needle of sources. A needle that is corrupt in one
+// mergeLogs succeeds if the log then holds every needle of sources. A needle that is unreadable in one
 // source may come from another.
 func (c *recovery) mergeLogs(ctx context.Context, sources []peerLog, request *protocol.ListNeedlesRequest) (hasCaughtUpSource bool, err error) {
-	var skipped []protocol.NeedleSummary
+	var missing []protocol.NeedleSummary
+	var copyErr error
 	for _, source := range sources {
 		listing, err := c.listPeer(ctx, source, request)
-		if err == nil {
-			err = c.copyNeedles(ctx, source.peer, c.selectMissing(listing.Needles))
-		}
 		if err != nil {
 			return false, fmt.Errorf("replica %s: %w", source.peer.ID, err)
 		}
 		hasCaughtUpSource = hasCaughtUpSource || listing.IsCaughtUp
-		skipped = append(skipped, c.selectMissing(listing.Needles)...)
+		needles := c.selectMissing(listing.Needles)
+		copyErr = errors.Join(copyErr, c.copyNeedles(ctx, source.peer, needles))
+		missing = append(missing, needles...)
 	}
-	if missing := c.selectMissing(skipped); len(missing) > 0 {
-		return false, errcode.Corrupt.Errorf("no peer has an intact copy of needle %s", missing[0].ID.Redacted())
+	if missing = c.selectMissing(missing); len(missing) > 0 {
+		return false, cmp.Or(copyErr, errcode.Corrupt.Errorf("no peer has an intact copy of needle %s", missing[0].ID.Redacted()))
 	}
 	return hasCaughtUpSource, nil
 }

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"maps"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
+)
+
+func (c *testCluster) getLogFile(index int) logFile {
+	return c.getServer(index).getReplica(testVolume).file
+}
+
+func (c *testCluster) requireNoFile(index int, path string) {
+	_, err := c.snapshotDisk(index).Open(path)
+	require.ErrorIs(c.t, err, os.ErrNotExist)
+}
+
+func (c *testCluster) corruptNeedle(index int, id photoid.ID) {
+	section, err := c.getServer(index).Find(id)
+	require.NoError(c.t, err)
+	_, err = section.File.WriteAt([]byte{0xff}, section.Offset+section.Length-1)
+	require.NoError(c.t, err)
+}
+
+// destroyLog stops a server, makes its log unreadable, and returns the path.
+func (c *testCluster) destroyLog(index int) string {
+	path := c.getLogFile(index).path
+	c.getServer(index).stop()
+	require.NoError(c.t, vfs.ReplaceFile(c.getServer(index).disk, path, []byte("damaged")))
+	return path
+}
+
+func TestUnreadableLogIsRemovedAfterCatchUp(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	photos := c.uploadPhotos(5)
+	path := c.destroyLog(1)
+	c.startServer(1, c.snapshotDisk(1))
+	c.waitUntilCaughtUp()
+	c.requirePhotos(photos, 1)
+	c.requireNoFile(1, path)
+}
+
+func TestUnreadableLogsAreKeptIfNoReplicaIsIntact(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	paths := []string{c.destroyLog(0), c.destroyLog(1), c.destroyLog(2)}
+	for index := range paths {
+		c.startServer(index, c.snapshotDisk(index))
+	}
+	for index, path := range paths {
+		require.ErrorIs(t, c.newRecovery(index).mergePeers(t.Context()), errcode.Unavailable)
+		contents, err := vfs.ReadFile(c.getServer(index).disk, path)
+		require.NoError(t, err)
+		require.Equal(t, "damaged", string(contents))
+	}
+}
+
+func TestLogThatCannotBeCreatedRequestsSeal(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	c.uploadPhotos(1)
+	disk := c.snapshotDisk(1)
+	require.NoError(t, disk.Remove(c.getLogFile(1).path))
+	disk.SetCapacity(0)
+	c.restartServer(1, disk)
+	listing, err := c.listNeedles(1)
+	require.NoError(t, err)
+	require.Empty(t, listing.Needles)
+	require.False(t, listing.IsCaughtUp)
+	require.True(t, c.getReport(1).NeedsSeal)
+}
+
+func TestFailedDirectoryIsReplacedAndReturns(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	c.restartServer(1, c.snapshotDisk(1), "/data", "/spare")
+	c.waitUntilCaughtUp()
+	photos := c.uploadPhotos(5)
+	server, lost := c.getServer(1), c.getServer(1).getReplica(testVolume)
+	server.disk.SetHook(func(_ memfs.Operation, path string) error {
+		if strings.HasPrefix(path, "/data") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	lost.file.reportError(syscall.EIO)
+	c.waitUntil(func() bool { return !server.isOpen(lost) })
+	c.waitUntilCaughtUp()
+	c.requirePhotos(photos, 1)
+	require.NotEqual(t, lost.bootID, server.getReplica(testVolume).bootID)
+	maps.Copy(photos, c.uploadPhotos(5))
+
+	c.getServer(0).stop()
+	c.getServer(2).stop()
+	c.restartServer(1, c.snapshotDisk(1), "/data", "/spare")
+	c.requirePhotos(photos, 1)
+	c.requireNoFile(1, lost.file.path)
+}
+
+func TestDroppedLogIsNotRecreated(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	c.uploadPhotos(1)
+	server, path, writable := c.getServer(0), c.getLogFile(0).path, c.placement
+	require.ErrorIs(t, server.Drop(testVolume), errcode.Conflict)
+	c.issueEpoch(clustermap.Sealed, nil)
+	c.publishPlacement()
+	listing, err := c.listNeedles(0)
+	require.NoError(t, err)
+	require.Len(t, listing.Needles, 1)
+	for range 2 {
+		require.NoError(t, server.Drop(testVolume))
+	}
+	c.requireNoFile(0, path)
+
+	c.placement = writable
+	_, err = c.listNeedles(0)
+	require.ErrorIs(t, err, errcode.Moved)
+	_, err = server.Find(listing.Needles[0].ID)
+	require.ErrorIs(t, err, errcode.Moved)
+	require.Nil(t, c.getReport(0))
+	require.Empty(t, server.ListVolumes())
+}
+
+func TestCorruptNeedleIsHealedAfterTheFreeze(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	photos := c.uploadPhotos(3)
+	c.issueEpoch(clustermap.Sealing, c.placement.Replicas)
+	c.publishPlacement()
+	for id := range photos {
+		c.corruptNeedle(0, id)
+		c.corruptNeedle(1, id)
+		c.getServer(0).VerifyNeedle(id)
+	}
+	for _, expected := range []int{1, 0} {
+		corruptFileCount, err := c.getServer(1).Scrub(t.Context(), testVolume)
+		require.NoError(t, err)
+		require.Equal(t, expected, corruptFileCount)
+	}
+	c.restartServer(0, c.snapshotDisk(0))
+	c.requirePhotos(photos, 0, 1)
+}
+
+func TestMergeTakesEachNeedleFromAnIntactPeer(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	oldDisk := c.snapshotDisk(2)
+	photos := c.uploadPhotos(6)
+	for id := range photos {
+		c.corruptNeedle(int(id.Key.Sequence()%2), id)
+	}
+	c.restartServer(2, oldDisk)
+	c.waitUntilCaughtUp()
+	c.requirePhotos(photos, 2)
+}
