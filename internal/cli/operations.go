@@ -108,9 +108,11 @@ func attachOperation(command *cobra.Command, output *printer, parse operationPar
 		})
 		if err == nil && *shouldWait && !status.IsDone {
 			progress := output.startProgress(command.Name())
-			status, err = operation.Wait(command.Context(), leader, request, func(status *protocol.OperationStatus) {
+			showProgress := func(status *protocol.OperationStatus) {
 				progress.setProgress(int64(status.DoneCount), int64(status.TotalCount))
-			})
+			}
+			showProgress(status)
+			status, err = operation.Wait(command.Context(), leader, request, showProgress)
 			progress.removeBar()
 		}
 		if err != nil {

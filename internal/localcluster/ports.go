@@ -3,6 +3,7 @@ package localcluster
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"strconv"
@@ -26,9 +27,7 @@ type portAllocator struct {
 	mutex        sync.Mutex
 	nextPort     int
 	blockEndPort int
-	// reservations holds one abstract Unix socket per reserved block. Such a name is exclusive within
-	// the network namespace, and the kernel releases it when this process ends.
-	reservations []net.Listener
+	reservations []io.Closer
 }
 
 func newPortAllocator(basePort int) *portAllocator {
@@ -40,13 +39,16 @@ func (a *portAllocator) allocateAddress() (string, error) {
 	defer a.mutex.Unlock()
 	for {
 		if a.isAutomatic && a.nextPort == a.blockEndPort {
-			if err := a.reserveBlock(); err != nil {
+			firstPort, reservation, err := ReservePortBlock()
+			if err != nil {
 				return "", err
 			}
+			a.reservations = append(a.reservations, reservation)
+			a.nextPort, a.blockEndPort = firstPort, firstPort+portBlockSize
 		}
 		port := a.nextPort
 		a.nextPort++
-		err := checkPortIsFree(port)
+		err := CheckPortIsFree(port)
 		if err == nil {
 			return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)), nil
 		}
@@ -56,9 +58,9 @@ func (a *portAllocator) allocateAddress() (string, error) {
 	}
 }
 
-// checkPortIsFree binds without listening. A concurrently forked child holds a copy of the socket until
-// its exec, and only a listening copy would block the node's own bind.
-func checkPortIsFree(port int) error {
+// CheckPortIsFree fails if a loopback port is in use. It binds without listening: a concurrently forked
+// child holds a copy of the socket until its exec, and a listening copy would block the next bind.
+func CheckPortIsFree(port int) error {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err
@@ -70,16 +72,16 @@ func checkPortIsFree(port int) error {
 	return unix.Bind(socket, &unix.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
 }
 
-func (a *portAllocator) reserveBlock() error {
+// ReservePortBlock reserves 32 consecutive ports against every other caller on this machine. The
+// reservation is an abstract Unix socket, which the kernel releases when this process ends.
+func ReservePortBlock() (firstPort int, reservation io.Closer, err error) {
 	for _, blockIndex := range rand.Perm((firstEphemeralPort - firstAutomaticPort) / portBlockSize) {
-		firstPort := firstAutomaticPort + blockIndex*portBlockSize
+		firstPort = firstAutomaticPort + blockIndex*portBlockSize
 		if reservation, err := net.Listen("unix", fmt.Sprintf("@bellstore-ports-%d", firstPort)); err == nil {
-			a.reservations = append(a.reservations, reservation)
-			a.nextPort, a.blockEndPort = firstPort, firstPort+portBlockSize
-			return nil
+			return firstPort, reservation, nil
 		}
 	}
-	return fmt.Errorf("all ports from %d to %d are reserved", firstAutomaticPort, firstEphemeralPort-1)
+	return 0, nil, fmt.Errorf("all ports from %d to %d are reserved", firstAutomaticPort, firstEphemeralPort-1)
 }
 
 func (a *portAllocator) releasePorts() (err error) {

@@ -1,0 +1,91 @@
+# Alert rules for one cluster. Scrape /metrics on every master and server. Only the leading master
+# exports the state of the cluster, so max() selects its value whichever master leads.
+groups:
+  - name: bellstore
+    rules:
+      - alert: BellstoreVolumesUnreadable
+        expr: max(bellstore_master_unreadable_volumes) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes are unreadable."
+          description: "Restart the servers that 'bellstore status' lists as down. Do not erase their disks."
+
+      - alert: BellstoreNoRedundancy
+        expr: max(bellstore_master_failure_tolerance) == 0 and max(bellstore_master_degraded_volumes) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more server failure can make a volume unreadable."
+          description: "Stop all maintenance until repair has restored redundancy."
+
+      - alert: BellstoreNoLeader
+        expr: absent(bellstore_master_is_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No master is the leader."
+          description: "Reads and deletes continue. Repair and new volumes need a majority of the masters."
+
+      - alert: BellstoreUploadsRefused
+        expr: max(bellstore_master_volumes_accepting_uploads) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No volume accepts uploads."
+          description: "The Uploads line of 'bellstore status' gives the reason."
+
+      - alert: BellstoreRepairIncomplete
+        expr: max(bellstore_master_degraded_volumes) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} volumes are degraded, and redundancy has been reduced for 2 hours."
+          description: "'bellstore status' lists what each volume is waiting for."
+
+      - alert: BellstoreServersDown
+        expr: max(bellstore_master_servers{state="down"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers are down."
+          description: "Their shards are rebuilt automatically. Restart or drain them."
+
+      - alert: BellstoreDiskFailed
+        expr: max(bellstore_master_failed_directories) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} data directories are out of service."
+          description: "The dashboard shows each directory's error. Replace the disk."
+
+      - alert: BellstoreLowSpace
+        expr: max(bellstore_master_free_bytes / bellstore_master_capacity_bytes) < 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the capacity is free."
+          description: "Sealing, repair and compaction need free space. Add servers."
+
+      - alert: BellstoreLeaseFailures
+        expr: rate(bellstore_lease_failures_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses reads because it cannot reach enough peers."
+          description: "Check the network between the servers."
+
+      - alert: BellstoreJournalWriteErrors
+        expr: increase(bellstore_journal_write_errors_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its deletion journals."
+          description: "Check its disks for errors and free space."
+
+      - alert: BellstoreSlowReads
+        expr: histogram_quantile(0.99, sum by (le) (rate(bellstore_read_duration_seconds_bucket[5m]))) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The read p99 is {{ $value | humanizeDuration }}."
+          description: "Look for a slow disk, or a high reconstruction rate."
