@@ -68,6 +68,8 @@ func (e *execution) installShards(ctx context.Context, out *output) (err error) 
 	if len(e.job.Targets) == 0 {
 		return errcode.InvalidArgument.Errorf("job %d has no targets", e.job.ID)
 	}
+	e.doneBytes.Store(0)
+	e.totalBytes.Store(0)
 	var transfers []*shardstore.Transfer
 	for _, target := range e.job.Targets {
 		transfers = append(transfers, e.shards.NewTransfer(target.Server.ID, out.manifest.GetHeader(target.ShardIndex)))
