@@ -3,10 +3,8 @@ package bench
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/bench/traffic"
@@ -68,32 +66,26 @@ func (c *Config) hasPhase(phase string) bool { return slices.Contains(c.Phases, 
 func (c *Config) isCoordinator() bool { return c.Partition.Index == 0 }
 
 func (c *Config) validate() error {
+	p := &workload.ProblemList{}
 	for _, phase := range c.Phases {
-		if !slices.Contains(AllPhases, phase) {
-			return fmt.Errorf("--phases has %q, expected any of %s", phase, strings.Join(AllPhases, ", "))
-		}
+		p.CheckChoice("an element of --phases", phase, AllPhases...)
+	}
+	p.CheckCondition(len(c.Phases) > 0, "--phases is empty")
+	workload.CheckRange(p, "--concurrency", c.Concurrency, 1, workload.MaxConcurrency)
+	workload.CheckRange(p, "--driver-count", c.Partition.Count, 1, c.Workload.Dataset.PhotoCount)
+	workload.CheckRange(p, "--driver-index", c.Partition.Index, 0, c.Partition.Count-1)
+	if !c.isRemote() {
+		p.CheckCondition(c.Binary != "", "give --bellstore to start a cluster, or --endpoints to use an existing one")
+		p.CheckCondition(c.Partition.Count == 1 && c.hasPhase(PhaseLoad), "a new cluster needs the load phase and a single driver")
+		return errors.Join(*p...)
 	}
 	needsProcesses := slices.ContainsFunc(c.Workload.Faults, func(fault workload.Fault) bool { return fault.Action != workload.MoveShards })
-	isComplete := !slices.ContainsFunc(AllPhases, func(phase string) bool { return phase != PhaseSeal && !c.hasPhase(phase) })
-	switch {
-	case len(c.Phases) == 0:
-		return errors.New("--phases is empty")
-	case c.Concurrency < 1 || c.Concurrency > workload.MaxConcurrency:
-		return fmt.Errorf("--concurrency is %d, expected 1 to %d", c.Concurrency, workload.MaxConcurrency)
-	case c.Partition.Index < 0 || c.Partition.Index >= c.Partition.Count:
-		return fmt.Errorf("--driver-index is %d, expected at least 0 and less than --driver-count %d", c.Partition.Index, c.Partition.Count)
-	case !c.isRemote() && c.Binary == "":
-		return errors.New("give --bellstore to start a cluster, or --endpoints to use an existing one")
-	case !c.isRemote() && (c.Partition.Count > 1 || !c.hasPhase(PhaseLoad)):
-		return errors.New("a new cluster needs the load phase and a single driver; give --endpoints to use an existing one")
-	case !c.isRemote():
-		return nil
-	case needsProcesses && c.hasPhase(PhaseTraffic):
-		return errors.New("with --endpoints, move_pieces is the only possible fault; apply the others externally and give their log to 'bellbench check'")
-	case c.Partition.Count > 1 && c.Workload.Traffic.LoadFraction > 0:
-		return errors.New("several drivers cannot measure the healthy peak together; set traffic.rate_per_s or traffic.closed_loop_concurrency")
-	case c.DatasetPath == "" && !isComplete && !slices.Equal(c.Phases, []string{PhaseSeal}):
-		return errors.New("--dataset is required to run the load, traffic and audit phases separately")
-	}
-	return nil
+	p.CheckCondition(!needsProcesses || !c.hasPhase(PhaseTraffic),
+		"with --endpoints, move_pieces is the only possible fault; apply the others externally and give their log to 'bellbench check'")
+	p.CheckCondition(c.Partition.Count == 1 || c.Workload.Traffic.LoadFraction == 0,
+		"several drivers cannot measure the healthy peak together; set traffic.rate_per_s or traffic.closed_loop_concurrency")
+	isComplete := c.hasPhase(PhaseLoad) && c.hasPhase(PhaseTraffic) && c.hasPhase(PhaseAudit)
+	p.CheckCondition(c.DatasetPath != "" || isComplete || slices.Equal(c.Phases, []string{PhaseSeal}),
+		"--dataset is required to run the load, traffic and audit phases separately")
+	return errors.Join(*p...)
 }

@@ -36,6 +36,13 @@ func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t-earlier) 
 // Interval includes Start and excludes End.
 type Interval struct{ Start, End Time }
 
+// MeasureInterval returns the interval in which action ran, and its error.
+func MeasureInterval(action func() error) (Interval, error) {
+	start := Now()
+	err := action()
+	return Interval{start, Now()}, err
+}
+
 // Contains reports whether t is in the interval.
 func (i Interval) Contains(t Time) bool { return i.Start <= t && t < i.End }
 

@@ -89,11 +89,11 @@ func (c *Connection) DiscoverNodes(ctx context.Context) error {
 	return nil
 }
 
-// GetStatus returns the leader's view of the cluster, without the lists of volumes and tasks.
+// GetStatus returns the leader's view of the cluster. It lists no volume, and at most one running task.
 func (c *Connection) GetStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	return leaderclient.Call(ctx, c.leader, protocol.GetStatus, &protocol.StatusRequest{})
+	return leaderclient.Call(ctx, c.leader, protocol.GetStatus, &protocol.StatusRequest{MaxTaskCount: 1})
 }
 
 // SealVolumes seals every volume that has photos, and waits until their replicas are dropped.

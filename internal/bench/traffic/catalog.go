@@ -172,3 +172,6 @@ func (c *Catalog) CountPhotosWithin(maxBytes int64, maxCount int) int {
 	}
 	return maxCount
 }
+
+// GetNextIndex returns the index of the next photo that this driver uploads.
+func (c *Catalog) GetNextIndex() int { return int(c.nextIndex) }
