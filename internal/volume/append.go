@@ -75,10 +75,13 @@ func (l *Log) reserveFrame(header needle.Header) (*PendingAppend, error) {
 
 func (p *PendingAppend) writeFrame(content []byte) error {
 	log, header := p.log, p.frame.encode()
+	log.writeMutex.Lock()
 	_, err := log.file.WriteAt(header, p.frame.offset)
 	if err == nil {
 		_, err = log.file.WriteAt(content, p.frame.offset+int64(len(header)))
 	}
+	log.writeMutex.Unlock()
+
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	p.isWritten = err == nil

@@ -22,6 +22,10 @@ type Log struct {
 	identity Identity
 	salt     salt
 
+	// writeMutex queues writes, which overlap a sync but not each other. The kernel serializes the
+	// writes of a file anyway, and its waiters spin on a CPU (journal/uploads.md).
+	writeMutex sync.Mutex
+
 	// mutex guards the fields below, and is never held during I/O.
 	mutex sync.RWMutex
 	// index holds synced needles only. Of several frames with one ID it holds the last.

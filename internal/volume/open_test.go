@@ -2,7 +2,9 @@ package volume
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -193,4 +195,25 @@ func FuzzOpen(f *testing.F) {
 		uploadPhotos(t, log, []byte("appended"))
 		require.Equal(t, log.ListNeedles(), openLog(t, fs.Crash()).ListNeedles())
 	})
+}
+
+// BenchmarkOpen opens a sparse 30 GB log of 100,000 needles, whose frame headers are in the page cache.
+func BenchmarkOpen(b *testing.B) {
+	const needleCount = 100_000
+	path := filepath.Join(b.TempDir(), testPath)
+	log, err := createWithHeader(vfs.OS, path, testHeader)
+	require.NoError(b, err)
+	frame := frameHeader{offset: firstFrameOffset, salt: log.salt, needle: buildHeader(make([]byte, 300_000))}
+	for ; frame.needle.ID.Key < needleCount; frame.needle.ID.Key++ {
+		_, err := log.file.WriteAt(frame.encode(), frame.offset)
+		require.NoError(b, err)
+		frame.offset, frame.syncedOffset = frame.endOffset(), frame.endOffset()
+	}
+	require.NoError(b, errors.Join(log.file.Truncate(frame.offset), log.file.Sync(), log.Close()))
+	for b.Loop() {
+		log, err := Open(vfs.OS, path, testHeader.Identity)
+		require.NoError(b, err)
+		require.Equal(b, needleCount, log.GetStatus(noSizeLimit).NeedleCount)
+		require.NoError(b, log.Close())
+	}
 }
