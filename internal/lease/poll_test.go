@@ -137,3 +137,15 @@ func TestCatchUpNeedsSixIntactSlots(t *testing.T) {
 	require.Equal(t, 1, c.servers[0].countTombstones())
 	require.Equal(t, []clustermap.VolumeID{testVolume}, c.servers[0].TakeActions().MarkIntact)
 }
+
+func TestDeltaOfAnOlderEpochIsNoGrant(t *testing.T) {
+	c := newCluster(t)
+	server, oldEpoch := c.servers[0], c.placement.Epoch
+	storeTombstones(c.servers[1:14], 0, 1)
+	server.StartRead(testVolume, 0, c.now)
+	oldEpochReplies := c.sendPolls(server)
+	c.replaceLastMember()
+	deliverResults(oldEpochReplies)
+	require.Equal(t, 1, server.countTombstones())
+	require.Equal(t, oldEpoch, server.GetStatus(testVolume).LeaseEpoch)
+}

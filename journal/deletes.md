@@ -1,0 +1,83 @@
+# Deletes and read leases
+
+## Problem
+
+A delete that one server journals can be missed by a read through other servers. Asking a quorum on every read
+fixes that at the cost of 13 RPCs. With both paths built, a check that waits for a sync took 0.76 to 1.29 ms and
+about 460 allocations, and a check under a warm lease took 80 to 106 ns and none. Leases are the default, and the
+sync serves requests that carry no sender time.
+
+All figures are from a shared 32-core AMD EPYC virtual machine, with every member in one process.
+
+## Finding the tombstones that a peer lacks
+
+Only the last option was built. The others were rejected on arithmetic, for 1,400 volumes of 10,000 tombstones.
+
+| Option | Weakness |
+| --- | --- |
+| A cursor per peer, reset by a restart | A restart transfers every set from 13 peers: 2.9 GB, although nothing changed. |
+| One digest per volume, and the whole set on a mismatch | One delete in flight costs 160 KB per peer. |
+| Digests of 64 hash buckets | 512 bytes per query. A bucket has no size bound, so paging still needs state. |
+| Prefix digests plus a cursor | Falls back to the whole set, once per peer, if the logs diverge more than 256 entries from the sender's end. |
+
+Members store deletes in nearly the same order, and the digest is a sum of hashes. Two logs therefore have equal
+digests at almost every length, and the digest of a prefix is a few subtractions away. A query carries six of
+them. In `TestDeletesInFlightCostSmallDeltasAndDelayNoGrant`, 14 members that each have a different extra
+tombstone cost one poller 13 tombstones in all. The cursor guarantees progress through a paged transfer when the
+sender has entries that the peer lacks, because no longer prefix matches then.
+
+The first sketch sent queries only after a digest mismatch. Under a steady delete load, that would double the round
+trips of a waiting read and describe every shared volume for each. A poll now carries the queries that are urgent,
+and a mismatch leads to the others once per interval.
+
+## Cost of polling
+
+Wrong guess: that recomputing each shared volume's lease on each grant would take about 12 µs per poll. A profile
+with 60 shared volumes put 18% of all CPU time there, as much as all system calls together.
+
+Now a reply with equal digests stores one grant on the peer, the digest is maintained incrementally, and the read
+that outlives a lease computes the next one. `BenchmarkBackgroundPolls`, `GOMAXPROCS=2`, both versions side by side,
+in µs of CPU per second and peer:
+
+| | Before | After |
+| --- | --- | --- |
+| Idle | 18.3, 13.9, 13.3 | 11.2, 10.4, 8.3 |
+| Every lease warm | 442, 462, 462 | 269, 251, 260 |
+
+That is still 8% of a core for 300 peers, and about 170 µs per poll where the starting design assumed 23 µs.
+A longer interval than L/3 would cut it in proportion, but leaves less slack for a late reply. It was not tried.
+
+Deletes took 3.7 to 6.0 ms and epoch changes 11 to 14 ms at a load average of 7, and up to 21 ms and 101 ms while
+other work loaded the machine. Alternating runs before and after the change above differed by less than that noise.
+
+## Telling a torn tail from damage
+
+If any invalid byte meant damage, a power loss during a delete could mark all 14 journals, and no catch-up could
+finish. If any invalid tail meant a torn write, a truncated journal would read as a shorter, intact one.
+The file therefore records its synced size. The record is written after the sync and needs none of its own: after
+a power loss it may lag by one append, and damage to that last append then looks like a rollback, which catch-up covers.
+
+## Departures from the starting design
+
+- **Digests and prefixes** replace cursors that reset on a restart, for the reasons above.
+- **CLOCK_MONOTONIC replaces CLOCK_BOOTTIME.** Go reads the latter only through a system call. The two differ across
+  a suspend, which for the protocol is a frozen clock: the sender-time rule covers the holder of a lease, and a
+  coordinator whose clock stops only waits longer.
+- **Damage found at run time keeps the boot ID and the leases.** Memory holds everything that the process has
+  confirmed, so the file is rewritten from it, in another directory if necessary. No delete is confirmed until that
+  succeeds. Damage found at start comes with a new boot ID anyway.
+- **Catch-up needs 6 intact journals** among its 10. An acknowledged tombstone can be absent from 4 slots outside
+  its quorum and from 1 that has just joined.
+- **A dropped journal leaves its placement behind.** Placements spread through polls. Without that file, a server on
+  a very old disk could recruit 9 former members into its old epoch with empty journals, and get a lease from them.
+- **A new journal is intact**, unless the server had other files of the volume at start. Otherwise the 14 members of
+  a new volume could never catch up.
+
+The randomized model of the starting design does not cover these changes. Scripted tests cover each rule. Of 11
+single-line mutations of `internal/lease`, they caught 10; `TestDeltaOfAnOlderEpochIsNoGrant` was added for the other.
+
+## Open
+
+A poll persists its deltas before the next poll of the same peer starts. A data directory that hangs without
+returning an error can therefore cost the server its leases on volumes in other directories. Readers then
+reconstruct through other members.
