@@ -46,6 +46,16 @@ type Status struct {
 	DeletedBytes int64
 }
 
+// GetMemberEpoch returns the epoch under which server self holds slot, or zero if it does not or has not caught up.
+func (s Status) GetMemberEpoch(self clustermap.ServerID, slot int) clustermap.Epoch {
+	if s.IsCaughtUp {
+		if heldSlot, _ := s.Placement.FindSlot(self); heldSlot == slot {
+			return s.Placement.Epoch
+		}
+	}
+	return clustermap.Epoch{}
+}
+
 // NewMember returns a member with no volumes. buildRoute adds addresses to an outgoing placement.
 func NewMember(id clustermap.ServerID, bootID clustermap.BootID, buildRoute func(*clustermap.Placement) *clustermap.Route) *Member {
 	return &Member{

@@ -150,12 +150,7 @@ func (t *Table) IsCaughtUp(volume clustermap.VolumeID) bool { return t.getStatus
 // GetMemberEpoch returns the epoch under which the server holds slot, or zero if it does not or has
 // not caught up. The caller checks IsDeleted afterwards.
 func (t *Table) GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch {
-	if status := t.getStatus(volume); status.IsCaughtUp {
-		if heldSlot, _ := status.Placement.FindSlot(t.node.ID); heldSlot == slot {
-			return status.Placement.Epoch
-		}
-	}
-	return clustermap.Epoch{}
+	return t.getStatus(volume).GetMemberEpoch(t.node.ID, slot)
 }
 
 // IsReady reports whether the catch-up after the start has finished or timed out. It never reverts.

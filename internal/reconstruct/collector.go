@@ -31,8 +31,9 @@ type collector struct {
 	request      Request
 	shouldVerify bool
 
-	sources []*source
-	replies chan rangeReply
+	sources  []*source
+	received []Range
+	replies  chan rangeReply
 	// failure is the most relevant error of a source.
 	failure error
 }
@@ -50,6 +51,7 @@ func newCollector(reconstructor *Reconstructor, request Request, shouldVerify bo
 		request:       request,
 		shouldVerify:  shouldVerify,
 		sources:       reconstructor.rankSources(request),
+		received:      make([]Range, 0, clustermap.DataShardCount),
 		replies:       make(chan rangeReply),
 	}
 }
@@ -62,7 +64,7 @@ func (c *collector) collectRecord(ctx context.Context) (*buffer.Buffer, error) {
 	ticker := time.NewTicker(hedge.PollInterval)
 	defer ticker.Stop()
 	for {
-		ranges, rangeCount := c.selectRanges()
+		ranges, rangeCount := SelectRanges(c.received, c.request.HasLease)
 		if rangeCount >= clustermap.DataShardCount {
 			return c.decodeRecord(&ranges)
 		}
@@ -139,7 +141,8 @@ func (c *collector) recordReply(reply rangeReply) {
 		c.failure = cmp.Or(c.failure, errcode.Corrupt.Errorf("range of shard %d has %d bytes, expected %d", source.shardIndex, len(reply.contents.Bytes), size))
 		reply.contents.Release()
 	default:
-		source.contents, source.epoch = reply.contents, reply.response.MemberEpoch
+		source.contents = reply.contents
+		c.received = append(c.received, Range{source.shardIndex, reply.response.MemberEpoch, reply.contents.Bytes})
 		c.hedges.RecordSuccess(time.Since(source.startTime), size)
 	}
 }
@@ -171,24 +174,6 @@ func (c *collector) probeUnusedSources() {
 			c.config.Prober.StartProbe(source.peer.Address)
 		}
 	}
-}
-
-// selectRanges returns the largest set of received ranges, by shard, that may be decoded together.
-func (c *collector) selectRanges() (selected [clustermap.ShardCount][]byte, selectedCount int) {
-	if c.request.HasLease {
-		return filterRanges(c.sources, func(*source) bool { return true })
-	}
-	var previous clustermap.Epoch
-	for _, member := range c.sources {
-		if member.epoch == (clustermap.Epoch{}) || member.epoch == previous {
-			continue
-		}
-		previous = member.epoch
-		if ranges, count := filterRanges(c.sources, func(other *source) bool { return other.epoch == member.epoch }); count > selectedCount {
-			selected, selectedCount = ranges, count
-		}
-	}
-	return selected, selectedCount
 }
 
 func (c *collector) decodeRecord(ranges *[clustermap.ShardCount][]byte) (*buffer.Buffer, error) {

@@ -30,9 +30,8 @@ type source struct {
 
 	state     sourceState
 	startTime time.Time
-	// contents and epoch are set once the source has returned its range.
+	// contents is set once the source has returned its range.
 	contents *buffer.Buffer
-	epoch    clustermap.Epoch
 }
 
 // rankSources returns the holders in order of preference: the local one, the others by load with ties
@@ -56,15 +55,4 @@ func (r *Reconstructor) rankSources(request Request) []*source {
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(a.cost, b.cost) })
 	return sources
-}
-
-// filterRanges returns the received ranges of the accepted sources, one per shard, and their number.
-func filterRanges(sources []*source, isAccepted func(*source) bool) (ranges [clustermap.ShardCount][]byte, count int) {
-	for _, source := range sources {
-		if source.contents != nil && ranges[source.shardIndex] == nil && isAccepted(source) {
-			ranges[source.shardIndex] = source.contents.Bytes
-			count++
-		}
-	}
-	return ranges, count
 }

@@ -57,7 +57,7 @@ func TestUnreadableLogsAreKeptIfNoReplicaIsIntact(t *testing.T) {
 		c.startServer(index, c.snapshotDisk(index))
 	}
 	for index, path := range paths {
-		require.ErrorIs(t, c.newRecovery(index).mergePeers(t.Context()), errcode.Unavailable)
+		require.ErrorIs(t, c.mergePeers(index), errcode.Unavailable)
 		contents, err := vfs.ReadFile(c.getServer(index).disk, path)
 		require.NoError(t, err)
 		require.Equal(t, "damaged", string(contents))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -14,8 +13,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/replication"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -52,29 +52,11 @@ func (s *Store) Run(ctx context.Context) {
 	}
 }
 
-// recovery is the state of one replica's catch-up.
-type recovery struct {
-	*Store
-	replica *replica
-	// copiedBootIDs holds the last log of each peer that was copied while another peer was down.
-	copiedBootIDs map[clustermap.ServerID]clustermap.BootID
-}
-
-// peerLog names the log of a peer under one boot ID.
-type peerLog struct {
-	peer   transport.Peer
-	bootID clustermap.BootID
-}
-
-func (s *Store) newRecovery(r *replica) *recovery {
-	return &recovery{Store: s, replica: r, copiedBootIDs: map[clustermap.ServerID]clustermap.BootID{}}
-}
-
 func (s *Store) recoverReplica(ctx context.Context, r *replica) {
-	state := s.newRecovery(r)
+	recovery := replication.NewRecovery(s.node.ID, &recoveringLog{s, r})
 	warnings := rate.Sometimes{Interval: time.Minute}
 	for delay := minRetryDelay; s.isOpen(r); delay = min(2*delay, maxRetryDelay) {
-		err := state.mergePeers(ctx)
+		err := recovery.MergePeers(ctx)
 		if err == nil {
 			s.removeUnreadableFiles(r.volume)
 			close(r.caughtUp)
@@ -90,112 +72,46 @@ func (s *Store) recoverReplica(ctx context.Context, r *replica) {
 	}
 }
 
-// mergePeers returns nil if the log holds every acknowledged upload and the journal every freeze mark.
-//
-// Both boot IDs are learned before either listing. Otherwise an upload in flight could reach one peer
-// after its listing, and be lost by the other, in a restart, before its listing.
-func (c *recovery) mergePeers(ctx context.Context) error {
-	id := c.replica.volume
-	placement := c.getListedPlacement(id)
-	if placement == nil || !c.members.IsCaughtUp(id) {
-		return errcode.Unavailable.Errorf("journal has not caught up, or no longer lists the replica")
-	}
-	request := &protocol.ListNeedlesRequest{Route: c.node.Map.BuildRoute(placement)}
-	sources, err := c.probePeers(ctx, request)
-	if err != nil {
-		return errors.Join(err, c.copySurvivors(ctx, sources, request))
-	}
-	hasCaughtUpSource, err := c.mergeLogs(ctx, sources, request)
-	if err != nil {
-		return err
-	}
-	if !hasCaughtUpSource && c.hasUnreadableFiles(id) {
-		return errcode.Unavailable.Errorf("an unreadable log may hold needles that the peers lack")
-	}
-	// Peers that have dropped their logs and journals would have answered as new, empty replicas.
-	// A sync that starts after the listings reveals the epoch that made the logs obsolete.
-	if err := c.members.AcquireLease(ctx, id, 0); err != nil {
-		return err
-	}
-	if c.getListedPlacement(id) == nil {
-		return c.newNoLogError(id)
-	}
-	return nil
+// recoveringLog implements replication.Replica.
+type recoveringLog struct {
+	*Store
+	replica *replica
 }
 
-// probePeers returns the logs of the peers that answer, and the errors of the others.
-func (c *recovery) probePeers(ctx context.Context, request *protocol.ListNeedlesRequest) (sources []peerLog, failures error) {
-	for _, peer := range c.listPeers(request.Route.Placement) {
-		callCtx, cancel := context.WithTimeout(ctx, baseTransferTimeout)
-		response, err := protocol.ProbeLog.Call(callCtx, c.node.Client, peer, request)
-		cancel()
-		if err != nil {
-			failures = errors.Join(failures, fmt.Errorf("replica %s: %w", peer.ID, err))
-			continue
-		}
-		sources = append(sources, peerLog{peer, response.BootID})
-	}
-	return sources, failures
+func (c *recoveringLog) GetListedPlacement() *clustermap.Placement {
+	return c.getListedPlacement(c.replica.volume)
 }
 
-// copySurvivors restores redundancy while a peer is down. It copies each log once.
-func (c *recovery) copySurvivors(ctx context.Context, sources []peerLog, request *protocol.ListNeedlesRequest) error {
-	for _, source := range sources {
-		if c.copiedBootIDs[source.peer.ID] != source.bootID {
-			if _, err := c.mergeLogs(ctx, []peerLog{source}, request); err != nil {
-				return err
-			}
-			c.copiedBootIDs[source.peer.ID] = source.bootID
-		}
-	}
-	return nil
+func (c *recoveringLog) IsJournalCaughtUp() bool { return c.members.IsCaughtUp(c.replica.volume) }
+
+func (c *recoveringLog) SyncJournal(ctx context.Context) error {
+	return c.members.AcquireLease(ctx, c.replica.volume, 0)
 }
 
-// mergeLogs succeeds if the log then holds every needle of sources. A needle that is unreadable in one
-// source may come from another.
-func (c *recovery) mergeLogs(ctx context.Context, sources []peerLog, request *protocol.ListNeedlesRequest) (hasCaughtUpSource bool, err error) {
-	var missing []protocol.NeedleSummary
-	var copyErr error
-	for _, source := range sources {
-		listing, err := c.listPeer(ctx, source, request)
-		if err != nil {
-			return false, fmt.Errorf("replica %s: %w", source.peer.ID, err)
-		}
-		hasCaughtUpSource = hasCaughtUpSource || listing.IsCaughtUp
-		needles := c.selectMissing(listing.Needles)
-		copyErr = errors.Join(copyErr, c.copyNeedles(ctx, source.peer, needles))
-		missing = append(missing, needles...)
-	}
-	if missing = c.selectMissing(missing); len(missing) > 0 {
-		return false, cmp.Or(copyErr, errcode.Corrupt.Errorf("no peer has an intact copy of needle %s", missing[0].ID.Redacted()))
-	}
-	return hasCaughtUpSource, nil
+func (c *recoveringLog) ApplyFreezeMark(route *clustermap.Route) error {
+	return c.applyFreezeMark(route)
 }
 
-func (c *recovery) listPeer(ctx context.Context, source peerLog, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
+func (c *recoveringLog) HasUnreadableFiles() bool { return c.hasUnreadableFiles(c.replica.volume) }
+
+func (c *recoveringLog) HasNeedle(id photoid.ID) bool {
+	_, found := c.replica.log.Find(id)
+	return found
+}
+
+func (c *recoveringLog) ProbeLog(ctx context.Context, peer clustermap.ServerID, placement *clustermap.Placement) (*protocol.ListNeedlesResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, baseTransferTimeout)
+	defer cancel()
+	return protocol.ProbeLog.Call(ctx, c.node.Client, c.node.GetPeer(peer), &protocol.ListNeedlesRequest{Route: c.node.Map.BuildRoute(placement)})
+}
+
+func (c *recoveringLog) ListNeedles(ctx context.Context, peer clustermap.ServerID, placement *clustermap.Placement) (*protocol.ListNeedlesResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
-	listing, err := protocol.ListNeedles.Call(ctx, c.node.Client, source.peer, request)
-	switch {
-	case err != nil:
-		return nil, err
-	case listing.BootID != source.bootID:
-		return nil, errcode.Conflict.Errorf("boot ID changed during the merge")
-	}
-	return listing, c.applyFreezeMark(listing.Route)
+	return protocol.ListNeedles.Call(ctx, c.node.Client, c.node.GetPeer(peer), &protocol.ListNeedlesRequest{Route: c.node.Map.BuildRoute(placement)})
 }
 
-func (c *recovery) selectMissing(needles []protocol.NeedleSummary) (missing []protocol.NeedleSummary) {
-	for _, summary := range needles {
-		if _, found := c.replica.log.Find(summary.ID); !found {
-			missing = append(missing, summary)
-		}
-	}
-	return missing
-}
-
-// copyNeedles skips the needles that are corrupt on peer, and stops at any other error.
-func (c *recovery) copyNeedles(ctx context.Context, peer transport.Peer, needles []protocol.NeedleSummary) error {
+func (c *recoveringLog) CopyNeedles(ctx context.Context, peer clustermap.ServerID, needles []protocol.NeedleSummary) error {
 	if len(needles) == 0 {
 		return nil
 	}
@@ -213,7 +129,7 @@ func (c *recovery) copyNeedles(ctx context.Context, peer transport.Peer, needles
 			break
 		}
 		fetches.Go(func() error {
-			switch err := c.copyNeedle(fetchCtx, c.replica, peer, summary.ID, int64(summary.RecordSize)); {
+			switch err := c.copyNeedle(fetchCtx, c.replica, c.node.GetPeer(peer), summary.ID, int64(summary.RecordSize)); {
 			case err == nil:
 				c.metrics.mergedNeedles.Inc()
 			case !errors.Is(err, errcode.Corrupt):

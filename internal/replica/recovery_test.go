@@ -17,18 +17,24 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/replication"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-// newRecovery lets a test run the steps of a server's recovery itself.
-func (c *testCluster) newRecovery(index int) *recovery {
+func (c *testCluster) getRecoveringLog(index int) *recoveringLog {
 	server := c.getServer(index)
 	c.waitUntil(func() bool { return server.members.IsCaughtUp(testVolume) })
 	r, err := server.getOrCreateReplica(testVolume)
 	require.NoError(c.t, err)
-	return server.newRecovery(r)
+	return &recoveringLog{server.Store, r}
+}
+
+// mergePeers runs one attempt of a server's recovery.
+func (c *testCluster) mergePeers(index int) error {
+	log := c.getRecoveringLog(index)
+	return replication.NewRecovery(log.node.ID, log).MergePeers(c.t.Context())
 }
 
 func TestAbsenceNeedsBothPeers(t *testing.T) {
@@ -41,7 +47,7 @@ func TestAbsenceNeedsBothPeers(t *testing.T) {
 	for index, disk := range oldDisks {
 		c.startServer(index, disk)
 	}
-	require.ErrorIs(t, c.newRecovery(0).mergePeers(t.Context()), errcode.Unreachable)
+	require.ErrorIs(t, c.mergePeers(0), errcode.Unreachable)
 	_, err := c.getServer(0).Find(photoid.ID{Volume: testVolume})
 	require.ErrorIs(t, err, errcode.Unavailable)
 	_, err = c.uploadPhoto("x")
@@ -93,16 +99,21 @@ func TestSecondaryRollsBackBetweenItsSyncAndTheAcknowledgement(t *testing.T) {
 	c.requirePhotos(photoSet{id: "in flight"}, 0, 1, 2)
 }
 
+// interceptedLog calls beforeListing between the probes and each listing.
+type interceptedLog struct {
+	*recoveringLog
+	beforeListing func()
+}
+
+func (l interceptedLog) ListNeedles(ctx context.Context, peer clustermap.ServerID, placement *clustermap.Placement) (*protocol.ListNeedlesResponse, error) {
+	l.beforeListing()
+	return l.recoveringLog.ListNeedles(ctx, peer, placement)
+}
+
 func TestMergeFailsIfAPeerRestartsAfterTheProbe(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
-	state := c.newRecovery(1)
-	request := &protocol.ListNeedlesRequest{Route: c.clusterMap.BuildRoute(c.placement)}
-	sources, err := state.probePeers(t.Context(), request)
-	require.NoError(t, err)
-	c.restartServer(0, c.snapshotDisk(0))
-	sources[0].peer = c.getPeer(0)
-	_, err = state.mergeLogs(t.Context(), sources, request)
-	require.ErrorIs(t, err, errcode.Conflict)
+	log := interceptedLog{c.getRecoveringLog(1), func() { c.restartServer(0, c.snapshotDisk(0)) }}
+	require.ErrorIs(t, replication.NewRecovery(log.node.ID, log).MergePeers(t.Context()), errcode.Conflict)
 }
 
 func TestDelayedNeedleOfAnOldPrimarySharesAKey(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/replication"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -121,14 +122,14 @@ func (s *Store) checkPrimary(ctx context.Context, id clustermap.VolumeID) ([]tra
 }
 
 func (s *Store) getWritablePlacement(id clustermap.VolumeID) (*clustermap.Placement, error) {
-	switch placement := s.members.GetPlacement(id); {
-	case placement != nil && placement.State != clustermap.Writable:
-		return nil, errcode.Conflict.Errorf("volume %s is %s and takes no uploads", id, placement.State)
-	case placement == nil || !placement.HasReplica(s.node.ID):
-		return nil, s.newNoLogError(id)
-	default:
-		return placement, nil
+	placement := s.members.GetPlacement(id)
+	if err := replication.CheckFreezeMark(placement); err != nil {
+		return nil, err
 	}
+	if placement == nil || !placement.HasReplica(s.node.ID) {
+		return nil, s.newNoLogError(id)
+	}
+	return placement, nil
 }
 
 // appendIfWritable calls appendNeedle inside the barrier, if the replica is caught up and not frozen.

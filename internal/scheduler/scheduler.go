@@ -94,7 +94,7 @@ func New(config Config) *Scheduler {
 		volumes:  map[clustermap.VolumeID]*volume{},
 		jobs:     newJobQueue(),
 		outboxes: map[clustermap.ServerID]*outbox{},
-		startup:  startup{startTime: now, needsIncarnation: config.IsRecovery || config.State.Incarnation() == 0},
+		startup:  startup{startTime: now, incarnations: lifecycle.IncarnationTracker{NeedsIncarnation: config.IsRecovery}},
 		random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	servers := s.state.ListServers()

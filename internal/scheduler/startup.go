@@ -7,23 +7,18 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/registry"
 )
 
-const (
-	// registrationQuietPeriod is the time without a new server after which a new cluster counts as complete.
-	registrationQuietPeriod = protocol.HeartbeatInterval
-	// incarnationRandomBits keep two leaders that cannot see each other from choosing one incarnation.
-	incarnationRandomBits = 20
-)
+// registrationQuietPeriod is the time without a new server after which a new cluster counts as complete.
+const registrationQuietPeriod = protocol.HeartbeatInterval
 
 // startup tracks what a leader must learn from the servers before it acts.
 type startup struct {
-	startTime time.Time
-	// serverIncarnation is the highest that a server has reported.
-	serverIncarnation uint64
-	needsIncarnation  bool
+	startTime    time.Time
+	incarnations lifecycle.IncarnationTracker
 	// clusterVotes holds the cluster ID of each server, while the masters have none.
 	clusterVotes map[clustermap.ServerID]clustermap.ClusterID
 	lastVoteTime time.Time
@@ -33,24 +28,18 @@ type startup struct {
 }
 
 func (s *Scheduler) observeIncarnation(incarnation uint64) {
-	if incarnation > s.startup.serverIncarnation {
-		s.startup.serverIncarnation = incarnation
+	if s.startup.incarnations.ObserveIncarnation(incarnation) {
 		s.wake.Notify()
 	}
 }
 
 // raiseIncarnation fills current with a new incarnation if the log may lack something that a server holds.
 func (s *Scheduler) raiseIncarnation(current *batch) bool {
-	committed := s.state.Incarnation()
-	if !s.startup.needsIncarnation && s.startup.serverIncarnation <= committed {
+	current.command.Incarnation = s.startup.incarnations.ChooseIncarnation(s.state.Incarnation(), current.now, s.random)
+	if current.command.Incarnation == 0 {
 		return false
 	}
-	// The clock usually puts it above the incarnations that only unreachable servers know. Safety does
-	// not depend on that: any fence of a quorum reveals them.
-	sequence := max(max(committed, s.startup.serverIncarnation)>>incarnationRandomBits+1, uint64(max(current.now.UnixMilli(), 0)))
-	current.command.Incarnation = sequence<<incarnationRandomBits | s.random.Uint64N(1<<incarnationRandomBits)
 	current.addEvent("recover", 0, fmt.Sprintf("started incarnation %d", current.command.Incarnation), "the log is new or may lack committed entries")
-	s.startup.needsIncarnation = false
 	for _, entry := range s.volumes {
 		s.markDirty(entry)
 	}

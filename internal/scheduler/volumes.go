@@ -134,7 +134,9 @@ func (s *Scheduler) planVolume(current *batch, environment *lifecycle.Environmen
 	s.pool.updateVolume(entry, decision.AcceptsUploads)
 	s.setWakeTime(entry, decision.WakeTime)
 	s.updateTask(entry, &decision)
-	s.startup.needsIncarnation = s.startup.needsIncarnation || decision.NeedsIncarnation
+	if decision.NeedsIncarnation {
+		s.startup.incarnations.NeedsIncarnation = true
+	}
 	for _, order := range decision.Orders {
 		current.orders = append(current.orders, order)
 		current.hasDropOrder = current.hasDropOrder || order.Kind == lifecycle.OrderDrop

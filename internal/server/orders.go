@@ -2,10 +2,9 @@ package server
 
 import (
 	"context"
-	"slices"
 
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
@@ -56,8 +55,8 @@ func (s *server) applyOrder(order *protocol.Order, action func() error) error {
 	}
 	s.fenceMutex.RLock()
 	defer s.fenceMutex.RUnlock()
-	if fence := s.Directories.Fence(); order.Incarnation < fence {
-		return errcode.Conflict.Errorf("order has incarnation %d, but server %s is fenced at %d", order.Incarnation, s.ID, fence)
+	if err := lifecycle.CheckFence(s.ID, order, s.Directories.Fence()); err != nil {
+		return err
 	}
 	if err := s.members.ApplyRoute(order.Route); err != nil || action == nil {
 		return err
@@ -67,7 +66,7 @@ func (s *server) applyOrder(order *protocol.Order, action func() error) error {
 
 func (s *server) dropFiles(order *protocol.DropOrder) error {
 	volume := order.Route.Placement.Volume
-	if err := checkDropOrder(s.ID, order, s.BuildReport(volume)); err != nil {
+	if err := lifecycle.CheckDropOrder(s.ID, order, s.BuildReport(volume)); err != nil {
 		return err
 	}
 	defer s.MarkChanged(volume)
@@ -86,31 +85,4 @@ func (s *server) dropFiles(order *protocol.DropOrder) error {
 		return s.members.DropJournal(volume)
 	}
 	return nil
-}
-
-// checkDropOrder refuses an order that is outdated, or that removes a file which its own placement needs.
-func checkDropOrder(self clustermap.ServerID, order *protocol.DropOrder, report protocol.VolumeReport) error {
-	placement := order.Route.Placement
-	slot, isMember := placement.FindSlot(self)
-	dropsNeededShard, keepsNeededShard := false, false
-	for _, shard := range report.Shards {
-		if isMember && shard.ShardIndex == slot && shard.Generation == placement.Generation && !shard.IsCorrupt {
-			isDropped := slices.Contains(order.Shards, shard.ShardCopy)
-			dropsNeededShard, keepsNeededShard = dropsNeededShard || isDropped, keepsNeededShard || !isDropped
-		}
-	}
-	var neededFile string
-	switch {
-	case report.Epoch.IsAfter(placement.Epoch):
-		return errcode.Conflict.Errorf("drop order for volume %s has epoch %s, but the server has %s", placement.Volume, placement.Epoch, report.Epoch)
-	case dropsNeededShard && !keepsNeededShard:
-		neededFile = "shard"
-	case order.Replica && (placement.State != clustermap.Sealed || placement.HasReplica(self)):
-		neededFile = "log"
-	case order.Journal && isMember:
-		neededFile = "journal"
-	default:
-		return nil
-	}
-	return errcode.Conflict.Errorf("volume %s still needs the %s on server %s under epoch %s", placement.Volume, neededFile, self, placement.Epoch)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/needleindex"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/replication"
 )
 
 // catalogEntry lists the copies of one needle.
@@ -49,13 +50,13 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 	if err != nil {
 		return nil, err
 	}
-	result := &catalog{isComplete: slices.ContainsFunc(logs, isCaughtUp) || e.areAllReplicasSources()}
+	result := &catalog{isComplete: replication.IsUnionComplete(e.job, logs)}
 	var indexed []needleindex.Entry
 	if e.placement.Generation != 0 {
 		result.generation, indexed, result.indexErr = e.listGeneration(ctx, shardHolders)
 		if result.indexErr == nil {
 			result.isComplete = result.isComplete || !result.generation.manifest.IsIncomplete
-		} else if !slices.ContainsFunc(logs, isCaughtUp) {
+		} else if !replication.HasCaughtUpLog(logs) {
 			return nil, result.indexErr
 		}
 	}
@@ -88,18 +89,6 @@ func (e *execution) listLogs(ctx context.Context) ([]*protocol.ListNeedlesRespon
 		})
 	}
 	return logs, calls.Wait()
-}
-
-func isCaughtUp(log *protocol.ListNeedlesResponse) bool { return log.IsCaughtUp }
-
-func (e *execution) areAllReplicasSources() bool {
-	listedReplicas := map[clustermap.ServerID]bool{}
-	for _, holder := range e.job.Sources {
-		if e.placement.HasReplica(holder.Server.ID) {
-			listedReplicas[holder.Server.ID] = true
-		}
-	}
-	return len(listedReplicas) == clustermap.ReplicaCount
 }
 
 func (e *execution) mergeListings(indexed []needleindex.Entry, logs []*protocol.ListNeedlesResponse) []*catalogEntry {

@@ -1,0 +1,35 @@
+// Package replication holds the decisions about the three needle logs of a volume: when a log takes
+// uploads, how it catches up, and when a set of logs is complete. It does no I/O and reads no clock.
+package replication
+
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+// CheckFreezeMark returns errcode.Conflict if the placement in a replica's journal forbids uploads.
+func CheckFreezeMark(placement *clustermap.Placement) error {
+	if placement != nil && placement.State != clustermap.Writable {
+		return errcode.Conflict.Errorf("volume %s is %s and takes no uploads", placement.Volume, placement.State)
+	}
+	return nil
+}
+
+// HasCaughtUpLog reports whether one of listings holds every acknowledged upload by itself.
+func HasCaughtUpLog(listings []*protocol.ListNeedlesResponse) bool {
+	return slices.ContainsFunc(listings, func(listing *protocol.ListNeedlesResponse) bool { return listing.IsCaughtUp })
+}
+
+// IsUnionComplete reports whether listings, one for each source of job, hold every acknowledged upload.
+func IsUnionComplete(job *protocol.Job, listings []*protocol.ListNeedlesResponse) bool {
+	listedCount := 0
+	for _, replica := range job.Route.Placement.Replicas {
+		if slices.ContainsFunc(job.Sources, func(source protocol.ShardHolder) bool { return source.Server.ID == replica }) {
+			listedCount++
+		}
+	}
+	return listedCount == clustermap.ReplicaCount || HasCaughtUpLog(listings)
+}
