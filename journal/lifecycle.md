@@ -68,3 +68,7 @@ Real processes, 3 masters and 20 servers, 8 MiB volumes in the page cache, comma
 | Every process killed and started, until healthy | 1.0 s |
 
 A move waits for four reports in turn, and a server spaces its heartbeats by 20 ms.
+
+One run of 110 s mixed uploads and operations with random kills and pauses of up to 2 servers, master kills,
+four restarts of all masters and one loss of all their disks. All 3,752 uploads succeeded and read back, no
+operation reported a failure, and the disks ended with exactly 14 shard files per sealed volume and 3 logs per writable one.

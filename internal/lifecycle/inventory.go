@@ -138,7 +138,7 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 	status := protocol.VolumeStatus{
 		Volume: v.placement.Volume, State: v.placement.State, Health: protocol.Healthy,
 		MemberCount: v.liveSlotCount, ShardCount: v.countSlots(v.hasIntactShard),
-		NeedleCount: generation.NeedleCount, NeedleBytes: generation.NeedleBytes,
+		NeedleCount: generation.NeedleCount, NeedleBytes: generation.NeedleBytes, IsIncomplete: generation.IsIncomplete,
 	}
 	for _, report := range v.reports {
 		status.GarbageBytes = max(status.GarbageBytes, report.DeletedBytes-generation.ExcludedBytes)
@@ -151,7 +151,8 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 			status.NeedleBytes = max(status.NeedleBytes, report.Replica.FileBytes)
 		}
 	}
-	isComplete := status.ShardCount == clustermap.ShardCount
+	// With an incomplete index, some photos may exist only in the logs.
+	isComplete := status.ShardCount == clustermap.ShardCount && (!generation.IsIncomplete || len(v.placement.Replicas) == 0)
 	status.FailureTolerance = status.ShardCount - clustermap.DataShardCount
 	if !v.isSealed() {
 		isComplete = status.MemberCount == clustermap.ShardCount && status.ReplicaCount >= clustermap.ReplicaCount

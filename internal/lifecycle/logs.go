@@ -75,7 +75,7 @@ func (p *pass) retireLogs() bool {
 	mayReturn := func(server clustermap.ServerID) bool {
 		return !p.GetServer(server).IsLive && !p.isLost(server, p.RepairDelay)
 	}
-	if p.describeGeneration().IsIncomplete && slices.ContainsFunc(p.placement.Replicas, mayReturn) {
+	if status.IsIncomplete && slices.ContainsFunc(p.placement.Replicas, mayReturn) {
 		p.waitFor("the index is incomplete and a replica is down")
 		return false
 	}
@@ -96,7 +96,7 @@ func (p *pass) encodeMissingNeedles(logs []Holder) bool {
 		return true
 	}
 	isUnionComplete := len(logs) >= clustermap.ReplicaCount || p.getReport(logs[0].Server).Replica.IsCaughtUp
-	if p.describeGeneration().IsIncomplete && isUnionComplete {
+	if p.decision.Status.IsIncomplete && isUnionComplete {
 		p.proposeEncode(logs, PriorityRedundancy, "the index is incomplete and a replica has returned")
 		return true
 	}

@@ -97,6 +97,7 @@ func TestIncompleteIndexKeepsItsLogsUntilTheReplicasReturn(t *testing.T) {
 	f.stopServers(spareServer)
 	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{})
 	assert.Nil(t, f.planAfter(0).Change)
+	assert.Equal(t, protocol.Degraded, f.planAfter(0).Status.Health)
 	clear(f.downTimes)
 	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{})
 	assert.Len(t, f.runJob(protocol.JobEncode, protocol.JobStatus{}).Sources, clustermap.ReplicaCount)

@@ -158,6 +158,8 @@ type VolumeStatus struct {
 	NeedleCount      int64 `json:"needle_count"`
 	NeedleBytes      int64 `json:"needle_bytes"`
 	GarbageBytes     int64 `json:"garbage_bytes"`
+	// IsIncomplete is set if the sealed index may lack acknowledged photos.
+	IsIncomplete bool `json:"incomplete,omitempty"`
 	// WaitReason is the condition that unfinished work on the volume waits for, or empty.
 	WaitReason string `json:"wait_reason,omitempty"`
 }
