@@ -51,6 +51,17 @@ func TestFailureAndCrashAtEveryStep(t *testing.T) {
 	}
 }
 
+func TestNeedleListedAfterAFailedSyncIsDurable(t *testing.T) {
+	fs, log := createLog(t)
+	failSyncs(fs)
+	id, err := uploadContent(log, buildContent(0), noSizeLimit)
+	require.ErrorIs(t, err, syscall.EIO)
+	fs.SetHook(nil)
+	expected := photoSet{id: buildContent(0)}
+	require.Equal(t, expected, readPhotos(t, openLog(t, fs)))
+	require.Equal(t, expected, readPhotos(t, openLog(t, fs.Crash())))
+}
+
 // Reservations, writes, syncs and crashes interleave freely, so frames are written out of order.
 func TestInterleavedAppendsSurviveRepeatedCrashes(t *testing.T) {
 	for seed := range uint64(200) {
