@@ -108,6 +108,17 @@ func TestNeedleThatIsCorruptInEveryLogDoesNotBlockSeal(t *testing.T) {
 	c.requireVolume(needles, true)
 }
 
+func TestUnreadableSectorInLocalLogDoesNotBlockSeal(t *testing.T) {
+	t.Parallel()
+	c, needles := startCluster(t), shardtest.MakeNeedles(100, 200)
+	c.writeLog(0, needles, true)
+	c.writeLog(1, needles[1:], false)
+	c.failReads(0)
+	require.NoError(t, c.encodeVolume(2))
+	c.getFS(0).SetHook(nil)
+	c.requireVolume(needles[1:], false)
+}
+
 func TestCompactionReadsChunksAroundLostAndCorruptShards(t *testing.T) {
 	t.Parallel()
 	needles := makeMixedNeedles()

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -232,6 +234,17 @@ func (c *testCluster) countReads(serverIndex int, isPaused bool) *atomic.Int64 {
 		return nil
 	})
 	return &readCount
+}
+
+// failReads makes every disk read of a server fail like an unreadable sector.
+func (c *testCluster) failReads(serverIndex int) {
+	c.getFS(serverIndex).SetHook(func(operation memfs.Operation, path string) error {
+		// The probe of the data directory reads a file in its root, and must still succeed.
+		if operation == memfs.Read && filepath.Dir(path) != "/data" {
+			return syscall.EIO
+		}
+		return nil
+	})
 }
 
 // makeMixedNeedles returns 200 small needles. Needles 0 and 1 are enlarged to span 2 and 1 chunk boundaries.

@@ -71,11 +71,12 @@ func (r *logReader) readNeedle(ctx context.Context, entry *catalogEntry, record 
 
 func (r *logReader) readRecord(ctx context.Context, server clustermap.ServerID, timeout time.Duration, id photoid.ID, record []byte) error {
 	if server == r.node.ID {
-		section, err := r.replicas.Find(id)
-		if err == nil {
-			_, err = section.File.ReadAt(record, section.Offset)
+		// After a local error, the RPC distinguishes a damaged file from a closed one.
+		if section, err := r.replicas.Find(id); err == nil {
+			if _, err := section.File.ReadAt(record, section.Offset); err == nil {
+				return nil
+			}
 		}
-		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

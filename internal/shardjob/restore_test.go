@@ -61,6 +61,17 @@ func TestCopyInstallsBesideCorruptCopy(t *testing.T) {
 	require.True(t, c.listReports(11)[0].IsCorrupt)
 }
 
+func TestCopyDecodesAroundUnreadableSource(t *testing.T) {
+	t.Parallel()
+	needles := shardtest.MakeNeedles(10_000)
+	c := startCluster(t).sealVolume(needles)
+	c.failReads(0)
+	require.NoError(t, c.copyToSpare(0))
+	c.getFS(0).SetHook(nil)
+	c.requireShards(needles, c.assignSpares(0))
+	require.True(t, c.listReports(0)[0].IsCorrupt)
+}
+
 func TestCopyToFullDiskKeepsSource(t *testing.T) {
 	t.Parallel()
 	needles := makeMixedNeedles()

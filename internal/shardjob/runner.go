@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -157,9 +158,11 @@ func (e *execution) runAndLog(ctx context.Context) {
 	for _, holder := range slices.Concat(e.job.Sources, e.job.Targets) {
 		e.node.Map.MergeServers(holder.Server)
 	}
-	e.err = e.dispatchKind(ctx)
+	err := e.dispatchKind(ctx)
 	logger := e.node.Logger.With("kind", e.job.Kind, "volume", e.placement.Volume, "bytes", e.doneBytes.Load(), "duration", time.Since(startTime))
-	if e.err != nil {
+	if err != nil {
+		// The master shows the error on one status line, and errors.Join separates causes with newlines.
+		e.err = errcode.Classify(err).Errorf("%s", strings.ReplaceAll(err.Error(), "\n", "; "))
 		logger.Warn("job failed", "error", e.err)
 	} else {
 		logger.Info("job finished")

@@ -2,7 +2,6 @@ package shardstore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
@@ -57,24 +56,24 @@ func (s *Store) FetchManifest(ctx context.Context, server clustermap.ServerID, v
 	return manifest, manifest.GetHeader(0).Validate()
 }
 
-// FetchBlocks returns verified blocks of the shard that header describes from server, which may be this
-// one. After a mismatch, server verifies the range too, so that it reports a corrupt copy.
-func (s *Store) FetchBlocks(ctx context.Context, server clustermap.ServerID, header *shard.Header, offset, length int64) (*buffer.Buffer, error) {
+// FetchBlocks returns verified blocks of the shard that header describes from server, which may be this one.
+func (s *Store) FetchBlocks(ctx context.Context, server clustermap.ServerID, header *shard.Header, offset, length int64) (blocks *buffer.Buffer, err error) {
 	request := protocol.ReadBlocksRequest{Volume: header.Volume, Generation: header.Generation, ShardIndex: header.ShardIndex, Offset: offset, Length: length}
-	var mismatch error
+	// The second request makes server verify the range and report a corrupt copy. It follows any
+	// error, because an unreadable sector during sendfile appears as a broken connection.
 	for _, request.Verify = range []bool{false, true} {
-		blocks, checksums, err := s.readBlocks(ctx, server, &request)
-		if err != nil {
-			return nil, errors.Join(mismatch, err)
+		var checksums []byte
+		if blocks, checksums, err = s.readBlocks(ctx, server, &request); err != nil {
+			continue
 		}
 		if int64(len(blocks.Bytes)) != length {
-			mismatch = errcode.Corrupt.Errorf("reply has %d bytes, expected %d", len(blocks.Bytes), length)
-		} else if mismatch = header.VerifyBlocks(offset, blocks.Bytes, checksums); mismatch == nil {
+			err = errcode.Corrupt.Errorf("reply has %d bytes, expected %d", len(blocks.Bytes), length)
+		} else if err = header.VerifyBlocks(offset, blocks.Bytes, checksums); err == nil {
 			return blocks, nil
 		}
 		blocks.Release()
 	}
-	return nil, mismatch
+	return nil, err
 }
 
 func (s *Store) readBlocks(ctx context.Context, server clustermap.ServerID, request *protocol.ReadBlocksRequest) (*buffer.Buffer, []byte, error) {
