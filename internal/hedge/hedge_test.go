@@ -2,6 +2,7 @@ package hedge
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -39,10 +40,9 @@ func TestBudgetBoundsHedgeBytes(t *testing.T) {
 	require.InEpsilon(t, readCount/refundDivisor, hedgeRequestCount, 0.05)
 }
 
-func TestFanOutGrowsWhilePeersAreSilent(t *testing.T) {
+func TestFanOutGrowsUntilAPeerAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		prober := NewProber(nil)
-		prober.active.Store("", nil) // The peers have an empty address, which is thus never probed.
+		prober := newInertProber(t)
 		var callCount atomic.Int64
 		call := func(ctx context.Context, _ transport.Peer) (int64, error) {
 			index := callCount.Add(1)
@@ -61,4 +61,36 @@ func TestFanOutGrowsWhilePeersAreSilent(t *testing.T) {
 		require.Equal(t, 2*batchInterval, time.Since(startTime))
 		require.EqualValues(t, 1+4+16, callCount.Load())
 	})
+}
+
+func TestSlowPeersDoNotMultiplyConcurrentFanOuts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fanOutCount, peerCount = 1000, 300
+		prober := newInertProber(t)
+		var callCount atomic.Int64
+		call := func(context.Context, transport.Peer) (int64, error) {
+			defer time.Sleep(time.Second - time.Millisecond)
+			return callCount.Add(1), nil
+		}
+		var group sync.WaitGroup
+		for range fanOutCount {
+			group.Go(func() {
+				for range FanOut(t.Context(), prober, make([]transport.Peer, peerCount), call) {
+					break
+				}
+			})
+		}
+		group.Wait()
+		time.Sleep(time.Second)
+		require.EqualValues(t, fanOutCount+maxHedgingFanOutCount*(peerCount-1), callCount.Load())
+	})
+}
+
+// newInertProber returns a prober that never probes the empty address.
+func newInertProber(t *testing.T) *Prober {
+	client := transport.NewClient(transport.ClientConfig{})
+	t.Cleanup(client.Close)
+	prober := NewProber(client)
+	prober.active.Store("", nil)
+	return prober
 }

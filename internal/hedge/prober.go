@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
@@ -23,14 +25,26 @@ const (
 type Prober struct {
 	client *transport.Client
 	// active holds the addresses that are being probed.
-	active sync.Map
+	active         sync.Map
+	hedgingFanOuts *semaphore.Weighted
 }
 
 // NewProber returns a prober that sets the marks of client.
-func NewProber(client *transport.Client) *Prober { return &Prober{client: client} }
+func NewProber(client *transport.Client) *Prober {
+	return &Prober{client: client, hedgingFanOuts: semaphore.NewWeighted(maxHedgingFanOutCount)}
+}
 
 // IsSuspect reports whether address has failed, or has missed a probe, and has not replied since.
 func (p *Prober) IsSuspect(address string) bool { return p.client.IsSuspect(address) }
+
+func (p *Prober) areAllSuspect(peers map[transport.Peer]struct{}) bool {
+	for peer := range peers {
+		if !p.IsSuspect(peer.Address) {
+			return false
+		}
+	}
+	return true
+}
 
 // StartProbe checks address in the background, and sets or clears its mark.
 func (p *Prober) StartProbe(address string) {

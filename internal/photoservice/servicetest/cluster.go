@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/node"
@@ -96,9 +97,14 @@ func (s *Server) handleUpload(_ context.Context, call *transport.Call, request *
 	if err := s.GetState().UploadErr; err != nil {
 		return nil, err
 	}
-	id := photoid.ID{Volume: request.Volume, Cookie: photoid.NewCookie(), Checksum: request.Checksum}
-	s.cluster.uploads.Store(id, encodeRecord(id, request.ContentType, call.Body.Bytes))
-	return &protocol.UploadResponse{ID: id}, nil
+	return &protocol.UploadResponse{ID: s.cluster.StoreUpload(request.Volume, request.ContentType, call.Body.Bytes)}, nil
+}
+
+// StoreUpload adds a photo to the logs of volume.
+func (c *Cluster) StoreUpload(volume clustermap.VolumeID, contentType string, content []byte) photoid.ID {
+	id := photoid.ID{Volume: volume, Cookie: photoid.NewCookie(), Checksum: checksum.Compute(content)}
+	c.uploads.Store(id, encodeRecord(id, contentType, content))
+	return id
 }
 
 func encodeRecord(id photoid.ID, contentType string, content []byte) []byte {
