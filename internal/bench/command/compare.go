@@ -28,15 +28,19 @@ func newCompareCommand(logger *slog.Logger) *cobra.Command {
 	flags.IntVar(&config.ServerCount, "servers", 30, "servers of each system")
 	datasetGigabytes := flags.Float64("dataset-gb", 8, "total size of the photos")
 	flags.IntVar(&config.RepeatCount, "repeats", 3, "runs of each system")
+	flags.IntVar(&config.SelfRepeatCount, "self-repeats", 1, "runs that also compare bellstore with itself; with --measures, all of them by default")
 	flags.IntVar(&config.Concurrency, "concurrency", defaultConcurrency, "operations in flight in a closed loop")
 	flags.IntVar(&config.ReaderCount, "readers", 1000, "logical bellstore clients, each with its own map cache")
-	flags.DurationVar(&config.Duration, "duration", 3*time.Second, "length of each steady measurement")
+	flags.DurationVar(&config.Duration, "duration", 2*time.Second, "length of each steady measurement")
 	flags.IntVar(&config.WindowSeconds, "window-seconds", 10, "length of a bad day after its faults")
 	flags.Float64Var(&config.BadDayRate, "bad-day-rate", 0, "operations per second of bad_day_p99 (default: half of the peer's healthy peak)")
 	flags.StringVar(&config.PlotPath, "plot", "", "draw the latency through the bad day in this PNG `file`")
 
 	command.RunE = func(*cobra.Command, []string) error {
 		config.DatasetBytes = int64(*datasetGigabytes * 1e9)
+		if flags.Changed("measures") && !flags.Changed("self-repeats") {
+			config.SelfRepeatCount = config.RepeatCount
+		}
 		for _, list := range []*[]string{&config.Systems, &config.Measures, &config.Popularities} {
 			*list = normalizeList(*list)
 		}

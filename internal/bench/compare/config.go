@@ -83,8 +83,10 @@ type Config struct {
 	ServerCount  int
 	DatasetBytes int64
 	RepeatCount  int
-	Concurrency  int
-	ReaderCount  int
+	// SelfRepeatCount is the number of repeats that include the measures of bellstore against itself.
+	SelfRepeatCount int
+	Concurrency     int
+	ReaderCount     int
 	// Duration is the length of each steady measurement, and WindowSeconds that of a bad day after its faults.
 	Duration      time.Duration
 	WindowSeconds int
@@ -122,6 +124,7 @@ func (c *Config) normalize() error {
 	workload.CheckRange(p, "--base-port", c.BasePort, 1, math.MaxUint16-seaweed.GRPCPortOffset-c.ServerCount)
 	workload.CheckRange(p, "--dataset-gb in bytes", c.DatasetBytes, minDatasetBytes, maxDatasetBytes)
 	workload.CheckRange(p, "--repeats", c.RepeatCount, 1, maxRepeatCount)
+	workload.CheckRange(p, "--self-repeats", c.SelfRepeatCount, 0, maxRepeatCount)
 	workload.CheckRange(p, "--concurrency", c.Concurrency, 1, workload.MaxConcurrency)
 	workload.CheckRange(p, "--readers", c.ReaderCount, 1, workload.MaxReaderCount)
 	workload.CheckRange(p, "--duration", c.Duration, 100*time.Millisecond, time.Hour)

@@ -27,7 +27,8 @@ const (
 
 // trial is one run of one system.
 type trial struct {
-	*Config
+	// Config.Measures holds only the measures of this trial.
+	Config
 	result    *Result
 	directory string
 	// peerFigures are those of the same repeat, or nil without the peer.
@@ -48,9 +49,12 @@ type trial struct {
 
 func newTrial(config *Config, result *Result, started system) *trial {
 	seed := uint64(result.Repeat)
-	t := &trial{Config: config, result: result, system: started, random: rand.New(rand.NewPCG(seed, seed))}
+	t := &trial{Config: *config, result: result, system: started, random: rand.New(rand.NewPCG(seed, seed))}
 	t.coded, _ = started.(codedSystem)
 	t.bellstore, _ = started.(*bellstoreSystem)
+	if t.bellstore == nil || result.Repeat > config.SelfRepeatCount {
+		t.Measures = slices.DeleteFunc(slices.Clone(t.Measures), func(measure string) bool { return slices.Contains(selfMeasures, measure) })
+	}
 	t.driver = traffic.Driver{Catalog: traffic.NewCatalog(seed, photoSizes, traffic.SingleDriver), BatchConcurrency: config.Concurrency}
 	t.photoCount = t.driver.Catalog.CountPhotosWithin(config.DatasetBytes, math.MaxInt32)
 	t.openStore(workload.InterfaceClient, false)
@@ -68,24 +72,24 @@ func (t *trial) listSteps() []step {
 		return []step{{true, t.loadDataset}, {true, t.repeatByPopularity(measureHealthy, t.measurePeak)}}
 	}
 	isBellstore := t.bellstore != nil
-	hasSelfMeasure := func(measures ...string) bool { return isBellstore && t.hasMeasure(measures...) }
+	hasBellstoreMeasure := func(measures ...string) bool { return isBellstore && t.hasMeasure(measures...) }
 	newStep := func(measure string, run readMeasure) step {
-		return step{t.hasMeasure(measure) && (isBellstore || !slices.Contains(selfMeasures, measure)), t.repeatByPopularity(measure, run)}
+		return step{t.hasMeasure(measure), t.repeatByPopularity(measure, run)}
 	}
-	needsPeak := t.hasMeasure(measureHealthy) || hasSelfMeasure(selfMeasures...) || !isBellstore && t.hasMeasure(measureHTTP, measureBadDay)
+	needsPeak := t.hasMeasure(measureHealthy) || t.hasMeasure(selfMeasures...) || !isBellstore && t.hasMeasure(measureHTTP, measureBadDay)
 	return []step{
-		{hasSelfMeasure(measureUpload), t.measureDisk},
+		{hasBellstoreMeasure(measureUpload), t.measureDisk},
 		{true, t.measureUpload},
 		newStep(measureReplicated, t.measurePeak),
 		{true, t.measureSeal},
 		{needsPeak, t.repeatByPopularity(measureHealthy, t.measurePeak)},
-		{hasSelfMeasure(measureHTTP), t.measureHTTPPeaks},
-		{hasSelfMeasure(selfMeasures...), t.repeatByPopularity(measureHealthyP99, t.measureHealthyLatency)},
+		{hasBellstoreMeasure(measureHTTP), t.measureHTTPPeaks},
+		{t.hasMeasure(selfMeasures...), t.repeatByPopularity(measureHealthyP99, t.measureHealthyLatency)},
 		newStep(measureScrubP99, t.measureScrubLatency),
 		newStep(measureOverload, t.measureOverload),
 
 		{t.hasMeasure(measureDegraded), t.measureDegradedPeaks},
-		{hasSelfMeasure(measureRepair, measureBadDay, measureRepairP99, measureBadDayKilled, measureBadDayPaused),
+		{hasBellstoreMeasure(measureRepair, measureBadDay, measureRepairP99, measureBadDayKilled, measureBadDayPaused),
 			func(ctx context.Context) error { return t.prepareForFaults(ctx, promptRepairDelay) }},
 		{t.hasMeasure(measureRepair), t.measureRepair},
 		newStep(measureBadDay, t.measureBadDay),

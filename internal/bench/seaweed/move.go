@@ -17,6 +17,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 )
 
 const (
@@ -70,17 +72,20 @@ func (c *Cluster) MoveShards(ctx context.Context, fraction float64) error {
 		}
 	}
 	remainingCount := int(math.Ceil(fraction * float64(len(shards))))
+	// Several moves in one volume, on top of the failures, could leave its cached map with too few shards.
+	maxMovesPerVolume, moveCounts := int(math.Ceil(fraction*clustermap.ShardCount)), map[uint64]int{}
 	var moves errgroup.Group
 	moves.SetLimit(maxConcurrentMoveCount)
 	for _, index := range rand.Perm(len(shards)) {
 		shard := shards[index]
 		targets := slices.DeleteFunc(c.listRunningServers(), func(server *node) bool { return slices.Contains(holders[shard.volume], server) })
-		if remainingCount == 0 || shard.server.process == nil || len(targets) == 0 {
+		if remainingCount == 0 || moveCounts[shard.volume] == maxMovesPerVolume || shard.server.process == nil || len(targets) == 0 {
 			continue
 		}
 		target := targets[rand.IntN(len(targets))]
 		holders[shard.volume] = append(holders[shard.volume], target)
 		remainingCount--
+		moveCounts[shard.volume]++
 		moves.Go(func() error { return moveShard(ctx, shard, target) })
 	}
 	if err := moves.Wait(); err != nil || remainingCount == 0 {

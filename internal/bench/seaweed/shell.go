@@ -1,8 +1,11 @@
 package seaweed
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"os/exec"
 	"strings"
 	"time"
@@ -49,19 +52,35 @@ func (c *Cluster) balanceShards(ctx context.Context) error {
 	return err
 }
 
-func (c *Cluster) runShell(ctx context.Context, shellCommand string) (history.Interval, error) {
+// runShell returns the interval of shellCommand alone, without the start-up of the shell.
+func (c *Cluster) runShell(ctx context.Context, shellCommand string) (interval history.Interval, err error) {
 	command := exec.CommandContext(ctx, c.config.Binary, "-logtostderr", "shell", "-master="+c.master.getAddress())
-	command.Stdin = strings.NewReader("lock\n" + shellCommand + "\nunlock\n")
-	return history.MeasureInterval(func() error {
-		var errorOutput strings.Builder
-		command.Stderr = &errorOutput
-		if err := command.Run(); err != nil {
-			return fmt.Errorf("weed shell %q: %w", shellCommand, err)
+	// The shell has no echo command, but it reports an unknown command at once, which marks the time.
+	command.Stdin = strings.NewReader("lock\nstart\n" + shellCommand + "\nend\nunlock\n")
+	errorOutput, err := command.StderrPipe()
+	if err != nil {
+		return interval, err
+	}
+	if err := command.Start(); err != nil {
+		return interval, err
+	}
+	lines := bufio.NewScanner(errorOutput)
+	lines.Buffer(nil, math.MaxInt)
+	for lines.Scan() {
+		switch line := lines.Text(); {
+		case line == "unknown command: start":
+			interval.Start = history.Now()
+		case line == "unknown command: end":
+			interval.End = history.Now()
+		case strings.HasPrefix(line, "error: "): // The exit status is 0 even if a command fails.
+			err = errors.Join(err, errors.New(line))
 		}
-		// The shell exits with status 0 even if a command fails.
-		if _, message, hasFailed := strings.Cut("\n"+errorOutput.String(), "\nerror: "); hasFailed {
-			return fmt.Errorf("weed shell %q: %s", shellCommand, strings.TrimSpace(message))
-		}
-		return nil
-	})
+	}
+	if err = errors.Join(err, lines.Err(), command.Wait()); err == nil && (interval.Start == 0 || interval.End == 0) {
+		err = errors.New("the output lacks the start or end marker")
+	}
+	if err != nil {
+		return interval, fmt.Errorf("weed shell %q: %w", shellCommand, err)
+	}
+	return interval, nil
 }
