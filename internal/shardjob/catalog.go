@@ -113,8 +113,9 @@ func (e *execution) mergeListings(indexed []needleindex.Entry, logs []*protocol.
 	return slices.SortedFunc(maps.Values(entries), func(a, b *catalogEntry) int { return photoid.Compare(a.ID, b.ID) })
 }
 
-// checkReplicas counts the needles that another encode would add. It skips one that is corrupt in all
-// of the logs, because no encode can add it, and the master would repeat the encode forever.
+// checkReplicas counts the needles that another encode would add. It fails if the only unindexed
+// needles are corrupt in all logs: an encode cannot add them, and the logs must stay, because a read
+// error may be temporary.
 func (e *execution) checkReplicas(ctx context.Context) error {
 	needles, err := e.buildCatalog(ctx, nil)
 	if err != nil {
@@ -123,7 +124,7 @@ func (e *execution) checkReplicas(ctx context.Context) error {
 	if needles.indexErr != nil {
 		return needles.indexErr
 	}
-	logs := e.newLogReader()
+	logs, lostCount := e.newLogReader(), 0
 	for _, entry := range needles.entries {
 		if entry.isIndexed {
 			continue
@@ -131,11 +132,17 @@ func (e *execution) checkReplicas(ctx context.Context) error {
 		record := buffer.Get(int(entry.RecordSize))
 		err := logs.readNeedle(ctx, entry, record.Bytes)
 		record.Release()
-		if err == nil {
+		switch {
+		case err == nil:
 			e.result.MissingNeedleCount++
-		} else if !errors.Is(err, errNoIntactLog) {
+		case errors.Is(err, errNoIntactLog):
+			lostCount++
+		default:
 			return err
 		}
+	}
+	if lostCount > 0 && e.result.MissingNeedleCount == 0 {
+		return errcode.Corrupt.Errorf("%d needles of volume %s are not indexed and are corrupt in every reachable log", lostCount, e.placement.Volume)
 	}
 	return nil
 }
