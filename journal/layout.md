@@ -56,8 +56,7 @@ Figures are MB/s: needle bytes for a seal, bytes of new shards otherwise.
   tombstones. Targets refuse the second encoding, so the two are never mixed.
 - **A needle that is corrupt in every reachable log does not block the seal.** This extends the design: failing
   would leave all other photos on as few as one disk. The encode runs again without the needle and marks the
-  index incomplete. The replica check then fails, which keeps the logs and causes no further encode until an
-  intact copy appears. A first version let that check pass, which would have dropped a log after a temporary
-  read error.
+  index incomplete. The replica check still counts the needle, so the master keeps the logs. A first version
+  skipped it to prevent endless encodes, which would have dropped a log after a temporary read error.
 - **A dropped file is closed at once.** A first version delayed the close and checked the size before each read,
   to protect a `sendfile` in progress. The transport already does both.

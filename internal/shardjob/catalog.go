@@ -2,14 +2,12 @@ package shardjob
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/needleindex"
@@ -113,36 +111,17 @@ func (e *execution) mergeListings(indexed []needleindex.Entry, logs []*protocol.
 	return slices.SortedFunc(maps.Values(entries), func(a, b *catalogEntry) int { return photoid.Compare(a.ID, b.ID) })
 }
 
-// checkReplicas counts the needles that another encode would add. It fails if the only unindexed
-// needles are corrupt in all logs: an encode cannot add them, and the logs must stay, because a read
+// checkReplicas also counts a needle that is corrupt in every log, so that the logs are kept: a read
 // error may be temporary.
 func (e *execution) checkReplicas(ctx context.Context) error {
 	needles, err := e.buildCatalog(ctx, nil)
 	if err != nil {
 		return err
 	}
-	if needles.indexErr != nil {
-		return needles.indexErr
-	}
-	logs, lostCount := e.newLogReader(), 0
 	for _, entry := range needles.entries {
-		if entry.isIndexed {
-			continue
-		}
-		record := buffer.Get(int(entry.RecordSize))
-		err := logs.readNeedle(ctx, entry, record.Bytes)
-		record.Release()
-		switch {
-		case err == nil:
+		if !entry.isIndexed {
 			e.result.MissingNeedleCount++
-		case errors.Is(err, errNoIntactLog):
-			lostCount++
-		default:
-			return err
 		}
 	}
-	if lostCount > 0 && e.result.MissingNeedleCount == 0 {
-		return errcode.Corrupt.Errorf("%d needles of volume %s are not indexed and are corrupt in every reachable log", lostCount, e.placement.Volume)
-	}
-	return nil
+	return needles.indexErr
 }

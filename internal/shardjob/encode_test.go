@@ -101,10 +101,8 @@ func TestNeedleThatIsCorruptInEveryLogDoesNotBlockSeal(t *testing.T) {
 	require.NoError(t, c.encodeVolume(2))
 	c.requireVolume(needles[2:], false)
 	require.Len(t, c.listReports(0), 1)
-	_, err := c.runJob(0, protocol.Job{Kind: protocol.JobCheckReplica, Sources: c.listMembers(0, 2)})
-	require.ErrorIs(t, err, errcode.Corrupt, "the logs must be kept")
+	require.Equal(t, 2, c.countMissingNeedles(2))
 
-	require.Equal(t, 2, c.countMissingNeedles(3))
 	require.NoError(t, c.encodeVolume(3))
 	c.requireVolume(needles, true)
 }
