@@ -1,0 +1,209 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+)
+
+const (
+	maxFaultDuration = 12 * time.Second
+	maxClockJump     = time.Minute
+	// maxDestroyedCount leaves enough servers for 14 members and a move.
+	maxDestroyedCount = 3
+	maxIntentCount    = 6
+	// retainedPhotos are never deleted, so that a loss stays visible.
+	retainedPhotos photoSet = 0x1111_1111_1111_1111
+)
+
+// action is a request or a fault. The mean interval of a run lies between the two bounds.
+type action struct {
+	minInterval, maxInterval time.Duration
+	run                      func(*swarm, *host)
+}
+
+var workloadActions = []action{
+	{20 * time.Millisecond, 300 * time.Millisecond, (*swarm).readPhotos},
+	{200 * time.Millisecond, time.Second, func(w *swarm, _ *host) { w.startUpload() }},
+	{300 * time.Millisecond, 4 * time.Second, (*swarm).deletePhoto},
+	{time.Second, 30 * time.Second, (*swarm).requestMove},
+	{3 * time.Second, 30 * time.Second, func(w *swarm, _ *host) { w.requestIfIdle(lifecycle.Intent{Kind: protocol.OperationSeal}) }},
+	{2 * time.Second, 30 * time.Second, (*swarm).requestCompaction},
+}
+
+var faultActions = []action{
+	{500 * time.Millisecond, 5 * time.Second, (*swarm).isolateGroup},
+	{500 * time.Millisecond, 5 * time.Second, (*swarm).isolateGroup},
+	{300 * time.Millisecond, 5 * time.Second, (*swarm).stallTraffic},
+	{500 * time.Millisecond, 5 * time.Second, (*swarm).stallMasterTraffic},
+	{300 * time.Millisecond, 5 * time.Second, (*swarm).pauseServer},
+	{time.Second, 5 * time.Second, (*swarm).skewClock},
+	{300 * time.Millisecond, 5 * time.Second, func(w *swarm, h *host) { w.restartServer(h, w.drawDowntime()) }},
+	{3 * time.Second, 12 * time.Second, (*swarm).restartGroup},
+	{300 * time.Millisecond, 5 * time.Second, (*swarm).rollBackDisk},
+	{2 * time.Second, 12 * time.Second, (*swarm).rollBackGroup},
+	{500 * time.Millisecond, 8 * time.Second, (*swarm).loseFiles},
+	{time.Second, 12 * time.Second, (*swarm).loseHost},
+	{time.Second, 8 * time.Second, (*swarm).corruptShard},
+	{time.Second, 8 * time.Second, func(w *swarm, _ *host) { w.masters.leader.pauseProcess(w.drawFaultDuration(), w.drawBool(0.5)) }},
+	{time.Second, 8 * time.Second, (*swarm).changeLeader},
+	{time.Second, 8 * time.Second, (*swarm).rollBackMasters},
+}
+
+func (w *swarm) drawDowntime() time.Duration {
+	return w.drawDuration(time.Millisecond, maxFaultDuration)
+}
+
+func (w *swarm) drawFaultDuration() time.Duration {
+	return w.drawDuration(drawElement(w.simulation, 10*time.Millisecond, time.Second), maxFaultDuration)
+}
+
+// drawEarlierIndex returns an index below length, which is often one of the last.
+func (w *swarm) drawEarlierIndex(length int) int {
+	return length - 1 - w.random.IntN(min(length, drawElement(w.simulation, 3, length)))
+}
+
+func (w *swarm) readPhotos(*host) {
+	senderTime := w.readClientClock()
+	if w.drawBool(0.05) {
+		senderTime = 0
+	}
+	w.startRead(drawElement(w.simulation, w.hosts[:]...), senderTime)
+	for _, h := range w.hosts {
+		if h.server != nil && h.server.listMissingTombstones() != 0 && w.drawBool(0.2) {
+			w.startRead(h, senderTime)
+		}
+	}
+}
+
+func (w *swarm) deletePhoto(*host) {
+	if keys := slices.Collect((w.history.uploaded &^ w.history.deleted &^ retainedPhotos).listKeys()); len(keys) > 0 {
+		w.startDelete(drawElement(w.simulation, w.hosts[:]...), drawElement(w.simulation, keys...))
+	}
+}
+
+func (w *swarm) requestIfIdle(intent lifecycle.Intent) {
+	if len(w.masters.getState().record.Intents)+len(w.masters.requestedIntents) < maxIntentCount {
+		w.requestOperation(intent)
+	}
+}
+
+// requestMove moves a slot to h, preferably one whose shard h still has.
+func (w *swarm) requestMove(h *host) {
+	slot := w.random.IntN(clustermap.ShardCount)
+	if len(h.disk.shards) > 0 {
+		slot = h.disk.shards[0].shardIndex
+	}
+	if placement := w.masters.getPlacement(); placement != nil {
+		intent := lifecycle.Intent{Kind: protocol.OperationRebalance, Slot: slot, Source: placement.Members[slot]}
+		if !placement.HasMember(h.id) {
+			intent.Target = h.id
+		}
+		w.requestIfIdle(intent)
+	}
+}
+
+func (w *swarm) requestCompaction(*host) {
+	if placement := w.masters.getPlacement(); placement != nil && placement.State == clustermap.Sealed {
+		w.requestIfIdle(lifecycle.Intent{Kind: protocol.OperationCompact})
+	}
+}
+
+// isolateGroup cuts off about as many members as a quorum can miss, in one direction or both.
+func (w *swarm) isolateGroup(h *host) {
+	group := w.drawGroup(h, drawElement(w.simulation, 1, 1, 2, 3, 4, 4, 4, 5, 7))
+	others := drawElement(w.simulation, serverAddresses, allAddresses) &^ group
+	added := partition{group, others, allTraffic, w.now + w.drawFaultDuration(), w.drawBool(0.3)}
+	direction := w.random.IntN(4)
+	if direction != 0 {
+		w.addPartition(added)
+	}
+	if direction != 1 {
+		added.senders, added.receivers = others, group
+		w.addPartition(added)
+	}
+}
+
+// stallTraffic stops some kinds of messages from or to a group.
+func (w *swarm) stallTraffic(h *host) {
+	added := partition{w.drawGroup(h, drawElement(w.simulation, 0, 0, 4, 10, 14)), allAddresses, trafficSet(w.random.Uint32()), w.now + w.drawFaultDuration(), w.drawBool(0.7)}
+	if w.drawBool(0.5) {
+		added.senders, added.receivers = added.receivers, added.senders
+	}
+	w.addPartition(added)
+}
+
+func (w *swarm) stallMasterTraffic(h *host) {
+	traffic := drawElement(w.simulation, dropTraffic, orderTraffic|dropTraffic)
+	w.addPartition(partition{masterAddresses, drawElement(w.simulation, serverAddresses, ^w.drawGroup(h, 4)), traffic, w.now + w.drawFaultDuration(), true})
+}
+
+func (w *swarm) pauseServer(h *host) {
+	if h.server != nil {
+		h.server.pauseProcess(w.drawFaultDuration(), w.skewedAddress < 0)
+	}
+}
+
+func (w *swarm) drawClockError() time.Duration {
+	return drawElement[time.Duration](w.simulation, -1, 0, 1) * w.drawDuration(maxClockSkew, maxClockJump)
+}
+
+func (w *swarm) skewClock(*host) {
+	clockError := w.drawClockError()
+	w.logEvent("address %d: wall clock error is %s", w.skewedAddress, clockError)
+	if w.skewedAddress == masterAddress {
+		w.clientClockOffset = clockError
+	} else if w.skewedAddress >= 0 {
+		w.hosts[w.skewedAddress].wallClockError = clockError
+	}
+}
+
+func (w *swarm) restartGroup(first *host) {
+	for _, h := range w.listHosts(w.drawGroup(first, drawElement(w.simulation, 4, 5, clustermap.ShardCount))) {
+		w.restartServer(h, w.drawDowntime())
+	}
+}
+
+func (w *swarm) rollBackDisk(h *host) {
+	w.replaceDisk(h, h.snapshots[w.drawEarlierIndex(len(h.snapshots))], w.drawDowntime())
+}
+
+func (w *swarm) rollBackGroup(first *host) {
+	for _, h := range w.listHosts(w.drawGroup(first, maxLossCount)) {
+		w.rollBackDisk(h)
+	}
+}
+
+// loseFiles stands for the loss of one data directory, or for damage to a journal.
+func (w *swarm) loseFiles(h *host) {
+	withoutLog, withoutShards, withoutJournal := h.disk, h.disk, h.disk
+	withoutLog.hasLog, withoutLog.logPhotos, withoutShards.shards, withoutJournal.journal = false, 0, nil, tombstone.State{}
+	truncated := h.disk.truncateJournal(w.drawEarlierIndex(len(h.disk.journal.Log.Entries) + 1))
+	w.replaceDisk(h, drawElement(w.simulation, withoutLog, withoutShards, withoutJournal, truncated, disk{}), w.drawDowntime())
+}
+
+func (w *swarm) loseHost(h *host) {
+	if w.destroyedCount == maxDestroyedCount || w.drawBool(0.6) {
+		w.wipeHost(h, w.drawDowntime())
+	} else if w.replaceDisk(h, disk{}, 0) {
+		h.isDestroyed = true
+		w.destroyedCount++
+	}
+}
+
+func (w *swarm) changeLeader(h *host) {
+	if w.drawBool(0.5) {
+		w.replaceLeader(w.drawDuration(time.Millisecond, 2*time.Second), w.drawClockError())
+	} else {
+		w.deposeLeader(w.drawGroup(h, drawElement(w.simulation, 0, 4, 10, 14)), w.drawFaultDuration(), w.drawClockError())
+	}
+}
+
+func (w *swarm) rollBackMasters(h *host) {
+	w.truncateMasterLog(1 + w.drawEarlierIndex(len(w.masters.log)))
+	w.changeLeader(h)
+}

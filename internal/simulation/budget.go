@@ -1,0 +1,62 @@
+package simulation
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+)
+
+const (
+	maxLossCount        = clustermap.ParityShardCount
+	maxReplicaLossCount = clustermap.ReplicaCount - 1
+	// replicaAddresses are the hosts of the logs.
+	replicaAddresses addressSet = 1<<clustermap.ReplicaCount - 1
+)
+
+// lossBudget keeps the faults that destroy data within what the promises tolerate. Faults that only
+// cost time have no limit.
+type lossBudget struct {
+	// losses holds the hosts that have lost data since the volume last had full redundancy for a lease duration.
+	losses addressSet
+	// areLogsObsolete is set once the volume has had full redundancy in shards.
+	areLogsObsolete bool
+	degradedTime    time.Duration
+}
+
+func (a addressSet) countAddresses() int { return bits.OnesCount32(uint32(a)) }
+
+func (b *lossBudget) countRemainingLosses() int { return maxLossCount - b.losses.countAddresses() }
+
+func (b *lossBudget) countRemainingReplicaLosses() int {
+	return max(0, min(b.countRemainingLosses(), maxReplicaLossCount-(b.losses&replicaAddresses).countAddresses()))
+}
+
+// spendLossBudget reports whether h may lose data now.
+func (s *simulation) spendLossBudget(h *host) bool {
+	budget := &s.budget
+	remainingCount := budget.countRemainingLosses()
+	if replicaAddresses.contains(h.address) && !budget.areLogsObsolete {
+		remainingCount = budget.countRemainingReplicaLosses()
+	}
+	if h.isDestroyed || remainingCount == 0 && !budget.losses.contains(h.address) {
+		return false
+	}
+	budget.losses, budget.degradedTime, s.history.needsUploadCheck = budget.losses|1<<h.address, s.now, true
+	return true
+}
+
+func (s *simulation) renewLossBudget() {
+	for budget := &s.budget; ; s.driver.sleep(conditionPollInterval) {
+		switch {
+		case s.findMissingRedundancy() != "":
+			budget.degradedTime = s.now + conditionPollInterval
+		case budget.losses == 0:
+			budget.areLogsObsolete = s.masters.getPlacement().State == clustermap.Sealed
+		case s.now > budget.degradedTime+lease.Duration:
+			budget.losses = 0
+			s.markBranch("loss budget renewed", nil)
+		}
+	}
+}

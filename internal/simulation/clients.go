@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+)
+
+// Clients reach every running server at once. An acknowledgement counts from the server's decision.
+
+func (s *simulation) readClientClock() int64 {
+	return s.driver.readWallClock() + int64(s.clientClockOffset)
+}
+
+func (s *simulation) startUpload() {
+	primary := s.hosts[0].server
+	if primary == nil || !primary.disk.hasLog {
+		return
+	}
+	primary.startTask(func() {
+		if photo := primary.storeUpload(); photo != 0 {
+			s.history.uploaded |= photo
+			s.history.needsUploadCheck = true
+			s.logEvent("upload of photo %s is acknowledged", photo)
+		}
+	})
+}
+
+func (s *simulation) startDelete(h *host, key photoid.Key) {
+	coordinator := h.server
+	if coordinator == nil {
+		return
+	}
+	coordinator.startTask(func() {
+		placement := coordinator.getPlacement()
+		if placement == nil || !placement.HasMember(coordinator.id) {
+			return
+		}
+		s.history.mayBeDeleted |= newPhotoSet(key)
+		s.logEvent("%s: deletes photo %d", h, key)
+		s.markBranch("delete started", h)
+		switch coordinator.coordinateDelete(placement, getPhotoID(key)) {
+		case lease.ConfirmedByAll:
+			s.acknowledgeDelete(key, "delete confirmed by all", h)
+		case lease.LeasesExpired:
+			s.acknowledgeDelete(key, "delete waited for leases", h)
+		default:
+			s.markBranch("delete timed out", h)
+		}
+	})
+}
+
+func (s *simulation) acknowledgeDelete(key photoid.Key, branch string, coordinator *host) {
+	s.history.deleted |= newPhotoSet(key)
+	s.logEvent("delete of photo %d is acknowledged", key)
+	s.markBranch(branch, coordinator)
+	for _, h := range s.hosts {
+		if h.server != nil && h.server.listMissingTombstones() != 0 {
+			s.startRead(h, s.readClientClock())
+		}
+	}
+}
+
+// startRead reads every photo from h. senderTime is zero for a request that carries no time.
+func (s *simulation) startRead(h *host, senderTime int64) {
+	target, deleted := h.server, s.history.deleted
+	if target == nil {
+		return
+	}
+	checkJournal := func() {
+		if returned := deleted &^ target.tombstones; returned != 0 {
+			s.reportViolation(ReturnedDelete, "%s allowed a read of photos %s", h, returned)
+		}
+	}
+	target.schedule(0, func() {
+		switch read, verdict := target.checkLease(senderTime); verdict {
+		case lease.Allowed:
+			checkJournal()
+		case lease.Waiting:
+			wasStale := deleted&^target.tombstones != 0
+			target.startTask(func() {
+				if target.waitForSync(read, verdict) != nil {
+					s.result.Branches["read refused without a lease"]++
+					return
+				}
+				if checkJournal(); wasStale {
+					s.markBranch("read learned of a delete in its sync", h)
+				}
+			})
+		}
+	})
+}

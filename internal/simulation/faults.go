@@ -1,0 +1,65 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+)
+
+// clockCorrectionDelay is the time after a frozen pause at which the wall clock is set again.
+const clockCorrectionDelay = 3 * time.Second
+
+// pauseProcess stops p for duration. If freezesClocks is set, its clocks stop too, as in a paused virtual machine.
+func (p *process) pauseProcess(duration time.Duration, freezesClocks bool) {
+	if p.isPaused() {
+		return
+	}
+	p.logEvent("address %d: paused for %s, frozen clocks %t", p.machine.address, duration, freezesClocks)
+	p.resumeTime = p.now + duration
+	if freezesClocks {
+		p.frozenDuration += duration
+		p.machine.wallClockError -= duration
+		p.driver.schedule(duration+clockCorrectionDelay, func() { p.machine.wallClockError = 0 })
+	}
+	// The promises are checked after this event, which precedes the ones that the pause delays.
+	p.schedule(duration, func() {})
+}
+
+// replaceDisk restarts h with contents, if the loss budget allows it.
+func (s *simulation) replaceDisk(h *host, contents disk, downtime time.Duration) (isReplaced bool) {
+	if !s.spendLossBudget(h) {
+		return false
+	}
+	h.disk = contents
+	s.logEvent("%s: disk now has tombstones %s, log %s, %d shards", h, contents.listTombstones(), contents.logPhotos, len(contents.shards))
+	s.restartServer(h, downtime)
+	s.markBranch("data lost", h)
+	return true
+}
+
+// wipeHost replaces the server of h with a new, empty one at the same address.
+func (s *simulation) wipeHost(h *host, downtime time.Duration) {
+	if s.replaceDisk(h, disk{}, downtime) {
+		h.id, h.snapshots, h.hasJoinedCluster = h.id+serverIDStride, []disk{{}}, false
+	}
+}
+
+// truncateJournal returns d with a journal that has detectably lost all but entryCount tombstones.
+func (d disk) truncateJournal(entryCount int) disk {
+	if d.journal.Condition != tombstone.Dropped {
+		contents := tombstone.Contents{State: tombstone.State{Placement: d.journal.Placement, Condition: tombstone.Damaged}}
+		contents.Apply(tombstone.Update{Tombstones: d.journal.Log.Entries[:entryCount]})
+		d.journal = contents.State
+	}
+	return d
+}
+
+// corruptShard damages a shard file without the knowledge of its server.
+func (s *simulation) corruptShard(h *host) {
+	if len(h.disk.shards) > 0 && s.spendLossBudget(h) {
+		h.disk.shards = slices.Clone(h.disk.shards)
+		h.disk.shards[s.random.IntN(len(h.disk.shards))].isCorrupt = true
+		s.markBranch("shard corrupted", h)
+	}
+}

@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+const (
+	clusterID           clustermap.ClusterID = 1
+	minHeartbeatGap                          = 20 * time.Millisecond
+	heartbeatRetryDelay                      = 100 * time.Millisecond
+	logHeaderSize                            = 64
+)
+
+var (
+	heartbeatMethod = method{heartbeatTraffic, protocol.HeartbeatInterval}
+	directories     = []protocol.DirectoryReport{{CapacityBytes: 1 << 40, FreeBytes: 1 << 40}}
+)
+
+func (s *server) markReportChanged() {
+	s.isReportChanged = true
+	s.reportWakeup.notifyAll()
+}
+
+// sendHeartbeats stands for masterlink.Reporter. It stays with a deposed leader until a request fails.
+func (s *server) sendHeartbeats() {
+	var acknowledgedSequence uint64
+	target := s.masters.leader
+	for sequence := uint64(1); ; sequence++ {
+		request := s.buildHeartbeat(sequence, acknowledgedSequence)
+		s.isReportChanged = false
+		needsInventory, err := s.sendHeartbeat(target, request)
+		if err != nil {
+			s.sleep(heartbeatRetryDelay)
+			s.isReportChanged, target = true, s.masters.leader
+			continue
+		}
+		s.host.hasJoinedCluster, acknowledgedSequence = true, sequence
+		if needsInventory {
+			s.isReportChanged, acknowledgedSequence = true, 0
+		}
+		if s.sleep(minHeartbeatGap); !s.isReportChanged {
+			s.waitForSignal(&s.reportWakeup, protocol.HeartbeatInterval-minHeartbeatGap)
+		}
+	}
+}
+
+func (s *server) sendHeartbeat(target *leader, request *protocol.HeartbeatRequest) (needsInventory bool, err error) {
+	waiting := s.currentTask
+	exchangeMessages(s.process, masterAddress, heartbeatMethod, func(reply replyFunc[bool]) {
+		if target.isStopped || target.lostAddresses.contains(s.machine.address) {
+			reply(false, errUnreachable)
+		} else {
+			target.dispatch(func() { reply(target.handleHeartbeat(request), nil) })
+		}
+	}, func(response bool, callErr error) {
+		needsInventory, err = response, callErr
+		s.resumeTask(waiting)
+	})
+	s.suspendTask()
+	return needsInventory, err
+}
+
+func (s *server) buildHeartbeat(sequence, baseSequence uint64) *protocol.HeartbeatRequest {
+	request := &protocol.HeartbeatRequest{
+		Server: clustermap.Server{ID: s.id, Address: strconv.Itoa(s.machine.address)}, BootID: s.bootID,
+		Sequence: sequence, BaseSequence: baseSequence, Directories: directories, Incarnation: s.getHighestIncarnation(),
+	}
+	if s.host.hasJoinedCluster {
+		request.Cluster = clusterID
+	}
+	if s.isReportChanged || baseSequence == 0 {
+		request.Volumes = []protocol.VolumeReport{s.buildReport()}
+	}
+	return request
+}
+
+func (s *server) buildReport() protocol.VolumeReport {
+	report := protocol.VolumeReport{Volume: volumeID}
+	if status := s.member.GetStatus(volumeID); status.Placement != nil {
+		report.Epoch, report.LeaseEpoch, report.DeletedBytes = status.Placement.Epoch, status.LeaseEpoch, status.DeletedBytes
+	}
+	if s.disk.hasLog {
+		needleCount := s.disk.logPhotos.countPhotos()
+		report.Replica = &protocol.ReplicaReport{FileBytes: logHeaderSize + needleCount*recordSize, NeedleCount: needleCount, IsCaughtUp: s.isLogCaughtUp}
+	}
+	for _, file := range s.disk.shards {
+		isIntact, isChecked := s.isShardIntact[file.installID]
+		report.Shards = append(report.Shards, protocol.ShardReport{
+			ShardCopy: file.getName(), NeedleCount: file.photos.countPhotos(), NeedleBytes: file.photos.countPhotos() * recordSize,
+			ExcludedBytes: file.excludedBytes, IsIncomplete: file.isIncomplete, IsVerified: isIntact, IsCorrupt: isChecked && !isIntact,
+		})
+	}
+	return report
+}

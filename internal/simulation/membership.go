@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+)
+
+// This file stands for package membership.
+
+const (
+	syncWaitTimeout = 750 * time.Millisecond
+	// journalWriteDuration lets other events run between the write of a delta and the end of its poll.
+	journalWriteDuration = 500 * time.Microsecond
+)
+
+var (
+	tombstoneMethod = method{deleteTraffic, lease.QuorumTimeout}
+	errNoLease      = errors.New("no lease")
+)
+
+func (s *server) persistReceived(route *clustermap.Route, tombstones []tombstone.Tombstone) {
+	var placement *clustermap.Placement
+	if route != nil {
+		placement = route.Placement
+	}
+	s.appendUpdate(s.member.PlanUpdate(volumeID, placement, tombstones))
+}
+
+func (s *server) appendUpdate(update tombstone.Update) {
+	previous := s.journal.State
+	s.journal.Apply(update)
+	if s.journal.Placement == previous.Placement && s.journal.Condition == previous.Condition && s.journal.Log.Digest == previous.Log.Digest {
+		return
+	}
+	s.observeJournal()
+	s.syncDisk()
+	s.createLogIfListed()
+}
+
+func (s *server) observeJournal() {
+	s.disk.journal = s.journal.State
+	s.tombstones = s.disk.listTombstones()
+	if s.eventLog != nil {
+		s.logEvent("%s: journal has epoch %s, condition %d, tombstones %s", s.host, s.journal.Placement.Epoch, s.journal.Condition, s.tombstones)
+	}
+	s.member.ObserveJournal(s.journal.State)
+	s.performActions()
+}
+
+func (s *server) performActions() {
+	actions := s.member.TakeActions()
+	for _, peer := range actions.PollPeers {
+		if s.pollers[peer] == nil {
+			s.pollers[peer] = &poller{server: s, peer: peer, isTimerCanceled: new(bool)}
+		}
+		s.pollers[peer].requestPoll()
+	}
+	if len(actions.WakeReads) > 0 {
+		s.readWakeup.notifyAll()
+	}
+	if len(actions.ReportVolumes) > 0 {
+		s.markReportChanged()
+	}
+	if len(actions.MarkIntact) > 0 {
+		s.markBranch("damaged journal caught up", s.host)
+		s.schedule(journalWriteDuration, func() { s.appendUpdate(tombstone.Update{IsCaughtUp: true}) })
+	}
+}
+
+func (s *server) checkLease(senderTime int64) (lease.Read, lease.Verdict) {
+	defer s.performActions()
+	return s.member.StartRead(volumeID, senderTime, s.readClock())
+}
+
+// waitForSync takes the results of checkLease, and returns nil if the read is allowed.
+func (s *server) waitForSync(read lease.Read, verdict lease.Verdict) error {
+	for deadline := s.readClock() + syncWaitTimeout; verdict == lease.Waiting && s.readClock() < deadline; {
+		if verdict = s.member.CheckRead(read); verdict == lease.Waiting {
+			s.waitForSignal(&s.readWakeup, deadline-s.readClock())
+		}
+	}
+	if verdict != lease.Allowed {
+		return errNoLease
+	}
+	return nil
+}
+
+func (s *server) acquireLease(senderTime int64) error { return s.waitForSync(s.checkLease(senderTime)) }
+
+func (s *server) coordinateDelete(placement *clustermap.Placement, id photoid.ID) lease.Outcome {
+	deletion := lease.NewDeletion(placement, s.readClock())
+	var wakeup signal
+	for {
+		step := deletion.Advance(s.readClock())
+		if step.Outcome != lease.InProgress {
+			return step.Outcome
+		}
+		if round := step.Round; round != nil {
+			request := &protocol.TombstoneRequest{Route: buildRoute(round.Placement), ID: id, RecordSize: recordSize}
+			handle := func(target *server, reply replyFunc[*protocol.TombstoneResponse]) {
+				reply(target.storeTombstone(request), nil)
+			}
+			for _, holder := range round.Placement.Holders() {
+				startCall(s.process, holder, tombstoneMethod, handle, func(response *protocol.TombstoneResponse, err error) {
+					if err == nil {
+						s.persistReceived(response.Route, nil)
+						deletion.HandleReply(round, holder, response)
+						wakeup.notifyAll()
+					}
+				})
+			}
+		}
+		s.waitForSignal(&wakeup, step.WakeTime-s.readClock())
+	}
+}
+
+func (s *server) storeTombstone(request *protocol.TombstoneRequest) *protocol.TombstoneResponse {
+	s.persistReceived(request.Route, []tombstone.Tombstone{tombstone.New(request.ID, request.RecordSize)})
+	response := s.member.ConfirmTombstone(request, s.readClock())
+	if response.Route != nil {
+		s.markBranch("delete met a newer epoch", s.host)
+	}
+	s.markBranch("tombstone stored", s.host)
+	return response
+}

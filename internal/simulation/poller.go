@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+)
+
+var syncMethod = method{syncTraffic, lease.PollTimeout}
+
+// poller polls one peer. Polls are most of a run's events, so it uses callbacks instead of a task.
+type poller struct {
+	*server
+	peer clustermap.ServerID
+	// isBusy is set while a poll or a call of startPoll is pending.
+	isBusy          bool
+	isTimerCanceled *bool
+}
+
+func (p *poller) requestPoll() {
+	if !p.isBusy {
+		p.isBusy, *p.isTimerCanceled = true, true
+		p.schedule(0, p.startPoll)
+	}
+}
+
+func (p *poller) startPoll() {
+	poll, dueTime := p.member.StartPoll(p.peer, p.readClock())
+	if poll == nil {
+		p.isBusy, p.isTimerCanceled = false, new(bool)
+		p.scheduleUnless(p.isTimerCanceled, p.convertDuration(dueTime-p.readClock()), p.requestPoll)
+		return
+	}
+	handle := func(target *server, reply replyFunc[*protocol.SyncResponse]) {
+		reply(target.handleSync(poll.Request), nil)
+	}
+	startCall(p.process, p.peer, syncMethod, handle, func(response *protocol.SyncResponse, err error) {
+		if err == nil && p.persistDeltas(response.Deltas) {
+			p.schedule(journalWriteDuration, func() { p.endPoll(poll, response) })
+		} else {
+			p.endPoll(poll, response)
+		}
+	})
+}
+
+// endPoll takes a nil response for a poll that failed.
+func (p *poller) endPoll(poll *lease.Poll, response *protocol.SyncResponse) {
+	if response != nil {
+		p.member.FinishPoll(poll, response, p.readClock())
+	} else {
+		p.member.FailPoll(poll, p.readClock())
+	}
+	p.performActions()
+	p.startPoll()
+}
+
+func (s *server) persistDeltas(deltas []protocol.JournalDelta) (hasWritten bool) {
+	for _, delta := range deltas {
+		if delta.Route != nil || len(delta.Tombstones) > 0 {
+			tombstones, _ := tombstone.DecodeList(delta.Tombstones) // The simulated network corrupts no message.
+			s.persistReceived(delta.Route, tombstones)
+			hasWritten = true
+		}
+	}
+	return hasWritten
+}
+
+func (s *server) handleSync(request *protocol.SyncRequest) *protocol.SyncResponse {
+	for _, query := range request.Queries {
+		s.persistReceived(query.Route, nil)
+	}
+	defer s.performActions()
+	return s.member.AnswerPoll(request, s.readWallClock())
+}

@@ -1,0 +1,125 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/reconstruct"
+)
+
+// rangeBytes stands for the content of every range.
+var rangeBytes = []byte{0}
+
+// history is what the checks know beyond the state of the servers.
+type history struct {
+	nextKey photoid.Key
+	// uploaded and deleted are acknowledged. mayBeDeleted holds every photo whose delete has started.
+	uploaded, deleted, mayBeDeleted photoSet
+	// generations lists every generation that a leader has committed.
+	generations []clustermap.Generation
+	// staleRanges holds, by photo, every range that a server would have returned since its delete.
+	staleRanges [maxPhotoCount][]reconstruct.Range
+	// needsUploadCheck is set by each change that checkUploads depends on.
+	needsUploadCheck bool
+	waitReason       string
+}
+
+func (h *history) listLivePhotos() photoSet { return h.uploaded &^ h.mayBeDeleted }
+
+func (h *history) recordGeneration(generation clustermap.Generation) {
+	if !slices.Contains(h.generations, generation) {
+		h.generations, h.needsUploadCheck = append(h.generations, generation), true
+	}
+}
+
+// checkPromises follows each event of p.
+func (s *simulation) checkPromises(p *process) {
+	if p.checkState != nil && !p.isStopped && !p.isPaused() {
+		p.checkState()
+	}
+	if s.history.needsUploadCheck {
+		s.history.needsUploadCheck = false
+		s.checkUploads()
+	}
+}
+
+func (s *server) listMissingTombstones() photoSet { return s.history.deleted &^ s.tombstones }
+
+// checkDeletes fails if a read that arrived now could return a deleted photo. A lease is enough for
+// that, because the bytes may be cached.
+func (s *server) checkDeletes() {
+	missing := s.listMissingTombstones()
+	if missing == 0 {
+		return
+	}
+	if s.member.HasWarmLease(volumeID, s.readClientClock(), s.readClock()) {
+		s.reportViolation(ReturnedDelete, "%s has a lease, and no tombstone of photos %s", s.host, missing)
+	}
+	for _, file := range s.disk.shards {
+		epoch := s.member.GetStatus(volumeID).GetMemberEpoch(s.id, file.shardIndex)
+		for key := range (missing & file.photos).listKeys() {
+			s.checkReconstruction(key, reconstruct.Range{ShardIndex: file.shardIndex, MemberEpoch: epoch, Bytes: rangeBytes})
+		}
+	}
+}
+
+// checkReconstruction plays a reader without a lease that keeps every range that it can ever get.
+func (s *simulation) checkReconstruction(key photoid.Key, received reconstruct.Range) {
+	ranges := &s.history.staleRanges[key]
+	if slices.ContainsFunc(*ranges, func(known reconstruct.Range) bool {
+		return known.ShardIndex == received.ShardIndex && known.MemberEpoch == received.MemberEpoch
+	}) {
+		return
+	}
+	*ranges = append(*ranges, received)
+	if _, count := reconstruct.SelectRanges(*ranges, false); count >= clustermap.DataShardCount {
+		s.reportViolation(ReturnedDelete, "photo %d can be reconstructed from the ranges %v", key, *ranges)
+	}
+}
+
+// checkUploads fails if a file would prove the absence of a live photo, or if the losses that the
+// budget still allows could destroy one.
+func (s *simulation) checkUploads() {
+	live := s.history.listLivePhotos()
+	// inLogs[i] holds the photos that are in more than i logs.
+	var inLogs [clustermap.ReplicaCount]photoSet
+	for _, h := range s.hosts[:clustermap.ReplicaCount] {
+		if missing := live &^ h.disk.logPhotos; missing != 0 && h.server != nil && h.server.isLogCaughtUp {
+			s.reportViolation(FalseNotFound, "the log on %s has caught up without photos %s", h, missing)
+		}
+		for index := len(inLogs) - 1; index > 0; index-- {
+			inLogs[index] |= inLogs[index-1] & h.disk.logPhotos
+		}
+		inLogs[0] |= h.disk.logPhotos
+	}
+	durable := inLogs[s.budget.countRemainingReplicaLosses()]
+	for _, view := range s.listCommittedGenerations() {
+		if missing := live &^ view.photos; missing != 0 && !view.isIncomplete {
+			s.reportViolation(FalseNotFound, "the complete index of generation %s lacks photos %s", view.generation, missing)
+		}
+		if view.countShards()-s.budget.countRemainingLosses() >= clustermap.DataShardCount {
+			durable |= view.photos
+		}
+	}
+	if endangered := live &^ durable; endangered != 0 {
+		s.reportViolation(LostUpload, "photos %s would not survive the loss of %d more disks", endangered, s.budget.countRemainingLosses())
+	}
+}
+
+// listCommittedGenerations describes the intact shards on all disks.
+func (s *simulation) listCommittedGenerations() (views []generationView) {
+	for _, h := range s.hosts {
+		for _, file := range h.disk.shards {
+			if file.isCorrupt || !slices.Contains(s.history.generations, file.generation) {
+				continue
+			}
+			index := slices.IndexFunc(views, func(view generationView) bool { return view.manifest == file.manifest })
+			if index < 0 {
+				index, views = len(views), append(views, generationView{manifest: file.manifest})
+			}
+			views[index].shards |= 1 << file.shardIndex
+		}
+	}
+	return views
+}

@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+)
+
+const conditionPollInterval = 100 * time.Millisecond
+
+// requireWithin suspends the driver until findProblem returns an empty text.
+func (s *simulation) requireWithin(timeout time.Duration, findProblem func() string) {
+	for deadline := s.now + timeout; findProblem() != ""; s.driver.sleep(conditionPollInterval) {
+		if s.now > deadline {
+			s.reportViolation(NoRecovery, "after %s, %s (the planner's wait reason is %q)", timeout, findProblem(), s.history.waitReason)
+		}
+	}
+}
+
+// stopFaults heals the network and the clocks. Stopped and paused processes return by themselves.
+func (s *simulation) stopFaults() {
+	s.logEvent("faults stop")
+	s.network, s.onBranch, s.clientClockOffset = network{}, nil, 0
+	for _, h := range s.hosts {
+		h.wallClockError = 0
+	}
+}
+
+// waitForRecovery requires a volume to heal by itself. If it is still writable then, it must also seal.
+func (s *simulation) waitForRecovery() {
+	s.requireWithin(recoveryTimeout, s.findUnfinishedWork)
+	if s.masters.getPlacement().State == clustermap.Writable {
+		s.sealVolume()
+	}
+	s.requireWithin(lease.Duration, s.findMemberWithoutLease)
+}
+
+func (s *simulation) sealVolume() {
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationSeal})
+	s.requireWithin(recoveryTimeout, func() string {
+		if s.masters.getPlacement().State != clustermap.Sealed {
+			return "the volume is not sealed"
+		}
+		return s.findUnfinishedWork()
+	})
+}
+
+func (s *simulation) findMemberWithoutLease() (problem string) {
+	for _, id := range s.masters.getPlacement().Members {
+		h := s.hosts[getAddress(id)]
+		if h.server == nil || !h.server.member.HasWarmLease(volumeID, s.readClientClock(), h.server.readClock()) {
+			s.startRead(h, s.readClientClock())
+			problem = fmt.Sprintf("%s answers no reads", h)
+		}
+	}
+	return problem
+}
+
+// findUnfinishedWork is findMissingRedundancy, and also finds leftover files and operations.
+func (s *simulation) findUnfinishedWork() string {
+	if problem := s.findMissingRedundancy(); problem != "" {
+		return problem
+	}
+	placement := s.masters.getPlacement()
+	for _, h := range s.hosts {
+		hasJournal := h.disk.journal.Placement != nil && h.disk.journal.Condition != tombstone.Dropped
+		switch {
+		case !h.isDestroyed && (h.server == nil || h.server.isPaused()):
+			return fmt.Sprintf("%s is not running", h)
+		case h.disk.hasLog && !placement.HasReplica(h.id), len(h.disk.shards) > 1, !placement.HasMember(h.id) && (hasJournal || len(h.disk.shards) > 0):
+			return fmt.Sprintf("%s has leftover files: journal %t, log %t, %d shards", h, hasJournal, h.disk.hasLog, len(h.disk.shards))
+		}
+	}
+	if count := len(s.masters.getState().record.Intents) + len(s.masters.requestedIntents); count > 0 {
+		return fmt.Sprintf("%d operations are unfinished", count)
+	}
+	return ""
+}
+
+// findMissingRedundancy returns an empty text if every member is up to date and holds its data.
+func (s *simulation) findMissingRedundancy() string {
+	placement := s.masters.getPlacement()
+	switch {
+	case placement == nil:
+		return "the masters have no placement"
+	case placement.MoveTarget != 0 || placement.State != clustermap.Writable && len(placement.Replicas) > 0:
+		return "a move or a seal is unfinished"
+	}
+	for slot, id := range placement.Members {
+		member := s.findServer(id)
+		if member == nil {
+			return fmt.Sprintf("the member of slot %d is down", slot)
+		}
+		if problem := member.findMissingData(placement, slot); problem != "" {
+			return fmt.Sprintf("%s %s", member.host, problem)
+		}
+	}
+	for _, h := range s.hosts {
+		if held := h.disk.journal.Placement; held != nil && held.Epoch != placement.Epoch && (held.HasMember(h.id) || held.Epoch.IsAfter(placement.Epoch)) {
+			return fmt.Sprintf("%s holds epoch %s, expected %s", h, held.Epoch, placement.Epoch)
+		}
+	}
+	return ""
+}
+
+func (s *server) findMissingData(placement *clustermap.Placement, slot int) string {
+	switch {
+	case s.member.GetStatus(volumeID).LeaseEpoch != placement.Epoch:
+		return "has had no lease under the current epoch"
+	case s.listMissingTombstones() != 0:
+		return "lacks a tombstone"
+	case placement.HasReplica(s.id) && !s.isLogCaughtUp:
+		return "has a log that has not caught up"
+	case placement.State == clustermap.Sealed && len(s.disk.shards) == 0:
+		return "has no shard"
+	}
+	for _, file := range s.disk.shards {
+		if file.isCorrupt || file.generation != placement.Generation || file.shardIndex != slot {
+			return "has a corrupt or obsolete shard"
+		}
+		if s.history.listLivePhotos()&^file.photos != 0 {
+			return "has a shard that lacks a live photo"
+		}
+	}
+	return ""
+}

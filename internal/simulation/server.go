@@ -1,0 +1,141 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+)
+
+// server stands for package server. It holds the state that a restart loses.
+type server struct {
+	*process
+	host   *host
+	disk   *disk
+	id     clustermap.ServerID
+	bootID clustermap.BootID
+
+	journal    tombstone.Contents
+	tombstones photoSet
+	member     *lease.Member
+	pollers    map[clustermap.ServerID]*poller
+	readWakeup signal
+
+	logBootID     clustermap.BootID
+	isLogCaughtUp bool
+
+	// isShardIntact holds the result of the last read or write of each shard file by this process.
+	isShardIntact map[clustermap.InstallID]bool
+	// transfers lists the manifests of the shards that this process has started to receive.
+	transfers []manifest
+	jobs      map[uint64]*execution
+
+	isReportChanged bool
+	reportWakeup    signal
+}
+
+func buildRoute(placement *clustermap.Placement) *clustermap.Route {
+	if placement == nil {
+		return nil
+	}
+	return &clustermap.Route{Placement: placement}
+}
+
+func (s *simulation) startServer(h *host) {
+	if h.server != nil || h.isDestroyed {
+		return
+	}
+	started := &server{
+		process: s.newProcess(h.machine), host: h, disk: &h.disk, id: h.id,
+		bootID: drawID[clustermap.BootID](s), logBootID: drawID[clustermap.BootID](s),
+		journal: tombstone.Contents{State: h.disk.journal}, tombstones: h.disk.listTombstones(),
+		pollers: map[clustermap.ServerID]*poller{}, isShardIntact: map[clustermap.InstallID]bool{}, jobs: map[uint64]*execution{},
+	}
+	h.server, started.checkState = started, started.checkDeletes
+	started.journal.Log.Entries = slices.Clip(started.journal.Log.Entries)
+	if h.disk.journal.Placement == nil && (h.disk.hasLog || len(h.disk.shards) > 0) {
+		started.journal.Condition = tombstone.Damaged
+	}
+	started.member = lease.NewMember(h.id, started.bootID, buildRoute)
+	started.member.LoadJournal(started.journal.State)
+	started.performActions()
+	if h.disk.hasLog {
+		started.startTask(started.recoverLog)
+	}
+	started.createLogIfListed()
+	started.startTask(started.sendHeartbeats)
+	s.markBranch("server started", h)
+}
+
+// restartServer stops the server of h at once, and starts another after downtime.
+func (s *simulation) restartServer(h *host, downtime time.Duration) {
+	if h.server != nil {
+		h.server.isStopped, h.server = true, nil
+	}
+	s.logEvent("%s: stopped for %s", h, downtime)
+	s.driver.schedule(downtime, func() { s.startServer(h) })
+}
+
+// syncDisk follows each change of s.disk.
+func (s *server) syncDisk() {
+	s.host.snapshots = append(s.host.snapshots, *s.disk)
+	s.history.needsUploadCheck = true
+}
+
+func (s *server) getPlacement() *clustermap.Placement { return s.member.GetStatus(volumeID).Placement }
+
+func (s *server) getHighestIncarnation() uint64 {
+	if placement := s.journal.Placement; placement != nil {
+		return max(s.disk.fence, placement.Epoch.Incarnation)
+	}
+	return s.disk.fence
+}
+
+func (s *server) handleFence(incarnation uint64) *protocol.FenceResponse {
+	if incarnation > s.disk.fence {
+		s.disk.fence = incarnation
+		s.syncDisk()
+		s.markBranch("fence raised", s.host)
+	}
+	response := &protocol.FenceResponse{Incarnation: s.getHighestIncarnation()}
+	if placement := s.getPlacement(); placement != nil {
+		response.Placements = append(response.Placements, placement)
+	}
+	return response
+}
+
+func (s *server) applyOrder(order *protocol.Order) error {
+	if err := lifecycle.CheckFence(s.id, order, s.disk.fence); err != nil {
+		s.markBranch("order refused by fence", s.host)
+		return err
+	}
+	s.persistReceived(order.Route, nil)
+	return nil
+}
+
+func (s *server) dropFiles(order *protocol.DropOrder) error {
+	if err := s.applyOrder(&order.Order); err != nil {
+		return err
+	}
+	if err := lifecycle.CheckDropOrder(s.id, order, s.buildReport()); err != nil {
+		s.markBranch("drop order refused", s.host)
+		return err
+	}
+	s.logEvent("%s: drops shards %v, log %t, journal %t", s.host, order.Shards, order.Replica, order.Journal)
+	s.disk.shards = slices.DeleteFunc(slices.Clone(s.disk.shards), func(file shardFile) bool { return slices.Contains(order.Shards, file.getName()) })
+	if order.Replica {
+		s.disk.hasLog, s.disk.logPhotos, s.logBootID, s.isLogCaughtUp = false, 0, 0, false
+	}
+	if order.Journal && s.journal.Placement != nil {
+		s.journal = tombstone.Contents{State: tombstone.State{Placement: s.journal.Placement, Condition: tombstone.Dropped}}
+		s.observeJournal()
+		s.markBranch("journal dropped", s.host)
+	}
+	s.syncDisk()
+	s.markReportChanged()
+	return nil
+}
