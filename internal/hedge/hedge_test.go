@@ -94,3 +94,40 @@ func newInertProber(t *testing.T) *Prober {
 	prober.active.Store("", nil)
 	return prober
 }
+
+func TestTimeoutsRiseOnlyWhileMostRequestsAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const minTimeout = 600 * time.Millisecond
+		policy := NewPolicy()
+		recordRequests := func(slowMemberCount int) {
+			for index := range 1400 {
+				latency := time.Millisecond
+				if index%14 < slowMemberCount {
+					latency = time.Second
+				}
+				policy.RecordSuccess(latency, 1000)
+			}
+		}
+		recordRequests(4)
+		require.Equal(t, minTimeout, policy.GetStallTimeout(minTimeout))
+		recordRequests(14)
+		require.InEpsilon(t, stallFactor*time.Second, policy.GetStallTimeout(minTimeout), 0.1)
+		require.InEpsilon(t, outlierFactor*time.Second, policy.GetOutlierDelay(), 0.1)
+		time.Sleep(sampleLifetime)
+		require.Equal(t, minTimeout, policy.GetStallTimeout(minTimeout))
+	})
+}
+
+func TestSilenceTimeoutRisesOnlyWhileMostServersAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		prober := newInertProber(t)
+		for _, address := range []string{"a", "b", "a", "c", "d", "e"} {
+			require.Equal(t, minSilenceTimeout, prober.getSilenceTimeout())
+			prober.roundTrips.recordRoundTrip(address, 300*time.Millisecond)
+			time.Sleep(PollInterval)
+		}
+		require.Equal(t, maxSilenceTimeout, prober.getSilenceTimeout())
+		time.Sleep(sampleLifetime)
+		require.Equal(t, minSilenceTimeout, prober.getSilenceTimeout())
+	})
+}

@@ -16,6 +16,11 @@ const (
 	riseDivisor = 8
 	fallDivisor = 256
 
+	// A request is an outlier after outlierFactor times the median latency, and has stalled after
+	// stallFactor times. On a saturated link, a 2 MB photo takes about 10 times the median.
+	outlierFactor = 4
+	stallFactor   = 16
+
 	// maxSpentBytes is the largest burst of hedges.
 	maxSpentBytes = 64 << 20
 	// refundDivisor limits sustained hedge bytes to this fraction of the useful bytes.
@@ -32,11 +37,12 @@ type Policy struct {
 	delay      atomic.Int64
 	meanSize   atomic.Int64
 	spentBytes atomic.Int64
+	latencies  medianTracker
 }
 
 // NewPolicy returns a policy with the longest delay and a full budget.
 func NewPolicy() *Policy {
-	policy := new(Policy)
+	policy := &Policy{latencies: medianTracker{startTime: time.Now()}}
 	policy.delay.Store(int64(maxDelay))
 	return policy
 }
@@ -44,11 +50,23 @@ func NewPolicy() *Policy {
 // GetDelay returns the time after which an unanswered request counts as slow.
 func (p *Policy) GetDelay() time.Duration { return time.Duration(p.delay.Load()) }
 
+// GetOutlierDelay returns the time after which a request is slow and also much slower than the others.
+// Only then can a hedge help: when all requests are slow, it adds to the cause.
+func (p *Policy) GetOutlierDelay() time.Duration {
+	return max(p.GetDelay(), outlierFactor*p.latencies.getMedian())
+}
+
+// GetStallTimeout returns the time, at least minTimeout, after which a request is hedged outside the budget.
+func (p *Policy) GetStallTimeout(minTimeout time.Duration) time.Duration {
+	return max(minTimeout, stallFactor*p.latencies.getMedian())
+}
+
 // GetMeanSize returns the moving average of the recorded reply sizes.
 func (p *Policy) GetMeanSize() int { return int(p.meanSize.Load()) }
 
 // RecordSuccess adapts the delay to a request that returned size bytes, and refills the budget.
 func (p *Policy) RecordSuccess(latency time.Duration, size int) {
+	p.latencies.recordLatency(latency)
 	delay := p.GetDelay()
 	if latency*delayFactor > delay {
 		p.delay.Store(int64(min(delay+delay/riseDivisor, maxDelay)))

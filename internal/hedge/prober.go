@@ -2,6 +2,7 @@ package hedge
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -14,10 +15,13 @@ const (
 	// PollInterval is the period at which a slow operation checks the suspect marks of its peers.
 	PollInterval = 10 * time.Millisecond
 
-	// probeTimeout is short enough for a read to pass 4 silent servers in turn within 2 seconds.
-	probeTimeout = 200 * time.Millisecond
-	// minProbeInterval bounds the probe rate of one address.
-	minProbeInterval = 50 * time.Millisecond
+	// minSilenceTimeout is short enough for a read to pass 4 silent servers in turn within 2 seconds.
+	// The timeout rises toward maxSilenceTimeout only while most servers answer probes slowly.
+	minSilenceTimeout = 200 * time.Millisecond
+	maxSilenceTimeout = 900 * time.Millisecond
+	probeTimeout      = time.Second
+	// probesPerTimeout bounds the probes of one address per silence timeout.
+	probesPerTimeout = 4
 )
 
 // Prober marks silent addresses as suspect. A slow request alone never marks an address: skipping a
@@ -26,6 +30,7 @@ type Prober struct {
 	client *transport.Client
 	// active holds the addresses that are being probed.
 	active         sync.Map
+	roundTrips     roundTripTable
 	hedgingFanOuts *semaphore.Weighted
 }
 
@@ -34,7 +39,7 @@ func NewProber(client *transport.Client) *Prober {
 	return &Prober{client: client, hedgingFanOuts: semaphore.NewWeighted(maxHedgingFanOutCount)}
 }
 
-// IsSuspect reports whether address has failed, or has missed a probe, and has not replied since.
+// IsSuspect reports whether address has failed, or was silent during a probe, and has not replied since.
 func (p *Prober) IsSuspect(address string) bool { return p.client.IsSuspect(address) }
 
 func (p *Prober) areAllSuspect(peers map[transport.Peer]struct{}) bool {
@@ -52,11 +57,37 @@ func (p *Prober) StartProbe(address string) {
 		return
 	}
 	go func() {
-		if p.client.Probe(context.Background(), address, probeTimeout) != nil {
-			p.client.MarkSuspect(address)
-		}
-		time.AfterFunc(minProbeInterval, func() { p.active.Delete(address) })
+		p.probeAddress(address)
+		time.AfterFunc(p.getSilenceTimeout()/probesPerTimeout, func() { p.active.Delete(address) })
 	}()
+}
+
+// probeAddress marks address if the probe fails, or if no call receives a byte from it for the silence
+// timeout. The probe stays open after that: a late reply clears the mark and keeps the connection.
+func (p *Prober) probeAddress(address string) {
+	startTime, wasSuspect := time.Now(), p.IsSuspect(address)
+	result := make(chan error, 1)
+	go func() { result <- p.client.Probe(context.Background(), address, probeTimeout) }()
+	for {
+		receivedBytes := p.client.GetReceivedBytes(address)
+		select {
+		case err := <-result:
+			if err == nil && !wasSuspect {
+				p.roundTrips.recordRoundTrip(address, time.Since(startTime))
+			} else if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+				p.client.MarkSuspect(address)
+			}
+			return
+		case <-time.After(p.getSilenceTimeout()):
+			if p.client.GetReceivedBytes(address) == receivedBytes {
+				p.client.MarkSuspect(address)
+			}
+		}
+	}
+}
+
+func (p *Prober) getSilenceTimeout() time.Duration {
+	return min(max(outlierFactor*p.roundTrips.getMedian(), minSilenceTimeout), maxSilenceTimeout)
 }
 
 // SortSuspectsLast returns peers in their order, except that suspect ones come last.

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// stallTimeout is the time after which a responsive server is hedged even with an empty budget.
-	stallTimeout = 600 * time.Millisecond
-	// noLeaseStallTimeout replaces stallTimeout once a member has reported that it has no lease, because
+	// minStallTimeout is the least time after which a responsive server is hedged even with an empty budget.
+	minStallTimeout = 600 * time.Millisecond
+	// noLeaseStallTimeout replaces minStallTimeout once a member has reported that it has no lease, because
 	// each further member may take most of a second to report the same.
 	noLeaseStallTimeout = 100 * time.Millisecond
 	// coordinatorDelayFactor lengthens the hedge delay of a coordinator, which hedges its own sources.
@@ -75,12 +75,15 @@ func (r *recovery) mayStart(next attempt, isWaiting bool) bool {
 	if !isWaiting {
 		return !r.round.isOverloaded || next.kind == directAttempt || r.spendBudget(next)
 	}
-	elapsed, delay := time.Since(r.lastStart), r.hedges.GetDelay()
+	elapsed, delay := time.Since(r.lastStart), r.hedges.GetOutlierDelay()
 	if r.lastAttempt.kind != directAttempt {
 		delay *= coordinatorDelayFactor
 	}
-	hasStalled := elapsed >= stallTimeout || r.isLeaseMissing && elapsed >= noLeaseStallTimeout
-	return !r.isLarge && (hasStalled || elapsed >= delay && r.spendBudget(next))
+	minTimeout := minStallTimeout
+	if r.isLeaseMissing {
+		minTimeout = noLeaseStallTimeout
+	}
+	return !r.isLarge && (elapsed >= r.hedges.GetStallTimeout(minTimeout) || elapsed >= delay && r.spendBudget(next))
 }
 
 // spendBudget charges for a photo of the mean size, because a reader learns the size only with the content.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
@@ -24,6 +25,8 @@ type readOperation struct {
 	id         photoid.ID
 	senderTime int64
 	startTime  time.Time
+	// isSlotReleased is set once the read no longer counts toward the window.
+	isSlotReleased *atomic.Bool
 }
 
 // attemptResult is the outcome of an attempt that was chosen from placement.
@@ -40,7 +43,13 @@ func (r *Reader) Read(ctx context.Context, id photoid.ID, senderTime int64) (*Ph
 	if err := validateID(id); err != nil {
 		return nil, err
 	}
-	operation := readOperation{Reader: r, id: id, senderTime: senderTime, startTime: time.Now()}
+	if err := r.window.AcquireSlot(ctx); errors.Is(err, errcode.Overloaded) {
+		return nil, err
+	} else if err != nil {
+		return nil, describeFailure(ctx, "read photo "+id.Redacted(), err)
+	}
+	operation := readOperation{Reader: r, id: id, senderTime: senderTime, startTime: time.Now(), isSlotReleased: new(atomic.Bool)}
+	defer operation.releaseSlot()
 	view := r.Routes().GetView(id.Volume)
 	for _, source := range view.AppendSources(make([]transport.Peer, 0, routecache.MaxSourceCount), id.Key) {
 		if source.ID == r.config.ServerID {
@@ -51,6 +60,12 @@ func (r *Reader) Read(ctx context.Context, id photoid.ID, senderTime int64) (*Ph
 		}
 	}
 	return newRecovery(operation, make(chan *attemptResult)).run(ctx)
+}
+
+func (o readOperation) releaseSlot() {
+	if !o.isSlotReleased.Swap(true) {
+		o.window.ReleaseSlot()
+	}
 }
 
 // readInline asks source on the caller's goroutine. If the reply is late, a timer starts the recovery

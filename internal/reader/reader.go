@@ -6,10 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -20,6 +22,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/routecache"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+// The number of reads that a reader and its clones run at once, outliers excluded.
+const (
+	minWindowSize     = 128
+	windowSizePerCore = 16
 )
 
 // Config configures a Reader. A client sets only Transport and Bootstrap.
@@ -49,6 +57,7 @@ type sharedState struct {
 	config        Config
 	prober        *hedge.Prober
 	hedges        *hedge.Policy
+	window        *admission.Window
 	reconstructor *reconstruct.Reconstructor
 	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
 	excludedVolumes sync.Map
@@ -64,6 +73,7 @@ func New(config Config) *Reader {
 			config:        config,
 			prober:        prober,
 			hedges:        hedge.NewPolicy(),
+			window:        admission.NewWindow(max(minWindowSize, windowSizePerCore*runtime.GOMAXPROCS(0))),
 			reconstructor: reconstruct.New(reconstruct.Config{Transport: config.Transport, Prober: prober}),
 		},
 		resolver: resolver.New(resolver.Config{Transport: config.Transport, Prober: prober, Bootstrap: config.Bootstrap, Map: config.Map}),

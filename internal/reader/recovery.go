@@ -113,6 +113,10 @@ func (r *recovery) advanceRound(ctx context.Context) bool {
 	r.sources = view.AppendSources(r.sources, r.id.Key)
 	isWaiting := r.probePending(view)
 	elapsed := time.Since(r.startTime)
+	if elapsed >= r.hedges.GetOutlierDelay() {
+		// Otherwise the reads of a silent server or an unreadable volume would starve the others.
+		r.releaseSlot()
+	}
 	if r.overloadCount >= maxOverloadCount || elapsed >= readRetryWindow && r.coordinatorFailureCount >= maxCoordinatorFailureCount {
 		return isWaiting
 	}

@@ -38,8 +38,9 @@ func (s *sharedState) waitForSilence(ctx context.Context, peers []transport.Peer
 	for {
 		for _, peer := range peers {
 			// A refused connection is not silence: a server that is shutting down finishes its requests.
+			receivedBytes := s.config.Transport.GetReceivedBytes(peer.Address)
 			err := s.config.Transport.Probe(ctx, peer.Address, timeout)
-			if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && s.config.Transport.GetReceivedBytes(peer.Address) == receivedBytes {
 				s.config.Transport.MarkSuspect(peer.Address)
 				return errcode.Unreachable.Errorf("server %s did not answer a probe within %v", peer.Address, timeout)
 			}

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// stallTimeout is the time after which a responsive source is hedged even with an empty budget.
-	stallTimeout = 400 * time.Millisecond
+	// minStallTimeout is the least time after which a responsive source is hedged even with an empty budget.
+	minStallTimeout = 400 * time.Millisecond
 	// suspectTimeout is the time for which a reconstruction waits for a suspect source that it cannot replace.
 	suspectTimeout = 600 * time.Millisecond
 )
@@ -162,7 +162,8 @@ func (c *collector) hedgeSlowSources() {
 			source.state = sourceSlow
 			// Failures are correlated, and finding each silent spare in turn would take too long.
 			c.probeUnusedSources()
-		case size <= protocol.MaxHedgedRecordSize && (elapsed >= stallTimeout || c.hedges.SpendBudget(1, size)):
+		case size > protocol.MaxHedgedRecordSize || elapsed < c.hedges.GetOutlierDelay():
+		case elapsed >= c.hedges.GetStallTimeout(minStallTimeout) || c.hedges.SpendBudget(1, size):
 			source.state = sourceSlow
 		}
 	}

@@ -88,6 +88,14 @@ func (c *Client) GetLoad(address string) int {
 	return 0
 }
 
+// GetReceivedBytes returns a counter that changes whenever a call receives part of a reply from address.
+func (c *Client) GetReceivedBytes(address string) uint64 {
+	if target := c.findEndpoint(address); target != nil {
+		return target.receivedBytes.Load()
+	}
+	return 0
+}
+
 // IsSuspect reports whether address was marked and has not replied since. A mark never blocks a call.
 func (c *Client) IsSuspect(address string) bool {
 	target := c.findEndpoint(address)

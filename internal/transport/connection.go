@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,6 +35,8 @@ type connection struct {
 	progressTimeout time.Duration
 	// receivedBytes counts the bytes since the read deadline was set.
 	receivedBytes int
+	// endpointBytes, if not nil, totals the bytes of all of a client's connections to one address.
+	endpointBytes *atomic.Uint64
 }
 
 // sendError is a failure of the sender's own message or file, not of the connection.
@@ -61,6 +64,9 @@ func (c *connection) Read(destination []byte) (int, error) {
 	}
 	count, err := c.reader.Read(destination)
 	c.receivedBytes += count
+	if c.endpointBytes != nil {
+		c.endpointBytes.Add(uint64(count))
+	}
 	return count, err
 }
 

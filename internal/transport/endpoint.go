@@ -12,8 +12,9 @@ const maxIdleConnectionCount = 256
 
 // endpoint is a client's state for one address.
 type endpoint struct {
-	callCount atomic.Int64
-	isSuspect atomic.Bool
+	callCount     atomic.Int64
+	receivedBytes atomic.Uint64
+	isSuspect     atomic.Bool
 	// wasUsed is cleared once per expiryInterval.
 	wasUsed atomic.Bool
 
@@ -53,6 +54,7 @@ func (e *endpoint) returnConnection(used *clientConnection) {
 // exchangeFrames runs call on active, and then returns active to the pool or closes it.
 func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection, call *outgoingCall) error {
 	stopAbort := context.AfterFunc(ctx, active.abort)
+	active.endpointBytes = &e.receivedBytes
 	err := active.exchangeFrames(ctx, call)
 	if stopAbort() && err == nil && !active.isBroken {
 		e.returnConnection(active)

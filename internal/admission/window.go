@@ -1,0 +1,77 @@
+package admission
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+const (
+	// windowTimeout is the longest wait for a slot. It leaves a read 500 ms of its 2 seconds.
+	windowTimeout = 1500 * time.Millisecond
+	// windowTargetWait is the predicted wait above which a request is refused on arrival.
+	windowTargetWait = windowTimeout / 2
+	// maxWindowQueueLength applies while no request has waited long enough to predict a wait.
+	maxWindowQueueLength = 1 << 17
+)
+
+var errWindowFull = errcode.Overloaded.Errorf("the reader is overloaded: reads start faster than the CPU, the network or the servers complete them")
+
+// Window bounds the requests that a process has in flight. Excess requests wait in the process, where
+// they cost no connection, no buffer and no work on a server. It is safe for concurrent use.
+type Window struct {
+	slots       chan struct{}
+	queueLength atomic.Int64
+	// queueLimit is the length of a queue that drains in windowTargetWait.
+	queueLimit atomic.Int64
+}
+
+// NewWindow returns a window with slotCount free slots.
+func NewWindow(slotCount int) *Window {
+	window := &Window{slots: make(chan struct{}, slotCount)}
+	window.queueLimit.Store(maxWindowQueueLength)
+	return window
+}
+
+// AcquireSlot waits for a slot in arrival order, or returns errcode.Overloaded or the error of ctx.
+func (w *Window) AcquireSlot(ctx context.Context) error {
+	select {
+	case w.slots <- struct{}{}:
+		return nil
+	default:
+	}
+	position := w.queueLength.Add(1)
+	defer w.queueLength.Add(-1)
+	if position == 1 {
+		w.queueLimit.Store(maxWindowQueueLength)
+	} else if position > w.queueLimit.Load() {
+		return errWindowFull
+	}
+	startTime := time.Now()
+	timer := time.NewTimer(windowTimeout)
+	defer timer.Stop()
+	select {
+	case w.slots <- struct{}{}:
+		w.recordWait(position, time.Since(startTime))
+		return nil
+	case <-timer.C:
+		w.recordWait(position, windowTimeout)
+		return errWindowFull
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// ReleaseSlot must be called once for each successful AcquireSlot.
+func (w *Window) ReleaseSlot() { <-w.slots }
+
+// recordWait derives queueLimit from the last wait alone, so no state outlasts an overload.
+func (w *Window) recordWait(position int64, wait time.Duration) {
+	limit := int64(maxWindowQueueLength)
+	if wait > windowTargetWait/2 {
+		limit = min(limit, max(position*int64(windowTargetWait)/int64(wait), int64(cap(w.slots))))
+	}
+	w.queueLimit.Store(limit)
+}

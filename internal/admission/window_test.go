@@ -1,0 +1,69 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+// A window of windowSlotCount slots completes one request per millisecond.
+const (
+	windowSlotCount   = 10
+	windowServiceTime = 10 * time.Millisecond
+)
+
+func runInWindow(ctx context.Context, window *Window) error {
+	err := window.AcquireSlot(ctx)
+	if err == nil {
+		time.Sleep(windowServiceTime)
+		window.ReleaseSlot()
+	}
+	return err
+}
+
+func TestWindowRefusesSustainedOverloadOnArrivalAndRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount = 40_000
+		window := NewWindow(windowSlotCount)
+		var group sync.WaitGroup
+		var successCount, lateRefusalCount atomic.Int64
+		for range requestCount {
+			group.Go(func() {
+				startTime := time.Now()
+				if err := runInWindow(t.Context(), window); err == nil {
+					successCount.Add(1)
+				} else if assert.ErrorIs(t, err, errcode.Overloaded) && time.Since(startTime) > 0 {
+					lateRefusalCount.Add(1)
+				}
+			})
+			time.Sleep(time.Millisecond / 2)
+		}
+		group.Wait()
+		require.InEpsilon(t, requestCount/2, successCount.Load(), 0.05)
+		require.Zero(t, lateRefusalCount.Load())
+
+		for range 1400 {
+			group.Go(func() { assert.NoError(t, runInWindow(t.Context(), window), "a burst that drains in time") })
+		}
+		group.Wait()
+	})
+}
+
+func TestWindowWaitEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window := NewWindow(1)
+		require.NoError(t, window.AcquireSlot(t.Context()))
+		require.ErrorIs(t, window.AcquireSlot(t.Context()), errcode.Overloaded)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, window.AcquireSlot(ctx), context.DeadlineExceeded)
+	})
+}
