@@ -72,8 +72,9 @@ Slowness is hedged within the budget, and never for a record over 4 MiB. The rea
 so the server refuses such a hedge. One silent member starts probes of all 14, so 4 paused members cost
 two probe timeouts and not four.
 
-Two more departures. A suspect server gets probes and no reads, so an unreadable volume costs no transfers;
-a read repeats the probes every round, so a wrong mark costs one round. And a coordinator with a lease may
+Two more departures. A suspect server gets no range requests, so an unreadable volume costs no transfers.
+It first got no direct reads either, and a starved client that had marked every server then failed all its
+reads; it now gets them as a last resort. And a coordinator with a lease may
 serve a replica's bytes, which keeps an unsealed photo readable when its last replica is a former member.
 
 ## End to end

@@ -75,8 +75,10 @@ func TestSlowPeersDoNotMultiplyConcurrentFanOuts(t *testing.T) {
 		var group sync.WaitGroup
 		for range fanOutCount {
 			group.Go(func() {
-				for range FanOut(t.Context(), prober, make([]transport.Peer, peerCount), call) {
-					break
+				for _, err := range FanOut(t.Context(), prober, make([]transport.Peer, peerCount), call) {
+					if err == nil {
+						break
+					}
 				}
 			})
 		}

@@ -64,9 +64,23 @@ func (r *recovery) chooseAttempt(view routecache.View) (next attempt, found bool
 	return attempt{}, false
 }
 
+// chooseSuspectSource returns a direct attempt that ignores the suspect marks, which may all be wrong.
+func (r *recovery) chooseSuspectSource() (next attempt, found bool) {
+	for _, source := range r.sources {
+		if next = (attempt{kind: directAttempt, peer: source}); r.isUntried(next) {
+			return next, true
+		}
+	}
+	return attempt{}, false
+}
+
 func (r *recovery) isCandidate(next attempt) bool {
+	return r.isUntried(next) && !r.prober.IsSuspect(next.peer.Address)
+}
+
+func (r *recovery) isUntried(next attempt) bool {
 	_, isPending := r.pending[next.peer]
-	return !isPending && !r.round.started[next] && !r.prober.IsSuspect(next.peer.Address)
+	return !isPending && !r.round.started[next]
 }
 
 // mayStart reports whether next is due, and charges the budget for it if it is optional work. isWaiting

@@ -61,6 +61,8 @@ type sharedState struct {
 	reconstructor *reconstruct.Reconstructor
 	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
 	excludedVolumes sync.Map
+	// recoveryCount is the number of recoveries in progress.
+	recoveryCount atomic.Int64
 
 	requestCount, hedgeCount, reconstructionCount atomic.Uint64
 }

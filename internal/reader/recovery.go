@@ -26,6 +26,8 @@ const (
 	// The interval between two rounds doubles from minRetryInterval to maxRetryInterval.
 	minRetryInterval = 25 * time.Millisecond
 	maxRetryInterval = 200 * time.Millisecond
+	// maxPollRate bounds the timer wake-ups per second of all recoveries, whatever the backlog.
+	maxPollRate = 20_000
 	// maxOverloadCount is the number of errcode.Overloaded replies after which an operation fails.
 	maxOverloadCount = 3
 )
@@ -82,9 +84,11 @@ func newRecovery(operation readOperation, results chan *attemptResult) *recovery
 func (r *recovery) run(ctx context.Context) (*Photo, error) {
 	ctx, cancel := applyDefaultTimeout(ctx, defaultReadTimeout)
 	defer cancel()
-	ticker := time.NewTicker(hedge.PollInterval)
-	defer ticker.Stop()
+	r.recoveryCount.Add(1)
+	defer r.recoveryCount.Add(-1)
+	pollTimer := time.NewTimer(hedge.PollInterval)
 	for ctx.Err() == nil && r.advanceRound(ctx) {
+		pollTimer.Reset(max(hedge.PollInterval, time.Duration(r.recoveryCount.Load())*time.Second/maxPollRate))
 		var refreshDone <-chan struct{}
 		if r.refresh != nil {
 			refreshDone = r.refresh.Done
@@ -100,7 +104,7 @@ func (r *recovery) run(ctx context.Context) (*Photo, error) {
 				return nil, r.refresh.Err
 			}
 			r.failure, r.refresh = cmp.Or(r.failure, r.refresh.Err), nil
-		case <-ticker.C:
+		case <-pollTimer.C:
 		case <-ctx.Done():
 		}
 	}
@@ -130,6 +134,12 @@ func (r *recovery) advanceRound(ctx context.Context) bool {
 	}
 	if !found && !r.round.hasRefreshed {
 		r.startRefresh(view)
+	}
+	if !found && !isWaiting {
+		if suspect, found := r.chooseSuspectSource(); found {
+			r.startAttempt(ctx, suspect, view, false)
+			return true
+		}
 	}
 	if elapsed >= readRetryWindow {
 		return isWaiting || r.refresh != nil && elapsed < maxRefreshWait
