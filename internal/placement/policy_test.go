@@ -35,7 +35,7 @@ func buildPolicy(candidates []Candidate, placements []*clustermap.Placement) *Po
 	return policy
 }
 
-func createVolumes(t *testing.T, policy *Policy, volumeCount int) []*clustermap.Placement {
+func createVolumes(t testing.TB, policy *Policy, volumeCount int) []*clustermap.Placement {
 	placements := make([]*clustermap.Placement, volumeCount)
 	for index := range placements {
 		members, replicas, err := policy.ChooseMembers()
@@ -50,7 +50,7 @@ func getLargestRackCount(policy *Policy, placement *clustermap.Placement) int {
 	return slices.Max(slices.Collect(maps.Values(policy.countRacks(placement, -1))))
 }
 
-func rebalanceFully(t *testing.T, policy *Policy, placements []*clustermap.Placement) {
+func rebalanceFully(t testing.TB, policy *Policy, placements []*clustermap.Placement) {
 	for range 50 {
 		moves := policy.PlanRebalance(placements, len(placements))
 		if len(moves) == 0 {
