@@ -45,8 +45,6 @@ type Policy struct {
 	byID          map[clustermap.ServerID]*Candidate
 	primaryCounts map[clustermap.ServerID]int
 	random        *rand.Rand
-	copysets      []copyset
-	replacements  map[copysetSlot]clustermap.ServerID
 }
 
 // NewPolicy returns a policy over candidates, which include dead servers but not draining ones.
@@ -55,7 +53,6 @@ func NewPolicy(candidates []Candidate, random *rand.Rand) *Policy {
 		byID:          make(map[clustermap.ServerID]*Candidate, len(candidates)),
 		primaryCounts: map[clustermap.ServerID]int{},
 		random:        random,
-		replacements:  map[copysetSlot]clustermap.ServerID{},
 	}
 	for _, candidate := range candidates {
 		policy.candidates = append(policy.candidates, &candidate)
@@ -65,9 +62,9 @@ func NewPolicy(candidates []Candidate, random *rand.Rand) *Policy {
 	return policy
 }
 
-// chooseNewMembers returns the members and the replicas, primary first, of a new volume. Dead or full
+// ChooseMembers returns the members and the replicas, primary first, of a new volume. Dead or full
 // servers fill the slots beyond a quorum, so that a small cluster takes uploads with a rack down.
-func (p *Policy) chooseNewMembers() (members [clustermap.ShardCount]clustermap.ServerID, replicas []clustermap.ServerID, err error) {
+func (p *Policy) ChooseMembers() (members [clustermap.ShardCount]clustermap.ServerID, replicas []clustermap.ServerID, err error) {
 	var chosen []*Candidate
 	rackCounts := map[string]int{}
 	addMembers := func(total int, isEligible func(*Candidate) bool, choose func([]*Candidate) *Candidate) {
@@ -98,8 +95,8 @@ func (p *Policy) chooseNewMembers() (members [clustermap.ShardCount]clustermap.S
 	return members, replicas, nil
 }
 
-// chooseNewTarget returns a live non-member to take over a slot.
-func (p *Policy) chooseNewTarget(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
+// ChooseTarget returns a live non-member to take over a slot.
+func (p *Policy) ChooseTarget(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
 	options := p.listOptions(p.countRacks(placement, slot), func(c *Candidate) bool {
 		return c.canStore() && !placement.HasMember(c.ID) && !slices.Contains(excluded, c.ID)
 	})
