@@ -1,0 +1,36 @@
+# Placement: random or copysets
+
+## Problem
+
+When 20 of 300 servers fail at once, some volumes lose 5 or more members and are unreadable until a server
+returns. No policy changes the mean: any 14 servers contain 5 of 20 random failures with the same
+probability. A policy only chooses between a few volumes in every outage and many in a few outages.
+
+## Options
+
+Both were built in `internal/placement`. The copyset policy is commit e1ca837, reverted by the next one. It
+reuses 215 member sets, 10 per server, and gives all volumes of a set the same repair target.
+
+`go test -run '^$' -bench Outage -benchtime 1x ./internal/placement` places 30,000 volumes on 300 servers in
+15 racks with the real policy, and evaluates 500 random outages of 20 servers. *Reshaped* is the same after
+20 servers were lost, repaired, replaced by empty ones, and rebalanced. Loads are modelled: uniform reads, no cache.
+
+| | Random, new | Random, reshaped | Copysets, new | Copysets, reshaped |
+| --- | --- | --- | --- | --- |
+| Volumes below 10 shards, mean | 32.2 | 32.1 | 33.3 | 34.0 |
+| Outages with no such volume | 0% | 0% | 78% | 30% |
+| Busiest server's shard reads, against the healthy mean | 1.83x | 1.85x | 2.87x | 2.67x |
+| Shards rebuilt on the busiest repair target | | 129 | | 672 |
+| Most shards of a volume in one rack | 1 | 1 | 1 | 1 |
+
+## Decision
+
+Random placement stays. The bad-day p99 follows the busiest server, which copysets load 1.5 times as much,
+and a repair ends when its busiest target does, 5 times later. The longer repair also makes overlapping
+failures more likely.
+
+Wrong guess: I expected repair to erode the copysets. A shared target prevents that, but one round of
+rebalancing, which moves single shards, took most of the benefit. Keeping it would mean moving 140 shards
+(420 GB) as a unit.
+
+Servers that fail together usually share a rack. With 15 racks, the loss of one costs each volume at most 1 shard.
