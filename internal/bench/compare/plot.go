@@ -50,9 +50,14 @@ func (r *Report) buildPanel(popularity string) (*plot.Plot, error) {
 	panel.X.Label.Text = fmt.Sprintf("Seconds since %d of %d servers were killed and %.0f%% of shards began to move", r.ServerCount/serversPerFailure, r.ServerCount, 100*moveFraction)
 	panel.X.Label.TextStyle.Font.Size = 10
 	panel.Y.Label.Text = "Read p99 in ms (top edge: failed)"
-	panel.Y.Scale, panel.Y.Tick.Marker = plot.LogScale{}, plot.LogTicks{Prec: -1}
+	var ticks plot.ConstantTicks
+	for value := minPlottedMilliseconds; value <= maxPlottedMilliseconds; value *= 10 {
+		ticks = append(ticks, plot.Tick{Value: value, Label: fmt.Sprint(value)})
+	}
+	panel.Y.Scale, panel.Y.Tick.Marker = plot.LogScale{}, ticks
 	panel.Y.Min, panel.Y.Max = minPlottedMilliseconds, maxPlottedMilliseconds
-	panel.Legend.Top = true
+	panel.Legend.Top, panel.Legend.Left = true, true
+	panel.Legend.YOffs = -panelMargin
 	panel.Add(plotter.NewGrid())
 	for _, run := range r.Runs {
 		index := slices.IndexFunc(run.BadDays, func(day BadDay) bool { return day.Measure == measureBadDay && day.Popularity == popularity })

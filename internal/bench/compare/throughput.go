@@ -15,6 +15,8 @@ import (
 
 const (
 	overloadFactor = 2
+	// An overload lasts longer than other measurements, so that queues have the time to fill.
+	overloadDurationFactor = 3
 	// measureTimedHTTP is measureHTTP with the Bellstore-Time header, which a reverse proxy adds.
 	measureTimedHTTP = "http_reads_with_time_header"
 )
@@ -106,7 +108,7 @@ func (t *trial) measureDegradedPeaks(ctx context.Context) error {
 }
 
 func (t *trial) measureOverload(ctx context.Context, label label) error {
-	_, checker, err := t.runTraffic(ctx, label, t.newReadPlan(label, t.Duration, overloadFactor*t.result.Figures.getPeak(label)))
+	_, checker, err := t.runTraffic(ctx, label, t.newReadPlan(label, overloadDurationFactor*t.Duration, overloadFactor*t.result.Figures.getPeak(label)))
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return err
 	}

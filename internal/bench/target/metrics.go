@@ -36,6 +36,7 @@ type metricValues map[string]float64
 // its exit is lost, so sample before each fault.
 type Meter struct {
 	connection *Connection
+	startTime  history.Time
 
 	mutex sync.Mutex
 	// previousValues is keyed by address.
@@ -45,7 +46,7 @@ type Meter struct {
 
 // StartMeter takes the first sample.
 func (c *Connection) StartMeter(ctx context.Context) *Meter {
-	meter := &Meter{connection: c, previousValues: map[string]metricValues{}, totals: history.Counters{}}
+	meter := &Meter{connection: c, startTime: history.Now(), previousValues: map[string]metricValues{}, totals: history.Counters{}}
 	clear(meter.TakeSample(ctx))
 	return meter
 }
@@ -72,8 +73,10 @@ func (m *Meter) TakeSample(ctx context.Context) history.Counters {
 func (m *Meter) addSample(address string, values metricValues) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	previous := m.previousValues[address]
-	if hasRestarted := previous[startTimeMetric] != values[startTimeMetric]; hasRestarted {
+	previous, isKnown := m.previousValues[address]
+	if !isKnown && history.FromSeconds(values[startTimeMetric]) < m.startTime {
+		previous = values // The node missed the first sample.
+	} else if hasRestarted := previous[startTimeMetric] != values[startTimeMetric]; hasRestarted {
 		previous = nil
 	}
 	for metric, counter := range countersByMetric {

@@ -1,0 +1,71 @@
+# Benchmark method
+
+## Problem
+
+nginx serves a 300 KB photo in about 110 µs of CPU, and the clients' CPU counts in our comparison. A load generator
+that costs as much per read, or starts reads a millisecond late, hides the difference that it is meant to measure.
+The same tool must also judge the promises without trusting the store, and be fair to SeaweedFS.
+
+The figures here come from single runs on a 32-core virtual machine that other work was saturating. They decided
+the method, and are not results.
+
+## Verifying every answer
+
+| Option | Outcome |
+| --- | --- |
+| Keep every photo in the driver | Not built: 8 GB per driver, and every comparison misses the CPU cache |
+| Compare a CRC-32C | Not built: the store uses the same function, so a shared blind spot would pass |
+| A 16-byte prefix and a window of one 2 MB random pool, derived from (seed, index) | Chosen: 7.8 µs per 300 KB (`BenchmarkVerifyPhoto`) |
+
+The comparison is byte for byte, works for ranges, and needs only the seed on another machine. Each photo is
+incompressible. Photos overlap each other, which would favor a store that deduplicates blocks; neither system does.
+
+## Pacing
+
+| Pacer at 2,700 operations/s | Median start delay |
+| --- | --- |
+| `time.Sleep` until each scheduled time | 531 µs |
+| A timerfd read through the network poller (`BenchmarkPacerDelay`) | 83 µs |
+
+An idle Go runtime waits in whole milliseconds. Spinning would be exact, but would take a core from the servers
+and add it to the CPU per read. The remaining delay counts as latency, and the report shows its mean. That figure
+was useful at once: a fault run with a p99 of 3.1 s had a mean start delay of 36 ms, so the driver itself was short
+of CPU. The run still fails, because overload excuses nothing.
+
+## What counts in a percentile
+
+- Aligned 10 s windows can split a burst so that neither half reaches 1%. The worst window therefore slides by 1 s.
+- At 50,000 reads/s, the bad day deletes a quarter of its dataset in a minute. Left alone, up to a quarter of the reads
+  would become cheap not-found answers. A deleted photo keeps 1/16 of its reads, for the check only, and none enters
+  a percentile or the read rate.
+- A read through another reader follows each acknowledged write, because a stale answer is likeliest then.
+
+## Judging failures without the master
+
+Counting the shard files that exist would excuse the worst bug: a store that drops 5 shards by itself would be
+"beyond its tolerance". The checker counts only shards that a fault made unreachable or corrupt, and that have no
+other intact copy. Listings are 0.5 s apart, and each file's lifetime is rounded outward, so sampling can only
+make the check stricter.
+
+## History size
+
+100 drivers at 120,000 reads/s record 7.2 million reads a minute. Sorted columns of varints under gzip take 4.7 bytes
+per read with a million photos and exponential latencies, or 34 MB a minute. Evenly spaced starts cost almost
+nothing; Poisson arrivals would be more realistic, and were not built.
+
+## Fairness to SeaweedFS 4.18
+
+The first version of the harness was unfair in three ways:
+
+- It timed `weed shell` as a whole, so start-up and locking counted as seal and repair time. It now times the command alone.
+- It reused the servers after `ec.balance`. They cache shard locations for minutes, so the next measurement could start
+  with stale maps. They now restart between fault measurements.
+- It drew the moved shards at random. One volume got 3 moves on top of the failures, and reads of it failed, which can make the
+  p99 infinite. It now moves at most one shard per volume.
+
+That version has no command that moves a chosen shard, so the harness makes the four gRPC calls that `ec.balance` makes.
+Its shell exits with status 0 after a failed command, so the harness reads the error output, and checks on the disks that
+no replica survived a seal. The peer gets 30 volumes where bellstore opens 15, so that its replicas cover the servers evenly.
+
+bellstore's default repair delay of 5 minutes would keep repair out of a 10 s bad day. Both systems repair within it:
+bellstore after 1 s, and SeaweedFS by `ec.rebuild` after its moves.
