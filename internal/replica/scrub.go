@@ -25,6 +25,7 @@ func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID) (corruptFileC
 	if r == nil {
 		return 0, nil
 	}
+	r.log.DropCache()
 	wasDamaged, err := r.log.RepairHeader()
 	r.file.reportError(err)
 	for _, entry := range r.log.ListNeedles() {

@@ -40,6 +40,8 @@ type File interface {
 	Sync() error
 	// StartWriteback starts writing a range to the device without waiting. It guarantees nothing.
 	StartWriteback(offset, length int64)
+	// DropCache evicts the synced contents from the page cache, so that the next read uses the device.
+	DropCache()
 	Truncate(size int64) error
 	Size() (int64, error)
 }

@@ -29,6 +29,13 @@ func (l *Log) VerifyNeedle(id photoid.ID) error {
 	return err
 }
 
+// DropCache makes the next reads of the log use the device.
+func (l *Log) DropCache() {
+	if l.file != nil {
+		l.file.DropCache()
+	}
+}
+
 // RepairHeader rewrites a damaged file header from memory. The write needs no sync, because losing
 // it leaves the log as it was.
 func (l *Log) RepairHeader() (wasDamaged bool, err error) {

@@ -27,6 +27,7 @@ const (
 	Read            Operation = "read"
 	Write           Operation = "write"
 	Sync            Operation = "sync"
+	DropCache       Operation = "fadvise"
 	Truncate        Operation = "truncate"
 	GetSize         Operation = "stat"
 )

@@ -102,6 +102,8 @@ func (f *file) Sync() error {
 
 func (f *file) StartWriteback(_, _ int64) {}
 
+func (f *file) DropCache() { _ = f.run(DropCache, func() error { return nil }) }
+
 func (f *file) Truncate(size int64) error {
 	return f.run(Truncate, func() error {
 		f.inode.apply(change{offset: size, isTruncation: true})
