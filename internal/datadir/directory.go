@@ -5,6 +5,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -31,8 +32,16 @@ type Directory struct {
 	set  *Set
 	lock io.Closer
 	// failure is set once: a failed directory stays out of service until the next start.
-	failure   atomic.Pointer[error]
+	failure atomic.Pointer[error]
+	// failed is closed when failure is set.
+	failed    chan struct{}
 	isProbing atomic.Bool
+	// stalledCount is the number of operations that have been running for StallTimeout.
+	stalledCount atomic.Int64
+	// usage is the latest result of GetUsage. It is set if the directory was ever in service.
+	usage atomic.Pointer[vfs.Usage]
+	// reserveMutex serializes the changes of the size of the reserve.
+	reserveMutex sync.Mutex
 }
 
 // Join returns the path of a file in a subdirectory.
@@ -51,12 +60,18 @@ func (d *Directory) IsFailed() bool { return d.failure.Load() != nil }
 // ReportError starts a write probe in the background, and takes the directory out of service if the
 // probe fails too. One bad file or a full disk therefore does not cost the directory's other files.
 func (d *Directory) ReportError(err error) {
-	if !isDeviceError(err) || d.IsFailed() || !d.isProbing.CompareAndSwap(false, true) {
+	if isDeviceError(err) {
+		d.startProbe()
+	}
+}
+
+func (d *Directory) startProbe() {
+	if d.IsFailed() || !d.isProbing.CompareAndSwap(false, true) {
 		return
 	}
 	d.set.probes.Go(func() {
 		defer d.isProbing.Store(false)
-		if err := d.probe(); isDeviceError(err) {
+		if err := d.RunOperation(d.probe); isDeviceError(err) {
 			d.markFailed(err)
 		}
 	})
@@ -76,7 +91,16 @@ func (d *Directory) probe() error {
 	if err := vfs.ReplaceFile(d.set.FS, path, []byte(probeFileName)); err != nil {
 		return err
 	}
-	return d.set.FS.Remove(path)
+	if err := d.set.FS.Remove(path); err != nil {
+		return err
+	}
+	return d.fillReserve()
+}
+
+func (d *Directory) updateUsage() error {
+	usage, err := d.set.FS.GetUsage(d.Path)
+	d.usage.Store(&usage)
+	return err
 }
 
 // checkPresence detects a directory that was emptied or unmounted while its files are still open.
@@ -89,6 +113,7 @@ func (d *Directory) markFailed(err error) {
 	if !d.failure.CompareAndSwap(nil, &err) {
 		return
 	}
+	close(d.failed)
 	d.set.logger.Error("data directory is out of service", "path", d.Path, "error", err)
 	d.set.mutex.Lock()
 	handlers := d.set.failureHandlers
@@ -124,5 +149,5 @@ func (d *Directory) open() (err error) {
 	if d.lock, err = d.set.FS.LockDirectory(d.Path); err != nil {
 		return err
 	}
-	return d.prepareSubdirectories()
+	return errors.Join(d.prepareSubdirectories(), d.updateUsage())
 }

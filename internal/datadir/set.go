@@ -2,6 +2,7 @@
 package datadir
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -9,11 +10,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
+
+// probeInterval is the time between the write probes of a directory that reports no error.
+const probeInterval = time.Minute
 
 // Set is the data directories of one server. It is safe for concurrent use.
 type Set struct {
@@ -38,7 +44,7 @@ func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 	}
 	set := &Set{FS: fs, logger: logger}
 	for _, path := range paths {
-		directory := &Directory{Path: path, set: set}
+		directory := &Directory{Path: path, set: set, failed: make(chan struct{})}
 		set.directories = append(set.directories, directory)
 		if err := directory.open(); errors.Is(err, syscall.EWOULDBLOCK) {
 			return nil, errors.Join(err, set.Close())
@@ -50,6 +56,15 @@ func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 		return nil, errors.Join(err, set.Close())
 	}
 	return set, nil
+}
+
+// Run probes the directories until ctx ends. A probe finds a device that hangs, and refills the reserve.
+func (s *Set) Run(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, probeInterval) {
+		for _, directory := range s.directories {
+			directory.startProbe()
+		}
+	}
 }
 
 // Close releases the directory locks.
@@ -77,13 +92,17 @@ func (s *Set) OnFailure(handler func(*Directory)) {
 }
 
 // Choose returns a random directory with room for a file of size bytes, weighted by free space.
+// A stalled directory has the lowest weight.
 func (s *Set) Choose(size int64) (*Directory, error) {
 	var chosen *Directory
 	var totalWeight int64
 	for _, directory := range s.List() {
-		usage, err := s.FS.GetUsage(directory.Path)
-		directory.ReportError(err)
-		if weight := usage.FreeBytes - size; weight > 0 {
+		directory.RunCheck(func() { directory.ReportError(directory.updateUsage()) })
+		weight := directory.usage.Load().FreeBytes - size
+		if directory.isStalled() {
+			weight = min(weight, 1)
+		}
+		if weight > 0 {
 			totalWeight += weight
 			if rand.N(totalWeight) < weight {
 				chosen = directory
@@ -105,8 +124,8 @@ func (s *Set) Inspect() []protocol.DirectoryReport {
 			reports[index].Failure = (*failure).Error()
 			continue
 		}
-		usage, err := s.FS.GetUsage(directory.Path)
-		directory.ReportError(errors.Join(err, directory.checkPresence()))
+		directory.RunCheck(func() { directory.ReportError(errors.Join(directory.updateUsage(), directory.checkPresence())) })
+		usage := directory.usage.Load()
 		reports[index].CapacityBytes, reports[index].FreeBytes = usage.CapacityBytes, usage.FreeBytes
 	}
 	return reports

@@ -55,7 +55,8 @@ func (s *Set) WriteState(file StateFile, fields any) error {
 	}
 	var failures []error
 	for _, directory := range directories {
-		if err := vfs.ReplaceFile(s.FS, filepath.Join(directory.Path, file.Name), contents); err != nil {
+		path := filepath.Join(directory.Path, file.Name)
+		if err := directory.RunEssentialWrite(func() error { return vfs.ReplaceFile(s.FS, path, contents) }); err != nil {
 			directory.ReportError(err)
 			failures = append(failures, err)
 		}

@@ -109,7 +109,7 @@ func (t *Table) persistDelta(delta *protocol.JournalDelta) error {
 		return err
 	}
 	t.metrics.receivedTombstones.Add(float64(len(tombstones)))
-	return t.persistReceived(delta.Volume, delta.Route, tombstones)
+	return t.persistUnlessStalled(delta.Volume, delta.Route, tombstones)
 }
 
 // handleSync bypasses admission, because every read depends on it.
@@ -119,7 +119,7 @@ func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protoc
 	writes.SetLimit(maxWritesPerMessage)
 	for index := range request.Queries {
 		if query := &request.Queries[index]; query.Route != nil {
-			writes.Go(func() error { return t.persistReceived(query.Volume, query.Route, nil) })
+			writes.Go(func() error { return t.persistUnlessStalled(query.Volume, query.Route, nil) })
 		}
 	}
 	// A volume whose route was not persisted is answered under its old epoch, which is no grant.

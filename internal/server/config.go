@@ -9,6 +9,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
 const (
@@ -22,7 +23,9 @@ const (
 type Config struct {
 	// Directories are the data directories, one per disk.
 	Directories []string
-	Listen      string
+	// FS holds the directories. It defaults to vfs.OS.
+	FS     vfs.FS
+	Listen string
 	// Advertise is the address that others use, if it is not Listen.
 	Advertise string
 	Rack      string
@@ -39,6 +42,7 @@ type Config struct {
 }
 
 func (c *Config) normalize() error {
+	c.FS = cmp.Or(c.FS, vfs.OS)
 	c.MaxPhotoSize = cmp.Or(c.MaxPhotoSize, DefaultMaxPhotoSize)
 	switch {
 	case len(c.Masters) == 0:

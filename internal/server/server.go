@@ -27,7 +27,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/shardjob"
 	"github.com/bellhaven-photos/bellstore/internal/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
-	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
 // drainTimeout bounds the wait for requests in flight at shutdown.
@@ -78,7 +77,7 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (s *server) openNode(config *Config) error {
-	directories, err := datadir.Open(vfs.OS, config.Directories, config.Logger)
+	directories, err := datadir.Open(config.FS, config.Directories, config.Logger)
 	if err != nil {
 		return err
 	}
@@ -154,7 +153,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	defer stopLoops()
-	for _, run := range []func(context.Context){s.gossip.Run, s.members.Run, s.replicas.Run, s.shards.Run} {
+	for _, run := range []func(context.Context){s.Directories.Run, s.gossip.Run, s.members.Run, s.replicas.Run, s.shards.Run} {
 		loops.Go(func() { run(loopCtx) })
 	}
 	loops.Go(func() { s.reporter.Run(loopCtx, s) })

@@ -95,7 +95,7 @@ func TestRemovedFileIsDetectedWithoutScrub(t *testing.T) {
 
 func TestDescriptorLimitIsNotCorruption(t *testing.T) {
 	f, _ := startWithShard(t)
-	f.fs.FailCall(0, syscall.EMFILE)
+	f.fs.FailCall(1, syscall.EMFILE) // The open follows the eviction from the page cache.
 	_, err := f.Scrub(t.Context(), testVolume)
 	require.Error(t, err)
 	f.requireScrubResult(0)

@@ -58,6 +58,11 @@ func newFailedDirectoryError(stored *storedCopy) error {
 }
 
 func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admission.Class) error {
+	if stored.file != nil {
+		// Cached pages would hide damage on the device. The pages read here would displace popular ones.
+		stored.file.DropCache()
+		defer stored.file.DropCache()
+	}
 	file, err := s.reopenFile(stored)
 	if err != nil {
 		return err
@@ -81,9 +86,11 @@ func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admiss
 
 // checkPresence marks stored as corrupt if its file was removed, resized or replaced by another shard.
 func (s *Store) checkPresence(stored *storedCopy) {
-	if file, err := s.reopenFile(stored); err == nil {
-		_ = file.Close() // The descriptor was only read.
-	}
+	stored.directory.RunCheck(func() {
+		if file, err := s.reopenFile(stored); err == nil {
+			_ = file.Close() // The descriptor was only read.
+		}
+	})
 }
 
 // reopenFile opens stored by its path, because its own descriptor still reads a file that was removed

@@ -38,20 +38,42 @@ func (f *journalFile) removeCopy(directory *datadir.Directory) {
 }
 
 func (f *journalFile) hasState(expected State) bool {
-	stored, layout, err := f.readCopy(f.directory)
-	return err == nil && layout == f.layout &&
-		stored.Log.Digest == expected.Log.Digest && stored.Placement.Epoch == expected.Placement.Epoch
+	// The check may outlive this call, so it uses a copy of f.
+	file := *f
+	return f.directory.RunOperation(func() error { return file.checkState(expected) }) == nil
 }
 
-// appendUpdate fails if the file does not end where the last successful write left it.
-func (f *journalFile) appendUpdate(update Update) (err error) {
-	if f.directory.IsFailed() {
-		return errcode.Unavailable.Errorf("data directory %s is out of service", f.directory.Path)
+// checkState compares what the device holds with expected.
+func (f *journalFile) checkState(expected State) error {
+	file, err := f.directories.FS.Open(f.getPath(f.directory))
+	if err != nil {
+		return err
 	}
+	defer file.Close()
+	file.DropCache()
+	stored, layout, err := f.readCopy(f.directory)
+	if err == nil && (layout != f.layout || stored.Log.Digest != expected.Log.Digest || stored.Placement.Epoch != expected.Placement.Epoch) {
+		return errcode.Corrupt.Errorf("journal file of volume %s differs from memory", f.volume)
+	}
+	return err
+}
+
+func (f *journalFile) appendUpdate(update Update) error {
 	records, err := f.encodeRecords(update.Placement, update.Tombstones)
 	if err != nil {
 		return err
 	}
+	// The write may outlive this call, so it uses a copy of f.
+	file := *f
+	if err := f.directory.RunEssentialWrite(func() error { return file.appendRecords(records) }); err != nil {
+		return err
+	}
+	f.layout.fileSize += int64(len(records))
+	return nil
+}
+
+// appendRecords fails if the file does not end where the last successful write left it.
+func (f *journalFile) appendRecords(records []byte) (err error) {
 	file, err := f.directories.FS.Open(f.getPath(f.directory))
 	if err != nil {
 		return err
@@ -66,9 +88,8 @@ func (f *journalFile) appendUpdate(update Update) (err error) {
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	f.layout.fileSize += int64(len(records))
 	// The synced size is a lower bound, so it is written after the sync and needs none of its own.
-	_, err = file.WriteAt(f.encodeSyncedSize(f.layout.fileSize), f.layout.headerSize)
+	_, err = file.WriteAt(f.encodeSyncedSize(f.layout.fileSize+int64(len(records))), f.layout.headerSize)
 	return err
 }
 
@@ -97,9 +118,15 @@ func (f *journalFile) replaceContents(state State) error {
 
 func (f *journalFile) writeCopy(directory *datadir.Directory, encoded []byte, layout fileLayout) error {
 	path := f.getPath(directory)
-	if err := vfs.ReplaceFile(f.directories.FS, path, encoded); err != nil {
+	err := directory.RunEssentialWrite(func() error {
+		err := vfs.ReplaceFile(f.directories.FS, path, encoded)
+		if err != nil {
+			_ = f.directories.FS.Remove(path + vfs.TemporarySuffix) // Otherwise the next start removes it.
+		}
+		return err
+	})
+	if err != nil {
 		directory.ReportError(err)
-		_ = f.directories.FS.Remove(path + vfs.TemporarySuffix) // Otherwise the next start removes it.
 		return err
 	}
 	f.directory, f.layout = directory, layout

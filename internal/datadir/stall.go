@@ -1,0 +1,68 @@
+package datadir
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+const (
+	// StallTimeout is the duration of an operation after which work that serves other directories too
+	// stops waiting for it.
+	StallTimeout = 500 * time.Millisecond
+	// hangTimeout is the duration of an operation that takes its directory out of service.
+	hangTimeout = time.Minute
+)
+
+// RunOperation returns the result of operation, or an error once the directory is out of service. The
+// kernel cannot cancel disk I/O, so operation may outlive the call: it must share no memory that changes.
+func (d *Directory) RunOperation(operation func() error) error {
+	if !d.IsFailed() {
+		var err error
+		select {
+		case <-d.startOperation(func() { err = operation() }):
+			return err
+		case <-d.failed:
+		}
+	}
+	return errcode.Unavailable.Errorf("data directory %s is out of service", d.Path)
+}
+
+// RunCheck waits up to StallTimeout for a check that is repeated later. It skips a stalled directory.
+func (d *Directory) RunCheck(check func()) {
+	if !d.isStalled() {
+		select {
+		case <-d.startOperation(check):
+		case <-time.After(StallTimeout):
+		}
+	}
+}
+
+func (d *Directory) isStalled() bool { return d.stalledCount.Load() > 0 }
+
+// startOperation returns a channel that is closed when operation has returned.
+func (d *Directory) startOperation(operation func()) <-chan struct{} {
+	done := make(chan struct{})
+	watchdog := time.AfterFunc(StallTimeout, func() { d.watchStalledOperation(done) })
+	go func() {
+		defer close(done)
+		defer watchdog.Stop()
+		operation()
+	}()
+	return done
+}
+
+// watchStalledOperation adds up short waits, so that a pause of the process does not count as a hang.
+func (d *Directory) watchStalledOperation(done <-chan struct{}) {
+	d.stalledCount.Add(1)
+	defer d.stalledCount.Add(-1)
+	for range hangTimeout / StallTimeout {
+		select {
+		case <-done:
+			return
+		case <-time.After(StallTimeout):
+		}
+	}
+	d.markFailed(fmt.Errorf("an operation has not returned after %s", hangTimeout))
+}
