@@ -47,6 +47,9 @@ type Config struct {
 	// MasterArguments and ServerArguments are appended to the command line of each node of that role.
 	MasterArguments []string
 	ServerArguments []string
+	// GetServerArguments, if set, returns further arguments for one server each time it starts. It must
+	// not call the cluster.
+	GetServerArguments func(*Node) []string
 	// Environment holds NAME=value entries, which are added to the environment of this process.
 	Environment []string
 	// CommandPrefix precedes Binary. It must exec its arguments, as taskset does.
@@ -92,6 +95,9 @@ func (c *Config) buildArgv(node *Node, masterAddresses []string) []string {
 	}
 	masters := strings.Join(masterAddresses, ",")
 	if node.Role == RoleServer {
+		if c.GetServerArguments != nil {
+			argv = append(argv, c.GetServerArguments(node)...)
+		}
 		return slices.Concat(argv, []string{"--masters", masters, "--rack", node.Rack}, c.ServerArguments)
 	}
 	argv = append(argv, "--peers", masters)

@@ -42,8 +42,10 @@ type Cluster struct {
 
 	config     localcluster.Config
 	httpClient *http.Client
-	mutex      sync.Mutex
-	photos     []*Photo
+	// externalEndpoints are those of nodes that the test runs itself.
+	externalEndpoints []string
+	mutex             sync.Mutex
+	photos            []*Photo
 }
 
 // Start starts a cluster that runs until the test ends. It fills in the binary and the directory.
@@ -62,6 +64,21 @@ func Start(t testing.TB, config localcluster.Config) *Cluster {
 	cluster.Client = cluster.NewClient(processes.Endpoints()...)
 	return cluster
 }
+
+// Connect returns a Cluster for nodes that the test runs itself. It has no processes to control.
+func Connect(t testing.TB, endpoints []string) *Cluster {
+	t.Helper()
+	cluster := &Cluster{
+		Cluster: &localcluster.Cluster{}, T: t, config: localcluster.Config{Binary: Binary},
+		httpClient: &http.Client{Timeout: Timeout, Transport: &http.Transport{}}, externalEndpoints: endpoints,
+	}
+	t.Cleanup(cluster.httpClient.CloseIdleConnections)
+	cluster.Client = cluster.NewClient(endpoints...)
+	return cluster
+}
+
+// Endpoints returns the current address of every node, masters first.
+func (c *Cluster) Endpoints() []string { return append(c.Cluster.Endpoints(), c.externalEndpoints...) }
 
 func (c *Cluster) stop() {
 	if c.T.Failed() {
