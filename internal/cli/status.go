@@ -21,7 +21,7 @@ func newStatusCommand(output *printer) *cobra.Command {
 		Short: "Tell whether the data is safe, and summarize the cluster",
 		Long: `Tell whether the data is safe, and summarize the cluster.
 
-The exit status is 0 with full redundancy, 3 if a volume is degraded but readable,
+The exit status is 0 with full redundancy, 3 if a volume is degraded or incomplete,
 4 if a volume is unreadable, and 1 if no leading master answers.`,
 		Args: cobra.NoArgs,
 	}
@@ -55,6 +55,9 @@ func judgeSafety(status *protocol.ClusterStatus) (verdict string, exitError erro
 	case status.Health == protocol.Degraded:
 		return fmt.Sprintf("DEGRADED: all data is readable, with reduced redundancy in %s. %s",
 			formatCount(counts.Degraded, "volume"), formatTolerance(status.FailureTolerance)), exitDegraded
+	case status.Health == protocol.Incomplete:
+		return fmt.Sprintf("INCOMPLETE: %s lost logs before the seal and may lack photos. %s",
+			formatCount(counts.Incomplete, "volume"), formatTolerance(status.FailureTolerance)), exitDegraded
 	case counts.Writable+counts.Sealing+counts.Sealed == 0:
 		return "HEALTHY: the cluster has no volumes yet.", nil
 	default:

@@ -152,16 +152,18 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 		}
 	}
 	// With an incomplete index, some photos may exist only in the logs.
-	isComplete := status.ShardCount == clustermap.ShardCount && (!generation.IsIncomplete || len(v.placement.Replicas) == 0)
+	isFullyRedundant := status.ShardCount == clustermap.ShardCount && (!generation.IsIncomplete || len(v.placement.Replicas) == 0)
 	status.FailureTolerance = status.ShardCount - clustermap.DataShardCount
 	if !v.isSealed() {
-		isComplete = status.MemberCount == clustermap.ShardCount && status.ReplicaCount >= clustermap.ReplicaCount
+		isFullyRedundant = status.MemberCount == clustermap.ShardCount && status.ReplicaCount >= clustermap.ReplicaCount
 		status.FailureTolerance = min(status.MemberCount-clustermap.QuorumSize, status.ReplicaCount-1)
 	}
 	if status.FailureTolerance < 0 {
 		status.Health = protocol.Unreadable
-	} else if !isComplete {
+	} else if !isFullyRedundant {
 		status.Health = protocol.Degraded
+	} else if status.IsIncomplete {
+		status.Health = protocol.Incomplete
 	}
 	return status
 }

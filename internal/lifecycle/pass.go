@@ -62,7 +62,7 @@ func (p *pass) runSteps() {
 func (p *pass) isIdle() bool {
 	decision := &p.decision
 	return decision.Change == nil && decision.Job == nil && decision.WaitReason == "" && !decision.IsAdopting &&
-		p.runningJob == nil && !p.hasRecentOrders() && p.thresholdTime.IsZero() && p.missingLogTime.IsZero()
+		p.runningJob == nil && !p.hasRecentOrders() && p.thresholdTime.IsZero() && p.laggingLogTime.IsZero()
 }
 
 // waitFor records why work is unfinished. The first reason of a pass is kept.

@@ -48,7 +48,7 @@ type progress struct {
 	scrub    scrubProgress
 	failures failureHistory
 	// Each of these is when a condition was first seen, and is zero while the condition is false.
-	freezeTime, moveTime, missingLogTime, thresholdTime, noGarbageTime, waitTime time.Time
+	freezeTime, moveTime, laggingLogTime, thresholdTime, noGarbageTime, waitTime time.Time
 }
 
 // failureHistory describes the failures since the volume last made progress.

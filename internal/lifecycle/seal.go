@@ -10,17 +10,32 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
-// maxReplicaDelay caps the grace period of a replica, because a log has less redundancy than shards.
-const maxReplicaDelay = 30 * time.Second
+const (
+	// maxReplicaDelay caps the grace period of a replica, because a log has less redundancy than shards.
+	maxReplicaDelay = 30 * time.Second
+	// catchUpTimeout is how long a volume counts toward the pool while one of its logs has not caught up.
+	catchUpTimeout = 10 * time.Second
+)
 
 func (p *pass) canAcceptUploads() bool {
-	if p.placement.State != clustermap.Writable || p.liveSlotCount < clustermap.QuorumSize || p.hasIntent(protocol.OperationSeal) {
+	if p.placement.State != clustermap.Writable || p.hasLaggingLog(catchUpTimeout) ||
+		p.liveSlotCount < clustermap.QuorumSize || p.hasIntent(protocol.OperationSeal) {
 		return false
 	}
 	return !slices.ContainsFunc(p.placement.Replicas, func(server clustermap.ServerID) bool {
 		log := p.getReport(server).Replica
 		return !p.GetServer(server).IsLive || log != nil && log.NeedsSeal
 	})
+}
+
+// hasLaggingLog reports whether, for duration, a live replica has had no log or one that has not caught
+// up. Such a replica refuses uploads. Without a quorum no log can catch up, so that time does not count.
+func (p *pass) hasLaggingLog(duration time.Duration) bool {
+	isLagging := p.liveSlotCount >= clustermap.QuorumSize && slices.ContainsFunc(p.placement.Replicas, func(server clustermap.ServerID) bool {
+		log := p.getReport(server).Replica
+		return p.GetServer(server).IsLive && (log == nil || !log.IsCaughtUp)
+	})
+	return p.hasLasted(isLagging, &p.laggingLogTime, duration)
 }
 
 // sealVolume freezes a writable volume that needs it, and encodes a frozen one.
@@ -34,7 +49,7 @@ func (p *pass) sealVolume() bool {
 	}
 	p.decision.AcceptsUploads = false
 	if next := p.issueEpoch(); next != nil {
-		next.State, p.missingLogTime = clustermap.Sealing, time.Time{}
+		next.State, p.laggingLogTime = clustermap.Sealing, time.Time{}
 		p.describeChange("seal", "stopped uploads", reason)
 	}
 	return true
@@ -49,7 +64,6 @@ func (p *pass) findSealReason() string {
 			return describeIntent(intent) + " moves a replica"
 		}
 	}
-	hasMissingLog := false
 	for _, server := range p.placement.Replicas {
 		log := p.getReport(server).Replica
 		if log != nil && log.NeedsSeal {
@@ -58,10 +72,9 @@ func (p *pass) findSealReason() string {
 		if p.isLost(server, min(p.RepairDelay, maxReplicaDelay)) {
 			return fmt.Sprintf("replica server %s is down", server)
 		}
-		hasMissingLog = hasMissingLog || !p.getReport(server).hasLog() && p.GetServer(server).IsLive
 	}
-	if p.hasLasted(hasMissingLog, &p.missingLogTime, maxReplicaDelay) {
-		return "a replica has lost its log"
+	if p.hasLaggingLog(maxReplicaDelay) {
+		return "a replica has lost its log or cannot catch up"
 	}
 	if p.isGarbageExpired() {
 		return expiredGarbageReason

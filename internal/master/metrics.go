@@ -69,6 +69,7 @@ func (w gaugeWriter) writeVolumeGauges(status *protocol.ClusterStatus) {
 		countsByShards[strconv.Itoa(shardCount)] = volumeCount
 	}
 	w.writeCounts("sealed_volumes", "Sealed volumes by their number of intact shards on live servers.", "surviving_shards", countsByShards)
+	w.writeGauge("incomplete_volumes", "Volumes with all shards whose index may lack photos.", int64(counts.Incomplete))
 	w.writeGauge("degraded_volumes", "Readable volumes with reduced redundancy.", int64(counts.Degraded))
 	w.writeGauge("unreadable_volumes", "Volumes with too few live members, shards or replicas.", int64(counts.Unreadable))
 	w.writeGauge("volumes_accepting_uploads", "Writable volumes with a quorum, three live replicas and space.", int64(counts.AcceptingUploads))

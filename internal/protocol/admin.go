@@ -87,6 +87,8 @@ type Health string
 const (
 	// Healthy means that the volume has all of its members, and all of its shards or replicas.
 	Healthy Health = "healthy"
+	// Incomplete means that the volume has all of its shards, but its index may lack acknowledged photos.
+	Incomplete Health = "incomplete"
 	// Degraded means that the volume is readable with reduced redundancy.
 	Degraded Health = "degraded"
 	// Unreadable means that the volume has too few reachable members, shards or replicas.
@@ -124,6 +126,7 @@ type VolumeCounts struct {
 	Writable   int `json:"writable"`
 	Sealing    int `json:"sealing"`
 	Sealed     int `json:"sealed"`
+	Incomplete int `json:"incomplete"`
 	Degraded   int `json:"degraded"`
 	Unreadable int `json:"unreadable"`
 	// AcceptingUploads counts the writable volumes with a quorum, three live replicas and space.

@@ -41,6 +41,8 @@ type ListNeedlesResponse struct {
 	Route *clustermap.Route
 	// IsCaughtUp is set if the log is known to hold every acknowledged upload.
 	IsCaughtUp bool
+	// HasLostNeedles is set if the log replaces one that is unreadable or is known to have held needles.
+	HasLostNeedles bool
 	// Needles is in file order.
 	Needles []NeedleSummary
 }

@@ -111,10 +111,11 @@ func (s *Store) keepUnreadableFile(id clustermap.VolumeID, file logFile, err err
 	s.unreadableFiles[id] = append(s.unreadableFiles[id], file)
 }
 
-func (s *Store) hasUnreadableFiles(id clustermap.VolumeID) bool {
+// hasLostNeedles reports whether r replaces a log that may have held needles which r lacks.
+func (s *Store) hasLostNeedles(r *replica) bool {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
-	return len(s.unreadableFiles[id]) > 0
+	return len(s.unreadableFiles[r.volume]) > 0 || s.members.HasUploadMark(r.volume) && r.log.GetStatus(0).NeedleCount == 0
 }
 
 func (s *Store) removeUnreadableFiles(id clustermap.VolumeID) {

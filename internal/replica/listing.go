@@ -19,6 +19,7 @@ func (s *Store) handleListNeedles(_ context.Context, _ *transport.Call, request 
 	if err != nil {
 		return nil, err
 	}
+	response.HasLostNeedles = s.hasLostNeedles(r)
 	r.barrier.Lock()
 	entries := r.log.ListNeedles()
 	r.barrier.Unlock()

@@ -92,7 +92,7 @@ func (c *recoveringLog) ApplyFreezeMark(route *clustermap.Route) error {
 	return c.applyFreezeMark(route)
 }
 
-func (c *recoveringLog) HasUnreadableFiles() bool { return c.hasUnreadableFiles(c.replica.volume) }
+func (c *recoveringLog) HasLostNeedles() bool { return c.hasLostNeedles(c.replica) }
 
 func (c *recoveringLog) HasNeedle(id photoid.ID) bool {
 	_, found := c.replica.log.Find(id)

@@ -46,6 +46,7 @@ func (s *Store) handleUpload(ctx context.Context, call *transport.Call, request 
 		s.metrics.uploadErrors.WithLabelValues(string(errcode.Classify(err))).Inc()
 		return nil, s.attachRoute(request.Volume, err)
 	}
+	s.members.StoreUploadMark(id.Volume)
 	s.uploadCount.Add(1)
 	s.metrics.uploads.Inc()
 	s.metrics.uploadBytes.Add(float64(len(content)))

@@ -27,7 +27,8 @@ type Replica interface {
 	// CopyNeedles skips the needles that are corrupt on peer, and stops at any other error.
 	CopyNeedles(ctx context.Context, peer clustermap.ServerID, needles []protocol.NeedleSummary) error
 	HasNeedle(id photoid.ID) bool
-	HasUnreadableFiles() bool
+	// HasLostNeedles is the field of that name in the listing of the log.
+	HasLostNeedles() bool
 }
 
 // Recovery is the catch-up of one log.
@@ -69,8 +70,8 @@ func (r *Recovery) MergePeers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !HasCaughtUpLog(listings) && r.replica.HasUnreadableFiles() {
-		return errcode.Unavailable.Errorf("an unreadable log may hold needles that the peers lack")
+	if !HasCaughtUpLog(listings) && r.replica.HasLostNeedles() {
+		return errcode.Unavailable.Errorf("a lost or unreadable log may hold needles that the peers lack")
 	}
 	// Peers that have dropped their logs and journals would have answered as new, empty replicas.
 	// A sync that starts after the listings reveals the epoch that made the logs obsolete.

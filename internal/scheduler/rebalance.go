@@ -127,7 +127,7 @@ func (s *Scheduler) addRandomIntents(current *batch, operation *masterstate.Oper
 // addBalancingIntents leaves unsealed volumes alone, because moving a replica would seal its volume.
 func (s *Scheduler) addBalancingIntents(current *batch, operation *masterstate.Operation, maxMoveCount int) {
 	s.policy = nil
-	for _, move := range s.getPolicy(current.now).PlanRebalance(s.listSealedPlacements(protocol.Healthy), maxMoveCount) {
+	for _, move := range s.getPolicy(current.now).PlanRebalance(s.listSealedPlacements(protocol.Incomplete), maxMoveCount) {
 		source := s.volumes[move.Volume].placement.Members[move.Slot]
 		current.addIntent(operation, move.Volume, lifecycle.Intent{Slot: move.Slot, Source: source, Target: move.Target})
 	}

@@ -53,6 +53,8 @@ func addVolumeTotals(status *protocol.ClusterStatus, volume *protocol.VolumeStat
 		counts.BySurvivingShards[volume.ShardCount]++
 	}
 	switch volume.Health {
+	case protocol.Incomplete:
+		counts.Incomplete++
 	case protocol.Degraded:
 		counts.Degraded++
 	case protocol.Unreadable:
@@ -61,7 +63,7 @@ func addVolumeTotals(status *protocol.ClusterStatus, volume *protocol.VolumeStat
 }
 
 func getSeverity(health protocol.Health) int {
-	return slices.Index([]protocol.Health{protocol.Healthy, protocol.Degraded, protocol.Unreadable}, health)
+	return slices.Index([]protocol.Health{protocol.Healthy, protocol.Incomplete, protocol.Degraded, protocol.Unreadable}, health)
 }
 
 func compareVolumes(a, b protocol.VolumeStatus) int {

@@ -160,5 +160,5 @@ func (s *server) CopyNeedles(_ context.Context, peer clustermap.ServerID, needle
 
 func (s *server) HasNeedle(id photoid.ID) bool { return s.disk.logPhotos&newPhotoSet(id.Key) != 0 }
 
-// HasUnreadableFiles is false because the simulation treats an unreadable log as a lost one.
-func (s *server) HasUnreadableFiles() bool { return false }
+// HasLostNeedles is false because it matters only if all three logs are lost, which exceeds the loss budget.
+func (s *server) HasLostNeedles() bool { return false }

@@ -4,7 +4,7 @@ import { formatBytes, formatInteger, formatPercent } from "./format.js";
 const DATA_SHARD_COUNT = 10;
 const SHARD_COUNT = 14;
 const REPLICA_COUNT = 3;
-const HEALTH_TONES = { healthy: "ok", degraded: "warning", unreadable: "critical" };
+const HEALTH_TONES = { healthy: "ok", incomplete: "warning", degraded: "warning", unreadable: "critical" };
 
 function createBucket(label, volumeCount, tone) {
   return createElement("div", { class: volumeCount > 0 ? tone : "", title: `Sealed volumes with ${label} surviving shards` },

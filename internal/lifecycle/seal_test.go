@@ -1,0 +1,37 @@
+package lifecycle
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+func TestLogThatCannotCatchUpLeavesThePoolAndIsSealed(t *testing.T) {
+	f := newFixture(t, clustermap.Writable)
+	f.editReport(2).Replica = &protocol.ReplicaReport{NeedleCount: 1}
+	assert.True(t, f.planAfter(0).AcceptsUploads)
+	assert.False(t, f.planAfter(catchUpTimeout).AcceptsUploads)
+
+	f.editReport(2).Replica.IsCaughtUp = true
+	assert.True(t, f.planAfter(0).AcceptsUploads)
+
+	f.editReport(2).Replica.IsCaughtUp = false
+	assert.Nil(t, f.planAfter(0).Change)
+	assert.Nil(t, f.planAfter(maxReplicaDelay-time.Second).Change)
+	f.planAfter(time.Second)
+	assert.Equal(t, clustermap.Sealing, f.record.Placement.State)
+}
+
+func TestIncompleteIndexIsNotHealthy(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	for index := range f.reports {
+		f.reports[index].Shards[0].IsIncomplete = true
+	}
+	assert.Equal(t, protocol.Incomplete, f.planAfter(0).Status.Health)
+	f.stopServers(1)
+	assert.Equal(t, protocol.Degraded, f.planAfter(0).Status.Health)
+}
