@@ -63,7 +63,8 @@ function createPlot(chart, samples, width, showSample) {
   plot.append(cursor, cursorTime, createLabel(PLOT.left, HEIGHT - 3, "start", formatTime(times[0])));
 
   const selectSample = (index) => {
-    cursor.setAttribute("transform", `translate(${xValues.at(index) + 1})`);
+    cursor.setAttribute("transform", `translate(${xValues.at(index)})`);
+    cursor.setAttribute("visibility", index < 0 ? "hidden" : "visible");
     cursorTime.textContent = formatTime(times.at(index));
     showSample(samples.at(index));
   };

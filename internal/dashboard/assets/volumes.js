@@ -24,7 +24,7 @@ export function renderVolumes({ volumes, volume_counts: counts }) {
   const rows = volumes.map((volume) => [
     createCode(volume.volume),
     createBadge(volume.health, HEALTH_TONES[volume.health]),
-    [volume.state, createElement("p", { class: "muted" }, volume.wait_reason ?? "")],
+    volume.wait_reason ? [`${volume.state}, `, createElement("abbr", { title: volume.wait_reason }, "waiting")] : volume.state,
     volume.state === "sealed" ? `${volume.shard_count}/${SHARD_COUNT} shards` : `${volume.replica_count}/${REPLICA_COUNT} replicas`,
     `${volume.member_count}/${SHARD_COUNT}`,
     formatBytes(volume.needle_bytes),

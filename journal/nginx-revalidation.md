@@ -1,0 +1,16 @@
+# Caching in nginx without serving a deleted photo
+
+**Problem.** Photos are served with `Cache-Control: public, no-cache`, so that a cache revalidates each hit
+and a delete takes effect at once. nginx treats `no-cache` as "do not store", and so would cache nothing.
+
+**Options.** Only the last was built.
+
+- Ignore `Cache-Control` and set `proxy_cache_valid 1s`. A deleted photo stays readable until the entry
+  expires, which breaks the delete promise.
+- Send `X-Accel-Expires: @1` from the servers. nginx then stores the response as already expired. This adds a
+  header for one proxy to every response.
+- Add that header in an inner nginx server on a Unix socket. This costs one local hop, which was not measured.
+
+**Choice.** The inner server, because it is correct and needs nothing from the store.
+`TestNginxNeverServesDeletedPhoto` shows `MISS`, then `REVALIDATED`, then 404 for plain, range, conditional
+and HEAD requests directly after a delete that nginx did not see (nginx 1.22.1).
