@@ -48,7 +48,7 @@ var faultActions = []action{
 	{2 * time.Second, 12 * time.Second, (*swarm).rollBackGroup},
 	{500 * time.Millisecond, 8 * time.Second, (*swarm).loseFiles},
 	{time.Second, 12 * time.Second, (*swarm).loseHost},
-	{time.Second, 8 * time.Second, (*swarm).corruptShard},
+	{time.Second, 8 * time.Second, (*swarm).loseShard},
 	{time.Second, 8 * time.Second, func(w *swarm, _ *host) { w.masters.leader.pauseProcess(w.drawFaultDuration(), w.drawBool(0.5)) }},
 	{time.Second, 8 * time.Second, (*swarm).changeLeader},
 	{time.Second, 8 * time.Second, (*swarm).rollBackMasters},
@@ -117,29 +117,31 @@ func (w *swarm) requestCompaction(*host) {
 func (w *swarm) isolateGroup(h *host) {
 	group := w.drawGroup(h, drawElement(w.simulation, 1, 1, 2, 3, 4, 4, 4, 5, 7))
 	others := drawElement(w.simulation, serverAddresses, allAddresses) &^ group
-	added := partition{group, others, allTraffic, w.now + w.drawFaultDuration(), w.drawBool(0.3)}
-	direction := w.random.IntN(4)
+	duration, isBuffering, direction := w.drawFaultDuration(), w.drawBool(0.3), w.random.IntN(4)
 	if direction != 0 {
-		w.addPartition(added)
+		w.endAfter(duration, w.addPartition(group, others, allTraffic, isBuffering))
 	}
 	if direction != 1 {
-		added.senders, added.receivers = others, group
-		w.addPartition(added)
+		w.endAfter(duration, w.addPartition(others, group, allTraffic, isBuffering))
 	}
+}
+
+func (w *swarm) endAfter(duration time.Duration, p *partition) {
+	w.driver.schedule(duration, func() { w.endPartitions(p) })
 }
 
 // stallTraffic stops some kinds of messages from or to a group.
 func (w *swarm) stallTraffic(h *host) {
-	added := partition{w.drawGroup(h, drawElement(w.simulation, 0, 0, 4, 10, 14)), allAddresses, trafficSet(w.random.Uint32()), w.now + w.drawFaultDuration(), w.drawBool(0.7)}
+	senders, receivers := w.drawGroup(h, drawElement(w.simulation, 0, 0, 4, 10, 14)), allAddresses
 	if w.drawBool(0.5) {
-		added.senders, added.receivers = added.receivers, added.senders
+		senders, receivers = receivers, senders
 	}
-	w.addPartition(added)
+	w.endAfter(w.drawFaultDuration(), w.addPartition(senders, receivers, trafficSet(w.random.Uint32()), w.drawBool(0.7)))
 }
 
 func (w *swarm) stallMasterTraffic(h *host) {
-	traffic := drawElement(w.simulation, dropTraffic, orderTraffic|dropTraffic)
-	w.addPartition(partition{masterAddresses, drawElement(w.simulation, serverAddresses, ^w.drawGroup(h, 4)), traffic, w.now + w.drawFaultDuration(), true})
+	receivers, traffic := drawElement(w.simulation, serverAddresses, ^w.drawGroup(h, 4)), drawElement(w.simulation, dropTraffic, orderTraffic|dropTraffic)
+	w.endAfter(w.drawFaultDuration(), w.addPartition(masterAddresses, receivers, traffic, true))
 }
 
 func (w *swarm) pauseServer(h *host) {
@@ -169,7 +171,9 @@ func (w *swarm) restartGroup(first *host) {
 }
 
 func (w *swarm) rollBackDisk(h *host) {
-	w.replaceDisk(h, h.snapshots[w.drawEarlierIndex(len(h.snapshots))], w.drawDowntime())
+	if w.mayLoseData(h) {
+		w.replaceDisk(h, h.snapshots[w.drawEarlierIndex(len(h.snapshots))], w.drawDowntime())
+	}
 }
 
 func (w *swarm) rollBackGroup(first *host) {
@@ -180,18 +184,31 @@ func (w *swarm) rollBackGroup(first *host) {
 
 // loseFiles stands for the loss of one data directory, or for damage to a journal.
 func (w *swarm) loseFiles(h *host) {
+	if !w.mayLoseData(h) {
+		return
+	}
 	withoutLog, withoutShards, withoutJournal := h.disk, h.disk, h.disk
 	withoutLog.hasLog, withoutLog.logPhotos, withoutShards.shards, withoutJournal.journal = false, 0, nil, tombstone.State{}
 	truncated := h.disk.truncateJournal(w.drawEarlierIndex(len(h.disk.journal.Log.Entries) + 1))
 	w.replaceDisk(h, drawElement(w.simulation, withoutLog, withoutShards, withoutJournal, truncated, disk{}), w.drawDowntime())
 }
 
+// loseHost destroys h, or replaces its server with a new, empty one at the same address.
 func (w *swarm) loseHost(h *host) {
-	if w.destroyedCount == maxDestroyedCount || w.drawBool(0.6) {
-		w.wipeHost(h, w.drawDowntime())
-	} else if w.replaceDisk(h, disk{}, 0) {
+	if !w.mayLoseData(h) {
+		return
+	}
+	w.replaceDisk(h, disk{}, w.drawDowntime())
+	h.id, h.snapshots, h.hasJoinedCluster = h.id+serverIDStride, []disk{{}}, false
+	if w.destroyedCount < maxDestroyedCount && w.drawBool(0.4) {
 		h.isDestroyed = true
 		w.destroyedCount++
+	}
+}
+
+func (w *swarm) loseShard(h *host) {
+	if w.mayLoseData(h) {
+		w.corruptShard(h)
 	}
 }
 

@@ -27,24 +27,25 @@ type lossBudget struct {
 
 func (a addressSet) countAddresses() int { return bits.OnesCount32(uint32(a)) }
 
-func (b *lossBudget) countRemainingLosses() int { return maxLossCount - b.losses.countAddresses() }
+func (b *lossBudget) countRemainingLosses() int {
+	return max(0, maxLossCount-b.losses.countAddresses())
+}
 
 func (b *lossBudget) countRemainingReplicaLosses() int {
 	return max(0, min(b.countRemainingLosses(), maxReplicaLossCount-(b.losses&replicaAddresses).countAddresses()))
 }
 
-// spendLossBudget reports whether h may lose data now.
-func (s *simulation) spendLossBudget(h *host) bool {
+func (s *simulation) mayLoseData(h *host) bool {
 	budget := &s.budget
 	remainingCount := budget.countRemainingLosses()
 	if replicaAddresses.contains(h.address) && !budget.areLogsObsolete {
 		remainingCount = budget.countRemainingReplicaLosses()
 	}
-	if h.isDestroyed || remainingCount == 0 && !budget.losses.contains(h.address) {
-		return false
-	}
-	budget.losses, budget.degradedTime, s.history.needsUploadCheck = budget.losses|1<<h.address, s.now, true
-	return true
+	return !h.isDestroyed && (remainingCount > 0 || budget.losses.contains(h.address))
+}
+
+func (s *simulation) recordLoss(h *host) {
+	s.budget.losses, s.budget.degradedTime, s.history.needsUploadCheck = s.budget.losses|1<<h.address, s.now, true
 }
 
 func (s *simulation) renewLossBudget() {

@@ -26,23 +26,13 @@ func (p *process) pauseProcess(duration time.Duration, freezesClocks bool) {
 	p.schedule(duration, func() {})
 }
 
-// replaceDisk restarts h with contents, if the loss budget allows it.
-func (s *simulation) replaceDisk(h *host, contents disk, downtime time.Duration) (isReplaced bool) {
-	if !s.spendLossBudget(h) {
-		return false
-	}
+// replaceDisk restarts h with contents.
+func (s *simulation) replaceDisk(h *host, contents disk, downtime time.Duration) {
+	s.recordLoss(h)
 	h.disk = contents
 	s.logEvent("%s: disk now has tombstones %s, log %s, %d shards", h, contents.listTombstones(), contents.logPhotos, len(contents.shards))
 	s.restartServer(h, downtime)
 	s.markBranch("data lost", h)
-	return true
-}
-
-// wipeHost replaces the server of h with a new, empty one at the same address.
-func (s *simulation) wipeHost(h *host, downtime time.Duration) {
-	if s.replaceDisk(h, disk{}, downtime) {
-		h.id, h.snapshots, h.hasJoinedCluster = h.id+serverIDStride, []disk{{}}, false
-	}
 }
 
 // truncateJournal returns d with a journal that has detectably lost all but entryCount tombstones.
@@ -57,7 +47,8 @@ func (d disk) truncateJournal(entryCount int) disk {
 
 // corruptShard damages a shard file without the knowledge of its server.
 func (s *simulation) corruptShard(h *host) {
-	if len(h.disk.shards) > 0 && s.spendLossBudget(h) {
+	if len(h.disk.shards) > 0 {
+		s.recordLoss(h)
 		h.disk.shards = slices.Clone(h.disk.shards)
 		h.disk.shards[s.random.IntN(len(h.disk.shards))].isCorrupt = true
 		s.markBranch("shard corrupted", h)

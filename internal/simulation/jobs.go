@@ -19,7 +19,7 @@ const (
 )
 
 var (
-	shardMethod = method{shardTraffic, time.Second}
+	shardMethod = method{transferTraffic, time.Second}
 
 	errTooFewShards        = errors.New("too few shards are readable")
 	errConflictingManifest = errors.New("generation has another manifest")

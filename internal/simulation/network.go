@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,7 +32,7 @@ const (
 	deleteTraffic
 	uploadTraffic
 	listingTraffic
-	shardTraffic
+	transferTraffic
 	heartbeatTraffic
 	orderTraffic
 	dropTraffic
@@ -49,44 +50,66 @@ const (
 
 func (a addressSet) contains(address int) bool { return a&(1<<address) != 0 }
 
-// partition stops messages in one direction until endTime.
+// partition stops messages in one direction.
 type partition struct {
 	senders, receivers addressSet
 	traffic            trafficSet
-	endTime            time.Duration
-	// isBuffering delivers the messages at endTime. Otherwise they are lost.
+	// isBuffering keeps the messages in buffered. Otherwise they are lost.
 	isBuffering bool
+	buffered    []func()
 }
 
 // network is healthy when it is the zero value.
 type network struct {
 	jitter                                                    time.Duration
 	lossProbability, duplicationProbability, delayProbability float64
-	partitions                                                []partition
+	partitions                                                []*partition
 }
 
-func (s *simulation) addPartition(added partition) {
-	s.logEvent("partition: senders %021b, receivers %021b, traffic %08b, until %s, buffering %t",
-		added.senders, added.receivers, added.traffic, added.endTime, added.isBuffering)
-	s.network.partitions = slices.DeleteFunc(s.network.partitions, func(old partition) bool { return old.endTime <= s.now })
+func (s *simulation) addPartition(senders, receivers addressSet, traffic trafficSet, isBuffering bool) *partition {
+	added := &partition{senders: senders, receivers: receivers, traffic: traffic, isBuffering: isBuffering}
+	s.logEvent("partition starts: %s", added)
 	s.network.partitions = append(s.network.partitions, added)
+	return added
+}
+
+func (p *partition) String() string {
+	return fmt.Sprintf("senders %021b, receivers %021b, traffic %08b, buffering %t", p.senders&allAddresses, p.receivers&allAddresses, p.traffic, p.isBuffering)
+}
+
+// endPartitions delivers the buffered messages in random order.
+func (s *simulation) endPartitions(ended ...*partition) {
+	for _, p := range slices.Clone(ended) {
+		s.logEvent("partition ends: %s", p)
+		s.network.partitions = slices.DeleteFunc(s.network.partitions, func(other *partition) bool { return other == p })
+		for _, deliver := range p.buffered {
+			s.driver.schedule(s.drawLatency(), deliver)
+		}
+		p.buffered = nil
+	}
+}
+
+func (s *simulation) healNetwork() { s.endPartitions(s.network.partitions...) }
+
+func (s *simulation) drawLatency() time.Duration {
+	return minLatency + time.Duration(s.random.Int64N(int64(baseJitter+s.network.jitter)))
 }
 
 // sendMessage calls deliver once for each copy of a message that arrives.
 func (s *simulation) sendMessage(sender, receiver int, traffic trafficSet, deliver func()) {
-	latency := minLatency + time.Duration(s.random.Int64N(int64(baseJitter+s.network.jitter)))
 	if sender == receiver {
 		s.driver.schedule(minLatency, deliver)
 		return
 	}
 	for _, p := range s.network.partitions {
-		if s.now < p.endTime && p.traffic&traffic != 0 && p.senders.contains(sender) && p.receivers.contains(receiver) {
+		if p.traffic&traffic != 0 && p.senders.contains(sender) && p.receivers.contains(receiver) {
 			if p.isBuffering {
-				s.driver.schedule(p.endTime-s.now, func() { s.sendMessage(sender, receiver, traffic, deliver) })
+				p.buffered = append(p.buffered, deliver)
 			}
 			return
 		}
 	}
+	latency := s.drawLatency()
 	if s.drawBool(s.network.delayProbability) {
 		latency += s.drawDuration(baseJitter, maxDelay)
 	}

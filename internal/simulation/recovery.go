@@ -25,6 +25,7 @@ func (s *simulation) requireWithin(timeout time.Duration, findProblem func() str
 // stopFaults heals the network and the clocks. Stopped and paused processes return by themselves.
 func (s *simulation) stopFaults() {
 	s.logEvent("faults stop")
+	s.healNetwork()
 	s.network, s.onBranch, s.clientClockOffset = network{}, nil, 0
 	for _, h := range s.hosts {
 		h.wallClockError = 0

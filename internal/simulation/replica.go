@@ -21,6 +21,7 @@ const (
 var (
 	replicateMethod = method{uploadTraffic, 2 * time.Second}
 	probeMethod     = method{listingTraffic, 2 * time.Second}
+	fetchMethod     = method{transferTraffic, 2 * time.Second}
 	listingMethod   = method{listingTraffic, 10 * time.Second}
 
 	errNoLog          = errors.New("server has no log")
@@ -114,7 +115,7 @@ func collectPhotos(needles []protocol.NeedleSummary) (photos photoSet) {
 
 // fetchNeedles returns the photos that the reachable logs on sources hold.
 func (s *server) fetchNeedles(sources ...clustermap.ServerID) (photos photoSet) {
-	logs, _ := callServers(s.process, sources, probeMethod, func(source *server) (photoSet, error) { return source.disk.logPhotos, nil })
+	logs, _ := callServers(s.process, sources, fetchMethod, func(source *server) (photoSet, error) { return source.disk.logPhotos, nil })
 	for _, logPhotos := range logs {
 		photos |= logPhotos
 	}

@@ -1,4 +1,153 @@
 package simulation
 
-// Directed lists the scenarios that reach one rule each, through a sequence that is too rare for Swarm.
-var Directed = []Scenario{}
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/registry"
+)
+
+const (
+	// settleDuration is longer than a few round trips on a healthy network.
+	settleDuration = 20 * time.Millisecond
+	// taskDuration is longer than the detection of a failure and the jobs that follow it.
+	taskDuration = 8 * time.Second
+
+	spareAddresses = serverAddresses &^ (1<<clustermap.ShardCount - 1)
+)
+
+// Scenario is the part of a run that injects faults.
+type Scenario struct {
+	Name string
+	run  func(*simulation)
+}
+
+// Directed lists sequences of faults that are too rare for Swarm. The seed still varies the latencies and
+// the clocks. Each starts with a writable volume, with host i in slot i and the logs on hosts 0 to 2.
+var Directed = []Scenario{
+	{"isolated-minority", runIsolatedMinority},
+	{"frozen-clock-in-minority", runFrozenClockInMinority},
+	{"delayed-grants", runDelayedGrants},
+	{"polls-across-a-rejoin", runPollsAcrossRejoin},
+	{"uninformed-former-member", runUninformedFormerMember},
+	{"six-former-members", runSixFormerMembers},
+	{"six-old-disks", runSixOldDisks},
+	{"six-damaged-journals", runSixDamagedJournals},
+	{"reordered-journals", runReorderedJournals},
+
+	{"delayed-first-round", runDelayedFirstRound},
+	{"rollbacks-between-rounds", runRollbacksBetweenRounds},
+	{"outdated-coordinator", runOutdatedCoordinator},
+	{"delete-during-a-move", runDeleteDuringMove},
+	{"delete-after-a-move", runDeleteAfterMove},
+
+	{"two-empty-replicas", runTwoEmptyReplicas},
+	{"peer-restart-during-a-merge", runPeerRestartDuringMerge},
+	{"merge-of-dropped-logs", runMergeOfDroppedLogs},
+
+	{"encodes-with-members-down", runEncodesWithMembersDown},
+	{"old-log-with-members-down", runOldLogWithMembersDown},
+	{"corrupt-move-target", runCorruptMoveTarget},
+	{"repairs-without-a-quorum", runRepairsWithoutQuorum},
+	{"placement-on-one-member", runPlacementOnOneMember},
+	{"two-master-groups", runTwoMasterGroups},
+}
+
+// selectAddresses returns the addresses from first to last, inclusive.
+func selectAddresses(first, last int) addressSet { return 1<<(last+1) - 1<<first }
+
+func (s *simulation) dropMessages(senders, receivers addressSet, traffic trafficSet) *partition {
+	return s.addPartition(senders, receivers, traffic, false)
+}
+
+func (s *simulation) bufferMessages(senders, receivers addressSet, traffic trafficSet) *partition {
+	return s.addPartition(senders, receivers, traffic, true)
+}
+
+func (s *simulation) isolateAddresses(group addressSet, traffic trafficSet) {
+	s.dropMessages(group, ^group, traffic)
+	s.dropMessages(^group, group, traffic)
+}
+
+// waitUntil also returns after taskDuration, because the correct code may refuse the awaited step.
+func (s *simulation) waitUntil(isDone func() bool) {
+	for deadline := s.now + taskDuration; !isDone() && s.now < deadline; {
+		s.driver.sleep(time.Millisecond)
+	}
+}
+
+// waitForBranch calls intercept inside the event that next runs branch for subject.
+func (s *simulation) waitForBranch(branch string, subject *host, intercept func()) {
+	s.onBranch = func(current string, currentSubject *host) {
+		if current == branch && currentSubject == subject {
+			s.onBranch = nil
+			intercept()
+		}
+	}
+	s.waitUntil(func() bool { return s.onBranch == nil })
+}
+
+// readFromAll makes each server sync, which also keeps its lease warm afterwards.
+func (s *simulation) readFromAll() {
+	for _, h := range s.hosts {
+		s.startRead(h, 0)
+	}
+	s.driver.sleep(settleDuration)
+}
+
+// readRepeatedly outlasts the polls that an earlier partition has lost.
+func (s *simulation) readRepeatedly() {
+	for range 4 {
+		s.readFromAll()
+		s.driver.sleep(lease.PollTimeout / 2)
+	}
+}
+
+func (s *simulation) waitForDelete(key photoid.Key) {
+	s.waitUntil(func() bool { return s.history.deleted&newPhotoSet(key) != 0 })
+}
+
+// deleteAndWait uses host 0 as the coordinator.
+func (s *simulation) deleteAndWait(key photoid.Key) {
+	s.startDelete(s.hosts[0], key)
+	s.waitForDelete(key)
+}
+
+func (s *simulation) startMove(slot, address int) {
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationMove, Slot: slot, Target: s.hosts[address].id})
+}
+
+func (s *simulation) moveAndWait(slot, address int) {
+	s.startMove(slot, address)
+	s.waitUntil(func() bool { return s.masters.getPlacement().Members[slot] == s.hosts[address].id })
+}
+
+// snapshotDisks returns a function that restarts a group on the current disks, whatever the loss budget.
+func (s *simulation) snapshotDisks() (restoreDisks func(addressSet)) {
+	var disks [hostCount]disk
+	for address, h := range s.hosts {
+		disks[address] = h.disk
+	}
+	return func(group addressSet) {
+		for _, h := range s.listHosts(group) {
+			s.replaceDisk(h, disks[h.address], 0)
+		}
+	}
+}
+
+// replaceSixMembers moves slots 4 to 9 to the spare hosts, three at a time, after disconnect has hidden their members.
+func (s *simulation) replaceSixMembers(disconnect func(addressSet)) {
+	for index := range 6 {
+		slot := 4 + index
+		if index%3 == 0 {
+			disconnect(selectAddresses(slot, slot+2))
+			s.driver.sleep(registry.HeartbeatTimeout + protocol.HeartbeatInterval)
+		}
+		s.requestOperation(lifecycle.Intent{Kind: protocol.OperationRebalance, Slot: slot, Source: s.hosts[slot].id})
+		s.waitUntil(func() bool { return !s.masters.getPlacement().HasMember(s.hosts[slot].id) })
+	}
+}

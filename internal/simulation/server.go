@@ -127,10 +127,10 @@ func (s *server) dropFiles(order *protocol.DropOrder) error {
 	}
 	s.logEvent("%s: drops shards %v, log %t, journal %t", s.host, order.Shards, order.Replica, order.Journal)
 	s.disk.shards = slices.DeleteFunc(slices.Clone(s.disk.shards), func(file shardFile) bool { return slices.Contains(order.Shards, file.getName()) })
-	if order.Replica {
+	if order.Replica && s.GetListedPlacement() == nil {
 		s.disk.hasLog, s.disk.logPhotos, s.logBootID, s.isLogCaughtUp = false, 0, 0, false
 	}
-	if order.Journal && s.journal.Placement != nil {
+	if order.Journal && s.journal.Placement != nil && !s.journal.Placement.HasMember(s.id) {
 		s.journal = tombstone.Contents{State: tombstone.State{Placement: s.journal.Placement, Condition: tombstone.Dropped}}
 		s.observeJournal()
 		s.markBranch("journal dropped", s.host)

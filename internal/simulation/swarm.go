@@ -14,12 +14,6 @@ const (
 	maxTriggerDelay       = 3 * time.Millisecond
 )
 
-// Scenario is the part of a run that injects faults.
-type Scenario struct {
-	Name string
-	run  func(*simulation)
-}
-
 // Swarm draws its faults from the seed. Each seed enables only some kinds, at its own rates, because
 // a volume under every fault at once makes no progress and so reaches few states.
 var Swarm = Scenario{"swarm", runSwarm}

@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+)
+
+const coordinatorAddresses addressSet = 1
+
+// runDelayedFirstRound stores a tombstone more than a lease duration after it was first sent.
+func runDelayedFirstRound(s *simulation) {
+	rounds := s.bufferMessages(coordinatorAddresses, ^staleMember, deleteTraffic)
+	s.dropMessages(coordinatorAddresses, staleMember, allTraffic)
+	s.isolateAddresses(coordinatorAddresses, syncTraffic)
+	s.startDelete(s.hosts[0], 1)
+	s.finishDelayedDelete(rounds, 2*lease.Duration)
+}
+
+// finishDelayedDelete delivers rounds after delay, just after the stale member has renewed its lease.
+func (s *simulation) finishDelayedDelete(rounds *partition, delay time.Duration) {
+	s.driver.sleep(delay)
+	s.readFromAll()
+	s.isolateAddresses(staleMember, allTraffic)
+	s.endPartitions(rounds)
+	s.waitForDelete(1)
+}
+
+// runRollbacksBetweenRounds makes 6 of the first 10 confirmations void, in two groups that the loss budget allows.
+func runRollbacksBetweenRounds(s *simulation) {
+	retaining, firstGroup, secondGroup := selectAddresses(0, 3), selectAddresses(4, 7), selectAddresses(8, 9)
+	restoreDisks := s.snapshotDisks()
+	s.isolateAddresses(retaining, syncTraffic)
+	requests := s.dropMessages(coordinatorAddresses, secondGroup|minority, deleteTraffic)
+	s.startDelete(s.hosts[0], 1)
+	s.driver.sleep(settleDuration)
+	requests.receivers = allAddresses
+	restoreDisks(firstGroup)
+	s.waitUntil(func() bool { return s.budget.losses == 0 })
+
+	replies := s.bufferMessages(secondGroup, coordinatorAddresses, deleteTraffic)
+	requests.receivers = ^secondGroup
+	s.waitUntil(func() bool { return len(replies.buffered) == secondGroup.countAddresses() })
+	restoreDisks(secondGroup)
+	requests.receivers = staleMember
+	rounds := s.bufferMessages(coordinatorAddresses, ^staleMember, deleteTraffic)
+	s.endPartitions(replies)
+	s.finishDelayedDelete(rounds, lease.Duration/2)
+}
+
+// runOutdatedCoordinator deletes a photo through a member that has missed a move.
+func runOutdatedCoordinator(s *simulation) {
+	s.isolateAddresses(coordinatorAddresses, syncTraffic|orderTraffic)
+	s.moveAndWait(staleAddress, 14)
+	s.driver.sleep(2 * lease.Duration)
+	s.readFromAll()
+	s.deleteAndWait(1)
+}
+
+// runDeleteDuringMove deletes a photo on all holders but the move target.
+func runDeleteDuringMove(s *simulation) {
+	const targetAddress = 14
+	s.startMove(staleAddress, targetAddress)
+	s.waitUntil(func() bool { return s.hosts[targetAddress].disk.journal.Placement != nil })
+	s.masters.leader.pauseProcess(taskDuration, false)
+	s.driver.sleep(2 * lease.Duration)
+	s.readFromAll()
+	s.isolateAddresses(1<<targetAddress, allTraffic)
+	s.deleteAndWait(1)
+}
+
+// runDeleteAfterMove deletes a photo on all members while a former member still has its lease.
+func runDeleteAfterMove(s *simulation) {
+	s.readFromAll()
+	s.isolateAddresses(staleMember, allTraffic)
+	s.moveAndWait(staleAddress, 14)
+	s.driver.sleep(settleDuration)
+	s.deleteAndWait(1)
+}
