@@ -122,7 +122,7 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 			targets = append(targets, Holder{server, slot})
 		}
 	}
-	if requiredCount := getRequiredShardCount(logs); len(targets) < requiredCount {
+	if requiredCount := p.getRequiredShardCount(logs); len(targets) < requiredCount {
 		p.waitFor("%d members are live with space for a shard, expected %d", len(targets), requiredCount)
 		p.wakeAt(p.Now.Add(targetRetryInterval))
 		return
@@ -134,10 +134,10 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 	})
 }
 
-// getRequiredShardCount returns the number of shards that a new generation needs. A compaction, which
-// has no logs, saves no needle, so it must not lower the redundancy.
-func getRequiredShardCount(logs []Holder) int {
-	if len(logs) == 0 {
+// getRequiredShardCount returns the number of shards that a new generation needs. It replaces the old
+// one, so it may be degraded only while the listed replicas still hold every photo.
+func (p *pass) getRequiredShardCount(logs []Holder) int {
+	if len(logs) == 0 || len(p.placement.Replicas) == 0 {
 		return clustermap.ShardCount
 	}
 	return clustermap.DataShardCount
@@ -163,7 +163,7 @@ func (p *pass) commitGeneration() bool {
 		return false
 	}
 	shardCount := p.countSlots(func(holder Holder) bool { return p.findIntactShard(holder, job.Generation) != nil })
-	if job.Incarnation != p.Incarnation || job.Placement.Epoch != p.placement.Epoch || shardCount < getRequiredShardCount(job.Sources) {
+	if job.Incarnation != p.Incarnation || job.Placement.Epoch != p.placement.Epoch || shardCount < p.getRequiredShardCount(job.Sources) {
 		p.encodeJob = nil
 		p.failures.recordFailure(job.Kind, fmt.Sprintf("generation %s was discarded with %d reported shards", job.Generation, shardCount), p.Now)
 		return false

@@ -82,7 +82,7 @@ func (l *leader) commitState(next masterState) bool {
 	return l.runConsensus(func() {
 		l.masters.log, l.masters.needsRecovery = append(l.masters.log, next), false
 		if p := next.record.Placement; p != l.state.record.Placement {
-			l.history.recordGeneration(p.Generation)
+			l.history.generations, l.history.needsUploadCheck = append(l.history.generations, p.Generation), true
 			l.logEvent("epoch %s: %s, generation %s, members %d, target %d for slot %d, replicas %d",
 				p.Epoch, p.State, p.Generation, p.Members, p.MoveTarget, p.MoveSlot, p.Replicas)
 			l.markBranch("epoch committed", nil)

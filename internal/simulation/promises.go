@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -16,7 +17,7 @@ type history struct {
 	nextKey photoid.Key
 	// uploaded and deleted are acknowledged. mayBeDeleted holds every photo whose delete has started.
 	uploaded, deleted, mayBeDeleted photoSet
-	// generations lists every generation that a leader has committed.
+	// generations holds the generation of every placement that a leader has committed.
 	generations []clustermap.Generation
 	// staleRanges holds, by photo, every range that a server would have returned since its delete.
 	staleRanges [maxPhotoCount][]reconstruct.Range
@@ -26,12 +27,6 @@ type history struct {
 }
 
 func (h *history) listLivePhotos() photoSet { return h.uploaded &^ h.mayBeDeleted }
-
-func (h *history) recordGeneration(generation clustermap.Generation) {
-	if !slices.Contains(h.generations, generation) {
-		h.generations, h.needsUploadCheck = append(h.generations, generation), true
-	}
-}
 
 // checkPromises follows each event of p.
 func (s *simulation) checkPromises(p *process) {
@@ -93,18 +88,29 @@ func (s *simulation) checkUploads() {
 		}
 		inLogs[0] |= h.disk.logPhotos
 	}
-	durable := inLogs[s.budget.countRemainingReplicaLosses()]
+	durable, generation := inLogs[s.budget.countRemainingReplicaLosses()], s.findNewestGeneration()
 	for _, view := range s.listCommittedGenerations() {
 		if missing := live &^ view.photos; missing != 0 && !view.isIncomplete {
 			s.reportViolation(FalseNotFound, "the complete index of generation %s lacks photos %s", view.generation, missing)
 		}
-		if view.countShards()-s.budget.countRemainingLosses() >= clustermap.DataShardCount {
+		if view.generation == generation && view.countShards()-s.budget.countRemainingLosses() >= clustermap.DataShardCount {
 			durable |= view.photos
 		}
 	}
 	if endangered := live &^ durable; endangered != 0 {
 		s.reportViolation(LostUpload, "photos %s would not survive the loss of %d more disks", endangered, s.budget.countRemainingLosses())
 	}
+}
+
+// findNewestGeneration returns the generation of the newest placement, which every server will come to use.
+func (s *simulation) findNewestGeneration() clustermap.Generation {
+	newest := cmp.Or(s.masters.getPlacement(), &clustermap.Placement{})
+	for _, h := range s.hosts {
+		if held := h.disk.journal.Placement; held != nil && held.Epoch.IsAfter(newest.Epoch) {
+			newest = held
+		}
+	}
+	return newest.Generation
 }
 
 // listCommittedGenerations describes the intact shards on all disks.

@@ -34,11 +34,13 @@ func (s *simulation) stopFaults() {
 
 // waitForRecovery requires a volume to heal by itself. If it is still writable then, it must also seal.
 func (s *simulation) waitForRecovery() {
+	s.driver.sleep(conditionPollInterval)
 	s.requireWithin(recoveryTimeout, s.findUnfinishedWork)
 	if s.masters.getPlacement().State == clustermap.Writable {
 		s.sealVolume()
 	}
 	s.requireWithin(lease.Duration, s.findMemberWithoutLease)
+	s.requireWithin(recoveryTimeout, s.findUnfinishedWork)
 }
 
 func (s *simulation) sealVolume() {

@@ -20,7 +20,7 @@ var minority = selectAddresses(10, staleAddress)
 func runIsolatedMinority(s *simulation) {
 	s.driver.sleep(2 * lease.Duration)
 	s.readFromAll()
-	s.isolateAddresses(minority, allTraffic)
+	s.isolateAddresses(minority, allTraffic&^heartbeatTraffic)
 	s.deleteAndWait(1)
 	s.readRepeatedly()
 }

@@ -47,13 +47,16 @@ func runOldLogWithMembersDown(s *simulation) {
 // runCorruptMoveTarget exceeds the loss budget. The source of a finished move holds one of the last 10 intact shards.
 func runCorruptMoveTarget(s *simulation) {
 	s.sealVolume()
-	s.dropMessages(masterAddresses, allAddresses, dropTraffic)
+	s.moveAndWait(4, 15)
+	orders := s.dropMessages(masterAddresses, 1<<3, dropTraffic)
 	s.moveAndWait(3, 14)
 	for _, h := range s.listHosts(minority | 1<<14) {
 		s.corruptShard(h)
 		s.restartServer(h, 0)
 	}
 	s.replaceLeader(0, 0)
+	orders.receivers, orders.traffic = allAddresses, orderTraffic
+	s.driver.sleep(taskDuration)
 }
 
 // runRepairsWithoutQuorum requests 6 new members while 10 old ones hear nothing of it.
@@ -80,6 +83,7 @@ func runPlacementOnOneMember(s *simulation) {
 	s.replaceLeader(0, 0)
 	s.healNetwork()
 	s.isolateAddresses(staleMember, allTraffic)
+	s.dropMessages(masterAddresses, allAddresses, drawElement(s, 0, orderTraffic))
 	s.driver.sleep(taskDuration)
 }
 

@@ -27,8 +27,8 @@ var leaseRules = []rule{
 	{"a poll in flight does not cover a later epoch", "polls-across-a-rejoin", assumeTrue("lease/poll.go", "l.firstSequence <= received.sequence")},
 	{"a poll from before a join is ignored", "polls-across-a-rejoin", assumeTrue("lease/poll.go", "l.volume.joinSequence <= poll.sequence")},
 	{"a former member loses its lease", "", replaceText("lease/member.go", "slot, isMember, false, 0", "slot, isMember, false, v.leaseExpiry")},
-	{"the time of a request is checked", "", assumeTrue("lease/read.go", "senderTime < v.senderTimeLimit")},
-	{"a request without a time waits for a sync", "", assumeTrue("lease/read.go", "senderTime > 0")},
+	{"the time of a request is checked", "frozen-clock-in-minority", assumeTrue("lease/read.go", "senderTime < v.senderTimeLimit")},
+	{"a request without a time waits for a sync", "frozen-clock-in-minority", assumeTrue("lease/read.go", "senderTime > 0")},
 	{"the time limit is the median of the grants", "frozen-clock-in-minority", replaceText("lease/volume.go", "(len(wallTimes)-1)/2", "len(wallTimes)-1")},
 	{"a waiting read needs a later sync", "", replaceText("lease/read.go", "v.syncedSequence >= read.sequence", "v.syncedSequence > 0")},
 	{"the digest covers the tombstones", "", replaceText("lease/volume.go", ", state.Log.Digest}", "}")},
@@ -64,15 +64,18 @@ var replicaRules = []rule{
 	{"an index of too few logs is incomplete", "two-empty-replicas", assumeTrue("replication/replication.go", "listedCount == clustermap.ReplicaCount")},
 }
 
+var earlyLogDrop = slices.Concat(
+	assumeFalse("lifecycle/logs.go", "status.ShardCount < clustermap.ShardCount"),
+	assumeTrue("lifecycle/drop.go", "p.decision.Status.ShardCount == clustermap.ShardCount"))
+
 var lifecycleRules = []rule{
 	{"an epoch needs leases under the previous one", "repairs-without-a-quorum", slices.Concat(
 		assumeTrue("lifecycle/epoch.go", "leaseCount >= clustermap.QuorumSize"), assumeTrue("lifecycle/move.go", "p.hasLease(target)"))},
 	{"a compaction needs every shard", "encodes-with-members-down", replaceText("lifecycle/seal.go", "return clustermap.ShardCount", "return clustermap.DataShardCount")},
-	{"logs stay until every shard exists", "encodes-with-members-down", slices.Concat(
-		assumeFalse("lifecycle/logs.go", "status.ShardCount < clustermap.ShardCount"), assumeTrue("lifecycle/drop.go", "p.decision.Status.ShardCount == clustermap.ShardCount"))},
+	{"logs stay until every shard exists", "encodes-with-members-down", earlyLogDrop},
 	{"a log is compared with the index before its drop", "two-empty-replicas", assumeTrue("lifecycle/drop.go", "p.isLogRedundant(report.Server)")},
 	{"unindexed needles are encoded again", "two-empty-replicas", assumeFalse("lifecycle/logs.go", "p.encodeMissingNeedles(logs)")},
-	{"a move copies the shard before it drops the source", "", slices.Concat(
+	{"a move copies the shard before it drops the source", "corrupt-move-target", slices.Concat(
 		replaceText("lifecycle/move.go", "case !p.isSealed():", "case true:"),
 		assumeFalse("lifecycle/move.go", "p.isSealed() && !p.hasIntactShard(target)"),
 		replaceText("lifecycle/drop.go", "kept == nil || !kept.IsVerified", "kept == nil && server == member.Server"))},
