@@ -90,20 +90,31 @@ func (m *Map) ApplyDelta(delta *Delta) {
 	m.changes.recordDelta(delta)
 }
 
-// GetDelta returns the entries that changed after since, or a snapshot if since is too old.
-func (m *Map) GetDelta(since Cursor) *Delta {
+// GetSnapshot returns a delta with every entry.
+func (m *Map) GetSnapshot() *Delta {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return &Delta{
+		Cursor: m.changes.cursor, IsSnapshot: true,
+		Placements: slices.Collect(maps.Values(m.placements)), Servers: slices.Collect(maps.Values(m.servers)),
+	}
+}
+
+// GetChanges returns the entries that changed after since. It returns nil if the change log does not
+// reach back to since, or has more than maxCount changes after it.
+func (m *Map) GetChanges(since Cursor, maxCount int) *Delta {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
 	log := &m.changes
-	delta := &Delta{Cursor: log.cursor}
 	if since == (Cursor{}) || since.Incarnation != log.cursor.Incarnation || since.Revision < log.baseRevision {
-		delta.IsSnapshot = true
-		delta.Placements = slices.Collect(maps.Values(m.placements))
-		delta.Servers = slices.Collect(maps.Values(m.servers))
-		return delta
+		return nil
 	}
 	start := sort.Search(len(log.entries), func(index int) bool { return log.entries[index].revision > since.Revision })
-	included := map[change]bool{}
+	if len(log.entries)-start > maxCount {
+		return nil
+	}
+	delta := &Delta{Cursor: log.cursor}
+	included := make(map[change]bool, len(log.entries)-start)
 	for _, entry := range log.entries[start:] {
 		entry.revision = 0
 		if included[entry] {

@@ -37,10 +37,10 @@ func TestChainOfFollowersConverges(t *testing.T) {
 		if random.IntN(50) > 0 {
 			continue
 		}
-		server.ApplyDelta(master.GetDelta(server.Cursor()))
+		server.ApplyDelta(getDelta(master, server.Cursor()))
 		isReaderOffline := revision > maxChangeLogLength/2 && revision < 2*maxChangeLogLength
 		if !isReaderOffline && random.IntN(10) == 0 {
-			delta := server.GetDelta(reader.Cursor())
+			delta := getDelta(server, reader.Cursor())
 			if delta.IsSnapshot {
 				snapshotCount++
 			}
@@ -67,4 +67,11 @@ func TestVolumeIDTextAcceptsCaseAndSpace(t *testing.T) {
 	require.NoError(t, volume.UnmarshalText([]byte(" 00ABcdEF\r\n")))
 	require.Equal(t, "00abcdef", volume.String())
 	require.ErrorContains(t, volume.UnmarshalText([]byte("abcdef")), "8 hexadecimal digits")
+}
+
+func getDelta(source *Map, since Cursor) *Delta {
+	if delta := source.GetChanges(since, maxChangeLogLength); delta != nil {
+		return delta
+	}
+	return source.GetSnapshot()
 }

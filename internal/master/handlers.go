@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
 	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/scheduler"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
@@ -24,8 +25,12 @@ const watchDelayPerWatcher = 500 * time.Microsecond
 // registerMethods registers the RPC handlers. Long polls return when processCtx ends.
 func (m *master) registerMethods(processCtx context.Context) {
 	protocol.Lookup.Handle(m.server, m.handleLookup)
-	protocol.WatchMap.Handle(m.server, func(_ context.Context, _ *transport.Call, cursor *clustermap.Cursor) (*clustermap.Delta, error) {
-		return m.watchMap(processCtx, *cursor)
+	mapSender := maptransfer.NewSender(m.state.Map)
+	protocol.WatchMap.Handle(m.server, func(ctx context.Context, call *transport.Call, cursor *clustermap.Cursor) (*protocol.Empty, error) {
+		if err := m.waitForMapChanges(processCtx, *cursor); err != nil {
+			return nil, err
+		}
+		return mapSender.HandleRequest(ctx, call, cursor)
 	})
 	handleOnLeader(m, protocol.Heartbeat, m.handleHeartbeat)
 	handleOnLeader(m, protocol.GetStatus, m.getLeaderStatus)
@@ -82,9 +87,9 @@ func (m *master) handleLookup(_ context.Context, _ *transport.Call, request *pro
 	return request.Select(m.state.Map), nil
 }
 
-func (m *master) watchMap(ctx context.Context, cursor clustermap.Cursor) (*clustermap.Delta, error) {
+func (m *master) waitForMapChanges(ctx context.Context, cursor clustermap.Cursor) error {
 	if !m.consensus.IsCaughtUp() {
-		return nil, m.newRedirect("this master follows no leader")
+		return m.newRedirect("this master follows no leader")
 	}
 	ctx, cancel := context.WithTimeout(ctx, protocol.WatchMapTimeout)
 	defer cancel()
@@ -92,7 +97,7 @@ func (m *master) watchMap(ctx context.Context, cursor clustermap.Cursor) (*clust
 	defer m.watcherCount.Add(-1)
 	m.state.Map.WaitForChange(ctx, cursor)
 	wait.Sleep(ctx, time.Duration(watcherCount)*watchDelayPerWatcher)
-	return m.state.Map.GetDelta(cursor), nil
+	return nil
 }
 
 func (m *master) isReady() bool {

@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
@@ -63,17 +64,20 @@ func TestRegistrationSurvivesARestart(t *testing.T) {
 		}
 	}
 	registerServer()
-	for delta := (&clustermap.Delta{}); len(delta.Servers) == 0; {
-		var err error
-		delta, err = leaderclient.Call(ctx, masters, protocol.WatchMap, &delta.Cursor)
-		require.NoError(t, err)
+	waitForServers := func() []clustermap.Server {
+		for ; ; time.Sleep(10 * time.Millisecond) {
+			delta, _, err := maptransfer.FetchDelta(ctx, client, protocol.WatchMap, transport.Peer{Address: address}, clustermap.Cursor{})
+			if err == nil && len(delta.Servers) > 0 {
+				return delta.Servers
+			}
+			require.NoError(t, ctx.Err(), "last error: %v", err)
+		}
 	}
+	waitForServers()
 	stop()
 
 	startMaster(t, config)
-	snapshot, err := leaderclient.Call(ctx, masters, protocol.WatchMap, &clustermap.Cursor{})
-	require.NoError(t, err)
-	assert.Equal(t, []clustermap.Server{heartbeat.Server}, snapshot.Servers)
+	assert.Equal(t, []clustermap.Server{heartbeat.Server}, waitForServers())
 	registerServer()
 	status, err := leaderclient.Call(ctx, masters, protocol.GetStatus, &protocol.StatusRequest{})
 	require.NoError(t, err)

@@ -45,6 +45,8 @@ type Reporter struct {
 
 	sequence             uint64
 	acknowledgedSequence uint64
+	// requestedGap is the MinGap of the last response.
+	requestedGap time.Duration
 }
 
 // NewReporter returns a reporter that sends nothing before Run.
@@ -75,7 +77,7 @@ func (r *Reporter) Run(ctx context.Context, inventory Inventory) {
 			continue
 		}
 		// A busy leader answers slowly, and so gets fewer and larger heartbeats.
-		gap := min(max(minHeartbeatGap, time.Since(startTime)), protocol.HeartbeatInterval)
+		gap := min(max(minHeartbeatGap, r.requestedGap, time.Since(startTime)), protocol.HeartbeatInterval)
 		wait.Sleep(ctx, gap)
 		r.wakeUp.Wait(ctx, protocol.HeartbeatInterval-gap)
 	}
@@ -119,7 +121,7 @@ func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request
 		return err
 	}
 	r.masters.AddAddresses(response.Masters)
-	r.acknowledgedSequence = request.Sequence
+	r.acknowledgedSequence, r.requestedGap = request.Sequence, response.MinGap
 	if response.NeedsInventory {
 		r.acknowledgedSequence = 0
 		r.wakeUp.Notify()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -20,9 +21,16 @@ const (
 	maxPullInterval = 30 * time.Second
 )
 
+// FollowedMap is the part of a clustermap.Map that FollowMap uses.
+type FollowedMap interface {
+	Cursor() clustermap.Cursor
+	ApplyDelta(*clustermap.Delta)
+	ListServers() []clustermap.Server
+}
+
 // FollowMap keeps clusterMap current until ctx ends. It follows any master, and pulls the map from
-// other servers while no master answers, so that a restarted server can route without one.
-func FollowMap(ctx context.Context, client *transport.Client, masters *leaderclient.Client, clusterMap *clustermap.Map) {
+// other servers while the masters are down or busy, so that a restarted server can route without them.
+func FollowMap(ctx context.Context, client *transport.Client, masters *leaderclient.Client, clusterMap FollowedMap) {
 	var lastPullTime time.Time
 	pullInterval := watchRetryInterval
 	for ctx.Err() == nil {
@@ -40,11 +48,11 @@ func FollowMap(ctx context.Context, client *transport.Client, masters *leadercli
 	}
 }
 
-func watchMaster(ctx context.Context, client *transport.Client, address string, clusterMap *clustermap.Map) error {
+func watchMaster(ctx context.Context, client *transport.Client, address string, clusterMap FollowedMap) error {
 	ctx, cancel := context.WithTimeout(ctx, protocol.WatchMapTimeout+mapTransferTimeout)
 	defer cancel()
 	go cancelWhenIsolated(ctx, cancel, client, address)
-	delta, err := protocol.WatchMap.Call(ctx, client, transport.Peer{Address: address}, new(clusterMap.Cursor()))
+	delta, _, err := maptransfer.FetchDelta(ctx, client, protocol.WatchMap, transport.Peer{Address: address}, clusterMap.Cursor())
 	if err == nil {
 		clusterMap.ApplyDelta(delta)
 	}
@@ -64,7 +72,7 @@ func cancelWhenIsolated(ctx context.Context, cancel context.CancelFunc, client *
 	}
 }
 
-func pullFromServer(ctx context.Context, client *transport.Client, clusterMap *clustermap.Map) {
+func pullFromServer(ctx context.Context, client *transport.Client, clusterMap FollowedMap) {
 	servers := clusterMap.ListServers()
 	if len(servers) == 0 {
 		return
@@ -72,7 +80,7 @@ func pullFromServer(ctx context.Context, client *transport.Client, clusterMap *c
 	ctx, cancel := context.WithTimeout(ctx, mapTransferTimeout)
 	defer cancel()
 	server := servers[rand.N(len(servers))]
-	delta, err := protocol.GetMap.Call(ctx, client, transport.Peer{Address: server.Address, ID: server.ID}, new(clusterMap.Cursor()))
+	delta, _, err := maptransfer.FetchDelta(ctx, client, protocol.GetMap, transport.Peer{Address: server.Address, ID: server.ID}, clusterMap.Cursor())
 	if err == nil {
 		clusterMap.ApplyDelta(delta)
 	}

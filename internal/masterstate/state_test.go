@@ -57,7 +57,7 @@ func TestSnapshotRestoresEverything(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, restored.Restore(source))
 	assert.Equal(t, state.contents, restored.contents)
-	assert.Equal(t, state.Map.GetDelta(clustermap.Cursor{}), restored.Map.GetDelta(clustermap.Cursor{}))
+	assert.Equal(t, state.Map.GetSnapshot(), restored.Map.GetSnapshot())
 	assert.Equal(t, Load{SlotCount: 1, ReplicaCount: 1}, restored.GetLoad(3))
 }
 

@@ -41,6 +41,8 @@ type HeartbeatResponse struct {
 	NeedsInventory bool `cbor:"2,keyasint,omitempty"`
 	// Masters lists the addresses of the current masters, the leader first.
 	Masters []string `cbor:"3,keyasint,omitempty"`
+	// MinGap is the least time until the server's next heartbeat. It bounds the leader's total heartbeat rate.
+	MinGap time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 // VolumeReport is everything that one server stores of one volume. It replaces the previous report.

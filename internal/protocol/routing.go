@@ -8,15 +8,18 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
+// MapMethod requests the map changes after a cursor. They are the body of the reply; see package maptransfer.
+type MapMethod = transport.Method[clustermap.Cursor, Empty]
+
 var (
 	// Lookup is answered from the local map by servers and by every master. A master counts it in
 	// bellstore_master_lookups_total.
 	Lookup = transport.Method[LookupRequest, LookupResponse]{ID: 10, Name: "Lookup", Scope: auth.ScopeRead}
 	// GetMap returns a server's map changes after a cursor, without waiting.
-	GetMap = transport.Method[clustermap.Cursor, clustermap.Delta]{ID: 11, Name: "GetMap", Scope: auth.ScopeRead}
+	GetMap = MapMethod{ID: 11, Name: "GetMap", Scope: auth.ScopeRead}
 	// WatchMap is the map stream: a master that follows a leader, or is one, replies when it has changes
 	// after the cursor, or with an empty delta after WatchMapTimeout.
-	WatchMap = transport.Method[clustermap.Cursor, clustermap.Delta]{ID: 12, Name: "WatchMap", Scope: auth.ScopeNode}
+	WatchMap = MapMethod{ID: 12, Name: "WatchMap", Scope: auth.ScopeNode}
 	// ExchangeAddresses merges address book entries between two servers.
 	ExchangeAddresses = transport.Method[AddressExchange, AddressExchange]{ID: 13, Name: "ExchangeAddresses", Scope: auth.ScopeNode}
 )

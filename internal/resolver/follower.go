@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
@@ -54,13 +55,13 @@ func (r *Resolver) fetchMap(peer transport.Peer) {
 		since = *cursor
 	}
 	r.counters.mapFetchCount.Add(1)
-	delta, err := protocol.GetMap.Call(ctx, r.config.Transport, peer, &since)
+	delta, encodedSize, err := maptransfer.FetchDelta(ctx, r.config.Transport, protocol.GetMap, peer, since)
 	// After a failure, too, only new misses justify another fetch.
 	r.follower.missCount.Store(0)
 	if err != nil {
 		return
 	}
-	r.counters.addMapBytes(delta)
+	r.counters.mapBytes.Add(uint64(encodedSize))
 	r.Routes.MergeEntries(delta.Servers, delta.Placements...)
 	r.follower.cursor.Store(new(delta.Cursor))
 }

@@ -195,7 +195,7 @@ func (c *fakeCluster) getPlacement(volume clustermap.VolumeID) *clustermap.Place
 }
 
 func (c *fakeCluster) listPlacements(state clustermap.State) []*clustermap.Placement {
-	placements := c.leader.Load().state.Map.GetDelta(clustermap.Cursor{}).Placements
+	placements := c.leader.Load().state.Map.GetSnapshot().Placements
 	slices.SortFunc(placements, func(a, b *clustermap.Placement) int { return int(a.Volume) - int(b.Volume) })
 	return slices.DeleteFunc(placements, func(placement *clustermap.Placement) bool { return placement.State != state })
 }

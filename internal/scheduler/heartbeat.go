@@ -8,6 +8,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
+// heartbeatGapPerServer caps the leader at 3,000 heartbeats per second, however often the reports change.
+const heartbeatGapPerServer = time.Second / 3000
+
 // HandleHeartbeat implements protocol.Heartbeat, except for HeartbeatResponse.Masters.
 func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
 	if request.Server.ID == 0 || request.Server.Address == "" {
@@ -40,5 +43,6 @@ func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.Heart
 			s.jobs.updatePriority(entry.task)
 		}
 	}
-	return &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: needsInventory}, nil
+	minGap := time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
+	return &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: needsInventory, MinGap: minGap}, nil
 }

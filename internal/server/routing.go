@@ -3,8 +3,8 @@ package server
 import (
 	"context"
 
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
@@ -14,9 +14,7 @@ func (s *server) registerRouting() {
 	protocol.Lookup.Handle(s.Server, func(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 		return request.Select(s.Map), nil
 	})
-	protocol.GetMap.Handle(s.Server, func(_ context.Context, _ *transport.Call, since *clustermap.Cursor) (*clustermap.Delta, error) {
-		return s.Map.GetDelta(*since), nil
-	})
+	protocol.GetMap.Handle(s.Server, maptransfer.NewSender(s.Map).HandleRequest)
 	redirectToMasters(s, protocol.GetStatus)
 	redirectToMasters(s, protocol.StartOperation)
 	redirectToMasters(s, protocol.WaitForOperation)

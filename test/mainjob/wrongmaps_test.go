@@ -9,6 +9,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/reader"
@@ -73,7 +74,7 @@ func TestCacheWithWrongEntriesAtAHigherEpoch(t *testing.T) {
 	cluster, photos := startSealedCluster(t, localcluster.Config{})
 	connections := transport.NewClient(transport.ClientConfig{})
 	defer connections.Close()
-	snapshot, err := protocol.GetMap.Call(t.Context(), connections, transport.Peer{Address: cluster.Servers()[0].Address}, &clustermap.Cursor{})
+	snapshot, _, err := maptransfer.FetchDelta(t.Context(), connections, protocol.GetMap, transport.Peer{Address: cluster.Servers()[0].Address}, clustermap.Cursor{})
 	require.NoError(t, err)
 	wrongServers := slices.Clone(snapshot.Servers)
 	for index := range wrongServers {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/node"
 	"github.com/bellhaven-photos/bellstore/internal/node/nodetest"
@@ -82,9 +83,7 @@ func (c *Cluster) startServer() *Server {
 	protocol.Lookup.Handle(started.Server, func(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 		return request.Select(started.Map), nil
 	})
-	protocol.GetMap.Handle(started.Server, func(_ context.Context, _ *transport.Call, since *clustermap.Cursor) (*clustermap.Delta, error) {
-		return started.Map.GetDelta(*since), nil
-	})
+	protocol.GetMap.Handle(started.Server, maptransfer.NewSender(started.Map).HandleRequest)
 	protocol.Upload.Handle(started.Server, server.handleUpload)
 	protocol.FetchNeedle.Handle(started.Server, func(_ context.Context, call *transport.Call, request *protocol.PhotoRequest) (_ *protocol.Empty, err error) {
 		call.Reply.Section, err = fakeReplicas{server}.Find(request.ID)
