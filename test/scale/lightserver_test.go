@@ -1,0 +1,202 @@
+package scale
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/masterlink"
+	"github.com/bellhaven-photos/bellstore/internal/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+// jobDuration is 24 times shorter than the copy of a 3 GB shard at 1 Gbit/s.
+const jobDuration = time.Second
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+// lightServer runs the real heartbeats, map stream and orders over TCP, and stores only metadata.
+type lightServer struct {
+	cluster *lightCluster
+	entry   clustermap.Server
+	// stream and stopLoops belong to the benchmark's goroutine.
+	stream    *mapStream
+	stopLoops func()
+
+	mutex sync.Mutex
+	// reporter is nil while the server is stopped.
+	reporter    *masterlink.Reporter
+	bootID      clustermap.BootID
+	incarnation uint64
+	volumes     map[clustermap.VolumeID]lightVolume
+}
+
+type lightVolume struct {
+	placement *clustermap.Placement
+	// shards is immutable.
+	shards []protocol.ShardReport
+}
+
+func (s *lightServer) start() {
+	listener, err := transport.Listen(s.entry.Address, transport.Security{})
+	require.NoError(s.cluster.t, err)
+	client := transport.NewClient(transport.ClientConfig{})
+	server := transport.NewServer(transport.ServerConfig{ID: s.entry.ID, Logger: discardLogger})
+	masters := leaderclient.New(client, s.cluster.masterAddresses)
+	reporter := masterlink.NewReporter(masters, discardLogger)
+	s.mutex.Lock()
+	s.reporter, s.bootID = reporter, s.bootID+1
+	s.mutex.Unlock()
+	s.registerHandlers(server)
+
+	ctx, cancel := context.WithCancel(context.Background())
+	stream := &mapStream{}
+	var loops sync.WaitGroup
+	loops.Go(func() { _ = server.Serve(listener, nil) })
+	loops.Go(func() { reporter.Run(ctx, s) })
+	loops.Go(func() { masterlink.FollowMap(ctx, client, masters, stream) })
+	s.stream, s.stopLoops = stream, func() {
+		cancel()
+		_ = server.Shutdown(ctx)
+		client.Close()
+		loops.Wait()
+	}
+}
+
+func (s *lightServer) stop() {
+	s.mutex.Lock()
+	wasRunning := s.reporter != nil
+	s.reporter = nil
+	s.mutex.Unlock()
+	if wasRunning {
+		s.stopLoops()
+	}
+}
+
+func (s *lightServer) registerHandlers(server *transport.Server) {
+	protocol.Fence.Handle(server, s.handleFence)
+	protocol.RunJob.Handle(server, s.handleJob)
+	protocol.Drop.Handle(server, s.handleDrop)
+	protocol.ApplyPlacement.Handle(server, func(_ context.Context, _ *transport.Call, order *protocol.Order) (*protocol.Empty, error) {
+		s.applyPlacement(order.Route.Placement)
+		return nil, nil
+	})
+	protocol.Sync.Handle(server, func(context.Context, *transport.Call, *protocol.SyncRequest) (*protocol.SyncResponse, error) {
+		return &protocol.SyncResponse{WallTime: time.Now().UnixNano(), GrantsAll: true}, nil
+	})
+}
+
+func (s *lightServer) editVolume(id clustermap.VolumeID, edit func(*lightVolume) (hasChanged bool)) (hasChanged bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	volume := s.volumes[id]
+	if s.reporter == nil || !edit(&volume) {
+		return false
+	}
+	s.volumes[id] = volume
+	s.reporter.MarkChanged(id)
+	return true
+}
+
+// applyPlacement passes a new placement on to the other members, as peer sync does.
+func (s *lightServer) applyPlacement(placement *clustermap.Placement) {
+	isMember := placement.HasMember(s.entry.ID)
+	isNew := s.editVolume(placement.Volume, func(volume *lightVolume) bool {
+		if volume.placement == nil && !isMember || volume.placement != nil && !placement.Epoch.IsAfter(volume.placement.Epoch) {
+			return false
+		}
+		volume.placement, s.incarnation = placement, max(s.incarnation, placement.Epoch.Incarnation)
+		return true
+	})
+	if isNew && isMember {
+		s.cluster.orderTimes.LoadOrStore(mapChange{placement.Volume, placement.Epoch}, time.Now())
+		for _, member := range placement.Holders() {
+			s.cluster.serversByID[member].applyPlacement(placement)
+		}
+	}
+}
+
+func (s *lightServer) handleFence(_ context.Context, _ *transport.Call, request *protocol.FenceRequest) (*protocol.FenceResponse, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.incarnation = max(s.incarnation, request.Incarnation)
+	response := &protocol.FenceResponse{Incarnation: s.incarnation}
+	for _, volume := range request.Volumes {
+		if placement := s.volumes[volume].placement; placement != nil {
+			response.Placements = append(response.Placements, placement)
+		}
+	}
+	return response, nil
+}
+
+func (s *lightServer) handleJob(ctx context.Context, _ *transport.Call, job *protocol.Job) (*protocol.JobStatus, error) {
+	s.applyPlacement(job.Route.Placement)
+	wait.Sleep(ctx, jobDuration)
+	for _, target := range job.Targets {
+		s.cluster.serversByID[target.Server.ID].editVolume(job.Route.Placement.Volume, func(volume *lightVolume) bool {
+			volume.shards = append(slices.Clip(volume.shards), newShardReport(job.Generation, target.ShardIndex))
+			return true
+		})
+	}
+	return &protocol.JobStatus{IsDone: true}, nil
+}
+
+func newShardReport(generation clustermap.Generation, shardIndex int) protocol.ShardReport {
+	return protocol.ShardReport{
+		ShardCopy: protocol.ShardCopy{Generation: generation, ShardIndex: shardIndex, InstallID: clustermap.NewRandomID[clustermap.InstallID]()},
+		FileBytes: volumeBytes / clustermap.DataShardCount, NeedleCount: needlesPerVolume, NeedleBytes: volumeBytes, IsVerified: true,
+	}
+}
+
+func (s *lightServer) handleDrop(_ context.Context, _ *transport.Call, order *protocol.DropOrder) (*protocol.Empty, error) {
+	s.applyPlacement(order.Route.Placement)
+	s.editVolume(order.Route.Placement.Volume, func(volume *lightVolume) bool {
+		volume.shards = slices.DeleteFunc(slices.Clone(volume.shards), func(shard protocol.ShardReport) bool {
+			return slices.Contains(order.Shards, shard.ShardCopy)
+		})
+		if order.Journal {
+			volume.placement = nil
+		}
+		return true
+	})
+	return nil, nil
+}
+
+func (s *lightServer) DescribeServer() *protocol.HeartbeatRequest {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &protocol.HeartbeatRequest{
+		Server: s.entry, Cluster: nodetest.Cluster, BootID: s.bootID, Incarnation: s.incarnation, IsReady: true,
+		Directories: []protocol.DirectoryReport{{Path: "/data", CapacityBytes: 8e12, FreeBytes: 3e12}},
+	}
+}
+
+func (s *lightServer) ListVolumes() []clustermap.VolumeID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.volumes))
+}
+
+func (s *lightServer) BuildReport(id clustermap.VolumeID) protocol.VolumeReport {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	report := protocol.VolumeReport{Volume: id, Shards: s.volumes[id].shards}
+	if placement := s.volumes[id].placement; placement != nil {
+		report.Epoch, report.LeaseEpoch = placement.Epoch, placement.Epoch
+		if placement.HasReplica(s.entry.ID) {
+			report.Replica = &protocol.ReplicaReport{FileBytes: needleBytes, NeedleCount: 1, IsCaughtUp: true}
+		}
+	}
+	return report
+}
+
+func (*lightServer) JoinCluster(clustermap.ClusterID) error { return nil }
