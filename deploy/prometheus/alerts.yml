@@ -35,7 +35,15 @@ groups:
           summary: "No volume accepts uploads."
           description: "The Uploads line of 'bellstore status' gives the reason."
 
-      - alert: BellstoreRepairIncomplete
+      - alert: BellstoreVolumesIncomplete
+        expr: max(bellstore_master_incomplete_volumes) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} volumes lost logs before the seal and may lack photos."
+          description: "Restart the servers that 'bellstore status' lists as down. Do not erase their disks."
+
+      - alert: BellstoreRepairSlow
         expr: max(bellstore_master_degraded_volumes) > 0
         for: 2h
         labels: {severity: warning}
