@@ -3,6 +3,7 @@ package command
 import (
 	"errors"
 	"log/slog"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,12 +24,11 @@ func newCompareCommand(logger *slog.Logger) *cobra.Command {
 	flags.StringVar(&config.WeedBinary, "weed", "", "`path` of the SeaweedFS program")
 	flags.StringVar(&config.NginxBinary, "nginx", "", "`path` of nginx, the reference for CPU per read")
 	flags.StringSliceVar(&config.Systems, "systems", nil, "any of bellstore, seaweedfs and nginx (default: each one whose path is given)")
-	flags.StringSliceVar(&config.Measures, "measures", compare.AllMeasures, "measures to run")
+	flags.StringSliceVar(&config.Measures, "measures", []string{compare.PeerGroup}, "any of "+strings.Join(compare.AllMeasures, ", "))
 	flags.StringSliceVar(&config.Popularities, "popularity", compare.AllPopularities, "distributions of the reads")
 	flags.IntVar(&config.ServerCount, "servers", 30, "servers of each system")
 	datasetGigabytes := flags.Float64("dataset-gb", 8, "total size of the photos")
 	flags.IntVar(&config.RepeatCount, "repeats", 3, "runs of each system")
-	flags.IntVar(&config.SelfRepeatCount, "self-repeats", 1, "runs that also compare bellstore with itself; with --measures, all of them by default")
 	flags.IntVar(&config.Concurrency, "concurrency", defaultConcurrency, "operations in flight in a closed loop")
 	flags.IntVar(&config.ReaderCount, "readers", 1000, "logical bellstore clients, each with its own map cache")
 	flags.DurationVar(&config.Duration, "duration", 2*time.Second, "length of each steady measurement")
@@ -38,9 +38,6 @@ func newCompareCommand(logger *slog.Logger) *cobra.Command {
 
 	command.RunE = func(*cobra.Command, []string) error {
 		config.DatasetBytes = int64(*datasetGigabytes * 1e9)
-		if flags.Changed("measures") && !flags.Changed("self-repeats") {
-			config.SelfRepeatCount = config.RepeatCount
-		}
 		for _, list := range []*[]string{&config.Systems, &config.Measures, &config.Popularities} {
 			*list = normalizeList(*list)
 		}

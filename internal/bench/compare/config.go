@@ -23,6 +23,10 @@ const (
 )
 
 const (
+	// PeerGroup selects each measure that compares bellstore with the peer.
+	PeerGroup = "peer"
+	selfGroup = "self"
+
 	measureUpload     = "upload_cpu"
 	measureReplicated = "replicated_reads"
 	measureSeal       = "seal"
@@ -45,10 +49,9 @@ const (
 var (
 	// selfMeasures compare bellstore with itself.
 	selfMeasures = []string{measureHealthyP99, measureOverload, measureScrubP99, measureSealP99, measureRepairP99, measureBadDayKilled, measureBadDayPaused}
-	// AllMeasures lists every measure.
-	AllMeasures = slices.Concat([]string{
-		measureUpload, measureReplicated, measureSeal, measureHealthy, measureHTTP, measureDegraded, measureRepair, measureBadDay,
-	}, selfMeasures)
+	peerMeasures = []string{measureUpload, measureReplicated, measureSeal, measureHealthy, measureHTTP, measureDegraded, measureRepair, measureBadDay}
+	// AllMeasures lists the groups of measures, and then every measure.
+	AllMeasures = slices.Concat([]string{PeerGroup, selfGroup}, peerMeasures, selfMeasures)
 	// AllPopularities lists the distributions under which each read measure runs.
 	AllPopularities = []string{workload.Uniform, workload.Zipf}
 
@@ -83,10 +86,8 @@ type Config struct {
 	ServerCount  int
 	DatasetBytes int64
 	RepeatCount  int
-	// SelfRepeatCount is the number of repeats that include the measures of bellstore against itself.
-	SelfRepeatCount int
-	Concurrency     int
-	ReaderCount     int
+	Concurrency  int
+	ReaderCount  int
 	// Duration is the length of each steady measurement, and WindowSeconds that of a bad day after its faults.
 	Duration      time.Duration
 	WindowSeconds int
@@ -114,6 +115,11 @@ func (c *Config) normalize() error {
 			p.CheckChoice("an element of "+list.flag, value, list.choices...)
 		}
 	}
+	for group, measures := range map[string][]string{PeerGroup: peerMeasures, selfGroup: selfMeasures} {
+		if c.hasMeasure(group) {
+			c.Measures = slices.Concat(c.Measures, measures)
+		}
+	}
 	c.selectSystems(p)
 	p.CheckCondition(len(c.Measures) > 0 && len(c.Popularities) > 0, "--measures and --popularity must not be empty")
 	p.CheckCondition(!c.hasMeasure(measureBadDay) || c.BadDayRate > 0 || !slices.Contains(c.Systems, Bellstore) || slices.Contains(c.Systems, Peer),
@@ -124,7 +130,6 @@ func (c *Config) normalize() error {
 	workload.CheckRange(p, "--base-port", c.BasePort, 1, math.MaxUint16-seaweed.GRPCPortOffset-c.ServerCount)
 	workload.CheckRange(p, "--dataset-gb in bytes", c.DatasetBytes, minDatasetBytes, maxDatasetBytes)
 	workload.CheckRange(p, "--repeats", c.RepeatCount, 1, maxRepeatCount)
-	workload.CheckRange(p, "--self-repeats", c.SelfRepeatCount, 0, maxRepeatCount)
 	workload.CheckRange(p, "--concurrency", c.Concurrency, 1, workload.MaxConcurrency)
 	workload.CheckRange(p, "--readers", c.ReaderCount, 1, workload.MaxReaderCount)
 	workload.CheckRange(p, "--duration", c.Duration, 100*time.Millisecond, time.Hour)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"image/color"
+	"math"
 	"slices"
 
 	"github.com/google/renameio/v2"
@@ -50,14 +51,14 @@ func (r *Report) buildPanel(popularity string) (*plot.Plot, error) {
 	panel.X.Label.Text = fmt.Sprintf("Seconds since %d of %d servers were killed and %.0f%% of shards began to move", r.ServerCount/serversPerFailure, r.ServerCount, 100*moveFraction)
 	panel.X.Label.TextStyle.Font.Size = 10
 	panel.Y.Label.Text = "Read p99 in ms (top edge: failed)"
+	// The axis is linear in log10, because plot.LogScale reserves a large margin for the axis label.
 	var ticks plot.ConstantTicks
 	for value := minPlottedMilliseconds; value <= maxPlottedMilliseconds; value *= 10 {
-		ticks = append(ticks, plot.Tick{Value: value, Label: fmt.Sprint(value)})
+		ticks = append(ticks, plot.Tick{Value: math.Log10(value), Label: fmt.Sprint(value)})
 	}
-	panel.Y.Scale, panel.Y.Tick.Marker = plot.LogScale{}, ticks
-	panel.Y.Min, panel.Y.Max = minPlottedMilliseconds, maxPlottedMilliseconds
-	panel.Legend.Top, panel.Legend.Left = true, true
-	panel.Legend.YOffs = -panelMargin
+	panel.Y.Tick.Marker = ticks
+	panel.Y.Min, panel.Y.Max = ticks[0].Value, ticks[len(ticks)-1].Value
+	panel.Legend.Padding = vg.Points(3)
 	panel.Add(plotter.NewGrid())
 	for _, run := range r.Runs {
 		index := slices.IndexFunc(run.BadDays, func(day BadDay) bool { return day.Measure == measureBadDay && day.Popularity == popularity })
@@ -67,7 +68,7 @@ func (r *Report) buildPanel(popularity string) (*plot.Plot, error) {
 		var points plotter.XYs
 		for _, second := range run.BadDays[index].Seconds {
 			milliseconds := min(max(second.P99Milliseconds, minPlottedMilliseconds), maxPlottedMilliseconds)
-			points = append(points, plotter.XY{X: float64(second.StartSecond) + 0.5 - faultOffset.Seconds(), Y: float64(milliseconds)})
+			points = append(points, plotter.XY{X: float64(second.StartSecond) + 0.5 - faultOffset.Seconds(), Y: math.Log10(float64(milliseconds))})
 		}
 		line, err := plotter.NewLine(points)
 		if err != nil {

@@ -52,7 +52,7 @@ func newTrial(config *Config, result *Result, started system) *trial {
 	t := &trial{Config: *config, result: result, system: started, random: rand.New(rand.NewPCG(seed, seed))}
 	t.coded, _ = started.(codedSystem)
 	t.bellstore, _ = started.(*bellstoreSystem)
-	if t.bellstore == nil || result.Repeat > config.SelfRepeatCount {
+	if t.bellstore == nil {
 		t.Measures = slices.DeleteFunc(slices.Clone(t.Measures), func(measure string) bool { return slices.Contains(selfMeasures, measure) })
 	}
 	t.driver = traffic.Driver{Catalog: traffic.NewCatalog(seed, photoSizes, traffic.SingleDriver), BatchConcurrency: config.Concurrency}
