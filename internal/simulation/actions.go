@@ -54,6 +54,15 @@ var faultActions = []action{
 	{time.Second, 8 * time.Second, (*swarm).rollBackMasters},
 }
 
+// masterStressActions keep leaders changing in the middle of operations.
+var masterStressActions = []action{
+	{100 * time.Millisecond, time.Second, (*swarm).deletePhoto},
+	{300 * time.Millisecond, 2 * time.Second, (*swarm).requestMove},
+	{300 * time.Millisecond, 2 * time.Second, (*swarm).requestCompaction},
+	{time.Second, 4 * time.Second, (*swarm).rollBackMasters},
+	{time.Second, 8 * time.Second, (*swarm).stallMasterTraffic},
+}
+
 func (w *swarm) drawDowntime() time.Duration {
 	return w.drawDuration(time.Millisecond, maxFaultDuration)
 }
@@ -220,7 +229,9 @@ func (w *swarm) changeLeader(h *host) {
 	}
 }
 
+// rollBackMasters sometimes leaves the original masters running beside the restored ones.
 func (w *swarm) rollBackMasters(h *host) {
-	w.truncateMasterLog(1 + w.drawEarlierIndex(len(w.masters.log)))
+	w.restoreMasterState(w.masters.log[w.drawEarlierIndex(len(w.masters.log))])
+	w.masters.leader.hasSeparateLog = w.drawBool(0.5)
 	w.changeLeader(h)
 }

@@ -28,14 +28,14 @@ func (s *server) markReportChanged() {
 // sendHeartbeats stands for masterlink.Reporter. It stays with a deposed leader until a request fails.
 func (s *server) sendHeartbeats() {
 	var acknowledgedSequence uint64
-	target := s.masters.leader
+	target := s.findLeader()
 	for sequence := uint64(1); ; sequence++ {
 		request := s.buildHeartbeat(sequence, acknowledgedSequence)
 		s.isReportChanged = false
 		needsInventory, err := s.sendHeartbeat(target, request)
 		if err != nil {
 			s.sleep(heartbeatRetryDelay)
-			s.isReportChanged, target = true, s.masters.leader
+			s.isReportChanged, target = true, s.findLeader()
 			continue
 		}
 		s.host.hasJoinedCluster, acknowledgedSequence = true, sequence
@@ -46,6 +46,13 @@ func (s *server) sendHeartbeats() {
 			s.waitForSignal(&s.reportWakeup, protocol.HeartbeatInterval-minHeartbeatGap)
 		}
 	}
+}
+
+func (s *server) findLeader() *leader {
+	if deposed := s.masters.deposedLeader; deposed != nil && deposed.hasSeparateLog && !deposed.isStopped && s.drawBool(0.5) {
+		return deposed
+	}
+	return s.masters.leader
 }
 
 func (s *server) sendHeartbeat(target *leader, request *protocol.HeartbeatRequest) (needsInventory bool, err error) {

@@ -24,6 +24,8 @@ type leader struct {
 	startWallTime time.Time
 	// lostAddresses are the servers that know that this leader is deposed.
 	lostAddresses addressSet
+	// hasSeparateLog lets a deposed leader commit, because it leads another group of masters.
+	hasSeparateLog bool
 
 	state        masterState
 	registry     *registry.Registry
@@ -70,7 +72,7 @@ func (l *leader) handleHeartbeat(request *protocol.HeartbeatRequest) (needsInven
 
 // runConsensus reports whether l was the leader at one instant during the call, and calls apply then.
 func (l *leader) runConsensus(apply func()) bool {
-	if l.sleep(raftLatency); l.masters.leader != l {
+	if l.sleep(raftLatency); l.masters.leader != l && !l.hasSeparateLog {
 		return false
 	}
 	apply()
@@ -80,7 +82,11 @@ func (l *leader) runConsensus(apply func()) bool {
 
 func (l *leader) commitState(next masterState) bool {
 	return l.runConsensus(func() {
-		l.masters.log, l.masters.needsRecovery = append(l.masters.log, next), false
+		if l.masters.leader == l {
+			l.masters.log, l.masters.needsRecovery = append(l.masters.log, next), false
+		} else {
+			l.markBranch("second master group committed", nil)
+		}
 		if p := next.record.Placement; p != l.state.record.Placement {
 			l.history.generations, l.history.needsUploadCheck = append(l.history.generations, p.Generation), true
 			l.logEvent("epoch %s: %s, generation %s, members %d, target %d for slot %d, replicas %d",

@@ -19,9 +19,9 @@ type masterState struct {
 // masterGroup stands for Raft: only the newest leader can commit or verify its leadership.
 type masterGroup struct {
 	config lifecycle.Config
-	// log holds the state after each commit. Its first element is the empty state.
-	log    []masterState
-	leader *leader
+	// log holds the state after each commit or restore. Its first element is the empty state.
+	log                   []masterState
+	leader, deposedLeader *leader
 	// needsRecovery is set from the restart of all masters until a leader has committed an incarnation.
 	needsRecovery bool
 	// requestedIntents wait for a leader to commit them.
@@ -66,16 +66,15 @@ func (s *simulation) replaceLeader(downtime, wallClockError time.Duration) {
 // deposeLeader elects a leader. The old one acts for duration, on the heartbeats of keptAddresses.
 func (s *simulation) deposeLeader(keptAddresses addressSet, duration, wallClockError time.Duration) {
 	deposed := s.masters.leader
-	deposed.lostAddresses = ^keptAddresses
+	s.masters.deposedLeader, deposed.lostAddresses = deposed, ^keptAddresses
 	deposed.schedule(duration, func() { deposed.isStopped = true })
 	s.electLeader(wallClockError)
 }
 
-// truncateMasterLog keeps length states, as if the masters had restarted on old disks. The caller
-// then replaces or deposes the leader.
-func (s *simulation) truncateMasterLog(length int) {
-	s.logEvent("masters keep %d of %d log entries", length, len(s.masters.log))
-	s.masters.log, s.masters.needsRecovery = s.masters.log[:length], true
+// restoreMasterState stands for a restart of the masters on old disks. The caller then replaces or deposes the leader.
+func (s *simulation) restoreMasterState(restored masterState) {
+	s.logEvent("masters return to a state of incarnation %d", restored.incarnation)
+	s.masters.log, s.masters.needsRecovery = append(s.masters.log, restored), true
 }
 
 func (s *simulation) requestOperation(intent lifecycle.Intent) {

@@ -47,16 +47,13 @@ func runOldLogWithMembersDown(s *simulation) {
 // runCorruptMoveTarget exceeds the loss budget. The source of a finished move holds one of the last 10 intact shards.
 func runCorruptMoveTarget(s *simulation) {
 	s.sealVolume()
-	s.moveAndWait(4, 15)
-	orders := s.dropMessages(masterAddresses, 1<<3, dropTraffic)
+	s.dropMessages(masterAddresses, 1<<3, dropTraffic)
 	s.moveAndWait(3, 14)
 	for _, h := range s.listHosts(minority | 1<<14) {
 		s.corruptShard(h)
 		s.restartServer(h, 0)
 	}
 	s.replaceLeader(0, 0)
-	orders.receivers, orders.traffic = allAddresses, orderTraffic
-	s.driver.sleep(taskDuration)
 }
 
 // runRepairsWithoutQuorum requests 6 new members while 10 old ones hear nothing of it.
@@ -72,14 +69,14 @@ func runPlacementOnOneMember(s *simulation) {
 	s.masters.config.RepairDelay = time.Minute
 	s.sealVolume()
 	s.deleteAndWait(1)
-	logLength := len(s.masters.log)
+	oldState := s.masters.getState()
 	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationCompact})
 	s.waitForBranch("epoch committed", nil, func() {
 		s.isolateAddresses(staleMember, syncTraffic)
 		s.dropMessages(masterAddresses, ^staleMember, orderTraffic|dropTraffic)
 	})
 	s.driver.sleep(settleDuration)
-	s.truncateMasterLog(logLength)
+	s.restoreMasterState(oldState)
 	s.replaceLeader(0, 0)
 	s.healNetwork()
 	s.isolateAddresses(staleMember, allTraffic)

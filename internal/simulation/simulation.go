@@ -2,7 +2,7 @@
 // on a virtual clock, network and disks. It runs one goroutine at a time, so a seed replays exactly.
 //
 // The decisions come from packages lease, lifecycle, registry, replication, reconstruct and tombstone.
-// This package replaces the runtime around them, and checks the promises (docs/simulation.md).
+// This package replaces the runtime around them, and checks the promises (journal/simulation.md).
 package simulation
 
 import (

@@ -38,7 +38,8 @@ var rareBranches = []string{
 	"read learned of a delete in its sync", "read refused without a lease", "damaged journal caught up", "journal dropped",
 	"needle refused by secondary", "needles merged", "incomplete index encoded", "local shard adopted", "job canceled",
 	"seal event", "move event", "repair event", "compact event", "recover event", "rebuild job finished", "scrub job finished",
-	"fence raised", "drop order refused", "deposed leader sent an order", "deposed leader stopped by the log", "loss budget renewed",
+	"fence raised", "drop order refused", "deposed leader sent an order", "deposed leader stopped by the log",
+	"second master group committed", "order refused by fence", "loss budget renewed",
 }
 
 func TestMain(m *testing.M) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -51,7 +52,7 @@ func runSwarm(s *simulation) {
 		duplicationProbability: drawElement(s, 0, 0, 0.02, 0.2),
 		delayProbability:       drawElement(s, 0, 0, 0.02, 0.2),
 	}
-	for _, selected := range workloadActions {
+	for _, selected := range slices.Concat(workloadActions, drawElement(s, nil, nil, nil, masterStressActions)) {
 		w.repeatAction(selected)
 	}
 	faultProbability := drawElement(s, 0.15, 0.3, 0.5)

@@ -57,6 +57,7 @@ func TestBellbenchReportsPlantedBugs(t *testing.T) {
 	bellbench, unmodified := buildBinary(t, "./cmd/bellbench", nil, "build"), buildBinary(t, "./cmd/bellstore", nil, "build")
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
 			_, exitErr := runWorkload(t, bellbench, unmodified, bug.name)
 			require.NoError(t, exitErr, "the unmodified program must pass the workload")
 			verdict, exitErr := runWorkload(t, bellbench, buildBinary(t, "./cmd/bellstore", bug.edits, "build"), bug.name)

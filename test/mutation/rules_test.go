@@ -72,14 +72,12 @@ var lifecycleRules = []rule{
 	{"an epoch needs leases under the previous one", "repairs-without-a-quorum", slices.Concat(
 		assumeTrue("lifecycle/epoch.go", "leaseCount >= clustermap.QuorumSize"), assumeTrue("lifecycle/move.go", "p.hasLease(target)"))},
 	{"a compaction needs every shard", "encodes-with-members-down", replaceText("lifecycle/seal.go", "return clustermap.ShardCount", "return clustermap.DataShardCount")},
+	{"an encode of a returned log needs every shard", "old-log-with-members-down", assumeFalse("lifecycle/seal.go", "len(p.placement.Replicas) == 0")},
 	{"logs stay until every shard exists", "encodes-with-members-down", earlyLogDrop},
 	{"a log is compared with the index before its drop", "two-empty-replicas", assumeTrue("lifecycle/drop.go", "p.isLogRedundant(report.Server)")},
 	{"unindexed needles are encoded again", "two-empty-replicas", assumeFalse("lifecycle/logs.go", "p.encodeMissingNeedles(logs)")},
-	{"a move copies the shard before it drops the source", "corrupt-move-target", slices.Concat(
-		replaceText("lifecycle/move.go", "case !p.isSealed():", "case true:"),
-		assumeFalse("lifecycle/move.go", "p.isSealed() && !p.hasIntactShard(target)"),
-		replaceText("lifecycle/drop.go", "kept == nil || !kept.IsVerified", "kept == nil && server == member.Server"))},
-	{"a surplus shard stays until the member has verified its own", "corrupt-move-target", assumeFalse("lifecycle/drop.go", "!kept.IsVerified")},
+	{"a source stays until the target has verified its shard", "corrupt-move-target", slices.Concat(
+		assumeFalse("lifecycle/drop.go", "!kept.IsVerified"), assumeFalse("lifecycle/pass.go", "p.verifyBeforeDrop()"))},
 	{"an uncommitted generation is not dropped", "", assumeFalse("lifecycle/drop.go", "p.encodeJob.Generation == shard.Generation")},
 	{"a drop needs a lease quorum", "placement-on-one-member", assumeTrue("lifecycle/drop.go", "p.requireLeaseQuorum()")},
 	{"lost shards are repaired", "", assumeFalse("lifecycle/repair.go", "p.restoreShards()")},
