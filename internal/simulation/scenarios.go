@@ -17,6 +17,8 @@ const (
 	// taskDuration is longer than the detection of a failure and the jobs that follow it.
 	taskDuration = 8 * time.Second
 
+	// targetAddress is the spare host to which the scenarios move a slot.
+	targetAddress  = clustermap.ShardCount
 	spareAddresses = serverAddresses &^ (1<<clustermap.ShardCount - 1)
 )
 
@@ -121,9 +123,9 @@ func (s *simulation) startMove(slot, address int) {
 	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationMove, Slot: slot, Target: s.hosts[address].id})
 }
 
-func (s *simulation) moveAndWait(slot, address int) {
-	s.startMove(slot, address)
-	s.waitUntil(func() bool { return s.masters.getPlacement().Members[slot] == s.hosts[address].id })
+func (s *simulation) moveAndWait(slot int) {
+	s.startMove(slot, targetAddress)
+	s.waitUntil(func() bool { return s.masters.getPlacement().Members[slot] == s.hosts[targetAddress].id })
 }
 
 // snapshotDisks returns a function that restarts a group on the current disks, whatever the loss budget.

@@ -51,7 +51,7 @@ func runRollbacksBetweenRounds(s *simulation) {
 // runOutdatedCoordinator deletes a photo through a member that has missed a move.
 func runOutdatedCoordinator(s *simulation) {
 	s.isolateAddresses(coordinatorAddresses, syncTraffic|orderTraffic)
-	s.moveAndWait(staleAddress, 14)
+	s.moveAndWait(staleAddress)
 	s.driver.sleep(2 * lease.Duration)
 	s.readFromAll()
 	s.deleteAndWait(1)
@@ -59,7 +59,6 @@ func runOutdatedCoordinator(s *simulation) {
 
 // runDeleteDuringMove deletes a photo on all holders but the move target.
 func runDeleteDuringMove(s *simulation) {
-	const targetAddress = 14
 	s.startMove(staleAddress, targetAddress)
 	s.waitUntil(func() bool { return s.hosts[targetAddress].disk.journal.Placement != nil })
 	s.masters.leader.pauseProcess(taskDuration, false)
@@ -73,7 +72,7 @@ func runDeleteDuringMove(s *simulation) {
 func runDeleteAfterMove(s *simulation) {
 	s.readFromAll()
 	s.isolateAddresses(staleMember, allTraffic)
-	s.moveAndWait(staleAddress, 14)
+	s.moveAndWait(staleAddress)
 	s.driver.sleep(settleDuration)
 	s.deleteAndWait(1)
 }

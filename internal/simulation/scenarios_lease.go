@@ -55,7 +55,7 @@ func runPollsAcrossRejoin(s *simulation) {
 	}
 	s.readFromAll()
 	rejoining := s.hosts[staleAddress]
-	s.moveAndWait(staleAddress, 14)
+	s.moveAndWait(staleAddress)
 	s.waitUntil(func() bool { return rejoining.disk.journal.Condition == tombstone.Dropped })
 	s.startMove(staleAddress, staleAddress)
 	s.waitUntil(func() bool { return rejoining.disk.journal.Placement.HasMember(rejoining.id) })
@@ -63,7 +63,7 @@ func runPollsAcrossRejoin(s *simulation) {
 
 // runUninformedFormerMember removes a member that no order reaches, and then deletes a photo without a wait.
 func runUninformedFormerMember(s *simulation) {
-	s.startMove(staleAddress, 14)
+	s.startMove(staleAddress, targetAddress)
 	s.dropMessages(masterAddresses, staleMember, orderTraffic|dropTraffic)
 	s.driver.sleep(2 * lease.Duration)
 	s.readFromAll()

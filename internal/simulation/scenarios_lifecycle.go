@@ -48,8 +48,8 @@ func runOldLogWithMembersDown(s *simulation) {
 func runCorruptMoveTarget(s *simulation) {
 	s.sealVolume()
 	s.dropMessages(masterAddresses, 1<<3, dropTraffic)
-	s.moveAndWait(3, 14)
-	for _, h := range s.listHosts(minority | 1<<14) {
+	s.moveAndWait(3)
+	for _, h := range s.listHosts(minority | 1<<targetAddress) {
 		s.corruptShard(h)
 		s.restartServer(h, 0)
 	}
@@ -95,7 +95,7 @@ func runTwoMasterGroups(s *simulation) {
 
 	s.masters.log, s.masters.needsRecovery = slices.Clone(s.masters.log), true
 	s.electLeader(0)
-	s.startMove(staleAddress, 14)
+	s.startMove(staleAddress, targetAddress)
 	orders := s.bufferMessages(masterAddresses, 0, orderTraffic)
 	s.waitForBranch("epoch committed", nil, func() { orders.receivers = allAddresses })
 	s.driver.sleep(settleDuration)
