@@ -46,7 +46,7 @@ func (s *server) appendUpdate(update tombstone.Update) {
 func (s *server) observeJournal() {
 	s.disk.journal = s.journal.State
 	s.tombstones = s.disk.listTombstones()
-	if s.eventLog != nil {
+	if s.eventLog != nil && s.journal.Placement != nil {
 		s.logEvent("%s: journal has epoch %s, condition %d, tombstones %s", s.host, s.journal.Placement.Epoch, s.journal.Condition, s.tombstones)
 	}
 	s.member.ObserveJournal(s.journal.State)

@@ -37,6 +37,7 @@ var Directed = []Scenario{
 	{"polls-across-a-rejoin", runPollsAcrossRejoin},
 	{"uninformed-former-member", runUninformedFormerMember},
 	{"six-former-members", runSixFormerMembers},
+	{"six-dropped-journals", runSixDroppedJournals},
 	{"six-old-disks", runSixOldDisks},
 	{"six-damaged-journals", runSixDamagedJournals},
 	{"reordered-journals", runReorderedJournals},

@@ -77,6 +77,20 @@ func runSixFormerMembers(s *simulation) {
 	runIsolatedMinority(s)
 }
 
+// runSixDroppedJournals offers the first epoch again to 6 former members, through 4 members that still hold it.
+func runSixDroppedJournals(s *simulation) {
+	formerMembers := selectAddresses(4, 9)
+	s.isolateAddresses(minority, allTraffic&^heartbeatTraffic)
+	for index, h := range s.listHosts(formerMembers) {
+		s.startMove(h.address, targetAddress+index)
+		s.waitForBranch("journal dropped", h, func() { s.restartServer(h, 0) })
+	}
+	s.deleteAndWait(1)
+	s.healNetwork()
+	s.isolateAddresses(formerMembers|minority, allTraffic)
+	s.readRepeatedly()
+}
+
 // runSixOldDisks exceeds the loss budget. Only one of the 10 members without the tombstone reaches the other 9.
 func runSixOldDisks(s *simulation) {
 	s.sealVolume()

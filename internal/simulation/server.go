@@ -130,12 +130,16 @@ func (s *server) dropFiles(order *protocol.DropOrder) error {
 	if order.Replica && s.GetListedPlacement() == nil {
 		s.disk.hasLog, s.disk.logPhotos, s.logBootID, s.isLogCaughtUp = false, 0, 0, false
 	}
-	if order.Journal && s.journal.Placement != nil && !s.journal.Placement.HasMember(s.id) {
-		s.journal = tombstone.Contents{State: tombstone.State{Placement: s.journal.Placement, Condition: tombstone.Dropped}}
+	defer s.syncDisk()
+	s.markReportChanged()
+	if !order.Journal || s.journal.Placement == nil {
+		return nil
+	}
+	dropped, err := s.journal.PlanDrop(s.id)
+	if err == nil {
+		s.journal = tombstone.Contents{State: dropped}
 		s.observeJournal()
 		s.markBranch("journal dropped", s.host)
 	}
-	s.syncDisk()
-	s.markReportChanged()
-	return nil
+	return err
 }

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	defaultSeedCount  = 500
-	directedSeedCount = 5
+	defaultSeedCount  = 400
+	directedSeedCount = 10
 	printedLineCount  = 200
 )
 

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
@@ -26,6 +27,15 @@ type State struct {
 	Placement *clustermap.Placement
 	Log       Log
 	Condition Condition
+}
+
+// PlanDrop returns the state after owner has dropped its journal. It is errcode.Conflict if owner is a
+// member of s.Placement, which must not be nil.
+func (s State) PlanDrop(owner clustermap.ServerID) (State, error) {
+	if s.Placement.HasMember(owner) {
+		return s, errcode.Conflict.Errorf("server %s is a member of volume %s at epoch %s", owner, s.Placement.Volume, s.Placement.Epoch)
+	}
+	return State{Placement: s.Placement, Condition: Dropped}, nil
 }
 
 // Update is an idempotent change to a journal.

@@ -132,15 +132,14 @@ func (j *Journal) restoreFile() error {
 func (j *Journal) Drop(owner clustermap.ServerID) error {
 	j.writeMutex.Lock()
 	defer j.writeMutex.Unlock()
-	placement := j.contents.Placement
-	if placement == nil || j.contents.Condition == Dropped {
+	if j.contents.Placement == nil || j.contents.Condition == Dropped {
 		return nil
 	}
-	if placement.HasMember(owner) {
-		return errcode.Conflict.Errorf("server %s is a member of volume %s at epoch %s", owner, placement.Volume, placement.Epoch)
+	dropped, err := j.contents.PlanDrop(owner)
+	if err != nil {
+		return err
 	}
-	dropped := State{Placement: placement, Condition: Dropped}
-	err := j.file.replaceContents(dropped)
+	err = j.file.replaceContents(dropped)
 	if err == nil {
 		j.mutex.Lock()
 		j.contents = Contents{State: dropped}

@@ -33,6 +33,10 @@ var leaseRules = []rule{
 	{"a waiting read needs a later sync", "", replaceText("lease/read.go", "v.syncedSequence >= read.sequence", "v.syncedSequence > 0")},
 	{"the digest covers the tombstones", "", replaceText("lease/volume.go", ", state.Log.Digest}", "}")},
 	{"a cursor is for one boot ID", "reordered-journals", assumeTrue("lease/answer.go", "query.Cursor.BootID == m.bootID")},
+	{"a partial delta is no grant", "", slices.Concat(
+		replaceText("lease/answer.go", "maxTombstonesPerResponse = 16384", "maxTombstonesPerResponse = 1"), // A run has few tombstones.
+		assumeFalse("lease/poll.go", "delta.IsTruncated"))},
+	{"a dropped journal keeps its placement", "six-dropped-journals", replaceText("tombstone/contents.go", "Placement: s.Placement, Condition: Dropped", "")},
 	{"a catch-up needs a quorum", "six-old-disks", assumeFalse("lease/volume.go", "!merged.isQuorum()")},
 	{"a damaged journal is not an empty one", "six-damaged-journals", assumeFalse("lease/volume.go", "intact.countSlots() < minIntactSlotCount")},
 	{"a member grants only after its catch-up", "six-old-disks", slices.Concat(
