@@ -50,7 +50,7 @@ var classPolicies = [classCount]struct {
 	bytesPerSecond rate.Limit
 }{
 	DirectRead:     {"direct read", 20, rate.Inf},
-	Reconstruction: {"reconstruction", 25, rate.Inf},
+	Reconstruction: {"reconstruction", 6, rate.Inf},
 	Upload:         {"upload", 15, rate.Inf},
 	HTTPRead:       {"HTTP read", 12, rate.Inf},
 	HTTPWrite:      {"HTTP write", 8, rate.Inf},

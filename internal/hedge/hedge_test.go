@@ -99,7 +99,6 @@ func newInertProber(t *testing.T) *Prober {
 
 func TestTimeoutsRiseOnlyWhileMostRequestsAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const minTimeout = 600 * time.Millisecond
 		policy := NewPolicy()
 		recordRequests := func(slowMemberCount int) {
 			for index := range 1400 {
@@ -111,12 +110,12 @@ func TestTimeoutsRiseOnlyWhileMostRequestsAreSlow(t *testing.T) {
 			}
 		}
 		recordRequests(4)
-		require.Equal(t, minTimeout, policy.GetStallTimeout(minTimeout))
+		require.Less(t, policy.GetStallTimeout(), maxDelay)
 		recordRequests(14)
-		require.InEpsilon(t, stallFactor*time.Second, policy.GetStallTimeout(minTimeout), 0.1)
+		require.InEpsilon(t, stallFactor*time.Second, policy.GetStallTimeout(), 0.1)
 		require.InEpsilon(t, outlierFactor*time.Second, policy.GetOutlierDelay(), 0.1)
 		time.Sleep(sampleLifetime)
-		require.Equal(t, minTimeout, policy.GetStallTimeout(minTimeout))
+		require.Less(t, policy.GetStallTimeout(), maxDelay)
 	})
 }
 

@@ -56,9 +56,9 @@ func (p *Policy) GetOutlierDelay() time.Duration {
 	return max(p.GetDelay(), outlierFactor*p.latencies.getMedian())
 }
 
-// GetStallTimeout returns the time, at least minTimeout, after which a request is hedged outside the budget.
-func (p *Policy) GetStallTimeout(minTimeout time.Duration) time.Duration {
-	return max(minTimeout, stallFactor*p.latencies.getMedian())
+// GetStallTimeout returns the least time after which a request may be hedged outside the budget.
+func (p *Policy) GetStallTimeout() time.Duration {
+	return stallFactor * p.latencies.getMedian()
 }
 
 // GetMeanSize returns the moving average of the recorded reply sizes.

@@ -89,15 +89,15 @@ func (r *recovery) mayStart(next attempt, isWaiting bool) bool {
 	if !isWaiting {
 		return !r.round.isOverloaded || next.kind == directAttempt || r.spendBudget(next)
 	}
-	elapsed, delay := time.Since(r.lastStart), r.hedges.GetOutlierDelay()
-	if r.lastAttempt.kind != directAttempt {
-		delay *= coordinatorDelayFactor
-	}
-	minTimeout := minStallTimeout
+	elapsed, minTimeout := time.Since(r.lastStart), minStallTimeout
 	if r.isLeaseMissing {
 		minTimeout = noLeaseStallTimeout
 	}
-	return !r.isLarge && (elapsed >= r.hedges.GetStallTimeout(minTimeout) || elapsed >= delay && r.spendBudget(next))
+	delay, stallTimeout := r.hedges.GetOutlierDelay(), r.hedges.GetStallTimeout()
+	if r.lastAttempt.kind != directAttempt {
+		delay, stallTimeout = delay*coordinatorDelayFactor, stallTimeout*coordinatorDelayFactor
+	}
+	return !r.isLarge && (elapsed >= max(minTimeout, stallTimeout) || elapsed >= delay && r.spendBudget(next))
 }
 
 // spendBudget charges for a photo of the mean size, because a reader learns the size only with the content.

@@ -163,7 +163,7 @@ func (c *collector) hedgeSlowSources() {
 			// Failures are correlated, and finding each silent spare in turn would take too long.
 			c.probeUnusedSources()
 		case size > protocol.MaxHedgedRecordSize || elapsed < c.hedges.GetOutlierDelay():
-		case elapsed >= c.hedges.GetStallTimeout(minStallTimeout) || c.hedges.SpendBudget(1, size):
+		case elapsed >= max(minStallTimeout, c.hedges.GetStallTimeout()) || c.hedges.SpendBudget(1, size):
 			source.state = sourceSlow
 		}
 	}

@@ -49,6 +49,7 @@ type Server struct {
 	progressTimeout time.Duration
 	handlers        [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
 	connections     *connectionSet
+	backlog         backlogMonitor
 	// An upload holds its body while its replicas receive theirs. With one budget for both, servers
 	// that are full of uploads would wait for each other.
 	clientBodies *admission.Budget

@@ -71,6 +71,9 @@ func (c *serverConnection) serveCalls() error {
 // serveCall answers the request that starts with header. It returns an error if c is no longer usable.
 func (c *serverConnection) serveCall(ctx context.Context, header frameHeader) error {
 	handler, err := c.server.selectHandler(header, c.identity)
+	if err == nil && handler.scope == auth.ScopeRead {
+		err = c.server.backlog.checkDelay(c.socket)
+	}
 	if err != nil {
 		return c.refuseRequest(header, header.messageSize+header.bodySize, err)
 	}
