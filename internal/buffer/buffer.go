@@ -20,6 +20,8 @@ type Buffer struct {
 	Bytes []byte
 
 	storage []byte
+	// parent is set instead of storage in a view of a Shared.
+	parent *Shared
 }
 
 // Get returns a buffer of length size.
@@ -35,6 +37,10 @@ func Get(size int) *Buffer {
 
 // Release returns b to the pool. It must be called at most once. It does nothing if b is nil.
 func (b *Buffer) Release() {
+	if b != nil && b.parent != nil {
+		b.parent.Release()
+		b.Bytes, b.parent = nil, nil
+	}
 	if b == nil || b.storage == nil {
 		return
 	}

@@ -28,7 +28,7 @@ const (
 
 // coordinateRead returns the verified record of a photo whose direct sources have failed the caller.
 // leaseErr is nil or errcode.NoLease.
-func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequest, view routecache.View, leaseErr error) ([]byte, error) {
+func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequest, view routecache.View, leaseErr error) (*buffer.Buffer, error) {
 	id := request.ID
 	isUnknown := func(source transport.Peer) bool { return !slices.Contains(request.KnownSources, source) }
 	if len(request.KnownSources) > 0 && slices.ContainsFunc(view.AppendSources(nil, id.Key), isUnknown) {
@@ -37,8 +37,12 @@ func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequ
 	if leaseErr != nil {
 		return s.readWithoutLease(ctx, request, view, leaseErr)
 	}
-	if contents, found := s.findCached(id); found {
-		return contents, checkHedgeSize(request, int64(len(contents)))
+	if contents := s.cache.findRecord(id); contents != nil {
+		if err := checkHedgeSize(request, int64(len(contents.Bytes))); err != nil {
+			contents.Release()
+			return nil, err
+		}
+		return contents, nil
 	}
 	if contents, err := s.readVerifiedCopy(ctx, request, view.Placement); err == nil {
 		return contents, nil
@@ -50,20 +54,14 @@ func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequ
 	if err != nil {
 		return nil, err
 	}
-	results := s.reconstructions.DoChan(id.String(), func() (any, error) {
-		return s.loadRecord(reconstruct.Request{ID: id, View: view, Location: location, HasLease: true})
+	return s.cache.loadRecord(ctx, id, func() (*buffer.Buffer, error) {
+		return s.fetchRecord(reconstruct.Request{ID: id, View: view, Location: location, HasLease: true})
 	})
-	select {
-	case result := <-results:
-		return result.Val.([]byte), result.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 // readWithoutLease uses neither the cache nor another read's reconstruction: the journals of 10 members
 // must be checked after this request has arrived.
-func (s *Service) readWithoutLease(ctx context.Context, request *protocol.ReadRequest, view routecache.View, leaseErr error) ([]byte, error) {
+func (s *Service) readWithoutLease(ctx context.Context, request *protocol.ReadRequest, view routecache.View, leaseErr error) (*buffer.Buffer, error) {
 	location, err := s.shards.Find(request.ID, view.Placement.Generation)
 	if err != nil {
 		return nil, leaseErr
@@ -78,18 +76,8 @@ func (s *Service) readWithoutLease(ctx context.Context, request *protocol.ReadRe
 	return contents, err
 }
 
-func (s *Service) findCached(id photoid.ID) (contents []byte, found bool) {
-	if s.cache == nil {
-		return nil, false
-	}
-	if contents, found = s.cache.GetIfPresent(id); found {
-		s.traffic.cacheHits.Inc()
-	}
-	return contents, found
-}
-
 // readVerifiedCopy verifies the server's own copy, because the caller may have rejected it already.
-func (s *Service) readVerifiedCopy(ctx context.Context, request *protocol.ReadRequest, placement *clustermap.Placement) ([]byte, error) {
+func (s *Service) readVerifiedCopy(ctx context.Context, request *protocol.ReadRequest, placement *clustermap.Placement) (*buffer.Buffer, error) {
 	section, release, err := s.admitDirectRead(ctx, request, placement)
 	if err != nil {
 		return nil, err
@@ -102,20 +90,13 @@ func (s *Service) readVerifiedCopy(ctx context.Context, request *protocol.ReadRe
 	return verifyContents(request.ID, contents)
 }
 
-// loadRecord gets a record from the other servers for all the reads that wait for it, and caches it.
-func (s *Service) loadRecord(request reconstruct.Request) (contents []byte, err error) {
-	// A load that finished after the caller's own check has filled the cache.
-	if contents, found := s.findCached(request.ID); found {
-		return contents, nil
-	}
+// fetchRecord gets a record from the other servers. It belongs to no single request.
+func (s *Service) fetchRecord(request reconstruct.Request) (contents *buffer.Buffer, err error) {
 	if request.Location.Generation != 0 {
 		contents, err = s.reconstructRecord(s.ctx, request)
 	}
 	if request.Location.Generation == 0 || errors.Is(err, errcode.Unavailable) && len(request.View.Placement.Replicas) > 0 {
 		contents, err = s.fetchFromReplicas(request)
-	}
-	if err == nil && s.cache != nil {
-		s.cache.Set(request.ID, contents)
 	}
 	return contents, err
 }
@@ -131,7 +112,7 @@ func (s *Service) admitTransfer(ctx context.Context, location protocol.NeedleLoc
 	return ctx, func() { cancel(); release() }, nil
 }
 
-func (s *Service) reconstructRecord(ctx context.Context, request reconstruct.Request) ([]byte, error) {
+func (s *Service) reconstructRecord(ctx context.Context, request reconstruct.Request) (*buffer.Buffer, error) {
 	ctx, finish, err := s.admitTransfer(ctx, request.Location, clustermap.DataShardCount)
 	if err != nil {
 		return nil, err
@@ -142,13 +123,12 @@ func (s *Service) reconstructRecord(ctx context.Context, request reconstruct.Req
 		return nil, err
 	}
 	s.traffic.recordReconstruction(request.ID.Volume)
-	// The buffer is left to the garbage collector, because the cache and other reads may share it.
-	return contents.Bytes, nil
+	return contents, nil
 }
 
 // fetchFromReplicas serves the bytes of a replica that cannot answer reads itself, because it has no
 // lease or is no longer a member, or that the caller cannot reach.
-func (s *Service) fetchFromReplicas(request reconstruct.Request) ([]byte, error) {
+func (s *Service) fetchFromReplicas(request reconstruct.Request) (*buffer.Buffer, error) {
 	ctx, finish, err := s.admitTransfer(s.ctx, request.Location, clustermap.ReplicaCount)
 	if err != nil {
 		return nil, err
@@ -157,7 +137,7 @@ func (s *Service) fetchFromReplicas(request reconstruct.Request) ([]byte, error)
 	replicas := slices.DeleteFunc(request.View.ListReplicas(), func(peer transport.Peer) bool {
 		return peer.ID == s.node.ID || s.prober.IsSuspect(peer.Address)
 	})
-	fetchRecord := func(ctx context.Context, peer transport.Peer) ([]byte, error) {
+	fetchNeedle := func(ctx context.Context, peer transport.Peer) (*buffer.Buffer, error) {
 		_, contents, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, &protocol.PhotoRequest{ID: request.ID}, transport.Body{})
 		if err != nil {
 			return nil, err
@@ -165,7 +145,7 @@ func (s *Service) fetchFromReplicas(request reconstruct.Request) ([]byte, error)
 		s.traffic.shardReadBytes.Add(float64(len(contents.Bytes)))
 		return verifyContents(request.ID, contents)
 	}
-	for contents, err := range hedge.FanOut(ctx, s.prober, replicas, fetchRecord) {
+	for contents, err := range hedge.FanOut(ctx, s.prober, replicas, fetchNeedle) {
 		if err == nil {
 			return contents, nil
 		}
@@ -173,9 +153,10 @@ func (s *Service) fetchFromReplicas(request reconstruct.Request) ([]byte, error)
 	return nil, errcode.Unavailable.Errorf("no reachable replica has an intact copy of needle %s", request.ID.Redacted())
 }
 
-func verifyContents(id photoid.ID, contents *buffer.Buffer) ([]byte, error) {
+func verifyContents(id photoid.ID, contents *buffer.Buffer) (*buffer.Buffer, error) {
 	if _, _, err := needle.Verify(id, contents.Bytes); err != nil {
+		contents.Release()
 		return nil, err
 	}
-	return contents.Bytes, nil
+	return contents, nil
 }

@@ -18,11 +18,16 @@ import (
 // record is a needle record, either unverified in a file or verified in memory.
 type record struct {
 	section vfs.Section
-	// contents is shared and immutable.
-	contents []byte
+	// contents may be shared with the cache, and must not be modified.
+	contents *buffer.Buffer
 }
 
-func (r record) getSize() int64 { return r.section.Length + int64(len(r.contents)) }
+func (r record) getSize() int64 {
+	if r.contents != nil {
+		return int64(len(r.contents.Bytes))
+	}
+	return r.section.Length
+}
 
 func (s *Service) handleRead(ctx context.Context, call *transport.Call, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
 	found, err := s.serveRead(ctx, request)
@@ -30,7 +35,7 @@ func (s *Service) handleRead(ctx context.Context, call *transport.Call, request 
 		return nil, err
 	}
 	if call.Reply.Section = found.section; found.contents != nil {
-		call.Reply.Parts = [][]byte{found.contents}
+		call.Reply.Parts, call.Reply.Release = [][]byte{found.contents.Bytes}, found.contents.Release
 	}
 	return &protocol.ReadResponse{MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes()}, nil
 }
@@ -42,10 +47,11 @@ func (s *Service) readLocal(ctx context.Context, request *protocol.ReadRequest) 
 		err = admission.ReserveBuffer(ctx, found.getSize())
 	}
 	if err != nil {
+		found.contents.Release()
 		return nil, err
 	}
 	if found.contents != nil {
-		return &buffer.Buffer{Bytes: found.contents}, nil
+		return found.contents, nil
 	}
 	contents, err := found.section.Read()
 	if err != nil {

@@ -7,9 +7,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/singleflight"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/hedge"
@@ -65,10 +62,7 @@ type Service struct {
 	reconstructor *reconstruct.Reconstructor
 	traffic       *traffic
 
-	// cache and reconstructions hold immutable records that may be deleted by now. Only a read that has
-	// checked its lease and then the journal may use them. cache is nil if it is disabled.
-	cache           *otter.Cache[photoid.ID, []byte]
-	reconstructions singleflight.Group
+	cache *recordCache
 	// ctx bounds the shared reconstructions, which belong to no single request.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -80,14 +74,9 @@ func New(n *node.Node, members Membership, replicas Replicas, shards Shards, con
 	if config.ReconstructionCacheSize < 0 {
 		return nil, fmt.Errorf("reconstruction cache size is %d bytes, expected zero or more", config.ReconstructionCacheSize)
 	}
-	if config.ReconstructionCacheSize > 0 {
-		s.cache = otter.Must(&otter.Options[photoid.ID, []byte]{
-			MaximumWeight: uint64(config.ReconstructionCacheSize),
-			Weigher:       func(_ photoid.ID, record []byte) uint32 { return uint32(cap(record)) },
-		})
-	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.traffic = newTraffic(n.Metrics)
+	s.cache = newRecordCache(config.ReconstructionCacheSize, s.traffic.cacheHits)
 	s.reconstructor = reconstruct.New(reconstruct.Config{Transport: n.Client, Prober: s.prober, ServerID: n.ID, ReadLocalRange: s.readLocalRange})
 	s.reader = reader.New(reader.Config{Transport: n.Client, Bootstrap: config.GetMasters, ServerID: n.ID, Map: n.Map, ReadLocal: s.readLocal})
 
@@ -139,8 +128,6 @@ func (s *Service) checkJournal(id photoid.ID) error {
 	if !s.members.IsDeleted(id) {
 		return nil
 	}
-	if s.cache != nil {
-		s.cache.Invalidate(id)
-	}
+	s.cache.removeRecord(id)
 	return errcode.NotFound.Errorf("photo %s is deleted", id.Redacted())
 }
