@@ -11,6 +11,10 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
+// minSketchSize is the least number of photos whose frequency the cache tracks. The library's default is
+// the number of entries, which in a small cache forgets a popular photo before its next read.
+const minSketchSize = 1024
+
 // recordCache keeps and shares the records that a coordinator gets from other servers. They may be
 // deleted by now, so only a read that has checked its lease and then the journal may use it.
 type recordCache struct {
@@ -24,6 +28,7 @@ func newRecordCache(size int64, hits prometheus.Counter) *recordCache {
 	cache := &recordCache{hits: hits}
 	if size > 0 {
 		cache.entries = otter.Must(&otter.Options[photoid.ID, *buffer.Shared]{
+			InitialCapacity:  minSketchSize,
 			MaximumWeight:    uint64(size),
 			Weigher:          func(_ photoid.ID, record *buffer.Shared) uint32 { return uint32(record.GetCapacity()) },
 			OnAtomicDeletion: func(event otter.DeletionEvent[photoid.ID, *buffer.Shared]) { event.Value.Release() },
