@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/routecache"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
@@ -41,6 +42,17 @@ type attempt struct {
 	// sourceCount is the number of sources named in a coordinatorAttempt. A coordinator that has
 	// redirected the read to another source is therefore asked again.
 	sourceCount int
+}
+
+func (a attempt) newRequest(id photoid.ID, sources []transport.Peer) *protocol.ReadRequest {
+	request := &protocol.ReadRequest{ID: id}
+	if a.kind == coordinatorAttempt {
+		request.Reconstruct, request.KnownSources = true, append([]transport.Peer(nil), sources...)
+		if len(sources) == 0 {
+			request.KnownSources = []transport.Peer{{}} // An empty list would turn redirects off.
+		}
+	}
+	return request
 }
 
 // chooseAttempt returns the best attempt that the round has not made: the direct sources, then the
@@ -120,13 +132,8 @@ func (r *recovery) recordStart(started attempt, startTime time.Time) {
 
 func (r *recovery) startAttempt(ctx context.Context, next attempt, view routecache.View, isHedge bool) {
 	r.recordStart(next, time.Now())
-	request := &protocol.ReadRequest{ID: r.id, IsHedge: isHedge}
-	if next.kind == coordinatorAttempt {
-		request.Reconstruct, request.KnownSources = true, r.sources
-		if len(r.sources) == 0 {
-			request.KnownSources = []transport.Peer{{}} // An empty list would turn redirects off.
-		}
-	}
+	request := next.newRequest(r.id, r.sources)
+	request.IsHedge = isHedge
 	go func() {
 		result := &attemptResult{attempt: next, placement: view.Placement}
 		if next.kind == localAttempt {

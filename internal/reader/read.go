@@ -51,15 +51,28 @@ func (r *Reader) Read(ctx context.Context, id photoid.ID, senderTime int64) (*Ph
 	operation := readOperation{Reader: r, id: id, senderTime: senderTime, startTime: time.Now(), isSlotReleased: new(atomic.Bool)}
 	defer operation.releaseSlot()
 	view := r.Routes().GetView(id.Volume)
-	for _, source := range view.AppendSources(make([]transport.Peer, 0, routecache.MaxSourceCount), id.Key) {
-		if source.ID == r.config.ServerID {
-			break // A local disk read cannot be cancelled, so it must not block the caller's goroutine.
-		}
-		if !r.prober.IsSuspect(source.Address) {
-			return operation.readInline(ctx, view.Placement, source)
+	sources := view.AppendSources(make([]transport.Peer, 0, routecache.MaxSourceCount), id.Key)
+	first, found := operation.chooseFirstAttempt(view, sources)
+	// A local disk read cannot be cancelled, so it must not block the caller's goroutine.
+	if !found || first.peer.ID == r.config.ServerID {
+		return newRecovery(operation, make(chan *attemptResult)).run(ctx)
+	}
+	return operation.readInline(ctx, view.Placement, first, first.newRequest(id, sources))
+}
+
+// chooseFirstAttempt returns the first direct source that is not suspect, or else the first such coordinator.
+func (o readOperation) chooseFirstAttempt(view routecache.View, sources []transport.Peer) (first attempt, found bool) {
+	for _, source := range sources {
+		if !o.prober.IsSuspect(source.Address) {
+			return attempt{kind: directAttempt, peer: source}, true
 		}
 	}
-	return newRecovery(operation, make(chan *attemptResult)).run(ctx)
+	for _, member := range view.RankCoordinators(o.id.Key) {
+		if !o.prober.IsSuspect(member.Address) {
+			return attempt{kind: coordinatorAttempt, peer: member, sourceCount: len(sources)}, true
+		}
+	}
+	return attempt{}, false
 }
 
 func (o readOperation) releaseSlot() {
@@ -68,12 +81,11 @@ func (o readOperation) releaseSlot() {
 	}
 }
 
-// readInline asks source on the caller's goroutine. If the reply is late, a timer starts the recovery
+// readInline makes the first attempt on the caller's goroutine. If the reply is late, a timer starts the recovery
 // beside it, and the end of the recovery cancels the request.
-func (o readOperation) readInline(ctx context.Context, placement *clustermap.Placement, source transport.Peer) (*Photo, error) {
+func (o readOperation) readInline(ctx context.Context, placement *clustermap.Placement, first attempt, request *protocol.ReadRequest) (*Photo, error) {
 	inlineCtx, cancelInline := context.WithCancel(ctx)
 	defer cancelInline()
-	first := attempt{kind: directAttempt, peer: source}
 	results := make(chan *attemptResult)
 	var hedged struct {
 		sync.WaitGroup
@@ -89,7 +101,7 @@ func (o readOperation) readInline(ctx context.Context, placement *clustermap.Pla
 		hedged.photo, hedged.err = recovery.run(ctx)
 	})
 
-	photo, err := o.requestPhoto(inlineCtx, source, &protocol.ReadRequest{ID: o.id})
+	photo, err := o.requestPhoto(inlineCtx, first.peer, request)
 	if !timer.Stop() {
 		deliverResult(inlineCtx, results, &attemptResult{first, placement, photo, err})
 		hedged.Wait()
