@@ -20,12 +20,13 @@ const minSketchSize = 1024
 type recordCache struct {
 	// entries is nil if the cache's size is zero. Each entry holds one reference.
 	entries *otter.Cache[photoid.ID, *buffer.Shared]
+	size    int64
 	loads   singleflight.Group
 	hits    prometheus.Counter
 }
 
 func newRecordCache(size int64, hits prometheus.Counter) *recordCache {
-	cache := &recordCache{hits: hits}
+	cache := &recordCache{size: size, hits: hits}
 	if size > 0 {
 		cache.entries = otter.Must(&otter.Options[photoid.ID, *buffer.Shared]{
 			InitialCapacity:  minSketchSize,
@@ -36,6 +37,9 @@ func newRecordCache(size int64, hits prometheus.Counter) *recordCache {
 	}
 	return cache
 }
+
+// canRetain reports whether a popular record of recordSize bytes stays in the cache.
+func (c *recordCache) canRetain(recordSize int64) bool { return recordSize <= c.size/2 }
 
 // findRecord returns a view of the cached record id, or nil.
 func (c *recordCache) findRecord(id photoid.ID) *buffer.Buffer {

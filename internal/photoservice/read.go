@@ -37,7 +37,8 @@ func (s *Service) handleRead(ctx context.Context, call *transport.Call, request 
 	if call.Reply.Section = found.section; found.contents != nil {
 		call.Reply.Parts, call.Reply.Release = [][]byte{found.contents.Bytes}, found.contents.Release
 	}
-	return &protocol.ReadResponse{MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes()}, nil
+	isViral := s.popularity.recordRead(request.ID) && s.cache.canRetain(found.getSize())
+	return &protocol.ReadResponse{MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes(), IsViral: isViral}, nil
 }
 
 // readLocal is handleRead for the server's own reader.

@@ -62,7 +62,8 @@ type Service struct {
 	reconstructor *reconstruct.Reconstructor
 	traffic       *traffic
 
-	cache *recordCache
+	cache      *recordCache
+	popularity majorityVote
 	// ctx bounds the shared reconstructions, which belong to no single request.
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -59,6 +59,9 @@ type ReadResponse struct {
 	MapCursor clustermap.Cursor `cbor:"1,keyasint"`
 	// VolumeCount is the size of the server's map, from which a reader estimates the cost of fetching it.
 	VolumeCount int `cbor:"2,keyasint,omitempty"`
+	// IsViral means that the photo gets most of the server's reads and fits a coordinator's cache, so
+	// the caller may spread its reads over the members.
+	IsViral bool `cbor:"3,keyasint,omitempty"`
 }
 
 // UploadRequest precedes the content of a photo.

@@ -53,6 +53,9 @@ func (r *Reader) Read(ctx context.Context, id photoid.ID, senderTime int64) (*Ph
 	view := r.Routes().GetView(id.Volume)
 	sources := view.AppendSources(make([]transport.Peer, 0, routecache.MaxSourceCount), id.Key)
 	first, found := operation.chooseFirstAttempt(view, sources)
+	if found && r.viralPhotos.hasPhoto(id) {
+		first = operation.spreadViralRead(first, view, sources)
+	}
 	// A local disk read cannot be cancelled, so it must not block the caller's goroutine.
 	if !found || first.peer.ID == r.config.ServerID {
 		return newRecovery(operation, make(chan *attemptResult)).run(ctx)
@@ -131,7 +134,7 @@ func (o readOperation) requestPhoto(ctx context.Context, peer transport.Peer, re
 	if err == nil {
 		photo, err = verifyRecord(o.id, record)
 	}
-	if err == nil && !request.Reconstruct {
+	if err == nil && (!request.Reconstruct || o.viralPhotos.hasPhoto(o.id)) {
 		o.hedges.RecordSuccess(time.Since(sendTime), len(photo.Content))
 	} else if errors.Is(err, errcode.Corrupt) {
 		go o.reportCorruption(peer)
@@ -148,10 +151,14 @@ func (o readOperation) requestRecord(ctx context.Context, peer transport.Peer, r
 	request.SenderTime = sendTime.UnixNano()
 	o.requestCount.Add(1)
 	response, record, err := protocol.Read.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{})
-	if err == nil {
-		o.resolver.FollowMap(peer, response)
+	if err != nil {
+		return nil, err
 	}
-	return record, err
+	o.resolver.FollowMap(peer, response)
+	if response.IsViral {
+		o.viralPhotos.addPhoto(o.id)
+	}
+	return record, nil
 }
 
 func (o readOperation) reportCorruption(peer transport.Peer) {

@@ -59,6 +59,7 @@ type sharedState struct {
 	hedges        *hedge.Policy
 	window        *admission.Window
 	reconstructor *reconstruct.Reconstructor
+	viralPhotos   viralSet
 	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
 	excludedVolumes sync.Map
 	// recoveryCount is the number of recoveries in progress.

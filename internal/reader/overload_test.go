@@ -1,0 +1,38 @@
+package reader_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoservice/servicetest"
+)
+
+// readConcurrently reads the first photo readCount times on each of 64 goroutines.
+func (f *fixture) readConcurrently(readCount int, expected error) {
+	var group sync.WaitGroup
+	for range 64 {
+		group.Go(func() {
+			for range readCount {
+				assert.ErrorIs(f.t, f.readFirstPhoto(), expected)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func TestViralPhotoSpreadsOverMembersAndStaysDeletable(t *testing.T) {
+	f := newFixture(t, 14, photoSize)
+	f.reader.DrainHedgeBudget()
+	f.Servers[0].UpdateState(func(state *servicetest.State) { state.DiskDelay = 300 * time.Millisecond })
+	f.readConcurrently(20, nil)
+	require.Less(t, f.Servers[0].Service.TakeTraffic().ReadCount, uint64(64*20/2))
+	require.LessOrEqual(t, f.TakeReconstructionCount(), len(f.Servers))
+
+	updateStates(f.Servers, func(state *servicetest.State) { state.Tombstones[f.photos[0].ID] = true })
+	f.readConcurrently(2, errcode.NotFound)
+}
