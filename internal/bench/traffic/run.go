@@ -8,10 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/bellhaven-photos/bellstore/internal/bench/workload"
 	"github.com/bellhaven-photos/bellstore/internal/history"
+	"github.com/bellhaven-photos/bellstore/internal/maxprocs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -67,7 +66,7 @@ func (d *Driver) RunTraffic(ctx context.Context, plan Plan) (*history.History, e
 	run := &trafficRun{driver: d, planner: newPlanner(&plan, d.Catalog)}
 	plan.Start = cmp.Or(plan.Start, history.Now())
 	interval := plan.GetInterval()
-	initialCPUTime := GetProcessCPUTime()
+	initialCPUTime := maxprocs.GetProcessCPUTime()
 	var err error
 	if plan.Rate > 0 {
 		err = run.runOpenLoop(ctx, interval, plan.Rate)
@@ -78,14 +77,7 @@ func (d *Driver) RunTraffic(ctx context.Context, plan Plan) (*history.History, e
 		interval.End = max(interval.Start, min(interval.End, history.Now()))
 	}
 	run.group.Wait()
-	return run.buildHistory(interval, GetProcessCPUTime()-initialCPUTime), err
-}
-
-// GetProcessCPUTime returns the user and system CPU time of this process.
-func GetProcessCPUTime() time.Duration {
-	var cpuTime unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &cpuTime) // It fails only for an invalid clock.
-	return time.Duration(cpuTime.Nano())
+	return run.buildHistory(interval, maxprocs.GetProcessCPUTime()-initialCPUTime), err
 }
 
 func (r *trafficRun) addWorker() *worker {

@@ -1,0 +1,41 @@
+package maxprocs
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestProcessorCountFollowsDemand(t *testing.T) {
+	history := usageHistory{maxProcessorCount: 12}
+	applyDemand := func(demandedCores float64, intervalCount int) (processorCounts []int) {
+		for range intervalCount {
+			history.addSample(min(demandedCores, float64(history.chooseProcessorCount())))
+			processorCounts = append(processorCounts, history.chooseProcessorCount())
+		}
+		return processorCounts
+	}
+	require.Equal(t, []int{1, 1}, applyDemand(0, 2))
+	require.Equal(t, []int{2, 4, 8, 12, 12}, applyDemand(100, 5))
+	processorCounts := applyDemand(1.2, sampleCount)
+	require.Equal(t, []int{12, 3}, processorCounts[sampleCount-2:], "a peak is held for sampleCount samples")
+}
+
+func TestRunShrinksAnIdleProcess(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
+	t.Setenv("GOMAXPROCS", "4")
+	Run(t.Context())
+	require.Equal(t, 4, runtime.GOMAXPROCS(0))
+
+	t.Setenv("GOMAXPROCS", "")
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	running.Go(func() { Run(ctx) })
+	require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == 1 }, time.Minute, sampleInterval)
+}
