@@ -1,15 +1,10 @@
 package transport
 
 import (
-	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
-	"encoding/pem"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -18,6 +13,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/auth"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/transport/tlstest"
 )
 
 func createKeyring(t testing.TB) *auth.Keyring {
@@ -29,17 +25,7 @@ func createKeyring(t testing.TB) *auth.Keyring {
 }
 
 func createTLSConfig(t testing.TB) *tls.Config {
-	publicKey, privateKey, err := ed25519.GenerateKey(nil)
-	require.NoError(t, err)
-	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
-	require.NoError(t, err)
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(privateKey)
-	require.NoError(t, err)
-	path := filepath.Join(t.TempDir(), "node.pem")
-	contents := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...)
-	require.NoError(t, os.WriteFile(path, contents, 0o600))
+	path := tlstest.CreatePEMFile(t)
 	config, err := LoadTLS(TLSFiles{Certificate: path, Key: path, CA: path})
 	require.NoError(t, err)
 	return config
