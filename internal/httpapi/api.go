@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/auth"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/reader"
 )
@@ -32,6 +33,8 @@ type Store interface {
 	Upload(ctx context.Context, content []byte, contentType string) (photoid.ID, error)
 	// Read takes the caller's wall time in Unix nanoseconds, or zero.
 	Read(ctx context.Context, id photoid.ID, senderTime int64) (*reader.Photo, error)
+	// ReadHeader is Read without the content.
+	ReadHeader(ctx context.Context, id photoid.ID, senderTime int64) (needle.Header, error)
 	Delete(ctx context.Context, id photoid.ID) error
 	Locate(ctx context.Context, id photoid.ID) (*reader.Placement, error)
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,6 +17,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/auth"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/reader"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
@@ -24,9 +26,10 @@ import (
 const testMaxPhotoSize = 2 << 20
 
 type memoryStore struct {
-	mutex          sync.Mutex
-	photos         map[photoid.ID]reader.Photo
-	lastSenderTime int64
+	mutex            sync.Mutex
+	photos           map[photoid.ID]reader.Photo
+	lastSenderTime   int64
+	contentReadCount atomic.Int64
 }
 
 func (s *memoryStore) Upload(_ context.Context, content []byte, contentType string) (photoid.ID, error) {
@@ -38,6 +41,19 @@ func (s *memoryStore) Upload(_ context.Context, content []byte, contentType stri
 }
 
 func (s *memoryStore) Read(_ context.Context, id photoid.ID, senderTime int64) (*reader.Photo, error) {
+	s.contentReadCount.Add(1)
+	return s.findPhoto(id, senderTime)
+}
+
+func (s *memoryStore) ReadHeader(_ context.Context, id photoid.ID, senderTime int64) (needle.Header, error) {
+	photo, err := s.findPhoto(id, senderTime)
+	if err != nil {
+		return needle.Header{}, err
+	}
+	return needle.Header{ID: id, ContentSize: uint32(len(photo.Content)), ContentType: photo.ContentType}, nil
+}
+
+func (s *memoryStore) findPhoto(id photoid.ID, senderTime int64) (*reader.Photo, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastSenderTime = senderTime

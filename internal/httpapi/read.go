@@ -10,12 +10,14 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/auth"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/reader"
 )
@@ -54,17 +56,46 @@ func parseSenderTime(text string) (int64, error) {
 	return int64(seconds * float64(time.Second)), nil
 }
 
-// handleRead reads and verifies the whole photo also for HEAD, ranges and conditional requests, so
-// that no response confirms a deleted photo or carries unverified bytes.
+// handleRead asks the store for every request, so that no response confirms a deleted photo. A response
+// without a body needs only the needle header. For a range, the whole photo is verified.
 func (a *photoAPI) handleRead(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
 	senderTime, err := parseSenderTime(request.Header.Get(senderTimeHeader))
 	if err != nil {
 		return err
 	}
+	if request.Method != http.MethodHead && request.Header["If-None-Match"] == nil {
+		return a.servePhoto(writer, request, id, senderTime)
+	}
+	var header needle.Header
+	err = a.callStore(request.Context(), admission.HTTPRead, func(ctx context.Context) (err error) {
+		header, err = a.Store.ReadHeader(ctx, id, senderTime)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if request.Method != http.MethodHead && !isCachedByCaller(request, header) {
+		return a.servePhoto(writer, request, id, senderTime)
+	}
+	a.writePhoto(writer, request, header, nil)
+	return nil
+}
+
+func formatETag(photo needle.Header) string {
+	return fmt.Sprintf(`"%x-%d"`, photo.ID.Checksum, photo.ContentSize)
+}
+
+// isCachedByCaller implies that http.ServeContent sends no content. It leaves a list of tags to that function.
+func isCachedByCaller(request *http.Request, photo needle.Header) bool {
+	condition := request.Header.Get("If-None-Match")
+	return condition == "*" || strings.TrimPrefix(condition, "W/") == formatETag(photo)
+}
+
+func (a *photoAPI) servePhoto(writer http.ResponseWriter, request *http.Request, id photoid.ID, senderTime int64) error {
 	reservation := a.downloadBudget.NewReservation()
 	defer reservation.Release()
 	var photo *reader.Photo
-	err = a.callStore(admission.WithReservation(request.Context(), reservation), admission.HTTPRead, func(ctx context.Context) (err error) {
+	err := a.callStore(admission.WithReservation(request.Context(), reservation), admission.HTTPRead, func(ctx context.Context) (err error) {
 		photo, err = a.Store.Read(ctx, id, senderTime)
 		return err
 	})
@@ -75,25 +106,27 @@ func (a *photoAPI) handleRead(writer http.ResponseWriter, request *http.Request,
 	if err := reservation.GrowTo(int64(len(photo.Content))); err != nil {
 		return err
 	}
-	a.writePhoto(writer, request, id, photo)
+	a.writePhoto(writer, request, needle.Header{ID: id, ContentSize: uint32(len(photo.Content)), ContentType: photo.ContentType}, photo.Content)
 	return nil
 }
 
-func (a *photoAPI) writePhoto(writer http.ResponseWriter, request *http.Request, id photoid.ID, photo *reader.Photo) {
+// writePhoto needs content only if the response has a body.
+func (a *photoAPI) writePhoto(writer http.ResponseWriter, request *http.Request, photo needle.Header, content []byte) {
 	header := writer.Header()
 	maps.Copy(header, a.photoHeaders)
-	size := strconv.Itoa(len(photo.Content))
+	size := strconv.Itoa(int(photo.ContentSize))
 	header.Set("Content-Type", cmp.Or(photo.ContentType, "application/octet-stream"))
-	header.Set("Etag", `"`+strconv.FormatUint(uint64(id.Checksum), 16)+"-"+size+`"`)
+	header.Set("Etag", formatETag(photo))
 	if request.Header["Range"] != nil || request.Header["If-None-Match"] != nil || request.Header["If-Match"] != nil {
-		http.ServeContent(&contentWriter{ResponseWriter: writer, photoSize: size}, request, "", time.Time{}, bytes.NewReader(photo.Content))
+		source := io.NewSectionReader(bytes.NewReader(content), 0, int64(photo.ContentSize))
+		http.ServeContent(&contentWriter{ResponseWriter: writer, photoSize: size}, request, "", time.Time{}, source)
 		return
 	}
 	// ServeContent would copy the photo once more.
 	header.Set("Content-Length", size)
 	if request.Method != http.MethodHead {
 		// After a failed write net/http closes the connection, so the client sees a short body.
-		_, _ = writeWithProgress(writer, photo.Content)
+		_, _ = writeWithProgress(writer, content)
 	}
 }
 

@@ -49,6 +49,26 @@ func TestConditionalRequestsObserveDelete(t *testing.T) {
 	f.sendRequest(http.MethodGet, location, nil, "If-None-Match", head.Get("ETag")).requireError(t, 404, "not_found")
 }
 
+func TestResponsesWithoutABodyReadNoContent(t *testing.T) {
+	f, content := startAPI(t, Config{}), generatePNG(10_000)
+	location := f.uploadPhoto(bytes.NewReader(content), "")
+	head := f.sendRequest(http.MethodHead, location, nil).header
+	tag := head.Get("ETag")
+	require.Equal(t, "image/png", head.Get("Content-Type"))
+	require.Equal(t, "bytes 5-9999/10000", f.sendRequest(http.MethodHead, location, nil, "Range", "bytes=5-").header.Get("Content-Range"))
+	for _, condition := range []string{tag, "W/" + tag, "*"} {
+		require.Equal(t, http.StatusNotModified, f.sendRequest(http.MethodGet, location, nil, "If-None-Match", condition).status)
+	}
+	require.Zero(t, f.store.contentReadCount.Load())
+
+	require.Equal(t, http.StatusNotModified, f.sendRequest(http.MethodGet, location, nil, "If-None-Match", `"other", `+tag).status)
+	for _, condition := range []string{`"other"`, "W/*", "", "malformed" + tag} {
+		response := f.sendRequest(http.MethodGet, location, nil, "If-None-Match", condition)
+		require.Equal(t, content, response.body)
+		require.Equal(t, tag, response.header.Get("ETag"))
+	}
+}
+
 func TestSenderTime(t *testing.T) {
 	f := startAPI(t, Config{})
 	location := f.uploadPhoto(strings.NewReader("content"), "")

@@ -68,15 +68,22 @@ func ParseHeader(record []byte) (Header, error) {
 	return header, nil
 }
 
+// VerifyHeader checks that record starts with the header of photo id. Its errors are errcode.Corrupt.
+func VerifyHeader(id photoid.ID, record []byte) (Header, error) {
+	header, err := ParseHeader(record)
+	if err == nil && header.ID != id {
+		return Header{}, errcode.Corrupt.Errorf("record holds needle %s, expected %s", header.ID.Redacted(), id.Redacted())
+	}
+	return header, err
+}
+
 // Verify checks that record is exactly the photo id, and returns its header and its content, which
 // aliases record. Its errors are errcode.Corrupt.
 func Verify(id photoid.ID, record []byte) (Header, []byte, error) {
-	header, err := ParseHeader(record)
+	header, err := VerifyHeader(id, record)
 	switch {
 	case err != nil:
 		return Header{}, nil, err
-	case header.ID != id:
-		return Header{}, nil, errcode.Corrupt.Errorf("record holds needle %s, expected %s", header.ID.Redacted(), id.Redacted())
 	case header.RecordSize() != len(record):
 		return Header{}, nil, errcode.Corrupt.Errorf("needle %s has %d bytes, expected %d", id.Redacted(), len(record), header.RecordSize())
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
@@ -37,7 +38,7 @@ func (s *Service) handleRead(ctx context.Context, call *transport.Call, request 
 	if call.Reply.Section = found.section; found.contents != nil {
 		call.Reply.Parts, call.Reply.Release = [][]byte{found.contents.Bytes}, found.contents.Release
 	}
-	isViral := s.popularity.recordRead(request.ID) && s.cache.canRetain(found.getSize())
+	isViral := !request.IsHeaderOnly && s.popularity.recordRead(request.ID) && s.cache.canRetain(found.getSize())
 	return &protocol.ReadResponse{MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes(), IsViral: isViral}, nil
 }
 
@@ -105,6 +106,9 @@ func (s *Service) admitDirectRead(
 ) (section vfs.Section, release func(), err error) {
 	if section, err = s.findCopy(request.ID, placement); err != nil {
 		return section, nil, err
+	}
+	if request.IsHeaderOnly && !request.Reconstruct {
+		section.Length = min(section.Length, needle.MaxHeaderSize)
 	}
 	if err := checkHedgeSize(request, section.Length); err != nil {
 		return section, nil, err

@@ -48,6 +48,8 @@ type ReadRequest struct {
 	// IsHedge means that a responsive server is working on the same read. A record larger than
 	// MaxHedgedRecordSize is then refused with errcode.TooLarge.
 	IsHedge bool `cbor:"5,keyasint,omitempty"`
+	// IsHeaderOnly lets the receiver reply with a prefix of the record that holds the needle header.
+	IsHeaderOnly bool `cbor:"6,keyasint,omitempty"`
 }
 
 // MaxHedgedRecordSize is the size in bytes above which a slow read is explained by the transfer itself.

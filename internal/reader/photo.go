@@ -3,7 +3,6 @@ package reader
 import (
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/needle"
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
 // Photo is a photo whose content has been verified against its ID.
@@ -12,17 +11,24 @@ type Photo struct {
 	Content     []byte
 	ContentType string
 
+	header needle.Header
 	record *buffer.Buffer
 }
 
-// verifyRecord takes ownership of record, and returns its photo if it matches id.
-func verifyRecord(id photoid.ID, record *buffer.Buffer) (*Photo, error) {
-	header, content, err := needle.Verify(id, record.Bytes)
+// verifyRecord takes ownership of record, and returns its photo if it matches the ID.
+func (o readOperation) verifyRecord(record *buffer.Buffer) (_ *Photo, err error) {
+	photo := &Photo{record: record}
+	if o.isHeaderOnly {
+		photo.header, err = needle.VerifyHeader(o.id, record.Bytes)
+	} else {
+		photo.header, photo.Content, err = needle.Verify(o.id, record.Bytes)
+	}
 	if err != nil {
 		record.Release()
 		return nil, err
 	}
-	return &Photo{Content: content, ContentType: header.ContentType, record: record}, nil
+	photo.ContentType = photo.header.ContentType
+	return photo, nil
 }
 
 // Release makes the memory of Content available to later reads, and sets Content to nil. Calling it is

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/reconstruct"
@@ -19,12 +20,13 @@ import (
 
 const corruptionReportTimeout = 5 * time.Second
 
-// readOperation holds the arguments of one call of Read.
+// readOperation holds the arguments of one call of Read or ReadHeader.
 type readOperation struct {
 	*Reader
-	id         photoid.ID
-	senderTime int64
-	startTime  time.Time
+	id           photoid.ID
+	senderTime   int64
+	isHeaderOnly bool
+	startTime    time.Time
 	// isSlotReleased is set once the read no longer counts toward the window.
 	isSlotReleased *atomic.Bool
 }
@@ -40,6 +42,22 @@ type attemptResult struct {
 // Read returns the verified photo id. senderTime is the wall time of a server's HTTP caller in Unix
 // nanoseconds, or zero. It is used only for requests to that server itself.
 func (r *Reader) Read(ctx context.Context, id photoid.ID, senderTime int64) (*Photo, error) {
+	return r.executeRead(ctx, readOperation{id: id, senderTime: senderTime})
+}
+
+// ReadHeader is Read for the size and the content type alone. The lease and the journal are checked as
+// for any read, but a direct source neither reads nor sends the content.
+func (r *Reader) ReadHeader(ctx context.Context, id photoid.ID, senderTime int64) (needle.Header, error) {
+	photo, err := r.executeRead(ctx, readOperation{id: id, senderTime: senderTime, isHeaderOnly: true})
+	if err != nil {
+		return needle.Header{}, err
+	}
+	defer photo.Release()
+	return photo.header, nil
+}
+
+func (r *Reader) executeRead(ctx context.Context, operation readOperation) (*Photo, error) {
+	id := operation.id
 	if err := validateID(id); err != nil {
 		return nil, err
 	}
@@ -48,12 +66,12 @@ func (r *Reader) Read(ctx context.Context, id photoid.ID, senderTime int64) (*Ph
 	} else if err != nil {
 		return nil, describeFailure(ctx, "read photo "+id.Redacted(), err)
 	}
-	operation := readOperation{Reader: r, id: id, senderTime: senderTime, startTime: time.Now(), isSlotReleased: new(atomic.Bool)}
+	operation.Reader, operation.startTime, operation.isSlotReleased = r, time.Now(), new(atomic.Bool)
 	defer operation.releaseSlot()
 	view := r.Routes().GetView(id.Volume)
 	sources := view.AppendSources(make([]transport.Peer, 0, routecache.MaxSourceCount), id.Key)
 	first, found := operation.chooseFirstAttempt(view, sources)
-	if found && r.viralPhotos.hasPhoto(id) {
+	if found && !operation.isHeaderOnly && r.viralPhotos.hasPhoto(id) {
 		first = operation.spreadViralRead(first, view, sources)
 	}
 	// A local disk read cannot be cancelled, so it must not block the caller's goroutine.
@@ -130,11 +148,12 @@ func deliverResult(ctx context.Context, results chan<- *attemptResult, result *a
 // requestPhoto sends one read request and verifies the reply.
 func (o readOperation) requestPhoto(ctx context.Context, peer transport.Peer, request *protocol.ReadRequest) (photo *Photo, err error) {
 	sendTime := time.Now()
+	request.IsHeaderOnly = o.isHeaderOnly
 	record, err := o.requestRecord(ctx, peer, request, sendTime)
 	if err == nil {
-		photo, err = verifyRecord(o.id, record)
+		photo, err = o.verifyRecord(record)
 	}
-	if err == nil && (!request.Reconstruct || o.viralPhotos.hasPhoto(o.id)) {
+	if err == nil && !o.isHeaderOnly && (!request.Reconstruct || o.viralPhotos.hasPhoto(o.id)) {
 		o.hedges.RecordSuccess(time.Since(sendTime), len(photo.Content))
 	} else if errors.Is(err, errcode.Corrupt) {
 		go o.reportCorruption(peer)
@@ -181,5 +200,5 @@ func (o readOperation) reconstructPhoto(ctx context.Context, view routecache.Vie
 		return nil, err
 	}
 	o.reconstructionCount.Add(1)
-	return verifyRecord(o.id, record)
+	return o.verifyRecord(record)
 }
