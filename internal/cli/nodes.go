@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/bellhaven-photos/bellstore/internal/auth"
+	"github.com/bellhaven-photos/bellstore/internal/autotune"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master"
-	"github.com/bellhaven-photos/bellstore/internal/maxprocs"
 	"github.com/bellhaven-photos/bellstore/internal/server"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
@@ -128,7 +128,7 @@ func newServerCommand(output *printer) *cobra.Command {
 			return err
 		}
 		config.RequireReadToken, config.Logger = node.requireReadToken, node.newLogger(output)
-		go maxprocs.Run(command.Context())
+		go autotune.Run(command.Context())
 		return server.Run(command.Context(), config)
 	}
 	return command

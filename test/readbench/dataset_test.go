@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-photos/bellstore/internal/autotune"
 	"github.com/bellhaven-photos/bellstore/internal/bench/fault"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
-	"github.com/bellhaven-photos/bellstore/internal/maxprocs"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 	"github.com/bellhaven-photos/bellstore/internal/transport/tlstest"
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
@@ -102,7 +102,7 @@ func (f *fixture) evictShards(b *testing.B) {
 type usage struct{ serverSeconds, clientSeconds, diskBytes float64 }
 
 func (f *fixture) readUsage(b *testing.B) usage {
-	total := usage{clientSeconds: maxprocs.GetProcessCPUTime().Seconds()}
+	total := usage{clientSeconds: autotune.GetProcessCPUTime().Seconds()}
 	for _, server := range f.Servers() {
 		process, err := procfs.NewProc(server.PID)
 		require.NoError(b, err)

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"github.com/bellhaven-photos/bellstore/internal/maxprocs"
+	"github.com/bellhaven-photos/bellstore/internal/autotune"
 )
 
 const (
@@ -27,9 +27,9 @@ const (
 // end meanwhile.
 func (t *trial) measureCPU(label label, action func() (operationCount float64, err error)) error {
 	initialServerSeconds, initialError := t.sumOverProcesses(procfs.ProcStat.CPUTime)
-	initialDriverTime := maxprocs.GetProcessCPUTime()
+	initialDriverTime := autotune.GetProcessCPUTime()
 	operationCount, actionError := action()
-	driverSeconds := (maxprocs.GetProcessCPUTime() - initialDriverTime).Seconds()
+	driverSeconds := (autotune.GetProcessCPUTime() - initialDriverTime).Seconds()
 	serverSeconds, finalError := t.sumOverProcesses(procfs.ProcStat.CPUTime)
 	if err := cmp.Or(initialError, actionError, finalError); err != nil {
 		return err

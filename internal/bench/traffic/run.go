@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/autotune"
 	"github.com/bellhaven-photos/bellstore/internal/bench/workload"
 	"github.com/bellhaven-photos/bellstore/internal/history"
-	"github.com/bellhaven-photos/bellstore/internal/maxprocs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -66,7 +66,7 @@ func (d *Driver) RunTraffic(ctx context.Context, plan Plan) (*history.History, e
 	run := &trafficRun{driver: d, planner: newPlanner(&plan, d.Catalog)}
 	plan.Start = cmp.Or(plan.Start, history.Now())
 	interval := plan.GetInterval()
-	initialCPUTime := maxprocs.GetProcessCPUTime()
+	initialCPUTime := autotune.GetProcessCPUTime()
 	var err error
 	if plan.Rate > 0 {
 		err = run.runOpenLoop(ctx, interval, plan.Rate)
@@ -77,7 +77,7 @@ func (d *Driver) RunTraffic(ctx context.Context, plan Plan) (*history.History, e
 		interval.End = max(interval.Start, min(interval.End, history.Now()))
 	}
 	run.group.Wait()
-	return run.buildHistory(interval, maxprocs.GetProcessCPUTime()-initialCPUTime), err
+	return run.buildHistory(interval, autotune.GetProcessCPUTime()-initialCPUTime), err
 }
 
 func (r *trafficRun) addWorker() *worker {

@@ -1,4 +1,4 @@
-package maxprocs
+package autotune
 
 import (
 	"context"
@@ -25,10 +25,21 @@ func TestProcessorCountFollowsDemand(t *testing.T) {
 	require.Equal(t, []int{12, 3}, processorCounts[sampleCount-2:], "a peak is held for sampleCount samples")
 }
 
+func TestOnlyASmallBusyHeapGetsHeadroom(t *testing.T) {
+	var history usageHistory
+	history.addSample(0.01)
+	require.Equal(t, defaultGCPercent, history.chooseGCPercent(0))
+	history.addSample(8)
+	require.Equal(t, 800, history.chooseGCPercent(maxHeadroom/8))
+	require.Equal(t, defaultGCPercent, history.chooseGCPercent(maxHeadroom))
+}
+
 func TestRunShrinksAnIdleProcess(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	t.Setenv("GOMAXPROCS", "4")
-	Run(t.Context())
+	shortCtx, cancelShort := context.WithTimeout(t.Context(), 2*sampleInterval)
+	defer cancelShort()
+	Run(shortCtx)
 	require.Equal(t, 4, runtime.GOMAXPROCS(0))
 
 	t.Setenv("GOMAXPROCS", "")
