@@ -51,6 +51,9 @@ func (t *fileTransfer) sendFrame(fileDescriptor uintptr) {
 		t.err = newSectionError(t.section, cmp.Or(err, io.EOF), false)
 		return
 	}
+	// sendfile reads in steps of 64 KiB, which the kernel takes for a sequential scan and follows with
+	// readahead far past the section. This hint makes one read of exactly the section instead.
+	_ = unix.Fadvise(t.fileDescriptor, t.section.Offset, t.section.Length, unix.FADV_WILLNEED)
 	t.connection.extendWriteDeadline()
 	if err := t.connection.rawSocket.Write(t.fillSocket); err != nil {
 		t.err = err
