@@ -162,7 +162,8 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 		status.Health = protocol.Unreadable
 	} else if !isFullyRedundant {
 		status.Health = protocol.Degraded
-	} else if status.IsIncomplete {
+	} else if status.IsIncomplete && slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasUploadMark }) {
+		// A volume whose replica died at its creation has an incomplete index too, but no photo to lack.
 		status.Health = protocol.Incomplete
 	}
 	return status

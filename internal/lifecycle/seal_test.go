@@ -31,6 +31,8 @@ func TestIncompleteIndexIsNotHealthy(t *testing.T) {
 	for index := range f.reports {
 		f.reports[index].Shards[0].IsIncomplete = true
 	}
+	assert.Equal(t, protocol.Healthy, f.planAfter(0).Status.Health, "the volume never had a photo")
+	f.reports[3].HasUploadMark = true
 	assert.Equal(t, protocol.Incomplete, f.planAfter(0).Status.Health)
 	f.stopServers(1)
 	assert.Equal(t, protocol.Degraded, f.planAfter(0).Status.Health)

@@ -56,6 +56,8 @@ type VolumeReport struct {
 	DeletedBytes int64          `cbor:"4,keyasint,omitempty"`
 	Shards       []ShardReport  `cbor:"5,keyasint,omitempty"`
 	Replica      *ReplicaReport `cbor:"6,keyasint,omitempty"`
+	// HasUploadMark is set if the volume is known to have acknowledged an upload.
+	HasUploadMark bool `cbor:"7,keyasint,omitempty"`
 }
 
 // IsEmpty reports whether the server stores nothing of the volume.

@@ -70,6 +70,14 @@ func (f *File) VerifySize() error {
 	return err
 }
 
+// MarkCorrupt durably extends the file by one byte, so that VerifySize fails from then on.
+func (f *File) MarkCorrupt() error {
+	if f.VerifySize() != nil {
+		return nil
+	}
+	return errors.Join(f.file.Truncate(f.Size()+1), f.file.Sync())
+}
+
 // FindNeedle looks id up in the index.
 func (f *File) FindNeedle(id photoid.ID) (entry needleindex.Entry, found bool, err error) {
 	return f.index.Find(id)

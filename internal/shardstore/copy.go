@@ -76,6 +76,10 @@ func (s *Store) recordError(stored *storedCopy, err error) error {
 	if stored.isCorrupt.CompareAndSwap(false, true) {
 		s.node.Logger.Error("shard file is corrupt", "path", stored.getPath(), "error", err)
 		stored.directory.ReportError(err)
+		if stored.file != nil && errors.Is(err, errcode.Corrupt) {
+			// A start checks only the header and the size. If the mark fails, the next scrub finds the damage again.
+			stored.directory.RunCheck(func() { stored.directory.ReportError(stored.file.MarkCorrupt()) })
+		}
 		s.node.MarkChanged(stored.name.Volume)
 	}
 	return errcode.Corrupt.Errorf("shard file %s is corrupt: %v", stored.name, err)
