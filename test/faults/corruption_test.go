@@ -1,0 +1,139 @@
+package faults
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/client"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/shard"
+	"github.com/bellhaven-photos/bellstore/test/harness"
+)
+
+// Offsets in the shard files of a filled volume. A negative one counts from the end.
+const (
+	headerOffset = 20
+	// dataOffset is in the second needle of a data shard, which is not deleted.
+	dataOffset = photoSize * 3 / 2
+	// indexOffset is in the only index page, which precedes less than 1 KiB of block checksums.
+	indexOffset    = -shard.BlockSize
+	checksumOffset = -1
+)
+
+func TestCorruptionIsServedAroundAndRepaired(t *testing.T) {
+	type region struct {
+		subdirectory datadir.Subdirectory
+		firstSlot    int
+		offset       int64
+	}
+	regions := map[string]region{
+		"header":    {datadir.Shards, 0, headerOffset},
+		"data":      {datadir.Shards, 0, dataOffset},
+		"parity":    {datadir.Shards, clustermap.DataShardCount, dataOffset},
+		"index":     {datadir.Shards, 0, indexOffset},
+		"checksums": {datadir.Shards, 0, checksumOffset},
+		"journal":   {datadir.Journals, 0, checksumOffset},
+	}
+	runCases(t, regions, func(t *testing.T, damaged region) {
+		v := startCluster(t, localcluster.Config{}).createSealedVolume()
+		for count := 1; count <= clustermap.ParityShardCount; count++ {
+			members := v.listMembers()[damaged.firstSlot:][:count]
+			for _, member := range members {
+				v.corruptFile(member, damaged.subdirectory, damaged.offset)
+			}
+			// A running server has headers and journals in memory, but a restarted one reads the damage.
+			if count%2 == 0 {
+				v.RestartNodes(members...)
+			}
+			v.verifyReads()
+			status := v.runOperation("scrub")
+			if count%2 == 1 && damaged.offset == checksumOffset {
+				require.Positive(t, status.CorruptFileCount)
+			}
+			v.WaitUntil(v.checkRedundancy)
+		}
+		require.Zero(t, v.runOperation("scrub").CorruptFileCount)
+		v.verifyRecovery()
+	})
+}
+
+func TestReadFindsCorruptionAndStartsItsRepair(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, localcluster.Config{}).createSealedVolume()
+	for _, member := range v.listMembers()[:clustermap.ParityShardCount] {
+		v.corruptFile(member, datadir.Shards, dataOffset)
+	}
+	writable := v.fillVolume()
+	replicas := writable.listReplicas()[:2]
+	for index := range photoCount / 2 {
+		for _, replica := range replicas {
+			writable.corruptFile(replica, datadir.Replicas, int64(dataOffset+index*photoSize))
+		}
+	}
+	require.Error(t, v.checkRedundancy())
+	v.verifyReads()
+	v.waitForCondition("reads have healed needles in the logs", func() bool { return v.SumCounter("bellstore_replica_healed_needles_total", replicas...) > 0 })
+	v.verifyRecovery()
+}
+
+func TestBackgroundScrubRepairsUnreadFiles(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, localcluster.Config{MasterArguments: []string{"--scrub-interval=3s"}}).createSealedVolume()
+	members := v.listMembers()
+	journalPath := v.listFiles(members[0], datadir.Journals)[0]
+	// The open file keeps its inode number from being reused.
+	journal, err := os.Open(journalPath)
+	require.NoError(t, err)
+	defer journal.Close()
+	original, err := journal.Stat()
+	require.NoError(t, err)
+
+	v.corruptFile(members[0], datadir.Journals, checksumOffset)
+	v.corruptFile(members[paritySlot], datadir.Shards, dataOffset)
+	v.corruptFile(members[paritySlot-1], datadir.Shards, indexOffset)
+	v.waitForCondition("the journal is rewritten", func() bool {
+		current, err := os.Stat(journalPath)
+		return err == nil && !os.SameFile(original, current)
+	})
+	v.verifyRecovery()
+}
+
+func TestFiveCorruptShardsGiveAnExplicitError(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, localcluster.Config{}).createSealedVolume()
+	members := v.listMembers()[:clustermap.ParityShardCount+1]
+	var damagedPhotos []*harness.Photo
+	for slot, member := range members {
+		v.corruptFile(member, datadir.Shards, dataOffset)
+		damagedPhotos = append(damagedPhotos, v.listLivePhotos(slot)[0])
+	}
+	var refusedCount atomic.Int64
+	var reads errgroup.Group
+	for _, photo := range v.photos {
+		checkResult := func(err error) error {
+			if errors.Is(err, client.ErrUnavailable) && slices.Contains(damagedPhotos, photo) {
+				refusedCount.Add(1)
+				return nil
+			}
+			return err
+		}
+		reads.Go(func() error { return checkResult(v.CheckClientRead(v.Client, photo)) })
+		reads.Go(func() error { return checkResult(v.CheckHTTPRead(members[0], photo)) })
+	}
+	require.NoError(t, reads.Wait())
+	require.Positive(t, refusedCount.Load(), "equal errors cancel in some decodes, but not in all")
+
+	// A second inversion restores the byte, so no corrupt file may have been dropped.
+	v.corruptFile(members[0], datadir.Shards, dataOffset)
+	v.verifyRecovery()
+}
