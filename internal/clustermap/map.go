@@ -129,3 +129,10 @@ func (m *Map) CountVolumes() int {
 	defer m.mutex.RUnlock()
 	return len(m.placements)
 }
+
+// CountServers returns the number of address book entries.
+func (m *Map) CountServers() int {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return len(m.servers)
+}

@@ -9,7 +9,15 @@ import (
 )
 
 const (
-	activePollInterval  = Duration / 3
+	// Renewals cost CPU in proportion to the number of peers, so their interval grows with it. The
+	// longest interval leaves 350 ms of a grant for the round trip and for clock skew.
+	renewalIntervalPerPeer = 10 * time.Millisecond
+	minRenewalInterval     = Duration / 3
+	maxRenewalInterval     = grantLifetime * 4 / 5
+	// renewalsPerInterval is the number of times per interval at which renewals start, so that one
+	// wake-up of the process serves many peers.
+	renewalsPerInterval = 8
+
 	activeRetryInterval = 200 * time.Millisecond
 	idlePollInterval    = 30 * time.Second
 	maxQueriesPerPoll   = 256
@@ -60,27 +68,34 @@ func (p *peer) selectInterval(activeInterval time.Duration, now Instant) time.Du
 	return idlePollInterval
 }
 
-func (p *peer) getRefreshDueTime(now Instant) Instant {
-	return p.refreshTime + p.selectInterval(activePollInterval, now)
+func (m *Member) getRenewalInterval() time.Duration {
+	return min(max(time.Duration(len(m.peers))*renewalIntervalPerPeer, minRenewalInterval), maxRenewalInterval)
 }
 
-func (p *peer) getDueTime(now Instant) Instant {
+func (m *Member) getRefreshDueTime(p *peer, now Instant) Instant {
+	interval := m.getRenewalInterval()
+	return p.refreshTime.Truncate(interval/renewalsPerInterval) + p.selectInterval(interval, now)
+}
+
+func (m *Member) getDueTime(p *peer, now Instant) Instant {
 	switch {
 	case p.isPolling || len(p.links) == 0:
 		return now + idlePollInterval
-	case p.isFailing:
+	case p.isFailing && p.hasUnsettledLink(func(l *link) bool { return l.volume.awaitsGrants() }):
 		return p.failureTime + p.selectInterval(activeRetryInterval, now)
+	case p.isFailing:
+		return p.failureTime + p.selectInterval(m.getRenewalInterval(), now)
 	case p.hasUnsettledLink(func(l *link) bool { return l.priority != noQuery }):
 		return now
 	}
-	return p.getRefreshDueTime(now)
+	return m.getRefreshDueTime(p, now)
 }
 
 // StartPoll returns the poll to send to a peer that Actions.PollPeers has named. If none is due, it
 // returns nil and the time of the next one. The caller calls it again after each poll has ended.
 func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant) {
 	p := m.peers[id]
-	if dueTime := p.getDueTime(now); dueTime > now {
+	if dueTime := m.getDueTime(p, now); dueTime > now {
 		return nil, dueTime
 	}
 	request := &protocol.SyncRequest{Sender: clustermap.Server{ID: m.id}, BootID: m.bootID, Digest: p.digest}
@@ -145,7 +160,7 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 		}
 	}
 	// The digest does not say which volume differs, so all are queried, but only once per interval.
-	if poll.startTime >= p.getRefreshDueTime(poll.startTime) {
+	if poll.startTime >= m.getRefreshDueTime(p, poll.startTime) {
 		p.refreshTime = poll.startTime
 		for _, l := range p.links {
 			if l.grant.sequence != poll.sequence {

@@ -149,3 +149,17 @@ func TestDeltaOfAnOlderEpochIsNoGrant(t *testing.T) {
 	require.Equal(t, 1, server.countTombstones())
 	require.Equal(t, oldEpoch, server.GetStatus(testVolume).LeaseEpoch)
 }
+
+func TestFailedPeerIsRetriedQuicklyOnlyForAWaitingRead(t *testing.T) {
+	c := newCluster(t)
+	server, failed := c.servers[0], c.placement.Members[13]
+	setIsolated(c.servers[13:], true)
+	server.StartRead(testVolume, 0, c.now)
+	c.deliverPolls()
+	_, dueTime := server.StartPoll(failed, c.now)
+	require.Equal(t, c.now+minRenewalInterval, dueTime)
+	server.StartRead(testVolume, 0, c.now)
+	require.Contains(t, server.TakeActions().PollPeers, failed)
+	_, dueTime = server.StartPoll(failed, c.now)
+	require.Equal(t, c.now+activeRetryInterval, dueTime)
+}

@@ -17,9 +17,9 @@ const (
 	// maxSnapshotTransferCount keeps each transfer within its timeout when every server starts at once.
 	// A refused server pulls the map from other servers, so the number of sources grows geometrically.
 	maxSnapshotTransferCount = 8
-	// A snapshot is reused for snapshotLifetimeFactor times the duration of its encoding, which caps
-	// encoding at 5% of a core. Its receiver gets the later changes with its next request.
-	snapshotLifetimeFactor = 20
+	// lifetimePerPlacement sets how long an encoding is reused: about 50 times as long as it takes to
+	// make. Its receiver gets the later changes with its next request.
+	lifetimePerPlacement = 50 * time.Microsecond
 	// A delta with more entries than maxSmallDeltaLength and than half of the map is sent as a snapshot.
 	maxSmallDeltaLength = 4096
 )
@@ -29,48 +29,53 @@ type Sender struct {
 	clusterMap        *clustermap.Map
 	snapshotTransfers *semaphore.Weighted
 
-	// mutex is held while a snapshot is encoded, so that concurrent requests share it.
+	// mutex is held while a delta is encoded, so that concurrent requests share it.
 	mutex sync.Mutex
-	// snapshot is immutable, and nil once it has expired.
-	snapshot []byte
+	// encodings holds immutable deltas by the cursor that they follow. That of a snapshot is zero.
+	encodings map[clustermap.Cursor][]byte
 }
 
 // NewSender returns a sender of clusterMap.
 func NewSender(clusterMap *clustermap.Map) *Sender {
-	return &Sender{clusterMap: clusterMap, snapshotTransfers: semaphore.NewWeighted(maxSnapshotTransferCount)}
+	return &Sender{clusterMap: clusterMap, snapshotTransfers: semaphore.NewWeighted(maxSnapshotTransferCount), encodings: map[clustermap.Cursor][]byte{}}
 }
 
 // HandleRequest sets the reply of call to the changes after since, or to a snapshot.
 func (s *Sender) HandleRequest(_ context.Context, call *transport.Call, since *clustermap.Cursor) (*protocol.Empty, error) {
-	if delta := s.clusterMap.GetChanges(*since, max(maxSmallDeltaLength, s.clusterMap.CountVolumes()/2)); delta != nil {
-		encoded, err := encodeDelta(delta)
-		call.Reply.Parts = [][]byte{encoded}
-		return nil, err
-	}
-	snapshot, err := s.getSnapshot()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	encoded, isSnapshot, err := s.getEncoding(*since)
 	if err != nil {
 		return nil, err
 	}
-	if !s.snapshotTransfers.TryAcquire(1) {
-		return nil, errcode.Overloaded.Errorf("%d map snapshots are being sent, which is the limit", maxSnapshotTransferCount)
+	if isSnapshot {
+		if !s.snapshotTransfers.TryAcquire(1) {
+			return nil, errcode.Overloaded.Errorf("%d map snapshots are being sent, which is the limit", maxSnapshotTransferCount)
+		}
+		call.Reply.Release = func() { s.snapshotTransfers.Release(1) }
 	}
-	call.Reply = transport.Body{Parts: [][]byte{snapshot}, Release: func() { s.snapshotTransfers.Release(1) }}
+	call.Reply.Parts = [][]byte{encoded}
 	return nil, nil
 }
 
-func (s *Sender) getSnapshot() (_ []byte, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.snapshot == nil {
-		startTime := time.Now()
-		s.snapshot, err = encodeDelta(s.clusterMap.GetSnapshot())
-		time.AfterFunc(snapshotLifetimeFactor*time.Since(startTime), func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.snapshot = nil
-		})
+func (s *Sender) getEncoding(since clustermap.Cursor) (encoded []byte, isSnapshot bool, err error) {
+	isSnapshot = since == clustermap.Cursor{}
+	if encoded = s.encodings[since]; encoded != nil {
+		return encoded, isSnapshot, nil
 	}
-	return s.snapshot, err
+	var delta *clustermap.Delta
+	if isSnapshot {
+		delta = s.clusterMap.GetSnapshot()
+	} else if delta = s.clusterMap.GetChanges(since, max(maxSmallDeltaLength, s.clusterMap.CountVolumes()/2)); delta == nil {
+		return s.getEncoding(clustermap.Cursor{})
+	}
+	s.encodings[since], err = encodeDelta(delta)
+	time.AfterFunc(time.Duration(len(delta.Placements))*lifetimePerPlacement, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.encodings, since)
+	})
+	return s.encodings[since], isSnapshot, err
 }
 
 // FetchDelta requests the changes after since from peer. It also returns their encoded size.

@@ -81,10 +81,10 @@ func TestSnapshotTransfersAreLimitedAndSmallDeltasAreNot(t *testing.T) {
 		require.False(t, delta.IsSnapshot)
 
 		clusterMap.ApplyDelta(newDelta(3, maxSmallDeltaLength))
+		time.Sleep(time.Second)
 		_, err = requestDelta(firstCursor)
 		require.ErrorIs(t, err, errcode.Overloaded)
 		release()
-		time.Sleep(time.Second)
 		delta, err = requestDelta(firstCursor)
 		require.NoError(t, err)
 		require.True(t, delta.IsSnapshot)

@@ -18,9 +18,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-// watchDelayPerWatcher makes a reply to WatchMap cover several commits. It caps a master at 2,000
-// replies per second, and adds 10 ms with 20 watchers.
-const watchDelayPerWatcher = 500 * time.Microsecond
+// Replies to WatchMap leave at multiples of watchPeriodPerServer times the number of servers. So each
+// covers several commits, and the watchers have equal cursors and share one encoding.
+const watchPeriodPerServer = 400 * time.Microsecond
 
 // registerMethods registers the RPC handlers. Long polls return when processCtx ends.
 func (m *master) registerMethods(processCtx context.Context) {
@@ -93,10 +93,9 @@ func (m *master) waitForMapChanges(ctx context.Context, cursor clustermap.Cursor
 	}
 	ctx, cancel := context.WithTimeout(ctx, protocol.WatchMapTimeout)
 	defer cancel()
-	watcherCount := m.watcherCount.Add(1)
-	defer m.watcherCount.Add(-1)
 	m.state.Map.WaitForChange(ctx, cursor)
-	wait.Sleep(ctx, time.Duration(watcherCount)*watchDelayPerWatcher)
+	period := time.Duration(m.state.Map.CountServers()) * watchPeriodPerServer
+	wait.Sleep(ctx, time.Until(time.Now().Truncate(period).Add(period)))
 	return nil
 }
 

@@ -34,8 +34,6 @@ type master struct {
 	// scheduler is nil unless this master is the leader.
 	scheduler atomic.Pointer[scheduler.Scheduler]
 	metrics   *metrics
-	// watcherCount is the number of pending WatchMap calls.
-	watcherCount atomic.Int64
 }
 
 // Run serves until ctx ends.

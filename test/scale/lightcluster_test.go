@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -46,8 +45,6 @@ type lightCluster struct {
 	leader      *leaderclient.Client
 	servers     []*lightServer
 	serversByID map[clustermap.ServerID]*lightServer
-	// orderTimes maps a mapChange to the time at which the first server received it in an order.
-	orderTimes sync.Map
 }
 
 // newLightCluster returns a stopped cluster. Its servers hold volumeCount sealed volumes, and its masters nothing.

@@ -59,7 +59,7 @@ func (s *lightServer) start() {
 	s.registerHandlers(server)
 
 	ctx, cancel := context.WithCancel(context.Background())
-	stream := &mapStream{}
+	stream := &mapStream{arrivalTimes: map[clustermap.VolumeID]time.Time{}}
 	var loops sync.WaitGroup
 	loops.Go(func() { _ = server.Serve(listener, nil) })
 	loops.Go(func() { reporter.Run(ctx, s) })
@@ -118,7 +118,6 @@ func (s *lightServer) applyPlacement(placement *clustermap.Placement) {
 		return true
 	})
 	if isNew && isMember {
-		s.cluster.orderTimes.LoadOrStore(mapChange{placement.Volume, placement.Epoch}, time.Now())
 		for _, member := range placement.Holders() {
 			s.cluster.serversByID[member].applyPlacement(placement)
 		}

@@ -1,26 +1,29 @@
 package scale
 
 import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
 // The arrival of changes is timed for one volume in timedVolumeDivisor.
 const timedVolumeDivisor = 128
 
-type mapChange struct {
-	volume clustermap.VolumeID
-	epoch  clustermap.Epoch
-}
-
 // mapStream receives the map of a light server. It keeps no placements, because 1,000 maps take 25 GB.
 type mapStream struct {
 	mutex  sync.Mutex
 	cursor clustermap.Cursor
-	// arrivalTimes is nil until the first call of takeArrivalTimes.
-	arrivalTimes map[mapChange]time.Time
+	// arrivalTimes holds the time of the first completed slot change of each timed volume.
+	arrivalTimes map[clustermap.VolumeID]time.Time
 }
 
 func (s *mapStream) Cursor() clustermap.Cursor {
@@ -39,30 +42,37 @@ func (s *mapStream) ApplyDelta(delta *clustermap.Delta) {
 		s.cursor = delta.Cursor
 	}
 	for _, placement := range delta.Placements {
-		change := mapChange{placement.Volume, placement.Epoch}
-		if s.arrivalTimes != nil && change.volume%timedVolumeDivisor == 0 && s.arrivalTimes[change].IsZero() {
-			s.arrivalTimes[change] = time.Now()
+		hasSlotChanged := placement.Epoch.Incarnation == delta.Cursor.Incarnation && placement.MoveTarget == 0
+		if hasSlotChanged && placement.Volume%timedVolumeDivisor == 0 && s.arrivalTimes[placement.Volume].IsZero() {
+			s.arrivalTimes[placement.Volume] = time.Now()
 		}
 	}
 }
 
-func (s *mapStream) takeArrivalTimes() (taken map[mapChange]time.Time) {
+func (s *mapStream) getArrivalTimes() map[clustermap.VolumeID]time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	taken, s.arrivalTimes = s.arrivalTimes, map[mapChange]time.Time{}
-	return taken
+	return maps.Clone(s.arrivalTimes)
 }
 
-// takePropagationDelays returns, since its last call, the times from the first order that carried a
-// placement to its arrival in each map stream. The leader sends that order right after the commit.
-func (c *lightCluster) takePropagationDelays() (delays []time.Duration) {
+// listPropagationDelays returns the times from the commit of a slot change, which the leader logs, to
+// its arrival in each map stream. It covers the volumes with exactly one slot change.
+func (c *lightCluster) listPropagationDelays() (delays []time.Duration) {
+	log, err := os.ReadFile(filepath.Join(c.directory, c.getStatus().Leader+".log"))
+	require.NoError(c.t, err)
+	commitTimes := map[clustermap.VolumeID][]time.Time{}
+	for line := range bytes.Lines(log) {
+		var event protocol.Event
+		if json.Unmarshal(line, &event) == nil && (event.Kind == "move" || event.Kind == "repair") {
+			commitTimes[event.Volume] = append(commitTimes[event.Volume], event.Time)
+		}
+	}
 	for _, server := range c.servers {
-		for change, arrivalTime := range server.stream.takeArrivalTimes() {
-			if orderTime, found := c.orderTimes.Load(change); found {
-				delays = append(delays, arrivalTime.Sub(orderTime.(time.Time)))
+		for volume, arrivalTime := range server.stream.getArrivalTimes() {
+			if times := commitTimes[volume]; len(times) == 1 {
+				delays = append(delays, arrivalTime.Sub(times[0]))
 			}
 		}
 	}
-	c.orderTimes.Clear()
 	return delays
 }

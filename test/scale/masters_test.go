@@ -41,7 +41,6 @@ func measureMasters(b *testing.B, serverCount, volumeCount int) {
 	leader := c.findLeader()
 	leaderPIDs := []int{leader.PID()}
 	measurePhase(b, "idle", leaderPIDs, func() { time.Sleep(3 * time.Second) })
-	c.takePropagationDelays()
 	// After the cold start, the first change of each volume also fences its members.
 	measurePhase(b, "move", leaderPIDs, func() {
 		rebalance := &protocol.Operation{Kind: protocol.OperationRebalance, Fraction: moveCount / float64(volumeCount*clustermap.ShardCount)}
@@ -56,7 +55,7 @@ func measureMasters(b *testing.B, serverCount, volumeCount int) {
 		}
 		c.waitUntilHealthy(serverCount-lostServerCount, volumeCount)
 	})
-	reportLatencies(b, "propagation", c.takePropagationDelays())
+	reportLatencies(b, "propagation", c.listPropagationDelays())
 	require.Same(b, leader, c.findLeader(), "the leader has changed under load")
 	usage := readUsage(b, leader.PID())
 	b.ReportMetric(usage.peakResidentBytes/1e6, "leader-peak-MB")

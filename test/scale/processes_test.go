@@ -53,9 +53,13 @@ func measureIdleServers(b *testing.B, pids []int) {
 // BenchmarkWrongReaders fills the caches of 50,000 readers, moves every shard, and then starts one read
 // on each reader at the same time. Latency counts from that time, so it includes the wait in this process.
 func BenchmarkWrongReaders(b *testing.B) {
-	const readerCount, workerCount = 50_000, 1000
+	const readerCount, workerCount, photoCount, photoSize = 50_000, 256, 1000, 4000
 	cluster := harness.Start(b, localcluster.Config{ServerCount: 60, RackCount: rackCount, BasePort: basePort})
-	photos := cluster.UploadPhotos(3000)
+	for range photoCount {
+		_, err := cluster.TryUpload(photoSize)
+		require.NoError(b, err)
+	}
+	photos := cluster.ListPhotos()
 	cluster.RunCommand("seal", "--all", "--wait")
 	parent := cluster.NewClient(cluster.Masters()[0].Address)
 	readers := make([]*client.Client, readerCount)
