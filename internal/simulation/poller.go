@@ -68,7 +68,9 @@ func (s *server) persistDeltas(deltas []protocol.JournalDelta) (hasWritten bool)
 
 func (s *server) handleSync(request *protocol.SyncRequest) *protocol.SyncResponse {
 	for _, query := range request.Queries {
-		s.persistReceived(query.Route, nil)
+		if query.Volume == volumeID {
+			s.persistReceived(query.Route, nil)
+		}
 	}
 	defer s.performActions()
 	return s.member.AnswerPoll(request, s.readWallClock())

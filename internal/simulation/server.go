@@ -38,6 +38,16 @@ type server struct {
 	reportWakeup    signal
 }
 
+// idlePlacement is a second volume, on the last hosts, that never changes. Its members share polls and
+// grants before and after they share the simulated volume.
+var idlePlacement = func() *clustermap.Placement {
+	placement := &clustermap.Placement{Volume: volumeID + 1, Epoch: clustermap.Epoch{Incarnation: 1, Counter: 1}}
+	for slot := range placement.Members {
+		placement.Members[slot] = clustermap.ServerID(hostCount - slot)
+	}
+	return placement
+}()
+
 func buildRoute(placement *clustermap.Placement) *clustermap.Route {
 	if placement == nil {
 		return nil
@@ -62,6 +72,7 @@ func (s *simulation) startServer(h *host) {
 	}
 	started.member = lease.NewMember(h.id, started.bootID, buildRoute)
 	started.member.LoadJournal(started.journal.State)
+	started.member.LoadJournal(tombstone.State{Placement: idlePlacement})
 	started.performActions()
 	if h.disk.hasLog {
 		started.startTask(started.recoverLog)

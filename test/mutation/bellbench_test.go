@@ -27,6 +27,7 @@ var plantedBugs = []plantedBug{
 		func(verdict *history.Verdict) history.Violations { return verdict.ReturnedDeletes },
 	},
 	{
+		// The workload uses HTTP, because the Go client in bellbench would verify the content itself.
 		"no-content-check",
 		assumeFalse("needle/needle.go", "checksum.Compute(content) != id.Checksum"),
 		func(verdict *history.Verdict) history.Violations { return verdict.WrongReads },
