@@ -170,3 +170,12 @@ func TestLocateIgnoresTheCache(t *testing.T) {
 	require.Equal(t, 3, placement.ShardIndex)
 	require.Equal(t, f.Servers[14].Proxy.Address, placement.Members[3].Address)
 }
+
+func TestServerThatKnowsOnlyItselfUsesTheBootstrapAddresses(t *testing.T) {
+	f := newFixture(t, 15, photoSize)
+	f.PublishPlacement(f.NewPlacement(100, 0, 1, 2), f.Servers[:14])
+	uninformed := f.NewReader()
+	uninformed.Routes().MergeEntries([]clustermap.Server{f.Servers[14].Self()})
+	_, err := uninformed.Read(t.Context(), photoid.ID{Volume: 100}, 0)
+	require.ErrorIs(t, err, errcode.NotFound)
+}

@@ -44,14 +44,14 @@ type search struct {
 	err error
 }
 
-// runSearch asks the known servers. If that does not finish s and most of them failed, the address
-// book itself is in doubt, so it asks the servers that the bootstrap addresses list. It returns an
-// error if no server answered.
+// runSearch asks the known servers. If that does not finish s and most of them failed, or they
+// are too few to be a cluster, the address book itself is in doubt, so it asks the servers that the
+// bootstrap addresses list. It returns an error if no server answered.
 func (r *Resolver) runSearch(ctx context.Context, s *search) error {
 	peers := listPeers(s.preferred, append(r.Routes.ListServers(), r.getSeeds()...))
 	r.askPeers(ctx, s, peers, knownServerTimeout, &r.counters.lookupCount)
 	var bootstrapErr error
-	if !s.isDone && 2*s.answerCount <= len(peers) {
+	if !s.isDone && (2*s.answerCount <= len(peers) || len(peers) < clustermap.ShardCount) {
 		bootstrapErr = r.bootstraps.startOrJoin(struct{}{}, r.fetchSeeds).Wait(ctx)
 		peers = listPeers(listPeers(nil, r.getSeeds()), r.Routes.ListServers())
 		r.askPeers(ctx, s, peers, bootstrapTimeout, &r.counters.lookupCount)
