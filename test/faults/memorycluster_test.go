@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -96,7 +97,9 @@ func newFailureLogger(t *testing.T) *slog.Logger {
 }
 
 // startNode calls run in the background. The result ends its context and waits for it.
-func (m *memoryCluster) startNode(run func(context.Context) error) (stopNode func()) {
+func (m *memoryCluster) startNode(address string, run func(context.Context) error) (stopNode func()) {
+	// A child that another test has forked holds a copy of the previous listener until its exec.
+	m.WaitUntil(func() error { return localcluster.CheckPortIsFree(int(netip.MustParseAddrPort(address).Port())) })
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() {
@@ -112,7 +115,7 @@ func (m *memoryCluster) startNode(run func(context.Context) error) (stopNode fun
 }
 
 func (m *memoryCluster) startAllNodes() {
-	m.stopMaster = m.startNode(func(ctx context.Context) error { return master.Run(ctx, m.masterConfig) })
+	m.stopMaster = m.startNode(m.masterConfig.Listen, func(ctx context.Context) error { return master.Run(ctx, m.masterConfig) })
 	m.startServers(m.machines...)
 }
 
@@ -122,7 +125,7 @@ func (m *memoryCluster) startServers(machines ...*machine) {
 			FS: started.fs, Directories: started.paths, Listen: started.node.Address, Rack: started.node.Rack,
 			Masters: []string{m.masterConfig.Listen}, Logger: m.masterConfig.Logger.With("node", started.node.Name()),
 		}
-		started.stopServer = m.startNode(func(ctx context.Context) error { return server.Run(ctx, config) })
+		started.stopServer = m.startNode(config.Listen, func(ctx context.Context) error { return server.Run(ctx, config) })
 	}
 	for _, started := range machines {
 		m.waitForCondition(started.node.Name()+" is ready", func() bool {
