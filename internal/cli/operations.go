@@ -25,6 +25,7 @@ func newOperationCommands(output *printer) []*cobra.Command {
 		newMoveCommand(output),
 		newRebalanceCommand(output),
 		newDrainCommand(output),
+		newRetireCommand(output),
 	}
 }
 
@@ -70,9 +71,23 @@ func newRebalanceCommand(output *printer) *cobra.Command {
 
 func newDrainCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{Use: "drain SERVER", Short: "Move all data off a server, given by ID or address", Args: cobra.ExactArgs(1)}
+	shouldCancel := command.Flags().Bool("cancel", false, "stop the drain, and let the server take shards again")
 	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) error {
+		if *shouldCancel {
+			request.Kind = protocol.OperationCancelDrain
+		}
 		request.Server = normalizeServerName(arguments[0])
 		return nil
+	})
+}
+
+func newRetireCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{Use: "retire VOLUME...", Short: "Delete every file of salvaged volumes", Args: cobra.MinimumNArgs(1)}
+	isForced := command.Flags().Bool("discard-unsalvaged", false, "also retire a volume below 10 members that was not salvaged, and lose all of its photos")
+	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) (err error) {
+		request.IsForced = *isForced
+		request.Volumes, err = parseVolumeIDs(arguments)
+		return err
 	})
 }
 
@@ -124,6 +139,9 @@ func attachOperation(command *cobra.Command, output *printer, parse operationPar
 }
 
 func formatOperation(kind protocol.OperationKind, status *protocol.OperationStatus) string {
+	if kind == protocol.OperationCancelDrain {
+		return "The server is not draining, and takes shards again."
+	}
 	unit := "volume"
 	if kind == protocol.OperationMove || kind == protocol.OperationRebalance || kind == protocol.OperationDrain {
 		unit = "shard move"

@@ -81,7 +81,7 @@ Every flag has an environment variable: --key-file is BELLSTORE_KEY_FILE.`,
 	root.PersistentFlags().BoolVar(&output.isJSON, "json", false, "print results, errors and logs as JSON")
 	addCommandGroup(root, "Nodes:", newClusterCommand(output), newMasterCommand(output), newServerCommand(output))
 	addCommandGroup(root, "Photos:", newPutCommand(output), newGetCommand(output), newDeleteCommand(output), newLocateCommand(output))
-	addCommandGroup(root, "Operations:", append(newOperationCommands(output), newStatusCommand(output), newCheckStopCommand(output))...)
+	addCommandGroup(root, "Operations:", append(newOperationCommands(output), newStatusCommand(output), newCheckStopCommand(output), newSalvageCommand(output))...)
 	addCommandGroup(root, "Access:", newKeygenCommand(output), newTokenCommand(output))
 	return root
 }

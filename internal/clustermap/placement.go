@@ -16,6 +16,9 @@ const (
 	ShardCount = DataShardCount + ParityShardCount
 	// QuorumSize is the number of distinct slots that a lease, a delete or a catch-up needs.
 	QuorumSize = 10
+	// MinIntactJournalCount exceeds the number of intact journals of members that can lack an acknowledged
+	// tombstone: those of the slots outside the delete's quorum, and that of a member that has just joined.
+	MinIntactJournalCount = ShardCount - QuorumSize + 2
 	// ReplicaCount is the number of members that hold the log of a writable volume.
 	ReplicaCount = 3
 )
@@ -45,9 +48,15 @@ const (
 	Writable State = iota
 	Sealing
 	Sealed
+	// Salvaging means that the volume lost its quorum and an operator has fenced it for good.
+	Salvaging
+	// Salvaged means that a salvage has saved the photos that survive.
+	Salvaged
+	// Retired means that every file of the volume is obsolete.
+	Retired
 )
 
-var stateNames = []string{"writable", "sealing", "sealed"}
+var stateNames = []string{"writable", "sealing", "sealed", "salvaging", "salvaged", "retired"}
 
 func (s State) String() string {
 	if int(s) >= len(stateNames) {
@@ -88,9 +97,15 @@ type Placement struct {
 	SizeLimit int64 `cbor:"9,keyasint,omitempty"`
 }
 
+// IsFenced reports whether the volume has no members any more. Members then lists the last ones.
+func (p *Placement) IsFenced() bool { return p.State >= Salvaging }
+
 // Holders yields the slot and ID of every member, the move target last.
 func (p *Placement) Holders() iter.Seq2[int, ServerID] {
 	return func(yield func(int, ServerID) bool) {
+		if p.IsFenced() {
+			return
+		}
 		for slot, server := range p.Members {
 			if !yield(slot, server) {
 				return

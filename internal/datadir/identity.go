@@ -48,6 +48,11 @@ func (s *Set) JoinCluster(cluster clustermap.ClusterID) error {
 	return nil
 }
 
+// ReplaceCluster is JoinCluster for directories that have never held a file of a volume.
+func (s *Set) ReplaceCluster(cluster clustermap.ClusterID) error {
+	return s.updateIdentity(func(next *identity) { next.Cluster = cluster })
+}
+
 // RaiseFence durably raises the fence to at least incarnation.
 func (s *Set) RaiseFence(incarnation uint64) error {
 	return s.updateIdentity(func(next *identity) { next.Fence = max(next.Fence, incarnation) })

@@ -12,10 +12,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/tombstone"
 )
 
-// minIntactSlotCount exceeds the number of intact journals that can lack an acknowledged tombstone:
-// those of the slots outside the delete's quorum, and that of a member that has just joined.
-const minIntactSlotCount = clustermap.ShardCount - clustermap.QuorumSize + 2
-
 type volume struct {
 	tombstone.State
 	id       clustermap.VolumeID
@@ -130,7 +126,7 @@ func (m *Member) updateCatchUp(v *volume) {
 	}
 	merged := v.selectSlots(true, func(l *link) bool { return l.isMerged })
 	intact := v.selectSlots(v.Condition == tombstone.Intact, func(l *link) bool { return l.isIntact })
-	if !merged.isQuorum() || intact.countSlots() < minIntactSlotCount {
+	if !merged.isQuorum() || intact.countSlots() < clustermap.MinIntactJournalCount {
 		return
 	}
 	v.isCaughtUp = true

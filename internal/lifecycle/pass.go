@@ -31,7 +31,11 @@ func (p *pass) planVolume() {
 		p.decision.CancelsJob = p.shouldCancelJob()
 		return
 	}
-	p.runSteps()
+	if p.placement.IsFenced() {
+		p.planFencedVolume()
+	} else {
+		p.runSteps()
+	}
 	p.failStalledIntents()
 }
 

@@ -59,7 +59,7 @@ func New() *State { return &State{Map: clustermap.NewMap(), contents: newContent
 
 // applyCommand returns the change to the map.
 func (c *contents) applyCommand(command *Command, revision uint64) *clustermap.Delta {
-	if c.cluster == 0 {
+	if command.Cluster != 0 && len(c.volumes) == 0 {
 		c.cluster = command.Cluster
 	}
 	c.incarnation = max(c.incarnation, command.Incarnation)

@@ -89,13 +89,19 @@ func (t *Table) findTombstone(id photoid.ID) (entry tombstone.Tombstone, found b
 	return entry, found
 }
 
+// GetJournalState returns what the journal has persisted, which is zero if the server has none.
+func (t *Table) GetJournalState(volume clustermap.VolumeID) (state tombstone.State) {
+	if journal := t.journals.Get(volume); journal != nil {
+		state = journal.GetState()
+	}
+	return state
+}
+
 // SnapshotTombstones returns a test for the current tombstones, which later deletes do not affect,
 // and the sum of their record sizes.
 func (t *Table) SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, deletedBytes int64) {
 	var snapshot tombstone.Contents
-	if journal := t.journals.Get(volume); journal != nil {
-		snapshot.Apply(tombstone.Update{Tombstones: journal.GetState().Log.Entries})
-	}
+	snapshot.Apply(tombstone.Update{Tombstones: t.GetJournalState(volume).Log.Entries})
 	return func(id photoid.ID) bool {
 		_, found := snapshot.Find(id)
 		return found

@@ -31,6 +31,15 @@ const (
 	OperationDrain     OperationKind = "drain"
 	OperationScrub     OperationKind = "scrub"
 	OperationCompact   OperationKind = "compact"
+	OperationSalvage   OperationKind = "salvage"
+	OperationRetire    OperationKind = "retire"
+)
+
+const (
+	// OperationCancelDrain ends the drains of a server, and lets it take slots again.
+	OperationCancelDrain OperationKind = "cancel-drain"
+	// OperationFinishSalvage records that the surviving photos are saved, which allows OperationRetire.
+	OperationFinishSalvage OperationKind = "finish-salvage"
 )
 
 // Operation is an operator's request. It survives a leader change.
@@ -46,6 +55,8 @@ type Operation struct {
 	Server string
 	// Fraction is the share of all shards that a rebalance moves. Zero moves as many as balance needs.
 	Fraction float64
+	// IsForced allows the retirement of a volume without a quorum that is not salvaged.
+	IsForced bool
 }
 
 // OperationStatus is the progress of an operation, counted in volumes or shard moves.

@@ -222,3 +222,8 @@ func (c *fakeCluster) installShards(job *protocol.Job, shard protocol.ShardRepor
 	}
 	return nil
 }
+
+// ListNeedles fails, because the fake logs have no content.
+func (*fakeCluster) ListNeedles(context.Context, transport.Peer, *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
+	return nil, errcode.Unavailable
+}

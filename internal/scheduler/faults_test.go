@@ -119,7 +119,7 @@ func TestHigherIncarnationOnAServerRaisesTheLeaders(t *testing.T) {
 func TestServerOfAnotherClusterIsRefused(t *testing.T) {
 	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
 		leader := c.leader.Load()
-		_, err := leader.HandleHeartbeat(t.Context(), &protocol.HeartbeatRequest{Server: clustermap.Server{ID: 99, Address: "other:1"}, Cluster: ^leader.state.Cluster()})
+		_, err := leader.HandleHeartbeat(t.Context(), &protocol.HeartbeatRequest{Server: clustermap.Server{ID: 99, Address: "other:1"}, Cluster: ^leader.state.Cluster(), Incarnation: 1})
 		require.ErrorIs(t, err, errcode.Conflict)
 		assert.Len(t, c.getStatus().Servers, 20)
 	})

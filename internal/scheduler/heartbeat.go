@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
@@ -27,7 +28,7 @@ func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.Heart
 		return &protocol.HeartbeatResponse{NeedsInventory: true}, nil
 	}
 	if request.Cluster != 0 && request.Cluster != cluster {
-		return nil, errcode.Conflict.Errorf("server %s belongs to cluster %s, and these masters to cluster %s", request.Server.ID, request.Cluster, cluster)
+		return s.resolveClusterConflict(request, cluster)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -45,4 +46,25 @@ func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.Heart
 	}
 	minGap := time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
 	return &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: needsInventory, MinGap: minGap}, nil
+}
+
+// resolveClusterConflict lets a side that has never had a volume take the cluster ID of the other. Masters
+// on empty disks choose a new ID if only new servers have reported, and must then yield to the old servers.
+func (s *Scheduler) resolveClusterConflict(request *protocol.HeartbeatRequest, cluster clustermap.ClusterID) (*protocol.HeartbeatResponse, error) {
+	if request.Incarnation == 0 && len(request.Volumes) == 0 {
+		return &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: true}, nil
+	}
+	_, err := s.commitBatch(func(current *batch) error {
+		if len(s.volumes) > 0 {
+			return errcode.Conflict.Errorf("server %s belongs to cluster %s, and these masters to cluster %s", request.Server.ID, request.Cluster, cluster)
+		}
+		s.startup.isClusterReplaced = true
+		current.command.Cluster = request.Cluster
+		current.addEvent("recover", 0, "adopted cluster ID "+request.Cluster.String(), "the masters have no volumes, and a server has")
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.HeartbeatResponse{NeedsInventory: true}, nil
 }

@@ -26,6 +26,7 @@ func (s *Scheduler) StartOperation(ctx context.Context, request *protocol.Operat
 	if err := s.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
+	emptyVolumes := s.findEmptyVolumes(ctx, request)
 	var operation masterstate.Operation
 	_, err := s.commitBatch(func(current *batch) error {
 		var found bool
@@ -36,7 +37,7 @@ func (s *Scheduler) StartOperation(ctx context.Context, request *protocol.Operat
 			return errcode.Overloaded.Errorf("%d operations are running, which is the limit", count)
 		}
 		operation = masterstate.Operation{ID: request.ID, Kind: request.Kind}
-		if err := s.prepareOperation(current, &operation, request); err != nil {
+		if err := s.prepareOperation(current, &operation, request, emptyVolumes); err != nil {
 			return err
 		}
 		current.operations[operation.ID] = &operation
@@ -73,16 +74,20 @@ func (s *Scheduler) listRunningOperations() []masterstate.Operation {
 }
 
 // prepareOperation validates request, and adds the intents of an operation that has only one round.
-func (s *Scheduler) prepareOperation(current *batch, operation *masterstate.Operation, request *protocol.Operation) error {
+func (s *Scheduler) prepareOperation(current *batch, operation *masterstate.Operation, request *protocol.Operation, skipped []clustermap.VolumeID) error {
 	switch request.Kind {
 	case protocol.OperationSeal, protocol.OperationScrub, protocol.OperationCompact:
-		return s.addVolumeIntents(current, operation, request)
+		return s.addVolumeIntents(current, operation, request, skipped)
 	case protocol.OperationMove:
 		return s.addMoveIntent(current, operation, request)
 	case protocol.OperationDrain:
 		return s.prepareDrain(operation, request)
+	case protocol.OperationCancelDrain:
+		return s.cancelDrain(current, request)
 	case protocol.OperationRebalance:
 		return s.prepareRebalance(operation, request)
+	case protocol.OperationSalvage, protocol.OperationFinishSalvage, protocol.OperationRetire:
+		return s.fenceVolumes(current, operation, request)
 	}
 	return errcode.InvalidArgument.Errorf("unknown operation kind %q", request.Kind)
 }
@@ -92,7 +97,7 @@ func (s *Scheduler) selectRecords(request *protocol.Operation) ([]*lifecycle.Rec
 		return nil, errcode.InvalidArgument.Errorf("%s takes either all volumes or a list of volumes", request.Kind)
 	}
 	if request.All {
-		return s.state.ListRecords(), nil
+		return s.listUnfencedRecords(), nil
 	}
 	var records []*lifecycle.Record
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Volumes))) {
@@ -105,7 +110,7 @@ func (s *Scheduler) selectRecords(request *protocol.Operation) ([]*lifecycle.Rec
 	return records, nil
 }
 
-func (s *Scheduler) addVolumeIntents(current *batch, operation *masterstate.Operation, request *protocol.Operation) error {
+func (s *Scheduler) addVolumeIntents(current *batch, operation *masterstate.Operation, request *protocol.Operation, skipped []clustermap.VolumeID) error {
 	records, err := s.selectRecords(request)
 	if err != nil {
 		return err
@@ -117,6 +122,7 @@ func (s *Scheduler) addVolumeIntents(current *batch, operation *masterstate.Oper
 			return errcode.InvalidArgument.Errorf("volume %s is %s, and only a sealed volume can be compacted", record.Volume, record.Placement.State)
 		case request.Kind == protocol.OperationCompact && !isSealed:
 		case request.Kind == protocol.OperationSeal && isSealed && !s.hasLogs(record):
+		case slices.Contains(skipped, record.Volume):
 		default:
 			current.addIntent(operation, record.Volume, lifecycle.Intent{})
 		}

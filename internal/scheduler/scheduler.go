@@ -4,6 +4,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -116,7 +117,7 @@ func New(config Config) *Scheduler {
 	return s
 }
 
-// Run schedules until ctx ends or the log fails. It returns the error of the log, or nil.
+// Run schedules until ctx ends. After an error, the caller starts a new scheduler.
 func (s *Scheduler) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer s.stop()
@@ -167,6 +168,9 @@ var errStopped = errcode.NotLeader.Errorf("this master is no longer the leader")
 // that arrive during the commit form the next batch.
 func (s *Scheduler) runCycle(ctx context.Context, isTick bool) error {
 	current, err := s.commitBatch(func(current *batch) error {
+		if s.startup.isClusterReplaced {
+			return errors.New("the cluster ID has changed")
+		}
 		s.fillBatch(current, isTick)
 		return nil
 	})

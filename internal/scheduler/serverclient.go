@@ -7,12 +7,13 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
-// ServerClient calls the order methods of package protocol.
+// ServerClient calls the methods of package protocol on servers.
 type ServerClient interface {
 	Fence(ctx context.Context, peer transport.Peer, request *protocol.FenceRequest) (*protocol.FenceResponse, error)
 	ApplyPlacement(ctx context.Context, peer transport.Peer, order *protocol.Order) error
 	RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error)
 	Drop(ctx context.Context, peer transport.Peer, order *protocol.DropOrder) error
+	ListNeedles(ctx context.Context, peer transport.Peer, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error)
 }
 
 // NewServerClient returns a ServerClient that calls over the network.
@@ -36,4 +37,8 @@ func (c networkClient) RunJob(ctx context.Context, peer transport.Peer, job *pro
 func (c networkClient) Drop(ctx context.Context, peer transport.Peer, order *protocol.DropOrder) error {
 	_, err := protocol.Drop.Call(ctx, c.client, peer, order)
 	return err
+}
+
+func (c networkClient) ListNeedles(ctx context.Context, peer transport.Peer, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
+	return protocol.ListNeedles.Call(ctx, c.client, peer, request)
 }

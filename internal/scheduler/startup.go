@@ -22,6 +22,8 @@ type startup struct {
 	// clusterVotes holds the cluster ID of each server, while the masters have none.
 	clusterVotes map[clustermap.ServerID]clustermap.ClusterID
 	lastVoteTime time.Time
+	// isClusterReplaced ends the scheduler, so that the next one waits for the servers' inventories again.
+	isClusterReplaced bool
 	// hasInventories is set once every server has reported or timed out.
 	hasInventories bool
 	isSettled      bool

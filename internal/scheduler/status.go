@@ -130,7 +130,7 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 		return lifecycle.ServerState{IsLive: !isStopped[id] && s.registry.GetServerState(id).IsLive}
 	}
 	response := &protocol.CheckStopResponse{ServerCount: len(isStopped), UnreadableVolumes: []clustermap.VolumeID{}, FailureTolerance: clustermap.ParityShardCount}
-	for _, record := range s.state.ListRecords() {
+	for _, record := range s.listUnfencedRecords() {
 		status := lifecycle.AssessVolume(record.Placement, s.registry.GetReports(record.Volume), getServer)
 		response.FailureTolerance = min(response.FailureTolerance, status.FailureTolerance)
 		if status.Health == protocol.Unreadable {

@@ -24,7 +24,7 @@ type volume struct {
 	timer               *time.Timer
 	wakeTime            time.Time
 
-	// The other fields are from the last decision. placement is nil for a volume without a record.
+	// The other fields are from the last decision. placement is nil for a volume that is retired or has no record.
 	placement      *clustermap.Placement
 	status         protocol.VolumeStatus
 	isAdopting     bool
@@ -126,6 +126,9 @@ func (s *Scheduler) planVolume(current *batch, environment *lifecycle.Environmen
 	}
 	decision := entry.planner.Plan(environment, record, reports)
 	entry.isDirty, entry.placement, entry.isAdopting = false, record.Placement, decision.IsAdopting
+	if decision.Status.State == clustermap.Retired {
+		entry.placement = nil
+	}
 	entry.status = decision.Status
 	entry.status.WaitReason = decision.WaitReason
 	if entry.status.Health == protocol.Healthy {

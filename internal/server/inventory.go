@@ -37,6 +37,9 @@ func (s *server) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport {
 }
 
 func (s *server) JoinCluster(cluster clustermap.ClusterID) error {
+	if cluster != s.Directories.Cluster() && s.getHighestIncarnation() == 0 && len(s.ListVolumes()) == 0 {
+		return s.Directories.ReplaceCluster(cluster)
+	}
 	return s.Directories.JoinCluster(cluster)
 }
 

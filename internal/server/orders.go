@@ -3,9 +3,11 @@ package server
 import (
 	"context"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
@@ -17,6 +19,7 @@ func (s *server) registerOrders() {
 	protocol.Drop.Handle(s.Server, func(_ context.Context, _ *transport.Call, order *protocol.DropOrder) (*protocol.Empty, error) {
 		return nil, s.applyOrder(&order.Order, func() error { return s.dropFiles(order) })
 	})
+	protocol.ExportJournal.Handle(s.Server, s.handleExportJournal)
 	// A job only adds files, so it may outlast a fence.
 	protocol.RunJob.Handle(s.Server, func(ctx context.Context, _ *transport.Call, job *protocol.Job) (*protocol.JobStatus, error) {
 		if err := s.applyOrder(&job.Order, nil); err != nil {
@@ -37,6 +40,16 @@ func (s *server) handleFence(_ context.Context, _ *transport.Call, request *prot
 		}
 	}
 	return response, nil
+}
+
+func (s *server) handleExportJournal(_ context.Context, call *transport.Call, route *clustermap.Route) (*protocol.ExportJournalResponse, error) {
+	if err := s.members.ApplyRoute(route); err != nil {
+		return nil, err
+	}
+	report := s.BuildReport(route.Placement.Volume)
+	journal := s.members.GetJournalState(report.Volume)
+	call.Reply.Parts = [][]byte{tombstone.EncodeList(journal.Log.Entries)}
+	return &protocol.ExportJournalResponse{Report: report, IsIntact: journal.Placement != nil && journal.Condition == tombstone.Intact}, nil
 }
 
 func (s *server) raiseFence(incarnation uint64) error {

@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/node"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/shard"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
@@ -144,3 +145,6 @@ func (t *Transfer) annotateError(err error) error {
 	}
 	return fmt.Errorf("transfer shard %d to server %s: %w", t.Header.ShardIndex, t.server, err)
 }
+
+// NewRemote returns a store without files, for a process that only fetches from servers.
+func NewRemote(n *node.Node) *Store { return &Store{node: n} }

@@ -38,7 +38,7 @@ var leaseRules = []rule{
 		assumeFalse("lease/poll.go", "delta.IsTruncated"))},
 	{"a dropped journal keeps its placement", "six-dropped-journals", replaceText("tombstone/contents.go", "Placement: s.Placement, Condition: Dropped", "")},
 	{"a catch-up needs a quorum", "six-old-disks", assumeFalse("lease/volume.go", "!merged.isQuorum()")},
-	{"a damaged journal is not an empty one", "six-damaged-journals", assumeFalse("lease/volume.go", "intact.countSlots() < minIntactSlotCount")},
+	{"a damaged journal is not an empty one", "six-damaged-journals", assumeFalse("lease/volume.go", "intact.countSlots() < clustermap.MinIntactJournalCount")},
 	{"a member grants only after its catch-up", "six-old-disks", slices.Concat(
 		replaceText("lease/poll.go", "if delta.IsCaughtUp {", "if true {"), assumeFalse("lease/answer.go", "!l.volume.isCaughtUp"))},
 	{"a member vouches for a range only after its catch-up", "six-old-disks", replaceText("lease/member.go", "if s.IsCaughtUp {", "if s.Placement != nil && s.Placement.HasMember(self) {")},

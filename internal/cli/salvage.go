@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-photos/bellstore/internal/auth"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/salvage"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+func newSalvageCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "salvage VOLUME... --output DIR",
+		Short: "Save the surviving photos of volumes that are below 10 members for good",
+		Long: `Save the surviving photos of volumes that are below 10 members for good.
+
+This cannot be undone: a salvaged volume serves no request again, even if its servers return.
+Each undeleted photo is written to DIR/VOLUME/, in a file named after its ID. Upload the files
+with "bellstore put", and then free the volume's space with "bellstore retire".
+In a cluster with a key, the command needs --key-file: no token may list photo IDs.`,
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
+	directory := command.Flags().StringP("output", "o", "", "`directory` for the photos")
+	requireFlags(command, "output")
+	cobra.CheckErr(command.Flags().MarkHidden("token"))
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		volumes, err := parseVolumeIDs(arguments)
+		if err != nil {
+			return err
+		}
+		if err := createWritableDirectory(*directory); err != nil {
+			return err
+		}
+		client, err := connection.openNodeClient(command.Context())
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		salvager := &salvage.Salvager{Client: client, Leader: leaderclient.New(client, connection.endpoints), OutputDirectory: *directory, Timeout: connection.timeout}
+		for _, volume := range volumes {
+			progress := output.startProgress("salvage " + volume.String())
+			salvager.OnProgress = progress.setProgress
+			result, err := salvager.SalvageVolume(command.Context(), volume)
+			progress.removeBar()
+			if errors.Is(err, errcode.Unauthorized) {
+				return fmt.Errorf("%w (salvage needs the cluster key in --key-file, and accepts no token)", err)
+			} else if err != nil {
+				return fmt.Errorf("salvage of volume %s: %w", volume, err)
+			}
+			if err := output.printResult(result, formatSalvage(result)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return command
+}
+
+func createWritableDirectory(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	if err := unix.Access(path, unix.W_OK); err != nil {
+		return fmt.Errorf("cannot write to %s: %w", quoteIfNeeded(path), err)
+	}
+	return nil
+}
+
+// openNodeClient returns a client that authenticates with the cluster key, and never with a token.
+func (f *connectionFlags) openNodeClient(ctx context.Context) (*transport.Client, error) {
+	config, err := f.buildConfig(ctx, auth.ScopeAdmin)
+	security := transport.Security{TLS: config.TLS}
+	if err == nil && f.keyFile != "" {
+		security.Keys, err = auth.LoadKeyring(f.keyFile)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return transport.NewClient(transport.ClientConfig{Security: security}), nil
+}
+
+func formatSalvage(result *salvage.Result) string {
+	var text strings.Builder
+	for _, photo := range result.Lost {
+		fmt.Fprintf(&text, "lost\t%s\n", photo)
+	}
+	fmt.Fprintf(&text, "Volume %s: saved %s, lost %d, skipped %d deleted.", result.Volume, formatCount(result.SavedCount, "photo"), len(result.Lost), result.DeletedCount)
+	if result.IsIncomplete {
+		text.WriteString(" No complete index or log survives, so further photos may be lost.")
+	}
+	return text.String()
+}

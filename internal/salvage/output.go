@@ -1,0 +1,94 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"mime"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/needle"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/shardjob"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
+)
+
+const maxConcurrentPhotoCount = 16
+
+// savePhotos returns once every undeleted photo of export is either durable in a file or known to be lost.
+func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, export *shardjob.Export, tombstones *tombstone.Contents) (*Result, error) {
+	directory := filepath.Join(s.OutputDirectory, volume.String())
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	ids := export.ListIDs()
+	result := &Result{Volume: volume, Lost: []string{}, IsIncomplete: !export.IsComplete()}
+	var mutex sync.Mutex
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(maxConcurrentPhotoCount)
+	for index, id := range ids {
+		workers.Go(func() error {
+			_, isDeleted := tombstones.Find(id)
+			err := context.Cause(ctx)
+			if err == nil && !isDeleted {
+				err = savePhoto(ctx, export, index, id, directory)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			switch {
+			case errors.Is(err, shardjob.ErrNeedleLost):
+				result.Lost = append(result.Lost, id.Redacted())
+			case err != nil:
+				return fmt.Errorf("save photo %s: %w", id.Redacted(), err)
+			case isDeleted:
+				result.DeletedCount++
+			default:
+				result.SavedCount++
+			}
+			s.OnProgress(int64(result.SavedCount+result.DeletedCount+len(result.Lost)), int64(len(ids)))
+			return nil
+		})
+	}
+	err := workers.Wait()
+	slices.Sort(result.Lost)
+	for _, created := range []string{directory, s.OutputDirectory, filepath.Join(s.OutputDirectory, "..")} {
+		err = errors.Join(err, vfs.OS.SyncDirectory(created))
+	}
+	return result, err
+}
+
+func savePhoto(ctx context.Context, export *shardjob.Export, index int, id photoid.ID, directory string) error {
+	record, err := export.ReadRecord(ctx, index)
+	if err != nil {
+		return err
+	}
+	header, content, err := needle.Verify(id, record)
+	if err != nil {
+		return errors.Join(shardjob.ErrNeedleLost, err)
+	}
+	err = renameio.WriteFile(filepath.Join(directory, id.String()+chooseExtension(header.ContentType)), content, 0o600, renameio.WithTempDir(directory))
+	if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno {
+		return fmt.Errorf("write to %s: %w", directory, errno) // The path in err holds the cookie.
+	}
+	return err
+}
+
+// chooseExtension returns a file name extension from which "bellstore put" derives contentType, or "".
+func chooseExtension(contentType string) string {
+	mediaType, _, _ := mime.ParseMediaType(contentType)
+	extensions, _ := mime.ExtensionsByType(mediaType)
+	if len(extensions) == 0 {
+		return ""
+	}
+	return extensions[max(0, slices.Index(extensions, "."+path.Base(mediaType)))]
+}

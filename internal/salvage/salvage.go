@@ -1,0 +1,104 @@
+// Package salvage saves the surviving photos of a volume that has lost its quorum for good.
+package salvage
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/node"
+	"github.com/bellhaven-photos/bellstore/internal/operation"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/shardjob"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+// Salvager salvages volumes into one directory.
+type Salvager struct {
+	// Client must authenticate as a node, because listings and tombstones hold cookies.
+	Client *transport.Client
+	Leader *leaderclient.Client
+	// OutputDirectory must exist. It gets one subdirectory per volume.
+	OutputDirectory string
+	// Timeout bounds each request to the leader, and each request for a journal.
+	Timeout    time.Duration
+	OnProgress func(doneCount, totalCount int64)
+}
+
+// Result describes the salvage of one volume. It holds no cookie.
+type Result struct {
+	Volume       clustermap.VolumeID `json:"volume"`
+	SavedCount   int                 `json:"saved_count"`
+	DeletedCount int                 `json:"deleted_count"`
+	// Lost holds "volume/key" for each listed, undeleted photo that could not be saved.
+	Lost []string `json:"lost"`
+	// IsIncomplete is set if photos may be lost that no surviving index or log lists.
+	IsIncomplete bool `json:"incomplete"`
+}
+
+// SalvageVolume fences a volume for good and saves its photos. Repeating it also saves what the servers
+// that have returned since hold.
+func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID) (*Result, error) {
+	if err := s.commitOperation(ctx, protocol.OperationSalvage, volume); err != nil {
+		return nil, err
+	}
+	placement, servers, err := s.fetchFencedPlacement(ctx, volume)
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.fenceServers(ctx, placement, servers)
+	if err != nil {
+		return nil, err
+	}
+	// A member that the fence did not reach serves reads until its lease expires.
+	if !wait.Sleep(ctx, lease.Duration) {
+		return nil, context.Cause(ctx)
+	}
+	self := &node.Node{Map: clustermap.NewMap(), Client: s.Client}
+	self.Map.MergeServers(servers...)
+	export, err := shardjob.OpenExport(ctx, self, placement, found.logHolders, found.shardHolders)
+	if err != nil {
+		return nil, fmt.Errorf("list the photos: %w", err)
+	}
+	result, err := s.savePhotos(ctx, volume, export, &found.tombstones)
+	if err != nil {
+		return nil, err
+	}
+	return result, s.commitOperation(ctx, protocol.OperationFinishSalvage, volume)
+}
+
+func (s *Salvager) commitOperation(ctx context.Context, kind protocol.OperationKind, volume clustermap.VolumeID) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	_, err := operation.Start(ctx, s.Leader, &protocol.Operation{Kind: kind, Volumes: []clustermap.VolumeID{volume}})
+	return err
+}
+
+// fetchFencedPlacement also returns every live server, because a former member may still hold files.
+func (s *Salvager) fetchFencedPlacement(ctx context.Context, volume clustermap.VolumeID) (*clustermap.Placement, []clustermap.Server, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	status, err := leaderclient.Call(ctx, s.Leader, protocol.GetStatus, &protocol.StatusRequest{})
+	if err != nil {
+		return nil, nil, err
+	}
+	var servers []clustermap.Server
+	for _, server := range status.Servers {
+		if server.IsLive {
+			servers = append(servers, server.Server)
+		}
+	}
+	lookup, err := leaderclient.Call(ctx, s.Leader, protocol.Lookup, &protocol.LookupRequest{Volume: volume})
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(lookup.Placements) != 1 || !lookup.Placements[0].IsFenced() {
+		return nil, nil, errcode.Unavailable.Errorf("the leader has changed; repeat the command")
+	}
+	return lookup.Placements[0], servers, nil
+}

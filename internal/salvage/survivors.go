@@ -1,0 +1,87 @@
+package salvage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+const maxConcurrentExportCount = 32
+
+// survivors is the union of what the live servers store of a fenced volume.
+type survivors struct {
+	placement                *clustermap.Placement
+	tombstones               tombstone.Contents
+	logHolders, shardHolders []protocol.ShardHolder
+	// intactJournalCount counts the last members that have persisted the fence in an intact journal.
+	intactJournalCount int
+}
+
+// fenceServers persists the fenced placement on servers and merges their journals. Every one must reply:
+// the photos of a silent server would be reported as lost.
+func (s *Salvager) fenceServers(ctx context.Context, placement *clustermap.Placement, servers []clustermap.Server) (*survivors, error) {
+	found := &survivors{placement: placement}
+	var mutex sync.Mutex
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxConcurrentExportCount)
+	for _, server := range servers {
+		calls.Go(func() error {
+			response, tombstones, err := s.exportJournal(ctx, server, placement)
+			if err != nil {
+				return fmt.Errorf("fence server %s: %w", server.ID, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			found.addServer(server, response, tombstones)
+			return nil
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	if found.intactJournalCount < clustermap.MinIntactJournalCount {
+		return nil, errcode.Unavailable.Errorf("%d live members have an intact journal, and salvage needs %d to exclude every deleted photo",
+			found.intactJournalCount, clustermap.MinIntactJournalCount)
+	}
+	return found, nil
+}
+
+func (s *Salvager) exportJournal(ctx context.Context, server clustermap.Server, placement *clustermap.Placement) (*protocol.ExportJournalResponse, []tombstone.Tombstone, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	peer := transport.Peer{Address: server.Address, ID: server.ID}
+	response, body, err := protocol.ExportJournal.CallWithBody(ctx, s.Client, peer, &clustermap.Route{Placement: placement}, transport.Body{})
+	if err != nil || body == nil {
+		return response, nil, err
+	}
+	defer body.Release()
+	tombstones, err := tombstone.DecodeList(body.Bytes)
+	return response, tombstones, err
+}
+
+func (s *survivors) addServer(server clustermap.Server, response *protocol.ExportJournalResponse, tombstones []tombstone.Tombstone) {
+	report := &response.Report
+	s.tombstones.Apply(tombstone.Update{Tombstones: tombstones})
+	if report.Replica != nil {
+		s.logHolders = append(s.logHolders, protocol.ShardHolder{Server: server})
+	}
+	for _, shard := range report.Shards {
+		if shard.Generation == s.placement.Generation {
+			s.shardHolders = append(s.shardHolders, protocol.ShardHolder{Server: server, ShardIndex: shard.ShardIndex})
+		}
+	}
+	// A journal that was lost on one disk with the shard starts again as intact, and is complete only after a lease.
+	mayBeRecreated := s.placement.Generation != 0 && len(report.Shards) == 0 && report.LeaseEpoch == clustermap.Epoch{}
+	if response.IsIntact && !mayBeRecreated && report.Epoch == s.placement.Epoch && slices.Contains(s.placement.Members[:], server.ID) {
+		s.intactJournalCount++
+	}
+}
