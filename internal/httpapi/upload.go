@@ -7,7 +7,6 @@ import (
 	"mime"
 	"mime/multipart"
 	"net/http"
-	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
@@ -141,14 +140,8 @@ func (u *upload) readContent(source io.Reader, bufferLimit int64, declaredType s
 
 // parseContentType returns the type to store, or an empty string if it must be detected.
 func parseContentType(declaredType string) (string, error) {
-	mediaType, _, err := mime.ParseMediaType(declaredType)
-	switch {
-	case declaredType == "" || mediaType == curlDefaultType:
+	if mediaType, _, _ := mime.ParseMediaType(declaredType); declaredType == "" || mediaType == curlDefaultType {
 		return "", nil
-	case len(declaredType) > needle.MaxContentTypeLength:
-		return "", errcode.InvalidArgument.Errorf("Content-Type has %d bytes; the limit is %d", len(declaredType), needle.MaxContentTypeLength)
-	case err != nil || !strings.Contains(mediaType, "/"):
-		return "", errcode.InvalidArgument.Errorf("Content-Type %q is not a media type, such as image/jpeg", declaredType)
 	}
-	return declaredType, nil
+	return declaredType, needle.ValidateContentType(declaredType)
 }

@@ -4,6 +4,9 @@ package needle
 
 import (
 	"encoding/binary"
+	"mime"
+	"strings"
+	"unicode"
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -24,6 +27,19 @@ const (
 	// MaxContentSize is the upper bound of the configurable photo size limit.
 	MaxContentSize = 256 << 20
 )
+
+// ValidateContentType returns errcode.InvalidArgument unless contentType fits a record and can be sent
+// unchanged as a Content-Type header.
+func ValidateContentType(contentType string) error {
+	if len(contentType) > MaxContentTypeLength {
+		return errcode.InvalidArgument.Errorf("content type has %d bytes, limit is %d", len(contentType), MaxContentTypeLength)
+	}
+	mediaType, _, err := mime.ParseMediaType(contentType)
+	if err != nil || !strings.Contains(mediaType, "/") || strings.ContainsFunc(contentType, unicode.IsControl) {
+		return errcode.InvalidArgument.Errorf("content type %q is not a media type such as image/jpeg", contentType)
+	}
+	return nil
+}
 
 // Header describes the content that follows it in a record.
 type Header struct {

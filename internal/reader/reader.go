@@ -126,7 +126,7 @@ func validateID(id photoid.ID) error {
 // isFinal reports whether no other server would answer differently than err.
 func isFinal(err error) bool {
 	return errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Unauthorized) ||
-		errors.Is(err, errcode.InvalidArgument) || errors.Is(err, resolver.ErrUnknownVolume)
+		errors.Is(err, errcode.InvalidArgument) || errors.Is(err, resolver.ErrUnknownVolume) || errors.Is(err, resolver.ErrFencedVolume)
 }
 
 // describeFailure returns the error of an operation that has stopped retrying. Classes that only guide

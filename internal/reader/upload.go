@@ -73,10 +73,8 @@ func validateUpload(content []byte, contentType string) error {
 		return errcode.InvalidArgument.Errorf("photo content is empty")
 	case len(content) > needle.MaxContentSize:
 		return errcode.TooLarge.Errorf("photo has %d bytes, and no server accepts more than %d", len(content), needle.MaxContentSize)
-	case len(contentType) > needle.MaxContentTypeLength:
-		return errcode.InvalidArgument.Errorf("content type has %d bytes, expected at most %d", len(contentType), needle.MaxContentTypeLength)
 	}
-	return nil
+	return needle.ValidateContentType(contentType)
 }
 
 func (r *Reader) uploadToVolume(ctx context.Context, view routecache.View, request protocol.UploadRequest, content []byte, retryCount int) (photoid.ID, error) {

@@ -5,10 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"mime"
-	"strings"
 	"time"
-	"unicode"
 
 	"golang.org/x/sync/errgroup"
 
@@ -57,6 +54,9 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 	if int64(len(content)) > s.maxPhotoSize {
 		return photoid.ID{}, errcode.TooLarge.Errorf("photo has %d bytes, limit is %d", len(content), s.maxPhotoSize)
 	}
+	if err := s.probeSuspectReplicas(ctx, request.Volume); err != nil {
+		return photoid.ID{}, err
+	}
 	release, err := s.node.Admission.Admit(ctx, admission.Upload, int64(len(content)))
 	if err != nil {
 		return photoid.ID{}, err
@@ -73,6 +73,21 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 		return photoid.ID{}, s.newRecoveringError(r.volume)
 	}
 	return id, nil
+}
+
+// probeSuspectReplicas fails an upload before any write if another replica does not reply. A suspect mark
+// alone is not enough, because a server that is only slow gets one too.
+func (s *Store) probeSuspectReplicas(ctx context.Context, id clustermap.VolumeID) error {
+	placement, err := s.getWritablePlacement(id)
+	if err != nil {
+		return err
+	}
+	for _, peer := range s.listPeers(placement) {
+		if s.node.Client.IsSuspect(peer.Address) && s.node.Client.Probe(ctx, peer.Address, baseTransferTimeout) != nil {
+			return errcode.Unavailable.Errorf("replica %s of volume %s is not responding", peer.ID, id)
+		}
+	}
+	return nil
 }
 
 // appendAsPrimary returns once the needle is synced here. The caller waits for replications, which
@@ -103,7 +118,7 @@ func (s *Store) appendAsPrimary(ctx context.Context, request *protocol.UploadReq
 	return primary, header.ID, err
 }
 
-// checkPrimary returns the secondaries if the server is the primary and has a lease, and none is suspect.
+// checkPrimary returns the secondaries if the server is the primary and has a lease.
 func (s *Store) checkPrimary(ctx context.Context, id clustermap.VolumeID) ([]transport.Peer, error) {
 	placement, err := s.getWritablePlacement(id)
 	if err != nil {
@@ -112,14 +127,8 @@ func (s *Store) checkPrimary(ctx context.Context, id clustermap.VolumeID) ([]tra
 	if placement.Replicas[0] != s.node.ID {
 		return nil, errcode.Moved.Errorf("server %s is not the primary of volume %s", s.node.ID, id)
 	}
-	secondaries := s.listPeers(placement)
-	for _, secondary := range secondaries {
-		if s.node.Client.IsSuspect(secondary.Address) {
-			return nil, errcode.Unavailable.Errorf("replica %s of volume %s is not responding", secondary.ID, id)
-		}
-	}
 	// The server's own time is enough here: if its clock was frozen, the secondaries still check their freeze marks.
-	return secondaries, s.members.AcquireLease(ctx, id, time.Now().UnixNano())
+	return s.listPeers(placement), s.members.AcquireLease(ctx, id, time.Now().UnixNano())
 }
 
 func (s *Store) getWritablePlacement(id clustermap.VolumeID) (*clustermap.Placement, error) {
@@ -219,21 +228,14 @@ func getContent(call *transport.Call) []byte {
 
 // buildHeader validates a photo. It makes the server's only pass over content.
 func buildHeader(id photoid.ID, contentType string, content []byte) (needle.Header, error) {
+	if err := needle.ValidateContentType(contentType); err != nil {
+		return needle.Header{}, err
+	}
 	switch {
 	case len(content) == 0:
 		return needle.Header{}, errcode.InvalidArgument.Errorf("photo is empty")
-	case len(contentType) > needle.MaxContentTypeLength:
-		return needle.Header{}, errcode.InvalidArgument.Errorf("content type has %d bytes, limit is %d", len(contentType), needle.MaxContentTypeLength)
-	case !isMediaType(contentType):
-		return needle.Header{}, errcode.InvalidArgument.Errorf("content type %q is not a media type such as image/jpeg", contentType)
 	case checksum.Compute(content) != id.Checksum:
 		return needle.Header{}, errcode.Corrupt.Errorf("received content of %d bytes fails its checksum", len(content))
 	}
 	return needle.Header{ID: id, ContentSize: uint32(len(content)), ContentType: contentType}, nil
-}
-
-// isMediaType reports whether text can be sent unchanged as a Content-Type header.
-func isMediaType(text string) bool {
-	mediaType, _, err := mime.ParseMediaType(text)
-	return err == nil && strings.Contains(mediaType, "/") && !strings.ContainsFunc(text, unicode.IsControl)
 }

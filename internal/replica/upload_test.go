@@ -102,6 +102,15 @@ func TestStalledSecondaryFailsTheUpload(t *testing.T) {
 	c.requirePhotos(c.uploadPhotos(1), 0, 1, 2)
 }
 
+func TestSuspectMarkOnALiveSecondaryFailsNoUpload(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	for range 10 {
+		c.getServer(0).node.Client.MarkSuspect(c.getPeer(2).Address)
+		_, err := c.uploadPhoto("x")
+		require.NoError(t, err)
+	}
+}
+
 func TestSuspectSecondaryFailsTheUploadBeforeAnyWrite(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	c.getServer(2).stop()

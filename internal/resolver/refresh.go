@@ -23,6 +23,10 @@ const (
 // volume does not exist, so its class is errcode.Unavailable.
 var ErrUnknownVolume = errcode.Unavailable.Errorf("no server that answered knows the volume")
 
+// ErrFencedVolume means that the volume will never have members again. Its photos were not deleted, so
+// its class is errcode.Unavailable.
+var ErrFencedVolume = errcode.Unavailable.Errorf("it lost its quorum, and any photo that was saved has a new ID")
+
 // StartRefresh searches for a route of volume that differs from the cached one, which has failed or is
 // missing. It joins the search in flight, if there is one. The task succeeds if the cache has changed.
 func (r *Resolver) StartRefresh(volume clustermap.VolumeID, failed *clustermap.Placement) *Task {
@@ -31,6 +35,9 @@ func (r *Resolver) StartRefresh(volume clustermap.VolumeID, failed *clustermap.P
 
 func (r *Resolver) refreshRoute(volume clustermap.VolumeID, failed *clustermap.Placement) error {
 	view := r.Routes.GetView(volume)
+	if view.Placement != nil && view.Placement.IsFenced() {
+		return fmt.Errorf("volume %s is %s: %w", volume, view.Placement.State, ErrFencedVolume)
+	}
 	if view.Placement != nil && (failed == nil || view.Placement.Epoch != failed.Epoch) {
 		return nil
 	}
@@ -49,7 +56,7 @@ func (r *Resolver) refreshRoute(volume clustermap.VolumeID, failed *clustermap.P
 			r.Routes.MergeEntries(response.Servers)
 		}
 		current := r.Routes.GetView(volume)
-		hasChanged = !slices.Equal(current.ListMembers(), failedMembers)
+		hasChanged = !slices.Equal(current.ListMembers(), failedMembers) || current.Placement != nil && current.Placement.IsFenced()
 		if query.answerCount < sampleSize {
 			return hasChanged && (failed == nil || !failed.Epoch.IsAfter(current.Placement.Epoch))
 		}
