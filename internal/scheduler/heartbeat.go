@@ -9,8 +9,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
-// heartbeatGapPerServer caps the leader at 3,000 heartbeats per second, however often the reports change.
-const heartbeatGapPerServer = time.Second / 3000
+// heartbeatGapPerServer caps the leader at 2,000 heartbeats per second, however often the reports change.
+const heartbeatGapPerServer = time.Second / 2000
 
 // HandleHeartbeat implements protocol.Heartbeat, except for HeartbeatResponse.Masters.
 func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {

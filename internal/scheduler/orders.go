@@ -12,8 +12,12 @@ import (
 
 const (
 	// maxConcurrentOrderCount bounds the orders in flight to one server.
-	maxConcurrentOrderCount = 8
+	maxConcurrentOrderCount = 4
 	orderTimeout            = 10 * time.Second
+	// Members send a new placement to each other. So with more than busyJobCount running jobs, the
+	// leader first pushes it to busyPushCount of them. The planner repeats the pushes that stay necessary.
+	busyJobCount  = 64
+	busyPushCount = 2
 )
 
 type orderKey struct {
@@ -27,6 +31,24 @@ type outbox struct {
 	keys        []orderKey
 	orders      map[orderKey]*lifecycle.Order
 	workerCount int
+}
+
+// enqueueOrders takes the orders of a batch, in which those of one volume are adjacent.
+func (s *Scheduler) enqueueOrders(ctx context.Context, orders []lifecycle.Order) {
+	var newPlacement *clustermap.Placement
+	pushCount := 0
+	for index := range orders {
+		order := &orders[index]
+		if order.Kind == lifecycle.OrderPush && order.Placement.HasMember(order.Server) {
+			if entry := s.getVolume(order.Volume); entry.pushedEpoch != order.Placement.Epoch {
+				entry.pushedEpoch, newPlacement, pushCount = order.Placement.Epoch, order.Placement, 0
+			}
+			if pushCount++; order.Placement == newPlacement && pushCount > busyPushCount && len(s.jobs.running) > busyJobCount {
+				continue
+			}
+		}
+		s.enqueueOrder(ctx, order)
+	}
 }
 
 func (s *Scheduler) enqueueOrder(ctx context.Context, order *lifecycle.Order) {

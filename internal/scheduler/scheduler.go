@@ -184,9 +184,7 @@ func (s *Scheduler) runCycle(ctx context.Context, isTick bool) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for index := range current.orders {
-		s.enqueueOrder(ctx, &current.orders[index])
-	}
+	s.enqueueOrders(ctx, current.orders)
 	s.startJobs(ctx)
 	return nil
 }

@@ -23,6 +23,8 @@ type volume struct {
 	reconstructionCount uint64
 	timer               *time.Timer
 	wakeTime            time.Time
+	// pushedEpoch is that of the last push to a member.
+	pushedEpoch clustermap.Epoch
 
 	// The other fields are from the last decision. placement is nil for a volume that is retired or has no record.
 	placement      *clustermap.Placement

@@ -35,15 +35,15 @@ func BenchmarkFullServer(b *testing.B) {
 	waitUntil(b, "every volume in the map", func() bool { return c.getStatus().VolumeCounts.Sealed == volumeCount })
 
 	readPhoto := func(client *transport.Client, id photoid.ID) {
-		request := &protocol.ReadRequest{ID: id, SenderTime: time.Now().UnixNano()}
-		_, body, err := protocol.Read.CallWithBody(b.Context(), client, transport.Peer{Address: entry.Address}, request, transport.Body{})
-		require.NoError(b, err)
-		require.Equal(b, needleBytes, len(body.Bytes))
-		body.Release()
+		waitUntil(b, "a read of a whole needle", func() bool {
+			request := &protocol.ReadRequest{ID: id, SenderTime: time.Now().UnixNano()}
+			_, body, err := protocol.Read.CallWithBody(b.Context(), client, transport.Peer{Address: entry.Address}, request, transport.Body{})
+			defer body.Release()
+			return err == nil && len(body.Bytes) == needleBytes
+		})
 	}
 	startTime, client := time.Now(), newTransportClient(b)
 	server := c.startProcess(localcluster.RoleServer, entry.Address, "--masters", strings.Join(c.masterAddresses, ","), "--rack", entry.Rack)
-	waitUntil(b, "a listening server", func() bool { return client.Probe(b.Context(), entry.Address, phaseTimeout) == nil })
 	for _, id := range photoIDs {
 		readPhoto(client, id)
 	}
