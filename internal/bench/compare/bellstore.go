@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/bench/fault"
 	"github.com/bellhaven-photos/bellstore/internal/bench/poll"
 	"github.com/bellhaven-photos/bellstore/internal/bench/target"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/history"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
@@ -109,17 +110,28 @@ func (s *bellstoreSystem) pauseServers(indexes []int) (err error) {
 	return err
 }
 
-// RepairShards only observes: the master repairs by itself.
-func (s *bellstoreSystem) RepairShards(ctx context.Context) (history.Interval, error) {
+// RepairShards only observes: the master repairs by itself. Like the peer's, the interval covers the
+// shards of sealed volumes, and not the replicas of writable ones.
+func (s *bellstoreSystem) RepairShards(ctx context.Context) (interval history.Interval, err error) {
+	// The start is the time of the last status without a repair, so polling never shortens the interval.
+	interval.Start = history.Now()
 	if err := s.waitForStatus(ctx, "start a repair", func(status *protocol.ClusterStatus) bool {
 		hasNoticed := slices.ContainsFunc(status.Servers, func(server protocol.ServerStatus) bool { return !server.IsLive })
-		return hasNoticed && (len(status.Tasks) > 0 || status.Health == protocol.Healthy)
+		hasStarted := hasNoticed && (len(status.Tasks) > 0 || hasAllShards(status))
+		if !hasStarted {
+			interval.Start = history.Now()
+		}
+		return hasStarted
 	}); err != nil {
-		return history.Interval{}, err
+		return interval, err
 	}
-	return history.MeasureInterval(func() error {
-		return s.waitForStatus(ctx, "finish the repair", func(status *protocol.ClusterStatus) bool { return status.Health == protocol.Healthy })
-	})
+	err = s.waitForStatus(ctx, "finish the repair", hasAllShards)
+	interval.End = history.Now()
+	return interval, err
+}
+
+func hasAllShards(status *protocol.ClusterStatus) bool {
+	return status.VolumeCounts.BySurvivingShards[clustermap.ShardCount] == status.VolumeCounts.Sealed
 }
 
 func (s *bellstoreSystem) RestoreServers(ctx context.Context) error {

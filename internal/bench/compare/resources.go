@@ -18,7 +18,6 @@ import (
 )
 
 const (
-	diskProbeDuration  = 1500 * time.Millisecond
 	diskProbeWriteSize = 1 << 20
 	replicaCount       = 3
 )
@@ -56,8 +55,10 @@ func (t *trial) sumOverProcesses(getValue func(procfs.ProcStat) float64) (sum fl
 }
 
 // measureDisk records the upload rate at which the disk would be saturated: that of one synced append
-// stream per server, divided among the replicas.
+// stream per server, divided among the replicas. It writes as many bytes as the uploads do, so that a
+// cache of the device absorbs the same share of both.
 func (t *trial) measureDisk(context.Context) error {
+	defer unix.Sync()
 	block := make([]byte, diskProbeWriteSize)
 	_, _ = rand.Read(block) // crypto/rand.Read never fails.
 	var writtenBytes atomic.Int64
@@ -71,7 +72,7 @@ func (t *trial) measureDisk(context.Context) error {
 		defer os.Remove(file.Name())
 		defer file.Close()
 		writers.Go(func() (err error) {
-			for err == nil && time.Since(start) < diskProbeDuration {
+			for err == nil && writtenBytes.Load() < replicaCount*t.DatasetBytes {
 				_, err = file.Write(block)
 				err = cmp.Or(err, unix.Fdatasync(int(file.Fd())))
 				writtenBytes.Add(diskProbeWriteSize)
