@@ -147,7 +147,9 @@ func (p *pass) getRequiredShardCount(logs []Holder) int {
 func (p *pass) chooseExecutor(logs, candidates []Holder) clustermap.ServerID {
 	local := slices.DeleteFunc(slices.Clone(logs), func(log Holder) bool { return !containsServer(candidates, log.Server) })
 	if len(local) > 0 {
-		return local[p.failures.count%len(local)].Server
+		// Only the primary has the log in its page cache.
+		primaryIndex := slices.IndexFunc(local, func(log Holder) bool { return slices.Index(p.placement.Replicas, log.Server) == 0 })
+		return local[(max(primaryIndex, 0)+p.failures.count)%len(local)].Server
 	}
 	return candidates[(int(p.record.Volume)+p.failures.count)%len(candidates)].Server
 }

@@ -43,7 +43,7 @@ func NewView(route *clustermap.Route) View { return View{route.Placement, server
 func (c *Cache) GetView(volume clustermap.VolumeID) View { return View{c.GetPlacement(volume), c} }
 
 // AppendSources appends the servers that store the needle key whole and are not in peers yet, in order
-// of preference. The first replica depends on key, so that each photo fills one page cache.
+// of preference. Of the replicas, only the primary writes through its page cache.
 func (v View) AppendSources(peers []transport.Peer, key photoid.Key) []transport.Peer {
 	if v.Placement == nil {
 		return peers
@@ -54,9 +54,8 @@ func (v View) AppendSources(peers []transport.Peer, key photoid.Key) []transport
 			peers = v.appendPeer(peers, v.Placement.MoveTarget)
 		}
 	}
-	replicas := v.Placement.Replicas
-	for index := range replicas {
-		peers = v.appendPeer(peers, replicas[(index+int(key.Sequence()))%len(replicas)])
+	for _, replica := range v.Placement.Replicas {
+		peers = v.appendPeer(peers, replica)
 	}
 	return peers
 }

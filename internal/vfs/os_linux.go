@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -88,6 +89,25 @@ func (osFS) GetUsage(path string) (Usage, error) {
 }
 
 type osFile struct{ *os.File }
+
+// WriteDirectAt opens a second descriptor, because O_DIRECT on the first would apply to concurrent reads.
+func (f osFile) WriteDirectAt(data []byte, offset int64) error {
+	writtenCount := 0
+	err := f.callWithDescriptor("pwrite", func(descriptor int) error {
+		direct, err := unix.Open("/proc/self/fd/"+strconv.Itoa(descriptor), unix.O_WRONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return unix.EINVAL // Whatever the cause, nothing is written, and the first descriptor may work.
+		}
+		defer unix.Close(direct)
+		writtenCount, err = unix.Pwrite(direct, data, offset)
+		return err
+	})
+	if err == nil || errors.Is(err, unix.EINVAL) {
+		writtenCount = max(writtenCount, 0)
+		_, err = f.WriteAt(data[writtenCount:], offset+int64(writtenCount))
+	}
+	return err
+}
 
 func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 

@@ -12,6 +12,9 @@ import (
 // TemporarySuffix ends the name of a file that is not installed yet and can be removed after a restart.
 const TemporarySuffix = ".tmp"
 
+// DirectAlignment divides the offset, the length and the address of a write that bypasses the page cache.
+const DirectAlignment = 4096
+
 // FS is a file system. Create, Rename and Remove are durable only after SyncDirectory.
 type FS interface {
 	// Create creates or truncates a file and opens it for reading and writing.
@@ -35,6 +38,9 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// WriteDirectAt is WriteAt, but bypasses the page cache if the file system supports that and the write
+	// has DirectAlignment. It still needs a Sync, and must not be concurrent with another write.
+	WriteDirectAt(data []byte, offset int64) error
 	// Sync makes the contents and the size durable. After an error, unsynced writes may be lost even
 	// if a later Sync succeeds.
 	Sync() error

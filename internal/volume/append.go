@@ -2,6 +2,8 @@ package volume
 
 import (
 	"cmp"
+	"io"
+	"net"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -9,28 +11,28 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
-// PendingAppend is a needle that is written but may not be durable.
+// PendingAppend is a needle that has a position in the log but may not be durable.
 type PendingAppend struct {
-	log   *Log
-	frame frameHeader
-	// isWritten and isSynced are guarded by the mutex of log.
-	isWritten bool
-	isSynced  bool
+	log     *Log
+	frame   frameHeader
+	content []byte
+	// isCached is set if the needle is written through the page cache.
+	isCached bool
+	// isSynced is guarded by the mutex of log.
+	isSynced bool
 }
 
 // ID returns the ID of the needle.
 func (p *PendingAppend) ID() photoid.ID { return p.frame.needle.ID }
 
 // Append durably stores a needle, whatever the size of the log. It supersedes an earlier copy with
-// the same ID. The caller has verified content against header.
+// the same ID. The caller has verified content against header. The write bypasses the page cache,
+// because reads prefer the primary (journal/uploads.md).
 func (l *Log) Append(header needle.Header, content []byte) error {
 	l.mutex.Lock()
-	pending, err := l.reserveFrame(header)
+	pending, err := l.reserveFrame(header, content, false)
 	l.mutex.Unlock()
 	if err != nil {
-		return err
-	}
-	if err := pending.writeFrame(content); err != nil {
 		return err
 	}
 	return pending.Commit()
@@ -40,17 +42,17 @@ func (l *Log) Append(header needle.Header, content []byte) error {
 // The caller has verified content against header, and must call Commit. A log that already has
 // sizeLimit bytes or MaxNeedleCount needles refuses with errcode.Conflict.
 func (l *Log) StartAppendWithNewKey(header needle.Header, content []byte, sizeLimit int64) (*PendingAppend, error) {
-	pending, err := l.reserveFrameWithNewKey(header, sizeLimit)
+	pending, err := l.reserveFrameWithNewKey(header, content, sizeLimit)
 	if err != nil {
 		return nil, err
 	}
-	if err := pending.writeFrame(content); err != nil {
+	if err := l.writeReservedFrames(); err != nil {
 		return nil, err
 	}
 	return pending, nil
 }
 
-func (l *Log) reserveFrameWithNewKey(header needle.Header, sizeLimit int64) (*PendingAppend, error) {
+func (l *Log) reserveFrameWithNewKey(header needle.Header, content []byte, sizeLimit int64) (*PendingAppend, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isFull(sizeLimit) {
@@ -58,34 +60,51 @@ func (l *Log) reserveFrameWithNewKey(header needle.Header, sizeLimit int64) (*Pe
 	}
 	shardIndex := slices.Index(l.shardBytes[:], slices.Min(l.shardBytes[:]))
 	header.ID.Key = photoid.NewKey(shardIndex, l.nextSequence)
-	return l.reserveFrame(header)
+	return l.reserveFrame(header, content, true)
 }
 
-func (l *Log) reserveFrame(header needle.Header) (*PendingAppend, error) {
+func (l *Log) reserveFrame(header needle.Header, content []byte, isCached bool) (*PendingAppend, error) {
 	if l.failure != nil {
 		return nil, l.failure
 	}
-	pending := &PendingAppend{log: l, frame: frameHeader{offset: l.size, salt: l.salt, needle: header}}
-	l.unsynced = append(l.unsynced, pending)
+	pending := &PendingAppend{log: l, frame: frameHeader{offset: l.size, salt: l.salt, needle: header}, content: content, isCached: isCached}
+	l.unsynced, l.unwritten = append(l.unsynced, pending), append(l.unwritten, pending)
 	pending.frame.syncedOffset = l.unsynced[0].frame.offset
 	l.size = pending.frame.endOffset()
 	l.countFrame(&pending.frame)
 	return pending, nil
 }
 
-func (p *PendingAppend) writeFrame(content []byte) error {
-	log, header := p.log, p.frame.encode()
-	log.writeMutex.Lock()
-	_, err := log.file.WriteAt(header, p.frame.offset)
-	if err == nil {
-		_, err = log.file.WriteAt(content, p.frame.offset+int64(len(header)))
+// writeReservedFrames returns once every frame that was reserved before the call is written.
+func (l *Log) writeReservedFrames() error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.mutex.Lock()
+	batch, err := l.unwritten, l.failure
+	l.unwritten = nil
+	l.mutex.Unlock()
+	if err != nil || len(batch) == 0 {
+		return err
 	}
-	log.writeMutex.Unlock()
+	err = l.writeBatch(batch)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.failure = cmp.Or(l.failure, err)
+	return err
+}
 
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	p.isWritten = err == nil
-	log.failure = cmp.Or(log.failure, err)
+// writeBatch writes consecutive frames.
+func (l *Log) writeBatch(batch []*PendingAppend) error {
+	parts := make(net.Buffers, 0, 2*len(batch))
+	isCached := false
+	for _, pending := range batch {
+		parts = append(parts, pending.frame.encode(), pending.content)
+		isCached = isCached || pending.isCached
+	}
+	if !isCached {
+		return l.direct.appendParts(batch[0].frame.offset, parts)
+	}
+	_, err := parts.WriteTo(io.NewOffsetWriter(l.file, batch[0].frame.offset))
 	return err
 }
 
@@ -95,34 +114,38 @@ func (p *PendingAppend) Commit() error {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	for !p.isSynced {
-		switch {
-		case log.isSyncing:
+		if log.isSyncing {
 			log.syncEnded.Wait()
-		case log.failure != nil:
-			return log.failure
-		default:
-			log.syncWrittenFrames()
+			continue
+		}
+		// After a failure this only waits for the write in progress, which may still read p.content.
+		if err := log.syncReservedFrames(); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// syncWrittenFrames is called with the mutex held, and releases it during the sync.
-func (l *Log) syncWrittenFrames() {
-	batch := slices.DeleteFunc(slices.Clone(l.unsynced), func(pending *PendingAppend) bool { return !pending.isWritten })
+// syncReservedFrames is called with the mutex held, and releases it during the write and the sync.
+func (l *Log) syncReservedFrames() error {
+	batchLength := len(l.unsynced)
 	l.isSyncing = true
 	l.mutex.Unlock()
-	err := l.file.Sync()
+	err := l.writeReservedFrames()
+	if err == nil {
+		err = l.file.Sync()
+	}
 	l.mutex.Lock()
 	l.isSyncing = false
 	l.syncEnded.Broadcast()
 	if err != nil {
 		l.failure = cmp.Or(l.failure, err)
-		return
+		return err
 	}
-	for _, pending := range batch {
+	for _, pending := range l.unsynced[:batchLength] {
 		pending.isSynced = true
 		l.indexFrame(&pending.frame)
 	}
-	l.unsynced = slices.DeleteFunc(l.unsynced, func(pending *PendingAppend) bool { return pending.isSynced })
+	l.unsynced = slices.Delete(l.unsynced, 0, batchLength)
+	return nil
 }

@@ -22,9 +22,10 @@ type Log struct {
 	identity Identity
 	salt     salt
 
-	// writeMutex queues writes, which overlap a sync but not each other. The kernel serializes the
-	// writes of a file anyway, and its waiters spin on a CPU (journal/uploads.md).
+	// writeMutex keeps the writes in offset order. They overlap a sync but not each other. It guards
+	// direct, and is locked before mutex.
 	writeMutex sync.Mutex
+	direct     directWriter
 
 	// mutex guards the fields below, and is never held during I/O.
 	mutex sync.RWMutex
@@ -37,7 +38,9 @@ type Log struct {
 	shardBytes   [clustermap.DataShardCount]int64
 	nextSequence uint32
 	// unsynced holds the appends in progress in offset order. All bytes before the first are durable.
-	unsynced  []*PendingAppend
+	unsynced []*PendingAppend
+	// unwritten is the end of unsynced that no write has taken yet.
+	unwritten []*PendingAppend
 	isSyncing bool
 	syncEnded sync.Cond
 	// failure is the first write or sync error. It ends all appends, because the kernel may have
@@ -77,7 +80,7 @@ type Status struct {
 }
 
 func newLog(file vfs.File, identity Identity) *Log {
-	log := &Log{file: file, identity: identity, index: map[indexKey]indexValue{}}
+	log := &Log{file: file, direct: directWriter{file: file}, identity: identity, index: map[indexKey]indexValue{}}
 	log.syncEnded.L = &log.mutex
 	return log
 }

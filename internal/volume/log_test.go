@@ -3,8 +3,10 @@ package volume
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -155,7 +157,7 @@ func TestConcurrentUploadsBalanceShards(t *testing.T) {
 		photoBytes := 0
 		for !log.GetStatus(1e9).IsFull {
 			header := needle.Header{ContentSize: 50_000 + random.Uint32N(1_950_000), ContentType: "image/jpeg"}
-			pending, err := log.reserveFrameWithNewKey(header, 1e9)
+			pending, err := log.reserveFrameWithNewKey(header, nil, 1e9)
 			require.NoError(t, err)
 			shardBytes[pending.ID().Key.ShardIndex()] += header.RecordSize()
 			photoBytes += int(header.ContentSize)
@@ -190,6 +192,64 @@ func TestConcurrentAppendsShareSyncs(t *testing.T) {
 		require.EqualValues(t, 2, syncCount.Load())
 		require.Len(t, readPhotos(t, openLog(t, fs.Crash())), 20)
 	})
+}
+
+func appendContent(log *Log, content []byte) (photoid.ID, error) {
+	header := buildHeader(content)
+	return header.ID, log.Append(header, content)
+}
+
+// Direct writes share blocks with cached writes and with the pages that reads have cached.
+func TestDirectAndCachedAppendsAgreeWithTheDevice(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	log, err := createWithHeader(vfs.OS, path, testHeader)
+	require.NoError(t, err)
+	const appendCount = 40
+	for round := range 3 {
+		var appends sync.WaitGroup
+		for index := round * appendCount; index < (round+1)*appendCount; index++ {
+			appends.Go(func() {
+				var id photoid.ID
+				var err error
+				switch content := buildContent(index); {
+				case index%appendCount == 0:
+					id, err = appendContent(log, bytes.Repeat(content, 2*maxDirectWriteSize/len(content)+1))
+				case index%8 == 1:
+					id, err = uploadContent(log, content, noSizeLimit)
+				default:
+					id, err = appendContent(log, content)
+				}
+				assert.NoError(t, errors.Join(err, log.VerifyNeedle(id)))
+			})
+			if index%3 == 0 {
+				appends.Wait()
+			}
+		}
+		appends.Wait()
+		log.DropCache()
+		require.NoError(t, log.Close())
+		log, err = Open(vfs.OS, path, testHeader.Identity)
+		require.NoError(t, err)
+		require.Len(t, readPhotos(t, log), (round+1)*appendCount)
+	}
+	require.NoError(t, log.Close())
+}
+
+func TestTornDirectAppendKeepsEarlierNeedles(t *testing.T) {
+	fs, log := createLog(t)
+	acknowledged := photoSet{}
+	fs.SetHook(func(operation memfs.Operation, _ string) error {
+		for seed := uint64(0); operation == memfs.Sync && seed < 20; seed++ {
+			require.Subset(t, readPhotos(t, openLog(t, fs.CrashTorn(seed))), acknowledged)
+		}
+		return nil
+	})
+	for index := range 10 {
+		id, err := appendContent(log, buildContent(index))
+		require.NoError(t, err)
+		acknowledged[id] = buildContent(index)
+	}
+	require.Equal(t, acknowledged, readPhotos(t, openLog(t, fs.Crash())))
 }
 
 func TestFailedLogServesButTakesNoAppends(t *testing.T) {

@@ -80,17 +80,18 @@ func TestInterleavedAppendsSurviveRepeatedCrashes(t *testing.T) {
 				acknowledged = listed
 			case action < 5 || len(inProgress) == 0:
 				content := buildContent(random.IntN(5))
-				pending, err := log.reserveFrameWithNewKey(buildHeader(content), noSizeLimit)
+				pending, err := log.reserveFrameWithNewKey(buildHeader(content), content, noSizeLimit)
 				require.NoError(t, err)
+				pending.isCached = random.IntN(2) == 0
 				inProgress, contents[pending] = append(inProgress, pending), content
 			default:
 				index := random.IntN(len(inProgress))
-				if pending := inProgress[index]; pending.isWritten {
+				if pending := inProgress[index]; !slices.Contains(log.unwritten, pending) {
 					require.NoError(t, pending.Commit())
 					acknowledged[pending.ID()] = contents[pending]
 					inProgress = slices.Delete(inProgress, index, index+1)
 				} else {
-					require.NoError(t, pending.writeFrame(contents[pending]))
+					require.NoError(t, log.writeReservedFrames())
 				}
 			}
 		}

@@ -82,6 +82,11 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 	return count, err
 }
 
+func (f *file) WriteDirectAt(data []byte, offset int64) error {
+	_, err := f.WriteAt(data, offset)
+	return err
+}
+
 // Sync discards the unsynced changes when it fails, as Linux marks the pages clean: they stay
 // readable, but no later Sync makes them durable.
 func (f *file) Sync() error {
