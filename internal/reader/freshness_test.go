@@ -175,7 +175,7 @@ func TestServerThatKnowsOnlyItselfUsesTheBootstrapAddresses(t *testing.T) {
 	f := newFixture(t, 15, photoSize)
 	f.PublishPlacement(f.NewPlacement(100, 0, 1, 2), f.Servers[:14])
 	uninformed := f.NewReader()
-	uninformed.Routes().MergeEntries([]clustermap.Server{f.Servers[14].Self()})
+	uninformed.Routes().MergeEntries([]clustermap.Server{{ID: 1, Address: f.Servers[14].Proxy.Address}})
 	_, err := uninformed.Read(t.Context(), photoid.ID{Volume: 100}, 0)
 	require.ErrorIs(t, err, errcode.NotFound)
 }
