@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// windowTimeout is the longest wait for a slot. It leaves a read 500 ms of its 2 seconds.
-	windowTimeout = 1500 * time.Millisecond
+	// windowTimeout is the longest wait for a slot. A read is refused only if its 2 seconds are at risk.
+	windowTimeout = 1900 * time.Millisecond
 	// windowTargetWait is the predicted wait above which a request is refused on arrival.
-	windowTargetWait = windowTimeout / 2
+	windowTargetWait = 1500 * time.Millisecond
 	// maxWindowQueueLength applies while no request has waited long enough to predict a wait.
 	maxWindowQueueLength = 1 << 17
 )

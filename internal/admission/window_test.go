@@ -31,7 +31,7 @@ func runInWindow(ctx context.Context, window *Window) error {
 
 func TestWindowRefusesSustainedOverloadOnArrivalAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const requestCount = 40_000
+		const requestCount = 80_000
 		window := NewWindow(windowSlotCount)
 		var group sync.WaitGroup
 		var successCount, lateRefusalCount atomic.Int64
