@@ -1,0 +1,86 @@
+package operations
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+func TestRollingRestartFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	for _, masterCount := range []int{1, 3} {
+		t.Run(fmt.Sprintf("%d masters", masterCount), func(t *testing.T) {
+			cluster, _ := startFilledCluster(t, localcluster.Config{MasterCount: masterCount})
+			runUnderLoad(cluster, func() {
+				for _, node := range append(cluster.Masters(), cluster.Servers()...) {
+					if node.Role == localcluster.RoleServer {
+						waitForSuccess(cluster, "check-stop", node.Address)
+					}
+					cluster.Apply(cluster.Terminate, node)
+					cluster.RestartNodes(node)
+				}
+			})
+			verifyFullService(cluster)
+		})
+	}
+}
+
+func TestShardsFoundOnOtherServersAreAdopted(t *testing.T) {
+	cluster, photos := startFilledCluster(t, localcluster.Config{MasterCount: 1})
+	volume, members := cluster.Locate(photos[0]).Volume, cluster.ListMembers(photos[0])
+	holder := cluster.ListServersExcept(members...)[0]
+	// With 5 shards missing, only an adoption can restore the volume.
+	stopped := append(members[:5:5], holder)
+	cluster.Apply(cluster.Kill, stopped...)
+	paths := listVolumeFiles(t, volume, members[:5]...)
+	require.Len(t, paths, 5)
+	for _, path := range paths {
+		require.NoError(t, os.Rename(path, filepath.Join(holder.Directory, "shards", filepath.Base(path))))
+	}
+	cluster.RestartNodes(stopped...)
+
+	cluster.WaitUntil(func() error {
+		if remaining := listVolumeFiles(t, volume, holder); len(remaining) > 1 {
+			return fmt.Errorf("%s still has %d shards", holder.Name(), len(remaining))
+		}
+		return nil
+	})
+	verifyFullService(cluster)
+}
+
+func TestDrainIsCanceled(t *testing.T) {
+	cluster, photos := startFilledCluster(t, localcluster.Config{MasterCount: 1})
+	drained := cluster.ListMembers(photos[0])[0]
+	isDraining := func(server protocol.ServerStatus) bool { return server.IsDraining }
+	result := make(chan error)
+	go func() {
+		_, err := cluster.TryCommand("drain", drained.Address, "--wait")
+		result <- err
+	}()
+	// The drain cannot finish before the paused server counts as down.
+	cluster.Apply(cluster.Pause, drained)
+	cluster.WaitUntil(func() error {
+		if !slices.ContainsFunc(getStatus(cluster).Servers, isDraining) {
+			return fmt.Errorf("%s is not draining", drained.Name())
+		}
+		return nil
+	})
+	cluster.RunCommand("drain", drained.Address, "--cancel")
+	cluster.Apply(cluster.Resume, drained)
+	require.ErrorContains(t, <-result, "canceled by an operator")
+	assert.False(t, slices.ContainsFunc(getStatus(cluster).Servers, isDraining))
+
+	cluster.RunCommand("drain", drained.Address, "--wait")
+	assert.Empty(t, listVolumeFiles(t, "", drained))
+	cluster.RunCommand("drain", drained.Address, "--cancel")
+	cluster.MoveShard(photos[0], 0, drained)
+	verifyFullService(cluster)
+}
