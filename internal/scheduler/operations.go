@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/registry"
 )
@@ -163,6 +164,10 @@ func (s *Scheduler) addMoveIntent(current *batch, operation *masterstate.Operati
 // findServer resolves an ID or an address. Of several servers with one address it returns the live one.
 func (s *Scheduler) findServer(name string) (*registry.Server, error) {
 	name = strings.TrimSpace(name)
+	if _, err := photoid.Parse(name); err == nil {
+		// The error below would repeat the cookie.
+		return nil, errcode.InvalidArgument.Errorf("got a photo ID, expected the ID or address of a server")
+	}
 	var match *registry.Server
 	for _, server := range s.registry.ListServers() {
 		isMatch := strings.EqualFold(server.Entry.ID.String(), name) || strings.EqualFold(server.Entry.Address, name)

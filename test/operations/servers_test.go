@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
@@ -57,16 +58,17 @@ func TestShardsFoundOnOtherServersAreAdopted(t *testing.T) {
 }
 
 func TestDrainIsCanceled(t *testing.T) {
-	cluster, photos := startFilledCluster(t, localcluster.Config{MasterCount: 1})
-	drained := cluster.ListMembers(photos[0])[0]
+	cluster, photos := startFilledCluster(t, localcluster.Config{MasterCount: 1, ServerCount: 20})
+	members := cluster.ListMembers(photos[0])
+	drained := members[0]
+	// The drain cannot finish while one of its volumes has no quorum.
+	cluster.Apply(cluster.Kill, members[1:6]...)
 	isDraining := func(server protocol.ServerStatus) bool { return server.IsDraining }
-	result := make(chan error)
+	result := make(chan error, 1)
 	go func() {
 		_, err := cluster.TryCommand("drain", drained.Address, "--wait")
 		result <- err
 	}()
-	// The drain cannot finish before the paused server counts as down.
-	cluster.Apply(cluster.Pause, drained)
 	cluster.WaitUntil(func() error {
 		if !slices.ContainsFunc(getStatus(cluster).Servers, isDraining) {
 			return fmt.Errorf("%s is not draining", drained.Name())
@@ -74,13 +76,29 @@ func TestDrainIsCanceled(t *testing.T) {
 		return nil
 	})
 	cluster.RunCommand("drain", drained.Address, "--cancel")
-	cluster.Apply(cluster.Resume, drained)
 	require.ErrorContains(t, <-result, "canceled by an operator")
 	assert.False(t, slices.ContainsFunc(getStatus(cluster).Servers, isDraining))
 
+	cluster.RestartNodes(members[1:6]...)
+	waitForSuccess(cluster, "status")
 	cluster.RunCommand("drain", drained.Address, "--wait")
 	assert.Empty(t, listVolumeFiles(t, "", drained))
 	cluster.RunCommand("drain", drained.Address, "--cancel")
 	cluster.MoveShard(photos[0], 0, drained)
 	verifyFullService(cluster)
+}
+
+func TestSealAllSkipsOnlyEmptyVolumes(t *testing.T) {
+	cluster, _ := startFilledCluster(t, localcluster.Config{MasterCount: 1})
+	sealedCount := getStatus(cluster).VolumeCounts.Sealed
+	// The leader has no report of this upload yet.
+	photo := cluster.UploadPhotos(1)[0]
+	cluster.SealAll()
+	assert.Equal(t, "sealed", cluster.Locate(photo).State)
+	status := getStatus(cluster)
+	assert.Equal(t, sealedCount+1, status.VolumeCounts.Sealed)
+
+	index := slices.IndexFunc(status.Volumes, func(volume protocol.VolumeStatus) bool { return volume.State == clustermap.Writable })
+	cluster.RunCommand("seal", status.Volumes[index].Volume.String(), "--wait")
+	assert.Equal(t, sealedCount+2, getStatus(cluster).VolumeCounts.Sealed)
 }
