@@ -84,6 +84,7 @@ type classState struct {
 	// queueStart is the time after Controller.startTime at which the queue was last empty.
 	queueStart    atomic.Int64
 	limiter       *rate.Limiter
+	steps         pacer
 	errOverloaded error
 }
 
@@ -96,6 +97,7 @@ func New(config Config) *Controller {
 			share:         semaphore.NewWeighted(shareBytes),
 			maxCost:       shareBytes / 2,
 			limiter:       rate.NewLimiter(policy.bytesPerSecond, throttleBurstBytes),
+			steps:         pacer{interval: initialStepInterval},
 			errOverloaded: errcode.Overloaded.Errorf("the server is overloaded: the %s queue is full", Class(class)),
 		}
 	}

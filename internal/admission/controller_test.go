@@ -110,6 +110,26 @@ func TestThrottlePacesOnlyBesideForegroundWork(t *testing.T) {
 	})
 }
 
+func TestStepIntervalFollowsStepDuration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stepCount = 1000
+		controller := New(Config{})
+		measureInterval := func(duration time.Duration, beforeStep func()) time.Duration {
+			start := time.Now()
+			for range stepCount {
+				beforeStep()
+				finish := controller.PaceStep(t.Context(), Repair)
+				time.Sleep(duration)
+				finish()
+			}
+			return time.Since(start) / stepCount
+		}
+		require.Equal(t, time.Millisecond, measureInterval(time.Millisecond, func() {}))
+		require.InEpsilon(t, stepIntervalFactor*time.Millisecond, measureInterval(time.Millisecond, controller.recordForegroundWork), 0.05)
+		require.InEpsilon(t, maxStepInterval, measureInterval(100*time.Millisecond, controller.recordForegroundWork), 0.05)
+	})
+}
+
 func BenchmarkAdmit(b *testing.B) {
 	controller, ctx := New(Config{}), b.Context()
 	b.ReportAllocs()

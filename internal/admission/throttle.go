@@ -21,10 +21,14 @@ func (c *Controller) recordForegroundWork() {
 	}
 }
 
+func (c *Controller) hasForegroundWork() bool {
+	return time.Since(c.startTime) < time.Duration(c.throttleEnd.Load())
+}
+
 // Throttle waits until the background class may process the given number of bytes. It does not wait on
 // a server without recent foreground work, and fails only when ctx ends.
 func (c *Controller) Throttle(ctx context.Context, class Class, bytes int) error {
-	for bytes > 0 && ctx.Err() == nil && time.Since(c.startTime) < time.Duration(c.throttleEnd.Load()) {
+	for bytes > 0 && ctx.Err() == nil && c.hasForegroundWork() {
 		stepBytes := min(bytes, throttleBurstBytes)
 		wait.Sleep(ctx, c.classes[class].limiter.ReserveN(time.Now(), stepBytes).Delay())
 		bytes -= stepBytes

@@ -19,6 +19,8 @@ import (
 const (
 	// maxStripesInFlight bounds the memory of a job: a stripe has at most 14 chunks.
 	maxStripesInFlight = 3
+	// maxPacedTargetCount is the number of missing shards above which durability outranks read latency.
+	maxPacedTargetCount = 2
 
 	// requestTimeout bounds a request that no other server can answer instead.
 	requestTimeout = 20 * time.Second
@@ -127,6 +129,7 @@ func (e *execution) sendStripes(ctx context.Context, transfers []*shardstore.Tra
 	}
 	for offset := int64(0); offset < size; offset += shard.ChunkSize {
 		current := &stripe{offset: offset, length: min(shard.ChunkSize, size-offset)}
+		finishStep := e.paceStripe(ctx, out.class)
 		if err = ctx.Err(); err == nil && out.startStripe != nil {
 			err = out.startStripe(ctx, current)
 		}
@@ -134,6 +137,7 @@ func (e *execution) sendStripes(ctx context.Context, transfers []*shardstore.Tra
 			break
 		}
 		pipeline.Go(func() error {
+			defer finishStep()
 			defer releaseBuffers(current.buffers[:])
 			if err := out.finishStripe(ctx, current); err != nil {
 				return err
@@ -146,6 +150,14 @@ func (e *execution) sendStripes(ctx context.Context, transfers []*shardstore.Tra
 		})
 	}
 	return cmp.Or(pipeline.Wait(), err)
+}
+
+// paceStripe paces moves and repairs that are not urgent. A seal must keep up with the uploads instead.
+func (e *execution) paceStripe(ctx context.Context, class admission.Class) (finish func()) {
+	if class == admission.Seal || len(e.job.Targets) > maxPacedTargetCount {
+		return func() {}
+	}
+	return e.node.Admission.PaceStep(ctx, class)
 }
 
 // sendChunks writes one chunk to each transfer. The throttle counts the bytes written.
