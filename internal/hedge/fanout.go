@@ -3,6 +3,7 @@ package hedge
 import (
 	"context"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/transport"
@@ -24,56 +25,96 @@ const (
 func FanOut[T any](
 	ctx context.Context, prober *Prober, peers []transport.Peer, call func(context.Context, transport.Peer) (T, error),
 ) iter.Seq2[T, error] {
-	type result struct {
-		peer  transport.Peer
-		value T
-		err   error
-	}
+	return FanOutLazily(ctx, prober, slices.Values(peers), call)
+}
+
+// FanOutLazily is FanOut for peers that are costly to list. It takes each one when its batch starts.
+func FanOutLazily[T any](
+	ctx context.Context, prober *Prober, peers iter.Seq[transport.Peer], call func(context.Context, transport.Peer) (T, error),
+) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		results := make(chan result, len(peers))
-		batchTimer := time.NewTimer(batchInterval)
-		pending := map[transport.Peer]struct{}{}
-		startedCount, finishedCount, batchSize, isHedging := 0, 0, 1, false
-		defer func() {
-			if isHedging {
-				prober.hedgingFanOuts.Release(1)
+		getNextPeer, stopPeers := iter.Pull(peers)
+		defer stopPeers()
+		f := &fanOut[T]{
+			prober: prober, call: call, getNextPeer: getNextPeer, batchSize: 1, batchTimer: time.NewTimer(batchInterval),
+			pending: map[transport.Peer]struct{}{}, results: make(chan callResult[T]), stopped: make(chan struct{}),
+		}
+		defer f.stop()
+		f.yieldResults(ctx, yield)
+	}
+}
+
+type callResult[T any] struct {
+	peer  transport.Peer
+	value T
+	err   error
+}
+
+type fanOut[T any] struct {
+	prober      *Prober
+	call        func(context.Context, transport.Peer) (T, error)
+	getNextPeer func() (transport.Peer, bool)
+	results     chan callResult[T]
+	stopped     chan struct{}
+
+	batchSize    int
+	batchTimer   *time.Timer
+	pending      map[transport.Peer]struct{}
+	pendingCount int
+	isHedging    bool
+}
+
+func (f *fanOut[T]) yieldResults(ctx context.Context, yield func(T, error) bool) {
+	for f.startBatch(ctx); f.pendingCount > 0; {
+		select {
+		case finished := <-f.results:
+			delete(f.pending, finished.peer)
+			if !yield(finished.value, finished.err) || ctx.Err() != nil {
+				return
 			}
-		}()
-		startBatch := func() {
-			for _, peer := range peers[startedCount:min(startedCount+batchSize, len(peers))] {
-				startedCount++
-				pending[peer] = struct{}{}
-				go func() {
-					probeTimer := time.AfterFunc(batchInterval/2, func() { prober.StartProbe(peer.Address) })
-					value, err := call(ctx, peer)
-					probeTimer.Stop()
-					results <- result{peer, value, err}
-				}()
+			if f.pendingCount--; f.pendingCount == 0 {
+				f.startBatch(ctx)
 			}
-			if batchSize *= batchGrowthFactor; startedCount < len(peers) {
-				batchTimer.Reset(batchInterval)
+		case <-f.batchTimer.C:
+			f.isHedging = f.isHedging || f.prober.hedgingFanOuts.TryAcquire(1)
+			if f.isHedging || f.prober.areAllSuspect(f.pending) {
+				f.startBatch(ctx)
+			} else {
+				f.batchTimer.Reset(PollInterval)
 			}
 		}
-		for finishedCount < len(peers) && ctx.Err() == nil {
-			if finishedCount == startedCount {
-				startBatch()
-			}
-			select {
-			case finished := <-results:
-				delete(pending, finished.peer)
-				if finishedCount++; !yield(finished.value, finished.err) {
-					return
-				}
-			case <-batchTimer.C:
-				isHedging = isHedging || prober.hedgingFanOuts.TryAcquire(1)
-				if isHedging || prober.areAllSuspect(pending) {
-					startBatch()
-				} else {
-					batchTimer.Reset(PollInterval)
-				}
-			}
+	}
+}
+
+func (f *fanOut[T]) startBatch(ctx context.Context) {
+	for range f.batchSize {
+		peer, found := f.getNextPeer()
+		if !found || ctx.Err() != nil {
+			return
 		}
+		f.pendingCount++
+		f.pending[peer] = struct{}{}
+		go f.callPeer(ctx, peer)
+	}
+	f.batchSize *= batchGrowthFactor
+	f.batchTimer.Reset(batchInterval)
+}
+
+func (f *fanOut[T]) callPeer(ctx context.Context, peer transport.Peer) {
+	probeTimer := time.AfterFunc(batchInterval/2, func() { f.prober.StartProbe(peer.Address) })
+	value, err := f.call(ctx, peer)
+	probeTimer.Stop()
+	select {
+	case f.results <- callResult[T]{peer, value, err}:
+	case <-f.stopped:
+	}
+}
+
+func (f *fanOut[T]) stop() {
+	close(f.stopped)
+	if f.isHedging {
+		f.prober.hedgingFanOuts.Release(1)
 	}
 }

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// placementsPerMiss is the approximate size of one route, in placements. A reader fetches the whole
-	// map when its misses have cost as many bytes, so it never pays over twice the optimum.
-	placementsPerMiss = 5
+	// placementsPerMiss placements of a snapshot cost about as much CPU as one lookup. A reader fetches
+	// the whole map when its misses have cost as much. See journal/reader-map.md.
+	placementsPerMiss = 64
 	// minSnapshotMissCount keeps a short-lived reader of a small cluster from fetching the map.
 	minSnapshotMissCount = 8
 	minFetchInterval     = time.Second

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -48,13 +50,24 @@ type search struct {
 // are too few to be a cluster, the address book itself is in doubt, so it asks the servers that the
 // bootstrap addresses list. It returns an error if no server answered.
 func (r *Resolver) runSearch(ctx context.Context, s *search) error {
-	peers := listPeers(s.preferred, append(r.Routes.ListServers(), r.getSeeds()...))
-	r.askPeers(ctx, s, peers, knownServerTimeout, &r.counters.lookupCount)
+	var peers []transport.Peer
+	// One answer ends most searches, and listing 300 servers costs more than that call.
+	knownPeers := func(yield func(transport.Peer) bool) {
+		var first transport.Peer
+		if len(s.preferred) == 0 {
+			if first = r.chooseSeed(); first.Address != "" && !yield(first) {
+				return
+			}
+		}
+		peers = listPeers(s.preferred, append(r.Routes.ListServers(), r.getSeeds()...))
+		r.orderPeers(peers)(func(peer transport.Peer) bool { return peer == first || yield(peer) })
+	}
+	r.askPeers(ctx, s, knownPeers, knownServerTimeout, &r.counters.lookupCount)
 	var bootstrapErr error
 	if !s.isDone && (2*s.answerCount <= len(peers) || len(peers) < clustermap.ShardCount) {
 		bootstrapErr = r.bootstraps.startOrJoin(struct{}{}, r.fetchSeeds).Wait(ctx)
 		peers = listPeers(listPeers(nil, r.getSeeds()), r.Routes.ListServers())
-		r.askPeers(ctx, s, peers, bootstrapTimeout, &r.counters.lookupCount)
+		r.askPeers(ctx, s, r.orderPeers(peers), bootstrapTimeout, &r.counters.lookupCount)
 	}
 	if s.answerCount > 0 {
 		return nil
@@ -78,7 +91,7 @@ func (s *sharedState) fetchSeeds() error {
 		seeds = response.Servers
 		return len(seeds) > 0
 	}}
-	s.askPeers(context.Background(), bootstrap, listPeers(nil, servers), bootstrapTimeout, &s.counters.bootstrapCount)
+	s.askPeers(context.Background(), bootstrap, s.orderPeers(listPeers(nil, servers)), bootstrapTimeout, &s.counters.bootstrapCount)
 	if len(seeds) == 0 {
 		return bootstrap.describeFailure("no endpoint returned a server list")
 	}
@@ -93,14 +106,28 @@ func (s *sharedState) getSeeds() []clustermap.Server {
 	return nil
 }
 
-func (s *sharedState) askPeers(ctx context.Context, query *search, peers []transport.Peer, timeout time.Duration, requestCount *atomic.Uint64) {
+// chooseSeed returns a random server of the bootstrap, or the zero value if that one is suspect.
+func (s *sharedState) chooseSeed() (peer transport.Peer) {
+	if seeds := s.getSeeds(); len(seeds) > 0 {
+		if address := seeds[rand.N(len(seeds))].Address; !s.config.Prober.IsSuspect(address) {
+			peer.Address = address
+		}
+	}
+	return peer
+}
+
+func (s *sharedState) orderPeers(peers []transport.Peer) iter.Seq[transport.Peer] {
+	return slices.Values(s.config.Prober.SortSuspectsLast(peers))
+}
+
+func (s *sharedState) askPeers(ctx context.Context, query *search, peers iter.Seq[transport.Peer], timeout time.Duration, requestCount *atomic.Uint64) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	sendLookup := func(ctx context.Context, peer transport.Peer) (*protocol.LookupResponse, error) {
 		requestCount.Add(1)
 		return protocol.Lookup.Call(ctx, s.config.Transport, peer, &query.request)
 	}
-	for response, err := range hedge.FanOut(ctx, s.config.Prober, s.config.Prober.SortSuspectsLast(peers), sendLookup) {
+	for response, err := range hedge.FanOutLazily(ctx, s.config.Prober, peers, sendLookup) {
 		switch {
 		case err == nil:
 			s.counters.addMapBytes(response)

@@ -29,6 +29,7 @@ const needlesPerTombstone = 10
 func BenchmarkFullServer(b *testing.B) {
 	const serverCount, volumeCount, connectionCount = 300, 30_000, 8000
 	c := newLightCluster(b, serverCount, volumeCount)
+	c.stallsJobs = true
 	entry := c.servers[0].entry
 	photoIDs := c.writeServerFiles()
 	c.startNodes(c.servers[1:], time.Hour)

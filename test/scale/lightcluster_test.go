@@ -45,6 +45,8 @@ type lightCluster struct {
 	leader      *leaderclient.Client
 	servers     []*lightServer
 	serversByID map[clustermap.ServerID]*lightServer
+	// stallsJobs keeps an automatic rebalance from moving shards.
+	stallsJobs bool
 }
 
 // newLightCluster returns a stopped cluster. Its servers hold volumeCount sealed volumes, and its masters nothing.

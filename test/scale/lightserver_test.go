@@ -139,7 +139,9 @@ func (s *lightServer) handleFence(_ context.Context, _ *transport.Call, request 
 
 func (s *lightServer) handleJob(ctx context.Context, _ *transport.Call, job *protocol.Job) (*protocol.JobStatus, error) {
 	s.applyPlacement(job.Route.Placement)
-	wait.Sleep(ctx, jobDuration)
+	if wait.Sleep(ctx, jobDuration); s.cluster.stallsJobs {
+		return &protocol.JobStatus{}, nil
+	}
 	for _, target := range job.Targets {
 		s.cluster.serversByID[target.Server.ID].editVolume(job.Route.Placement.Volume, func(volume *lightVolume) bool {
 			volume.shards = append(slices.Clip(volume.shards), newShardReport(job.Generation, target.ShardIndex))
