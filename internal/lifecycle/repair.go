@@ -91,20 +91,21 @@ func (p *pass) restoreShards() bool {
 
 func (p *pass) rebuildShards(targets []Holder) bool {
 	sources := p.listCopies(func(shard *protocol.ShardReport) bool { return !shard.IsCorrupt })
+	reason := fmt.Sprintf("%d of %d shards are intact", p.decision.Status.ShardCount, clustermap.ShardCount)
 	if countDistinctSlots(sources) < clustermap.DataShardCount {
+		// The logs come first, because a rebuild from corrupt files may fail on every attempt.
+		if logs := p.listLogs(); len(logs) > 0 && len(p.placement.Replicas) > 0 {
+			p.proposeEncode(logs, PriorityRedundancy, reason)
+			return true
+		}
 		// A corrupt file still serves its intact blocks.
 		sources = append(sources, p.listCopies(func(shard *protocol.ShardReport) bool { return shard.IsCorrupt })...)
 	}
-	reason := fmt.Sprintf("%d of %d shards are intact", p.decision.Status.ShardCount, clustermap.ShardCount)
 	if countDistinctSlots(sources) >= clustermap.DataShardCount {
 		p.proposeJob(Job{
 			Kind: protocol.JobRebuild, Executor: p.chooseExecutor(nil, targets), Sources: sources, Targets: targets,
 			Priority: PriorityRedundancy, Reason: reason,
 		})
-		return true
-	}
-	if logs := p.listLogs(); len(logs) > 0 && len(p.placement.Replicas) > 0 {
-		p.proposeEncode(logs, PriorityRedundancy, reason)
 		return true
 	}
 	p.waitFor("%s, and a rebuild needs %d", reason, clustermap.DataShardCount)

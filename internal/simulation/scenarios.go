@@ -53,6 +53,7 @@ var Directed = []Scenario{
 	{"merge-of-dropped-logs", runMergeOfDroppedLogs},
 
 	{"encodes-with-members-down", runEncodesWithMembersDown},
+	{"corruption-after-a-degraded-seal", runCorruptionAfterDegradedSeal},
 	{"old-log-with-members-down", runOldLogWithMembersDown},
 	{"corrupt-move-target", runCorruptMoveTarget},
 	{"repairs-without-a-quorum", runRepairsWithoutQuorum},

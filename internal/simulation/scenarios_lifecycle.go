@@ -25,6 +25,13 @@ func runEncodesWithMembersDown(s *simulation) {
 	s.attemptOperation(protocol.OperationCompact)
 }
 
+// runCorruptionAfterDegradedSeal leaves 9 intact shards, a corrupt one and the logs.
+func runCorruptionAfterDegradedSeal(s *simulation) {
+	s.disconnectMembers(minority)
+	s.attemptOperation(protocol.OperationSeal)
+	s.corruptShard(s.hosts[3])
+}
+
 // runOldLogWithMembersDown returns a dropped log, which holds an unacknowledged needle and lacks a later
 // photo, while only 11 members can store a new generation.
 func runOldLogWithMembersDown(s *simulation) {

@@ -84,6 +84,7 @@ var lifecycleRules = []rule{
 		assumeFalse("lifecycle/drop.go", "!kept.IsVerified"), assumeFalse("lifecycle/pass.go", "p.verifyBeforeDrop()"))},
 	{"an uncommitted generation is not dropped", "", assumeFalse("lifecycle/drop.go", "p.encodeJob.Generation == shard.Generation")},
 	{"a drop needs a lease quorum", "placement-on-one-member", assumeTrue("lifecycle/drop.go", "p.requireLeaseQuorum()")},
+	{"logs replace an undecodable generation", "corruption-after-a-degraded-seal", assumeFalse("lifecycle/repair.go", "len(logs) > 0")},
 	{"lost shards are repaired", "", assumeFalse("lifecycle/repair.go", "p.restoreShards()")},
 	{"a volume with a lost replica is sealed", "", assumeFalse("lifecycle/seal.go", "p.isLost(server, min(p.RepairDelay, maxReplicaDelay))")},
 }
