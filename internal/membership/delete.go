@@ -14,8 +14,13 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
-// maxPendingDeletes limits the deletes that one server coordinates at a time.
-const maxPendingDeletes = 4096
+const (
+	// maxPendingDeletes limits the deletes that one server coordinates at a time.
+	maxPendingDeletes = 4096
+	// maxCallsPerMember limits the unanswered requests of one delete to one member: both rounds and a
+	// retry. Each holds a connection, so repeating every round would flood a member that is only slow.
+	maxCallsPerMember = 3
+)
 
 // pendingDelete is shared by a delete and its retries. err is set before done is closed.
 type pendingDelete struct {
@@ -83,6 +88,7 @@ func (t *Table) coordinateDelete(placement *clustermap.Placement, request protoc
 	defer cancel()
 	deletion := lease.NewDeletion(placement, t.readClock())
 	replies := make(chan roundReply)
+	callCounts := map[clustermap.ServerID]int{}
 	lastFailure := "members are silent or catching up"
 	for {
 		step := deletion.Advance(t.readClock())
@@ -95,10 +101,11 @@ func (t *Table) coordinateDelete(placement *clustermap.Placement, request protoc
 				clustermap.QuorumSize, request.ID.Redacted(), lastFailure)
 		}
 		if step.Round != nil {
-			t.sendRound(ctx, step.Round, request, replies)
+			t.sendRound(ctx, step.Round, request, callCounts, replies)
 		}
 		select {
 		case reply := <-replies:
+			callCounts[reply.server]--
 			if reply.err != nil {
 				lastFailure = fmt.Sprintf("server %s: %v", reply.server, reply.err)
 			} else {
@@ -112,9 +119,15 @@ func (t *Table) coordinateDelete(placement *clustermap.Placement, request protoc
 }
 
 // sendRound runs in a task, so it may add tasks while Close waits.
-func (t *Table) sendRound(ctx context.Context, round *lease.Round, request protocol.TombstoneRequest, replies chan<- roundReply) {
+func (t *Table) sendRound(
+	ctx context.Context, round *lease.Round, request protocol.TombstoneRequest, callCounts map[clustermap.ServerID]int, replies chan<- roundReply,
+) {
 	request.Route = t.node.Map.BuildRoute(round.Placement)
 	for _, server := range round.Placement.Holders() {
+		if callCounts[server] >= maxCallsPerMember {
+			continue
+		}
+		callCounts[server]++
 		t.tasks.Go(func() {
 			response, err := t.sendTombstone(ctx, server, &request)
 			select {

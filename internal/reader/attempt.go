@@ -19,6 +19,9 @@ const (
 	noLeaseStallTimeout = 100 * time.Millisecond
 	// coordinatorDelayFactor lengthens the hedge delay of a coordinator, which hedges its own sources.
 	coordinatorDelayFactor = 4
+	// maxFaultyMemberCount is the number of slow members, or of members without a lease, that a read
+	// bypasses. More than that share one cause, and further attempts would only add load.
+	maxFaultyMemberCount = clustermap.ParityShardCount
 )
 
 type attemptKind uint8
@@ -64,7 +67,7 @@ func (r *recovery) chooseAttempt(view routecache.View) (next attempt, found bool
 		}
 	}
 	local := attempt{kind: localAttempt, peer: localPeer}
-	mayReconstruct := r.isLeaseMissing && r.overloadCount == 0 && view.Placement.State == clustermap.Sealed
+	mayReconstruct := len(r.peersWithoutLease) > 0 && r.overloadCount == 0 && view.Placement.State == clustermap.Sealed
 	for _, member := range view.RankCoordinators(r.id.Key) {
 		if next = (attempt{kind: coordinatorAttempt, peer: member, sourceCount: len(r.sources)}); r.isCandidate(next) {
 			return next, true
@@ -98,11 +101,14 @@ func (r *recovery) isUntried(next attempt) bool {
 // mayStart reports whether next is due, and charges the budget for it if it is optional work. isWaiting
 // means that a responsive server is working on the read.
 func (r *recovery) mayStart(next attempt, isWaiting bool) bool {
+	if next.kind == coordinatorAttempt && max(len(r.peersWithoutLease), r.countResponsivePeers()) > maxFaultyMemberCount {
+		return !isWaiting && (!r.round.hasAskedCoordinator && !r.round.isOverloaded || r.spendBudget(next))
+	}
 	if !isWaiting {
 		return !r.round.isOverloaded || next.kind == directAttempt || r.spendBudget(next)
 	}
 	elapsed, minTimeout := time.Since(r.lastStart), minStallTimeout
-	if r.isLeaseMissing {
+	if len(r.peersWithoutLease) > 0 {
 		minTimeout = noLeaseStallTimeout
 	}
 	delay, stallTimeout := r.hedges.GetOutlierDelay(), r.hedges.GetStallTimeout()
@@ -110,6 +116,16 @@ func (r *recovery) mayStart(next attempt, isWaiting bool) bool {
 		delay, stallTimeout = delay*coordinatorDelayFactor, stallTimeout*coordinatorDelayFactor
 	}
 	return !r.isLarge && (elapsed >= max(minTimeout, stallTimeout) || elapsed >= delay && r.spendBudget(next))
+}
+
+// countResponsivePeers returns the number of servers that are working on the read and are not suspect.
+func (r *recovery) countResponsivePeers() (count int) {
+	for peer := range r.pending {
+		if peer != localPeer && !r.prober.IsSuspect(peer.Address) {
+			count++
+		}
+	}
+	return count
 }
 
 // spendBudget charges for a photo of the mean size, because a reader learns the size only with the content.
@@ -126,6 +142,7 @@ func (r *recovery) recordStart(started attempt, startTime time.Time) {
 		r.hedgeCount.Add(1)
 	}
 	r.round.started[started] = true
+	r.round.hasAskedCoordinator = r.round.hasAskedCoordinator || started.kind == coordinatorAttempt
 	r.pending[started.peer] = startTime
 	r.lastAttempt, r.lastStart = started, startTime
 }

@@ -126,6 +126,20 @@ func TestClientReconstructionNeedsTenMembersAtOneEpoch(t *testing.T) {
 	require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
 }
 
+func TestLeaseOutageDoesNotMultiplyRequests(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 14, photoSize)
+	f.partitionServers(0)
+	placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
+	placement.Epoch.Counter++
+	f.PublishPlacement(placement, f.Servers[7:])
+	f.reader.DrainHedgeBudget()
+	before := f.reader.GetCounters().RequestCount
+	require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
+	// The first round finds 5 members without a lease. At most 12 more ask the owner and one coordinator.
+	require.LessOrEqual(t, f.reader.GetCounters().RequestCount-before, uint64(6+12*2))
+}
+
 func TestOverloadNeverLeadsToClientReconstruction(t *testing.T) {
 	f := newFixture(t, 14, photoSize)
 	f.partitionServers(0)

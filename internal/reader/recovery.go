@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -54,16 +55,17 @@ type recovery struct {
 	overloadCount, coordinatorFailureCount int
 	// isLarge is set once a server has refused a hedge because of the photo's size.
 	isLarge bool
-	// isLeaseMissing is set once a member has replied errcode.NoLease.
-	isLeaseMissing bool
+	// peersWithoutLease holds the distinct members that have replied errcode.NoLease.
+	peersWithoutLease []transport.Peer
 	// failure is the most relevant error so far.
 	failure error
 }
 
 type roundState struct {
-	started      map[attempt]bool
-	isOverloaded bool
-	hasRefreshed bool
+	started             map[attempt]bool
+	isOverloaded        bool
+	hasRefreshed        bool
+	hasAskedCoordinator bool
 }
 
 func newRoundState() roundState {
@@ -204,7 +206,9 @@ func (r *recovery) recordFailure(result *attemptResult) {
 		r.overloadCount++
 		r.failure, r.round.isOverloaded = result.err, true
 	case errcode.NoLease:
-		r.failure, r.isLeaseMissing = result.err, true
+		if r.failure = result.err; !slices.Contains(r.peersWithoutLease, result.peer) {
+			r.peersWithoutLease = append(r.peersWithoutLease, result.peer)
+		}
 	default:
 		if r.failure = result.err; result.kind == coordinatorAttempt {
 			r.coordinatorFailureCount++

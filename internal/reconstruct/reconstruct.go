@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -19,8 +21,15 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
-// statTimeout bounds the search for a member that can look a needle up.
-const statTimeout = time.Second
+const (
+	// statTimeout bounds the search for a member that can look a needle up.
+	statTimeout = time.Second
+	// maxLeaselessCount is the number of reconstructions without a lease that run at once. When a cluster
+	// loses its leases every read needs one, and their ranges must not delay the polls that restore them.
+	maxLeaselessCount = 8
+	// leaselessQueueTimeout is the longest wait for one of those slots.
+	leaselessQueueTimeout = 250 * time.Millisecond
+)
 
 // Config configures a Reconstructor.
 type Config struct {
@@ -34,13 +43,14 @@ type Config struct {
 
 // Reconstructor is safe for concurrent use.
 type Reconstructor struct {
-	config Config
-	hedges *hedge.Policy
+	config         Config
+	hedges         *hedge.Policy
+	leaselessSlots *semaphore.Weighted
 }
 
 // New returns a reconstructor.
 func New(config Config) *Reconstructor {
-	return &Reconstructor{config: config, hedges: hedge.NewPolicy()}
+	return &Reconstructor{config: config, hedges: hedge.NewPolicy(), leaselessSlots: semaphore.NewWeighted(maxLeaselessCount)}
 }
 
 // Request names the needle to reconstruct.
@@ -55,6 +65,14 @@ type Request struct {
 
 // ReconstructRecord returns the verified needle record. A tombstone on any source is errcode.NotFound.
 func (r *Reconstructor) ReconstructRecord(ctx context.Context, request Request) (*buffer.Buffer, error) {
+	if !request.HasLease {
+		queueCtx, cancel := context.WithTimeout(ctx, leaselessQueueTimeout)
+		defer cancel()
+		if err := r.leaselessSlots.Acquire(queueCtx, 1); err != nil {
+			return nil, errcode.Unavailable.Errorf("wait for one of %d slots for reconstruction without a lease: %v", maxLeaselessCount, err)
+		}
+		defer r.leaselessSlots.Release(1)
+	}
 	record, err := newCollector(r, request, false).collectRecord(ctx)
 	if errors.Is(err, errcode.Corrupt) {
 		// Sources skip their checksums at first, so that they can use sendfile.
