@@ -167,7 +167,7 @@ func TestUnusedAddressExpires(t *testing.T) {
 		require.True(t, client.IsSuspect(address))
 		client.removeEndpoints((*endpoint).expireIdle)
 	}
-	require.Nil(t, target.takeConnection(""))
+	require.Nil(t, target.takeConnection("", false))
 	client.removeEndpoints((*endpoint).expireIdle)
 	require.Nil(t, client.findEndpoint(address))
 	require.False(t, target.continueProbing())

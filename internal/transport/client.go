@@ -76,7 +76,7 @@ func (c *Client) getOrCreateEndpoint(address string) *endpoint {
 	if target := c.findEndpoint(address); target != nil {
 		return target
 	}
-	value, _ := c.endpoints.LoadOrStore(address, new(endpoint))
+	value, _ := c.endpoints.LoadOrStore(address, newEndpoint())
 	return value.(*endpoint)
 }
 
@@ -168,14 +168,16 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if pooled := target.takeConnection(c.config.getSigningKeyID()); pooled != nil {
-		err := target.exchangeFrames(ctx, pooled, call)
-		if _, isLocal := errors.AsType[*sendError](err); err == nil || isLocal || call.hasReplyStarted || ctx.Err() != nil {
-			return err
-		}
-		// The peer restarted or evicted the connection. The rest of the pool has been idle for longer.
-		target.closeIdle()
+	acquired, isPooled, err := c.acquireConnection(ctx, target, call)
+	if err != nil {
+		return err
 	}
+	err = target.exchangeFrames(ctx, acquired, call)
+	if _, isLocal := errors.AsType[*sendError](err); err == nil || !isPooled || isLocal || call.hasReplyStarted || ctx.Err() != nil {
+		return err
+	}
+	// The peer restarted or evicted the connection. The rest of the pool has been idle for longer.
+	target.closeIdle()
 	dialed, err := c.dialConnection(ctx, call.peer.Address, false)
 	if err != nil {
 		return err

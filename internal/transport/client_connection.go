@@ -21,6 +21,7 @@ const dialTimeout = 5 * time.Second
 type outgoingCall struct {
 	methodID   uint8
 	methodName string
+	isUrgent   bool
 	peer       Peer
 	request    any
 	body       Body
@@ -35,6 +36,8 @@ type outgoingCall struct {
 type clientConnection struct {
 	connection
 	signingKeyID string
+	// isUrgent reserves the connection for urgent methods.
+	isUrgent bool
 	// isBroken means that a request was not sent completely.
 	isBroken bool
 	// isExpiring is guarded by the mutex of the pool.

@@ -2,13 +2,22 @@ package transport
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-// maxIdleConnectionCount bounds the pool of one address.
-const maxIdleConnectionCount = 256
+const (
+	// maxIdleConnectionCount bounds the pool of one address.
+	maxIdleConnectionCount = 256
+	// maxDialCount bounds the concurrent dials of one address. A dial costs both sides several calls'
+	// work, so without a bound a slow server would attract the dials that keep it slow.
+	maxDialCount = 8
+)
 
 // endpoint is a client's state for one address.
 type endpoint struct {
@@ -16,7 +25,10 @@ type endpoint struct {
 	receivedBytes atomic.Uint64
 	isSuspect     atomic.Bool
 	// wasUsed is cleared once per expiryInterval.
-	wasUsed atomic.Bool
+	wasUsed   atomic.Bool
+	dialSlots chan struct{}
+	// connectionReturned wakes one call that is waiting for a dial slot.
+	connectionReturned wait.Signal
 
 	mutex sync.Mutex
 	// idle is a stack, so the connections that a burst added stay unused and expire.
@@ -25,12 +37,50 @@ type endpoint struct {
 	isClosed  bool
 }
 
+func newEndpoint() *endpoint {
+	return &endpoint{dialSlots: make(chan struct{}, maxDialCount), connectionReturned: wait.NewSignal()}
+}
+
+// acquireConnection returns an idle connection for call, or else whichever comes first: a connection that
+// another call returns, or a slot in which it dials a new one.
+func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *outgoingCall) (_ *clientConnection, isPooled bool, _ error) {
+	// A probe that waited behind the dials of an outage would detect its end late.
+	mayDial := call.isUrgent || call.methodID == probeMethod.ID
+	var timeout <-chan time.Time
+	for {
+		if pooled := target.takeConnection(c.config.getSigningKeyID(), call.isUrgent); pooled != nil {
+			return pooled, true, nil
+		}
+		if mayDial {
+			dialed, err := c.dialConnection(ctx, call.peer.Address, false)
+			return dialed, false, err
+		}
+		if timeout == nil {
+			timeout = time.After(dialTimeout)
+		}
+		select {
+		case target.dialSlots <- struct{}{}:
+			dialed, err := c.dialConnection(ctx, call.peer.Address, false)
+			<-target.dialSlots
+			return dialed, false, err
+		case <-target.connectionReturned:
+		case <-timeout:
+			return nil, false, fmt.Errorf("no connection became available within %v", dialTimeout)
+		case <-ctx.Done():
+			return nil, false, ctx.Err()
+		}
+	}
+}
+
 // takeConnection returns an idle connection, or nil. It discards those that authenticated with another
 // key than signingKeyID, because a key rotation is about to revoke them.
-func (e *endpoint) takeConnection(signingKeyID string) *clientConnection {
+func (e *endpoint) takeConnection(signingKeyID string, isUrgent bool) *clientConnection {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for index, pooled := range slices.Backward(e.idle) {
+		if pooled.isUrgent != isUrgent {
+			continue
+		}
 		e.idle = slices.Delete(e.idle, index, index+1)
 		if pooled.signingKeyID == signingKeyID {
 			return pooled
@@ -43,18 +93,19 @@ func (e *endpoint) takeConnection(signingKeyID string) *clientConnection {
 func (e *endpoint) returnConnection(used *clientConnection) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.isClosed || len(e.idle) >= maxIdleConnectionCount {
+	if e.isClosed || len(e.idle) >= maxIdleConnectionCount && !used.isUrgent {
 		used.abort()
 		return
 	}
 	used.isExpiring = false
 	e.idle = append(e.idle, used)
+	e.connectionReturned.Notify()
 }
 
 // exchangeFrames runs call on active, and then returns active to the pool or closes it.
 func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection, call *outgoingCall) error {
 	stopAbort := context.AfterFunc(ctx, active.abort)
-	active.endpointBytes = &e.receivedBytes
+	active.endpointBytes, active.isUrgent = &e.receivedBytes, call.isUrgent
 	err := active.exchangeFrames(ctx, call)
 	if stopAbort() && err == nil && !active.isBroken {
 		e.returnConnection(active)
