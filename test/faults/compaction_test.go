@@ -44,9 +44,14 @@ func TestCompactionStartsAtTheGarbageThreshold(t *testing.T) {
 	dueTime := time.Now().Add(compactionDelay)
 	below := c.createSealedVolume()
 	require.Equal(t, photoCount, c.countStoredPhotos(above.photos))
-	time.Sleep(time.Until(dueTime))
-	c.verifyErasure(above.photos[:2*deletedCount])
-	require.Equal(t, photoCount, c.countStoredPhotos(below.photos))
+	// A parallel subtest queues behind the other tests, so they run during the delay.
+	t.Run("after the delay", func(t *testing.T) {
+		t.Parallel()
+		c.T = t
+		time.Sleep(time.Until(dueTime))
+		c.verifyErasure(above.photos[:2*deletedCount])
+		require.Equal(t, photoCount, c.countStoredPhotos(below.photos))
+	})
 }
 
 func TestDeletedBytesAreErasedAtTheMaximumAge(t *testing.T) {

@@ -31,40 +31,45 @@ const (
 )
 
 func TestCorruptionIsServedAroundAndRepaired(t *testing.T) {
-	type region struct {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{})
+	regions := []struct {
+		*volume
 		subdirectory datadir.Subdirectory
 		firstSlot    int
 		offset       int64
+	}{
+		{c.fillVolume(), datadir.Shards, 0, headerOffset},
+		{c.fillVolume(), datadir.Shards, 0, dataOffset},
+		{c.fillVolume(), datadir.Shards, clustermap.DataShardCount - 1, dataOffset},
+		{c.fillVolume(), datadir.Shards, clustermap.DataShardCount, dataOffset},
+		{c.fillVolume(), datadir.Shards, 0, indexOffset},
+		{c.fillVolume(), datadir.Shards, 0, checksumOffset},
+		{c.fillVolume(), datadir.Journals, 0, checksumOffset},
 	}
-	regions := map[string]region{
-		"header":    {datadir.Shards, 0, headerOffset},
-		"data":      {datadir.Shards, 0, dataOffset},
-		"parity":    {datadir.Shards, clustermap.DataShardCount, dataOffset},
-		"index":     {datadir.Shards, 0, indexOffset},
-		"checksums": {datadir.Shards, 0, checksumOffset},
-		"journal":   {datadir.Journals, 0, checksumOffset},
+	var deletedPhotos []*harness.Photo
+	for _, region := range regions {
+		region.runOperation("seal")
+		deletedPhotos = append(deletedPhotos, region.photos[:deletedCount]...)
 	}
-	runCases(t, regions, func(t *testing.T, damaged region) {
-		v := startCluster(t, localcluster.Config{}).createSealedVolume()
-		for count := 1; count <= clustermap.ParityShardCount; count++ {
-			members := v.listMembers()[damaged.firstSlot:][:count]
-			for _, member := range members {
-				v.corruptFile(member, damaged.subdirectory, damaged.offset)
+	c.DeletePhotos(deletedPhotos...)
+	for count := 1; count <= clustermap.ParityShardCount; count++ {
+		for _, region := range regions {
+			for _, member := range region.listMembers()[region.firstSlot:][:count] {
+				region.corruptFile(member, region.subdirectory, region.offset)
 			}
-			// A running server has headers and journals in memory, but a restarted one reads the damage.
-			if count%2 == 0 {
-				v.RestartNodes(members...)
-			}
-			v.verifyReads()
-			status := v.runOperation("scrub")
-			if count%2 == 1 && damaged.offset == checksumOffset {
-				require.Positive(t, status.CorruptFileCount)
-			}
-			v.WaitUntil(v.checkRedundancy)
 		}
-		require.Zero(t, v.runOperation("scrub").CorruptFileCount)
-		v.verifyRecovery()
-	})
+		require.Error(t, c.checkRedundancy())
+		// A running server has headers and journals in memory, but a restarted one reads the damage.
+		if count%2 == 0 {
+			c.RestartNodes(c.Servers()...)
+		}
+		c.verifyReads()
+		require.Contains(t, c.RunCommand("scrub", "--all", "--wait", "--json"), "corrupt_file_count")
+		c.WaitUntil(c.checkRedundancy)
+	}
+	require.NotContains(t, c.RunCommand("scrub", "--all", "--wait", "--json"), "corrupt_file_count")
+	c.verifyRecovery()
 }
 
 func TestReadFindsCorruptionAndStartsItsRepair(t *testing.T) {

@@ -111,7 +111,7 @@ func TestDeletesDuringASealThatLosesATarget(t *testing.T) {
 	target := excludeNodes(v.listMembers(), replicas...)[0]
 	stopDeletes := c.startDeletes(v.photos[:2*photoCount])
 	waitForSeal := proxies.startStalledCommand(c, v.buildCommand("seal"))
-	require.Contains(t, c.listTransferTargets(), target)
+	require.NotEmpty(t, v.listPartialShards(target))
 	c.Apply(c.Kill, target)
 	proxies.resumeTransfers()
 	waitForSeal()

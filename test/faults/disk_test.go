@@ -43,11 +43,11 @@ func (c *cluster) getDisk(server *localcluster.Node) disk {
 	return disks[slices.IndexFunc(disks, func(running disk) bool { return running.server == server })]
 }
 
-// listTransferTargets returns the servers that have a partial shard file.
-func (c *cluster) listTransferTargets() []*localcluster.Node {
-	return slices.DeleteFunc(c.listRunningServers(), func(server *localcluster.Node) bool {
-		return len(c.getDisk(server).listFiles(datadir.Shards, "*"+vfs.TemporarySuffix)) == 0
-	})
+func (c *cluster) listAllPartialShards() (paths []string) {
+	for _, running := range c.listDisks() {
+		paths = append(paths, running.listFiles(datadir.Shards, "*"+vfs.TemporarySuffix)...)
+	}
+	return paths
 }
 
 // flipByte durably inverts one byte of a file. A negative offset counts from the end.

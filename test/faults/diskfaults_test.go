@@ -65,7 +65,7 @@ func TestDiskFillsDuringAMove(t *testing.T) {
 	_, err := m.TryCommand(v.buildMoveCommand(0, target)...)
 	require.ErrorContains(t, err, "free bytes")
 	require.Equal(t, expectedPaths, v.listFiles(source, datadir.Shards))
-	require.Empty(t, m.listTransferTargets())
+	require.Empty(t, m.listAllPartialShards())
 	m.verifyRestartOnFullDisks(target)
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -20,76 +19,78 @@ import (
 // task prepares a filled, writable volume, and returns the command that starts the work under test.
 type task func(*volume) (command []string)
 
-var volumeTasks = map[string]task{
-	"seal": func(v *volume) []string { return v.buildCommand("seal") },
-	"move": func(v *volume) []string {
-		v.runOperation("seal")
-		return v.buildMoveCommand(0, v.listNonMembers()[0])
-	},
-	"repair": func(v *volume) []string {
-		v.runOperation("seal")
-		v.corruptFile(v.listMembers()[paritySlot], datadir.Shards, dataOffset)
-		return v.buildCommand("scrub")
-	},
-	"compaction": func(v *volume) []string {
-		v.runOperation("seal")
-		v.DeletePhotos(v.photos[:deletedCount]...)
-		return v.buildCommand("compact")
-	},
+var volumeTasks = []task{prepareCompaction, prepareMove, prepareRepair, prepareSeal}
+
+func prepareSeal(v *volume) []string { return v.buildCommand("seal") }
+
+func prepareCompaction(v *volume) []string {
+	v.runOperation("seal")
+	v.DeletePhotos(v.photos[:deletedCount]...)
+	return v.buildCommand("compact")
 }
 
-var clusterTasks = map[string]task{
-	"rebalance": func(v *volume) []string {
-		v.runOperation("seal")
-		return []string{"rebalance", "--fraction=0.2", "--wait"}
-	},
-	"drain": func(v *volume) []string {
-		v.runOperation("seal")
-		return []string{"drain", v.listMembers()[0].ID, "--wait"}
-	},
+func prepareMove(v *volume) []string {
+	v.runOperation("seal")
+	return v.buildMoveCommand(0, v.listNonMembers()[0])
 }
 
-// interruptTask kills the nodes that selectNodes returns while the task transfers a shard. A killed
-// server restarts at once, but a killed master does not.
-func interruptTask(t *testing.T, config localcluster.Config, prepareTask task, selectNodes func(*volume) []*localcluster.Node) {
-	c, proxies := startProxiedCluster(t, config)
-	v := c.fillVolume()
-	c.verifyReads()
-	waitForTask := proxies.startStalledCommand(c, prepareTask(v))
-	nodes := selectNodes(v)
-	c.Apply(c.Kill, nodes...)
-	proxies.resumeTransfers()
-	c.RestartNodes(excludeNodes(nodes, c.Masters()...)...)
-	stopReads := c.startReads(c.Servers()[0])
-	waitForTask()
-	stopReads()
+func prepareRepair(v *volume) []string {
+	v.runOperation("seal")
+	v.corruptFile(v.listMembers()[paritySlot], datadir.Shards, dataOffset)
+	return v.buildCommand("scrub")
+}
+
+func prepareRebalance(v *volume) []string {
+	v.runOperation("seal")
+	return []string{"rebalance", "--fraction=0.2", "--wait"}
+}
+
+func prepareDrain(v *volume) []string {
+	v.runOperation("seal")
+	return []string{"drain", v.listMembers()[0].ID, "--wait"}
+}
+
+// interruptTasks runs each task on a new volume, and kills the nodes that selectNodes returns while
+// the task transfers a shard. A killed server restarts at once, and a killed master after the task.
+func interruptTasks(t *testing.T, masterCount int, tasks []task, selectNodes func(*volume) []*localcluster.Node) {
+	t.Parallel()
+	c, proxies := startProxiedCluster(t, localcluster.Config{MasterCount: masterCount})
+	for _, prepareTask := range tasks {
+		v := c.fillVolume()
+		c.verifyReads()
+		command := prepareTask(v)
+		t.Log("interrupting", command)
+		waitForTask := proxies.startStalledCommand(c, command)
+		nodes := selectNodes(v)
+		c.Apply(c.Kill, nodes...)
+		proxies.resumeTransfers()
+		c.RestartNodes(excludeNodes(nodes, c.Masters()...)...)
+		stopReads := c.startReads(c.Servers()[0])
+		waitForTask()
+		stopReads()
+		c.RestartNodes(excludeNodes(nodes, c.Servers()...)...)
+	}
 	c.verifyRecovery()
 }
 
+// findTransferTarget returns a server that has a partial shard of the volume and none of its logs.
+func (v *volume) findTransferTarget() *localcluster.Node {
+	servers := excludeNodes(v.listRunningServers(), v.listReplicas()...)
+	return servers[slices.IndexFunc(servers, func(server *localcluster.Node) bool { return len(v.listPartialShards(server)) > 0 })]
+}
+
 func TestTaskSurvivesAKilledTarget(t *testing.T) {
-	runCases(t, volumeTasks, func(t *testing.T, prepareTask task) {
-		interruptTask(t, localcluster.Config{}, prepareTask, func(v *volume) []*localcluster.Node {
-			return excludeNodes(v.listTransferTargets(), v.listReplicas()...)[:1]
-		})
-	})
+	interruptTasks(t, 1, volumeTasks, func(v *volume) []*localcluster.Node { return []*localcluster.Node{v.findTransferTarget()} })
 }
 
 func TestTaskSurvivesKilledSources(t *testing.T) {
-	runCases(t, volumeTasks, func(t *testing.T, prepareTask task) {
-		// One target survives, with a partial file that no job will finish or abort.
-		interruptTask(t, localcluster.Config{}, prepareTask, func(v *volume) []*localcluster.Node {
-			return excludeNodes(v.listMembers(), excludeNodes(v.listTransferTargets(), v.listReplicas()...)[0])
-		})
-	})
+	// One target survives, with a partial file that no job may be left to abort.
+	interruptTasks(t, 1, volumeTasks, func(v *volume) []*localcluster.Node { return excludeNodes(v.listMembers(), v.findTransferTarget()) })
 }
 
 func TestTaskSurvivesAMasterFailover(t *testing.T) {
-	tasks := maps.Clone(volumeTasks)
-	maps.Copy(tasks, clusterTasks)
-	runCases(t, tasks, func(t *testing.T, prepareTask task) {
-		interruptTask(t, localcluster.Config{MasterCount: 3}, prepareTask, func(v *volume) []*localcluster.Node {
-			return []*localcluster.Node{v.findLeader()}
-		})
+	interruptTasks(t, 3, slices.Concat([]task{prepareRebalance}, volumeTasks, []task{prepareDrain}), func(v *volume) []*localcluster.Node {
+		return []*localcluster.Node{v.findLeader()}
 	})
 }
 
@@ -144,7 +145,7 @@ func TestPausedRepairLeavesNoPartialShard(t *testing.T) {
 	require.NoError(t, os.Truncate(damagedPath, 0))
 	waitForScrub := proxies.startStalledCommand(c, v.buildCommand("scrub"))
 	c.Apply(c.Pause, target)
-	require.Contains(t, c.listTransferTargets(), target)
+	require.NotEmpty(t, v.listPartialShards(target))
 	proxies.resumeTransfers()
 	time.Sleep(pauseDuration)
 	waitForScrub()

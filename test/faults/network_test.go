@@ -107,6 +107,7 @@ func (n *network) setUnreachable(servers ...*localcluster.Node) {
 func (n *network) startStalledCommand(c *cluster, arguments []string) (waitForSuccess func()) {
 	n.t.Helper()
 	n.applyChange(func() { n.byteCounts = map[net.Conn]int{} })
+	earlierPaths := c.listAllPartialShards()
 	waitForSuccess = c.startCommand(arguments...)
 	c.waitForCondition("a shard transfer is stalled", func() (isStalled bool) {
 		n.applyChange(func() {
@@ -114,7 +115,7 @@ func (n *network) startStalledCommand(c *cluster, arguments []string) (waitForSu
 				isStalled = isStalled || count > transferThreshold
 			}
 		})
-		return isStalled && len(c.listTransferTargets()) > 0
+		return isStalled && slices.ContainsFunc(c.listAllPartialShards(), func(path string) bool { return !slices.Contains(earlierPaths, path) })
 	})
 	return waitForSuccess
 }

@@ -3,9 +3,7 @@ package faults
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -151,7 +149,7 @@ func crashAtEachStep(t *testing.T, minStepCount int, prepareAction func(v *volum
 		}
 		m.WaitUntil(m.checkRedundancy)
 	}
-	t.Logf("lost power before %d steps: %v", len(testedSteps), slices.Collect(maps.Keys(testedSteps)))
+	t.Logf("lost power before %d steps", len(testedSteps))
 	require.GreaterOrEqual(t, len(testedSteps), minStepCount)
 	m.verifyRecovery()
 }
@@ -181,7 +179,8 @@ func TestPowerLossAtEachStepOfADelete(t *testing.T) {
 }
 
 func TestPowerLossAtEachStepOfATask(t *testing.T) {
-	runCases(t, volumeTasks, func(t *testing.T, prepareTask task) {
+	tasks := map[string]task{"seal": prepareSeal, "compaction": prepareCompaction, "move": prepareMove, "repair": prepareRepair}
+	runCases(t, tasks, func(t *testing.T, prepareTask task) {
 		crashAtEachStep(t, 3, func(v *volume) func(func(error) error) error {
 			command := prepareTask(v)
 			return func(finishAction func(error) error) error {

@@ -29,7 +29,7 @@ func TestInterruptedSealNeverMixesGenerations(t *testing.T) {
 
 	// One target cannot commit, so the first generation is installed on the others and then abandoned.
 	waitForSeal := proxies.startStalledCommand(c, v.buildCommand("seal"))
-	require.NoError(t, os.Remove(c.getDisk(failingTarget).listFiles(datadir.Shards, "*")[0]))
+	require.NoError(t, os.Remove(v.listPartialShards(failingTarget)[0]))
 	c.Apply(c.Kill, c.Masters()...)
 	proxies.resumeTransfers()
 	c.waitForCondition("the first generation is installed", func() bool { return len(v.listFiles(offlineTarget, datadir.Shards)) > 0 })

@@ -11,7 +11,6 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
@@ -58,16 +57,18 @@ func TestOldMapsWorkWithoutTheMapStream(t *testing.T) {
 	outdatedServer, targets := nonMembers[0], nonMembers[1:]
 	v.Apply(v.Pause, outdatedServer)
 	v.moveShards(targets)
-	current := v.getPlacement()
 	v.Apply(v.Kill, v.Masters()...)
-	v.Apply(v.Resume, outdatedServer)
 
-	require.NotContains(t, v.fetchPlacements(protocol.GetMap, outdatedServer.Address), current)
-	outdatedClient := v.NewClient(outdatedServer.Address)
-	for _, photo := range v.photos {
-		require.NoError(t, errors.Join(v.CheckClientRead(outdatedClient, photo), v.CheckHTTPRead(outdatedServer, photo)))
-	}
+	// The first request reaches the server before it can pull a map from a peer.
+	stopReads := v.startLoad(requestInterval, func(index int) error {
+		return v.CheckHTTPRead(outdatedServer, v.photos[(deletedCount+index)%photoCount])
+	})
+	time.Sleep(5 * requestInterval)
+	v.Apply(v.Resume, outdatedServer)
+	initialCount := v.Client.GetCounters().RedirectCount
 	v.verifyReads()
+	stopReads()
+	require.Greater(t, v.Client.GetCounters().RedirectCount, initialCount)
 	v.RestartNodes(v.Masters()...)
 	v.verifyRecovery()
 }

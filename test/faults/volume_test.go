@@ -2,13 +2,10 @@ package faults
 
 import (
 	"context"
-	"encoding/json"
 	"math"
 	"path/filepath"
 	"slices"
 	"strconv"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
@@ -158,6 +155,10 @@ func (v *volume) listFiles(server *localcluster.Node, subdirectory datadir.Subdi
 	return slices.DeleteFunc(v.getDisk(server).listFiles(subdirectory, v.id.String()+"*"), func(path string) bool { return filepath.Ext(path) == vfs.TemporarySuffix })
 }
 
+func (v *volume) listPartialShards(server *localcluster.Node) []string {
+	return v.getDisk(server).listFiles(datadir.Shards, v.id.String()+"*"+vfs.TemporarySuffix)
+}
+
 // corruptFile inverts one byte of the volume's file in a subdirectory of server.
 func (v *volume) corruptFile(server *localcluster.Node, subdirectory datadir.Subdirectory, offset int64) {
 	v.getDisk(server).flipByte(v.T, v.listFiles(server, subdirectory)[0], offset)
@@ -171,10 +172,9 @@ func (v *volume) buildMoveCommand(slot int, target *localcluster.Node) []string 
 	return append(v.buildCommand("move"), strconv.Itoa(slot), "--to", target.ID)
 }
 
-func (v *volume) runOperation(operation string) (status protocol.OperationStatus) {
+func (v *volume) runOperation(operation string) {
 	v.T.Helper()
-	require.NoError(v.T, json.Unmarshal([]byte(v.RunCommand(append(v.buildCommand(operation), "--json")...)), &status))
-	return status
+	v.RunCommand(v.buildCommand(operation)...)
 }
 
 func (v *volume) moveShard(slot int, target *localcluster.Node) {
