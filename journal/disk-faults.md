@@ -45,3 +45,5 @@ into a reused buffer. Reads of the hung disk therefore still block, and readers 
   is now extended by one byte, which the size check at start already detects.
 - A new server answered 503 until its map arrived: its address book held only itself, that one server answered, and
   so the search never used the bootstrap addresses.
+- A delete waited out its whole deadline on a coordinator whose disk hung, because that server still answered probes.
+  The client now tries another member after 3 s.

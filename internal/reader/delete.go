@@ -20,6 +20,9 @@ const (
 	defaultDeleteTimeout = 30 * time.Second
 	// deleteRetryWindow is the time after which a delete starts no new attempt.
 	deleteRetryWindow = 6 * time.Second
+	// coordinatorTimeout bounds a first attempt, and each retry adds as much. It exceeds the wait for
+	// the leases to expire. A member whose disk hangs still answers probes.
+	coordinatorTimeout = 3 * time.Second
 )
 
 // Delete returns nil once no later read can return the photo id. Repeating it succeeds. A photo that
@@ -60,10 +63,16 @@ func (r *Reader) Delete(ctx context.Context, id photoid.ID) error {
 }
 
 func (r *Reader) deleteOnMember(ctx context.Context, id photoid.ID, view routecache.View, member transport.Peer, retryCount int) error {
-	err := r.callWatched(ctx, []transport.Peer{member}, retryCount, func(ctx context.Context) error {
+	timeout := coordinatorTimeout * time.Duration(retryCount+1)
+	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := r.callWatched(attemptCtx, []transport.Peer{member}, retryCount, func(ctx context.Context) error {
 		_, err := protocol.Delete.Call(ctx, r.config.Transport, member, &protocol.PhotoRequest{ID: id})
 		return err
 	})
 	r.resolver.ApplyCorrection(view.Placement, member, err)
+	if err != nil && attemptCtx.Err() != nil && ctx.Err() == nil {
+		return errcode.Unreachable.Errorf("server %s did not finish the delete within %v", member.Address, timeout)
+	}
 	return err
 }

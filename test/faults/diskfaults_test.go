@@ -131,28 +131,30 @@ func TestHungDiskLeavesOtherDirectoriesInService(t *testing.T) {
 	var servers []*localcluster.Node
 	for len(servers) == 0 {
 		unaffected = m.createSealedVolume()
-		servers = slices.DeleteFunc(excludeNodes(affected.listMembers(), unaffected.listNonMembers()...), func(server *localcluster.Node) bool {
+		servers = slices.DeleteFunc(excludeNodes(affected.listMembers()[1:clustermap.DataShardCount], unaffected.listNonMembers()...), func(server *localcluster.Node) bool {
 			return getJournalDirectory(affected, server) == getJournalDirectory(unaffected, server)
 		})
 	}
 	server, hungDirectory := servers[0], getJournalDirectory(affected, servers[0])
+	shardPath := affected.listFiles(server, datadir.Shards)[0]
 	hang, endHang := context.WithCancel(t.Context())
 	defer endHang()
 	var hasHungJournal atomic.Bool
 	m.findMachine(server).fs.SetHook(func(_ memfs.Operation, path string) error {
-		if strings.HasPrefix(path, hungDirectory) {
+		if strings.HasPrefix(path, hungDirectory) || strings.HasPrefix(path, shardPath) {
 			hasHungJournal.CompareAndSwap(false, filepath.Ext(path) == ".journal")
 			<-hang.Done()
 		}
 		return nil
 	})
-	m.DeletePhotos(affected.listLivePhotos(0)...)
+	// The client first asks the server to coordinate these deletes.
+	m.DeletePhotos(affected.listLivePhotos(slices.Index(affected.listMembers(), server))...)
 
 	// A request with no sender time needs a new sync.
 	hasLease := func(v *volume) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), harness.ReadBound)
 		defer cancel()
-		_, err := protocol.Read.Call(ctx, m.connections, transport.Peer{Address: server.Address}, &protocol.ReadRequest{ID: decodeID(v.listLivePhotos(1)[0])})
+		_, err := protocol.Read.Call(ctx, m.connections, transport.Peer{Address: server.Address}, &protocol.ReadRequest{ID: decodeID(v.listLivePhotos(0)[0])})
 		return err == nil || errors.Is(err, errcode.Moved)
 	}
 	for deadline := time.Now().Add(registry.HeartbeatTimeout + lease.Duration); time.Now().Before(deadline); {
