@@ -138,7 +138,7 @@ func (s *Service) fetchFromReplicas(request reconstruct.Request) (*buffer.Buffer
 		return peer.ID == s.node.ID || s.prober.IsSuspect(peer.Address)
 	})
 	fetchNeedle := func(ctx context.Context, peer transport.Peer) (*buffer.Buffer, error) {
-		_, contents, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, &protocol.PhotoRequest{ID: request.ID}, transport.Body{})
+		_, contents, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, &protocol.FetchNeedleRequest{ID: request.ID}, transport.Body{})
 		if err != nil {
 			return nil, err
 		}

@@ -3,16 +3,18 @@ package protocol
 import (
 	"github.com/bellhaven-photos/bellstore/internal/auth"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
 // These methods are answered by any server that has the volume's log, member or not. They ignore tombstones.
 var (
 	// ListNeedles lists a log after every append in progress has finished.
 	ListNeedles = transport.Method[ListNeedlesRequest, ListNeedlesResponse]{ID: 30, Name: "ListNeedles", Scope: auth.ScopeNode}
-	// FetchNeedle replies with a needle record as its body. The caller verifies it.
-	FetchNeedle = transport.Method[PhotoRequest, Empty]{ID: 31, Name: "FetchNeedle", Scope: auth.ScopeNode}
+	// FetchNeedle replies with a needle record, or a range of it, as its body. The caller verifies it.
+	FetchNeedle = transport.Method[FetchNeedleRequest, Empty]{ID: 31, Name: "FetchNeedle", Scope: auth.ScopeNode}
 	// ProbeLog is ListNeedles without the needles and without the wait.
 	ProbeLog = transport.Method[ListNeedlesRequest, ListNeedlesResponse]{ID: 32, Name: "ProbeLog", Scope: auth.ScopeNode}
 )
@@ -25,6 +27,25 @@ var Replicate = transport.Method[ReplicateRequest, Empty]{ID: 33, Name: "Replica
 type ReplicateRequest struct {
 	ID          photoid.ID `cbor:"1,keyasint"`
 	ContentType string     `cbor:"2,keyasint"`
+}
+
+// FetchNeedleRequest names a range of a needle record. A Length of zero selects the whole record.
+type FetchNeedleRequest struct {
+	ID     photoid.ID `cbor:"1,keyasint"`
+	Offset uint32     `cbor:"2,keyasint,omitempty"`
+	Length uint32     `cbor:"3,keyasint,omitempty"`
+}
+
+// FindRange returns the requested part of the record that findRecord returns.
+func (r *FetchNeedleRequest) FindRange(findRecord func(photoid.ID) (vfs.Section, error)) (vfs.Section, error) {
+	record, err := findRecord(r.ID)
+	if err != nil || r.Length == 0 {
+		return record, err
+	}
+	if end := int64(r.Offset) + int64(r.Length); end > record.Length {
+		return vfs.Section{}, errcode.Corrupt.Errorf("needle %s has %d bytes, expected at least %d", r.ID.Redacted(), record.Length, end)
+	}
+	return vfs.Section{File: record.File, Offset: record.Offset + int64(r.Offset), Length: int64(r.Length)}, nil
 }
 
 // ListNeedlesRequest names a log.

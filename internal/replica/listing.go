@@ -43,8 +43,8 @@ func (s *Store) describeLog(route *clustermap.Route) (*replica, *protocol.ListNe
 	return r, &protocol.ListNeedlesResponse{BootID: r.bootID, Route: s.getCommittedRoute(id), IsCaughtUp: r.isCaughtUp()}, nil
 }
 
-func (s *Store) handleFetchNeedle(_ context.Context, call *transport.Call, request *protocol.PhotoRequest) (_ *protocol.Empty, err error) {
-	call.Reply.Section, err = s.Find(request.ID)
+func (s *Store) handleFetchNeedle(_ context.Context, call *transport.Call, request *protocol.FetchNeedleRequest) (_ *protocol.Empty, err error) {
+	call.Reply.Section, err = request.FindRange(s.Find)
 	return nil, err
 }
 

@@ -80,7 +80,7 @@ func (s *Store) healNeedle(ctx context.Context, r *replica, id photoid.ID) (fail
 func (s *Store) copyNeedle(ctx context.Context, r *replica, peer transport.Peer, id photoid.ID, recordSize int64) error {
 	ctx, cancel := context.WithTimeout(ctx, getTransferTimeout(maxConcurrentFetches*recordSize))
 	defer cancel()
-	_, record, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, &protocol.PhotoRequest{ID: id}, transport.Body{})
+	_, record, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, &protocol.FetchNeedleRequest{ID: id}, transport.Body{})
 	if err != nil {
 		return err
 	}

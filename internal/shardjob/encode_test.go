@@ -41,7 +41,7 @@ func (c *testCluster) countMissingNeedles(logCount int) int {
 
 func TestSealAtBoundaries(t *testing.T) {
 	cases := [][]int{nil, {shardtest.MinRecordSize}, slices.Repeat([]int{100}, 9)}
-	for _, boundary := range []int{shard.BlockSize, shard.ChunkSize} {
+	for _, boundary := range []int{shard.BlockSize, shard.ChunkSize, maxSegmentSize} {
 		for size := boundary - 1; size <= boundary+1; size++ {
 			// The second case adds a needle after the boundary in the same shard.
 			cases = append(cases, []int{size}, append([]int{size}, slices.Repeat([]int{100}, 10)...))
@@ -103,6 +103,22 @@ func TestNeedleThatIsCorruptInEveryLogDoesNotBlockSeal(t *testing.T) {
 	require.Len(t, c.listReports(0), 1)
 	require.Equal(t, 2, c.countMissingNeedles(2))
 
+	require.NoError(t, c.encodeVolume(3))
+	c.requireVolume(needles, true)
+}
+
+func TestRecordsOfSeveralSegments(t *testing.T) {
+	t.Parallel()
+	// The small needles follow the large ones in their shards.
+	sizes := slices.Concat(slices.Repeat([]int{2*maxSegmentSize + 100}, 3), slices.Repeat([]int{100}, 10))
+	c, needles := startCluster(t), shardtest.MakeNeedles(sizes...)
+	c.writeLog(0, damageNeedles(needles, 0, 1), true)
+	c.writeLog(1, damageNeedles(needles, 0), true)
+	c.writeLog(2, needles[:1], false)
+	require.NoError(t, c.encodeVolume(2))
+	c.requireVolume(needles[1:], false)
+
+	c.writeLog(1, nil, false)
 	require.NoError(t, c.encodeVolume(3))
 	c.requireVolume(needles, true)
 }

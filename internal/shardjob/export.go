@@ -67,7 +67,7 @@ func (x *Export) ListIDs() []photoid.ID {
 func (x *Export) ReadRecord(ctx context.Context, index int) ([]byte, error) {
 	entry := x.entries[index]
 	record := make([]byte, entry.RecordSize)
-	if err := x.logs.readNeedle(ctx, entry, record); !errors.Is(err, errNoIntactLog) {
+	if _, err := x.logs.openRecord(ctx, entry, record); !errors.Is(err, errNoIntactLog) {
 		return record, err
 	}
 	if !entry.isIndexed {

@@ -99,8 +99,8 @@ func startClusterOn(t testing.TB, newFS func() vfs.FS) *testCluster {
 			defer log.mutex.Unlock()
 			return new(log.listing), nil
 		})
-		protocol.FetchNeedle.Handle(n.Server, func(_ context.Context, call *transport.Call, request *protocol.PhotoRequest) (_ *protocol.Empty, err error) {
-			call.Reply.Section, err = log.Find(request.ID)
+		protocol.FetchNeedle.Handle(n.Server, func(_ context.Context, call *transport.Call, request *protocol.FetchNeedleRequest) (_ *protocol.Empty, err error) {
+			call.Reply.Section, err = request.FindRange(log.Find)
 			return nil, err
 		})
 		c.servers = append(c.servers, testServer{Runner: runner, log: log})

@@ -10,9 +10,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/node"
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/shard"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
@@ -37,8 +35,9 @@ func (e *execution) newLogReader() *logReader {
 	return reader
 }
 
-// readNeedle fills record, which has entry.RecordSize bytes, from the first log whose copy matches the ID.
-func (r *logReader) readNeedle(ctx context.Context, entry *catalogEntry, record []byte) error {
+// openRecord reads firstSegment from the first log whose whole copy matches the ID. It reads the later
+// segments too, because another log cannot replace a segment that has been encoded.
+func (r *logReader) openRecord(ctx context.Context, entry *catalogEntry, firstSegment []byte) (*recordStream, error) {
 	var preferred, demoted []clustermap.ServerID
 	for _, server := range entry.logServers {
 		if r.isDemoted[server].Load() {
@@ -49,40 +48,44 @@ func (r *logReader) readNeedle(ctx context.Context, entry *catalogEntry, record 
 	}
 	failure := errNoIntactLog
 	for index, server := range slices.Concat(preferred, demoted) {
-		timeout := sourceTimeout * time.Duration(1+len(record)/shard.ChunkSize)
+		timeout := sourceTimeout * time.Duration(1+len(firstSegment)/shard.ChunkSize)
 		if index == len(entry.logServers)-1 {
 			timeout += requestTimeout
 		}
-		err := r.readRecord(ctx, server, timeout, entry.ID, record)
+		record := &recordStream{entry: entry, readRange: func(ctx context.Context, entry *catalogEntry, offset int, segment []byte) error {
+			request := &protocol.FetchNeedleRequest{ID: entry.ID, Offset: uint32(offset), Length: uint32(len(segment))}
+			return r.readRange(ctx, server, timeout, request, segment)
+		}}
+		err := record.readSegment(ctx, firstSegment)
 		if err == nil {
-			_, _, err = needle.Verify(entry.ID, record)
+			err = record.verifyRemainder(ctx)
 		}
 		hasFailed := err != nil && !errors.Is(err, errcode.Corrupt)
 		r.isDemoted[server].Store(hasFailed)
 		if err == nil {
-			return nil
+			return record, nil
 		}
 		if hasFailed {
 			failure = fmt.Errorf("read needle %s from the log on server %s: %w", entry.ID.Redacted(), server, err)
 		}
 	}
-	return failure
+	return nil, failure
 }
 
-func (r *logReader) readRecord(ctx context.Context, server clustermap.ServerID, timeout time.Duration, id photoid.ID, record []byte) error {
+func (r *logReader) readRange(ctx context.Context, server clustermap.ServerID, timeout time.Duration, request *protocol.FetchNeedleRequest, segment []byte) error {
 	if server == r.node.ID {
 		// After a local error, the RPC distinguishes a damaged file from a closed one.
-		if section, err := r.replicas.Find(id); err == nil {
-			if _, err := section.File.ReadAt(record, section.Offset); err == nil {
+		if section, err := request.FindRange(r.replicas.Find); err == nil {
+			if _, err := section.File.ReadAt(segment, section.Offset); err == nil {
 				return nil
 			}
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_, reply, err := protocol.FetchNeedle.CallWithBody(ctx, r.node.Client, r.node.GetPeer(server), &protocol.PhotoRequest{ID: id}, transport.Body{})
+	_, reply, err := protocol.FetchNeedle.CallWithBody(ctx, r.node.Client, r.node.GetPeer(server), request, transport.Body{})
 	if err == nil {
-		copyAndRelease(record, reply)
+		copyAndRelease(segment, reply)
 	}
 	return err
 }

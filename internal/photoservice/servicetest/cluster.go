@@ -85,7 +85,7 @@ func (c *Cluster) startServer() *Server {
 	})
 	protocol.GetMap.Handle(started.Server, maptransfer.NewSender(started.Map).HandleRequest)
 	protocol.Upload.Handle(started.Server, server.handleUpload)
-	protocol.FetchNeedle.Handle(started.Server, func(_ context.Context, call *transport.Call, request *protocol.PhotoRequest) (_ *protocol.Empty, err error) {
+	protocol.FetchNeedle.Handle(started.Server, func(_ context.Context, call *transport.Call, request *protocol.FetchNeedleRequest) (_ *protocol.Empty, err error) {
 		call.Reply.Section, err = fakeReplicas{server}.Find(request.ID)
 		return nil, err
 	})
