@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// maxPoolAge is the age at which use of the writable pool refreshes it in the background.
-	maxPoolAge = 2 * time.Second
+	// maxPoolAge is the age at which use of the writable pool refreshes it in the background. A volume
+	// takes uploads for minutes, and a refused upload refreshes the pool at once.
+	maxPoolAge = 30 * time.Second
 	// minPoolAge bounds the rate of refreshes.
 	minPoolAge = 20 * time.Millisecond
 	// poolTaskKey is the key of the pool's refresh among those of volumes. No volume has ID zero.
