@@ -40,6 +40,7 @@ func Create(fs vfs.FS, path string, header *Header) (*Writer, error) {
 		writtenBlocks: make([]atomic.Uint64, blockCount/bitsPerWord+1),
 	}
 	writer.missingBlockCount.Store(blockCount)
+	file.Preallocate(0, writer.file.Size())
 	padded := make([]byte, writer.file.bodyOffset)
 	copy(padded, encoded)
 	if _, err := file.WriteAt(padded, 0); err != nil {

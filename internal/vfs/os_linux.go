@@ -111,6 +111,13 @@ func (f osFile) WriteDirectAt(data []byte, offset int64) error {
 
 func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
 
+func (f osFile) Preallocate(offset, length int64) {
+	// The writes that follow report a full disk.
+	_ = f.callWithDescriptor("fallocate", func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
 func (f osFile) StartWriteback(offset, length int64) {
 	// The Sync that follows reports any write error.
 	_ = f.callWithDescriptor("sync_file_range", func(descriptor int) error {

@@ -44,6 +44,8 @@ type File interface {
 	// Sync makes the contents and the size durable. After an error, unsynced writes may be lost even
 	// if a later Sync succeeds.
 	Sync() error
+	// Preallocate asks for contiguous space for a range, and leaves the size as it is. It guarantees nothing.
+	Preallocate(offset, length int64)
 	// StartWriteback starts writing a range to the device without waiting. It guarantees nothing.
 	StartWriteback(offset, length int64)
 	// DropCache evicts the synced contents from the page cache, so that the next read uses the device.

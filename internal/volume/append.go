@@ -11,6 +11,10 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
+// maxPreallocationSize bounds the space that a log takes ahead of its frames. Appends that are synced one
+// by one would otherwise fragment the file.
+const maxPreallocationSize = 64 << 20
+
 // PendingAppend is a needle that has a position in the log but may not be durable.
 type PendingAppend struct {
 	log     *Log
@@ -95,6 +99,11 @@ func (l *Log) writeReservedFrames() error {
 
 // writeBatch writes consecutive frames.
 func (l *Log) writeBatch(batch []*PendingAppend) error {
+	offset, endOffset := batch[0].frame.offset, batch[len(batch)-1].frame.endOffset()
+	if endOffset > l.preallocatedSize {
+		l.preallocatedSize = endOffset + min(endOffset, maxPreallocationSize)
+		l.file.Preallocate(offset, l.preallocatedSize-offset)
+	}
 	parts := make(net.Buffers, 0, 2*len(batch))
 	isCached := false
 	for _, pending := range batch {
@@ -102,9 +111,9 @@ func (l *Log) writeBatch(batch []*PendingAppend) error {
 		isCached = isCached || pending.isCached
 	}
 	if !isCached {
-		return l.direct.appendParts(batch[0].frame.offset, parts)
+		return l.direct.appendParts(offset, parts)
 	}
-	_, err := parts.WriteTo(io.NewOffsetWriter(l.file, batch[0].frame.offset))
+	_, err := parts.WriteTo(io.NewOffsetWriter(l.file, offset))
 	return err
 }
 

@@ -23,9 +23,10 @@ type Log struct {
 	salt     salt
 
 	// writeMutex keeps the writes in offset order. They overlap a sync but not each other. It guards
-	// direct, and is locked before mutex.
-	writeMutex sync.Mutex
-	direct     directWriter
+	// direct and preallocatedSize, and is locked before mutex.
+	writeMutex       sync.Mutex
+	direct           directWriter
+	preallocatedSize int64
 
 	// mutex guards the fields below, and is never held during I/O.
 	mutex sync.RWMutex

@@ -105,6 +105,8 @@ func (f *file) Sync() error {
 	return err
 }
 
+func (f *file) Preallocate(_, _ int64) {}
+
 func (f *file) StartWriteback(_, _ int64) {}
 
 func (f *file) DropCache() { _ = f.run(DropCache, func() error { return nil }) }
