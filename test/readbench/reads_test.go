@@ -7,7 +7,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
@@ -51,18 +53,31 @@ func BenchmarkCachedReads(b *testing.B) {
 	}
 }
 
-// BenchmarkUncachedReads reads photos, and index pages, that are not in the page cache.
+// BenchmarkUncachedReads reads photos, and index pages, that are not in the page cache. It repeats each
+// read at once, which shows whether a cached read waits for the disk reads of the others.
 func BenchmarkUncachedReads(b *testing.B) {
 	f := startFixture(b, typicalPhotos)
 	batchSize, initial := int(uncachedShare*float64(len(f.photos))), f.readUsage(b)
+	var uncachedTime, repeatedTime atomic.Int64
+	addReadTime := func(total *atomic.Int64, photo *harness.Photo) error {
+		startTime := time.Now()
+		err := f.readWithClient(photo)
+		total.Add(time.Since(startTime).Microseconds())
+		return err
+	}
 	for b.Loop() {
 		b.StopTimer()
 		f.evictShards(b)
 		order := rand.Perm(len(f.photos))
 		b.StartTimer()
-		runConcurrently(b, batchSize, func(index int) error { return f.readWithClient(f.photos[order[index]]) })
+		runConcurrently(b, batchSize, func(index int) error {
+			photo := f.photos[order[index]]
+			return errors.Join(addReadTime(&uncachedTime, photo), addReadTime(&repeatedTime, photo))
+		})
 	}
 	f.reportUsage(b, initial, b.N*batchSize)
+	b.ReportMetric(float64(uncachedTime.Load())/float64(b.N*batchSize), "uncached-mean-µs")
+	b.ReportMetric(float64(repeatedTime.Load())/float64(b.N*batchSize), "repeated-mean-µs")
 }
 
 func (f *fixture) measureReads(b *testing.B, name string, readPhoto func(*harness.Photo) error) {
