@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/photoservice/servicetest"
+	"github.com/bellhaven-photos/bellstore/internal/reader"
 )
 
 func TestColdClonesAskTheMasterOnce(t *testing.T) {
@@ -178,4 +179,14 @@ func TestServerThatKnowsOnlyItselfUsesTheBootstrapAddresses(t *testing.T) {
 	uninformed.Routes().MergeEntries([]clustermap.Server{{ID: 1, Address: f.Servers[14].Proxy.Address}})
 	_, err := uninformed.Read(t.Context(), photoid.ID{Volume: 100}, 0)
 	require.ErrorIs(t, err, errcode.NotFound)
+}
+
+func TestBootstrapSkipsAnEndpointThatKnowsOnlyItself(t *testing.T) {
+	f := newFixture(t, 14, photoSize)
+	endpoints := append(f.ListMasters(), servicetest.Start(t, 1).Servers[0].Proxy.Address)
+	// The endpoints are asked in random order.
+	for range 16 {
+		f.reader = reader.New(reader.Config{Transport: f.Master.Client, Bootstrap: func() []string { return endpoints }})
+		f.requirePhotos(f.photos[0])
+	}
 }

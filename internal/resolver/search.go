@@ -88,8 +88,11 @@ func (s *sharedState) fetchSeeds() error {
 	}
 	var seeds []clustermap.Server
 	bootstrap := &search{handleAnswer: func(response *protocol.LookupResponse) bool {
-		seeds = response.Servers
-		return len(seeds) > 0
+		if len(response.Servers) > len(seeds) {
+			seeds = response.Servers
+		}
+		// A node that has started on an empty disk knows too few servers to end the search.
+		return len(seeds) >= clustermap.ShardCount
 	}}
 	s.askPeers(context.Background(), bootstrap, s.orderPeers(listPeers(nil, servers)), bootstrapTimeout, &s.counters.bootstrapCount)
 	if len(seeds) == 0 {
