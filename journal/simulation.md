@@ -52,15 +52,21 @@ before the repair would have lost the volume. An encode may now be degraded only
 No random seed reached this. It was predicted while the third check was being defined, and the scenario
 `old-log-with-members-down` confirmed it.
 
+## Finding: a repair that never used the logs
+
+A volume was sealed on 12 members, and 3 shards were then corrupt or lost. Corrupt files counted toward the 10 sources of
+a rebuild, so the planner repeated a rebuild that could not succeed, although the logs held every photo. Random faults
+reached this in about 1 seed of 30,000. With fewer than 10 intact shards, the logs now come first.
+
 ## Random faults are not enough
 
 Wrong guess: that random faults would find most removed rules. Each seed enables a subset of the faults, and fires
 some just after a commit, a confirmation or a listing. With 200 seeds each, that found 19 of the first 66 mutations.
 Two quorums share 6 slots and gossip repairs a gap in milliseconds, so most rules matter only when 6 to 10 servers are
-stale in the same way. The 24 directed scenarios build those states.
+stale in the same way. The 25 directed scenarios build those states.
 
-The table now removes 52 rules, and the simulation fails for each. It took 22 and 33 s in two runs, and 4 minutes of CPU time.
-Five entries remove two or three checks together, because each is backed by the others.
+The table now removes 53 rules, and the simulation fails for each. It takes about 30 s on 14 cores, and 4 minutes of CPU time.
+Six entries remove two or three checks together, because each is backed by the others.
 The rules of catch-up, damaged journals, cursors and the verification before a drop are found by scenarios with more than 4 lost
 disks. Within the budget, any 10 slots hold the tombstone and any 10 shards decode, so those rules are slack.
 
@@ -96,7 +102,7 @@ Wrong guess: that the second would show through the Go client. That client verif
 
 ## Cost and results
 
-A seed is about 47,000 events and 17 simulated seconds. The first version took 70 to 100 ms of CPU time per seed. Keeping
+A seed is about 50,000 events and 17 simulated seconds. The first version took 70 to 100 ms of CPU time per seed. Keeping
 far timeouts out of the heap, polling with callbacks instead of coroutines, and collecting garbage less often together brought
 that to about 45 ms on a loaded 32-core AMD EPYC virtual machine.
 

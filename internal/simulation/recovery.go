@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -104,6 +105,10 @@ func (s *simulation) findMissingRedundancy() string {
 		}
 	}
 	for _, h := range s.hosts {
+		// A corrupt copy outside the placement is still a loss, because a move may be about to use it.
+		if slices.ContainsFunc(h.disk.shards, func(file shardFile) bool { return file.isCorrupt }) {
+			return fmt.Sprintf("%s has a corrupt shard", h)
+		}
 		if held := h.disk.journal.Placement; held != nil && held.Epoch != placement.Epoch && (held.HasMember(h.id) || held.Epoch.IsAfter(placement.Epoch)) {
 			return fmt.Sprintf("%s holds epoch %s, expected %s", h, held.Epoch, placement.Epoch)
 		}
@@ -123,8 +128,8 @@ func (s *server) findMissingData(placement *clustermap.Placement, slot int) stri
 		return "has no shard"
 	}
 	for _, file := range s.disk.shards {
-		if file.isCorrupt || file.generation != placement.Generation || file.shardIndex != slot {
-			return "has a corrupt or obsolete shard"
+		if file.generation != placement.Generation || file.shardIndex != slot {
+			return "has an obsolete shard"
 		}
 		if s.history.listLivePhotos()&^file.photos != 0 {
 			return "has a shard that lacks a live photo"
