@@ -110,6 +110,15 @@ func (s *bellstoreSystem) pauseServers(indexes []int) (err error) {
 	return err
 }
 
+// restartMasters makes the failure timeouts of all stopped servers end together. They otherwise differ by
+// up to a heartbeat interval, which would count as repair time.
+func (s *bellstoreSystem) restartMasters() (err error) {
+	for _, master := range s.cluster.Masters() {
+		err = errors.Join(err, s.cluster.Kill(master), s.cluster.Restart(master))
+	}
+	return err
+}
+
 // RepairShards only observes: the master repairs by itself. Like the peer's, the interval covers the
 // shards of sealed volumes, and not the replicas of writable ones.
 func (s *bellstoreSystem) RepairShards(ctx context.Context) (interval history.Interval, err error) {

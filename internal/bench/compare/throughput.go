@@ -122,7 +122,14 @@ func (t *trial) measureOverload(ctx context.Context, label label) error {
 }
 
 func (t *trial) measureRepair(ctx context.Context) error {
-	bytes, interval, err := t.killAndRepair(ctx)
+	bytes, err := t.killServers()
+	if err == nil && t.bellstore != nil {
+		err = t.bellstore.restartMasters()
+	}
+	if err != nil {
+		return err
+	}
+	interval, err := t.coded.RepairShards(ctx)
 	if err != nil {
 		return err
 	}
@@ -131,15 +138,18 @@ func (t *trial) measureRepair(ctx context.Context) error {
 }
 
 func (t *trial) killAndRepair(ctx context.Context) (bytes int64, interval history.Interval, err error) {
+	if bytes, err = t.killServers(); err == nil {
+		interval, err = t.coded.RepairShards(ctx)
+	}
+	return bytes, interval, err
+}
+
+func (t *trial) killServers() (shardBytes int64, err error) {
 	shardPaths, err := t.coded.KillServers(t.chooseFailedServers())
 	if err != nil {
-		return 0, interval, err
+		return 0, err
 	}
-	if bytes, err = sumFileSizes(shardPaths); err != nil {
-		return 0, interval, err
-	}
-	interval, err = t.coded.RepairShards(ctx)
-	return bytes, interval, err
+	return sumFileSizes(shardPaths)
 }
 
 func sumFileSizes(paths []string) (bytes int64, err error) {
