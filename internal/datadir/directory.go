@@ -66,7 +66,9 @@ func (d *Directory) ReportError(err error) {
 }
 
 func (d *Directory) startProbe() {
-	if d.IsFailed() || !d.isProbing.CompareAndSwap(false, true) {
+	d.set.mutex.Lock()
+	defer d.set.mutex.Unlock()
+	if d.set.isClosed || d.IsFailed() || !d.isProbing.CompareAndSwap(false, true) {
 		return
 	}
 	d.set.probes.Go(func() {

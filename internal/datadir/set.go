@@ -35,6 +35,8 @@ type Set struct {
 
 	mutex           sync.Mutex
 	failureHandlers []func(*Directory)
+	// isClosed keeps an operation that outlives its caller from starting a probe.
+	isClosed bool
 }
 
 // Open creates and locks the directories. One that cannot be used is left out of service.
@@ -69,6 +71,9 @@ func (s *Set) Run(ctx context.Context) {
 
 // Close releases the directory locks.
 func (s *Set) Close() error {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
 	s.probes.Wait()
 	var err error
 	for _, directory := range s.directories {
