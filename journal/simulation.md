@@ -106,3 +106,6 @@ A seed is about 50,000 events and 17 simulated seconds. The first version took 7
 far timeouts out of the heap, polling with callbacks instead of coroutines, and collecting garbage less often together brought
 that to about 45 ms on a loaded 32-core AMD EPYC virtual machine.
 
+The first run of 100,000 seeds found the repair bug above. The second failed on seed 98,137, through an error in the
+simulation: it renewed the loss budget while a prepared move target held a corrupt shard, and so demanded tolerance of
+a fifth loss. With that corrected, seeds 0 to 99,999 passed at commit 1f717cc: 5.0 billion events in 75 minutes of CPU time.
