@@ -1,0 +1,127 @@
+# Independent check of the promises
+
+The check was written by someone who had not written the store. It shares no code with `internal/history` or
+`internal/bench`, and uses only the public client, HTTP, the command line and the documented file format.
+
+## Promises
+
+| Promise | Source | Violation in the history |
+| --- | --- | --- |
+| An acknowledged upload is saved, also through a power loss | Requirements, `api.md` | A 404 before any delete was invoked, or a failure in the final audit |
+| A read is exact or an explicit error | Requirements, `api.md` | Wrong bytes, length, content type or status, for GET, ranges and HEAD |
+| A deleted photo never returns | Requirements, `deletes.md` | A success, 304 included, that started after the acknowledgement |
+| With 10 shards reachable, a read takes at most 2 s, with any cache and without masters | Requirements, `read-path.md` | A failed or slower read |
+| A repeated delete succeeds | `api.md` | A 404 for the delete of an acknowledged upload |
+| Volumes return to 14 shards, also after the loss of all master disks | `lifecycle.md` | A volume without 14 valid shard files on 14 servers |
+
+## Method
+
+22 virtual machines: 3 masters and 18 servers in 5 racks with 2 cores each, and an 8-core client. The masters ran with
+`--volume-size 24MiB --repair-delay 9s`. The data fitted in the page cache. The network is a user-space tunnel that
+takes about as much CPU as the server, so overload starts earlier than on real hardware.
+
+The load is open loop: 35 uploads, 10 deletes and about 800 reads a second. Reads favor the oldest or the newest
+photos, or are uniform. They use 6 warm clients, their empty clones, new clients, 100 clients that are idle for 50 s
+on average, and HTTP to every server, faulted ones included. Each upload is read at once. Each delete is followed at
+once by 3 such reads and one on each of the 18 servers. Seals, rebalances, scrubs and compactions run in a loop.
+
+The first three promises have no exemption. The fourth is not checked while all servers are down or split 8 to 10
+(plus 1 or 2 s), or for HTTP to a server that is itself stopped or disconnected (plus 3 s). A synthetic history with one
+violation of each read check made the checker report all five. A separate program recomputes the block checksums of
+every shard file, and verifies the Reed-Solomon parity of the XOR folds of a volume's 14 shards.
+
+| | First cluster | Second cluster |
+| --- | --- | --- |
+| Minutes of faults | 29 | 8 |
+| Acknowledged uploads; deleted photos | 62,427; 15,588 | 17,217; 4,169 |
+| Reads, without the audit | 1,607,994 | 408,685 |
+| Wrong reads, false 404s, returned deletes | 0 | 0 |
+| Photos that fail the audit | 269, in 7 volumes: finding 2 | 0 |
+| Sealed volumes with 14 valid shards at the end | 722 of 729 | 163 of 163 |
+
+| Fault, both clusters | Count |
+| --- | --- |
+| Server killed; paused; restarted on a new address | 134; 133; 73 |
+| Server disk full; wiped; rolled back; corrupted | 90; 20; 24; 13 |
+| Server clock moved by 3 s to 1 day, in either direction | 75 |
+| Master killed, paused, full, wiped, rolled back, or its clock moved | 91 |
+| Partitions: two-way, one-way and partial, most with a master | 27 |
+| Slow disks on a rack; packet loss or delay | 5; 10 |
+| Power loss of a rack; of all servers and masters | 3; 6 |
+
+## Periods
+
+| Period | Seconds | Build | Failed or slow reads |
+| --- | --- | --- | --- |
+| 1 | 420 | `51f0165` | 0 |
+| 2 | 470 | `cbab68a` | 18 slow (finding 5). 35 failed with no known address answering |
+| 3 | 343, stopped early | `71a8c8f` | About 85,000 until the next restart (finding 1) |
+| 4 | 84 | `5e32eef` before a rebase | 107. The sampled failures name shards that were still missing (finding 2) |
+| 5 | 427 | `7ff5a0b` before a rebase | 11 (finding 3), 115 (finding 5), 10 (finding 6), 28 during an unfinished repair, 3 of deleted photos |
+| 6, second cluster | 479 | `b6643e7` | 0 |
+
+Periods 3 to 5 combine faults, such as a power loss of all nodes with 4 server disks and all master disks wiped.
+Period 6 draws from the faults of period 2. The counts of period 5 omit the 7 volumes of finding 2.
+
+Three groups of reports were not the store's fault:
+
+- The 35 failures of period 2 came from 8 clients that had been idle since before all 18 servers changed their
+  addresses, while all masters were down.
+- The 28 reads of period 5 followed the loss of 4 more servers during the repair of 4 wiped ones. Each of the 4 volumes
+  that we traced still had 2 or 3 wiped members.
+- 18 HTTP requests were refused by a server that was restarting for an upgrade.
+
+An early check also reported one false 404, because the recorder wrote a delete only when it ended. The complete
+history showed the concurrent delete. The recorder now writes the invocation too.
+
+## Findings
+
+### 1. A lease outage sustained itself (fixed)
+
+A 14-second partition split the servers 8 to 10. After it healed, about 90% of the reads failed for 4 minutes, also
+with no fault in force and after a restart of every node. Each server opened about 1,000 connections a second, most
+goroutines were dialing or in a handshake, and one server counted 18,063 accept queue overflows. Sync polls shared
+those pools and queues, so they timed out and no lease returned.
+
+| Amplifier | Fix |
+| --- | --- |
+| After `no_lease`, every round asked all 14 coordinators: 165 requests for one read in the regression test | After 5 such members, one coordinator per round, and more only within the hedge budget: at most 30 |
+| Each of those coordinators fetched 10 ranges | At most 8 reconstructions without a lease per process |
+| A delete called each silent member every 250 ms, on a new connection | At most 3 unanswered calls per member |
+| Every call that found no idle connection dialed | At most 8 dials per address. A waiting call takes a returned connection |
+| Polls competed for those connections | Polls have their own |
+
+With the first three (`5e32eef`), the same partition ended with reads recovering within about 2 s. The last two
+(`7ff5a0b`) gave the same recovery with 580 volumes; their separate gain was not measured. Two earlier periods with at
+most 4 isolated servers had shown nothing like this: the trigger is an outage beyond the tolerance.
+
+### 2. The outage blocked repair, and 7 volumes exceeded the tolerance
+
+During finding 1, the schedule rolled back 4 disks. It corrupted files on 2 other servers 37 s later, assuming that
+repair had finished. In 7 volumes, a block was then missing in 4 shards and corrupt in a fifth. Their reads failed
+explicitly, and `status` showed them as unreadable.
+
+Still open: one undecodable 4 KiB block fails the whole rebuild, so such a volume regains no redundancy for its other
+photos. We did not run `salvage`. The next wipe left 7 or 8 shards, and 269 of their 596 live photos unreadable.
+
+### 3. A cold reader trusted a node with an empty disk (fixed)
+
+Such a node lists few servers, or only itself. The bootstrap ended at the first list, so reads failed at once with "no
+server that answered knows the volume". It now continues until a list has 14 servers, and keeps the longest (`b6643e7`).
+
+### 4. `status` reported possible loss in volumes that never held a photo (fixed)
+
+A volume that was created just after one of its replicas failed was sealed with an incomplete index. Nine of them made
+the cluster `INCOMPLETE`. `68b8ec6`, made independently, counts only volumes that have acknowledged an upload. Eight
+volumes with photos were still `incomplete` after a power loss with wiped replicas. The audit found all their photos.
+
+### 5. Reads are slow just after all servers restart (open)
+
+Twice, with 4 servers also down or rolled back and 300 to 730 volumes, reads that started within 3 s of the restart
+took up to 3.6 s, and 2 failed. We suspect CPU saturation by the catch-up and the waiting reads, but have not shown it.
+
+### 6. Four failed servers leave no slack for a slow survivor (open)
+
+With 4 servers down, repair running, and the disks of 2 more limited to 100 operations a second, 3 reads failed with
+`no_lease` and 5 took up to 2.9 s. The probable cause is that each repair epoch must be synced by all 10 remaining
+members before any of them has a lease. With 4 servers failing and 120 ms added at the client, 2 reads took up to 2.4 s.
