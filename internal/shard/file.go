@@ -53,9 +53,6 @@ func newFile(file vfs.File, header *Header, headerSize int64) *File {
 // Close invalidates the sections that f has returned.
 func (f *File) Close() error { return f.file.Close() }
 
-// DropCache makes the next reads of the file, through any descriptor, use the device.
-func (f *File) DropCache() { f.file.DropCache() }
-
 // Size returns the file length that the header implies.
 func (f *File) Size() int64 {
 	return f.checksumsOffset + getChecksumsSize(f.checksumsOffset-f.bodyOffset)

@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/fileheader"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/shard"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
 // maxConcurrentLoads overlaps the header reads of a cold start.
@@ -61,7 +62,7 @@ func (s *Store) isKnown(name shard.Name) bool {
 
 // loadFile adds a damaged file too, so that the master repairs and drops it.
 func (s *Store) loadFile(stored *storedCopy) (err error) {
-	stored.file, err = s.openFile(stored)
+	stored.file, err = s.openFile(s.node.Directories.FS, stored)
 	if isForeignFile(err) {
 		s.node.Logger.Warn("shard file is ignored", "path", stored.getPath(), "error", err)
 		return nil
@@ -78,8 +79,8 @@ func (s *Store) loadFile(stored *storedCopy) (err error) {
 }
 
 // openFile opens the file at the path of stored, and checks its header against its name.
-func (s *Store) openFile(stored *storedCopy) (*shard.File, error) {
-	file, err := shard.Open(s.node.Directories.FS, stored.getPath())
+func (s *Store) openFile(fs vfs.FS, stored *storedCopy) (*shard.File, error) {
+	file, err := shard.Open(fs, stored.getPath())
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +134,7 @@ func (s *Store) Drop(volume clustermap.VolumeID, shardCopy protocol.ShardCopy) e
 
 // removeFile keeps a foreign file that has replaced the one that was loaded.
 func (s *Store) removeFile(stored *storedCopy) error {
-	file, err := s.openFile(stored)
+	file, err := s.openFile(s.node.Directories.FS, stored)
 	if isForeignFile(err) {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/shard"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
 // Scrub reads back every copy of volume, and returns the number that are corrupt.
@@ -58,12 +59,8 @@ func newFailedDirectoryError(stored *storedCopy) error {
 }
 
 func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admission.Class) error {
-	if stored.file != nil {
-		// Cached pages would hide damage on the device. The pages read here would displace popular ones.
-		stored.file.DropCache()
-		defer stored.file.DropCache()
-	}
-	file, err := s.reopenFile(stored)
+	// Cached pages would hide damage on the device, and evicting them would slow the reads of popular photos.
+	file, err := s.reopenFile(vfs.DirectReadFS{FS: s.node.Directories.FS}, stored)
 	if err != nil {
 		return err
 	}
@@ -87,7 +84,7 @@ func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admiss
 // checkPresence marks stored as corrupt if its file was removed, resized or replaced by another shard.
 func (s *Store) checkPresence(stored *storedCopy) {
 	stored.directory.RunCheck(func() {
-		if file, err := s.reopenFile(stored); err == nil {
+		if file, err := s.reopenFile(s.node.Directories.FS, stored); err == nil {
 			_ = file.Close() // The descriptor was only read.
 		}
 	})
@@ -95,11 +92,11 @@ func (s *Store) checkPresence(stored *storedCopy) {
 
 // reopenFile opens stored by its path, because its own descriptor still reads a file that was removed
 // or replaced. It marks the copy as corrupt if the header or the size has changed.
-func (s *Store) reopenFile(stored *storedCopy) (*shard.File, error) {
+func (s *Store) reopenFile(fs vfs.FS, stored *storedCopy) (*shard.File, error) {
 	if stored.isCorrupt.Load() {
 		return nil, errcode.Corrupt.Errorf("shard file %s has failed an earlier check", stored.name)
 	}
-	file, err := s.openFile(stored)
+	file, err := s.openFile(fs, stored)
 	if err != nil {
 		return nil, s.recordError(stored, err)
 	}

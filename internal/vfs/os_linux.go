@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"strconv"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
 )
 
 // Files hold photo cookies, so only their owner may read them.
@@ -90,20 +93,39 @@ func (osFS) GetUsage(path string) (Usage, error) {
 
 type osFile struct{ *os.File }
 
-// WriteDirectAt opens a second descriptor, because O_DIRECT on the first would apply to concurrent reads.
-func (f osFile) WriteDirectAt(data []byte, offset int64) error {
-	writtenCount := 0
-	err := f.callWithDescriptor("pwrite", func(descriptor int) error {
-		direct, err := unix.Open("/proc/self/fd/"+strconv.Itoa(descriptor), unix.O_WRONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+// callDirect opens a second descriptor, because O_DIRECT on the first would apply to concurrent reads.
+// unix.EINVAL means that nothing was transferred, and that the first descriptor may work.
+func (f osFile) callDirect(operation string, call func(int, []byte, int64) (int, error), data []byte, offset int64) (count int, err error) {
+	err = f.callWithDescriptor(operation, func(descriptor int) error {
+		direct, err := unix.Open("/proc/self/fd/"+strconv.Itoa(descriptor), unix.O_RDWR|unix.O_DIRECT|unix.O_CLOEXEC, 0)
 		if err != nil {
-			return unix.EINVAL // Whatever the cause, nothing is written, and the first descriptor may work.
+			return unix.EINVAL
 		}
 		defer unix.Close(direct)
-		writtenCount, err = unix.Pwrite(direct, data, offset)
+		count, err = call(direct, data, offset)
 		return err
 	})
+	return max(count, 0), err
+}
+
+func (f osFile) ReadDirectAt(destination []byte, offset int64) (int, error) {
+	prefixSize := offset % DirectAlignment
+	blocks := buffer.Get(AlignUp(int(prefixSize) + len(destination)))
+	defer blocks.Release()
+	count, err := f.callDirect("pread", unix.Pread, blocks.Bytes, offset-prefixSize)
+	if errors.Is(err, unix.EINVAL) {
+		f.DropCache()
+		return f.ReadAt(destination, offset)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return bytes.NewReader(blocks.Bytes[:count]).ReadAt(destination, prefixSize)
+}
+
+func (f osFile) WriteDirectAt(data []byte, offset int64) error {
+	writtenCount, err := f.callDirect("pwrite", unix.Pwrite, data, offset)
 	if err == nil || errors.Is(err, unix.EINVAL) {
-		writtenCount = max(writtenCount, 0)
 		_, err = f.WriteAt(data[writtenCount:], offset+int64(writtenCount))
 	}
 	return err

@@ -12,8 +12,11 @@ import (
 // TemporarySuffix ends the name of a file that is not installed yet and can be removed after a restart.
 const TemporarySuffix = ".tmp"
 
-// DirectAlignment divides the offset, the length and the address of a write that bypasses the page cache.
+// DirectAlignment divides the offset, the length and the address of I/O that bypasses the page cache.
 const DirectAlignment = 4096
+
+// AlignUp rounds size up to DirectAlignment. The Go allocator aligns a buffer of such a size too.
+func AlignUp(size int) int { return (size + DirectAlignment - 1) &^ (DirectAlignment - 1) }
 
 // FS is a file system. Create, Rename and Remove are durable only after SyncDirectory.
 type FS interface {
@@ -38,6 +41,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// ReadDirectAt is ReadAt from the device. It leaves the page cache as it is if the file system supports that.
+	ReadDirectAt(destination []byte, offset int64) (int, error)
 	// WriteDirectAt is WriteAt, but bypasses the page cache if the file system supports that and the write
 	// has DirectAlignment. It still needs a Sync, and must not be concurrent with another write.
 	WriteDirectAt(data []byte, offset int64) error
@@ -52,6 +57,24 @@ type File interface {
 	DropCache()
 	Truncate(size int64) error
 	Size() (int64, error)
+}
+
+// DirectReadFS is an FS whose Open returns files that read from the device.
+type DirectReadFS struct{ FS }
+
+// Open implements FS.
+func (fs DirectReadFS) Open(path string) (File, error) {
+	file, err := fs.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return directReadFile{file}, nil
+}
+
+type directReadFile struct{ File }
+
+func (f directReadFile) ReadAt(destination []byte, offset int64) (int, error) {
+	return f.ReadDirectAt(destination, offset)
 }
 
 // Usage is the space of a file system in bytes.

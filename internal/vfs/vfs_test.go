@@ -40,6 +40,9 @@ func TestFileOperations(t *testing.T) {
 		contents, err := vfs.ReadFile(fs, path)
 		require.NoError(t, err)
 		require.Equal(t, "\x00\x00abc\x00", string(contents))
+		count, err := file.ReadDirectAt(contents, 3)
+		require.ErrorIs(t, err, io.EOF)
+		require.Equal(t, "bc\x00", string(contents[:count]))
 
 		require.NoError(t, fs.Remove(path))
 		section, err := vfs.Section{File: file, Offset: 2, Length: 3}.Read()

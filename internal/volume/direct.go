@@ -21,7 +21,6 @@ type directWriter struct {
 
 // appendParts writes parts at offset, after which the file must hold no data.
 func (w *directWriter) appendParts(offset int64, parts net.Buffers) error {
-	// The Go allocator aligns a buffer of this size to a page.
 	scratch := buffer.Get(maxDirectWriteSize)
 	defer scratch.Release()
 	for len(parts) > 0 {
@@ -34,7 +33,7 @@ func (w *directWriter) appendParts(offset int64, parts net.Buffers) error {
 		}
 		count, _ := parts.Read(scratch.Bytes[len(prefix):]) // The only error is io.EOF.
 		length := len(prefix) + count
-		blocks := scratch.Bytes[:(length+vfs.DirectAlignment-1)&^(vfs.DirectAlignment-1)]
+		blocks := scratch.Bytes[:vfs.AlignUp(length)]
 		clear(blocks[length:])
 		if err := w.file.WriteDirectAt(blocks, blockOffset); err != nil {
 			return err

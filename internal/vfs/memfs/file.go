@@ -82,6 +82,13 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 	return count, err
 }
 
+func (f *file) ReadDirectAt(destination []byte, offset int64) (int, error) {
+	if err := f.dropCache(); err != nil {
+		return 0, err
+	}
+	return f.ReadAt(destination, offset)
+}
+
 func (f *file) WriteDirectAt(data []byte, offset int64) error {
 	_, err := f.WriteAt(data, offset)
 	return err
@@ -109,7 +116,9 @@ func (f *file) Preallocate(_, _ int64) {}
 
 func (f *file) StartWriteback(_, _ int64) {}
 
-func (f *file) DropCache() { _ = f.run(DropCache, func() error { return nil }) }
+func (f *file) DropCache() { _ = f.dropCache() }
+
+func (f *file) dropCache() error { return f.run(DropCache, func() error { return nil }) }
 
 func (f *file) Truncate(size int64) error {
 	return f.run(Truncate, func() error {
