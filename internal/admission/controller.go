@@ -54,7 +54,7 @@ var classPolicies = [classCount]struct {
 	Upload:         {"upload", 15, rate.Inf},
 	HTTPRead:       {"HTTP read", 12, rate.Inf},
 	HTTPWrite:      {"HTTP write", 8, rate.Inf},
-	Seal:           {"seal", 6, 192 << 20},
+	Seal:           {"seal", 6, 48 << 20},
 	Repair:         {"repair", 8, 192 << 20},
 	Move:           {"move", 4, 96 << 20},
 	Scrub:          {"scrub", 2, 32 << 20},
