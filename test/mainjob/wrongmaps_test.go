@@ -17,13 +17,14 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
-// verifyDirectReads checks that reads succeed now, and need no reconstruction ReadBound after changeTime.
+// verifyDirectReads checks that reads succeed now, and need no coordinator ReadBound after changeTime.
+// The count of reconstructions would miss cache hits, and include the hedge of a read that is merely slow.
 func verifyDirectReads(t *testing.T, cluster *harness.Cluster, changeTime time.Time, readAll func()) {
 	readAll()
 	time.Sleep(time.Until(changeTime.Add(harness.ReadBound)))
-	expected := cluster.SumCounter("bellstore_reconstructions_total", cluster.Servers()...)
+	expected := cluster.SumCounter("bellstore_degraded_reads_total", cluster.Servers()...)
 	readAll()
-	require.Equal(t, expected, cluster.SumCounter("bellstore_reconstructions_total", cluster.Servers()...))
+	require.Equal(t, expected, cluster.SumCounter("bellstore_degraded_reads_total", cluster.Servers()...))
 }
 
 func TestAllFourteenShardsMove(t *testing.T) {
