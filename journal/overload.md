@@ -1,5 +1,35 @@
 # Overload: fixed shares, short queues, and budgets for slow clients
 
+## Result
+
+`taskset -c 0-11 bellbench compare --bellstore BIN --measures overload --popularity uniform --dataset-gb 2`, page cache.
+
+| Version | Goodput at twice the peak | Resident MB per server |
+| --- | --- | --- |
+| Before 6f9dd4e (10 busy cores, one run) | 5%, and 86 s to drain 2 s of traffic | 634 |
+| 43870d3, queue of 0.75 s (12 idle cores) | 84%, 88%, 76% | 140 to 142 |
+| 6f7141b, queue of 1.5 s (10 busy cores) | 55%, 71% | 107 to 108 |
+
+The target of 90% is missed. The driver shares the servers' cores, and each waiting read is a goroutine whose stack is
+grown, scanned and cold when it runs.
+
+## Collapse under CPU saturation
+
+Reads failed with "no member of the volume is reachable" while 28 of 30 servers were up. The first three fixes were
+measured only together, and the last two have not been measured under load.
+
+| Amplifier | Fix |
+| --- | --- |
+| A probe that took 200 ms marked a busy server as suspect, turned its reads into reconstructions, and closed its connection | Silence means no byte on any connection. The timeout follows the median over addresses, and a late probe stays open |
+| Every read slower than 600 ms was hedged outside the budget | Hedge times follow the median latency, which 4 slow members of 14 do not raise |
+| Each waiting read held a connection, a goroutine on a server, and socket buffers | A window per process. Outliers leave it, so an unreadable volume cannot fill it |
+| Many processes, each within its window, can still saturate a server | The server refuses reads that waited 500 ms in their socket, by `TCP_INFO` |
+| 170 reconstructions at once need 4 s of a 1 Gbit link, which is their timeout | Their share fell from 25% to 6% |
+
+- Refusing at a predicted wait of 0.75 s failed reads of the bad day that could have met their 2 seconds. It is now 1.5 s.
+- The class queues' rule below, 25 ms once the queue stands, would refuse any closed loop wider than the window.
+- 48 slots per core instead of 16 gave 83% and 57% against 55% and 71%, which is noise.
+
 ## Problem
 
 On the bad day, reconstructions block on paused servers. If they hold capacity that direct reads need, two stalled
@@ -14,7 +44,7 @@ and concurrency, not CPU, so an unused share costs nothing.
 
 | Class | Share of 2 GiB | Paced rate |
 | --- | --- | --- |
-| Direct read, reconstruction, upload | 20%, 25%, 15% | |
+| Direct read, reconstruction, upload | 20%, 6%, 15% | |
 | HTTP read, HTTP write | 12%, 8% | |
 | Seal, repair | 6%, 8% | 192 MiB/s each |
 | Move, scrub | 4%, 2% | 96, 32 MiB/s |
@@ -35,7 +65,7 @@ serves 800 with a service time of 10 ms.
 | 500 ms; 25 ms once the queue has not been empty for 500 ms (chosen) | 801 | 34 ms | 35 ms |
 
 This models a server that is limited by its disk or its peers. When the CPU is the limit, requests wait in the kernel and
-in Go's run queue before they reach admission, which then sees no queue. That case is not measured here.
+in Go's run queue before they reach admission, which then sees no queue. "Collapse under CPU saturation" covers that case.
 
 A direct read touches the disk in sendfile, after its handler has returned its share. Holding the share through the send
 would let slow clients occupy it. The transport instead counts the sends that are inside a system call, and refuses
