@@ -30,7 +30,8 @@ const (
 // leaseErr is nil or errcode.NoLease.
 func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequest, view routecache.View, leaseErr error) (*buffer.Buffer, error) {
 	id := request.ID
-	if hasUnknownSource(request, view) {
+	isUnknown := func(source transport.Peer) bool { return !slices.Contains(request.KnownSources, source) }
+	if len(request.KnownSources) > 0 && slices.ContainsFunc(view.AppendSources(nil, id.Key), isUnknown) {
 		return nil, errcode.Moved.Errorf("needle %s has a source that the caller has not tried", id.Redacted())
 	}
 	if leaseErr != nil {
@@ -56,11 +57,6 @@ func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequ
 	return s.cache.loadRecord(ctx, id, func() (*buffer.Buffer, error) {
 		return s.fetchRecord(reconstruct.Request{ID: id, View: view, Location: location, HasLease: true})
 	})
-}
-
-func hasUnknownSource(request *protocol.ReadRequest, view routecache.View) bool {
-	isUnknown := func(source transport.Peer) bool { return !slices.Contains(request.KnownSources, source) }
-	return len(request.KnownSources) > 0 && slices.ContainsFunc(view.AppendSources(nil, request.ID.Key), isUnknown)
 }
 
 // readWithoutLease uses neither the cache nor another read's reconstruction: the journals of 10 members
@@ -98,10 +94,6 @@ func (s *Service) readVerifiedCopy(ctx context.Context, request *protocol.ReadRe
 func (s *Service) fetchRecord(request reconstruct.Request) (contents *buffer.Buffer, err error) {
 	if request.Location.Generation != 0 {
 		contents, err = s.reconstructRecord(s.ctx, request)
-		if err == nil {
-			// A range that is not stored is reconstructed again.
-			_ = s.partial.storeRecord(request.ID, request.Location, contents.Bytes)
-		}
 	}
 	if request.Location.Generation == 0 || errors.Is(err, errcode.Unavailable) && len(request.View.Placement.Replicas) > 0 {
 		contents, err = s.fetchFromReplicas(request)

@@ -89,10 +89,6 @@ func (s *Service) findRecord(ctx context.Context, request *protocol.ReadRequest)
 	case err != nil:
 		return record{}, err
 	case request.Reconstruct && (leaseErr == nil || errors.Is(leaseErr, errcode.NoLease)):
-		if section, found := s.partial.findSection(request.ID); found && leaseErr == nil && !hasUnknownSource(request, view) {
-			s.traffic.shardReadBytes.Add(float64(section.Length))
-			return record{section: section}, nil
-		}
 		contents, err := s.coordinateRead(ctx, request, view, leaseErr)
 		return record{contents: contents}, err
 	case leaseErr != nil:

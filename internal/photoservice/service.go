@@ -63,7 +63,6 @@ type Service struct {
 	traffic       *traffic
 
 	cache      *recordCache
-	partial    partialShards
 	popularity majorityVote
 	// ctx bounds the shared reconstructions, which belong to no single request.
 	ctx    context.Context

@@ -81,12 +81,10 @@ func (v View) ListReplicas() []transport.Peer {
 	return peers
 }
 
-// RankCoordinators returns the members in rendezvous hash order for the shard of key. Readers with different
+// RankCoordinators returns the members in rendezvous hash order for key. Readers with different
 // placements agree on the order of the members that they have in common.
 func (v View) RankCoordinators(key photoid.Key) []transport.Peer {
-	computeScore := func(peer transport.Peer) uint64 {
-		return rand.NewPCG(uint64(peer.ID), uint64(v.Placement.Volume)<<8|uint64(key.ShardIndex())).Uint64()
-	}
+	computeScore := func(peer transport.Peer) uint64 { return rand.NewPCG(uint64(peer.ID), uint64(key)).Uint64() }
 	peers := v.ListMembers()
 	slices.SortFunc(peers, func(a, b transport.Peer) int { return cmp.Compare(computeScore(a), computeScore(b)) })
 	return peers
