@@ -2,6 +2,8 @@ package cli
 
 import (
 	"log/slog"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +16,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
+
+// masterGCPercent limits the peak memory of a leader, whose heap is mostly long-lived reports.
+const masterGCPercent = 50
 
 // nodeFlags are the flags that masters, servers and "cluster up" share.
 type nodeFlags struct {
@@ -102,6 +107,9 @@ func newMasterCommand(output *printer) *cobra.Command {
 		}
 		config.RepairDelay = max(config.RepairDelay, time.Nanosecond) // Zero would select the default.
 		config.RequireReadToken, config.Logger = node.requireReadToken, node.newLogger(output)
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(masterGCPercent)
+		}
 		return master.Run(command.Context(), config)
 	}
 	return command

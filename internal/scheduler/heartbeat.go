@@ -44,8 +44,12 @@ func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.Heart
 			s.jobs.updatePriority(entry.task)
 		}
 	}
-	minGap := time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
-	return &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: needsInventory, MinGap: minGap}, nil
+	response := &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: needsInventory}
+	// A new leader waits for the inventories.
+	if !needsInventory {
+		response.MinGap = time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
+	}
+	return response, nil
 }
 
 // resolveClusterConflict lets a side that has never had a volume take the cluster ID of the other. Masters

@@ -1,6 +1,7 @@
 package scale
 
 import (
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ const needlesPerTombstone = 10
 func BenchmarkFullServer(b *testing.B) {
 	const serverCount, volumeCount, connectionCount = 300, 30_000, 8000
 	c := newLightCluster(b, serverCount, volumeCount)
-	c.stallsJobs = true
+	c.meanJobSeconds.Store(math.MaxInt64) // An automatic rebalance must not move the shards away.
 	entry := c.servers[0].entry
 	photoIDs := c.writeServerFiles()
 	c.startNodes(c.servers[1:], time.Hour)

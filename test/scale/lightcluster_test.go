@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,8 +46,8 @@ type lightCluster struct {
 	leader      *leaderclient.Client
 	servers     []*lightServer
 	serversByID map[clustermap.ServerID]*lightServer
-	// stallsJobs keeps an automatic rebalance from moving shards.
-	stallsJobs bool
+	// meanJobSeconds sets the geometric distribution of job durations. It must be positive.
+	meanJobSeconds atomic.Int64
 }
 
 // newLightCluster returns a stopped cluster. Its servers hold volumeCount sealed volumes, and its masters nothing.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -18,9 +19,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
-
-// jobDuration is 24 times shorter than the copy of a 3 GB shard at 1 Gbit/s.
-const jobDuration = time.Second
 
 var discardLogger = slog.New(slog.DiscardHandler)
 
@@ -139,7 +137,7 @@ func (s *lightServer) handleFence(_ context.Context, _ *transport.Call, request 
 
 func (s *lightServer) handleJob(ctx context.Context, _ *transport.Call, job *protocol.Job) (*protocol.JobStatus, error) {
 	s.applyPlacement(job.Route.Placement)
-	if wait.Sleep(ctx, jobDuration); s.cluster.stallsJobs {
+	if wait.Sleep(ctx, time.Second); rand.N(s.cluster.meanJobSeconds.Load()) > 0 {
 		return &protocol.JobStatus{}, nil
 	}
 	for _, target := range job.Targets {

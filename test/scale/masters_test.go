@@ -10,11 +10,14 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/operation"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/registry"
 )
 
 const (
 	moveCount       = 21_000
 	lostServerCount = 20
+	// shardCopySeconds is 3 GB at 1 Gbit/s.
+	shardCopySeconds = 24
 )
 
 // BenchmarkMasters takes three real masters through the large events of a full-size cluster.
@@ -26,6 +29,7 @@ func BenchmarkMasters(b *testing.B) {
 
 func measureMasters(b *testing.B, serverCount, volumeCount int) {
 	c := newLightCluster(b, serverCount, volumeCount)
+	c.meanJobSeconds.Store(1)
 	measureStart := func(name string, previousIncarnation uint64) {
 		startTime := time.Now()
 		c.startNodes(c.servers, time.Second)
@@ -41,20 +45,31 @@ func measureMasters(b *testing.B, serverCount, volumeCount int) {
 	leader := c.findLeader()
 	leaderPIDs := []int{leader.PID()}
 	measurePhase(b, "idle", leaderPIDs, func() { time.Sleep(3 * time.Second) })
+	// Each event starts at the real pace of its jobs, and finishes with jobs of one second.
+	measureEvent := func(name string, start, waitUntilDone func()) {
+		c.meanJobSeconds.Store(shardCopySeconds)
+		start()
+		time.Sleep(registry.HeartbeatTimeout + 3*time.Second)
+		measurePhase(b, name, leaderPIDs, func() { time.Sleep(5 * time.Second) })
+		c.meanJobSeconds.Store(1)
+		measurePhase(b, "fast-"+name, leaderPIDs, waitUntilDone)
+	}
 	// After the cold start, the first change of each volume also fences its members.
-	measurePhase(b, "move", leaderPIDs, func() {
-		rebalance := &protocol.Operation{Kind: protocol.OperationRebalance, Fraction: moveCount / float64(volumeCount*clustermap.ShardCount)}
-		status, err := operation.Run(b.Context(), c.leader, rebalance, nil)
+	rebalance := &protocol.Operation{Kind: protocol.OperationRebalance, Fraction: moveCount / float64(volumeCount*clustermap.ShardCount)}
+	measureEvent("move", func() {
+		_, err := operation.Start(b.Context(), c.leader, rebalance)
+		require.NoError(b, err)
+	}, func() {
+		status, err := operation.Wait(b.Context(), c.leader, rebalance, nil)
 		require.NoError(b, err)
 		require.Equal(b, moveCount, status.DoneCount)
 	})
-	measurePhase(b, "repair", leaderPIDs, func() {
+	measureEvent("repair", func() {
 		// Four racks, so that no volume loses more than 4 shards.
 		for index := range lostServerCount {
 			c.servers[index/4*rackCount+index%4].stop()
 		}
-		c.waitUntilHealthy(serverCount-lostServerCount, volumeCount)
-	})
+	}, func() { c.waitUntilHealthy(serverCount-lostServerCount, volumeCount) })
 	reportLatencies(b, "propagation", c.listPropagationDelays())
 	require.Same(b, leader, c.findLeader(), "the leader has changed under load")
 	usage := readUsage(b, leader.PID())
