@@ -1,5 +1,27 @@
 # Layout of a sealed volume
 
+## Whole or striped needles
+
+Commit 04f5750 has the striped layout, and the next commit removes it. There,
+`taskset -c 0-5 go test -run '^$' -bench Layouts ./internal/striped` reads both layouts from 15 in-process servers over the
+real transport and coder, from the page cache, and verifies every photo. The layouts alternate, on 6 cores that other
+work also used. In both, the client knows the offsets and decodes by itself, with no lease check and no coordinator.
+
+| Reads/s | Whole | Striped |
+| --- | --- | --- |
+| 2 KB, healthy | 64,268 / 31,170 / 42,656 | 1,420 / 8,149 / 3,048 |
+| 2 KB, 1 server in 15 down | 34,593 / 16,780 / 15,024 | 2,522 / 4,923 / 1,991 |
+| Standard mix, healthy | 4,134 / 3,722 / 17,087 | 3,797 / 2,630 / 1,673 |
+| Standard mix, 1 in 15 down | 2,554 / 5,310 / 6,226 | 1,934 / 2,005 / 3,947 |
+| 20 MB, healthy | 288 / 286 / 230 | 207 / 242 / 208 |
+| 20 MB, 1 in 15 down | 225 / 178 / 156 | 216 / 224 / 245 |
+| Requests per read, healthy and with 1 down | 1.0 and 1.6 | 10 and 10 |
+| Shard bytes per byte served, with 1 down | 1.6 | 1.0 |
+
+Whole needles stay. They won every round except for 20 MB photos during an outage, and most photos are under 2 MB.
+Uncached, a striped read would also cost 10 disk reads. The striped reader copies each strip once more than it must, which
+may explain its loss on healthy 20 MB reads.
+
 ## Problem
 
 A server holds about 1,400 shards of 3 GB, each with the index of 100,000 needles. A healthy read should cost
@@ -9,11 +31,11 @@ format has to detect both.
 
 ## Choices
 
-The rejected options in this table were calculated, not built.
+The rejected options in this table were calculated, not built, except for striping.
 
 | Decision | Chosen | Rejected |
 | --- | --- | --- |
-| Needle position | Whole, in one data shard: 1 request per healthy read | Striped over 10 shards: 10 requests per read. It may win for very large photos |
+| Needle position | Whole, in one data shard: 1 request per healthy read | Striped over 10 shards: 10 requests per read |
 | Files | One per copy: 1 descriptor, and a rename installs it | Separate data, index and checksum files: 4,200 descriptors, and crash states in which they disagree |
 | Checksums | A table at the end, one per 4 KiB (0.1%) | Inline: a record is no longer contiguous, so no `sendfile` |
 | Index | Pages on disk, fence keys in the header | On the heap: 3.9 GB per server. Binary search on disk: 10 page reads. `mmap`: a bad sector becomes SIGBUS |

@@ -1,0 +1,112 @@
+# CPU per direct read
+
+## Results
+
+30 servers and the driver on 6 cores of an AMD EPYC virtual machine, from the page cache, every answer verified. The
+systems ran in turn, three times. Other work on the machine changed identical runs by up to 2.5x, so the ratios are rough.
+
+```sh
+taskset -c 0-5 bin/bellbench compare --bellstore bin/bellstore --weed weed --nginx nginx \
+  --measures healthy_reads,http_reads,replicated_reads --dataset-gb 1.5 --duration 3s
+```
+
+| Measure | bellstore | SeaweedFS 4.18, or nginx | Ratio of medians | Target |
+| --- | --- | --- | --- | --- |
+| Sealed reads/s, uniform | 12,160 / 11,421 / 15,217 | 2,363 / 2,323 / 1,836 | 5.2 | 5 |
+| Zipf | 12,072 / 14,000 / 15,178 | 1,845 / 2,013 / 2,206 | 7.0 | 5 |
+| Replicated reads/s, uniform | 13,778 / 15,831 / 16,572 | 6,401 / 8,067 / 9,446 | 1.96 | 2, missed |
+| Zipf | 9,839 / 13,500 / 13,520 | 7,932 / 8,578 / 7,053 | 1.70 | 2, missed |
+| Server µs per read against nginx, uniform | 278 / 288 / 223 | 131 / 148 / 130 | 2.1 | 1.3, missed |
+| Zipf | 280 / 240 / 226 | 234 / 142 / 157 | 1.5 | 1.3, missed |
+
+`taskset -c 0-5 go test -run '^$' -bench . ./test/readbench` runs 16 servers with 32 reads in flight. Two runs:
+
+| Case | Reads/s | Server µs | Client µs |
+| --- | --- | --- | --- |
+| 2 KB | 24,668 / 40,364 | 125 / 81 | 82 / 49 |
+| 300 KB | 9,919 / 13,130 | 258 / 215 | 250 / 198 |
+| 20 MB | 202 / 164 | 8,919 / 9,006 | 15,841 / 21,677 |
+| 300 KB, every master killed | 9,374 / 12,624 | 291 / 235 | 267 / 205 |
+| 300 KB, an empty route cache for each read | 6,385 / 6,201 | 402 / 437 | 412 / 451 |
+| 300 KB over TLS | 5,867 / 6,537 | 483 / 475 | 411 / 389 |
+| 300 KB, one `bellstore get` process each | 247 / 294 | 2,976 / 2,445 | |
+| The same over TLS | 34 / 96 | 60,000 / 13,429 | |
+
+An uncached photo of 300 KB on average read 311 / 301 KB from the disk. We have not profiled the last two rows.
+
+## Roofline
+
+A direct read needs one `sendfile`, one copy out of the socket and one CRC-32C. We priced each part by its share of a
+whole-system `perf` profile, in one run of each system (µs per read):
+
+| Part | bellstore | nginx |
+| --- | --- | --- |
+| Server: `sendfile`, with the loopback TCP work that it triggers | 110 | 123 |
+| Server: other system calls and context switches | 65 | 25 |
+| Server: the rest, mostly user space | 101 | 10 |
+| Client: `recvmsg` | 72 | 59 |
+| Context switches per read, whole system | 3.8 | 0.7 |
+
+With about 25 µs for the CRC, the limit is about 210 µs, or 29,000 reads/s on 6 cores. That run reached 11,650. The bytes
+already cost what nginx's cost; the gap is the fixed cost of a request. Each process serves only 400 reads/s and starts
+each with cold CPU caches: decoding the request takes 6 µs, and an index lookup that benchmarks at 2 µs takes 8. The
+profile is flat. As shares of the server's CPU: the runtime's `sysmon` thread 9%, the scheduler and `epoll` 7%, reading the
+request 7%, CBOR 5%, the index 4%, `fadvise` 4%, the deadline context 3%, sending lease polls 3%. Reaching 1.3x means
+removing most of them, with an event loop outside the Go scheduler that serves cached reads. We did not build it.
+
+## Changes kept
+
+The driver does the same work whatever the servers do, so server CPU divided by driver CPU cancels most of the noise.
+These figures are that quotient, from `bellbench run` in a closed loop on 30 servers, with the variants alternating.
+
+| Variant | Direct read | HTTP read |
+| --- | --- | --- |
+| The runtime's defaults | 1.66 / 1.80 / 1.85 | 6.01 / 5.62 / 6.33 |
+| `GOMAXPROCS` follows the CPU use (afc505e) | 1.44 / 1.34 / 1.42 | 4.63 / 4.27 / 4.24 |
+| Only `GOGC` follows the CPU use | 1.71 / 1.66 / 1.66 | 5.09 / 5.30 / 5.02 |
+| **Both (32068da)** | 1.37 / 1.46 / 1.44 | 4.05 / 4.19 / 4.14 |
+
+Both against the defaults, with `bellbench compare --dataset-gb 2` on 12 cores of an otherwise idle machine. Setting
+`GOMAXPROCS=12 GOGC=100` for the nodes restores the defaults.
+
+| Uniform | Defaults | Tuned |
+| --- | --- | --- |
+| Sealed reads/s | 25,310 / 23,468 / 21,617 | 29,436 / 26,088 / 26,706 |
+| Server µs per sealed read | 281 / 301 / 332 | 222 / 253 / 247 |
+| Replicated reads/s | 25,284 / 28,380 / 23,770 | 30,598 / 28,999 / 28,606 |
+| HTTP reads/s | 11,050 / 9,295 / 10,294 | 14,860 / 11,401 / 12,408 |
+| Server µs per upload | 5,914 / 2,792 / 3,376 | 2,349 / 2,643 / 2,218 |
+| Seal, MB/s | 671 / 1,004 / 840 | 985 / 919 / 880 |
+
+- Fixed values would be simpler, but one processor caps a busy server, and a high `GOGC` inflates an idle one.
+- The cost is a ramp of 100 ms per doubling. A 1.5 s repair ran at 81 / 84 / 96 MB/s against 148 / 103 / 91. The bad-day
+  p99 on saturated cores was 496 / 249 / 60 ms against 406 / 373 / 350. Latency on mostly idle cores is not measured.
+- On the idle machine Zipf reads were 9 to 21% slower than uniform ones, with either setting. We suspect that the most
+  popular photos count as viral and go to coordinators, which copy them. A run without that feature was too noisy to tell.
+
+**Exact disk reads (71a8c8f).** `sendfile` reads 64 KiB at a time, so the kernel sees a sequential scan. With this disk's
+8 MiB readahead, an uncached 300 KB section read 1,306 / 1,373 KB. After `FADV_WILLNEED` on the section it read 299 / 332 KB.
+`pread` needs no hint (304 / 298 KB). An uncached index page is still a second disk read, of 4 KiB; a full server uses about
+280 MB of such pages. A blocked `sendfile` holds only its own thread: among uncached reads that took 7.1 ms on average, with
+the cores saturated, cached ones took 3.2 ms (one run).
+
+## Changes rejected
+
+| Change | Direct read | HTTP read |
+| --- | --- | --- |
+| None | 1.44 / 1.45 / 1.51 | 4.30 / 4.07 / 4.08 |
+| Profile-guided optimization of the server | 1.46 / 1.54 / 1.38 | 4.29 / 3.86 / 3.98 |
+| `SO_RCVLOWAT` set to the rest of the body, on both sides | 1.45 / 1.41 / 1.50 | 4.00 / 4.25 / 4.23 |
+| 2 MiB socket buffers, on both sides | 1.61 / 1.40 / 1.39 | 4.09 / 4.12 / 3.97 |
+| No deadline context per call | 1.43 / 1.47 / 1.40 | 4.12 / 4.22 / 4.11 |
+| Huge pages for the heap and the code | 1.36 / 1.32 / 1.42 | 3.67 |
+| Reno instead of BBR, set after the handshake | 1.74 / 1.69 / 1.73 | 4.45 / 4.77 / 4.56 |
+| Reno, set on the listener | 1.24 / 1.26 / 1.25 | 3.83 / 4.20 / 3.98 |
+
+- Reno on the listener saves 14%, presumably BBR's pacing timers. nginx pays for those too, and congestion control is the
+  operator's choice for a real network, so the server leaves it alone.
+- Huge pages gain about 6%, but need `madvise` calls on mappings that the runtime owns.
+- We expected large page-cache folios to matter. Shards loaded by sequential readahead gave 1.38 / 1.36, and shards loaded
+  photo by photo 1.40 / 1.43.
+- klauspost/crc32 v1.3.0 has an AVX-512 CRC-32C but disables it as not significantly faster, so we did not try it.
+- Two clusters side by side on the same cores do not cancel the noise: identical builds differed by up to 24%.

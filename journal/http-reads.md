@@ -1,0 +1,50 @@
+# HTTP reads through any server
+
+## Results
+
+The commands, the machine and its noise are those of [direct-reads.md](direct-reads.md). The target is 3x.
+
+| Reads/s | bellstore | SeaweedFS 4.18 | Ratio of medians |
+| --- | --- | --- | --- |
+| Uniform | 7,693 / 6,286 / 6,421 | 2,363 / 2,323 / 1,836 | 2.8, missed |
+| Zipf | 5,729 / 6,115 / 8,201 | 1,845 / 2,013 / 2,206 | 3.0 |
+| Uniform, with `Bellstore-Time` | 6,306 / 6,168 / 7,366 | as above | 2.7, missed |
+| Zipf, with `Bellstore-Time` | 6,386 / 8,465 / 6,820 | as above | 3.4 |
+
+Server µs per request, in two runs of `./test/readbench`:
+
+| Request | 2 KB | 300 KB | 300 KB over TLS | 20 MB |
+| --- | --- | --- | --- | --- |
+| `GET` | 590 / 239 | 1,011 / 796 | 1,267 / 1,510 | 44,100 / 27,812 |
+| A range of 1,000 bytes | 655 / 457 | 910 / 526 | 1,274 / 1,558 | 17,412 / 26,830 |
+| `HEAD` | 648 / 655 | 284 / 360 | 443 / 855 | 718 / 602 |
+| `If-None-Match`, 304 | 373 / 548 | 463 / 524 | 641 / 596 | 653 / 459 |
+
+## Roofline
+
+The receiving server must verify the whole photo before it sends a byte, so it cannot splice one socket to the other. In a
+profile of 885 µs of server CPU per read, the owner's `sendfile` took 92 µs, receiving the body 58, verifying it 37 and
+writing the response 84. Those 270 µs are the limit. The other 70% is fixed cost: two mostly idle processes wake with cold
+CPU caches, and `net/http` starts a goroutine for each request. That is why a 2 KB photo costs about half as much as a 300 KB one.
+
+## Changes
+
+- **Sizing the runtime to the load** cut the server's CPU by 24 to 33%. See [direct-reads.md](direct-reads.md), which also
+  has the rejected socket options.
+- **`HEAD` and 304 read only the needle header (03a091b).** Photos are `no-cache` by default, so each hit in a CDN is a
+  revalidation. These requests took the path of a range, and so the cost of that row. The request is still `Read`, with
+  one flag, so it passes the same lease and journal checks, hedges and redirects. The header has its own checksum and
+  names the photo. Answering from the ID alone would confirm deleted photos. If the owner is down, the coordinator still
+  reconstructs and sends the whole photo.
+- **One `writev` per response** gained nothing. `net/http` writes its first 4 KiB separately; merging the two writes gave
+  4.10 / 4.12 / 4.10 in server CPU per driver CPU, against 4.30 / 4.07 / 4.08.
+
+## Not built
+
+- **Ranges cut by the owner.** The ID has one checksum for the whole photo, so some server must read all of it. Doing
+  that on the owner would save the transfer, but needs a second checksum on the wire. It would matter if clients
+  fetched large photos in many pieces.
+- **A peer's clock instead of a sync.** Without `Bellstore-Time`, a server that holds the photo itself polls 13 peers.
+  A first run showed 858 µs against 536 with the header, but the alternating runs above show no clear difference. On the
+  idle machine the header gave 15,736 / 11,260 / 13,834 reads/s against 14,860 / 11,401 / 12,408. With 300 servers a tenth
+  as many reads are affected, which does not justify a change to the lease rules.
