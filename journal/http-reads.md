@@ -29,7 +29,7 @@ CPU caches, and `net/http` starts a goroutine for each request. That is why a 2 
 
 ## Changes
 
-- **Sizing the runtime to the load** cut the server's CPU by 24 to 33%. See [direct-reads.md](direct-reads.md), which also
+- **Sizing the runtime to the load** cut the server's CPU, relative to the driver's, by 25 to 35%. See [direct-reads.md](direct-reads.md), which also
   has the rejected socket options.
 - **`HEAD` and 304 read only the needle header (03a091b).** Photos are `no-cache` by default, so each hit in a CDN is a
   revalidation. These requests took the path of a range, and so the cost of that row. The request is still `Read`, with
