@@ -29,7 +29,7 @@ The design's first choice was a snapshot at start. That makes `bellstore get` do
 readers 255 GB. The chosen rule fetches the map once the misses have cost about as much (3.6 MB and 6,000
 round trips), which stays within twice the better policy's bytes in both columns. Changes are fetched only
 after a further miss, because a poll per reader per second would be 50,000 requests a second beside
-120,000 reads. The rule has not been measured with moves or with Zipf traffic.
+120,000 reads. reader-map.md replaces this benchmark and this threshold.
 
 ## Wrong is not the same as old
 
