@@ -35,7 +35,9 @@ snapshots at a time. A refused server pulls from its peers; the benchmark leaves
 Between them: a busy leader pushes an epoch to 2 members instead of 15 (pushes were 18% of a profile at 300
 servers), map replies leave at common times and share an encoding (13%), and heartbeats are capped at 2,000 a second.
 Failover got slower, probably because that cap also delayed the inventories; they are now exempt. Masters now
-also run with `GOGC=50`, to bring the peak under 1 GB.
+also run with `GOGC=50`, to bring the peak under 1 GB. A third run, on 14 shared cores, gave 977 MB and a failover of
+3.6 s, but a propagation p99 of 3.7 s and 45 s to rebuild empty masters. I attribute those two to the one
+process that decodes 1,000 map streams, and have not confirmed that.
 
 Fencing is 14 calls per volume, once after a recovery, and 18% of the leader's CPU in that case. I left it alone,
 because it carries an invariant. Another 29% of the masters' CPU was the Go scheduler on 32 processors.
