@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/internal/auth"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/salvage"
@@ -48,23 +49,32 @@ In a cluster with a key, the command needs --key-file: no token may list photo I
 		}
 		defer client.Close()
 		salvager := &salvage.Salvager{Client: client, Leader: leaderclient.New(client, connection.endpoints), OutputDirectory: *directory, Timeout: connection.timeout}
-		for _, volume := range volumes {
-			progress := output.startProgress("salvage " + volume.String())
-			salvager.OnProgress = progress.setProgress
-			result, err := salvager.SalvageVolume(command.Context(), volume)
-			progress.removeBar()
-			if errors.Is(err, errcode.Unauthorized) {
-				return fmt.Errorf("%w (salvage needs the cluster key in --key-file, and accepts no token)", err)
-			} else if err != nil {
-				return fmt.Errorf("salvage of volume %s: %w", volume, err)
-			}
-			if err := output.printResult(result, formatSalvage(result)); err != nil {
-				return err
-			}
-		}
-		return nil
+		return salvageVolumes(command.Context(), output, salvager, volumes)
 	}
 	return command
+}
+
+// salvageVolumes reports a volume that fails, and continues with the next.
+func salvageVolumes(ctx context.Context, output *printer, salvager *salvage.Salvager, volumes []clustermap.VolumeID) (exitError error) {
+	for _, volume := range volumes {
+		progress := output.startProgress("salvage " + volume.String())
+		salvager.OnProgress = progress.setProgress
+		result, err := salvager.SalvageVolume(ctx, volume)
+		progress.removeBar()
+		if err == nil {
+			err = output.printResult(result, formatSalvage(result))
+		}
+		switch {
+		case errors.Is(err, errcode.Unauthorized):
+			return fmt.Errorf("%w (salvage needs the cluster key in --key-file, and accepts no token)", err)
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case err != nil:
+			output.printItemError(volume.String(), err)
+			exitError = exitFailure
+		}
+	}
+	return exitError
 }
 
 func createWritableDirectory(path string) error {

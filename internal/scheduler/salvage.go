@@ -25,6 +25,9 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 	}
 	state := fencedStates[request.Kind]
 	for _, record := range records {
+		if record.Placement.State == clustermap.Retired && state != clustermap.Retired {
+			return errcode.InvalidArgument.Errorf("volume %s is retired, and its files are deleted", record.Volume)
+		}
 		if record.Placement.State < state {
 			if err := s.checkFenceRequest(record.Placement, request); err != nil {
 				return err

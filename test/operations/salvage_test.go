@@ -140,6 +140,7 @@ func TestSealedVolumeIsSalvagedAndRetired(t *testing.T) {
 	f.RunCommand("retire", f.volume, "--wait")
 	assert.Empty(t, listVolumeFiles(t, f.volume, f.members...))
 	f.verifyOldIDsAreUnavailable()
+	f.requireFailure("is retired", f.listSalvageArguments()...)
 
 	for line := range strings.Lines(f.RunCommand("put", f.outputDirectory)) {
 		newID, path, _ := strings.Cut(strings.TrimSpace(line), "\t")
@@ -148,6 +149,25 @@ func TestSealedVolumeIsSalvagedAndRetired(t *testing.T) {
 		})
 	}
 	assert.Zero(t, len(f.undeleted), "photos without a new ID") //nolint:testifylint // Empty would print their content.
+}
+
+func TestCorruptPhotoIsReportedAsLost(t *testing.T) {
+	f := startSalvageFixture(t)
+	f.SealAll()
+	f.DeletePhotos(f.deleted...)
+	path := listVolumeFiles(t, f.volume, f.members[0])[0]
+	original := string(f.undeleted[0].Content[2<<20:][:64])
+	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(readFile(t, path), original, strings.Repeat("x", len(original)), 1)), 0o600))
+	f.Apply(f.Kill, f.members[1:6]...)
+	f.waitForMemberCount(9)
+
+	result, shardIndex := f.salvageVolume(), f.Locate(f.undeleted[0]).ShardIndex
+	assert.Contains(t, result.Lost, f.undeleted[0].ID.Redacted())
+	for _, photo := range f.undeleted[1:] {
+		if f.Locate(photo).ShardIndex == shardIndex {
+			assert.NotContains(t, result.Lost, photo.ID.Redacted())
+		}
+	}
 }
 
 func TestWritableVolumeIsSalvagedFromOneReplica(t *testing.T) {
