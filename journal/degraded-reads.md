@@ -1,0 +1,63 @@
+# Degraded reads: a coordinator by hash, and viral photos
+
+## Result
+
+30 servers, 2 of them killed, and the driver on 10 cores of a busy AMD EPYC virtual machine; page cache.
+
+```sh
+taskset -c 0-9 bellbench compare --bellstore BIN --weed WEED --measures degraded_reads --popularity uniform --dataset-gb 2
+```
+
+At 7de36e6, bellstore served 17,070 and 17,155 reads/s, and SeaweedFS 4.18 served 2,490 and 2,885: 6.9x and 5.9x.
+
+Shard bytes per byte served depend on which shards the killed servers hold. Over 12 clusters of 3 GB they were 1.39 to
+1.68 for uniform reads (median 1.52), and 1.05 to 1.26 for Zipf reads (median 1.18).
+
+## Roofline
+
+A reconstructed read is 9 transfers to the coordinator and one to the reader, each like a direct read. With 1 server in
+15 down, the peak is therefore about 1 / (1 + 9/15) = 63% of the healthy one, before cache hits. We measured 58% in the
+profiled run. The coordinator's receives took 9% of all CPU and its decoding 2.4%, so only fewer bytes would gain much.
+
+Three small changes were alternated, and none stands out from the noise. In µs of CPU per uniform read:
+
+| Version | Runs |
+| --- | --- |
+| Before | 1,948, 2,177, 1,894 |
+| Records return to the buffer pool (211b498) | 2,138, 1,672, 1,695 |
+| A frequency sketch of 1,024 photos (787d6cd) | 2,297, 1,437, 1,266 |
+| The coordinator is asked on the caller's goroutine (43870d3) | 1,087, 1,453, 1,260 |
+
+## Coordinator or replacement owner
+
+Commit 9ffbff5 sends all reads of a lost shard to one member, which keeps each range in a sparse file and serves it with
+sendfile. Repair does not reuse the ranges. Both versions ran in turn on one 2.4 GB cluster, with caches of 1%.
+
+| Traffic | Figure | Coordinator | Replacement owner |
+| --- | --- | --- | --- |
+| Uniform, 0.15 reads per photo | Shard bytes | 1.52 | 1.52 |
+| Zipf, 0.15 reads per photo | Shard bytes | 1.13 | 1.14 |
+| Uniform peak, 3 to 6 reads per photo | Reads/s | 8,157, 10,416, 13,382 | 11,129, 15,719, 16,670 |
+| | Shard bytes | 1.49 | 1.08 to 1.15 |
+| | Reconstructions, busiest server to mean | 1.6 to 1.8 | 3.2 to 3.5 |
+| Zipf peak | Reads/s | 10,237, 13,412, 14,638 | 14,060, 14,556, 16,626 |
+| | Shard bytes | 1.12 to 1.14 | 1.06 |
+
+The replacement owner wins once each lost photo is read several times. At 3 billion photos and 120,000 reads/s, an hour
+is 0.14 reads per photo. There it saves nothing, doubles the reconstructions of the busiest server, and writes each one
+to disk. We kept the coordinator.
+
+## One viral photo
+
+One photo of 1.2 MB gets 90% of 5,000 reads/s. The slow owner is stopped for 90 ms of every 100, so it answers probes and
+the hedge budget runs out. f545fce lets readers spread such a photo over the members' caches. p99 in ms:
+
+| Owner | Before | After |
+| --- | --- | --- |
+| Slow | 6,480, 7,690 and 6,535 of 20,000 reads fail | 41, 93, 80; none fails |
+| Paused (300 KB, 6,000 reads/s, one run) | 237 | 20 |
+| Alive | 9, 163, 71 | 266, 48, 287 |
+| Killed | 23, 30, 10 | 168, 371, 38 |
+
+We kept it because it removes failed reads. It is slower with a live or a killed owner when all servers share their
+cores, and we have not found out why. A threshold above 2 calls in flight is the next thing to try.
