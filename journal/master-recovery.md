@@ -18,18 +18,26 @@ Raft assumes that a node never forgets. A master restored from a backup, or wipe
 ## Design
 
 - A master neither votes nor campaigns until it has applied the index that a caught-up leader reported.
-- If no leader answers for 3 s, or every master has just started, it votes anyway.
-- A candidate asks each voter whether it had caught up before Raft counts the vote. If one had not, or the
-  candidate itself had not, the term is a recovery.
+- If no leader answers for 3 s, or every master has just started, it raises its term to the Unix time of its
+  start in seconds, and votes anyway.
+- Each vote says whether the voter had caught up. If one had not, or the candidate itself had not, the term
+  is a recovery. Asking the voter in a second call failed when a leader voted for its successor and exited:
+  8 of 60 test runs had a needless recovery.
 - A recovering leader restores its own snapshot at log index `term << 32`. The gap makes every follower
-  install that snapshot, which solves the second problem. Indexes from the wall clock would also work, but
-  terms need no clock.
+  install that snapshot, which solves the second problem.
 - The leader counts as caught up only once its first command, the new incarnation, is committed.
 
 `TestLostCommandCausesARecoveryAndAllStateMachinesAgree` loses a committed command in exactly this way.
 
+## Wrong guess: terms need no clock
+
+Terms first counted from 1, and a repeated term seemed rare and harmless. It is the normal result of starting two
+masters on empty directories: they elect a leader for term 2 again. When the third master returned with its old
+log, it installed the leader's snapshot every 7 ms and never applied a command, in 3 runs of 3.
+`TestMasterThatOutlivedTwoEmptyOnesAdoptsTheirState` holds the fix.
+
 ## Limit
 
-Two masters that both forget their terms can elect a leader for a term that a third has already seen. That
-master's state machine may then differ until the next recovery. The servers are the backstop: a leader that
+A term can still repeat if the masters that forgot it also have clocks that are behind the previous recovery. The
+returning master then needs an empty directory. The servers are the backstop for the data: a leader that
 sees an incarnation or an epoch that its log lacks starts a higher incarnation and fences the volume.

@@ -24,12 +24,15 @@ const (
 type catchUp struct {
 	*Node
 	lastLeaderTime time.Time
+	// minTerm is the Unix time of the start in seconds. It exceeds every term that the disk may have
+	// forgotten, because on average terms rise more slowly than the clock.
+	minTerm uint64
 	// targetIndex is the last index that a leader reported.
 	targetIndex uint64
 }
 
 func (n *Node) runCatchUp(ctx context.Context) error {
-	loop := catchUp{Node: n, lastLeaderTime: time.Now()}
+	loop := catchUp{Node: n, lastLeaderTime: time.Now(), minTerm: uint64(time.Now().Unix())}
 	for ticks := time.Tick(catchUpInterval); ; {
 		if n.IsCaughtUp() {
 			loop.lastLeaderTime, loop.targetIndex = time.Now(), 0
@@ -62,10 +65,16 @@ func (c *catchUp) pollMasters(ctx context.Context) error {
 		}
 	}
 	isLeaderless := isColdStart || time.Since(c.lastLeaderTime) > leaderlessDelay
-	c.gate.isLeaderless.Store(isLeaderless)
 	if isLeaderless && !hasAnyLog {
 		c.bootstrap()
 	}
+	// Only a master with a log can be a candidate. One with a term alone could not bootstrap.
+	if isLeaderless && c.raft.LastIndex() > 0 && c.raft.CurrentTerm() < c.minTerm {
+		if err := c.gate.raiseTerm(c.minTerm); err != nil {
+			return fmt.Errorf("raise the Raft term to %d: %w", c.minTerm, err)
+		}
+	}
+	c.gate.isLeaderless.Store(isLeaderless)
 	return nil
 }
 

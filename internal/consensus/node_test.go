@@ -197,3 +197,28 @@ func TestSingleMasterRestartsOnANewAddress(t *testing.T) {
 	group[0].start(t, group)
 	waitForCommands(t, group, recoveryCommand, "first", recoveryCommand)
 }
+
+func TestMasterThatOutlivedTwoEmptyOnesAdoptsTheirState(t *testing.T) {
+	group := startGroup(t, 3)
+	applyCommand(t, group, "lost")
+	waitForCommands(t, group, recoveryCommand, "lost")
+	for _, master := range slices.Backward(group) {
+		master.stop()
+	}
+	lastTerm := group[2].node.raft.CurrentTerm()
+	require.Eventually(t, func() bool { return uint64(time.Now().Unix()) >= lastTerm }, testTimeout, pollInterval)
+	for _, master := range group[:2] {
+		require.NoError(t, os.RemoveAll(master.directory))
+		master.start(t, group)
+	}
+	applyCommand(t, group[:2], "first")
+	applyCommand(t, group[:2], "second")
+	group[2].start(t, group)
+	waitForCommands(t, group, recoveryCommand, "first", "second")
+}
+
+func TestReplicationIsNotPipelined(t *testing.T) {
+	master := startGroup(t, 1)[0]
+	_, err := master.node.gate.AppendEntriesPipeline(raft.ServerID(master.address), raft.ServerAddress(master.address))
+	require.ErrorIs(t, err, raft.ErrPipelineReplicationNotSupported)
+}

@@ -16,6 +16,11 @@ import (
 const (
 	maxIdleStreamCount = 3
 	streamTimeout      = 3 * time.Second
+	// maxRPCsInFlight turns pipelining off. A pipeline can deadlock after a rejected append, which stops
+	// replication to that follower and blocks the shutdown (github.com/hashicorp/raft/issues/612).
+	maxRPCsInFlight = 1
+	// caughtUpMark is the Peers field of the vote of a master that has caught up. Raft no longer uses that field.
+	caughtUpMark = "caught up"
 )
 
 var errNotCaughtUp = errors.New("master does not vote before it has caught up")
@@ -23,7 +28,6 @@ var errNotCaughtUp = errors.New("master does not vote before it has caught up")
 // voteGate is a Raft transport that keeps its master out of elections until its log can be trusted.
 type voteGate struct {
 	*raft.NetworkTransport
-	client   *transport.Client
 	requests chan raft.RPC
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -41,9 +45,10 @@ var _ raft.WithPreVote = (*voteGate)(nil)
 func newVoteGate(config Config, logger hclog.Logger) *voteGate {
 	stream := streamLayer{config.Server.StreamListener(), config.Client, config.Address}
 	gate := &voteGate{
-		NetworkTransport: raft.NewNetworkTransportWithLogger(stream, maxIdleStreamCount, streamTimeout, logger),
-		client:           config.Client,
-		requests:         make(chan raft.RPC),
+		NetworkTransport: raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+			Stream: stream, MaxPool: maxIdleStreamCount, MaxRPCsInFlight: maxRPCsInFlight, Timeout: streamTimeout, Logger: logger,
+		}),
+		requests: make(chan raft.RPC),
 	}
 	gate.ctx, gate.cancel = context.WithCancel(context.Background())
 	go gate.filterRequests()
@@ -71,17 +76,46 @@ func (g *voteGate) filterRequests() {
 }
 
 func (g *voteGate) forwardRequest(request raft.RPC) {
-	switch request.Command.(type) {
-	case *raft.RequestVoteRequest, *raft.RequestPreVoteRequest:
-		if !g.canVote() {
-			request.Respond(nil, errNotCaughtUp)
-			return
+	_, isVote := request.Command.(*raft.RequestVoteRequest)
+	_, isPreVote := request.Command.(*raft.RequestPreVoteRequest)
+	switch {
+	case (isVote || isPreVote) && !g.canVote():
+		request.Respond(nil, errNotCaughtUp)
+	case isVote && g.isCaughtUp.Load():
+		response, err := g.callRaft(request.Command)
+		if vote, hasVote := response.(*raft.RequestVoteResponse); hasVote {
+			vote.Peers = []byte(caughtUpMark)
 		}
+		request.Respond(response, err)
+	default:
+		g.deliverRequest(request)
 	}
+}
+
+func (g *voteGate) deliverRequest(request raft.RPC) {
 	select {
 	case g.requests <- request:
 	case <-g.ctx.Done():
 	}
+}
+
+// callRaft returns the response of this master's Raft to command.
+func (g *voteGate) callRaft(command any) (any, error) {
+	results := make(chan raft.RPCResponse, 1)
+	g.deliverRequest(raft.RPC{Command: command, RespChan: results})
+	select {
+	case result := <-results:
+		return result.Response, result.Error
+	case <-g.ctx.Done():
+		return nil, raft.ErrTransportShutdown
+	}
+}
+
+// raiseTerm makes Raft persist term, unless it has a leader or a higher term. The library has no method
+// for that, so the gate delivers the vote request of a candidate with an empty log, which Raft refuses.
+func (g *voteGate) raiseTerm(term uint64) error {
+	_, err := g.callRaft(&raft.RequestVoteRequest{RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}, Term: term})
+	return err
 }
 
 func (g *voteGate) RequestPreVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
@@ -98,8 +132,7 @@ func (g *voteGate) RequestVote(id raft.ServerID, target raft.ServerAddress, requ
 	if err := g.NetworkTransport.RequestVote(id, target, request, response); err != nil || !response.Granted {
 		return err
 	}
-	// Raft counts the vote only after this returns, so the voter cannot have caught up from this master.
-	if state := getMasterState(g.ctx, g.client, string(target)); state == nil || !state.IsCaughtUp {
+	if string(response.Peers) != caughtUpMark {
 		g.recoveryTerm.Store(request.Term)
 	}
 	return nil
