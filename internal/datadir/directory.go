@@ -125,7 +125,8 @@ func (d *Directory) markFailed(err error) {
 	}
 }
 
-// prepareSubdirectories creates the subdirectories and removes the files of interrupted installs.
+// prepareSubdirectories creates the subdirectories and removes the files of interrupted installs. It syncs
+// them, because a process that was killed after a rename leaves a name that is visible but not durable.
 func (d *Directory) prepareSubdirectories() error {
 	for _, subdirectory := range []Subdirectory{Journals, Replicas, Shards} {
 		if err := d.set.FS.CreateDirectory(d.Join(subdirectory, "")); err != nil {
@@ -137,11 +138,11 @@ func (d *Directory) prepareSubdirectories() error {
 				err = errors.Join(err, d.set.FS.Remove(d.Join(subdirectory, name)))
 			}
 		}
-		if err != nil {
+		if err := errors.Join(err, d.set.FS.SyncDirectory(d.Join(subdirectory, ""))); err != nil {
 			return err
 		}
 	}
-	return nil
+	return d.set.FS.SyncDirectory(d.Path)
 }
 
 func (d *Directory) open() (err error) {

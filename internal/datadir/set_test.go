@@ -81,3 +81,21 @@ func TestOnlyAFailedProbeTakesADirectoryOutOfService(t *testing.T) {
 	_, err = set.Choose(1 << 62)
 	require.ErrorIs(t, err, errcode.OutOfSpace)
 }
+
+func TestOpenMakesTheRenamesOfAKilledProcessDurable(t *testing.T) {
+	fs := memfs.New()
+	require.NoError(t, openSet(t, fs, "/a").Close())
+	paths := []string{"/a/state", "/a/journals/file", "/a/replicas/file", "/a/shards/file"}
+	for _, path := range paths {
+		file, err := fs.Create(path + vfs.TemporarySuffix)
+		require.NoError(t, err)
+		require.NoError(t, file.Sync())
+		require.NoError(t, fs.Rename(path+vfs.TemporarySuffix, path))
+	}
+	openSet(t, fs, "/a")
+	fs = fs.Crash()
+	for _, path := range paths {
+		_, err := vfs.ReadFile(fs, path)
+		require.NoError(t, err)
+	}
+}
