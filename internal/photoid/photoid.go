@@ -2,6 +2,7 @@
 package photoid
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/base32"
@@ -22,7 +23,8 @@ const (
 	// MaxSequence is the highest sequence number of a key.
 	MaxSequence = 1<<sequenceBits - 1
 
-	sequenceBits = 28
+	sequenceBits       = 28
+	cborByteStringType = 0x40
 )
 
 var encoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
@@ -105,6 +107,16 @@ func (id *ID) UnmarshalBinary(encoded []byte) error {
 		Checksum: binary.BigEndian.Uint32(encoded[16:]),
 	}
 	return nil
+}
+
+// UnmarshalCBOR decodes the byte string of MarshalBinary. Without it, the CBOR library would also decode a
+// map into the fields of id, and skip the check of the shard index.
+func (id *ID) UnmarshalCBOR(encoded []byte) error {
+	contents, isByteString := bytes.CutPrefix(encoded, []byte{cborByteStringType | BinarySize})
+	if !isByteString {
+		return errcode.InvalidArgument.Errorf("photo ID is not a CBOR byte string of %d bytes", BinarySize)
+	}
+	return id.UnmarshalBinary(contents)
 }
 
 // String returns the text form of id, cookie included.

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -50,4 +51,17 @@ func FuzzParse(f *testing.F) {
 			require.Equal(t, strings.ToLower(strings.TrimSpace(text)), id.String())
 		}
 	})
+}
+
+func TestCBORAcceptsOnlyTheValidatedByteString(t *testing.T) {
+	var id ID
+	encoded, err := cbor.Marshal(exampleID)
+	require.NoError(t, err)
+	require.NoError(t, cbor.Unmarshal(encoded, &id))
+	require.Equal(t, exampleID, id)
+	for _, value := range []any{map[string]Key{"Key": NewKey(15, 1)}, ID{Key: NewKey(15, 1)}, []byte{1}, exampleText} {
+		encoded, err := cbor.Marshal(value)
+		require.NoError(t, err)
+		require.ErrorIs(t, cbor.Unmarshal(encoded, &id), errcode.InvalidArgument, "%T", value)
+	}
 }
