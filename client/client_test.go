@@ -101,3 +101,14 @@ func TestClientImportsNoServerCode(t *testing.T) {
 	require.NoError(t, err)
 	require.NotRegexp(t, `hashicorp|prometheus|otter|bellstore/internal/(server|master|node|photoservice)\n`, string(dependencies))
 }
+
+func TestClientCompilesForOtherPlatforms(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles the standard library for two platforms")
+	}
+	for system, architecture := range map[string]string{"darwin": "arm64", "windows": "amd64"} {
+		// The low priority keeps the compiler from delaying the timed tests of other packages.
+		output, err := exec.CommandContext(t.Context(), "nice", "env", "GOOS="+system, "GOARCH="+architecture, "go", "build", ".").CombinedOutput()
+		require.NoError(t, err, "%s: %s", system, output)
+	}
+}

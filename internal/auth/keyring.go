@@ -1,25 +1,19 @@
 package auth
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
 const (
-	keySize     = 32
-	keyIDSize   = 8
-	keyFileMode = 0o600
+	keySize   = 32
+	keyIDSize = 8
 	// reloadInterval is the longest time that a change of the key file takes to apply.
 	reloadInterval = time.Second
 )
@@ -39,21 +33,6 @@ type keySet struct {
 type Keyring struct {
 	path    string
 	current atomic.Pointer[keySet]
-}
-
-// GenerateKeyFile durably writes a new cluster key to path. It fails if path exists.
-func GenerateKeyFile(path string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, keyFileMode)
-	if err != nil {
-		return fmt.Errorf("create key file: %w", err)
-	}
-	secret := make([]byte, keySize)
-	rand.Read(secret)
-	_, err = fmt.Fprintf(file, "%x\n", secret)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return fmt.Errorf("write key file: %w", errors.Join(err, os.Remove(path)))
-	}
-	return vfs.OS.SyncDirectory(filepath.Dir(path))
 }
 
 // LoadKeyring reads the key file at path.

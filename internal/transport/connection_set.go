@@ -4,7 +4,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -37,11 +36,8 @@ type connectionSet struct {
 
 // newConnectionSet leaves half of the descriptors to files and outgoing connections.
 func newConnectionSet() *connectionSet {
-	var descriptors syscall.Rlimit
-	// Getrlimit fails only for an invalid resource or pointer.
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors)
 	return &connectionSet{
-		limit:     int(min(descriptors.Cur/2, maxConnectionCount)),
+		limit:     int(min(getDescriptorLimit()/2, maxConnectionCount)),
 		startTime: time.Now(),
 		members:   make(map[*serverConnection]struct{}),
 	}

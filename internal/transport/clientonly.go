@@ -1,0 +1,26 @@
+//go:build !linux
+
+package transport
+
+import (
+	"errors"
+	"math"
+	"net"
+	"syscall"
+
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
+)
+
+// Servers run only on Linux. These declarations turn its features off, so that a Client compiles elsewhere.
+
+const minSendfileSize = math.MaxInt64
+
+func (*connection) writeWithSendfile([][]byte, syscall.Conn, vfs.Section) error {
+	return errors.ErrUnsupported
+}
+
+type backlogMonitor struct{}
+
+func (*backlogMonitor) checkDelay(net.Conn) error { return nil }
+
+func getDescriptorLimit() uint64 { return math.MaxUint64 }
