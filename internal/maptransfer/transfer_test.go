@@ -91,3 +91,26 @@ func TestSnapshotTransfersAreLimitedAndSmallDeltasAreNot(t *testing.T) {
 		require.Equal(t, clusterMap.Cursor(), delta.Cursor)
 	})
 }
+
+func FuzzDecodeDelta(f *testing.F) {
+	seed := newDelta(1, 2)
+	seed.Servers = seed.Servers[:2]
+	encoded, err := encodeDelta(seed)
+	require.NoError(f, err)
+	f.Add(encoded)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		delta, err := decodeDelta(encoded)
+		if err != nil {
+			require.ErrorIs(t, err, errcode.Corrupt)
+			return
+		}
+		clustermap.NewMap().ApplyDelta(delta)
+		canonical, err := encodeDelta(delta)
+		require.NoError(t, err)
+		delta, err = decodeDelta(canonical)
+		require.NoError(t, err)
+		repeated, err := encodeDelta(delta)
+		require.NoError(t, err)
+		require.Equal(t, canonical, repeated)
+	})
+}
