@@ -114,6 +114,22 @@ func (c *Client) Get(ctx context.Context, id ID) (*Photo, error) {
 	return photo, convertError(err)
 }
 
+// Metadata describes a stored photo.
+type Metadata struct {
+	// Size is the length of the content in bytes.
+	Size        int
+	ContentType string
+}
+
+// GetMetadata is Get without the transfer of the content.
+func (c *Client) GetMetadata(ctx context.Context, id ID) (Metadata, error) {
+	if c.original.isClosed.Load() {
+		return Metadata{}, ErrClosed
+	}
+	header, err := c.reader.ReadHeader(ctx, id.value, 0)
+	return Metadata{Size: int(header.ContentSize), ContentType: header.ContentType}, convertError(err)
+}
+
 // Delete returns nil once no later read can return the photo, which takes over 2 seconds while a server
 // of its volume is down. Repeating it succeeds. After ErrUnavailable it may still take effect. If ctx
 // has no deadline, the timeout is 30 seconds.

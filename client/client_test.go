@@ -42,6 +42,10 @@ func TestPhotoLifecycle(t *testing.T) {
 	photo.Release()
 	require.NoError(t, clone.Close())
 
+	metadata, err := store.GetMetadata(t.Context(), id)
+	require.NoError(t, err)
+	require.Equal(t, client.Metadata{Size: len(pngContent), ContentType: "image/png"}, metadata)
+
 	placement, err := store.Locate(t.Context(), id)
 	require.NoError(t, err)
 	require.Equal(t, "writable", placement.State)

@@ -41,9 +41,10 @@ type putResult struct {
 
 // uploader is one run of the put command.
 type uploader struct {
-	putPhoto func(ctx context.Context, content []byte, contentType string) (client.ID, error)
-	manifest *manifest
-	output   *printer
+	putPhoto    func(ctx context.Context, content []byte, contentType string) (client.ID, error)
+	getMetadata func(context.Context, client.ID) (client.Metadata, error)
+	manifest    *manifest
+	output      *printer
 
 	batch  *batch
 	memory *semaphore.Weighted
@@ -78,6 +79,9 @@ With --manifest, repeating the command uploads only the files that are missing o
 		u := &uploader{output: output}
 		u.putPhoto = func(ctx context.Context, content []byte, contentType string) (client.ID, error) {
 			return runRequest(ctx, connection, func(ctx context.Context) (client.ID, error) { return store.Put(ctx, content, contentType) })
+		}
+		u.getMetadata = func(ctx context.Context, id client.ID) (client.Metadata, error) {
+			return runRequest(ctx, connection, func(ctx context.Context) (client.Metadata, error) { return store.GetMetadata(ctx, id) })
 		}
 		if u.manifest, err = openManifest(*manifestPath); err != nil {
 			return err
@@ -138,6 +142,9 @@ func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo
 		if result.ID, err = u.putPhoto(ctx, content, detectContentType(path, content)); err != nil {
 			return err
 		}
+	} else if _, err := u.getMetadata(ctx, result.ID); err != nil {
+		// A new upload is left to the user, because it would restore a photo that was deleted on purpose.
+		return fmt.Errorf("check the ID in the manifest: %w (if it was deleted or belongs to another cluster, remove its line to upload the file)", err)
 	}
 	if err := u.recordUpload(result); err != nil {
 		// A photo whose ID is lost can be neither read nor deleted, so no further upload may start.

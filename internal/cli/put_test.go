@@ -46,6 +46,7 @@ func runPut(ctx context.Context, root string, beforeUpload func(uploadNumber uin
 		}
 		return id, errors.Join(err, ctx.Err())
 	}
+	u.getMetadata = func(context.Context, client.ID) (client.Metadata, error) { return client.Metadata{}, nil }
 	var err error
 	if u.manifest, err = openManifest(testManifestPath); err == nil {
 		err = errors.Join(u.uploadPaths(ctx, []string{root}, testConcurrency), u.manifest.Close())

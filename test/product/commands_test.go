@@ -52,6 +52,13 @@ func TestPhotoCommands(t *testing.T) {
 	_, err = cluster.TryCommand("get", id, "-o", outputFile)
 	assert.Equal(t, 1, getExitCode(t, err))
 	assert.Equal(t, readText(t, path), readText(t, outputFile), "a failed get must leave the file unchanged")
+
+	output, err = cluster.TryCommand("put", directory, "--manifest", manifest)
+	assert.ErrorContains(t, err, path+": check the ID in the manifest")
+	assert.Equal(t, lines[1:], slices.Sorted(strings.Lines(output)))
+	output, err = harness.Start(t, localcluster.Config{}).TryCommand("put", directory, "--manifest", manifest)
+	assert.ErrorContains(t, err, "another cluster")
+	assert.Empty(t, output)
 }
 
 func TestOperatorCommands(t *testing.T) {
