@@ -14,7 +14,7 @@ import (
 
 // coresPerCluster limits the parallel tests of a package. The 2-second promise assumes that each
 // process gets the CPU when it needs it.
-const coresPerCluster = 8
+const coresPerCluster = 4
 
 // Binary is the path of the bellstore program that Main built.
 var Binary string
