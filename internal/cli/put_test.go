@@ -152,3 +152,19 @@ func TestWriteOutputFileKeepsSymbolicLink(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "new", string(content))
 }
+
+func FuzzManifestLine(f *testing.F) {
+	f.Add("photos/a.jpg")
+	f.Add("\"line\nbreak\xff")
+	id, err := client.ParseID(photoid.ID{Volume: 1, Checksum: checksum.Compute(nil)}.String())
+	require.NoError(f, err)
+	f.Fuzz(func(t *testing.T, path string) {
+		parsed := &manifest{workingDirectory: "/", uploads: map[uploadKey]client.ID{}}
+		line := formatManifestLine(id, path)
+		require.False(t, strings.ContainsAny(line, "\r\n\x00"))
+		require.NoError(t, parsed.parseLine(line))
+		foundID, _ := parsed.findUpload(path, nil)
+		require.Equal(t, id, foundID)
+		require.NoError(t, parsed.parseLine(id.String()+"\t"+path))
+	})
+}

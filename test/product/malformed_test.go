@@ -1,0 +1,79 @@
+package product_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/test/harness"
+)
+
+var unusualValues = []any{
+	nil, true, 0, -1, 15, math.MinInt64, math.MaxInt64, math.MaxUint32, "", "\xff", []byte{1}, []any{nil}, map[string]any{"Key": math.MaxUint32},
+}
+
+// mutateMessage returns a copy of a decoded CBOR message in which some fields have unusual values.
+func mutateMessage(random *rand.Rand, message any) any {
+	if random.IntN(6) == 0 {
+		return unusualValues[random.IntN(len(unusualValues))]
+	}
+	fields, isMap := message.(map[any]any)
+	if !isMap {
+		return message
+	}
+	mutated := map[any]any{}
+	for key := range uint64(8) {
+		if value := mutateMessage(random, fields[key]); value != nil {
+			mutated[key] = value
+		}
+	}
+	return mutated
+}
+
+func TestMalformedClientRequestsCauseNoPanicAndNoDamage(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, localcluster.Config{})
+	photos := cluster.UploadPhotos(20)
+	cluster.SealAll()
+	connections := transport.NewClient(transport.ClientConfig{})
+	defer connections.Close()
+	id, err := photoid.Parse(photos[0].ID.String())
+	require.NoError(t, err)
+	location, err := protocol.Stat.Call(t.Context(), connections, transport.Peer{Address: cluster.ListMembers(photos[0])[0].Address}, &protocol.PhotoRequest{ID: id})
+	require.NoError(t, err)
+	for methodID, request := range map[uint8]any{
+		protocol.Read.ID:             protocol.ReadRequest{ID: id, Reconstruct: true},
+		protocol.ReadRange.ID:        protocol.ReadRangeRequest{ID: id, Location: *location, Verify: true},
+		protocol.Stat.ID:             protocol.PhotoRequest{ID: id},
+		protocol.ReportCorruption.ID: protocol.PhotoRequest{ID: id},
+		protocol.Delete.ID:           protocol.PhotoRequest{ID: photoid.ID{Volume: id.Volume, Key: id.Key, Checksum: id.Checksum}},
+		protocol.Upload.ID:           protocol.UploadRequest{Volume: id.Volume, ContentType: "image/png"},
+		protocol.Lookup.ID:           protocol.LookupRequest{Volume: id.Volume},
+		protocol.GetMap.ID:           protocol.Empty{},
+	} {
+		encoded, err := cbor.Marshal(request)
+		require.NoError(t, err)
+		var message any
+		require.NoError(t, cbor.Unmarshal(encoded, &message))
+		random, method := rand.New(rand.NewPCG(1, uint64(methodID))), transport.Method[any, any]{ID: methodID}
+		for _, server := range cluster.Servers() {
+			for range 50 {
+				mutated := mutateMessage(random, message)
+				_, err := method.Call(t.Context(), connections, transport.Peer{Address: server.Address}, &mutated)
+				for _, code := range []errcode.Code{errcode.Internal, errcode.Unreachable, errcode.Corrupt} {
+					require.NotErrorIs(t, err, code, "method %d, request %v", methodID, mutated)
+				}
+			}
+		}
+	}
+	cluster.VerifyPhotos(cluster.Servers()...)
+	require.Contains(t, cluster.RunCommand("status"), "HEALTHY")
+}
