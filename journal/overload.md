@@ -46,7 +46,7 @@ and concurrency, not CPU, so an unused share costs nothing.
 | --- | --- | --- |
 | Direct read, reconstruction, upload | 20%, 6%, 15% | |
 | HTTP read, HTTP write | 12%, 8% | |
-| Seal, repair | 6%, 8% | 192 MiB/s each |
+| Seal, repair | 6%, 8% | 48, 192 MiB/s |
 | Move, scrub | 4%, 2% | 96, 32 MiB/s |
 
 A request costs at least 512 KiB and at most half of its share. HTTP has its own classes because it waits for direct

@@ -3,6 +3,56 @@
 An upload is acknowledged after three fsyncs. It must cost little CPU, and survive two of its three
 replicas returning with old disks.
 
+## Results
+
+`taskset -c 0-11 bellbench compare --bellstore BIN --weed WEED --measures upload_cpu,seal,repair --dataset-gb 3`,
+at commit 071274a, on an otherwise idle 32-core AMD EPYC virtual machine. Three alternating runs:
+
+| Measure | bellstore | SeaweedFS 4.18 | Ratio of medians | Target |
+| --- | --- | --- | --- | --- |
+| CPU per upload with the driver's, µs | 2,551, 2,583, 2,487 | 10,658, 4,470, 4,667 | 1.83 | 2: missed |
+| Uploads/s | 2,764, 2,430, 2,642 | 1,055, 2,440, 2,371 | 1.11 | |
+| The disk's limit in uploads/s | 3,279, 2,738, 2,805 | | 94% reached | 80%: met |
+
+The peer's first run was the first on a new machine, whose memory had never been touched.
+
+`go test ./test/scale -run '^$' -bench 'Deletes|PutDirectory' -benchtime 1x`, one run each:
+
+| Operation | Per second | p50, p99 |
+| --- | --- | --- |
+| Deletes, one at a time | 327 | 2.9 ms, 4.5 ms |
+| Deletes, 128 at a time | 1,424 | 72 ms, 279 ms |
+| Deletes with a member down, 1,000 at a time; each waits for the 2 s lease | 454 | 2.02 s, 2.48 s |
+| The same on 8 oversubscribed cores | 294 | 2.4 s, 8.0 s |
+| `put` of 100,000 files of 20 KB, on 8 shared cores; again from its manifest | 2,255; 43,547 | |
+
+## What each change gained
+
+Server CPU per upload in µs. "Idle" is the machine above with 4 GB; "busy" is 8 cores at a load average near 100.
+
+| Change | Machine | Before | After | Decision |
+| --- | --- | --- | --- | --- |
+| Direct I/O on the secondaries, one write per sync (7d8f008) | idle | 2,207, 2,323 (a third run did not start) | 2,157, 2,180, 2,327 | Kept |
+| | busy | 2,681, 2,934, 2,874 | 2,442, 2,543, 2,966 | |
+| `sendfile` from the primary's log to the secondaries | busy | 2,442, 2,543, 2,966 | 2,786, 2,607, 2,892 | Dropped |
+| Clients refresh the pool every 30 s, not 2 s (384468f) | busy | 1,455, 2,746, 2,966 | 1,466, 2,972, 2,651 | Kept: one constant; refreshes were about 6% of a profile |
+| `fallocate` ahead of the log, keeping its size (061c307) | idle | 4,950 (first run), 2,903, 2,726 | 2,840, 2,389, 2,648 | Kept, mainly for the [seal](shard-jobs.md) |
+
+None of these gains exceeds the range of its runs.
+
+**Wrong guess: that the page cache was half of the cost.** Direct I/O saved 4 to 11% at the median. It stays because
+a writable volume now fills one page cache instead of three. Its price is that all reads of such a volume go to the
+primary, unless they are hedged or viral. Peak `replicated_reads` did not fall on shared cores (27,608 and 25,531 per
+second before; 27,528, 27,692 and 27,699 after). The effect on a primary's network link was not measured. The format
+is unchanged: a direct write repeats the partial last block, as writeback does.
+
+**Roofline.** An upload makes 10 copies of 300 KB (1 in the driver, 6 in sockets, 1 into the page cache, 2 for
+alignment) and 4 checksums. At about 10 GB/s for data outside the CPU cache, that is 420 µs. The rest has no single
+owner. A profile with direct I/O and `sendfile` gives the sockets 27%, the runtime's monitor thread 10%, the
+secondaries' writes 9%, the scheduler 6%, the syncs 6%, the primary's write 5% and checksums 5%. On tmpfs, with no device
+at all, an upload still takes 2,141 to 2,414 µs. The remaining headroom is in wake-ups around blocking system calls,
+for example through io_uring, which was not tried.
+
 ## The cost of one append
 
 Each variant computes the CRC of 300 KB, writes it, and joins a group commit, 1,200 times. The machine is a
@@ -27,7 +77,7 @@ The likely cause is ext4's exclusive inode lock for buffered writes, whose waite
 two writes took 16 writers from 708 µs (634-862) to 409 µs (394-469), and from 1,725 to 2,152 appends/s
 (a separate run of 640 appends, load average 140). That is commit d22d076. Writes still overlap the sync.
 
-Not adopted:
+Not adopted at that stage:
 
 - `pwritev`, padding, early writeback and smaller writes gained nothing beyond the noise, or lost.
 - `fallocate` gained 20 to 28% above, but with the mutex and one writer it measured 581 µs against 496 µs
@@ -35,8 +85,8 @@ Not adopted:
   measuring again on a quiet machine and a journaling file system.
 - `O_DIRECT` halves the CPU of the write. But the newest photos are read most and the seal reads every one,
   and a direct write plus one uncached read cost 768 µs, against 496 µs for the buffered write alone in the
-  same run. Using it on the secondaries only, with reads preferring the primary, is the untried option with
-  the most headroom.
+  same run. Using it on the secondaries only, with reads preferring the primary, is what the
+  section above measures.
 
 ## The cost of one upload
 
@@ -65,7 +115,7 @@ index checkpoint would remove them, at the price of a second file to keep consis
 Three rules turned out to be necessary. Removing any one fails a test.
 
 - The synced offset is the start of the first append in progress, not the end of the last synced one,
-  because frames are written out of order.
+  because a crash can keep a later frame and tear an earlier one.
 - A torn frame is erased on opening. Otherwise the next append declares it synced.
 - An intact tail is written again. After a failed fsync, Linux can keep the pages readable and clean, so a
   restart would list a needle that is not on the disk.
