@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
 // truncatedIDPattern matches a blank line, or one that a crash cut off within its ID.
@@ -130,7 +131,7 @@ func (m *manifest) Close() error {
 	if m == nil {
 		return nil
 	}
-	return errors.Join(m.file.Sync(), m.file.Close())
+	return errors.Join(m.file.Sync(), vfs.OS.SyncDirectory(filepath.Dir(m.file.Name())), m.file.Close())
 }
 
 func formatManifestLine(id client.ID, path string) string {

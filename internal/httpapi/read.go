@@ -102,7 +102,10 @@ func (a *photoAPI) servePhoto(writer http.ResponseWriter, request *http.Request,
 	if err != nil {
 		return err
 	}
-	defer photo.Release()
+	// For several ranges, http.ServeContent reads the content in a goroutine that can outlive the call.
+	if !strings.Contains(request.Header.Get("Range"), ",") {
+		defer photo.Release()
+	}
 	if err := reservation.GrowTo(int64(len(photo.Content))); err != nil {
 		return err
 	}
