@@ -12,8 +12,9 @@ import (
 type inventory struct {
 	placement *clustermap.Placement
 	// reports holds only the reports of live servers.
-	reports       []*Report
-	liveSlotCount int
+	reports          []*Report
+	liveSlotCount    int
+	liveReplicaCount int
 }
 
 func newInventory(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) inventory {
@@ -25,6 +26,11 @@ func newInventory(placement *clustermap.Placement, reports []Report, getServer f
 	}
 	if placement != nil {
 		view.liveSlotCount = view.countSlots(func(holder Holder) bool { return getServer(holder.Server).IsLive })
+		for _, replica := range placement.Replicas {
+			if getServer(replica).IsLive {
+				view.liveReplicaCount++
+			}
+		}
 	}
 	return view
 }
@@ -91,6 +97,10 @@ func (v *inventory) getMember(slot int) Holder { return Holder{v.placement.Membe
 
 func (v *inventory) isSealed() bool { return v.placement.State == clustermap.Sealed }
 
+func (v *inventory) hasUploadMark() bool {
+	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasUploadMark })
+}
+
 // listCopies returns the shards of the current generation that match, on members or elsewhere.
 func (v *inventory) listCopies(matches func(*protocol.ShardReport) bool) []Holder {
 	var copies []Holder
@@ -155,14 +165,19 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 	isFullyRedundant := status.ShardCount == clustermap.ShardCount && (!generation.IsIncomplete || len(v.placement.Replicas) == 0)
 	status.FailureTolerance = status.ShardCount - clustermap.DataShardCount
 	if !v.isSealed() {
-		isFullyRedundant = status.MemberCount == clustermap.ShardCount && status.ReplicaCount >= clustermap.ReplicaCount
-		status.FailureTolerance = min(status.MemberCount-clustermap.QuorumSize, status.ReplicaCount-1)
+		replicaCount := status.ReplicaCount
+		if status.NeedleCount == 0 && !v.hasUploadMark() {
+			// The replicas of a new volume report their logs a moment later, and have no photo to lack.
+			replicaCount = v.liveReplicaCount
+		}
+		isFullyRedundant = status.MemberCount == clustermap.ShardCount && replicaCount >= clustermap.ReplicaCount
+		status.FailureTolerance = min(status.MemberCount-clustermap.QuorumSize, replicaCount-1)
 	}
 	if status.FailureTolerance < 0 {
 		status.Health = protocol.Unreadable
 	} else if !isFullyRedundant {
 		status.Health = protocol.Degraded
-	} else if status.IsIncomplete && slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasUploadMark }) {
+	} else if status.IsIncomplete && v.hasUploadMark() {
 		// A volume whose replica died at its creation has an incomplete index too, but no photo to lack.
 		status.Health = protocol.Incomplete
 	}
