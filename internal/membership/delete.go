@@ -56,6 +56,11 @@ func (t *Table) Delete(ctx context.Context, id photoid.ID, recordSize uint32) er
 	}
 }
 
+// StartDelete makes one attempt, in the background, to delete a needle whose ID no caller has received.
+func (t *Table) StartDelete(id photoid.ID, recordSize uint32) {
+	_, _ = t.startOrJoinDelete(id, recordSize) // No acknowledgement depends on the result.
+}
+
 var errClosed = errcode.Unavailable.Errorf("server is shutting down")
 
 func (t *Table) startOrJoinDelete(id photoid.ID, recordSize uint32) (*pendingDelete, error) {

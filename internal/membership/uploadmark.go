@@ -17,6 +17,6 @@ func (t *Table) HasUploadMark(volume clustermap.VolumeID) bool {
 // StoreUploadMark records in the background that the volume has acknowledged an upload.
 func (t *Table) StoreUploadMark(volume clustermap.VolumeID) {
 	if !t.HasUploadMark(volume) {
-		_, _ = t.startOrJoinDelete(getUploadMark(volume), 0) // The next upload repeats a refused attempt.
+		t.StartDelete(getUploadMark(volume), 0) // The next upload repeats a refused attempt.
 	}
 }

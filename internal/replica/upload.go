@@ -62,17 +62,19 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 		return photoid.ID{}, err
 	}
 	var replications errgroup.Group
-	r, id, err := s.appendAsPrimary(ctx, request, content, &replications)
+	r, header, err := s.appendAsPrimary(ctx, request, content, &replications)
 	// Secondaries need the same class. Primaries that held it while they wait would starve each other.
 	release()
-	if err := cmp.Or(err, replications.Wait()); err != nil {
-		return photoid.ID{}, err
-	}
-	if !s.isOpen(r) {
+	err = cmp.Or(err, replications.Wait())
+	if err == nil && !s.isOpen(r) {
 		// A peer may have merged the log that replaces r, which lacks the needle.
-		return photoid.ID{}, s.newRecoveringError(r.volume)
+		err = s.newRecoveringError(r.volume)
 	}
-	return id, nil
+	if err != nil && r != nil {
+		// The caller retries under another ID, whose delete would leave this copy on disk for ever.
+		s.members.StartDelete(header.ID, uint32(header.RecordSize()))
+	}
+	return header.ID, err
 }
 
 // probeSuspectReplicas fails an upload before any write if another replica does not reply. A suspect mark
@@ -91,15 +93,15 @@ func (s *Store) probeSuspectReplicas(ctx context.Context, id clustermap.VolumeID
 }
 
 // appendAsPrimary returns once the needle is synced here. The caller waits for replications, which
-// use content, even after an error.
-func (s *Store) appendAsPrimary(ctx context.Context, request *protocol.UploadRequest, content []byte, replications *errgroup.Group) (*replica, photoid.ID, error) {
+// use content, even after an error. The replica is nil if nothing was written.
+func (s *Store) appendAsPrimary(ctx context.Context, request *protocol.UploadRequest, content []byte, replications *errgroup.Group) (*replica, needle.Header, error) {
 	header, err := buildHeader(photoid.ID{Volume: request.Volume, Cookie: photoid.NewCookie(), Checksum: request.Checksum}, request.ContentType, content)
 	if err != nil {
-		return nil, photoid.ID{}, err
+		return nil, needle.Header{}, err
 	}
 	secondaries, err := s.checkPrimary(ctx, request.Volume)
 	if err != nil {
-		return nil, photoid.ID{}, err
+		return nil, needle.Header{}, err
 	}
 	var primary *replica
 	err = s.appendIfWritable(ctx, request.Volume, func(r *replica, sizeLimit int64) error {
@@ -115,7 +117,7 @@ func (s *Store) appendAsPrimary(ctx context.Context, request *protocol.UploadReq
 		}
 		return pending.Commit()
 	})
-	return primary, header.ID, err
+	return primary, header, err
 }
 
 // checkPrimary returns the secondaries if the server is the primary and has a lease.

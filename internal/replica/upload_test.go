@@ -102,6 +102,22 @@ func TestStalledSecondaryFailsTheUpload(t *testing.T) {
 	c.requirePhotos(c.uploadPhotos(1), 0, 1, 2)
 }
 
+func TestNeedleOfAFailedUploadIsDeleted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, largeSizeLimit)
+	acknowledgedID, err := c.uploadPhoto("acknowledged")
+	require.NoError(t, err)
+	_, unblock := c.blockSyncs(1)
+	_, err = c.uploadPhoto("failed")
+	unblock()
+	require.ErrorIs(t, err, errcode.Unavailable)
+	listing, err := c.listNeedles(0)
+	require.NoError(t, err)
+	require.Len(t, listing.Needles, 2)
+	c.waitUntil(func() bool { return c.getServer(3).members.IsDeleted(listing.Needles[1].ID) })
+	require.False(t, c.getServer(3).members.IsDeleted(acknowledgedID))
+}
+
 func TestSuspectMarkOnALiveSecondaryFailsNoUpload(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	for range 10 {
