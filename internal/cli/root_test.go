@@ -51,6 +51,8 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 		"cluster up --racks 0":     "--racks is 0",
 		"master --dir d --listen :0 --volume-size 0":      "must not be 0",
 		"master --dir d --listen :0 --require-read-token": "needs --key-file",
+
+		"server --dir d --listen :0 --masters :1 --max-photo-size 1GiB": "maximum photo size",
 	} {
 		code, stdout, stderr := runCommand(strings.Fields(commandLine)...)
 		assert.Equal(t, exitUsage, code, commandLine)

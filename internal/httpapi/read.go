@@ -141,6 +141,11 @@ type contentWriter struct {
 }
 
 func (w *contentWriter) WriteHeader(status int) {
+	// ServeContent answers "bytes=-0" with an empty range and an invalid Content-Range.
+	if status == http.StatusPartialContent && w.Header().Get("Content-Length") == "0" {
+		w.Header().Del("Content-Length")
+		status = http.StatusRequestedRangeNotSatisfiable
+	}
 	var response errorResponse
 	switch status {
 	case http.StatusRequestedRangeNotSatisfiable:

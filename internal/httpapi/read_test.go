@@ -27,7 +27,7 @@ func TestRanges(t *testing.T) {
 		require.Equal(t, http.StatusPartialContent, response.status)
 		require.Equal(t, expected, response.body)
 	}
-	for _, byteRange := range []string{"bytes=1000000-", "bytes=9-1", "bytes=x"} {
+	for _, byteRange := range []string{"bytes=1000000-", "bytes=9-1", "bytes=x", "bytes=-0"} {
 		response := f.sendRequest(http.MethodGet, location, nil, "Range", byteRange)
 		response.requireError(t, 416, "range_not_satisfiable")
 		require.Equal(t, "bytes */1000000", response.header.Get("Content-Range"))

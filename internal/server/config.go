@@ -2,11 +2,10 @@ package server
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
 	"log/slog"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
@@ -46,13 +45,13 @@ func (c *Config) normalize() error {
 	c.MaxPhotoSize = cmp.Or(c.MaxPhotoSize, DefaultMaxPhotoSize)
 	switch {
 	case len(c.Masters) == 0:
-		return errors.New("a server needs the address of at least one master")
+		return errcode.InvalidArgument.Errorf("a server needs the address of at least one master")
 	case c.MaxPhotoSize < 0 || c.MaxPhotoSize > needle.MaxContentSize:
-		return fmt.Errorf("maximum photo size is %d bytes, expected 1 to %d", c.MaxPhotoSize, needle.MaxContentSize)
+		return errcode.InvalidArgument.Errorf("maximum photo size is %d bytes, expected 1 to %d", c.MaxPhotoSize, needle.MaxContentSize)
 	case c.ReconstructionCacheSize < 0 || c.CacheMaxAge < 0:
-		return fmt.Errorf("reconstruction cache size %d and cache max age %s must not be negative", c.ReconstructionCacheSize, c.CacheMaxAge)
+		return errcode.InvalidArgument.Errorf("reconstruction cache size %d and cache max age %s must not be negative", c.ReconstructionCacheSize, c.CacheMaxAge)
 	case c.RequireReadToken && c.Security.Keys == nil:
-		return errors.New("requiring read tokens needs a cluster key")
+		return errcode.InvalidArgument.Errorf("requiring read tokens needs a cluster key")
 	}
 	return nil
 }
