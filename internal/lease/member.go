@@ -21,6 +21,7 @@ type Member struct {
 	peers   map[clustermap.ServerID]*peer
 	// nextSequence numbers the polls to all peers. It orders polls and reads without a clock.
 	nextSequence uint64
+	readRate     readRate
 	actions      Actions
 }
 

@@ -1,13 +1,6 @@
 package lease
 
-import (
-	"time"
-
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-)
-
-// activityDuration is the longest time after a read for which the volume's lease is kept warm.
-const activityDuration = 20 * time.Second
+import "github.com/bellhaven-photos/bellstore/internal/clustermap"
 
 // Verdict is the result of the lease check of a read.
 type Verdict uint8
@@ -48,15 +41,7 @@ func (m *Member) StartRead(id clustermap.VolumeID, senderTime int64, now Instant
 	if v == nil || !v.isMember {
 		return Read{}, NotMember
 	}
-	if now >= v.activityRenewal {
-		v.activityRenewal = now + activityDuration/2
-		for _, l := range v.links {
-			if now >= l.peer.activityExpiry {
-				m.actions.PollPeers = append(m.actions.PollPeers, l.peer.id)
-			}
-			l.peer.activityExpiry = now + activityDuration
-		}
-	}
+	m.recordActivity(v, now)
 	m.updateLease(v, now)
 	if v.hasLease(senderTime, now) {
 		return Read{}, Allowed

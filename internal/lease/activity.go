@@ -1,0 +1,48 @@
+package lease
+
+import "time"
+
+const (
+	// activityDuration is the longest time after a read for which the volume's lease is kept warm.
+	activityDuration = 20 * time.Second
+	// A server with more than smallClusterPeerCount peers renews leases only while renewing with all of them
+	// costs at most maxRenewalsPerRead polls per read. Otherwise a read whose lease has expired waits for a
+	// sync. See journal/scaling.md.
+	smallClusterPeerCount = 64
+	maxRenewalsPerRead    = 4
+)
+
+// readRate counts the calls of StartRead in windows of one renewal interval.
+type readRate struct {
+	windowEnd Instant
+	readCount int
+	// busyExpiry is the time until which reads start renewals. No volume has a later activityRenewal, so
+	// after it HasWarmLease fails and every read is counted.
+	busyExpiry Instant
+}
+
+// recordActivity counts a read of v, and keeps the lease of v warm if the read rate justifies it.
+func (m *Member) recordActivity(v *volume, now Instant) {
+	m.countRead(now)
+	if now < v.activityRenewal || now >= m.readRate.busyExpiry {
+		return
+	}
+	v.activityRenewal = m.readRate.busyExpiry
+	for _, l := range v.links {
+		if now >= l.peer.activityExpiry {
+			m.actions.PollPeers = append(m.actions.PollPeers, l.peer.id)
+		}
+		l.peer.activityExpiry = now + activityDuration
+	}
+}
+
+func (m *Member) countRead(now Instant) {
+	rate := &m.readRate
+	if now >= rate.windowEnd {
+		rate.windowEnd, rate.readCount = now+m.getRenewalInterval(), 0
+	}
+	rate.readCount++
+	if len(m.peers) <= max(smallClusterPeerCount, rate.readCount*maxRenewalsPerRead) {
+		rate.busyExpiry = now + activityDuration/2
+	}
+}
