@@ -21,7 +21,7 @@ var (
 	// after the cursor, or with an empty delta after WatchMapTimeout.
 	WatchMap = MapMethod{ID: 12, Name: "WatchMap", Scope: auth.ScopeNode}
 	// ExchangeAddresses merges address book entries between two servers.
-	ExchangeAddresses = transport.Method[AddressExchange, AddressExchange]{ID: 13, Name: "ExchangeAddresses", Scope: auth.ScopeNode}
+	ExchangeAddresses = transport.Method[AddressExchange, AddressExchange]{ID: 13, Name: "ExchangeAddresses", Scope: auth.ScopeNode, SkipsSuspectMark: true}
 )
 
 // WatchMapTimeout is the longest time that a master holds a WatchMap request.

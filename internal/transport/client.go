@@ -157,7 +157,7 @@ func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {
 	if err == nil {
 		return call.replyErr
 	}
-	if err = classifyFailure(ctx, call.methodName, call.peer.Address, err); errors.Is(err, errcode.Unreachable) {
+	if err = classifyFailure(ctx, call.methodName, call.peer.Address, err); errors.Is(err, errcode.Unreachable) && !call.skipsSuspectMark {
 		c.MarkSuspect(call.peer.Address)
 	}
 	return err

@@ -19,12 +19,13 @@ const dialTimeout = 5 * time.Second
 
 // outgoingCall holds the arguments and the results of one call.
 type outgoingCall struct {
-	methodID   uint8
-	methodName string
-	isUrgent   bool
-	peer       Peer
-	request    any
-	body       Body
+	methodID         uint8
+	methodName       string
+	isUrgent         bool
+	skipsSuspectMark bool
+	peer             Peer
+	request          any
+	body             Body
 
 	hasReplyStarted bool
 	// A complete reply sets either response and replyBody, or replyErr.

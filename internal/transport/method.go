@@ -18,6 +18,8 @@ type Method[Request, Response any] struct {
 	Scope auth.Scope
 	// IsUrgent gives the method connections that no other method can occupy, and exempts it from the dial limit.
 	IsUrgent bool
+	// SkipsSuspectMark is for calls to arbitrary peers: an unreachable one is not marked, and so not probed.
+	SkipsSuspectMark bool
 }
 
 // Peer is the destination of a call.
@@ -78,7 +80,10 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *Client, pee
 func (m Method[Request, Response]) CallWithBody(ctx context.Context, client *Client, peer Peer, request *Request, body Body) (*Response, *buffer.Buffer, error) {
 	defer body.release()
 	response := new(Response)
-	call := outgoingCall{methodID: m.ID, methodName: m.Name, isUrgent: m.IsUrgent, peer: peer, request: request, body: body, response: response}
+	call := outgoingCall{
+		methodID: m.ID, methodName: m.Name, isUrgent: m.IsUrgent, skipsSuspectMark: m.SkipsSuspectMark,
+		peer: peer, request: request, body: body, response: response,
+	}
 	if err := client.executeCall(ctx, &call); err != nil {
 		return nil, nil, err
 	}
