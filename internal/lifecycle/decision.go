@@ -132,7 +132,9 @@ type Job struct {
 	Generation  clustermap.Generation
 	Sources     []Holder
 	Targets     []Holder
-	Priority    Priority
+	// ShardHolders lists the shard files of any generation on live servers.
+	ShardHolders []Holder
+	Priority     Priority
 	// FailureTolerance is that of the volume when the job was planned.
 	FailureTolerance int
 	Reason           string

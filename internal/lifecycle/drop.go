@@ -57,6 +57,9 @@ func (p *pass) isShardObsolete(server clustermap.ServerID, shard protocol.ShardC
 	if p.encodeJob != nil && p.encodeJob.Generation == shard.Generation {
 		return false
 	}
+	if slices.Contains(p.describeGeneration().RetainedGenerations, shard.Generation) {
+		return false
+	}
 	// While the current files are unreadable, another generation may be the last copy of the photos.
 	return p.decision.Status.Health != protocol.Unreadable
 }

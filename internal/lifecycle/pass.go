@@ -56,7 +56,7 @@ func (p *pass) runSteps() {
 		p.waitForDrops()
 		return
 	}
-	if p.finishIntents() || p.startMove() || p.compactVolume() {
+	if p.finishIntents() || p.startMove() || p.compactVolume() || p.recoverOmittedNeedles() {
 		return
 	}
 	p.scrubVolume()

@@ -46,6 +46,7 @@ type progress struct {
 	prepared []Holder
 	logs     logProgress
 	scrub    scrubProgress
+	damage   damageProgress
 	failures failureHistory
 	// Each of these is when a condition was first seen, and is zero while the condition is false.
 	freezeTime, moveTime, laggingLogTime, thresholdTime, noGarbageTime, waitTime time.Time
@@ -107,6 +108,9 @@ func (p *Planner) StartJob(job *Job, reports []Report) {
 func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time) {
 	state, job := p.progress, p.progress.runningJob
 	state.runningJob, state.jobEndTime = nil, now
+	if job.Kind == protocol.JobCheckRetained {
+		state.damage.checkTime = now
+	}
 	if err != nil {
 		state.recordJobFailure(job, err, now)
 		return
@@ -121,6 +125,10 @@ func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time
 		state.prepared = append(state.prepared, job.Targets...)
 	case protocol.JobCheckReplica:
 		state.logs.checked, state.logs.hasMissingNeedles = job.logVersions, status.MissingNeedleCount > 0
+	case protocol.JobCheckRetained:
+		if status.IsRecoverable {
+			state.damage.recoverableGeneration = job.Generation
+		}
 	case protocol.JobScrub:
 		state.scrub.servers = append(state.scrub.servers, job.Executor)
 		state.scrub.corruptFileCount += status.CorruptFileCount
@@ -129,6 +137,10 @@ func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time
 
 func (p *progress) recordJobFailure(job *Job, err error, now time.Time) {
 	p.failures.recordFailure(job.Kind, fmt.Sprintf("%s job on server %s failed: %v", job.Kind, job.Executor, err), now)
+	// A rebuild with fewer than 10 intact shards depends on the blocks of corrupt ones.
+	if job.Kind == protocol.JobRebuild && job.FailureTolerance < 0 && errors.Is(err, errcode.Unavailable) {
+		p.damage.undecodableGeneration = job.Generation
+	}
 	if job.Kind == protocol.JobEncode {
 		return
 	}

@@ -54,7 +54,7 @@ func (p *pass) repairVolume() bool {
 		return true
 	}
 	if p.isSealed() {
-		return p.decision.Status.ShardCount < clustermap.ShardCount && p.restoreShards()
+		return p.decision.Status.ShardCount < clustermap.ShardCount && (p.encodeDecodableNeedles() || p.restoreShards())
 	}
 	for slot, member := range p.placement.Members {
 		// A replica stays a member until the freeze.

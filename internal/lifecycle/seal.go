@@ -2,7 +2,6 @@ package lifecycle
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -15,6 +14,8 @@ const (
 	maxReplicaDelay = 30 * time.Second
 	// catchUpTimeout is how long a volume counts toward the pool while one of its logs has not caught up.
 	catchUpTimeout = 10 * time.Second
+	// maxGenerationIncrement bounds the random step between generations, so file names sort by age.
+	maxGenerationIncrement = 1 << 44
 )
 
 func (p *pass) canAcceptUploads() bool {
@@ -128,8 +129,8 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 		return
 	}
 	p.proposeJob(Job{
-		Kind: protocol.JobEncode, Executor: p.chooseExecutor(logs, targets), Sources: logs, Targets: targets,
-		Generation: clustermap.Generation(p.Random.Uint64N(math.MaxUint64) + 1), Priority: priority, Reason: reason,
+		Kind: protocol.JobEncode, Executor: p.chooseExecutor(logs, targets), Sources: logs, Targets: targets, ShardHolders: p.listShardHolders(),
+		Generation: p.placement.Generation + clustermap.Generation(p.Random.Uint64N(maxGenerationIncrement)+1), Priority: priority, Reason: reason,
 		logVersions: p.listLogVersions(logs),
 	})
 }

@@ -88,6 +88,8 @@ type ShardReport struct {
 	IsIncomplete bool `cbor:"9,keyasint,omitempty"`
 	// IsVerified is set if the file was written or fully read back under the server's current boot ID.
 	IsVerified bool `cbor:"10,keyasint,omitempty"`
+	// RetainedGenerations is that of the shard's manifest. Their files must be kept.
+	RetainedGenerations []clustermap.Generation `cbor:"11,keyasint,omitempty"`
 }
 
 // ReplicaReport describes a needle log.

@@ -80,6 +80,9 @@ const (
 	// JobCheckReplica runs on a member with a shard. It counts the needles of the logs on Sources that
 	// are neither indexed nor tombstoned.
 	JobCheckReplica JobKind = "check_replica"
+	// JobCheckRetained runs on a member. It tests whether JobEncode would recover a needle from the retained
+	// generations, or make them obsolete.
+	JobCheckRetained JobKind = "check_retained"
 )
 
 // Job is a long-running order.
@@ -91,6 +94,8 @@ type Job struct {
 	Generation clustermap.Generation
 	Sources    []ShardHolder
 	Targets    []ShardHolder
+	// ShardHolders lists the shard files of any generation, for JobEncode and JobCheckRetained.
+	ShardHolders []ShardHolder
 }
 
 // ShardHolder pairs a server with a shard. ShardIndex is unused where the source is a log.
@@ -108,4 +113,6 @@ type JobStatus struct {
 	MissingNeedleCount int
 	// CorruptFileCount is the result of JobScrub.
 	CorruptFileCount int
+	// IsRecoverable is the result of JobCheckRetained.
+	IsRecoverable bool
 }

@@ -39,6 +39,8 @@ type Manifest struct {
 	ExcludedBytes int64 `cbor:"6,keyasint,omitempty"`
 	// IsIncomplete is set if the index may lack acknowledged needles.
 	IsIncomplete bool `cbor:"7,keyasint,omitempty"`
+	// RetainedGenerations lists, oldest first, the generations with undecodable needles that this one omits.
+	RetainedGenerations []clustermap.Generation `cbor:"9,keyasint,omitempty"`
 }
 
 // LayOutNeedles assigns the offsets of entries, which must be sorted by photoid.Compare, sets

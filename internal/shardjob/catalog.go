@@ -18,10 +18,10 @@ import (
 
 // catalogEntry lists the copies of one needle.
 type catalogEntry struct {
-	// Entry.Offset is valid only if isIndexed is set.
+	// Entry.Offset is valid only if generation is set.
 	needleindex.Entry
-	// isIndexed is set if the placement's generation holds the needle.
-	isIndexed bool
+	// generation holds the needle, and is nil if only logs do.
+	generation *generationReader
 	// logServers hold the needle in their logs. The local server is first.
 	logServers []clustermap.ServerID
 	// isLost is set once every copy has failed verification.
@@ -37,6 +37,9 @@ type catalog struct {
 	// indexErr is set if the generation is unreadable, and a caught-up log replaces it.
 	indexErr      error
 	excludedBytes int64
+	isDeleted     func(photoid.ID) bool
+	// retainedGenerations may hold undeleted needles that entries lacks.
+	retainedGenerations []clustermap.Generation
 	// isComplete is set if entries is known to hold every acknowledged, undeleted needle.
 	isComplete bool
 }
@@ -51,7 +54,7 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 	result := &catalog{isComplete: replication.IsUnionComplete(e.job, logs)}
 	var indexed []needleindex.Entry
 	if e.placement.Generation != 0 {
-		result.generation, indexed, result.indexErr = e.listGeneration(ctx, shardHolders)
+		result.generation, indexed, result.indexErr = e.listGeneration(ctx, e.placement.Generation, shardHolders)
 		if result.indexErr == nil {
 			result.isComplete = result.isComplete || !result.generation.manifest.IsIncomplete
 		} else if !replication.HasCaughtUpLog(logs) {
@@ -62,9 +65,8 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 	if err := e.members.AcquireLease(ctx, e.placement.Volume, 0); err != nil {
 		return nil, err
 	}
-	isDeleted, deletedBytes := e.members.SnapshotTombstones(e.placement.Volume)
-	result.excludedBytes = deletedBytes
-	result.entries = slices.DeleteFunc(e.mergeListings(indexed, logs), func(entry *catalogEntry) bool { return isDeleted(entry.ID) })
+	result.isDeleted, result.excludedBytes = e.members.SnapshotTombstones(e.placement.Volume)
+	result.entries = slices.DeleteFunc(e.mergeListings(result.generation, indexed, logs), func(entry *catalogEntry) bool { return result.isDeleted(entry.ID) })
 	return result, nil
 }
 
@@ -89,10 +91,10 @@ func (e *execution) listLogs(ctx context.Context) ([]*protocol.ListNeedlesRespon
 	return logs, calls.Wait()
 }
 
-func (e *execution) mergeListings(indexed []needleindex.Entry, logs []*protocol.ListNeedlesResponse) []*catalogEntry {
+func (e *execution) mergeListings(generation *generationReader, indexed []needleindex.Entry, logs []*protocol.ListNeedlesResponse) []*catalogEntry {
 	entries := make(map[photoid.ID]*catalogEntry, len(indexed))
 	for _, entry := range indexed {
-		entries[entry.ID] = &catalogEntry{Entry: entry, isIndexed: true}
+		entries[entry.ID] = &catalogEntry{Entry: entry, generation: generation}
 	}
 	for index, holder := range e.job.Sources {
 		for _, listed := range logs[index].Needles {
@@ -108,7 +110,7 @@ func (e *execution) mergeListings(indexed []needleindex.Entry, logs []*protocol.
 			}
 		}
 	}
-	return slices.SortedFunc(maps.Values(entries), func(a, b *catalogEntry) int { return photoid.Compare(a.ID, b.ID) })
+	return slices.SortedFunc(maps.Values(entries), compareEntries)
 }
 
 // checkReplicas also counts a needle that is corrupt in every log, so that the logs are kept: a read
@@ -119,7 +121,7 @@ func (e *execution) checkReplicas(ctx context.Context) error {
 		return err
 	}
 	for _, entry := range needles.entries {
-		if !entry.isIndexed {
+		if entry.generation == nil {
 			e.result.MissingNeedleCount++
 		}
 	}

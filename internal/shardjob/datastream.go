@@ -3,18 +3,19 @@ package shardjob
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/shard"
 )
 
 // dataStream produces one new data shard: its verified needle records in order, and then zeros.
 type dataStream struct {
-	logs       *logReader
-	generation *generationReader
+	logs *logReader
 	// entries holds the needles that have not been read to their end.
 	entries []*catalogEntry
-	// record reads entries[0], of which readLength bytes are read. It is nil for a lost needle.
+	// record reads entries[0], of which readLength bytes are read. It is unused for a lost needle.
 	record     *recordStream
 	readLength int
 
@@ -22,9 +23,10 @@ type dataStream struct {
 	remainder       []byte
 	spanningSegment *buffer.Buffer
 
-	// window caches the chunk at windowOffset of the old data shard, so that small needles share a request.
-	window       []byte
-	windowOffset int64
+	// window caches the chunk at windowOffset of a data shard of windowGeneration, so that small needles share a request.
+	window           []byte
+	windowOffset     int64
+	windowGeneration *generationReader
 }
 
 // fillChunk overwrites chunk with the next bytes of the shard.
@@ -60,7 +62,7 @@ func (s *dataStream) readSegment(ctx context.Context, segment []byte) (err error
 	if s.readLength == 0 {
 		s.record, err = s.openRecord(ctx, entry, segment)
 	} else if !entry.isLost {
-		err = s.record.readSegment(ctx, segment)
+		err = entry.markIfUndecodable(s.record.readSegment(ctx, segment))
 	}
 	if s.readLength += len(segment); s.readLength == int(entry.RecordSize) {
 		s.entries, s.readLength = s.entries[1:], 0
@@ -72,9 +74,13 @@ func (s *dataStream) readSegment(ctx context.Context, segment []byte) (err error
 func (s *dataStream) openRecord(ctx context.Context, entry *catalogEntry, firstSegment []byte) (*recordStream, error) {
 	record, err := s.logs.openRecord(ctx, entry, firstSegment)
 	switch {
-	case err != nil && entry.isIndexed:
+	case err != nil && entry.generation != nil:
 		record = &recordStream{entry: entry, readRange: s.readIndexedRange}
-		return record, record.readSegment(ctx, firstSegment)
+		shardErr := record.readSegment(ctx, firstSegment)
+		if errors.Is(err, errNoIntactLog) {
+			shardErr = entry.markIfUndecodable(shardErr)
+		}
+		return record, shardErr
 	case errors.Is(err, errNoIntactLog):
 		entry.isLost = true
 		return nil, nil
@@ -86,8 +92,8 @@ func (s *dataStream) openRecord(ctx context.Context, entry *catalogEntry, firstS
 func (s *dataStream) readIndexedRange(ctx context.Context, entry *catalogEntry, recordOffset int, segment []byte) error {
 	for filledLength := 0; filledLength < len(segment); {
 		offset := entry.Offset + int64(recordOffset+filledLength)
-		if offset >= s.windowOffset+int64(len(s.window)) {
-			if err := s.advanceWindow(ctx, entry.ID.Key.ShardIndex(), offset-offset%shard.BlockSize); err != nil {
+		if entry.generation != s.windowGeneration || offset >= s.windowOffset+int64(len(s.window)) {
+			if err := s.advanceWindow(ctx, entry, offset-offset%shard.BlockSize); err != nil {
 				return err
 			}
 		}
@@ -96,13 +102,23 @@ func (s *dataStream) readIndexedRange(ctx context.Context, entry *catalogEntry, 
 	return nil
 }
 
-func (s *dataStream) advanceWindow(ctx context.Context, shardIndex int, offset int64) error {
-	length := getStoredLength(s.generation.manifest, shardIndex, offset, shard.ChunkSize)
-	if s.window == nil {
-		s.window = make([]byte, length) // No later window is longer.
+// advanceWindow reads the chunk at offset, or its longest prefix of a power of two blocks that is decodable.
+// It returns errUndecodable if every source has replied, and too few have the first block intact.
+func (s *dataStream) advanceWindow(ctx context.Context, entry *catalogEntry, offset int64) (err error) {
+	shardIndex := entry.ID.Key.ShardIndex()
+	s.windowGeneration, s.windowOffset = nil, offset
+	for maxLength := int64(shard.ChunkSize); maxLength >= shard.BlockSize; maxLength /= 2 {
+		length := getStoredLength(entry.generation.manifest, shardIndex, offset, maxLength)
+		s.window = slices.Grow(s.window[:0], int(length))[:length]
+		var outputs shardSlices
+		outputs[shardIndex] = s.window
+		if err = entry.generation.readShards(ctx, offset, length, &outputs); err == nil {
+			s.windowGeneration = entry.generation
+			return nil
+		}
+		if isTransient(err) || !errors.Is(err, errcode.Corrupt) {
+			return err
+		}
 	}
-	s.window, s.windowOffset = s.window[:length], offset
-	var outputs shardSlices
-	outputs[shardIndex] = s.window
-	return s.generation.readShards(ctx, offset, length, &outputs)
+	return errors.Join(errUndecodable, err)
 }

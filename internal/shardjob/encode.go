@@ -23,10 +23,11 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 	if len(e.job.Targets) < clustermap.DataShardCount {
 		return errcode.InvalidArgument.Errorf("encode job %d has %d targets, expected at least %d", e.job.ID, len(e.job.Targets), clustermap.DataShardCount)
 	}
-	needles, err := e.buildCatalog(ctx, e.job.Targets)
+	needles, err := e.buildCatalog(ctx, slices.Concat(e.job.ShardHolders, e.job.Targets))
 	if err != nil {
 		return err
 	}
+	e.recoverOmittedNeedles(ctx, needles)
 	if err := e.encodeCatalog(ctx, needles); !errors.Is(err, errNoIntactLog) {
 		return err
 	}
@@ -35,10 +36,16 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 		return errors.Join(needles.indexErr, errNoIntactLog)
 	}
 	// A lost needle must not leave the others without parity. Its absence from an incomplete index is
-	// a retryable error, and a later encode adds it if a replica returns with an intact copy.
+	// a retryable error, and a later encode adds it if a server returns with an intact copy.
+	if needles.generation != nil {
+		needles.retainedGenerations = slices.Clone(needles.generation.manifest.RetainedGenerations)
+	}
+	if slices.ContainsFunc(needles.entries, func(entry *catalogEntry) bool { return entry.isLost && entry.generation != nil }) {
+		needles.retainedGenerations = append(needles.retainedGenerations, e.placement.Generation)
+	}
 	needleCount := len(needles.entries)
 	needles.entries, needles.isComplete = slices.DeleteFunc(needles.entries, isLost), false
-	e.node.Logger.Error("needles are corrupt in every reachable log, and are omitted from the index",
+	e.node.Logger.Error("needles are corrupt in every reachable file, and are omitted from the index",
 		"volume", e.placement.Volume, "needle_count", needleCount-len(needles.entries))
 	return e.encodeCatalog(ctx, needles)
 }
@@ -53,8 +60,10 @@ func (e *execution) encodeCatalog(ctx context.Context, needles *catalog) error {
 		Generation:    e.job.Generation,
 		ExcludedBytes: needles.excludedBytes,
 		IsIncomplete:  !needles.isComplete,
+
+		RetainedGenerations: needles.retainedGenerations,
 	}
-	streams := slices.Repeat([]dataStream{{logs: e.newLogReader(), generation: needles.generation}}, clustermap.DataShardCount)
+	streams := slices.Repeat([]dataStream{{logs: e.newLogReader()}}, clustermap.DataShardCount)
 	indexEntries := make([]needleindex.Entry, len(needles.entries))
 	for index, entry := range needles.entries {
 		indexEntries[index] = entry.Entry

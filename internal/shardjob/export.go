@@ -39,14 +39,14 @@ func OpenExport(ctx context.Context, n *node.Node, placement *clustermap.Placeme
 	}
 	export := &Export{catalog: catalog{isComplete: replication.HasCaughtUpLog(logs)}, logs: e.newLogReader()}
 	if len(shardHolders) == 0 {
-		export.entries = e.mergeListings(nil, logs)
+		export.entries = e.mergeListings(nil, nil, logs)
 		return export, nil
 	}
-	generation, indexed, err := e.listGeneration(ctx, shardHolders)
+	generation, indexed, err := e.listGeneration(ctx, placement.Generation, shardHolders)
 	if err != nil {
 		return nil, err
 	}
-	export.generation, export.entries = generation, e.mergeListings(indexed, logs)
+	export.generation, export.entries = generation, e.mergeListings(generation, indexed, logs)
 	export.isComplete = export.isComplete || !generation.manifest.IsIncomplete
 	return export, nil
 }
@@ -70,20 +70,20 @@ func (x *Export) ReadRecord(ctx context.Context, index int) ([]byte, error) {
 	if _, err := x.logs.openRecord(ctx, entry, record); !errors.Is(err, errNoIntactLog) {
 		return record, err
 	}
-	if !entry.isIndexed {
+	if entry.generation == nil {
 		return nil, ErrNeedleLost
 	}
 	shardIndex := entry.ID.Key.ShardIndex()
 	err := x.readFromShards(ctx, shardIndex, entry.Offset, record)
 	hasSource := slices.ContainsFunc(x.generation.sources, func(from *source) bool { return from.shardIndex == shardIndex })
-	if err != nil && !isTransient(err) && (!hasSource || errors.Is(err, errcode.Corrupt)) {
+	if err != nil && !isTransient(err) && !errors.Is(err, errcode.Moved) && (!hasSource || errors.Is(err, errcode.Corrupt)) {
 		return nil, ErrNeedleLost
 	}
 	return record, err
 }
 
 func isTransient(err error) bool {
-	causes := []error{errcode.Unreachable, errcode.Overloaded, errcode.Moved, context.DeadlineExceeded, context.Canceled}
+	causes := []error{errcode.Unreachable, errcode.Overloaded, context.DeadlineExceeded, context.Canceled}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 

@@ -65,9 +65,9 @@ func (g *generationReader) readIndex(ctx context.Context) ([]byte, error) {
 	return pages, nil
 }
 
-// listGeneration opens the placement's generation and decodes its index.
-func (e *execution) listGeneration(ctx context.Context, holders []protocol.ShardHolder) (*generationReader, []needleindex.Entry, error) {
-	reader, err := e.openGeneration(ctx, e.placement.Generation, holders)
+// listGeneration opens a generation and decodes its index.
+func (e *execution) listGeneration(ctx context.Context, generation clustermap.Generation, holders []protocol.ShardHolder) (*generationReader, []needleindex.Entry, error) {
+	reader, err := e.openGeneration(ctx, generation, holders)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -116,7 +116,7 @@ func validateJob(job *protocol.Job) error {
 	if job.Route == nil || job.Route.Placement == nil {
 		return errcode.InvalidArgument.Errorf("job %d has no placement", job.ID)
 	}
-	for _, holder := range slices.Concat(job.Sources, job.Targets) {
+	for _, holder := range slices.Concat(job.Sources, job.Targets, job.ShardHolders) {
 		if holder.ShardIndex < 0 || holder.ShardIndex >= clustermap.ShardCount {
 			return errcode.InvalidArgument.Errorf("job %d has shard index %d, expected 0 to %d", job.ID, holder.ShardIndex, clustermap.ShardCount-1)
 		}
@@ -155,7 +155,7 @@ func (r *Runner) startOrRenew(job *protocol.Job) (*execution, error) {
 func (e *execution) runAndLog(ctx context.Context) {
 	defer close(e.done)
 	startTime := time.Now()
-	for _, holder := range slices.Concat(e.job.Sources, e.job.Targets) {
+	for _, holder := range slices.Concat(e.job.Sources, e.job.Targets, e.job.ShardHolders) {
 		e.node.Map.MergeServers(holder.Server)
 	}
 	err := e.dispatchKind(ctx)
@@ -181,6 +181,8 @@ func (e *execution) dispatchKind(ctx context.Context) error {
 		return e.scrubVolume(ctx)
 	case protocol.JobCheckReplica:
 		return e.checkReplicas(ctx)
+	case protocol.JobCheckRetained:
+		return e.checkRetainedGenerations(ctx)
 	}
 	return errcode.InvalidArgument.Errorf("job %d has unknown kind %q", e.job.ID, e.job.Kind)
 }

@@ -1,0 +1,72 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+// retainedCheckInterval is the time between attempts to decode omitted needles. No report announces
+// that a disk reads a block again.
+const retainedCheckInterval = 15 * time.Second
+
+// damageProgress holds what jobs have found out about blocks with fewer than 10 intact shards.
+type damageProgress struct {
+	// undecodableGeneration has failed a rebuild on such a block.
+	undecodableGeneration clustermap.Generation
+	// recoverableGeneration omits a needle that can be decoded now, or no longer needs its retained generations.
+	recoverableGeneration clustermap.Generation
+	checkTime             time.Time
+}
+
+// encodeDecodableNeedles replaces a generation that cannot be rebuilt. The new one needs 14 live
+// members, so lost ones are first replaced by servers without a shard.
+func (p *pass) encodeDecodableNeedles() bool {
+	if p.damage.undecodableGeneration != p.placement.Generation || p.decision.Status.Health != protocol.Unreadable {
+		return false
+	}
+	slot := slices.IndexFunc(p.placement.Members[:], func(member clustermap.ServerID) bool { return !p.canStoreShard(member) })
+	if slot < 0 {
+		p.proposeEncode(p.listLogs(), PriorityRedundancy, "a block has too few intact shards for a rebuild")
+		return true
+	}
+	if !p.needsReplacement(slot) {
+		return false
+	}
+	target, found := p.findRepairTarget(slot, nil)
+	if found {
+		p.addMoveTarget(target)
+	}
+	return found
+}
+
+// recoverOmittedNeedles encodes the volume again once a retained generation can supply a needle.
+func (p *pass) recoverOmittedNeedles() bool {
+	if len(p.describeGeneration().RetainedGenerations) == 0 {
+		return false
+	}
+	if p.damage.recoverableGeneration == p.placement.Generation {
+		p.proposeEncode(nil, PriorityRedundancy, "omitted photos are decodable or deleted")
+	} else if p.hasReached(p.damage.checkTime.Add(retainedCheckInterval)) {
+		holders := p.listShardHolders()
+		members := slices.DeleteFunc(slices.Clone(holders), func(holder Holder) bool { return !p.placement.HasMember(holder.Server) })
+		p.proposeJob(Job{
+			Kind: protocol.JobCheckRetained, Executor: p.chooseExecutor(nil, members), ShardHolders: holders,
+			Priority: PriorityRequested, Reason: "the index omits undecodable photos",
+		})
+	}
+	p.waitFor("photos are undecodable, and their damaged shards are kept until a server returns with an intact one")
+	return p.decision.Job != nil
+}
+
+// listShardHolders returns the shards of every generation, on members or elsewhere.
+func (v *inventory) listShardHolders() (holders []Holder) {
+	for _, report := range v.reports {
+		for _, shard := range report.Shards {
+			holders = append(holders, Holder{report.Server, shard.ShardIndex})
+		}
+	}
+	return holders
+}
