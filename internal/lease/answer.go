@@ -44,7 +44,11 @@ func (m *Member) observePoll(p *peer, request *protocol.SyncRequest, isEqual boo
 	p.bootID, p.isFailing = request.BootID, false
 	for index := range request.Queries {
 		query := &request.Queries[index]
-		if l := m.volumes[query.Volume].findLink(p.id); l != nil && query.IsCaughtUp && !l.isPeerCaughtUp {
+		l := m.volumes[query.Volume].findLink(p.id)
+		if l != nil && query.HasWaitingReads {
+			l.volume.isAwaitedByPeer = true
+		}
+		if l != nil && query.IsCaughtUp && !l.isPeerCaughtUp {
 			l.isPeerCaughtUp = true
 			m.requestQuery(l)
 		}

@@ -53,6 +53,8 @@ type Poll struct {
 	sequence  uint64
 	startTime Instant
 	queried   []*link
+	// received is the grant of the response, once FinishPoll has run.
+	received grant
 }
 
 // hasUnsettledLink reports whether a link matches a condition that isSettled excludes.
@@ -105,9 +107,9 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 	if p.isSettled {
 		return poll, now
 	}
-	for _, priority := range [...]queryPriority{urgentQuery, backgroundQuery} {
+	for _, priority := range [...]queryPriority{awaitedQuery, urgentQuery, backgroundQuery} {
 		for _, l := range p.links {
-			if l.priority == priority && len(poll.queried) < maxQueriesPerPoll {
+			if l.getPriority() == priority && len(poll.queried) < maxQueriesPerPoll {
 				l.priority = noQuery
 				poll.queried = append(poll.queried, l)
 				request.Queries = append(request.Queries, m.buildQuery(l))
@@ -120,7 +122,7 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 func (m *Member) buildQuery(l *link) protocol.JournalQuery {
 	v := l.volume
 	query := protocol.JournalQuery{
-		Volume: v.id, Epoch: v.Placement.Epoch, IsCaughtUp: v.isCaughtUp,
+		Volume: v.id, Epoch: v.Placement.Epoch, IsCaughtUp: v.isCaughtUp, HasWaitingReads: v.hasWaitingReads(),
 		TombstoneCount: uint32(len(v.Log.Entries)), PrefixDigests: v.Log.ListPrefixDigests(), Cursor: l.cursor,
 	}
 	if l.needsRoute {
@@ -148,16 +150,14 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 	p := poll.peer
 	p.isPolling, p.isFailing = false, false
 	received := grant{sequence: poll.sequence, expiry: poll.startTime + grantLifetime, wallTime: response.WallTime}
+	poll.received = received
 	if response.GrantsAll {
 		p.refreshTime = poll.startTime
 		m.applySharedGrant(p, received, now)
 		return
 	}
 	for index := range response.Deltas {
-		delta := &response.Deltas[index]
-		if l := m.volumes[delta.Volume].findLink(p.id); l != nil && l.volume.joinSequence <= poll.sequence {
-			m.applyDelta(l, delta, received, now)
-		}
+		m.applyPolledDelta(poll, &response.Deltas[index], now)
 	}
 	// The digest does not say which volume differs, so all are queried, but only once per interval.
 	if poll.startTime >= m.getRefreshDueTime(p, poll.startTime) {
@@ -167,6 +167,19 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 				l.queueQuery()
 			}
 		}
+	}
+}
+
+// ApplyLateDelta applies a delta that the caller removed from the response of FinishPoll, and has persisted since.
+func (m *Member) ApplyLateDelta(poll *Poll, delta *protocol.JournalDelta, now Instant) {
+	m.applyPolledDelta(poll, delta, now)
+	m.actions.PollPeers = append(m.actions.PollPeers, poll.peer.id)
+}
+
+func (m *Member) applyPolledDelta(poll *Poll, delta *protocol.JournalDelta, now Instant) {
+	l := m.volumes[delta.Volume].findLink(poll.peer.id)
+	if l != nil && l.volume.joinSequence <= poll.sequence && l.grant.sequence <= poll.sequence {
+		m.applyDelta(l, delta, poll.received, now)
 	}
 }
 

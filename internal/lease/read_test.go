@@ -123,3 +123,27 @@ func TestRemovedMemberGetsThePlacementInsteadOfAGrant(t *testing.T) {
 	c.deliverPolls()
 	require.Equal(t, NotMember, c.servers[13].CheckRead(read))
 }
+
+func TestVolumeWithAWaitingReadCatchesUpFirst(t *testing.T) {
+	const lastVolume, maxRoundCount = 4 * maxQueriesPerPoll, 2
+	c := newCluster(t)
+	members := c.servers[:spareIndex]
+	for _, server := range members {
+		server.Member = NewMember(server.id, c.lastBootID+1, buildRoute)
+		for volume := testVolume; volume <= lastVolume; volume++ {
+			placement := *c.placement
+			placement.Volume = volume
+			server.persistUpdate(volume, buildRoute(&placement), nil)
+		}
+	}
+	read, verdict := members[0].StartRead(lastVolume, c.getWallTime(), c.now)
+	require.Equal(t, Waiting, verdict)
+	roundCount := 0
+	for ; members[0].CheckRead(read) == Waiting && roundCount < 20; roundCount++ {
+		for _, server := range members {
+			deliverResults(c.sendPolls(server))
+		}
+	}
+	require.LessOrEqual(t, roundCount, maxRoundCount)
+	require.Equal(t, Allowed, members[0].CheckRead(read))
+}

@@ -37,6 +37,8 @@ type volume struct {
 	syncedSequence uint64
 	// awaitedSequence is the syncedSequence that the latest waiting read needs.
 	awaitedSequence uint64
+	// isAwaitedByPeer is set once a peer has reported a waiting read.
+	isAwaitedByPeer bool
 	// activityRenewal is the time after which a read must extend the activity of the peers.
 	activityRenewal Instant
 }
@@ -47,6 +49,8 @@ const (
 	noQuery queryPriority = iota
 	backgroundQuery
 	urgentQuery
+	// awaitedQuery is never stored in a link: getPriority derives it.
+	awaitedQuery
 )
 
 // link is what a member knows of one peer's journal of one volume, under one epoch.
@@ -99,6 +103,14 @@ func (v *volume) hasLeasedEpoch() bool { return v.leaseEpoch == v.Placement.Epoc
 func (v *volume) hasWaitingReads() bool { return v.awaitedSequence > v.syncedSequence }
 
 func (v *volume) awaitsGrants() bool { return v.hasWaitingReads() || !v.hasLeasedEpoch() }
+
+// getPriority raises a queued query if a read waits for it, here or on a peer that needs this member's grant.
+func (l *link) getPriority() queryPriority {
+	if v := l.volume; l.priority != noQuery && (v.hasWaitingReads() || v.isAwaitedByPeer && !v.isCaughtUp) {
+		return awaitedQuery
+	}
+	return l.priority
+}
 
 func (l *link) getLatestGrant() grant {
 	if shared := l.peer.sharedGrant; shared.sequence >= max(l.firstSequence, l.grant.sequence) {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/lease"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
@@ -17,8 +15,6 @@ import (
 const (
 	// addressCheckInterval is how often an unanswered poll looks for a new address of its peer.
 	addressCheckInterval = 100 * time.Millisecond
-	// maxWritesPerMessage limits the journals that one poll or response writes concurrently.
-	maxWritesPerMessage = 8
 )
 
 // wakePoller starts the goroutine of peer on first use. Each peer has its own, so a silent one
@@ -54,8 +50,7 @@ func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
 			t.applyEvent(func() { t.member.FailPoll(poll, t.readClock()) })
 			continue
 		}
-		response.Deltas = t.persistDeltas(response.Deltas)
-		t.applyEvent(func() { t.member.FinishPoll(poll, response, t.readClock()) })
+		t.finishPoll(poll, response)
 	}
 }
 
@@ -80,27 +75,40 @@ func (t *Table) sendPoll(id clustermap.ServerID, request *protocol.SyncRequest) 
 	}
 }
 
-// persistDeltas returns the deltas whose contents are durable.
-func (t *Table) persistDeltas(deltas []protocol.JournalDelta) []protocol.JournalDelta {
-	failures := make([]error, len(deltas))
-	var writes errgroup.Group
-	writes.SetLimit(maxWritesPerMessage)
-	for index := range deltas {
-		if delta := &deltas[index]; delta.Route != nil || len(delta.Tombstones) > 0 {
-			writes.Go(func() error {
-				failures[index] = t.persistDelta(delta)
-				return failures[index]
-			})
+// finishPoll applies the deltas that are durable within pollWriteTimeout, and each other one when its write ends.
+func (t *Table) finishPoll(poll *lease.Poll, response *protocol.SyncResponse) {
+	var durable []protocol.JournalDelta
+	var writes []journalWrite
+	isFinished := false
+	for _, delta := range response.Deltas {
+		if delta.Route == nil && len(delta.Tombstones) == 0 {
+			durable = append(durable, delta)
+			continue
 		}
+		writes = append(writes, t.newDeltaWrite(delta, func(persisted *protocol.JournalDelta) {
+			if isFinished {
+				t.member.ApplyLateDelta(poll, persisted, t.readClock())
+			} else {
+				durable = append(durable, *persisted)
+			}
+		}))
 	}
-	t.logSyncError(writes.Wait())
-	persisted := deltas[:0]
-	for index, err := range failures {
+	t.runWrites(writes)
+	t.applyEvent(func() {
+		response.Deltas, isFinished = durable, true
+		t.member.FinishPoll(poll, response, t.readClock())
+	})
+}
+
+// newDeltaWrite returns a write that calls onDurable with mutex held.
+func (t *Table) newDeltaWrite(delta protocol.JournalDelta, onDurable func(*protocol.JournalDelta)) journalWrite {
+	return journalWrite{delta.Volume, func() error {
+		err := t.persistDelta(&delta)
 		if err == nil {
-			persisted = append(persisted, deltas[index])
+			t.applyEvent(func() { onDurable(&delta) })
 		}
-	}
-	return persisted
+		return err
+	}}
 }
 
 func (t *Table) persistDelta(delta *protocol.JournalDelta) error {
@@ -109,28 +117,22 @@ func (t *Table) persistDelta(delta *protocol.JournalDelta) error {
 		return err
 	}
 	t.metrics.receivedTombstones.Add(float64(len(tombstones)))
-	return t.persistUnlessStalled(delta.Volume, delta.Route, tombstones)
+	return t.persistReceived(delta.Volume, delta.Route, tombstones)
 }
 
 // handleSync bypasses admission, because every read depends on it.
 func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
 	t.node.Map.MergeServers(request.Sender)
-	var writes errgroup.Group
-	writes.SetLimit(maxWritesPerMessage)
+	var writes []journalWrite
 	for index := range request.Queries {
 		if query := &request.Queries[index]; query.Route != nil {
-			writes.Go(func() error { return t.persistUnlessStalled(query.Volume, query.Route, nil) })
+			writes = append(writes, journalWrite{query.Volume, func() error { return t.persistReceived(query.Volume, query.Route, nil) }})
 		}
 	}
-	// A volume whose route was not persisted is answered under its old epoch, which is no grant.
-	t.logSyncError(writes.Wait())
+	// A volume whose route was not persisted is answered under its old epoch, which is no grant. Once it
+	// is, this server polls the sender, which then polls back.
+	t.runWrites(writes)
 	var response *protocol.SyncResponse
 	t.applyEvent(func() { response = t.member.AnswerPoll(request, time.Now().UnixNano()) })
 	return response, nil
-}
-
-func (t *Table) logSyncError(err error) {
-	if err != nil {
-		t.syncErrorLog.Do(func() { t.node.Logger.Error("cannot persist the changes of a peer", "error", err) })
-	}
 }

@@ -47,8 +47,8 @@ type Table struct {
 	// readWakeups holds a channel for each volume with waiting reads. Closing it wakes them all.
 	readWakeups map[clustermap.VolumeID]chan struct{}
 	deletes     map[photoid.ID]*pendingDelete
-	// stalledWrites holds, for each volume, the latest unfinished write that a poll has stopped waiting for.
-	stalledWrites map[clustermap.VolumeID]chan error
+	// pendingWriteCounts counts the unfinished journal writes of polls.
+	pendingWriteCounts map[clustermap.VolumeID]int
 }
 
 // Open loads the journals, merges their placements into n.Map and registers the RPC handlers.
@@ -59,13 +59,13 @@ func Open(n *node.Node) (*Table, error) {
 	}
 	t := &Table{
 		node: n, journals: journals, metrics: newMetrics(n.Metrics), startTime: time.Now(),
-		syncErrorLog:  rate.Sometimes{Interval: time.Minute},
-		started:       make(chan struct{}),
-		member:        lease.NewMember(n.ID, n.BootID, n.Map.BuildRoute),
-		pollers:       map[clustermap.ServerID]wait.Signal{},
-		readWakeups:   map[clustermap.VolumeID]chan struct{}{},
-		deletes:       map[photoid.ID]*pendingDelete{},
-		stalledWrites: map[clustermap.VolumeID]chan error{},
+		syncErrorLog:       rate.Sometimes{Interval: time.Minute},
+		started:            make(chan struct{}),
+		member:             lease.NewMember(n.ID, n.BootID, n.Map.BuildRoute),
+		pollers:            map[clustermap.ServerID]wait.Signal{},
+		readWakeups:        map[clustermap.VolumeID]chan struct{}{},
+		deletes:            map[photoid.ID]*pendingDelete{},
+		pendingWriteCounts: map[clustermap.VolumeID]int{},
 	}
 	t.lifetime, t.cancelTasks = context.WithCancel(context.Background())
 	for _, journal := range journals.List() {
