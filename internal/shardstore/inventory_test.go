@@ -95,9 +95,15 @@ func TestRemovedFileIsDetectedWithoutScrub(t *testing.T) {
 
 func TestDescriptorLimitIsNotCorruption(t *testing.T) {
 	f, _ := startWithShard(t)
-	f.fs.FailCall(1, syscall.EMFILE) // The open follows the eviction from the page cache.
+	f.fs.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.Open {
+			return syscall.EMFILE
+		}
+		return nil
+	})
 	_, err := f.Scrub(t.Context(), testVolume)
 	require.Error(t, err)
+	f.fs.SetHook(nil)
 	f.requireScrubResult(0)
 }
 
