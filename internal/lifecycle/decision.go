@@ -42,6 +42,8 @@ type Environment struct {
 	RepairHoldTime time.Time
 	Random         *rand.Rand
 	GetServer      func(clustermap.ServerID) ServerState
+	// EpochBacklogs counts, for each server, the volumes whose last Decision lists it in LaggingServers.
+	EpochBacklogs map[clustermap.ServerID]int
 	// ChooseTarget returns a live non-member for slot.
 	ChooseTarget func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error)
 }
@@ -67,6 +69,8 @@ type Decision struct {
 	IsAdopting bool
 	// AcceptsUploads is set if the volume counts toward the pool of writable volumes.
 	AcceptsUploads bool
+	// LaggingServers lists the live members that lack the newest epoch, until a quorum has persisted it.
+	LaggingServers []clustermap.ServerID
 	Status         protocol.VolumeStatus
 }
 

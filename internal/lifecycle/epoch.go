@@ -155,7 +155,7 @@ func (p *pass) requireFence() bool {
 
 // issueEpoch returns the placement of the next epoch for the caller to edit, or nil if it must wait.
 func (p *pass) issueEpoch() *clustermap.Placement {
-	if !p.requireFence() || !p.requireLeaseQuorum() {
+	if !p.requireFence() || !p.requireLeaseQuorum() || !p.requireShortBacklogs() {
 		return nil
 	}
 	next := *p.placement

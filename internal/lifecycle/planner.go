@@ -88,6 +88,7 @@ func (p *Planner) Plan(environment *Environment, record *Record, reports []Repor
 		record:      record,
 	}
 	current.planVolume()
+	current.decision.LaggingServers = current.listLaggingServers()
 	if current.isIdle() {
 		p.progress = nil
 	}

@@ -70,6 +70,8 @@ type Scheduler struct {
 	mutex    sync.Mutex
 	registry *registry.Registry
 	volumes  map[clustermap.VolumeID]*volume
+	// epochBacklogs counts, for each server, the volumes that list it in laggingServers.
+	epochBacklogs map[clustermap.ServerID]int
 	// dirtyVolumes is the queue of volumes to plan.
 	dirtyVolumes []*volume
 	jobs         jobQueue
@@ -92,7 +94,7 @@ func New(config Config) *Scheduler {
 	s := &Scheduler{
 		config: config, state: config.State,
 		wake: wait.NewSignal(), committed: make(chan struct{}), settled: make(chan struct{}), stopped: make(chan struct{}),
-		volumes:  map[clustermap.VolumeID]*volume{},
+		volumes: map[clustermap.VolumeID]*volume{}, epochBacklogs: map[clustermap.ServerID]int{},
 		jobs:     newJobQueue(),
 		outboxes: map[clustermap.ServerID]*outbox{},
 		startup:  startup{startTime: now, incarnations: lifecycle.IncarnationTracker{NeedsIncarnation: config.IsRecovery}},

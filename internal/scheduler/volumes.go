@@ -31,6 +31,7 @@ type volume struct {
 	status         protocol.VolumeStatus
 	isAdopting     bool
 	acceptsUploads bool
+	laggingServers []clustermap.ServerID
 }
 
 func (s *Scheduler) getVolume(id clustermap.VolumeID) *volume {
@@ -66,6 +67,16 @@ func (s *Scheduler) setWakeTime(entry *volume, wakeTime time.Time) {
 			s.markDirty(s.getVolume(entry.id))
 		})
 	}
+}
+
+func (s *Scheduler) setLaggingServers(entry *volume, servers []clustermap.ServerID) {
+	for _, server := range entry.laggingServers {
+		s.epochBacklogs[server]--
+	}
+	for _, server := range servers {
+		s.epochBacklogs[server]++
+	}
+	entry.laggingServers = servers
 }
 
 // applyServerChanges commits the registry's changes and replans the volumes that they may affect.
@@ -107,7 +118,7 @@ func (v *volume) dependsOn(matches func(clustermap.ServerID) bool, reports []lif
 func (s *Scheduler) planDirtyVolumes(current *batch) {
 	environment := &lifecycle.Environment{
 		Config: s.config.Config, Now: current.now, Incarnation: s.state.Incarnation(), RepairHoldTime: s.registry.RepairHoldTime,
-		Random: s.random, GetServer: s.registry.GetServerState,
+		Random: s.random, GetServer: s.registry.GetServerState, EpochBacklogs: s.epochBacklogs,
 		ChooseTarget: func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
 			return s.getPolicy(current.now).ChooseTarget(placement, slot, excluded...)
 		},
@@ -138,6 +149,7 @@ func (s *Scheduler) planVolume(current *batch, environment *lifecycle.Environmen
 	}
 	s.pool.updateVolume(entry, decision.AcceptsUploads)
 	s.setWakeTime(entry, decision.WakeTime)
+	s.setLaggingServers(entry, decision.LaggingServers)
 	s.updateTask(entry, &decision)
 	if decision.NeedsIncarnation {
 		s.startup.incarnations.NeedsIncarnation = true

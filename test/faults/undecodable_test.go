@@ -15,7 +15,7 @@ import (
 
 func TestUndecodableBlockCostsOnlyItsPhotoUntilAServerReturns(t *testing.T) {
 	t.Parallel()
-	v := startCluster(t, localcluster.Config{ServerCount: clustermap.ShardCount + clustermap.ParityShardCount}).createSealedVolume()
+	v := startCluster(t, localcluster.Config{ServerCount: clustermap.ShardCount + clustermap.ParityShardCount, RepairDelay: shortRepairDelay}).createSealedVolume()
 	members, lostPhoto := v.listMembers(), v.listLivePhotos(0)[0]
 	parityMembers := members[clustermap.DataShardCount:]
 	v.corruptFile(members[0], datadir.Shards, dataOffset)

@@ -1,0 +1,51 @@
+package faults
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
+)
+
+// delaySyncs makes the syncs of fs run one at a time, each for duration.
+func delaySyncs(fs *memfs.FS, duration time.Duration) {
+	var device sync.Mutex
+	fs.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.Sync || operation == memfs.SyncDirectory {
+			device.Lock()
+			defer device.Unlock()
+			time.Sleep(duration)
+		}
+		return nil
+	})
+}
+
+func TestReadsMeetTheirBoundDuringARepairWithTwoSlowSurvivors(t *testing.T) {
+	const volumeCount, syncDuration, readDuration = 60, 100 * time.Millisecond, 15 * time.Second
+	t.Parallel()
+	m := startMemoryCluster(t, 1)
+	for range volumeCount {
+		sealed := m.selectEmptyVolume()
+		sealed.uploadPhotos(2, photoSize)
+		sealed.runOperation("seal")
+	}
+	racks := m.listRacks()
+	for _, server := range racks["1"][:2] {
+		delaySyncs(m.findMachine(server).fs, syncDuration)
+	}
+	stopReads := m.startReads(racks["2"][0])
+	for _, server := range racks["0"][:clustermap.ParityShardCount] {
+		stopServers(m.findMachine(server))
+	}
+	time.Sleep(readDuration)
+	stopReads()
+	for _, running := range m.machines {
+		running.fs.SetHook(nil)
+	}
+	for _, server := range racks["0"][:clustermap.ParityShardCount] {
+		m.startServers(m.findMachine(server))
+	}
+	m.verifyRecovery()
+}
