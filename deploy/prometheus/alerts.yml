@@ -40,8 +40,8 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} volumes lost logs before the seal and may lack photos."
-          description: "Restart the servers that 'bellstore status' lists as down. Do not erase their disks."
+          summary: "{{ $value }} volumes lost logs or shard blocks and may lack photos."
+          description: "Restart the servers that 'bellstore status' lists as down, and do not erase their disks. If they cannot return, run 'bellstore acknowledge'."
 
       - alert: BellstoreRepairSlow
         expr: max(bellstore_master_degraded_volumes) > 0

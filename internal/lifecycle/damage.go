@@ -61,6 +61,13 @@ func (p *pass) recoverOmittedNeedles() bool {
 	return p.decision.Job != nil
 }
 
+// isLossAcknowledged holds across compactions. A later loss retains the acknowledged generation or a newer one.
+func (p *pass) isLossAcknowledged() bool {
+	acknowledged := p.record.AcknowledgedGeneration
+	isLaterLoss := func(retained clustermap.Generation) bool { return retained >= acknowledged }
+	return acknowledged != 0 && !slices.ContainsFunc(p.describeGeneration().RetainedGenerations, isLaterLoss)
+}
+
 // listShardHolders returns the shards of every generation, on members or elsewhere.
 func (v *inventory) listShardHolders() (holders []Holder) {
 	for _, report := range v.reports {

@@ -21,6 +21,9 @@ type pass struct {
 func (p *pass) planVolume() {
 	if p.placement != nil {
 		p.decision.Status = p.getStatus()
+		if p.decision.Status.Health == protocol.Incomplete && p.isLossAcknowledged() {
+			p.decision.Status.Health = protocol.Healthy
+		}
 		p.decision.AcceptsUploads = p.canAcceptUploads()
 	}
 	if p.adoptPlacement() || p.placement == nil {

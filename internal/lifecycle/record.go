@@ -18,6 +18,8 @@ type Record struct {
 	ScrubTime time.Time `cbor:"4,keyasint,omitzero"`
 	// GarbageTime is when a deleted photo was first seen in the current files, or zero.
 	GarbageTime time.Time `cbor:"5,keyasint,omitzero"`
+	// AcknowledgedGeneration is the incomplete generation that an operator last acknowledged, or zero.
+	AcknowledgedGeneration clustermap.Generation `cbor:"6,keyasint,omitempty"`
 }
 
 // Intent is requested work on one volume. It stays in the record until it has an Outcome.

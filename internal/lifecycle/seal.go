@@ -14,7 +14,7 @@ const (
 	maxReplicaDelay = 30 * time.Second
 	// catchUpTimeout is how long a volume counts toward the pool while one of its logs has not caught up.
 	catchUpTimeout = 10 * time.Second
-	// maxGenerationIncrement bounds the random step between generations, so file names sort by age.
+	// maxGenerationIncrement bounds the random step between the ascending generations of a volume.
 	maxGenerationIncrement = 1 << 44
 )
 

@@ -26,6 +26,19 @@ func TestLogThatCannotCatchUpLeavesThePoolAndIsSealed(t *testing.T) {
 	assert.Equal(t, clustermap.Sealing, f.record.Placement.State)
 }
 
+func TestAcknowledgementDoesNotCoverALaterLoss(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.record.AcknowledgedGeneration = 20
+	for retained, expected := range map[clustermap.Generation]protocol.Health{19: protocol.Healthy, 20: protocol.Incomplete, 21: protocol.Incomplete} {
+		for index := range f.reports {
+			report := &f.reports[index]
+			report.HasUploadMark, report.Shards[0].IsIncomplete = true, true
+			report.Shards[0].RetainedGenerations = []clustermap.Generation{retained}
+		}
+		assert.Equal(t, expected, f.planAfter(0).Status.Health, "retained generation %s", retained)
+	}
+}
+
 func TestIncompleteIndexIsNotHealthy(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
 	for index := range f.reports {

@@ -25,14 +25,15 @@ type OperationKind string
 
 // Each operation kind is the command of the same name.
 const (
-	OperationSeal      OperationKind = "seal"
-	OperationMove      OperationKind = "move"
-	OperationRebalance OperationKind = "rebalance"
-	OperationDrain     OperationKind = "drain"
-	OperationScrub     OperationKind = "scrub"
-	OperationCompact   OperationKind = "compact"
-	OperationSalvage   OperationKind = "salvage"
-	OperationRetire    OperationKind = "retire"
+	OperationSeal        OperationKind = "seal"
+	OperationMove        OperationKind = "move"
+	OperationRebalance   OperationKind = "rebalance"
+	OperationDrain       OperationKind = "drain"
+	OperationScrub       OperationKind = "scrub"
+	OperationCompact     OperationKind = "compact"
+	OperationSalvage     OperationKind = "salvage"
+	OperationRetire      OperationKind = "retire"
+	OperationAcknowledge OperationKind = "acknowledge"
 )
 
 const (

@@ -89,6 +89,8 @@ func (s *Scheduler) prepareOperation(current *batch, operation *masterstate.Oper
 		return s.prepareRebalance(operation, request)
 	case protocol.OperationSalvage, protocol.OperationFinishSalvage, protocol.OperationRetire:
 		return s.fenceVolumes(current, operation, request)
+	case protocol.OperationAcknowledge:
+		return s.acknowledgeVolumes(current, operation, request)
 	}
 	return errcode.InvalidArgument.Errorf("unknown operation kind %q", request.Kind)
 }

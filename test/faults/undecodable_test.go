@@ -35,12 +35,16 @@ func TestUndecodableBlockCostsOnlyItsPhotoUntilAServerReturns(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	require.ErrorIs(t, v.CheckHTTPRead(members[0], lostPhoto), client.ErrUnavailable)
 	v.RestartNodes(stopped...)
 
-	// A compaction must keep the damaged generation.
+	// Neither an acknowledgement nor a compaction may drop the damaged generation.
+	v.runOperation("acknowledge")
 	v.DeletePhotos(v.listLivePhotos(1)[0])
 	v.runOperation("compact")
+	v.waitForCondition("the acknowledged volume is healthy", func() bool { return v.getStatus().Health == protocol.Healthy })
+	v.requireUnavailable(lostPhoto)
 	v.RestartNodes(parityMembers[0])
 	v.verifyRecovery()
+	_, err = v.TryCommand(v.buildCommand("acknowledge")...)
+	require.ErrorContains(t, err, "is not incomplete")
 }

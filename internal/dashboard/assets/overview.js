@@ -19,7 +19,7 @@ function renderHealth({ health, failure_tolerance: failureTolerance, volume_coun
   } else if (health === "degraded") {
     renderVerdict("warning", "Degraded, but all data is readable", `Redundancy is reduced in ${formatCount(counts.degraded, "volume")}. ${tolerance}`);
   } else if (health === "incomplete") {
-    renderVerdict("warning", "Photos may be missing", `${formatCount(counts.incomplete, "volume")} lost logs before the seal. ${tolerance}`);
+    renderVerdict("warning", "Photos may be missing", `${formatCount(counts.incomplete, "volume")} lost logs or shard blocks. ${tolerance}`);
   } else if (counts.writable + counts.sealing + counts.sealed === 0) {
     renderVerdict("accent", "No volumes yet", "A volume needs 14 servers.");
   } else {
