@@ -44,14 +44,25 @@ func (m *Member) observePoll(p *peer, request *protocol.SyncRequest, isEqual boo
 	p.bootID, p.isFailing = request.BootID, false
 	for index := range request.Queries {
 		query := &request.Queries[index]
-		l := m.volumes[query.Volume].findLink(p.id)
-		if l != nil && query.HasWaitingReads {
-			l.volume.isAwaitedByPeer = true
+		if query.IsAwaited {
+			m.observeWaitingRead(query)
 		}
-		if l != nil && query.IsCaughtUp && !l.isPeerCaughtUp {
+		if l := m.volumes[query.Volume].findLink(p.id); l != nil && query.IsCaughtUp && !l.isPeerCaughtUp {
 			l.isPeerCaughtUp = true
 			m.requestQuery(l)
 		}
+	}
+}
+
+// observeWaitingRead gives priority to the catch-up or the epoch that the sender's grant depends on.
+func (m *Member) observeWaitingRead(query *protocol.JournalQuery) {
+	v := m.volumes[query.Volume]
+	lacksEpoch := v == nil || query.Epoch.IsAfter(v.Placement.Epoch)
+	if lacksEpoch {
+		m.actions.ExpediteWrites = append(m.actions.ExpediteWrites, query.Volume)
+	}
+	if v != nil && (lacksEpoch || !v.isCaughtUp) {
+		v.isAwaitedByPeer = true
 	}
 }
 

@@ -33,6 +33,8 @@ type Actions struct {
 	WakeReads []clustermap.VolumeID
 	// ReportVolumes have a new epoch, lease epoch or tombstone.
 	ReportVolumes []clustermap.VolumeID
+	// ExpediteWrites names the volumes whose new placement a read on a peer waits for.
+	ExpediteWrites []clustermap.VolumeID
 	// MarkIntact names the damaged journals that have caught up.
 	MarkIntact []clustermap.VolumeID
 }

@@ -129,13 +129,13 @@ func TestVolumeWithAWaitingReadCatchesUpFirst(t *testing.T) {
 	c := newCluster(t)
 	members := c.servers[:spareIndex]
 	for _, server := range members {
-		server.Member = NewMember(server.id, c.lastBootID+1, buildRoute)
 		for volume := testVolume; volume <= lastVolume; volume++ {
 			placement := *c.placement
 			placement.Volume = volume
 			server.persistUpdate(volume, buildRoute(&placement), nil)
 		}
 	}
+	c.restartServers(members...)
 	read, verdict := members[0].StartRead(lastVolume, c.getWallTime(), c.now)
 	require.Equal(t, Waiting, verdict)
 	roundCount := 0

@@ -37,7 +37,7 @@ type volume struct {
 	syncedSequence uint64
 	// awaitedSequence is the syncedSequence that the latest waiting read needs.
 	awaitedSequence uint64
-	// isAwaitedByPeer is set once a peer has reported a waiting read.
+	// isAwaitedByPeer is set if a peer with a waiting read has got no grant since the last new lease epoch.
 	isAwaitedByPeer bool
 	// activityRenewal is the time after which a read must extend the activity of the peers.
 	activityRenewal Instant
@@ -102,11 +102,13 @@ func (v *volume) hasLeasedEpoch() bool { return v.leaseEpoch == v.Placement.Epoc
 
 func (v *volume) hasWaitingReads() bool { return v.awaitedSequence > v.syncedSequence }
 
+func (v *volume) isAwaited() bool { return v.hasWaitingReads() || v.isAwaitedByPeer }
+
 func (v *volume) awaitsGrants() bool { return v.hasWaitingReads() || !v.hasLeasedEpoch() }
 
 // getPriority raises a queued query if a read waits for it, here or on a peer that needs this member's grant.
 func (l *link) getPriority() queryPriority {
-	if v := l.volume; l.priority != noQuery && (v.hasWaitingReads() || v.isAwaitedByPeer && !v.isCaughtUp) {
+	if l.priority != noQuery && l.volume.isAwaited() {
 		return awaitedQuery
 	}
 	return l.priority
@@ -130,6 +132,11 @@ func (v *volume) selectSlots(includesSelf bool, matches func(*link) bool) (slots
 		}
 	}
 	return slots
+}
+
+// hasSpareMembers reports whether a quorum of the members that answer polls remains without two slow ones.
+func (v *volume) hasSpareMembers() bool {
+	return v.selectSlots(true, func(l *link) bool { return !l.peer.isFailing }).countSlots() >= clustermap.QuorumSize+2
 }
 
 func (m *Member) updateCatchUp(v *volume) {
@@ -175,7 +182,7 @@ func (m *Member) updateLease(v *volume, now Instant) {
 	v.leaseExpiry = oldest.expiry
 	v.senderTimeLimit = computeMedianWallTime(grants[:], now) + grantLifetime.Nanoseconds()
 	if !v.hasLeasedEpoch() {
-		v.leaseEpoch, v.leaseEpochStart = v.Placement.Epoch, now
+		v.leaseEpoch, v.leaseEpochStart, v.isAwaitedByPeer = v.Placement.Epoch, now, false
 		m.actions.ReportVolumes = append(m.actions.ReportVolumes, v.id)
 	}
 }

@@ -9,14 +9,20 @@ import (
 const (
 	// maxEpochBacklog is the number of volumes whose quorum may wait for the journal syncs of one server.
 	// At 100 ms per sync they take less than the rest of a lease from the previous epoch.
-	maxEpochBacklog = 8
+	maxEpochBacklog = 4
 	// backlogRetryInterval is the time between the checks of a volume that waits for shorter backlogs.
 	backlogRetryInterval = 100 * time.Millisecond
 )
 
+// hasSpareMembers reports whether a quorum remains without two slow members.
+func (p *pass) hasSpareMembers() bool { return p.liveSlotCount > urgentSurvivorCount }
+
 // requireShortBacklogs reports whether a quorum can persist another epoch promptly. No lease is renewed
 // from the first member's write until the tenth's, so the queue must form here and not at a slow disk.
 func (p *pass) requireShortBacklogs() bool {
+	if p.hasSpareMembers() {
+		return true
+	}
 	promptCount := p.countSlots(func(holder Holder) bool {
 		return p.GetServer(holder.Server).IsLive && p.EpochBacklogs[holder.Server] < maxEpochBacklog
 	})
@@ -33,7 +39,7 @@ func (p *pass) listLaggingServers() (servers []clustermap.ServerID) {
 		placement = change.Record.Placement
 	}
 	hasEpoch := func(holder Holder) bool { return !placement.Epoch.IsAfter(p.getReport(holder.Server).Epoch) }
-	if p.liveSlotCount < clustermap.QuorumSize || p.countSlots(hasEpoch) >= clustermap.QuorumSize {
+	if p.liveSlotCount < clustermap.QuorumSize || p.hasSpareMembers() || p.countSlots(hasEpoch) >= clustermap.QuorumSize {
 		return nil
 	}
 	for slot, server := range placement.Holders() {

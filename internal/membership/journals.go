@@ -44,6 +44,9 @@ func (t *Table) persistReceived(volume clustermap.VolumeID, route *clustermap.Ro
 	if update.IsEmpty() {
 		return nil
 	}
+	if len(update.Tombstones) == 0 {
+		defer t.admitPlacement(update.Placement)()
+	}
 	return t.appendUpdate(volume, update)
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -31,7 +32,8 @@ type Table struct {
 	startTime time.Time
 	isReady   atomic.Bool
 	// syncErrorLog limits the messages about a full disk, which every poll would repeat.
-	syncErrorLog rate.Sometimes
+	syncErrorLog   rate.Sometimes
+	placementSlots *semaphore.Weighted
 
 	// lifetime ends with Close. It is the context of tasks, which outlive the requests that start them.
 	lifetime    context.Context
@@ -49,6 +51,7 @@ type Table struct {
 	deletes     map[photoid.ID]*pendingDelete
 	// pendingWriteCounts counts the unfinished journal writes of polls.
 	pendingWriteCounts map[clustermap.VolumeID]int
+	placementWrites    map[clustermap.VolumeID]*placementWrite
 }
 
 // Open loads the journals, merges their placements into n.Map and registers the RPC handlers.
@@ -66,6 +69,8 @@ func Open(n *node.Node) (*Table, error) {
 		readWakeups:        map[clustermap.VolumeID]chan struct{}{},
 		deletes:            map[photoid.ID]*pendingDelete{},
 		pendingWriteCounts: map[clustermap.VolumeID]int{},
+		placementWrites:    map[clustermap.VolumeID]*placementWrite{},
+		placementSlots:     semaphore.NewWeighted(int64(placementSlotsPerDirectory * max(1, len(n.Directories.List())))),
 	}
 	t.lifetime, t.cancelTasks = context.WithCancel(context.Background())
 	for _, journal := range journals.List() {
@@ -125,6 +130,11 @@ func (t *Table) applyEvent(event func()) {
 		if wakeup := t.readWakeups[volume]; wakeup != nil {
 			close(wakeup)
 			delete(t.readWakeups, volume)
+		}
+	}
+	for _, volume := range actions.ExpediteWrites {
+		if write := t.placementWrites[volume]; write != nil {
+			write.skipQueue()
 		}
 	}
 	for _, volume := range actions.MarkIntact {

@@ -37,8 +37,8 @@ type JournalQuery struct {
 	PrefixDigests []uint64 `cbor:"6,keyasint,omitempty"`
 	// Cursor is that of the last delta from the receiver under Epoch.
 	Cursor JournalCursor `cbor:"7,keyasint,omitzero"`
-	// HasWaitingReads makes a receiver that has not caught up sync the volume first.
-	HasWaitingReads bool `cbor:"8,keyasint,omitempty"`
+	// IsAwaited is set if a read waits for the grant. The receiver then catches up or persists Route first.
+	IsAwaited bool `cbor:"8,keyasint,omitempty"`
 }
 
 // JournalCursor is an index in the tombstone log of one process.
