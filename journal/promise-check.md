@@ -95,14 +95,23 @@ With the first three (`5e32eef`), the same partition ended with reads recovering
 (`7ff5a0b`) gave the same recovery with 580 volumes; their separate gain was not measured. Two earlier periods with at
 most 4 isolated servers had shown nothing like this: the trigger is an outage beyond the tolerance.
 
-### 2. The outage blocked repair, and 7 volumes exceeded the tolerance
+### 2. The outage blocked repair, and 7 volumes exceeded the tolerance (fixed)
 
 During finding 1, the schedule rolled back 4 disks. It corrupted files on 2 other servers 37 s later, assuming that
 repair had finished. In 7 volumes, a block was then missing in 4 shards and corrupt in a fifth. Their reads failed
 explicitly, and `status` showed them as unreadable.
 
-Still open: one undecodable 4 KiB block fails the whole rebuild, so such a volume regains no redundancy for its other
+One undecodable 4 KiB block failed the whole rebuild, so such a volume regained no redundancy for its other
 photos. We did not run `salvage`. The next wipe left 7 or 8 shards, and 269 of their 596 live photos unreadable.
+
+| Option | Result |
+| --- | --- |
+| Rebuild with a hole at that block | Rejected on paper: intact photos at the same offset of other shards would keep one copy |
+| Encode the decodable photos, and drop the old generation | Destroys what a returning server could complete |
+| The same, but retain the old generation and merge it back (chosen) | Doubles the volume's space until then. The list is in the shard header, so it survives the loss of the masters |
+
+`TestUndecodableBlockCostsOnlyItsPhotoUntilAServerReturns` timed out before the change. Generations now ascend, which
+lets `bellstore acknowledge` tell a later loss from an accepted one. No command releases a retained generation yet.
 
 ### 3. A cold reader trusted a node with an empty disk (fixed)
 
@@ -115,13 +124,35 @@ A volume that was created just after one of its replicas failed was sealed with 
 the cluster `INCOMPLETE`. `68b8ec6`, made independently, counts only volumes that have acknowledged an upload. Eight
 volumes with photos were still `incomplete` after a power loss with wiped replicas. The audit found all their photos.
 
-### 5. Reads are slow just after all servers restart (open)
+### 5. Reads are slow just after all servers restart (partly fixed)
 
 Twice, with 4 servers also down or rolled back and 300 to 730 volumes, reads that started within 3 s of the restart
 took up to 3.6 s, and 2 failed. We suspect CPU saturation by the catch-up and the waiting reads, but have not shown it.
 
-### 6. Four failed servers leave no slack for a slow survivor (open)
+One cause was the order of the catch-up. With 1,024 volumes, a read of the last one waited for 7 rounds of polls. It now
+waits for at most 2 (`TestVolumeWithAWaitingReadCatchesUpFirst`), and polls no longer wait for the journal writes of a
+rolled-back server. A gain in read latency is not shown. With 700 volumes and 18 processes on 8 shared cores, the
+slowest read ended within 0.2 s of the time that the servers took to become ready, both before (1.1 and 2.1 s) and after
+(2.3 and 2.5 s, beside other load). The check on separate machines has not been repeated.
+
+### 6. Four failed servers leave no slack for a slow survivor (fixed for slow disks)
 
 With 4 servers down, repair running, and the disks of 2 more limited to 100 operations a second, 3 reads failed with
 `no_lease` and 5 took up to 2.9 s. The probable cause is that each repair epoch must be synced by all 10 remaining
 members before any of them has a lease. With 4 servers failing and 120 ms added at the client, 2 reads took up to 2.4 s.
+
+`TestReadsMeetTheirBoundDuringARepairWithTwoSlowSurvivors` reproduces the first case with 60 volumes and serial syncs of
+100 ms. The second case is not examined. Each row includes those above it.
+
+| Change | Slowest read, or first one past the bound | Longest wait for a sync |
+| --- | --- | --- |
+| None | Failed after 2.5 s | |
+| A poll waits at most 25 ms for journal writes, so other volumes keep their grants | 2.2 s | |
+| The master limits the epochs that wait for one server | 2.0 and 2.5 s | 3.5 s |
+| A server writes 2 placements at a time, and any waiting read skips that queue | 1.2 to 1.9 s, 3 runs | 1.9 s |
+| Only a peer's read skips it, and only if 11 or fewer members answer polls | 0.8 to 1.2 s, 8 runs | 1.0 s |
+
+We expected the master's limit to suffice. But a half-repaired volume has a quorum without the slow members, so its
+epochs passed the limit and filled their queues. Applied to every volume, the limit also made an operation time out in
+a scheduler test with 200 servers, so it covers only volumes with 11 or fewer live members. It fell from 8 to 4 in the
+last row. Shard installs still share the disk's queue, so syncs much slower than 100 ms can exceed the bound.
