@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
 )
@@ -139,7 +140,10 @@ func TestCorruptNeedleIsHealedAfterTheFreeze(t *testing.T) {
 		c.getServer(0).VerifyNeedle(id)
 	}
 	for _, expected := range []int{1, 0} {
-		corruptFileCount, err := c.getServer(1).Scrub(t.Context(), testVolume)
+		var counter progress.Counter
+		corruptFileCount, err := c.getServer(1).Scrub(t.Context(), testVolume, &counter)
+		require.Positive(t, counter.DoneBytes.Load())
+		require.Equal(t, counter.TotalBytes.Load(), counter.DoneBytes.Load())
 		require.NoError(t, err)
 		require.Equal(t, expected, corruptFileCount)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
@@ -20,7 +21,7 @@ func (s *Store) VerifyNeedle(id photoid.ID) {
 }
 
 // Scrub verifies a volume's log, if there is one, and replaces its damaged parts.
-func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID) (corruptFileCount int, err error) {
+func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID, counter *progress.Counter) (corruptFileCount int, err error) {
 	r := s.getReplica(id)
 	if r == nil {
 		return 0, nil
@@ -28,11 +29,16 @@ func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID) (corruptFileC
 	r.log.DropCache()
 	wasDamaged, err := r.log.RepairHeader()
 	r.file.reportError(err)
-	for _, entry := range r.log.ListNeedles() {
+	entries := r.log.ListNeedles()
+	for _, entry := range entries {
+		counter.TotalBytes.Add(int64(entry.RecordSize))
+	}
+	for _, entry := range entries {
 		if err := s.node.Admission.Throttle(ctx, admission.Scrub, int(entry.RecordSize)); err != nil {
 			return 0, err
 		}
 		wasDamaged = s.verifyNeedle(ctx, r, entry.ID) || wasDamaged
+		counter.DoneBytes.Add(int64(entry.RecordSize))
 	}
 	if wasDamaged {
 		corruptFileCount = 1

@@ -17,6 +17,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/shard"
 	"github.com/bellhaven-photos/bellstore/internal/shard/shardtest"
@@ -64,7 +65,9 @@ func (l *fakeLog) Find(id photoid.ID) (vfs.Section, error) {
 	return l.sections[id], nil
 }
 
-func (l *fakeLog) Scrub(context.Context, clustermap.VolumeID) (int, error) { return 0, nil }
+func (l *fakeLog) Scrub(context.Context, clustermap.VolumeID, *progress.Counter) (int, error) {
+	return 0, nil
+}
 
 type testServer struct {
 	*Runner

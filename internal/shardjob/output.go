@@ -70,12 +70,12 @@ func (e *execution) installShards(ctx context.Context, out *output) (err error) 
 	if len(e.job.Targets) == 0 {
 		return errcode.InvalidArgument.Errorf("job %d has no targets", e.job.ID)
 	}
-	e.doneBytes.Store(0)
-	e.totalBytes.Store(0)
+	e.progress.DoneBytes.Store(0)
+	e.progress.TotalBytes.Store(0)
 	var transfers []*shardstore.Transfer
 	for _, target := range e.job.Targets {
 		transfers = append(transfers, e.shards.NewTransfer(target.Server.ID, out.manifest.GetHeader(target.ShardIndex)))
-		e.totalBytes.Add(out.manifest.GetBodySize(target.ShardIndex))
+		e.progress.TotalBytes.Add(out.manifest.GetBodySize(target.ShardIndex))
 	}
 	defer func() {
 		if err != nil {
@@ -170,7 +170,7 @@ func (e *execution) sendChunks(ctx context.Context, transfers []*shardstore.Tran
 	if err := e.node.Admission.Throttle(ctx, class, byteCount); err != nil {
 		return err
 	}
-	defer e.doneBytes.Add(int64(byteCount))
+	defer e.progress.DoneBytes.Add(int64(byteCount))
 	return callEach(ctx, transfers, requestTimeout, func(transfer *shardstore.Transfer, ctx context.Context) error {
 		offset, blocks := getChunk(transfer.Header.ShardIndex)
 		return transfer.WriteBlocks(ctx, offset, blocks)

@@ -13,7 +13,7 @@ func (e *execution) copyShard(ctx context.Context) error {
 	if len(targets) != 1 || targets[0].Server.ID != e.node.ID {
 		return errcode.InvalidArgument.Errorf("copy job %d must have server %s as its only target", e.job.ID, e.node.ID)
 	}
-	if isAdopted, err := e.shards.Adopt(ctx, e.placement.Volume, e.job.Generation, targets[0].ShardIndex); isAdopted || err != nil {
+	if isAdopted, err := e.shards.Adopt(ctx, e.placement.Volume, e.job.Generation, targets[0].ShardIndex, &e.progress); isAdopted || err != nil {
 		return err
 	}
 	return e.restoreShards(ctx, admission.Move)

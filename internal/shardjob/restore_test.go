@@ -146,3 +146,11 @@ func TestScrubCountsCorruptFiles(t *testing.T) {
 		require.Equal(t, expectedCount, status.CorruptFileCount)
 	}
 }
+
+func TestScrubReportsProgress(t *testing.T) {
+	t.Parallel()
+	status, err := startCluster(t).sealVolume(shardtest.MakeNeedles(100)).runJob(11, protocol.Job{Kind: protocol.JobScrub})
+	require.NoError(t, err)
+	require.Positive(t, status.DoneBytes)
+	require.Equal(t, status.TotalBytes, status.DoneBytes)
+}

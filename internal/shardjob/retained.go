@@ -71,7 +71,7 @@ func (e *execution) recoverOmittedNeedles(ctx context.Context, needles *catalog)
 		if index, found := slices.BinarySearchFunc(needles.entries, entry, compareEntries); !found && entry.isDecodable(ctx) {
 			needles.entries = slices.Insert(needles.entries, index, entry)
 		}
-		e.doneBytes.Add(int64(entry.RecordSize))
+		e.progress.DoneBytes.Add(int64(entry.RecordSize))
 	}
 	if omitted.hasUnreadableIndex || len(slices.DeleteFunc(omitted.entries, needles.hasEntry)) > 0 {
 		needles.retainedGenerations, needles.isComplete = needles.generation.manifest.RetainedGenerations, false

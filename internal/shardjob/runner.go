@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/node"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
@@ -34,7 +34,7 @@ type Membership interface {
 // ReplicaStore is the part of replica.Store that jobs use.
 type ReplicaStore interface {
 	Find(id photoid.ID) (vfs.Section, error)
-	Scrub(ctx context.Context, volume clustermap.VolumeID) (corruptFileCount int, err error)
+	Scrub(ctx context.Context, volume clustermap.VolumeID, counter *progress.Counter) (corruptFileCount int, err error)
 }
 
 // Runner runs the jobs of one server. It is safe for concurrent use.
@@ -59,8 +59,7 @@ type execution struct {
 	cancel    context.CancelFunc
 	expiry    *time.Timer
 
-	doneBytes  atomic.Int64
-	totalBytes atomic.Int64
+	progress progress.Counter
 
 	// done is closed once result and err are final.
 	done   chan struct{}
@@ -108,7 +107,7 @@ func (r *Runner) RunJob(ctx context.Context, job *protocol.Job) (*protocol.JobSt
 	case <-time.After(protocol.JobPollTimeout):
 	case <-ctx.Done():
 	}
-	status.DoneBytes, status.TotalBytes = running.doneBytes.Load(), running.totalBytes.Load()
+	status.DoneBytes, status.TotalBytes = running.progress.DoneBytes.Load(), running.progress.TotalBytes.Load()
 	return &status, nil
 }
 
@@ -159,7 +158,7 @@ func (e *execution) runAndLog(ctx context.Context) {
 		e.node.Map.MergeServers(holder.Server)
 	}
 	err := e.dispatchKind(ctx)
-	logger := e.node.Logger.With("kind", e.job.Kind, "volume", e.placement.Volume, "bytes", e.doneBytes.Load(), "duration", time.Since(startTime))
+	logger := e.node.Logger.With("kind", e.job.Kind, "volume", e.placement.Volume, "bytes", e.progress.DoneBytes.Load(), "duration", time.Since(startTime))
 	if err != nil {
 		// The master shows the error on one status line, and errors.Join separates causes with newlines.
 		e.err = errcode.Classify(err).Errorf("%s", strings.ReplaceAll(err.Error(), "\n", "; "))
@@ -190,8 +189,8 @@ func (e *execution) dispatchKind(ctx context.Context) error {
 func (e *execution) scrubVolume(ctx context.Context) error {
 	volume := e.placement.Volume
 	wasJournalCorrupt, journalErr := e.members.VerifyJournal(volume)
-	corruptShardCount, shardErr := e.shards.Scrub(ctx, volume)
-	corruptLogCount, logErr := e.replicas.Scrub(ctx, volume)
+	corruptShardCount, shardErr := e.shards.Scrub(ctx, volume, &e.progress)
+	corruptLogCount, logErr := e.replicas.Scrub(ctx, volume, &e.progress)
 	e.result.CorruptFileCount = corruptShardCount + corruptLogCount
 	if wasJournalCorrupt {
 		e.result.CorruptFileCount++

@@ -11,6 +11,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
@@ -20,7 +21,7 @@ type blockingLog struct {
 	runningCount atomic.Int64
 }
 
-func (l *blockingLog) Scrub(ctx context.Context, _ clustermap.VolumeID) (int, error) {
+func (l *blockingLog) Scrub(ctx context.Context, _ clustermap.VolumeID, _ *progress.Counter) (int, error) {
 	l.runningCount.Add(1)
 	defer l.runningCount.Add(-1)
 	<-ctx.Done()

@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/shard"
 	"github.com/bellhaven-photos/bellstore/internal/shard/shardtest"
@@ -79,7 +80,7 @@ func (f *fixture) listFiles() []string {
 }
 
 func (f *fixture) requireScrubResult(expectedCorruptCount int) {
-	corruptCount, err := f.Scrub(f.t.Context(), testVolume)
+	corruptCount, err := f.Scrub(f.t.Context(), testVolume, new(progress.Counter))
 	require.NoError(f.t, err)
 	require.Equal(f.t, expectedCorruptCount, corruptCount)
 }

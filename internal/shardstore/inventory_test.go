@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/fileheader"
 	"github.com/bellhaven-photos/bellstore/internal/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/shard/shardtest"
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
@@ -53,7 +54,7 @@ func TestScrubAndAdoptionDetectDamage(t *testing.T) {
 
 			f, path := startWithShard(t)
 			damage.apply(f, path)
-			isAdopted, err := f.Adopt(t.Context(), testVolume, testGeneration, 0)
+			isAdopted, err := f.Adopt(t.Context(), testVolume, testGeneration, 0, new(progress.Counter))
 			require.NoError(t, err)
 			require.False(t, isAdopted)
 			f.dropCorruptCopy()
@@ -101,7 +102,7 @@ func TestDescriptorLimitIsNotCorruption(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := f.Scrub(t.Context(), testVolume)
+	_, err := f.Scrub(t.Context(), testVolume, new(progress.Counter))
 	require.Error(t, err)
 	f.fs.SetHook(nil)
 	f.requireScrubResult(0)
@@ -112,7 +113,7 @@ func TestAdoptionDefeatsDelayedDrop(t *testing.T) {
 	f := startFixture(t, original.fs.Crash())
 	before := f.getOnlyReport()
 	require.False(t, before.IsVerified)
-	isAdopted, err := f.Adopt(t.Context(), testVolume, testGeneration, 0)
+	isAdopted, err := f.Adopt(t.Context(), testVolume, testGeneration, 0, new(progress.Counter))
 	require.NoError(t, err)
 	require.True(t, isAdopted)
 	require.NoError(t, f.Drop(testVolume, before.ShardCopy))

@@ -7,14 +7,15 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/shard"
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
 // Scrub reads back every copy of volume, and returns the number that are corrupt.
-func (s *Store) Scrub(ctx context.Context, volume clustermap.VolumeID) (corruptFileCount int, err error) {
+func (s *Store) Scrub(ctx context.Context, volume clustermap.VolumeID, counter *progress.Counter) (corruptFileCount int, err error) {
 	for _, stored := range s.listCopies(volume) {
-		verifyErr := s.verifyCopy(ctx, stored, admission.Scrub)
+		verifyErr := s.verifyCopy(ctx, stored, admission.Scrub, counter)
 		if errors.Is(verifyErr, errcode.Corrupt) {
 			corruptFileCount++
 		} else if !stored.isClaimed.Load() {
@@ -26,10 +27,10 @@ func (s *Store) Scrub(ctx context.Context, volume clustermap.VolumeID) (corruptF
 
 // Adopt reads back a local copy of a shard and renews its install ID, so that no earlier drop order
 // can remove it. It returns false if there is no intact copy.
-func (s *Store) Adopt(ctx context.Context, volume clustermap.VolumeID, generation clustermap.Generation, shardIndex int) (isAdopted bool, err error) {
+func (s *Store) Adopt(ctx context.Context, volume clustermap.VolumeID, generation clustermap.Generation, shardIndex int, counter *progress.Counter) (isAdopted bool, err error) {
 	selected := selector{volume: volume, generation: generation, shardIndex: shardIndex}
 	for _, stored := range s.listCopies(volume) {
-		if selected.matchCopy(stored) && s.verifyCopy(ctx, stored, admission.Move) == nil && stored.isClaimed.CompareAndSwap(false, true) {
+		if selected.matchCopy(stored) && s.verifyCopy(ctx, stored, admission.Move, counter) == nil && stored.isClaimed.CompareAndSwap(false, true) {
 			err := s.renewInstallID(stored)
 			return err == nil, err
 		}
@@ -58,7 +59,7 @@ func newFailedDirectoryError(stored *storedCopy) error {
 	return errcode.Unavailable.Errorf("data directory %s of shard file %s is out of service", stored.directory.Path, stored.name)
 }
 
-func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admission.Class) error {
+func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admission.Class, counter *progress.Counter) error {
 	// Cached pages would hide damage on the device, and evicting them would slow the reads of popular photos.
 	file, err := s.reopenFile(vfs.DirectReadFS{FS: s.node.Directories.FS}, stored)
 	if err != nil {
@@ -66,6 +67,7 @@ func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admiss
 	}
 	defer file.Close()
 	bodySize := file.Header.GetBodySize(stored.name.ShardIndex)
+	counter.TotalBytes.Add(bodySize)
 	for offset := int64(0); offset < bodySize; offset += shard.ChunkSize {
 		length := min(shard.ChunkSize, bodySize-offset)
 		if err := s.node.Admission.Throttle(ctx, class, int(length)); err != nil {
@@ -74,6 +76,7 @@ func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admiss
 		if err := file.VerifyBlocks(offset, length); err != nil {
 			return s.recordError(stored, err)
 		}
+		counter.DoneBytes.Add(length)
 	}
 	if !stored.isVerified.Swap(true) {
 		s.node.MarkChanged(stored.name.Volume)
