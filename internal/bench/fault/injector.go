@@ -114,6 +114,8 @@ func (i *Injector) applyFault(ctx context.Context, fault workload.Fault) error {
 
 // RecoverCluster resumes and restarts every node, waits for them and for the moves, and returns the log.
 func (i *Injector) RecoverCluster(ctx context.Context) (history.FaultLog, error) {
+	// Without this scan, a shard that is repaired after the restarts would be dated within the traffic.
+	i.disks.scanDisks()
 	var err error
 	for node := range i.lastOutages {
 		if i.Cluster.IsRunning(node) {
