@@ -67,8 +67,9 @@ func TestUnreadableLogsAreKeptIfNoReplicaIsIntact(t *testing.T) {
 
 func TestLogThatCannotBeCreatedRequestsSeal(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
-	c.uploadPhotos(1)
+	// After the upload mark, a power loss would need a rewrite of the journal, and this disk has no reserve.
 	disk := c.snapshotDisk(1)
+	c.uploadPhotos(1)
 	require.NoError(t, disk.Remove(c.getLogFile(1).path))
 	disk.SetCapacity(0)
 	c.restartServer(1, disk)
