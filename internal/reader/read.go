@@ -174,9 +174,7 @@ func (o readOperation) requestRecord(ctx context.Context, peer transport.Peer, r
 		return nil, err
 	}
 	o.resolver.FollowMap(peer, response)
-	if response.IsViral {
-		o.viralPhotos.addPhoto(o.id)
-	}
+	o.viralPhotos.recordReply(o.id, response.IsViral, time.Since(sendTime))
 	return record, nil
 }
 
