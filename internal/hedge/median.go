@@ -14,32 +14,25 @@ const (
 	sampleLifetime = 2 * time.Second
 )
 
-// MedianTracker estimates the median of recent latencies. Up to 4 slow members of 14 do not raise it;
+// medianTracker estimates the median of recent latencies. Up to 4 slow members of 14 do not raise it;
 // a saturated CPU or link, which slows every request, does.
-type MedianTracker struct {
+type medianTracker struct {
 	startTime time.Time
 	estimate  atomic.Int64
 	// expiry is the time after startTime at which estimate becomes invalid.
 	expiry atomic.Int64
 }
 
-// NewMedianTracker returns an idle tracker. It is safe for concurrent use.
-func NewMedianTracker() *MedianTracker { return &MedianTracker{startTime: time.Now()} }
+func (m *medianTracker) getMedian() time.Duration { return m.getMedianAt(time.Since(m.startTime)) }
 
-// GetStallTimeout returns the latency from which a request counts as stalled.
-func (m *MedianTracker) GetStallTimeout() time.Duration { return stallFactor * m.getMedian() }
-
-func (m *MedianTracker) getMedian() time.Duration { return m.getMedianAt(time.Since(m.startTime)) }
-
-func (m *MedianTracker) getMedianAt(now time.Duration) time.Duration {
+func (m *medianTracker) getMedianAt(now time.Duration) time.Duration {
 	if now >= time.Duration(m.expiry.Load()) {
 		return minMedian
 	}
 	return time.Duration(m.estimate.Load())
 }
 
-// RecordLatency moves the estimate one step toward latency.
-func (m *MedianTracker) RecordLatency(latency time.Duration) {
+func (m *medianTracker) recordLatency(latency time.Duration) {
 	now := time.Since(m.startTime)
 	median := m.getMedianAt(now)
 	switch {

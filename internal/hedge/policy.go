@@ -37,12 +37,12 @@ type Policy struct {
 	delay      atomic.Int64
 	meanSize   atomic.Int64
 	spentBytes atomic.Int64
-	latencies  *MedianTracker
+	latencies  medianTracker
 }
 
 // NewPolicy returns a policy with the longest delay and a full budget.
 func NewPolicy() *Policy {
-	policy := &Policy{latencies: NewMedianTracker()}
+	policy := &Policy{latencies: medianTracker{startTime: time.Now()}}
 	policy.delay.Store(int64(maxDelay))
 	return policy
 }
@@ -58,7 +58,7 @@ func (p *Policy) GetOutlierDelay() time.Duration {
 
 // GetStallTimeout returns the least time after which a request may be hedged outside the budget.
 func (p *Policy) GetStallTimeout() time.Duration {
-	return p.latencies.GetStallTimeout()
+	return stallFactor * p.latencies.getMedian()
 }
 
 // GetMeanSize returns the moving average of the recorded reply sizes.
@@ -66,7 +66,7 @@ func (p *Policy) GetMeanSize() int { return int(p.meanSize.Load()) }
 
 // RecordSuccess adapts the delay to a request that returned size bytes, and refills the budget.
 func (p *Policy) RecordSuccess(latency time.Duration, size int) {
-	p.latencies.RecordLatency(latency)
+	p.latencies.recordLatency(latency)
 	delay := p.GetDelay()
 	if latency*delayFactor > delay {
 		p.delay.Store(int64(min(delay+delay/riseDivisor, maxDelay)))

@@ -174,7 +174,9 @@ func (o readOperation) requestRecord(ctx context.Context, peer transport.Peer, r
 		return nil, err
 	}
 	o.resolver.FollowMap(peer, response)
-	o.viralPhotos.recordReply(o.id, response.IsViral, time.Since(sendTime))
+	if response.IsViral {
+		o.viralPhotos.addPhoto(o.id)
+	}
 	return record, nil
 }
 

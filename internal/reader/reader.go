@@ -78,7 +78,6 @@ func New(config Config) *Reader {
 			hedges:        hedge.NewPolicy(),
 			window:        admission.NewWindow(max(minWindowSize, windowSizePerCore*runtime.GOMAXPROCS(0))),
 			reconstructor: reconstruct.New(reconstruct.Config{Transport: config.Transport, Prober: prober}),
-			viralPhotos:   viralSet{otherLatencies: hedge.NewMedianTracker()},
 		},
 		resolver: resolver.New(resolver.Config{Transport: config.Transport, Prober: prober, Bootstrap: config.Bootstrap, Map: config.Map}),
 	}
