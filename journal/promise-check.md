@@ -132,8 +132,9 @@ took up to 3.6 s, and 2 failed. We suspect CPU saturation by the catch-up and th
 One cause was the order of the catch-up. With 1,024 volumes, a read of the last one waited for 7 rounds of polls. It now
 waits for at most 2 (`TestVolumeWithAWaitingReadCatchesUpFirst`), and polls no longer wait for the journal writes of a
 rolled-back server. A gain in read latency is not shown. With 700 volumes and 18 processes on 8 shared cores, the
-slowest read ended within 0.2 s of the time that the servers took to become ready, both before (1.1 and 2.1 s) and after
-(2.3 and 2.5 s, beside other load). The check on separate machines has not been repeated.
+slowest read took about as long as the servers took to become ready. In 3 paired runs it took 2.4 to 3.6 s before and
+1.7 to 2.9 s after with 4 rolled back, and 1.8 to 2.1 s before and 0.9 to 2.0 s after with 4 down. One pair was worse.
+The check on separate machines has not been repeated.
 
 ### 6. Four failed servers leave no slack for a slow survivor (fixed for slow disks)
 
