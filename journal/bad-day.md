@@ -40,3 +40,17 @@ cores refused no read. Repairs of 3 or more shards are not paced.
 
 The remaining slow reads are reconstructions of large photos, and short bursts in which many volumes change their epoch
 and their members poll each other.
+
+## A minimum number of processors: rejected
+
+A lightly loaded server runs with `GOMAXPROCS=1`, so we expected a sync or a decode to delay its reads. We alternated
+three minimums on 10 cores of a busy machine, with `--bad-day-rate 2000 --window-seconds 6`. The healthy p99 is that of the
+second before the faults, and the CPU comes from separate `healthy_reads` runs on 1 GB.
+
+| Minimum | Bad-day p99, ms | Healthy p99, ms | Server µs per read at the peak |
+| --- | --- | --- | --- |
+| 1 (kept) | 16, 25, 13 | 3.0, 3.8, 2.6 | 315, 410, 417 |
+| 2 | 26, 27, 19 | 3.9, 3.8, 3.2 | 304, 432, 374 |
+| 4 | 16, 36, 32 | 3.0, 3.8, 3.4 | 423, 454, 492 |
+
+More processors did not lower the p99. Here 30 servers share 10 cores; a server with idle cores of its own is not measured.

@@ -19,6 +19,10 @@ A reconstructed read is 9 transfers to the coordinator and one to the reader, ea
 15 down, the peak is therefore about 1 / (1 + 9/15) = 63% of the healthy one, before cache hits. We measured 58% in the
 profiled run. The coordinator's receives took 9% of all CPU and its decoding 2.4%, so only fewer bytes would gain much.
 
+A later `perf` profile of the servers, at a degraded peak of 56% of the healthy one, shows no large fixed cost in the range
+requests: `fadvise` 0.2%, CBOR decoding 2.8%, stack growth 1.7%, zeroing 0.5%. `sendfile` took 21%, `read` 15% and the
+runtime's `sysmon` thread 13%. We changed nothing after it.
+
 Three small changes were alternated, and none stands out from the noise. In µs of CPU per uniform read:
 
 | Version | Runs |
@@ -60,4 +64,23 @@ the hedge budget runs out. f545fce lets readers spread such a photo over the mem
 | Killed | 23, 30, 10 | 168, 371, 38 |
 
 We kept it because it removes failed reads. It is slower with a live or a killed owner when all servers share their
-cores, and we have not found out why. A threshold above 2 calls in flight is the next thing to try.
+cores, and we have not found out why.
+
+### Spreading only after a stall: rejected
+
+Spreading starts at 2 calls in flight, so it also runs in a healthy cluster. Commit ba1fd4c spreads only for 2 s after a
+read of the photo took 16 times the median of other photos' reads. We alternated both on 10 cores of a busy machine. The
+viral photo got 90% of 3,000 reads/s, and its owner became slow after about 4 s. No read of that workload failed.
+
+| Figure | At 2 calls in flight (kept) | After a stall |
+| --- | --- | --- |
+| Live owner: server CPU seconds in 4 s | 14.0, 14.1, 14.5 | 11.7, 14.2, 13.3 |
+| Live owner: p99 of the worst of the first 3 seconds, ms | 22, 31, 35 | 13, 58, 91 |
+| p99 of the fourth second, in which the owner becomes slow | 17, 22, 24 | 213, 240, 22 |
+| p99 of the whole run | 24, 26, 27 | 91, 64, 48 |
+| `healthy_reads`, Zipf, per second | 11,117, 14,467, 15,481 | 14,594, 16,072, 13,324 |
+| The same runs: server CPU divided by driver CPU | 1.18, 1.34, 1.36 | 1.36, 1.37, 1.25 |
+| Reconstructions in 3 s at the healthy Zipf peak (one run) | 53 | 40 |
+
+A stall is known only when its reply arrives, and by then hundreds of reads wait at the owner. At the Zipf peak reads
+stall often enough to be spread anyway. The rule saves up to 16% of the CPU with a live owner, but doubles the p99 or worse.

@@ -80,9 +80,10 @@ Both against the defaults, with `bellbench compare --dataset-gb 2` on 12 cores o
 
 - Fixed values would be simpler, but one processor caps a busy server, and a high `GOGC` inflates an idle one.
 - The cost is a ramp of 100 ms per doubling. A 1.5 s repair ran at 81 / 84 / 96 MB/s against 148 / 103 / 91. The bad-day
-  p99 on saturated cores was 496 / 249 / 60 ms against 406 / 373 / 350. Latency on mostly idle cores is not measured.
-- On the idle machine Zipf reads were 9 to 21% slower than uniform ones, with either setting. We suspect that the most
-  popular photos count as viral and go to coordinators, which copy them. A run without that feature was too noisy to tell.
+  p99 on saturated cores was 496 / 249 / 60 ms against 406 / 373 / 350. [bad-day.md](bad-day.md) has the latency at a low rate.
+- On the idle machine Zipf reads were 9 to 21% slower than uniform ones, with either setting. We suspected the spreading
+  of viral photos, but one run without it was still 18% slower. This dataset's popular photos are large: a Zipf read
+  averages 389 KB and a uniform one 297 KB.
 
 **Exact disk reads (71a8c8f).** `sendfile` reads 64 KiB at a time, so the kernel sees a sequential scan. With this disk's
 8 MiB readahead, an uncached 300 KB section read 1,306 / 1,373 KB. After `FADV_WILLNEED` on the section it read 299 / 332 KB.

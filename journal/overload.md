@@ -10,8 +10,19 @@
 | 43870d3, queue of 0.75 s (12 idle cores) | 84%, 88%, 76% | 140 to 142 |
 | 6f7141b, queue of 1.5 s (10 busy cores) | 55%, 71% | 107 to 108 |
 
-The target of 90% is missed. The driver shares the servers' cores, and each waiting read is a goroutine whose stack is
-grown, scanned and cold when it runs.
+The target of 90% is missed. The driver shares the servers' cores, and we suspected the goroutines of the standing queue.
+A fixed queue of 50 ms bounds what any rule that shortens the queue could gain, so we measured that first (1 GB, 10 busy
+cores, alternating):
+
+| Version | Peak reads/s | Goodput, reads/s | Ratio |
+| --- | --- | --- | --- |
+| Queue of 1.5 s (kept) | 13,576, 17,999, 14,803 | 12,578, 12,709, 14,222 | 93%, 71%, 96% |
+| Queue of 50 ms | 12,042, 15,220, 23,022 | 14,690, 11,682, 14,024 | 122%, 77%, 61% |
+| No budgeted hedge while over 4 windows of reads wait | 22,132, 13,952, 25,518 | 11,003, 14,727, 12,353 | 50%, 106%, 48% |
+
+Neither change stands out from the noise. The ratio mostly follows the 2 s sample of the peak, which varied 2x, so these
+runs do not show whether the target is met. In the driver's profile, stack growth was 4% of its CPU and the window 2%.
+We did not build a newest-first queue, which would hold as many goroutines until their timeout.
 
 ## Collapse under CPU saturation
 
