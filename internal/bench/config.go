@@ -39,7 +39,7 @@ type LocalOptions struct {
 type Config struct {
 	Workload *workload.Workload
 	Phases   []string
-	// Concurrency is the number of operations in flight in the load, the peak measurement and the audit.
+	// Concurrency is the number of operations in flight in the load, the warm-up, the peak measurement and the audit.
 	Concurrency int
 	// HistoryPath, if set, receives the history.
 	HistoryPath string
@@ -56,6 +56,8 @@ type Config struct {
 	OtherDatasetPaths []string
 	// TrafficStart is the wall time at which the traffic starts, or zero for at once.
 	TrafficStart history.Time
+	// WarmsUp fills the time until TrafficStart with reads that are checked but not measured.
+	WarmsUp bool
 }
 
 func (c *Config) isRemote() bool { return len(c.Remote.Endpoints) > 0 }
@@ -74,6 +76,7 @@ func (c *Config) validate() error {
 	workload.CheckRange(p, "--concurrency", c.Concurrency, 1, workload.MaxConcurrency)
 	workload.CheckRange(p, "--driver-count", c.Partition.Count, 1, c.Workload.Dataset.PhotoCount)
 	workload.CheckRange(p, "--driver-index", c.Partition.Index, 0, c.Partition.Count-1)
+	p.CheckCondition(!c.WarmsUp || c.TrafficStart != 0, "--warm-up needs --start-at")
 	if !c.isRemote() {
 		p.CheckCondition(c.Binary != "", "give --bellstore to start a cluster, or --endpoints to use an existing one")
 		p.CheckCondition(c.Partition.Count == 1 && c.hasPhase(PhaseLoad), "a new cluster needs the load phase and a single driver")

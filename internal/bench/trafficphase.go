@@ -36,6 +36,11 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	if lateness := history.Now().Sub(plan.Start); lateness > 0 {
 		return fmt.Errorf("--start-at passed %s ago", lateness)
 	}
+	if remaining := plan.Start.Sub(history.Now()) - preparationDuration; r.WarmsUp && remaining > 0 {
+		if _, err := r.runUnmeasuredReads(ctx, traffic.NewReadPlan(plan.Popularity, remaining, r.Concurrency)); err != nil {
+			return err
+		}
+	}
 	wait.Sleep(ctx, plan.Start.Sub(history.Now())-preparationDuration)
 	if !r.isCoordinator() {
 		return r.recordTraffic(ctx, plan)
@@ -58,12 +63,10 @@ func (r *runner) measurePeak(ctx context.Context, plan traffic.Plan) error {
 	for _, duration := range []time.Duration{warmUpDuration, peakDuration} {
 		probe := traffic.NewReadPlan(plan.Popularity, duration, r.Concurrency)
 		probe.RangeReadFraction = plan.RangeReadFraction
-		recorded, err := r.driver.RunTraffic(ctx, probe)
-		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+		recorded, err := r.runUnmeasuredReads(ctx, probe)
+		if err != nil {
 			return err
 		}
-		// These reads are checked, but lie outside the traffic interval and so outside its figures.
-		r.histories = append(r.histories, &history.History{Reads: recorded.Reads, ErrorSamples: recorded.ErrorSamples})
 		r.peakRate = history.NewChecker(recorded, history.Options{}).GetGoodput()
 	}
 	if r.peakRate == 0 {
@@ -71,6 +74,16 @@ func (r *runner) measurePeak(ctx context.Context, plan traffic.Plan) error {
 	}
 	r.Logger.Info("measured healthy peak", "reads_per_s", int(r.peakRate))
 	return nil
+}
+
+// runUnmeasuredReads records reads that are checked, but lie outside the traffic interval and its figures.
+func (r *runner) runUnmeasuredReads(ctx context.Context, plan traffic.Plan) (*history.History, error) {
+	recorded, err := r.driver.RunTraffic(ctx, plan)
+	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+		return nil, err
+	}
+	r.histories = append(r.histories, &history.History{Reads: recorded.Reads, ErrorSamples: recorded.ErrorSamples})
+	return recorded, nil
 }
 
 func (r *runner) recordTraffic(ctx context.Context, plan traffic.Plan) error {

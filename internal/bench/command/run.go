@@ -27,7 +27,7 @@ func newRunCommand(logger *slog.Logger) *cobra.Command {
 	addClusterFlags(flags, &config.LocalOptions)
 	flags.IntVar(&config.BasePort, "base-port", 0, "first port of the cluster (default: any free ports)")
 	flags.StringSliceVar(&config.Phases, "phases", bench.AllPhases, "phases to run")
-	flags.IntVar(&config.Concurrency, "concurrency", defaultConcurrency, "operations in flight in the load, the peak measurement and the audit")
+	flags.IntVar(&config.Concurrency, "concurrency", defaultConcurrency, "operations in flight in the load, the warm-up, the peak measurement and the audit")
 	flags.StringVar(&config.HistoryPath, "history", "", "write the history to this `file`")
 	flags.StringSliceVar(&config.Remote.Endpoints, "endpoints", nil, "addresses of the masters or servers of an existing cluster")
 	flags.StringVar(&config.Remote.Token, "token", "", "admin token of that cluster (default: $BELLSTORE_TOKEN)")
@@ -37,6 +37,7 @@ func newRunCommand(logger *slog.Logger) *cobra.Command {
 	flags.StringVar(&config.DatasetPath, "dataset", "", "`file` that holds this driver's photo IDs between phases")
 	flags.StringSliceVar(&config.OtherDatasetPaths, "other-datasets", nil, "dataset `files` of other drivers, whose photos this driver also reads")
 	startSeconds := flags.Float64("start-at", 0, "start the traffic at this Unix time in `seconds`")
+	flags.BoolVar(&config.WarmsUp, "warm-up", false, "read until --start-at, to open connections and fill the map caches")
 
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
 		if config.Workload, err = workload.Load(arguments[0]); err != nil {
