@@ -27,6 +27,9 @@ type endpoint struct {
 	// wasUsed is cleared once per expiryInterval.
 	wasUsed   atomic.Bool
 	dialSlots chan struct{}
+	// suspectDialSlot replaces dialSlots while the address is suspect. In an overload, every client
+	// suspects most servers at once, and its searches then call all of them.
+	suspectDialSlot chan struct{}
 	// connectionReturned wakes one call that is waiting for a dial slot.
 	connectionReturned wait.Signal
 
@@ -38,7 +41,7 @@ type endpoint struct {
 }
 
 func newEndpoint() *endpoint {
-	return &endpoint{dialSlots: make(chan struct{}, maxDialCount), connectionReturned: wait.NewSignal()}
+	return &endpoint{dialSlots: make(chan struct{}, maxDialCount), suspectDialSlot: make(chan struct{}, 1), connectionReturned: wait.NewSignal()}
 }
 
 // acquireConnection returns an idle connection for call, or else whichever comes first: a connection that
@@ -58,10 +61,13 @@ func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *
 		if timeout == nil {
 			timeout = time.After(dialTimeout)
 		}
+		slots := target.dialSlots
+		if target.isSuspect.Load() {
+			slots = target.suspectDialSlot
+		}
 		select {
-		case target.dialSlots <- struct{}{}:
-			dialed, err := c.dialConnection(ctx, call.peer.Address, false)
-			<-target.dialSlots
+		case slots <- struct{}{}:
+			dialed, err := c.dialInSlot(ctx, target, call.peer.Address, slots)
 			return dialed, false, err
 		case <-target.connectionReturned:
 		case <-timeout:
@@ -69,6 +75,32 @@ func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *
 		case <-ctx.Done():
 			return nil, false, ctx.Err()
 		}
+	}
+}
+
+// dialInSlot dials address, and frees an element of slots when the dial ends. If ctx ends first, the dial
+// continues and its connection joins the pool: the server pays for an abandoned dial too, so callers with
+// short timeouts would otherwise dial faster than it accepts.
+func (c *Client) dialInSlot(ctx context.Context, target *endpoint, address string, slots <-chan struct{}) (*clientConnection, error) {
+	var dialed *clientConnection
+	result := make(chan error)
+	go func() {
+		var err error
+		dialed, err = c.dialConnection(context.WithoutCancel(ctx), address, false)
+		select {
+		case result <- err:
+		case <-ctx.Done():
+			if err == nil {
+				target.returnConnection(dialed)
+			}
+		}
+		<-slots
+	}()
+	select {
+	case err := <-result:
+		return dialed, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }
 
