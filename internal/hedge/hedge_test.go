@@ -123,12 +123,12 @@ func TestSilenceTimeoutRisesOnlyWhileMostServersAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		prober := newInertProber(t)
 		for _, address := range []string{"a", "b", "a", "c", "d", "e"} {
-			require.Equal(t, minSilenceTimeout, prober.getSilenceTimeout())
+			require.Equal(t, minSilenceTimeout, prober.GetSilenceTimeout())
 			prober.roundTrips.recordRoundTrip(address, 300*time.Millisecond)
 			time.Sleep(PollInterval)
 		}
-		require.Equal(t, maxSilenceTimeout, prober.getSilenceTimeout())
+		require.Equal(t, maxSilenceTimeout, prober.GetSilenceTimeout())
 		time.Sleep(sampleLifetime)
-		require.Equal(t, minSilenceTimeout, prober.getSilenceTimeout())
+		require.Equal(t, minSilenceTimeout, prober.GetSilenceTimeout())
 	})
 }

@@ -16,7 +16,7 @@ const (
 	PollInterval = 10 * time.Millisecond
 
 	// minSilenceTimeout is short enough for a read to pass 4 silent servers in turn within 2 seconds.
-	// The timeout rises toward maxSilenceTimeout only while most servers answer probes slowly.
+	// The timeout rises toward maxSilenceTimeout only while more than 4 servers answer probes slowly.
 	minSilenceTimeout = 200 * time.Millisecond
 	maxSilenceTimeout = 900 * time.Millisecond
 	probeTimeout      = time.Second
@@ -58,7 +58,7 @@ func (p *Prober) StartProbe(address string) {
 	}
 	go func() {
 		p.probeAddress(address)
-		time.AfterFunc(p.getSilenceTimeout()/probesPerTimeout, func() { p.active.Delete(address) })
+		time.AfterFunc(p.GetSilenceTimeout()/probesPerTimeout, func() { p.active.Delete(address) })
 	}()
 }
 
@@ -78,7 +78,7 @@ func (p *Prober) probeAddress(address string) {
 				p.client.MarkSuspect(address)
 			}
 			return
-		case <-time.After(p.getSilenceTimeout()):
+		case <-time.After(p.GetSilenceTimeout()):
 			if p.client.GetReceivedBytes(address) == receivedBytes {
 				p.client.MarkSuspect(address)
 			}
@@ -86,8 +86,9 @@ func (p *Prober) probeAddress(address string) {
 	}
 }
 
-func (p *Prober) getSilenceTimeout() time.Duration {
-	return min(max(outlierFactor*p.roundTrips.getMedian(), minSilenceTimeout), maxSilenceTimeout)
+// GetSilenceTimeout returns the time without a byte after which a probed address is suspect.
+func (p *Prober) GetSilenceTimeout() time.Duration {
+	return min(max(outlierFactor*p.roundTrips.getSharedDelay(), minSilenceTimeout), maxSilenceTimeout)
 }
 
 // SortSuspectsLast returns peers in their order, except that suspect ones come last.

@@ -9,13 +9,13 @@ import (
 )
 
 // roundTripTable holds the last probe round trip of each address. Slow servers get the most probes, so a
-// median over probes, unlike one over addresses, would describe them and not the cluster.
+// statistic over probes, unlike one over addresses, would describe them and not the cluster.
 type roundTripTable struct {
 	mutex   sync.Mutex
 	samples map[string]roundTrip
-	// median is recomputed at most once per PollInterval.
-	median     time.Duration
-	medianTime time.Time
+	// sharedDelay is recomputed at most once per PollInterval.
+	sharedDelay time.Duration
+	computeTime time.Time
 }
 
 type roundTrip struct {
@@ -32,13 +32,14 @@ func (t *roundTripTable) recordRoundTrip(address string, duration time.Duration)
 	t.samples[address] = roundTrip{duration, time.Now()}
 }
 
-// getMedian returns zero unless more addresses have answered lately than a volume may lose.
-func (t *roundTripTable) getMedian() time.Duration {
+// getSharedDelay returns the longest recent round trip that more addresses reach than a volume may lose,
+// or zero. A median would miss the first servers of a large cluster that saturate.
+func (t *roundTripTable) getSharedDelay() time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now := time.Now()
-	if now.Sub(t.medianTime) < PollInterval {
-		return t.median
+	if now.Sub(t.computeTime) < PollInterval {
+		return t.sharedDelay
 	}
 	durations := make([]time.Duration, 0, len(t.samples))
 	for address, sample := range t.samples {
@@ -48,10 +49,10 @@ func (t *roundTripTable) getMedian() time.Duration {
 			delete(t.samples, address)
 		}
 	}
-	t.median, t.medianTime = 0, now
+	t.sharedDelay, t.computeTime = 0, now
 	if len(durations) > clustermap.ParityShardCount {
 		slices.Sort(durations)
-		t.median = durations[len(durations)/2]
+		t.sharedDelay = durations[len(durations)-1-clustermap.ParityShardCount]
 	}
-	return t.median
+	return t.sharedDelay
 }

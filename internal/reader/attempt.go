@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// minStallTimeout is the least time after which a responsive server is hedged even with an empty budget.
-	minStallTimeout = 600 * time.Millisecond
-	// noLeaseStallTimeout replaces minStallTimeout once a member has reported that it has no lease, because
+	// stallFactor times the silence timeout is the least time after which a responsive server is hedged even
+	// with an empty budget.
+	stallFactor = 3
+	// noLeaseStallTimeout replaces that time once a member has reported that it has no lease, because
 	// each further member may take most of a second to report the same.
 	noLeaseStallTimeout = 100 * time.Millisecond
 	// coordinatorDelayFactor lengthens the hedge delay of a coordinator, which hedges its own sources.
@@ -107,7 +108,7 @@ func (r *recovery) mayStart(next attempt, isWaiting bool) bool {
 	if !isWaiting {
 		return !r.round.isOverloaded || next.kind == directAttempt || r.spendBudget(next)
 	}
-	elapsed, minTimeout := time.Since(r.lastStart), minStallTimeout
+	elapsed, minTimeout := time.Since(r.lastStart), stallFactor*r.prober.GetSilenceTimeout()
 	if len(r.peersWithoutLease) > 0 {
 		minTimeout = noLeaseStallTimeout
 	}
