@@ -18,7 +18,38 @@ the cluster sends up to 300 x 299 x 1.5 polls a second whatever its read rate.
 
 The servers then used 17 cores, the load phase took 15 s instead of 27, and no read failed. Polls are still
 the largest cost. 1,000 processes still saturate 32 cores: 36,797 of 239,151 reads failed, all but 4 of them in
-the 20 s after the fault. Not tried: letting rarely read volumes lapse, which costs a quiet cluster a round trip.
+the 20 s after the fault.
+
+## Renewals that follow the load
+
+In the bad day at 1,000 processes, a server sent 63 polls a second for 6 reads. In profiles of 50 servers,
+sending polls took 22 to 24% of the CPU, answering calls (mostly polls) 32 to 38%, probes of dead servers 8 to 14%,
+gossip 4% and the read handler under 1%. The hypervisor took much of the CPU in that run, and it did not finish.
+
+- A server with more than 64 peers now renews only while renewing with all of them costs at most 4 polls per read.
+  Otherwise a read syncs on demand. Comparing with 13 polls per read would have changed nothing: 6 x 13 exceeds 63.
+  That comparison overstates the cost, because the grants of a sync serve the next 1.75 s of reads. I chose 4 by
+  calculation and tried no other value.
+- A failed gossip exchange no longer marks its peer, which had started up to a minute of probes. I guessed that this
+  was over half of the probes. They were still 11% of the CPU afterwards, so I have measured no gain.
+- Gossip's new connections were 2% of the CPU, and I left them alone.
+
+| Run of bad-day-1000 | Hypervisor's share | Polls per server in about 15 s after the kill | Healthy p99 | Failed reads |
+| --- | --- | --- | --- | --- |
+| On demand | 0 to 2% | 733 | 22 ms | 12 |
+| On demand, later commit | 1 to 17% | 686 | 43 ms | 42,120 |
+| That commit, always renewing | 0 to 5% | 1,132 | 635 ms | 19,601 |
+
+So the rule alone saves about 40% of the polls, where I had expected two thirds, and the machine remains at
+its limit: all three runs fail the checker. I attribute the second to the hypervisor, but its commit also changed how
+polls wait for journal writes, and I have not separated the two. At 300 processes the servers went from 17 cores to 13.
+
+The 12 failures are probably the checker's error. It dates a new file at the previous disk scan, and did not scan
+between the end of the traffic and the restart of the dead servers. A shard repaired after that restart thus counted as
+present for the last reads. The one example printed fits: it started in the last 0.1 s, on a volume that had lacked
+a quorum since the kill. The checker now scans there; the other two runs include that fix.
+
+Not tried: a lower rate at 1,000 processes, a backoff for probes, and syncing with 9 members instead of 13.
 
 ## The masters, at 1,000 servers and 100,000 volumes
 
@@ -37,7 +68,9 @@ servers), map replies leave at common times and share an encoding (13%), and hea
 Failover got slower, probably because that cap also delayed the inventories; they are now exempt. Masters now
 also run with `GOGC=50`, to bring the peak under 1 GB. A third run, on 14 shared cores, gave 977 MB and a failover of
 3.6 s, but a propagation p99 of 3.7 s and 45 s to rebuild empty masters. I attribute those two to the one
-process that decodes 1,000 map streams, and have not confirmed that.
+process that decodes 1,000 map streams, and have not confirmed that. A fourth run, alone on 32 cores, gave a
+propagation p99 of 490 ms and 17 s to rebuild, but a failover of 4.98 s, a cold start of 16 s and a peak of 1,468 MB.
+The 977 MB therefore does not hold; I have not found the cause.
 
 Fencing is 14 calls per volume, once after a recovery, and 18% of the leader's CPU in that case. I left it alone,
 because it carries an invariant. Another 29% of the masters' CPU was the Go scheduler on 32 processors.
