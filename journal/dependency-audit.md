@@ -1,7 +1,7 @@
 # Audit of what the code relies on
 
-The production code was read against the source of the pinned library versions and of Go 1.26. Kernel behavior
-was compared with its documented contract, not with the kernel's source. `internal/lease` and `internal/placement`
+The production code was read against the source of the pinned library versions and of Go 1.26. `fsync`, `sendfile`
+and `O_DIRECT` were compared with their manual pages, and the other system calls only with our knowledge of them. `internal/lease` and `internal/placement`
 use no library and were not read.
 
 ## Mismatches, all fixed
@@ -33,7 +33,7 @@ use no library and were not read.
 | CBOR limits | Element counts are raised where a list can exceed 131,072. Client messages have at most 16 KiB |
 | net/http deadlines | `ReadTimeout` does not cancel a long response: the background read clears the deadline |
 | `fdatasync` | No caller retries it after an error. `sync_file_range` has no wait flag, so it consumes no error |
-| `O_DIRECT` beside buffered I/O | Writes to one log are serialized, and rewrite the bytes of the last block unchanged |
+| `O_DIRECT` beside buffered I/O | open(2) advises against the mix. Readers verify every record. Writes to one log are serialized, and rewrite the bytes of the last block unchanged |
 | `sendfile`, `fadvise`, `TCP_INFO` | Offsets are explicit, and `RawConn.Control` pins the descriptor. The code uses neither `mmap` nor `mincore` |
 
 ## Runs
