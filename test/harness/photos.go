@@ -19,6 +19,9 @@ import (
 
 const maxConcurrentRequests = 8
 
+// ErrSlowRead reports a correct answer that took longer than ReadBound.
+var ErrSlowRead = fmt.Errorf("read exceeded its bound of %s", ReadBound)
+
 // Photo is an acknowledged upload.
 type Photo struct {
 	ID      client.ID
@@ -118,7 +121,7 @@ func (p *Photo) CheckRead(read func() ([]byte, error)) error {
 	case err == nil && !bytes.Equal(content, p.Content):
 		return fmt.Errorf("read of %s returned %d bytes that differ from the %d uploaded", p.ID.Redacted(), len(content), len(p.Content))
 	case time.Since(startTime) > ReadBound:
-		return fmt.Errorf("read of %s took %s, bound is %s", p.ID.Redacted(), time.Since(startTime), ReadBound)
+		return fmt.Errorf("%w: %s took %s", ErrSlowRead, p.ID.Redacted(), time.Since(startTime))
 	}
 	return nil
 }

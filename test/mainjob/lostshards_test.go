@@ -35,16 +35,17 @@ func TestFourLostMembersAndNoMaster(t *testing.T) {
 			cluster.Apply(stopNode, members[4])
 			var reads errgroup.Group
 			for _, photo := range photos {
-				reads.Go(func() error { return ignoreUnavailable(cluster.CheckClientRead(cluster.Client, photo)) })
-				reads.Go(func() error { return ignoreUnavailable(cluster.CheckHTTPRead(members[5], photo)) })
+				reads.Go(func() error { return ignoreUnavailableOrSlow(cluster.CheckClientRead(cluster.Client, photo)) })
+				reads.Go(func() error { return ignoreUnavailableOrSlow(cluster.CheckHTTPRead(members[5], photo)) })
 			}
 			require.NoError(t, reads.Wait(), "with 5 members lost, a read is exact or unavailable")
 		})
 	}
 }
 
-func ignoreUnavailable(err error) error {
-	if errors.Is(err, client.ErrUnavailable) {
+// ignoreUnavailableOrSlow accepts what the promises allow with fewer than 10 reachable shards.
+func ignoreUnavailableOrSlow(err error) error {
+	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, harness.ErrSlowRead) {
 		return nil
 	}
 	return err
