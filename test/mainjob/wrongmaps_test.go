@@ -17,14 +17,19 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
+// maxHedgeCount is less than one server's share of the photos, so hedging around an old owner exceeds it.
+const maxHedgeCount = 6
+
 // verifyDirectReads checks that reads succeed now, and need no coordinator ReadBound after changeTime.
-// The count of reconstructions would miss cache hits, and include the hedge of a read that is merely slow.
+// Only the hedge of a read that is merely slow may still reconstruct.
 func verifyDirectReads(t *testing.T, cluster *harness.Cluster, changeTime time.Time, readAll func()) {
 	readAll()
 	time.Sleep(time.Until(changeTime.Add(harness.ReadBound)))
 	expected := cluster.SumCounter("bellstore_degraded_reads_total", cluster.Servers()...)
+	reconstructionCount := cluster.SumCounter("bellstore_reconstructions_total", cluster.Servers()...)
 	readAll()
 	require.Equal(t, expected, cluster.SumCounter("bellstore_degraded_reads_total", cluster.Servers()...))
+	require.InDelta(t, reconstructionCount, cluster.SumCounter("bellstore_reconstructions_total", cluster.Servers()...), maxHedgeCount)
 }
 
 func TestAllFourteenShardsMove(t *testing.T) {
