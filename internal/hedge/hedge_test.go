@@ -2,6 +2,7 @@ package hedge
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -131,4 +132,18 @@ func TestSilenceTimeoutRisesOnlyWhileMostServersAreSlow(t *testing.T) {
 		time.Sleep(sampleLifetime)
 		require.Equal(t, minSilenceTimeout, prober.GetSilenceTimeout())
 	})
+}
+
+func TestSilenceTimeoutRisesWithFifthSlowServer(t *testing.T) {
+	for slowCount, expectedTimeout := range map[int]time.Duration{4: minSilenceTimeout, 5: maxSilenceTimeout} {
+		prober := NewProber(nil)
+		for index := range 300 {
+			roundTrip := time.Millisecond
+			if index < slowCount {
+				roundTrip = 300 * time.Millisecond
+			}
+			prober.roundTrips.recordRoundTrip(strconv.Itoa(index), roundTrip)
+		}
+		require.Equal(t, expectedTimeout, prober.GetSilenceTimeout(), "%d slow servers", slowCount)
+	}
 }
