@@ -59,6 +59,8 @@ when they were requested, but the first 10 s of the killed run had a per-second 
 
 - The runs followed a fixed schedule, and the collapse delayed the drivers. The store was erased for the next run before
   the audit had finished, and most drivers missed the runs with small photos, 100 servers and 30 servers.
+  The audit therefore counted 79,376 of 125,267 photos as lost; its sampled errors came from the new, empty servers. It
+  neither shows nor excludes a loss.
 - In a trial of A on 30 servers, one of at most 14 running drivers made 417 reads/s. If the others matched it, that is
   about 195 per server, and 300 servers reach half of that against a target of 80%.
 - 1,000 machines were allocated too late to start the store on them.
