@@ -29,6 +29,11 @@ const (
 	maxLeaselessCount = 8
 	// leaselessQueueTimeout is the longest wait for one of those slots.
 	leaselessQueueTimeout = 250 * time.Millisecond
+	// Reconstructions without a lease that fail, or take longer than slowLeaselessDuration, suggest that
+	// overload has cost the leases. These bound their burst and their rate.
+	maxLeaselessFailureCount   = 64
+	leaselessFailuresPerSecond = 1
+	slowLeaselessDuration      = 500 * time.Millisecond
 )
 
 // Config configures a Reconstructor.
@@ -43,14 +48,18 @@ type Config struct {
 
 // Reconstructor is safe for concurrent use.
 type Reconstructor struct {
-	config         Config
-	hedges         *hedge.Policy
-	leaselessSlots *semaphore.Weighted
+	config          Config
+	hedges          *hedge.Policy
+	leaselessSlots  *semaphore.Weighted
+	leaselessBudget *hedge.FailureBudget
 }
 
 // New returns a reconstructor.
 func New(config Config) *Reconstructor {
-	return &Reconstructor{config: config, hedges: hedge.NewPolicy(), leaselessSlots: semaphore.NewWeighted(maxLeaselessCount)}
+	return &Reconstructor{
+		config: config, hedges: hedge.NewPolicy(), leaselessSlots: semaphore.NewWeighted(maxLeaselessCount),
+		leaselessBudget: hedge.NewFailureBudget(maxLeaselessFailureCount, leaselessFailuresPerSecond),
+	}
 }
 
 // Request names the needle to reconstruct.
@@ -65,14 +74,27 @@ type Request struct {
 
 // ReconstructRecord returns the verified needle record. A tombstone on any source is errcode.NotFound.
 func (r *Reconstructor) ReconstructRecord(ctx context.Context, request Request) (*buffer.Buffer, error) {
-	if !request.HasLease {
-		queueCtx, cancel := context.WithTimeout(ctx, leaselessQueueTimeout)
-		defer cancel()
-		if err := r.leaselessSlots.Acquire(queueCtx, 1); err != nil {
-			return nil, errcode.Unavailable.Errorf("wait for one of %d slots for reconstruction without a lease: %v", maxLeaselessCount, err)
-		}
-		defer r.leaselessSlots.Release(1)
+	if request.HasLease {
+		return r.decodeRecord(ctx, request)
 	}
+	queueCtx, cancel := context.WithTimeout(ctx, leaselessQueueTimeout)
+	defer cancel()
+	if err := r.leaselessSlots.Acquire(queueCtx, 1); err != nil {
+		return nil, errcode.Unavailable.Errorf("wait for one of %d slots for reconstruction without a lease: %v", maxLeaselessCount, err)
+	}
+	defer r.leaselessSlots.Release(1)
+	if !r.leaselessBudget.StartAttempt() {
+		return nil, errcode.Unavailable.Errorf("%d recent reconstructions without a lease failed or were slow", maxLeaselessFailureCount)
+	}
+	startTime := time.Now()
+	record, err := r.decodeRecord(ctx, request)
+	if (err == nil || errors.Is(err, errcode.NotFound)) && time.Since(startTime) < slowLeaselessDuration {
+		r.leaselessBudget.RefundAttempt()
+	}
+	return record, err
+}
+
+func (r *Reconstructor) decodeRecord(ctx context.Context, request Request) (*buffer.Buffer, error) {
 	record, err := newCollector(r, request, false).collectRecord(ctx)
 	if errors.Is(err, errcode.Corrupt) {
 		// Sources skip their checksums at first, so that they can use sendfile.

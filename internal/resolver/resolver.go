@@ -42,6 +42,7 @@ type sharedState struct {
 	counters counters
 	// Searches for unknown volumes have their own limiter, so that invented IDs cannot delay recovery.
 	unknownVolumeLimiter, knownVolumeLimiter *rate.Limiter
+	lookupBudget                             *hedge.FailureBudget
 
 	bootstraps taskGroup[struct{}]
 	seeds      atomic.Pointer[seedList]
@@ -53,6 +54,7 @@ func New(config Config) *Resolver {
 		config:               config,
 		unknownVolumeLimiter: rate.NewLimiter(searchAnswerRate, searchAnswerBurst),
 		knownVolumeLimiter:   rate.NewLimiter(searchAnswerRate, searchAnswerBurst),
+		lookupBudget:         hedge.NewFailureBudget(maxUnansweredCount, unansweredPerSecond),
 	}
 	return shared.Clone()
 }

@@ -24,6 +24,12 @@ const (
 	bootstrapTimeout = time.Second
 	// minBootstrapInterval bounds the rate at which one process asks the masters.
 	minBootstrapInterval = 500 * time.Millisecond
+
+	// A fan-out may always send freeLookupCount lookups. Further ones that get no reply are limited per
+	// process: each costs a new connection, and under overload every search would reach every server.
+	freeLookupCount     = 5
+	maxUnansweredCount  = 1000
+	unansweredPerSecond = 20
 )
 
 // seedList is the immutable result of a bootstrap.
@@ -126,9 +132,18 @@ func (s *sharedState) orderPeers(peers []transport.Peer) iter.Seq[transport.Peer
 func (s *sharedState) askPeers(ctx context.Context, query *search, peers iter.Seq[transport.Peer], timeout time.Duration, requestCount *atomic.Uint64) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	var lookupCount atomic.Int64
 	sendLookup := func(ctx context.Context, peer transport.Peer) (*protocol.LookupResponse, error) {
+		isCharged := lookupCount.Add(1) > freeLookupCount
+		if isCharged && !s.lookupBudget.StartAttempt() {
+			return nil, errcode.Unavailable.Errorf("%d recent lookups got no reply", maxUnansweredCount)
+		}
 		requestCount.Add(1)
-		return protocol.Lookup.Call(ctx, s.config.Transport, peer, &query.request)
+		response, err := protocol.Lookup.Call(ctx, s.config.Transport, peer, &query.request)
+		if isCharged && ctx.Err() == nil {
+			s.lookupBudget.RefundAttempt()
+		}
+		return response, err
 	}
 	for response, err := range hedge.FanOutLazily(ctx, s.config.Prober, peers, sendLookup) {
 		switch {
