@@ -95,3 +95,15 @@ A transfer lasts as long as the client likes, so it holds no class share. It dra
 
 In one run on 16 local servers with TLS, 200 clients requested a 64 MiB photo from one server and did not read it. 6 got
 200 and 194 got 503. The server's peak RSS was 568 MiB, and a 300 KB read succeeded meanwhile.
+
+## Budgets for failures
+
+The collapse in [real-machines.md](real-machines.md) outlasted its faults. Reading the code gave two amplifiers that were
+bounded in concurrency but not in rate:
+
+- Searches counted answers. With none, each of 4 searches per process called all 300 servers every half second, and each
+  cancelled call closed its connection.
+- 8 reconstructions without a lease in each of 450 processes are 120 ranges in flight per server. 2 to 6 reads saturate one.
+
+Both now draw on a `hedge.FailureBudget`, which refunds successes. A plain rate limit would also have throttled the cases
+that these paths exist for: servers on new addresses, and members that cannot reach each other. Neither change was measured alone.
