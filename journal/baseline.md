@@ -1,0 +1,29 @@
+# Baseline
+
+The tag `baseline` is commit 495208732c9c15bd405d4359695f7e58e0ad1f0f. There the unchanged `workloads/bad-day.json`
+passed with 0 of 516,953 reads failed at 8,615 reads/s, a worst-window p99 of 62.7 ms and 680 µs of server CPU per
+read, in one run on 32 cores at load average 136.
+
+## Comparison with 52995a5
+
+The commits ran alternately on an otherwise idle 32-core AMD EPYC machine, with all data in memory. Each used its own
+driver: `taskset -c 0-11 bin/bellbench run FILE --bellstore bin/bellstore --dir /dev/shm`. Both files are
+`workloads/bad-day.json` with 8,000 photos and without `load_fraction_of_healthy_peak`:
+
+- Healthy: no faults, reads only, `closed_loop_concurrency` 128, 5 s.
+- Faults: `rate_per_s` 6000 (open loop), 20 s, both faults at 5 s.
+
+Every run passed with no failed operation. CPU is server CPU per read; p99 is that of the worst window.
+
+| Run | Commit | Healthy reads/s | Healthy CPU, µs | Faults reads/s | Faults CPU, µs | Faults p99, ms | Faults slowest read, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | baseline | 18,788 | 369 | 5,986 | 683 | 18.94 | 93 |
+| 2 | 52995a5 | 20,149 | 325 | 5,985 | 607 | 5.25 | 52 |
+| 3 | baseline | 21,934 | 316 | 5,986 | 614 | 17.15 | 144 |
+| 4 | 52995a5 | 20,352 | 321 | 5,986 | 569 | 4.19 | 50 |
+| 5 | baseline | 21,160 | 332 | 5,986 | 581 | 16.19 | 119 |
+| 6 | 52995a5 | 19,269 | 337 | 5,986 | 580 | 4.51 | 42 |
+
+With faults, the median p99 is 3.8 times lower, and the ranges do not overlap. Healthy throughput (0.95 times the
+baseline's median) and CPU per read (0.98 times healthy, 0.95 times with faults) show no gain: each median lies
+inside the baseline's range.
