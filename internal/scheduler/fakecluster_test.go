@@ -46,6 +46,8 @@ type fakeCluster struct {
 	// stopLeader returns the entries of the stopped leader's log.
 	stopLeader func() [][]byte
 	workers    sync.WaitGroup
+	// jobEndTimes maps the ID of each running job to a time.Time.
+	jobEndTimes sync.Map
 
 	mutex     sync.Mutex
 	servers   map[clustermap.ServerID]*fakeServer

@@ -182,9 +182,16 @@ func (c *fakeCluster) describeGeneration(placement *clustermap.Placement) protoc
 	return protocol.ShardReport{}
 }
 
+// RunJob holds a request for at most protocol.JobPollTimeout, as the protocol requires.
 func (c *fakeCluster) RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error) {
+	endTime, _ := c.jobEndTimes.LoadOrStore(job.ID, time.Now().Add(c.jobDuration))
+	remaining := time.Until(endTime.(time.Time))
+	if remaining > protocol.JobPollTimeout {
+		return &protocol.JobStatus{}, c.callServer(ctx, peer, nil, protocol.JobPollTimeout, func(*fakeServer) error { return nil })
+	}
+	c.jobEndTimes.Delete(job.ID)
 	status := &protocol.JobStatus{IsDone: true}
-	return status, c.callServer(ctx, peer, &job.Order, c.jobDuration, func(executor *fakeServer) error {
+	return status, c.callServer(ctx, peer, &job.Order, remaining, func(executor *fakeServer) error {
 		c.jobCounts[job.Kind]++
 		id := job.Route.Placement.Volume
 		shard := c.describeGeneration(job.Route.Placement)
