@@ -26,4 +26,4 @@ Every run passed with no failed operation. CPU is server CPU per read; p99 is th
 
 With faults, the median p99 is 3.8 times lower, and the ranges do not overlap. Healthy throughput (0.95 times the
 baseline's median) and CPU per read (0.98 times healthy, 0.95 times with faults) show no gain: each median lies
-inside the baseline's range.
+inside the baseline's range, or within 1 µs of it.

@@ -2,6 +2,7 @@ package mainjob
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,6 +25,15 @@ func TestFourLostMembersAndNoMaster(t *testing.T) {
 			cluster, photos := startSealedCluster(t, localcluster.Config{})
 			stopNode := func(node *localcluster.Node) error { return stopAction(cluster.Cluster, node) }
 			members := cluster.ListMembers(photos[0])
+			hasFiveLosses := map[*harness.Photo]bool{}
+			for _, photo := range photos {
+				placement, err := cluster.Client.Locate(t.Context(), photo.ID)
+				require.NoError(t, err)
+				remaining := slices.DeleteFunc(placement.Members, func(member client.Member) bool {
+					return slices.Contains(members[:5], cluster.FindServer(member.Server))
+				})
+				hasFiveLosses[photo] = len(remaining) == 9
+			}
 			cluster.Apply(stopNode, cluster.Masters()...)
 			cluster.Apply(stopNode, members[:4]...)
 			survivors := cluster.ListServersExcept(members[:4]...)
@@ -35,20 +45,18 @@ func TestFourLostMembersAndNoMaster(t *testing.T) {
 			cluster.Apply(stopNode, members[4])
 			var reads errgroup.Group
 			for _, photo := range photos {
-				reads.Go(func() error { return ignoreUnavailableOrSlow(cluster.CheckClientRead(cluster.Client, photo)) })
-				reads.Go(func() error { return ignoreUnavailableOrSlow(cluster.CheckHTTPRead(members[5], photo)) })
+				ignoreAllowedError := func(err error) error {
+					if errors.Is(err, client.ErrUnavailable) || hasFiveLosses[photo] && errors.Is(err, harness.ErrSlowRead) {
+						return nil
+					}
+					return err
+				}
+				reads.Go(func() error { return ignoreAllowedError(cluster.CheckClientRead(cluster.Client, photo)) })
+				reads.Go(func() error { return ignoreAllowedError(cluster.CheckHTTPRead(members[5], photo)) })
 			}
 			require.NoError(t, reads.Wait(), "with 5 members lost, a read is exact or unavailable")
 		})
 	}
-}
-
-// ignoreUnavailableOrSlow accepts what the promises allow with fewer than 10 reachable shards.
-func ignoreUnavailableOrSlow(err error) error {
-	if errors.Is(err, client.ErrUnavailable) || errors.Is(err, harness.ErrSlowRead) {
-		return nil
-	}
-	return err
 }
 
 func TestUploadsContinueWithARackLost(t *testing.T) {
