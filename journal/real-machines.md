@@ -1,6 +1,7 @@
 # Overload on 300 real machines
 
-[docs/scaling.md](../docs/scaling.md#real-machines) describes the cluster. Every figure is from one run of 10 to 30 s.
+[docs/scaling.md](../docs/scaling.md#real-machines) describes the cluster of build D. Builds A to C ran on other machines,
+with 150 drivers and 120,000 photos. Every figure is from one run of 10 to 60 s.
 The builds were not alternated, and each also has the unrelated commits up to its base.
 
 | Build | Content |
@@ -8,6 +9,7 @@ The builds were not alternated, and each also has the unrelated commits up to it
 | A | 071274a |
 | B | fd94be1 with the dial change |
 | C | 04f5cdd with the dial change and the timeout change |
+| D | 52995a5, with failure budgets for lookups and lease-less reconstructions |
 
 ## Closed-loop uniform reads
 
@@ -34,7 +36,32 @@ paths outside the budget are the 200 ms suspect mark and the 600 ms hedge. Both 
 when a minority of 300 servers saturates. They now follow the fifth slowest server. Goodput rose 2.3 times, but more reads
 failed as overloaded. No hedging at all is faster still, and was rejected because a paused server would then block its reads.
 
-## The bad day is not solved
+## Results of build C
+
+| Measure | Result |
+| --- | --- |
+| Start until 300 servers are live | 2 s |
+| Load of 37 GB, without reads | 34 s, or 3,500 uploads/s |
+| Seal of the remaining writable volumes | 7 s |
+| Plain TCP, 300 KB replies from random servers | 88 MB/s per server, or 88,000 replies/s |
+| Plain synced 300 KiB writes | 119 MB/s on the median server, 26 on the slowest |
+| Peak uniform reads, 2 in flight per server | 27,700 reads/s, or 92 per server; none failed, 1 took over 2 s |
+| 6 in flight per server | 26,100 reads/s; 0.4% failed |
+
+The bad day ran at 13,800 operations/s, with 1% writes and a Zipf distribution over each driver's own photos. The runs
+followed each other on one cluster, 12 s apart, and their faults began after 10 s.
+
+| Run | Failed reads | Worst 10 s p99 |
+| --- | --- | --- |
+| Healthy | 0 of 275,000 | 75 ms |
+| 20 servers killed, 5% of shards moving | 14% | infinite |
+| 20 servers paused | 96% | infinite |
+| One rack killed | 97% | infinite |
+
+The last two runs were already failing before their faults. They show that the overload of the killed run **sustained
+itself while the load continued**, and do not measure their own faults.
+
+## The collapse of build C
 
 With C at 13,800 operations/s, the per-second p99 went from 55 ms to 753 ms in the second of the kill, passed 2 s in the
 next, and was infinite from 6 s after it, which is about when repair was due. The first errors were overload replies.
@@ -45,7 +72,7 @@ bellstore, and goodput was 237 and 119 reads/s. The sampled errors were lost lea
 closed loop of 3 operations per server, 12 s later, got only 178 reads/s. Driver 0 was still waiting for the first run's
 moves, so these runs started none. The earlier collapse with A had ended once the load stopped.
 
-Suspected, and not tested:
+Suspected at the time, and not tested:
 
 - A failing read retries for 2 s through coordinators, local reconstruction and searches, and a search grows past silent
   servers to all 300. Nothing bounds that work by the rate of successful reads. A retry budget per process would.
@@ -55,7 +82,38 @@ Suspected, and not tested:
 547 more machines were booting during these runs, and may have competed for the hosts. The healthy control ended about
 when they were requested, but the first 10 s of the killed run had a per-second p99 of at most 71 ms.
 
-## Runs without a result
+## The bad day with build D
+
+D did not collapse in three runs, and a complete audit after each found no loss. All three still failed `bellbench check`;
+[docs/scaling.md](../docs/scaling.md#real-machines) has their figures. The third is the closest to the run that collapsed:
+
+| 20 servers killed at 13,800 operations/s | C | D |
+| --- | --- | --- |
+| Drivers, and logical readers | 150 and 1,200 | 100 and 800 |
+| Photos at the start | 122,000 | 90,000 |
+| Other machines booting | 547 | 0 |
+| p99 in the 10 s before the fault | 57 ms | 62 ms |
+| Failed reads in the first 10 s after it | 1,780 | 53 |
+| Failed reads in the next 10 s | 57,455 | 11 |
+| Failed reads in the next 20 s | not run | 0 |
+
+**This does not isolate the failure budgets.** C was not repeated on the second cluster, and D has other commits too, such
+as the bound on hedged reconstructions. Fewer drivers mean fewer connections and probes per server, and fewer photos mean
+about a quarter less repair. The machines and the killed servers differed. Nothing recorded whether a budget was ever
+exhausted. D also never reached the state that C could not leave: its median server was at most 68% busy over 5 s, and
+the 90th percentile 92%. Recovery from a saturation of the whole cluster remains untested.
+
+Open problems:
+
+- At 10,000 operations/s, the per-second p99 was 130 to 230 ms for 8 s after the fault, and then rose to about 750 ms in
+  both runs. The sampled reads over 2 s began 9 to 11 s after the fault, when about 140 tasks were running or queued.
+  Repair traffic is the suspected cause.
+- At 13,800 operations/s, reads failed from 2 to 13 s after the kill. The sampled errors were overload replies: a wait of
+  over 500 ms for a CPU, or a full reconstruction queue. One delete failed, and 4 reads were exempt from the check.
+- In the paused run, the rebuild of a volume that lacked 4 shards reported 66 kB of 55 MB in every sample. Its transfers
+  expired after 30 s, but the job failed only after 40 s, when the paused servers resumed. The retry took 1.6 s.
+
+## Earlier runs without a result
 
 - The runs followed a fixed schedule, and the collapse delayed the drivers. The store was erased for the next run before
   the audit had finished, and most drivers missed the runs with small photos, 100 servers and 30 servers.
