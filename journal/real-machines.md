@@ -110,8 +110,11 @@ Open problems:
   Repair traffic is the suspected cause.
 - At 13,800 operations/s, reads failed from 2 to 13 s after the kill. The sampled errors were overload replies: a wait of
   over 500 ms for a CPU, or a full reconstruction queue. One delete failed, and 4 reads were exempt from the check.
-- In the paused run, the rebuild of a volume that lacked 4 shards reported 66 kB of 55 MB in every sample. Its transfers
+- In the paused run, the rebuild of a volume that lacked 4 shards reported 66 kB of 55 MB from second 35 to 60. Its transfers
   expired after 30 s, but the job failed only after 40 s, when the paused servers resumed. The retry took 1.6 s.
+  The probable cause, from reading `shardjob` and not reproduced: with exactly 10 sources, one failed fetch starts the
+  last-resort attempt. There `readShards` calls the paused holder of each missing shard in sequence, with a 20 s timeout
+  each, before it decodes. Two such holders already exceed the 30 s after which a transfer expires.
 
 ## Earlier runs without a result
 
