@@ -65,6 +65,15 @@ func Start(t testing.TB, config localcluster.Config) *Cluster {
 	return cluster
 }
 
+// StartSealed starts a cluster with photoCount sealed photos, and runs the test in parallel with others.
+func StartSealed(t *testing.T, config localcluster.Config, photoCount int) (*Cluster, []*Photo) {
+	t.Parallel()
+	cluster := Start(t, config)
+	photos := cluster.UploadPhotos(photoCount)
+	cluster.SealAll()
+	return cluster, photos
+}
+
 // Connect returns a Cluster for nodes that the test runs itself. It has no processes to control.
 func Connect(t testing.TB, endpoints []string) *Cluster {
 	t.Helper()

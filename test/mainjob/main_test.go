@@ -12,10 +12,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 // startSealedCluster returns a cluster with sealed photos, which its client has all read once.
 func startSealedCluster(t *testing.T, config localcluster.Config) (*harness.Cluster, []*harness.Photo) {
-	t.Parallel()
-	cluster := harness.Start(t, config)
-	photos := cluster.UploadPhotos(200)
-	cluster.SealAll()
+	cluster, photos := harness.StartSealed(t, config, 200)
 	cluster.VerifyPhotos(cluster.Servers()...)
 	return cluster, photos
 }

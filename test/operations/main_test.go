@@ -23,10 +23,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 // startFilledCluster returns a cluster with sealed photos, of which the last 10 are deleted.
 func startFilledCluster(t *testing.T, config localcluster.Config) (*harness.Cluster, []*harness.Photo) {
-	t.Parallel()
-	cluster := harness.Start(t, config)
-	photos := cluster.UploadPhotos(100)
-	cluster.SealAll()
+	cluster, photos := harness.StartSealed(t, config, 100)
 	cluster.DeletePhotos(photos[90:]...)
 	return cluster, photos
 }

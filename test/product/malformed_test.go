@@ -39,10 +39,7 @@ func mutateMessage(random *rand.Rand, message any) any {
 }
 
 func TestMalformedClientRequestsCauseNoPanicAndNoDamage(t *testing.T) {
-	t.Parallel()
-	cluster := harness.Start(t, localcluster.Config{})
-	photos := cluster.UploadPhotos(20)
-	cluster.SealAll()
+	cluster, photos := harness.StartSealed(t, localcluster.Config{}, 20)
 	connections := transport.NewClient(transport.ClientConfig{})
 	defer connections.Close()
 	id, err := photoid.Parse(photos[0].ID.String())
