@@ -1,7 +1,7 @@
 # Audit of what the code relies on
 
-The production code was read against the source of the pinned library versions and of Go 1.26. `fsync`, `sendfile`
-and `O_DIRECT` were compared with their manual pages, and the other system calls only with our knowledge of them. `internal/lease` and `internal/placement`
+The production code was read against the source of the pinned library versions and of Go 1.26. `fsync`, `sendfile`,
+`O_DIRECT`, `flock`, `fallocate`, `sync_file_range`, `posix_fadvise` and `statfs` were compared with their manual pages. `internal/lease` and `internal/placement`
 use no library and were not read.
 
 ## Mismatches, all fixed
@@ -48,5 +48,7 @@ use no library and were not read.
 ## Defaults that stay
 
 - A cluster with a key may run without TLS, which exposes photos and tokens to the network. TLS needs the operator's certificates.
-- A cluster without a key trusts every local caller, a web browser included.
+- A cluster without a key trusts every local program. A web page could also upload to it, which `http.CrossOriginProtection`
+  now prevents. A page that rebinds its own DNS name to loopback still can, and can see the status, but it has no photo IDs.
+  A check of `Host` would stop that, and would also reject every proxy that forwards the header.
 - A server without `--rack` has no protection against the loss of a rack. The rack cannot be inferred.

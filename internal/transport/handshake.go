@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/tls"
-	"net/http"
-	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/auth"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -102,41 +100,4 @@ func (s *Server) handleProveKey(_ context.Context, call *Call, proof *[]byte) (*
 	}
 	call.connection.identity = identity{credential: credential}
 	return new(s.config.Keys.SignChallenge(challenge, auth.RoleServer)), nil
-}
-
-func (s *Server) verifyToken(token string) (caller identity) {
-	if s.config.Keys != nil && token != "" {
-		caller.credential, caller.err = s.config.Keys.VerifyToken(token)
-	}
-	return caller
-}
-
-func (s *Server) allowsAnonymous(scope auth.Scope) bool {
-	return s.config.Keys == nil || scope == auth.ScopePublic || scope == auth.ScopeRead && !s.config.RequireReadToken
-}
-
-func (s *Server) authorizeCaller(caller identity, scope auth.Scope) error {
-	switch {
-	case s.allowsAnonymous(scope):
-		return nil
-	case caller.err != nil:
-		return caller.err
-	case caller.credential != auth.Credential{}:
-		return s.config.Keys.Authorize(caller.credential, scope)
-	case scope == auth.ScopeNode:
-		return errcode.Unauthorized.Errorf("the operation needs the cluster key; check --key-file")
-	}
-	return errcode.Unauthorized.Errorf("the operation needs a bearer token with scope %q", scope)
-}
-
-// AuthorizeHTTP returns errcode.Unauthorized unless request may perform an operation that needs scope.
-func (s *Server) AuthorizeHTTP(request *http.Request, scope auth.Scope) error {
-	if s.allowsAnonymous(scope) {
-		return nil
-	}
-	var caller identity
-	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		caller = s.verifyToken(strings.TrimSpace(token))
-	}
-	return s.authorizeCaller(caller, scope)
 }

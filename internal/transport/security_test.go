@@ -86,6 +86,23 @@ func TestScopesApplyToRPCAndHTTP(t *testing.T) {
 	}
 }
 
+func TestNodeWithoutAKeyRefusesCrossOriginWrites(t *testing.T) {
+	server := NewServer(ServerConfig{})
+	for _, test := range []struct {
+		method, site string
+		expected     error
+	}{
+		{http.MethodPost, "", nil},
+		{http.MethodPost, "same-origin", nil},
+		{http.MethodGet, "cross-site", nil},
+		{http.MethodPost, "cross-site", errcode.Unauthorized},
+		{http.MethodDelete, "same-site", errcode.Unauthorized},
+	} {
+		request := &http.Request{Method: test.method, Header: http.Header{"Sec-Fetch-Site": {test.site}}}
+		require.ErrorIs(t, server.AuthorizeHTTP(request, auth.ScopeWrite), test.expected, "%s from %q", test.method, test.site)
+	}
+}
+
 func TestNodeRejectsServerWithoutTheKey(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{Security: Security{Keys: createKeyring(t)}})
 	require.ErrorIs(t, server.callEcho(t.Context(), client), errcode.Unauthorized)
