@@ -1,7 +1,8 @@
 package registry
 
 import (
-	"slices"
+	"iter"
+	"maps"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
@@ -32,45 +33,39 @@ func (s *Server) ReportsVolume(volume clustermap.VolumeID) bool {
 	return found && s.IsLive
 }
 
+// ListVolumes yields the volumes of the server's latest reports, also while it is down.
+func (s *Server) ListVolumes() iter.Seq[clustermap.VolumeID] { return maps.Keys(s.volumes) }
+
 // GetReports returns the latest reports of volume, including those of servers that are down. The
-// slice is valid until the next heartbeat.
+// slice is valid until the next call of GetReports.
 func (r *Registry) GetReports(volume clustermap.VolumeID) []lifecycle.Report {
-	return r.reports[volume]
+	return r.reports.listReports(volume)
 }
 
 func (r *Registry) applyReports(server *Server, reports []protocol.VolumeReport, isDelta bool) {
-	var unreported map[clustermap.VolumeID]struct{}
 	if !isDelta {
-		unreported, server.volumes = server.volumes, make(map[clustermap.VolumeID]struct{}, len(reports))
+		for volume := range server.volumes {
+			r.replaceReport(server, &protocol.VolumeReport{Volume: volume})
+		}
+		server.volumes = make(map[clustermap.VolumeID]struct{}, len(reports))
 	}
 	for index := range reports {
-		delete(unreported, reports[index].Volume)
 		r.replaceReport(server, &reports[index])
-	}
-	for volume := range unreported {
-		r.replaceReport(server, &protocol.VolumeReport{Volume: volume})
 	}
 }
 
 func (r *Registry) replaceReport(server *Server, report *protocol.VolumeReport) {
-	reports := r.reports[report.Volume]
-	if reports == nil {
-		reports = make([]lifecycle.Report, 0, clustermap.ShardCount+1)
-	}
-	if index := slices.IndexFunc(reports, func(old lifecycle.Report) bool { return old.Server == server.Entry.ID }); index >= 0 {
-		server.Inventory.addReport(&reports[index].VolumeReport, -1)
-		reports = slices.Delete(reports, index, index+1)
+	if _, found := server.volumes[report.Volume]; found {
+		var shards [1]protocol.ShardReport
+		previous := r.reports.removeReport(server.Entry.ID, report.Volume, shards[:])
+		server.Inventory.addReport(&previous, -1)
 	}
 	if report.IsEmpty() {
 		delete(server.volumes, report.Volume)
 	} else {
 		server.volumes[report.Volume] = struct{}{}
 		server.Inventory.addReport(report, 1)
-		reports = append(reports, lifecycle.Report{Server: server.Entry.ID, VolumeReport: *report})
-	}
-	r.reports[report.Volume] = reports
-	if len(reports) == 0 {
-		delete(r.reports, report.Volume)
+		r.reports.addReport(server.Entry.ID, report)
 	}
 	r.onReportChange(report.Volume)
 }

@@ -56,7 +56,7 @@ type Registry struct {
 	RepairHoldTime time.Time
 
 	servers        map[clustermap.ServerID]*Server
-	reports        map[clustermap.VolumeID][]lifecycle.Report
+	reports        reportTable
 	changes        Changes
 	expiryTime     time.Time
 	onReportChange func(clustermap.VolumeID)
@@ -68,7 +68,7 @@ func New(committed []masterstate.Server, now time.Time, onReportChange func(clus
 	r := &Registry{
 		Traffic:        Traffic{startTime: now},
 		servers:        map[clustermap.ServerID]*Server{},
-		reports:        map[clustermap.VolumeID][]lifecycle.Report{},
+		reports:        newReportTable(),
 		expiryTime:     now,
 		onReportChange: onReportChange,
 	}

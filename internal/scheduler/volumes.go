@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -97,22 +96,21 @@ func (s *Scheduler) applyServerChanges(current *batch) {
 	if !s.startup.hasInventories {
 		return
 	}
-	isChanged := func(id clustermap.ServerID) bool {
-		_, found := changes.Servers[id]
-		return found
+	for server := range changes.Servers {
+		for id := range s.registry.GetServer(server).ListVolumes() {
+			s.markDirty(s.getVolume(id))
+		}
 	}
 	for _, entry := range s.volumes {
-		if !entry.isDirty && entry.dependsOn(isChanged, s.registry.GetReports(entry.id)) {
+		if entry.hasUnfinishedWork() {
 			s.markDirty(entry)
 		}
 	}
 }
 
-// dependsOn reports whether the last decision may depend on a server that matches. Unfinished work
-// depends on every server, because any of them can be a target.
-func (v *volume) dependsOn(matches func(clustermap.ServerID) bool, reports []lifecycle.Report) bool {
-	return v.task != nil || v.status.WaitReason != "" || v.status.Health != protocol.Healthy || v.status.State != clustermap.Sealed ||
-		slices.ContainsFunc(reports, func(report lifecycle.Report) bool { return matches(report.Server) })
+// hasUnfinishedWork reports whether the last decision depends on every server, because any can be a target.
+func (v *volume) hasUnfinishedWork() bool {
+	return v.task != nil || v.status.WaitReason != "" || v.status.Health != protocol.Healthy || v.status.State != clustermap.Sealed
 }
 
 func (s *Scheduler) planDirtyVolumes(current *batch) {
