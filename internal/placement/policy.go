@@ -29,6 +29,9 @@ type Candidate struct {
 	SlotCount    int
 	ReplicaCount int
 	IsLive       bool
+
+	// rackIndex numbers the racks of one Policy from 0.
+	rackIndex int
 }
 
 func (c *Candidate) canStore() bool { return c.IsLive && c.FreeBytes >= MinFreeBytes }
@@ -44,7 +47,11 @@ type Policy struct {
 	candidates    []*Candidate
 	byID          map[clustermap.ServerID]*Candidate
 	primaryCounts map[clustermap.ServerID]int
+	rackIndexes   map[string]int
 	random        *rand.Rand
+	// optionBuffer and weightBuffer are reused by every choice.
+	optionBuffer []*Candidate
+	weightBuffer []float64
 }
 
 // NewPolicy returns a policy over candidates, which include dead servers but not draining ones.
@@ -52,9 +59,16 @@ func NewPolicy(candidates []Candidate, random *rand.Rand) *Policy {
 	policy := &Policy{
 		byID:          make(map[clustermap.ServerID]*Candidate, len(candidates)),
 		primaryCounts: map[clustermap.ServerID]int{},
+		rackIndexes:   map[string]int{},
 		random:        random,
+		optionBuffer:  make([]*Candidate, len(candidates)),
+		weightBuffer:  make([]float64, len(candidates)),
 	}
 	for _, candidate := range candidates {
+		if _, found := policy.rackIndexes[candidate.Rack]; !found {
+			policy.rackIndexes[candidate.Rack] = len(policy.rackIndexes)
+		}
+		candidate.rackIndex = policy.rackIndexes[candidate.Rack]
 		policy.candidates = append(policy.candidates, &candidate)
 		policy.byID[candidate.ID] = &candidate
 	}
@@ -66,7 +80,7 @@ func NewPolicy(candidates []Candidate, random *rand.Rand) *Policy {
 // servers fill the slots beyond a quorum, so that a small cluster takes uploads with a rack down.
 func (p *Policy) ChooseMembers() (members [clustermap.ShardCount]clustermap.ServerID, replicas []clustermap.ServerID, err error) {
 	var chosen []*Candidate
-	rackCounts := map[string]int{}
+	rackCounts := make([]int, len(p.rackIndexes))
 	addMembers := func(total int, isEligible func(*Candidate) bool, choose func([]*Candidate) *Candidate) {
 		for len(chosen) < total {
 			options := p.listOptions(rackCounts, func(c *Candidate) bool { return isEligible(c) && !slices.Contains(chosen, c) })
@@ -75,7 +89,7 @@ func (p *Policy) ChooseMembers() (members [clustermap.ShardCount]clustermap.Serv
 			}
 			member := choose(options)
 			chosen = append(chosen, member)
-			rackCounts[member.Rack]++
+			rackCounts[member.rackIndex]++
 		}
 	}
 	addMembers(clustermap.ReplicaCount, (*Candidate).canStore, p.chooseReplica)
@@ -126,32 +140,30 @@ func (p *Policy) assignReplicas(holders []*Candidate) []clustermap.ServerID {
 	return replicas
 }
 
-// countRacks counts the members of placement by rack, without the one in skippedSlot.
-func (p *Policy) countRacks(placement *clustermap.Placement, skippedSlot int) map[string]int {
-	rackCounts := make(map[string]int, clustermap.ShardCount)
+// countRacks counts the members of placement by rack index, without the one in skippedSlot.
+func (p *Policy) countRacks(placement *clustermap.Placement, skippedSlot int) []int {
+	rackCounts := make([]int, len(p.rackIndexes))
 	for slot, id := range placement.Members {
 		if member := p.byID[id]; member != nil && slot != skippedSlot {
-			rackCounts[member.Rack]++
+			rackCounts[member.rackIndex]++
 		}
 	}
 	return rackCounts
 }
 
-// listOptions returns the eligible candidates in the racks that have the fewest members.
-func (p *Policy) listOptions(rackCounts map[string]int, isEligible func(*Candidate) bool) []*Candidate {
-	var options []*Candidate
-	lowestCount := clustermap.ShardCount
+// listOptions returns the eligible candidates in the racks that have the fewest members. The slice is
+// valid until the next call.
+func (p *Policy) listOptions(rackCounts []int, isEligible func(*Candidate) bool) []*Candidate {
+	options, lowestCount := p.optionBuffer[:0], clustermap.ShardCount
 	for _, candidate := range p.candidates {
-		if !isEligible(candidate) {
+		count := rackCounts[candidate.rackIndex]
+		if count > lowestCount || !isEligible(candidate) {
 			continue
 		}
-		count := rackCounts[candidate.Rack]
 		if count < lowestCount {
 			lowestCount, options = count, options[:0]
 		}
-		if count == lowestCount {
-			options = append(options, candidate)
-		}
+		options = append(options, candidate)
 	}
 	return options
 }
@@ -163,7 +175,7 @@ func (p *Policy) chooseReplica(options []*Candidate) *Candidate {
 }
 
 func (p *Policy) chooseByFreeSpace(options []*Candidate) *Candidate {
-	cumulativeWeights := make([]float64, len(options))
+	cumulativeWeights := p.weightBuffer[:len(options)]
 	var totalWeight float64
 	for index, option := range options {
 		totalWeight += float64(max(option.FreeBytes, 1))

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -47,7 +46,7 @@ func createVolumes(t testing.TB, policy *Policy, volumeCount int) []*clustermap.
 }
 
 func getLargestRackCount(policy *Policy, placement *clustermap.Placement) int {
-	return slices.Max(slices.Collect(maps.Values(policy.countRacks(placement, -1))))
+	return slices.Max(policy.countRacks(placement, -1))
 }
 
 func rebalanceFully(t testing.TB, policy *Policy, placements []*clustermap.Placement) {

@@ -101,16 +101,16 @@ func (r *rebalancePlanner) planMove(placement *clustermap.Placement) (Move, bool
 
 // findTarget returns the least loaded server to which a move from source improves the rack spread,
 // or improves the load and keeps the spread.
-func (r *rebalancePlanner) findTarget(placement *clustermap.Placement, rackCounts map[string]int, source *Candidate) *Candidate {
-	remainingCount := rackCounts[source.Rack] - 1
+func (r *rebalancePlanner) findTarget(placement *clustermap.Placement, rackCounts []int, source *Candidate) *Candidate {
+	remainingCount := rackCounts[source.rackIndex] - 1
 	isRackCrowded := remainingCount*r.rackCount >= clustermap.ShardCount
 	for _, target := range r.targets {
 		improvesLoad := r.improvesLoad(source, target)
 		if !improvesLoad && !isRackCrowded {
 			break
 		}
-		keepsSpread := target.Rack == source.Rack || rackCounts[target.Rack] <= remainingCount
-		improvesSpread := isRackCrowded && rackCounts[target.Rack] < remainingCount
+		keepsSpread := target.Rack == source.Rack || rackCounts[target.rackIndex] <= remainingCount
+		improvesSpread := isRackCrowded && rackCounts[target.rackIndex] < remainingCount
 		if (improvesSpread || improvesLoad && keepsSpread) && !placement.HasMember(target.ID) {
 			return target
 		}
