@@ -41,11 +41,11 @@ func (f *fenceProgress) selectRound(incarnation uint64, epoch clustermap.Epoch) 
 	}
 }
 
-// RecordFence records the response to an OrderFence. If response.Incarnation is above the committed
-// one, the caller must also commit a higher incarnation.
-func (p *Planner) RecordFence(order *Order, response *protocol.FenceResponse) {
+// RecordFence records the response to an OrderFence, and reports whether it can change the decision. If
+// response.Incarnation is above the committed one, the caller must also commit a higher incarnation.
+func (p *Planner) RecordFence(order *Order, response *protocol.FenceResponse) (needsPlan bool) {
 	if p.progress == nil {
-		return
+		return false
 	}
 	fence := &p.progress.fence
 	isCurrentRound := order.Incarnation == fence.incarnation && getEpoch(order.Placement) == fence.epoch
@@ -58,6 +58,7 @@ func (p *Planner) RecordFence(order *Order, response *protocol.FenceResponse) {
 			fence.servers = append(fence.servers, order.Server)
 		}
 	}
+	return len(fence.servers) >= clustermap.QuorumSize || getEpoch(fence.newest).IsAfter(getEpoch(order.Placement))
 }
 
 // sendOrder puts order into the decision, unless an equal one was sent within orderRetryInterval.

@@ -126,8 +126,10 @@ func (c *fakeCluster) Fence(ctx context.Context, peer transport.Peer, request *p
 	return response, c.callServer(ctx, peer, nil, time.Millisecond, func(server *fakeServer) error {
 		server.incarnation = max(server.incarnation, request.Incarnation)
 		response.Incarnation = server.incarnation
-		if volume := server.volumes[request.Volumes[0]]; volume != nil && volume.placement != nil {
-			response.Placements = append(response.Placements, volume.placement)
+		for _, id := range request.Volumes {
+			if volume := server.volumes[id]; volume != nil && volume.placement != nil {
+				response.Placements = append(response.Placements, volume.placement)
+			}
 		}
 		return nil
 	})

@@ -39,6 +39,10 @@ func (s *Scheduler) enqueueOrders(ctx context.Context, orders []lifecycle.Order)
 	pushCount := 0
 	for index := range orders {
 		order := &orders[index]
+		if order.Kind == lifecycle.OrderFence {
+			s.enqueueFence(ctx, order)
+			continue
+		}
 		if order.Kind == lifecycle.OrderPush && order.Placement.HasMember(order.Server) {
 			if entry := s.getVolume(order.Volume); entry.pushedEpoch != order.Placement.Epoch {
 				entry.pushedEpoch, newPlacement, pushCount = order.Placement.Epoch, order.Placement, 0
@@ -96,27 +100,9 @@ func (s *Scheduler) getPeer(id clustermap.ServerID) transport.Peer {
 func (s *Scheduler) sendOrder(ctx context.Context, order *lifecycle.Order) error {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	if order.Kind == lifecycle.OrderFence {
-		return s.sendFence(ctx, order)
-	}
 	common := protocol.Order{Incarnation: order.Incarnation, Route: s.state.Map.BuildRoute(order.Placement)}
 	if order.Kind == lifecycle.OrderPush {
 		return s.config.Servers.ApplyPlacement(ctx, s.getPeer(order.Server), &common)
 	}
 	return s.config.Servers.Drop(ctx, s.getPeer(order.Server), &protocol.DropOrder{Order: common, Shards: order.Shards, Replica: order.Replica, Journal: order.Journal})
-}
-
-func (s *Scheduler) sendFence(ctx context.Context, order *lifecycle.Order) error {
-	request := &protocol.FenceRequest{Incarnation: order.Incarnation, Volumes: []clustermap.VolumeID{order.Volume}}
-	response, err := s.config.Servers.Fence(ctx, s.getPeer(order.Server), request)
-	if err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.observeIncarnation(response.Incarnation)
-	entry := s.getVolume(order.Volume)
-	entry.planner.RecordFence(order, response)
-	s.markDirty(entry)
-	return nil
 }

@@ -79,6 +79,8 @@ type Scheduler struct {
 	pool         pool
 	startup      startup
 	random       *rand.Rand
+	// pendingFences has an entry for each server with a running fence worker.
+	pendingFences map[clustermap.ServerID]fenceBatch
 	// policy is rebuilt after policyExpiryTime, or when it is nil.
 	policy           *placement.Policy
 	policyExpiryTime time.Time
@@ -96,9 +98,9 @@ func New(config Config) *Scheduler {
 		wake: wait.NewSignal(), committed: make(chan struct{}), settled: make(chan struct{}), stopped: make(chan struct{}),
 		volumes: map[clustermap.VolumeID]*volume{}, epochBacklogs: map[clustermap.ServerID]int{},
 		jobs:     newJobQueue(),
-		outboxes: map[clustermap.ServerID]*outbox{},
-		startup:  startup{startTime: now, incarnations: lifecycle.IncarnationTracker{NeedsIncarnation: config.IsRecovery}},
-		random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		outboxes: map[clustermap.ServerID]*outbox{}, pendingFences: map[clustermap.ServerID]fenceBatch{},
+		startup: startup{startTime: now, incarnations: lifecycle.IncarnationTracker{NeedsIncarnation: config.IsRecovery}},
+		random:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	servers := s.state.ListServers()
 	var repairHoldTime time.Time
