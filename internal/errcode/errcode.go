@@ -61,6 +61,8 @@ type Error struct {
 	Route *clustermap.Route `cbor:"3,keyasint,omitempty"`
 	// Masters lists master addresses, the presumed leader first.
 	Masters []string `cbor:"4,keyasint,omitempty"`
+	// MayHaveWritten is set if an upload has failed after the primary wrote its needle.
+	MayHaveWritten bool `cbor:"5,keyasint,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -85,7 +87,7 @@ func Classify(err error) Code {
 func Convert(err error) *Error {
 	converted := &Error{Code: Classify(err), Message: err.Error()}
 	if cause, found := errors.AsType[*Error](err); found {
-		converted.Route, converted.Masters = cause.Route, cause.Masters
+		converted.Route, converted.Masters, converted.MayHaveWritten = cause.Route, cause.Masters, cause.MayHaveWritten
 	}
 	return converted
 }

@@ -100,15 +100,12 @@ func (t *Table) GetJournalState(volume clustermap.VolumeID) (state tombstone.Sta
 	return state
 }
 
-// SnapshotTombstones returns a test for the current tombstones, which later deletes do not affect,
-// and the sum of their record sizes.
+// SnapshotTombstones returns a test for the current tombstones and cancellations, which later deletes do
+// not affect, and the sum of their record sizes.
 func (t *Table) SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, deletedBytes int64) {
 	var snapshot tombstone.Contents
 	snapshot.Apply(tombstone.Update{Tombstones: t.GetJournalState(volume).Log.Entries})
-	return func(id photoid.ID) bool {
-		_, found := snapshot.Find(id)
-		return found
-	}, snapshot.Log.DeletedBytes
+	return snapshot.IsGarbage, snapshot.Log.DeletedBytes
 }
 
 // VerifyJournal reads the journal back, and rewrites it from memory if it is damaged or missing.

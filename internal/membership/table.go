@@ -85,6 +85,7 @@ func Open(n *node.Node) (*Table, error) {
 	})
 	protocol.Sync.Handle(n.Server, t.handleSync)
 	protocol.StoreTombstone.Handle(n.Server, t.handleStoreTombstone)
+	protocol.CancelUpload.Handle(n.Server, t.handleCancelUpload)
 	return t, nil
 }
 

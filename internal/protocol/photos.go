@@ -27,6 +27,8 @@ var (
 	Stat = transport.Method[PhotoRequest, NeedleLocation]{ID: 4, Name: "Stat", Scope: auth.ScopeShards}
 	// ReportCorruption makes a server verify its own copy of a photo, and request repair if it is damaged.
 	ReportCorruption = transport.Method[PhotoRequest, Empty]{ID: 5, Name: "ReportCorruption", Scope: auth.ScopeRead}
+	// CancelUpload makes one member persist a cancellation. A server that is no member replies errcode.Moved.
+	CancelUpload = transport.Method[CancelUploadRequest, Empty]{ID: 6, Name: "CancelUpload", Scope: auth.ScopeWrite}
 )
 
 // PhotoRequest names one photo.
@@ -72,6 +74,15 @@ type UploadRequest struct {
 	ContentType string              `cbor:"2,keyasint"`
 	// Checksum is the CRC-32C of the content.
 	Checksum uint32 `cbor:"3,keyasint"`
+	// Cookie is that of the new ID, and is random for each transmission. Zero makes the primary choose it.
+	Cookie uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// CancelUploadRequest names an UploadRequest whose ID the caller has not received and will never use.
+type CancelUploadRequest struct {
+	// ID has no key.
+	ID         photoid.ID `cbor:"1,keyasint"`
+	RecordSize uint32     `cbor:"2,keyasint"`
 }
 
 // UploadResponse acknowledges that all replicas have synced the photo.

@@ -64,6 +64,8 @@ type sharedState struct {
 	excludedVolumes sync.Map
 	// recoveryCount is the number of recoveries in progress.
 	recoveryCount atomic.Int64
+	// cancellationCount is the number of upload attempts that are being canceled.
+	cancellationCount atomic.Int64
 
 	requestCount, hedgeCount, reconstructionCount atomic.Uint64
 }

@@ -35,15 +35,25 @@ const (
 
 var errNoWritableVolume = errors.New("no writable volume has 3 reachable replicas")
 
-// Upload stores content and returns its ID. An attempt whose reply is lost may leave a copy that no
-// returned ID names.
+// upload is one call of Upload.
+type upload struct {
+	*Reader
+	content     []byte
+	contentType string
+	checksum    uint32
+	// cancellations holds a channel for each abandoned attempt, which is closed when its cancellation ends.
+	cancellations []chan struct{}
+}
+
+// Upload stores content and returns its ID. It cancels each other attempt that may have left a copy.
 func (r *Reader) Upload(ctx context.Context, content []byte, contentType string) (photoid.ID, error) {
 	if err := validateUpload(content, contentType); err != nil {
 		return photoid.ID{}, err
 	}
 	ctx, cancel := applyDefaultTimeout(ctx, defaultUploadTimeout)
 	defer cancel()
-	request := protocol.UploadRequest{ContentType: contentType, Checksum: checksum.Compute(content)}
+	current := &upload{Reader: r, content: content, contentType: contentType, checksum: checksum.Compute(content)}
+	defer current.waitForCancellations(ctx)
 	failureCounts := map[errcode.Code]int{}
 	deadline := time.Now().Add(uploadRetryWindow)
 	var failure error
@@ -53,7 +63,7 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 			return photoid.ID{}, describeFailure(ctx, "upload", cmp.Or(failure, err))
 		}
 		startTime := time.Now()
-		id, err := r.uploadToVolume(ctx, view, request, content, failureCounts[errcode.Unreachable])
+		id, err := current.uploadToVolume(ctx, view, failureCounts[errcode.Unreachable])
 		if err == nil || isFinal(err) || errors.Is(err, errcode.TooLarge) {
 			return id, err
 		}
@@ -77,19 +87,33 @@ func validateUpload(content []byte, contentType string) error {
 	return needle.ValidateContentType(contentType)
 }
 
-func (r *Reader) uploadToVolume(ctx context.Context, view routecache.View, request protocol.UploadRequest, content []byte, retryCount int) (photoid.ID, error) {
-	request.Volume = view.Placement.Volume
+func (u *upload) uploadToVolume(ctx context.Context, view routecache.View, retryCount int) (photoid.ID, error) {
+	request := protocol.UploadRequest{Volume: view.Placement.Volume, ContentType: u.contentType, Checksum: u.checksum}
+	cancelIfSent := func() {
+		if request.Cookie != 0 {
+			u.startCancellation(view, request.Cookie)
+		}
+	}
+	// The transport repeats a request whose connection breaks. No two transmissions share a cookie, so a
+	// cancellation never matches the acknowledged one.
+	renewCookie := func() {
+		cancelIfSent()
+		request.Cookie = photoid.NewCookie()
+	}
 	replicas := view.ListReplicas()
 	var id photoid.ID
-	err := r.callWatched(ctx, replicas, retryCount, func(ctx context.Context) error {
-		response, body, err := protocol.Upload.CallWithBody(ctx, r.config.Transport, replicas[0], &request, transport.Body{Parts: [][]byte{content}})
+	err := u.callWatched(ctx, replicas, retryCount, func(ctx context.Context) error {
+		response, body, err := protocol.Upload.CallWithBody(ctx, u.config.Transport, replicas[0], &request, transport.Body{Parts: [][]byte{u.content}, BeforeSend: renewCookie})
 		if err == nil {
 			id = response.ID
 			body.Release()
 		}
 		return err
 	})
-	r.resolver.ApplyCorrection(view.Placement, replicas[0], err)
+	u.resolver.ApplyCorrection(view.Placement, replicas[0], err)
+	if err != nil && mayHaveWritten(err) {
+		cancelIfSent()
+	}
 	return id, err
 }
 

@@ -70,11 +70,14 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 		// A peer may have merged the log that replaces r, which lacks the needle.
 		err = s.newRecoveringError(r.volume)
 	}
-	if err != nil && r != nil {
-		// The caller retries under another ID, whose delete would leave this copy on disk for ever.
-		s.members.StartDelete(header.ID, uint32(header.RecordSize()))
+	if err == nil || r == nil {
+		return header.ID, err
 	}
-	return header.ID, err
+	// The caller cancels the attempt too, so that the needle is erased if either process survives.
+	s.members.StartDelete(header.ID, uint32(header.RecordSize()))
+	failure := errcode.Convert(err)
+	failure.MayHaveWritten = true
+	return photoid.ID{}, failure
 }
 
 // probeSuspectReplicas fails an upload before any write if another replica does not reply. A suspect mark
@@ -95,7 +98,8 @@ func (s *Store) probeSuspectReplicas(ctx context.Context, id clustermap.VolumeID
 // appendAsPrimary returns once the needle is synced here. The caller waits for replications, which
 // use content, even after an error. The replica is nil if nothing was written.
 func (s *Store) appendAsPrimary(ctx context.Context, request *protocol.UploadRequest, content []byte, replications *errgroup.Group) (*replica, needle.Header, error) {
-	header, err := buildHeader(photoid.ID{Volume: request.Volume, Cookie: photoid.NewCookie(), Checksum: request.Checksum}, request.ContentType, content)
+	id := photoid.ID{Volume: request.Volume, Cookie: cmp.Or(request.Cookie, photoid.NewCookie()), Checksum: request.Checksum}
+	header, err := buildHeader(id, request.ContentType, content)
 	if err != nil {
 		return nil, needle.Header{}, err
 	}
@@ -108,10 +112,12 @@ func (s *Store) appendAsPrimary(ctx context.Context, request *protocol.UploadReq
 		// The needle is written inside the barrier before it is sent. A secondary that confirms it and
 		// then loses it therefore finds it in this log's next listing.
 		pending, err := r.log.StartAppendWithNewKey(header, content, sizeLimit)
+		if pending != nil {
+			primary, header.ID = r, pending.ID()
+		}
 		if err != nil {
 			return err
 		}
-		primary, header.ID = r, pending.ID()
 		for _, secondary := range secondaries {
 			replications.Go(func() error { return s.replicateNeedle(ctx, secondary, header, content) })
 		}

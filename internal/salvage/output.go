@@ -38,7 +38,7 @@ func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, e
 	workers.SetLimit(maxConcurrentPhotoCount)
 	for index, id := range ids {
 		workers.Go(func() error {
-			_, isDeleted := tombstones.Find(id)
+			isDeleted := tombstones.IsGarbage(id)
 			err := context.Cause(ctx)
 			if err == nil && !isDeleted {
 				err = savePhoto(ctx, export, index, id, directory)

@@ -87,6 +87,13 @@ func (c *Contents) Find(id photoid.ID) (tombstone Tombstone, found bool) {
 	return Tombstone{}, false
 }
 
+// IsGarbage reports whether the needle of id is deleted, or its upload is canceled.
+func (c *Contents) IsGarbage(id photoid.ID) bool {
+	_, isDeleted := c.Find(id)
+	_, isCanceled := c.Find(getCancellationID(id))
+	return isDeleted || isCanceled
+}
+
 // selectChanges returns the part of update that c lacks.
 func (c *Contents) selectChanges(update Update) Update {
 	changes := Update{IsCaughtUp: update.IsCaughtUp && c.Condition == Damaged}

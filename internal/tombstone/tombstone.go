@@ -16,6 +16,8 @@ const (
 	EncodedSize = 16
 	// identitySize is the length of the key and the cookie, which start the encoding.
 	identitySize = 12
+	// cancellationShardIndex is in the key of a cancellation, and of no needle.
+	cancellationShardIndex = 15
 )
 
 // Tombstone marks a needle as deleted. Key and Cookie identify it.
@@ -28,6 +30,17 @@ type Tombstone struct {
 // New returns the tombstone of the needle of id.
 func New(id photoid.ID, recordSize uint32) Tombstone {
 	return Tombstone{Key: id.Key, Cookie: id.Cookie, RecordSize: recordSize}
+}
+
+// NewCancellation returns the tombstone of an abandoned upload attempt. It ignores id.Key, which the
+// uploader never learned, and holds 28 bits of id.Checksum instead.
+func NewCancellation(id photoid.ID, recordSize uint32) Tombstone {
+	return New(getCancellationID(id), recordSize)
+}
+
+func getCancellationID(id photoid.ID) photoid.ID {
+	id.Key = photoid.NewKey(cancellationShardIndex, id.Checksum&photoid.MaxSequence)
+	return id
 }
 
 func (t Tombstone) appendEncoding(destination []byte) []byte {

@@ -57,6 +57,9 @@ func (c *Client) Close() {
 	c.removeEndpoints(func(*endpoint) bool { return true })
 }
 
+// GetContext returns a context that ends when the client is closed.
+func (c *Client) GetContext() context.Context { return c.ctx }
+
 func (c *Client) removeEndpoints(shouldRemove func(*endpoint) bool) {
 	for address, value := range c.endpoints.Range {
 		if target := value.(*endpoint); shouldRemove(target) {

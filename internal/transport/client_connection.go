@@ -98,6 +98,9 @@ func (c *clientConnection) exchangeFrames(ctx context.Context, call *outgoingCal
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		header.timeout = max(time.Until(deadline), time.Nanosecond)
 	}
+	if call.body.BeforeSend != nil {
+		call.body.BeforeSend()
+	}
 	err := c.writeFrame(header, call.request, call.body)
 	if _, isLocal := errors.AsType[*sendError](err); isLocal {
 		return err

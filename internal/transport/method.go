@@ -34,6 +34,8 @@ type Body struct {
 	Parts [][]byte
 	// Section is sent with sendfile on a plain TCP connection.
 	Section vfs.Section
+	// BeforeSend, if set, is called each time a request is about to be written, and may change the request.
+	BeforeSend func()
 	// Release, if set, is called once when the transport no longer needs the body, sent or not.
 	Release func()
 }

@@ -44,16 +44,14 @@ func (l *Log) Append(header needle.Header, content []byte) error {
 
 // StartAppendWithNewKey writes a needle under the next key of the data shard with the fewest bytes.
 // The caller has verified content against header, and must call Commit. A log that already has
-// sizeLimit bytes or MaxNeedleCount needles refuses with errcode.Conflict.
+// sizeLimit bytes or MaxNeedleCount needles refuses with errcode.Conflict. A failed write returns
+// the needle with its error, because the next Open may find it intact.
 func (l *Log) StartAppendWithNewKey(header needle.Header, content []byte, sizeLimit int64) (*PendingAppend, error) {
 	pending, err := l.reserveFrameWithNewKey(header, content, sizeLimit)
 	if err != nil {
 		return nil, err
 	}
-	if err := l.writeReservedFrames(); err != nil {
-		return nil, err
-	}
-	return pending, nil
+	return pending, l.writeReservedFrames()
 }
 
 func (l *Log) reserveFrameWithNewKey(header needle.Header, content []byte, sizeLimit int64) (*PendingAppend, error) {

@@ -24,6 +24,8 @@ type network struct {
 	unreachableServers []*localcluster.Node
 	// byteCounts is the traffic from each connection since transfers were stalled, or nil.
 	byteCounts map[net.Conn]int
+	// inspectChunk, if set, precedes the forwarding of each chunk on a connection to server.
+	inspectChunk func(server *localcluster.Node, source net.Conn, chunk []byte)
 }
 
 func startProxiedCluster(t *testing.T, config localcluster.Config) (*cluster, *network) {
@@ -85,6 +87,9 @@ func (n *network) forwardBytes(server *localcluster.Node, destination, source ne
 			return
 		}
 		n.changed.L.Lock()
+		if n.inspectChunk != nil {
+			n.inspectChunk(server, source, chunk[:count])
+		}
 		if n.byteCounts != nil {
 			n.byteCounts[source] += count
 		}

@@ -85,6 +85,9 @@ func (c *Cluster) startServer() *Server {
 	})
 	protocol.GetMap.Handle(started.Server, maptransfer.NewSender(started.Map).HandleRequest)
 	protocol.Upload.Handle(started.Server, server.handleUpload)
+	protocol.CancelUpload.Handle(started.Server, func(context.Context, *transport.Call, *protocol.CancelUploadRequest) (*protocol.Empty, error) {
+		return &protocol.Empty{}, nil
+	})
 	protocol.FetchNeedle.Handle(started.Server, func(_ context.Context, call *transport.Call, request *protocol.FetchNeedleRequest) (_ *protocol.Empty, err error) {
 		call.Reply.Section, err = fakeReplicas{server}.Find(request.ID)
 		return nil, err
