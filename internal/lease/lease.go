@@ -18,6 +18,8 @@ const (
 	Margin = 250 * time.Millisecond
 	// PollTimeout is the time after which the caller must fail an unanswered poll.
 	PollTimeout = time.Second
+	// WidenDelay is the time for which a read waits for the grants of a minimal quorum.
+	WidenDelay = 10 * time.Millisecond
 
 	grantLifetime = Duration - Margin
 )

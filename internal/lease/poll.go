@@ -142,6 +142,9 @@ func (m *Member) FailPoll(poll *Poll, now Instant) {
 	}
 	for _, l := range p.links {
 		m.wakeReads(l.volume)
+		if !l.isSpare {
+			m.querySpares(l.volume)
+		}
 	}
 }
 

@@ -35,6 +35,7 @@ func TestDeletesInFlightCostSmallDeltasAndDelayNoGrant(t *testing.T) {
 		storeTombstones(c.servers[index:index+1], 2000+index, 1)
 	}
 	read, _ := c.servers[0].StartRead(testVolume, 0, c.now)
+	c.servers[0].WidenSync(read)
 	deliverResults(c.sendPolls(c.servers[0]))
 	require.Equal(t, Allowed, c.servers[0].CheckRead(read))
 	require.Equal(t, 1014, c.servers[0].countTombstones())
@@ -72,7 +73,8 @@ func TestPollFromBeforeADropDoesNotCountAfterARejoin(t *testing.T) {
 	c := newCluster(t)
 	storeTombstones(c.servers[:14], 0, 5)
 	server := c.servers[13]
-	server.StartRead(testVolume, 0, c.now)
+	read, _ := server.StartRead(testVolume, 0, c.now)
+	server.WidenSync(read)
 	var delayed []*Poll
 	for _, receiver := range c.servers[:13] {
 		poll, _ := server.StartPoll(receiver.id, c.now)
@@ -154,11 +156,13 @@ func TestFailedPeerIsRetriedQuicklyOnlyForAWaitingRead(t *testing.T) {
 	c := newCluster(t)
 	server, failed := c.servers[0], c.placement.Members[13]
 	setIsolated(c.servers[13:], true)
-	server.StartRead(testVolume, 0, c.now)
+	read, _ := server.StartRead(testVolume, 0, c.now)
+	server.WidenSync(read)
 	c.deliverPolls()
 	_, dueTime := server.StartPoll(failed, c.now)
 	require.Equal(t, c.now+minRenewalInterval, dueTime)
-	server.StartRead(testVolume, 0, c.now)
+	read, _ = server.StartRead(testVolume, 0, c.now)
+	server.WidenSync(read)
 	require.Contains(t, server.TakeActions().PollPeers, failed)
 	_, dueTime = server.StartPoll(failed, c.now)
 	require.Equal(t, c.now+activeRetryInterval, dueTime)

@@ -47,10 +47,38 @@ func (m *Member) StartRead(id clustermap.VolumeID, senderTime int64, now Instant
 		return Read{}, Allowed
 	}
 	v.awaitedSequence = m.nextSequence
-	for _, l := range v.links {
-		m.requestQuery(l)
-	}
+	m.queryQuorum(v)
 	return Read{volume: v, sequence: m.nextSequence, arrivalTime: now}, Waiting
+}
+
+// queryQuorum queries just enough idle, responsive peers for a quorum, or all peers if there are too few.
+func (m *Member) queryQuorum(v *volume) {
+	var slots slotSet
+	slots.addSlot(v.slot)
+	for _, l := range v.links {
+		if l.isSpare = slots.isQuorum() || !l.isPeerCaughtUp || l.peer.isFailing || l.peer.isPolling; !l.isSpare {
+			slots.addSlot(l.slot)
+			m.requestQuery(l)
+		}
+	}
+	if !slots.isQuorum() {
+		m.querySpares(v)
+	}
+}
+
+// WidenSync queries the peers that StartRead left out. The caller calls it once read has waited for WidenDelay.
+func (m *Member) WidenSync(read Read) { m.querySpares(read.volume) }
+
+func (m *Member) querySpares(v *volume) {
+	if !v.hasWaitingReads() {
+		return
+	}
+	for _, l := range v.links {
+		if l.isSpare {
+			l.isSpare = false
+			m.requestQuery(l)
+		}
+	}
 }
 
 // CheckRead returns the verdict on a waiting read. It does not modify m, and Allowed depends on no clock.

@@ -147,3 +147,28 @@ func TestVolumeWithAWaitingReadCatchesUpFirst(t *testing.T) {
 	require.LessOrEqual(t, roundCount, maxRoundCount)
 	require.Equal(t, Allowed, members[0].CheckRead(read))
 }
+
+func TestWaitingReadPollsNinePeersThatAnswer(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	setIsolated(c.servers[1:3], true)
+	// The failures of the first read's polls start those of the spare peers.
+	for _, expectedPollCount := range []int{13, 9} {
+		c.pollCount = 0
+		read, _ := server.StartRead(testVolume, 0, c.now)
+		c.deliverPolls()
+		require.Equal(t, Allowed, server.CheckRead(read))
+		require.Equal(t, expectedPollCount, c.pollCount)
+	}
+}
+
+func TestWidenSyncBypassesASilentPeer(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	read, _ := server.StartRead(testVolume, 0, c.now)
+	deliverResults(c.sendPolls(server)[1:])
+	require.Equal(t, Waiting, server.CheckRead(read))
+	server.WidenSync(read)
+	deliverResults(c.sendPolls(server))
+	require.Equal(t, Allowed, server.CheckRead(read))
+}

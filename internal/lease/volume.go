@@ -64,6 +64,8 @@ type link struct {
 	needsRoute     bool
 	cursor         protocol.JournalCursor
 	isPeerCaughtUp bool
+	// isSpare is set if the latest waiting read has not queried the peer.
+	isSpare bool
 	// isMerged is set once all of the peer's journal is persisted here, and isIntact if it was undamaged.
 	isMerged, isIntact bool
 	grant              grant

@@ -49,6 +49,8 @@ func (t *Table) newNotMemberError(volume clustermap.VolumeID) error {
 func (t *Table) waitForSync(ctx context.Context, volume clustermap.VolumeID, read lease.Read) lease.Verdict {
 	ctx, cancel := context.WithTimeout(ctx, syncWaitTimeout)
 	defer cancel()
+	widenTimer := time.AfterFunc(lease.WidenDelay, func() { t.applyEvent(func() { t.member.WidenSync(read) }) })
+	defer widenTimer.Stop()
 	for {
 		verdict, wakeup := t.checkRead(volume, read)
 		if verdict != lease.Waiting || ctx.Err() != nil {

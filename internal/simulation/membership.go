@@ -80,6 +80,12 @@ func (s *server) checkLease(senderTime int64) (lease.Read, lease.Verdict) {
 
 // waitForSync takes the results of checkLease, and returns nil if the read is allowed.
 func (s *server) waitForSync(read lease.Read, verdict lease.Verdict) error {
+	if verdict == lease.Waiting {
+		s.schedule(lease.WidenDelay, func() {
+			s.member.WidenSync(read)
+			s.performActions()
+		})
+	}
 	for deadline := s.readClock() + syncWaitTimeout; verdict == lease.Waiting && s.readClock() < deadline; {
 		if verdict = s.member.CheckRead(read); verdict == lease.Waiting {
 			s.waitForSignal(&s.readWakeup, deadline-s.readClock())
