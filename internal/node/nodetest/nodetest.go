@@ -4,6 +4,7 @@ package nodetest
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"testing"
 
@@ -26,6 +27,14 @@ const Cluster clustermap.ClusterID = 1
 // system, where a second Start therefore restarts the same server.
 func Start(t testing.TB, fs vfs.FS, clusterMap *clustermap.Map, paths ...string) *node.Node {
 	t.Helper()
+	listener, err := transport.Listen("127.0.0.1:0", transport.Security{})
+	require.NoError(t, err)
+	return StartOnNetwork(t, listener, transport.ClientConfig{}, fs, clusterMap, paths...)
+}
+
+// StartOnNetwork is Start for a node that serves listener and makes its calls with clientConfig.
+func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.ClientConfig, fs vfs.FS, clusterMap *clustermap.Map, paths ...string) *node.Node {
+	t.Helper()
 	if len(paths) == 0 {
 		paths = []string{"/data"}
 		if fs == vfs.OS {
@@ -36,14 +45,12 @@ func Start(t testing.TB, fs vfs.FS, clusterMap *clustermap.Map, paths ...string)
 	directories, err := datadir.Open(fs, paths, logger)
 	require.NoError(t, err)
 	require.NoError(t, directories.JoinCluster(Cluster))
-	listener, err := transport.Listen("127.0.0.1:0", transport.Security{})
-	require.NoError(t, err)
 	started := &node.Node{
 		ID:          directories.ServerID(),
 		BootID:      clustermap.NewRandomID[clustermap.BootID](),
 		Directories: directories,
 		Map:         clusterMap,
-		Client:      transport.NewClient(transport.ClientConfig{}),
+		Client:      transport.NewClient(clientConfig),
 		Server:      transport.NewServer(transport.ServerConfig{ID: directories.ServerID(), MaxBodySize: 65 << 20, Logger: logger}),
 		Admission:   admission.New(admission.Config{}),
 		Logger:      logger,
