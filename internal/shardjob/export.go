@@ -82,11 +82,6 @@ func (x *Export) ReadRecord(ctx context.Context, index int) ([]byte, error) {
 	return record, err
 }
 
-func isTransient(err error) bool {
-	causes := []error{errcode.Unreachable, errcode.Overloaded, context.DeadlineExceeded, context.Canceled}
-	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
-}
-
 // readFromShards fills record with the bytes at offset in a data shard. It decodes them if 10 shards survive.
 func (x *Export) readFromShards(ctx context.Context, shardIndex int, offset int64, record []byte) error {
 	prefixSize := offset % shard.BlockSize

@@ -4,8 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
-	"sync"
+	"fmt"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -26,39 +25,32 @@ type generationReader struct {
 }
 
 func (e *execution) openGeneration(ctx context.Context, generation clustermap.Generation, holders []protocol.ShardHolder) (*generationReader, error) {
-	reader := &generationReader{shards: e.shards, sources: e.listSources(holders)}
-	failures := errcode.Unavailable.Errorf("no source has generation %s of volume %s", generation, e.placement.Volume)
-	for _, from := range reader.planAttempt(true).sources {
-		callContext, cancel := context.WithTimeout(ctx, sourceTimeout)
-		manifest, err := e.shards.FetchManifest(callContext, from.server, e.placement.Volume, generation)
-		cancel()
-		if err = from.recordResult(err); err == nil {
-			reader.manifest = manifest
-			return reader, nil
-		}
-		failures = errors.Join(failures, err)
+	sources := e.listSources(holders)
+	manifest, err := queryAnySource(ctx, sources, false, func(ctx context.Context, from *source) (*shard.Manifest, error) {
+		return e.shards.FetchManifest(ctx, from.server, e.placement.Volume, generation)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open generation %s of volume %s: %w", generation, e.placement.Volume, err)
 	}
-	return nil, failures
+	return &generationReader{shards: e.shards, manifest: manifest, sources: sources}, nil
 }
 
 // readIndex returns the index pages, which every shard file holds.
 func (g *generationReader) readIndex(ctx context.Context) ([]byte, error) {
 	size := g.manifest.Index.Size()
 	pages := make([]byte, size)
-	readPages := func(current attempt, offset, length int64) error {
-		failures := errcode.Unavailable.Errorf("no source has the %d index bytes at offset %d", length, offset)
-		for _, from := range current.sources {
-			blocks, err := g.fetchBlocks(ctx, from, current.timeout, g.manifest.GetDataSize(from.shardIndex)+offset, length)
-			if err == nil {
-				copyAndRelease(pages[offset:][:length], blocks)
-				return nil
-			}
-			failures = errors.Join(failures, err)
+	readPages := func(offset, length int64) error {
+		blocks, err := queryAnySource(ctx, g.sources, length > shard.BlockSize, func(ctx context.Context, from *source) (*buffer.Buffer, error) {
+			return g.fetchBlocks(ctx, from, g.manifest.GetDataSize(from.shardIndex)+offset, length)
+		})
+		if err != nil {
+			return fmt.Errorf("read %d bytes at offset %d of the index of volume %s: %w", length, offset, g.manifest.Volume, err)
 		}
-		return failures
+		copyAndRelease(pages[offset:][:length], blocks)
+		return nil
 	}
 	for offset := int64(0); offset < size; offset += shard.ChunkSize {
-		if err := g.readWithRetries(offset, min(shard.ChunkSize, size-offset), readPages); err != nil {
+		if err := readWithBisection(offset, min(shard.ChunkSize, size-offset), readPages); err != nil {
 			return nil, err
 		}
 	}
@@ -83,87 +75,70 @@ func (e *execution) listGeneration(ctx context.Context, generation clustermap.Ge
 // readShards fills each non-nil element of outputs with the length bytes at offset of that shard, which
 // are at most one chunk of whole blocks. It decodes, in one pass, the shards that no holder supplies.
 func (g *generationReader) readShards(ctx context.Context, offset, length int64, outputs *shardSlices) error {
-	return g.readWithRetries(offset, length, func(current attempt, partOffset, partLength int64) error {
-		var missing shardSlices
-		var failures error
+	return readWithBisection(offset, length, func(partOffset, partLength int64) error {
+		var parts shardSlices
 		for shardIndex, output := range outputs {
-			if output == nil {
-				continue
-			}
-			part := output[partOffset-offset:][:partLength]
-			if blocks, err := g.fetchShard(ctx, current, shardIndex, partOffset, partLength); err != nil {
-				missing[shardIndex], failures = part, errors.Join(failures, err)
-			} else {
-				copyAndRelease(part, blocks)
+			if output != nil {
+				parts[shardIndex] = output[partOffset-offset:][:partLength]
 			}
 		}
-		if failures == nil {
-			return nil
-		}
-		if err := g.decodeShards(ctx, current, partOffset, partLength, &missing); err != nil {
-			return errors.Join(err, failures)
-		}
-		return nil
+		return g.readRange(ctx, partOffset, partLength, &parts)
 	})
 }
 
-// fetchShard returns a zero-padded range of a shard from the first of its holders that has it intact.
-func (g *generationReader) fetchShard(ctx context.Context, current attempt, shardIndex int, offset, length int64) (*buffer.Buffer, error) {
-	storedLength := getStoredLength(g.manifest, shardIndex, offset, length)
-	if storedLength == 0 {
-		return padBuffer(&buffer.Buffer{}, length), nil
+// readRange is readShards from sources that are intact in the whole range.
+func (g *generationReader) readRange(ctx context.Context, offset, length int64, outputs *shardSlices) error {
+	blocks := query[*buffer.Buffer]{
+		requiredCount: clustermap.DataShardCount,
+		isDivisible:   length > shard.BlockSize,
+		sendRequest: func(ctx context.Context, from *source) (*buffer.Buffer, error) {
+			return g.fetchBlocks(ctx, from, offset, getStoredLength(g.manifest, from.shardIndex, offset, length))
+		},
 	}
-	var failures error
-	for _, from := range current.sources {
-		if from.shardIndex != shardIndex {
+	defer releaseBuffers(blocks.replies[:])
+	for shardIndex, output := range outputs {
+		if output != nil {
+			blocks.directShards.addShard(shardIndex)
+		}
+		if getStoredLength(g.manifest, shardIndex, offset, length) == 0 {
+			blocks.replies[shardIndex] = &buffer.Buffer{}
+			blocks.received.addShard(shardIndex)
+		}
+	}
+	if err := blocks.collectReplies(ctx, g.sources); err != nil {
+		return fmt.Errorf("read %d bytes at offset %d of volume %s: %w", length, offset, g.manifest.Volume, err)
+	}
+	var inputs, missing shardSlices
+	for shardIndex, reply := range blocks.replies {
+		if reply == nil {
+			missing[shardIndex] = outputs[shardIndex]
 			continue
 		}
-		blocks, err := g.fetchBlocks(ctx, from, current.timeout, offset, storedLength)
-		if err == nil {
-			return padBuffer(blocks, length), nil
-		}
-		failures = errors.Join(failures, err)
+		blocks.replies[shardIndex] = padBuffer(reply, length)
+		inputs[shardIndex] = blocks.replies[shardIndex].Bytes
+		copy(outputs[shardIndex], inputs[shardIndex])
 	}
-	if failures == nil {
-		return nil, errcode.Unavailable.Errorf("shard %d has no source", shardIndex)
+	if blocks.directShards&^blocks.received == 0 {
+		return nil
 	}
-	return nil, failures
+	return erasure.Reconstruct(&inputs, &missing)
 }
 
-// decodeShards reads exactly 10 other shards, and one spare for each that fails.
-func (g *generationReader) decodeShards(ctx context.Context, current attempt, offset, length int64, outputs *shardSlices) error {
-	var candidates []int
-	for _, from := range current.sources {
-		if outputs[from.shardIndex] == nil && !slices.Contains(candidates, from.shardIndex) {
-			candidates = append(candidates, from.shardIndex)
-		}
+// readWithBisection calls read until it has covered a range of whole blocks. It bisects a range that
+// fails on corrupt sources, so each block needs only enough sources that are intact in that block.
+func readWithBisection(offset, length int64, read func(offset, length int64) error) error {
+	if err := read(offset, length); !errors.Is(err, errcode.Corrupt) || length <= shard.BlockSize {
+		return err
 	}
-	var inputs shardSlices
-	var buffers [clustermap.ShardCount]*buffer.Buffer
-	var failures [clustermap.ShardCount]error
-	defer releaseBuffers(buffers[:])
-	for requiredCount := clustermap.DataShardCount; requiredCount > 0; {
-		if len(candidates) < requiredCount {
-			return errors.Join(errcode.Unavailable.Errorf("fewer than %d shards of volume %s have the %d bytes at offset %d",
-				clustermap.DataShardCount, g.manifest.Volume, length, offset), errors.Join(failures[:]...))
-		}
-		batch := candidates[:requiredCount]
-		candidates = candidates[requiredCount:]
-		var fetches sync.WaitGroup
-		for _, shardIndex := range batch {
-			fetches.Go(func() {
-				buffers[shardIndex], failures[shardIndex] = g.fetchShard(ctx, current, shardIndex, offset, length)
-			})
-		}
-		fetches.Wait()
-		for _, shardIndex := range batch {
-			if failures[shardIndex] == nil {
-				inputs[shardIndex] = buffers[shardIndex].Bytes
-				requiredCount--
-			}
-		}
+	half := length / shard.BlockSize / 2 * shard.BlockSize
+	if err := readWithBisection(offset, half, read); err != nil {
+		return err
 	}
-	return erasure.Reconstruct(&inputs, outputs)
+	return readWithBisection(offset+half, length-half, read)
+}
+
+func (g *generationReader) fetchBlocks(ctx context.Context, from *source, offset, length int64) (*buffer.Buffer, error) {
+	return g.shards.FetchBlocks(ctx, from.server, g.manifest.GetHeader(from.shardIndex), offset, length)
 }
 
 // padBuffer takes ownership of contents, and returns it extended with zeros to length.
