@@ -4,12 +4,16 @@ package buffer
 import (
 	"math/bits"
 	"sync"
+	"weak"
 )
 
 const (
 	minCapacityBits = 12
 	// Each power of two has 1<<stepBits size classes, which wastes at most a quarter of a buffer.
 	stepBits = 2
+	// A larger buffer than maxRetainedCapacity is pooled only until the next garbage collection. A pool keeps one
+	// idle buffer per processor and size class, and the collector would double that as live heap.
+	maxRetainedCapacity = 4 << 20
 )
 
 var pools [bits.UintSize << stepBits]sync.Pool
@@ -27,8 +31,14 @@ type Buffer struct {
 // Get returns a buffer of length size.
 func Get(size int) *Buffer {
 	class, capacity := getSizeClass(size)
-	buffer, found := pools[class].Get().(*Buffer)
-	if !found {
+	var buffer *Buffer
+	switch pooled := pools[class].Get().(type) {
+	case *Buffer:
+		buffer = pooled
+	case weak.Pointer[Buffer]:
+		buffer = pooled.Value()
+	}
+	if buffer == nil {
 		buffer = &Buffer{storage: make([]byte, capacity)}
 	}
 	buffer.Bytes = buffer.storage[:size]
@@ -46,7 +56,11 @@ func (b *Buffer) Release() {
 	}
 	b.Bytes = nil
 	class, _ := getSizeClass(len(b.storage))
-	pools[class].Put(b)
+	if len(b.storage) > maxRetainedCapacity {
+		pools[class].Put(weak.Make(b))
+	} else {
+		pools[class].Put(b)
+	}
 }
 
 func getSizeClass(size int) (class, capacity int) {

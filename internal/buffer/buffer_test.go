@@ -1,7 +1,9 @@
 package buffer
 
 import (
+	"runtime"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 )
@@ -19,6 +21,15 @@ func TestSizeClassesFitAndAreStable(t *testing.T) {
 		}
 		capacities[class] = capacity
 	}
+}
+
+func TestReleasedLargeBufferIsNotLiveHeap(t *testing.T) {
+	large := Get(maxRetainedCapacity + 1)
+	storage := weak.Make(&large.Bytes[0])
+	large.Release()
+	runtime.GC()
+	require.Nil(t, storage.Value())
+	require.Len(t, Get(maxRetainedCapacity+1).Bytes, maxRetainedCapacity+1)
 }
 
 func TestReslicedBufferIsReusedWhole(t *testing.T) {
