@@ -23,6 +23,8 @@ reuses 215 member sets, 10 per server, and gives all volumes of a set the same r
 | Shards rebuilt on the busiest repair target | | 129 | | 672 |
 | Most shards of a volume in one rack | 1 | 1 | 1 | 1 |
 
+These were measured before data shards were balanced (below). Random placement now gives means of 32.2 and 31.9.
+
 ## Decision
 
 Random placement stays. The bad-day p99 follows the busiest server, which copysets load 1.5 times as much,
@@ -34,3 +36,17 @@ rebalancing, which moves single shards, took most of the benefit. Keeping it wou
 (420 GB) as a unit.
 
 Servers that fail together usually share a rack. With 15 racks, the loss of one costs each volume at most 1 shard.
+
+## Data shards
+
+Data shards take all healthy reads, so the server with the most caps the cluster's read rate. The policy balanced all
+slots, and then assigned data and parity at random. Now the 10 members with the fewest data shards get a new volume's,
+a repair target is compared by the slot's kind too, and a balancing move needs a target with fewer slots of that kind.
+
+| Servers, volumes | 30, 15 | 30, 60 | 300, 150 | 300, 600 | 300, 30,000 | The same, reshaped |
+| --- | --- | --- | --- | --- | --- | --- |
+| Most data shards on a server, against the mean: before | 1.50x | 1.26x | 1.64x | 1.33x | 1.05x | 1.06x |
+| After | 1.20x | 1.05x | 1.22x | 1.05x | 1.00x | 1.03x |
+
+Each is the mean of 10 seeds, except the last. With few volumes, about one shard above the mean remains. An uneven count of data shards
+alone starts no move: at full size it is within the rebalancer's tolerance of 10%.

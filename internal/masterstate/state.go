@@ -19,7 +19,8 @@ const (
 
 // Load counts what the placements assign to one server.
 type Load struct {
-	SlotCount int
+	SlotCount     int
+	DataSlotCount int
 	// ReplicaCount covers only writable volumes.
 	ReplicaCount int
 }
@@ -104,9 +105,12 @@ func (c *contents) replaceRecord(record *lifecycle.Record) {
 }
 
 func (c *contents) addLoad(placement *clustermap.Placement, increment int) {
-	for _, server := range placement.Holders() {
+	for slot, server := range placement.Holders() {
 		load := c.loads[server]
 		load.SlotCount += increment
+		if slot < clustermap.DataShardCount {
+			load.DataSlotCount += increment
+		}
 		if placement.State == clustermap.Writable && placement.HasReplica(server) {
 			load.ReplicaCount += increment
 		}

@@ -75,6 +75,7 @@ func reportOutages(b *testing.B, policy *Policy, placements []*clustermap.Placem
 	b.ReportMetric(totalUnreadable/modelOutageCount, "unreadable-volumes")
 	b.ReportMetric(100*harmlessCount/modelOutageCount, "%-outages-with-none")
 	b.ReportMetric(totalPeakLoad/modelOutageCount, "busiest-server-load")
+	b.ReportMetric(getDataImbalance(placements, modelServerCount), "busiest-healthy-load")
 	b.ReportMetric(largestRackCount, "max-shards-per-rack")
 }
 

@@ -25,10 +25,11 @@ type Candidate struct {
 	Rack          string
 	FreeBytes     int64
 	CapacityBytes int64
-	// SlotCount and ReplicaCount are the numbers that the server is assigned now.
-	SlotCount    int
-	ReplicaCount int
-	IsLive       bool
+	// SlotCount, DataSlotCount and ReplicaCount are the numbers that the server is assigned now.
+	SlotCount     int
+	DataSlotCount int
+	ReplicaCount  int
+	IsLive        bool
 
 	// rackIndex numbers the racks of one Policy from 0.
 	rackIndex int
@@ -39,6 +40,22 @@ func (c *Candidate) canStore() bool { return c.IsLive && c.FreeBytes >= MinFreeB
 // getLoad returns the slots per byte of capacity that c would have with addedCount more slots.
 func (c *Candidate) getLoad(addedCount int) float64 {
 	return float64(c.SlotCount+addedCount) / float64(max(c.CapacityBytes, 1))
+}
+
+// getKindLoad is getLoad for the slots of the same kind as slot, data or parity. Only data shards serve
+// healthy reads, so each kind is balanced by itself.
+func (c *Candidate) getKindLoad(slot, addedCount int) float64 {
+	if slot < clustermap.DataShardCount {
+		return c.getLoad(addedCount - (c.SlotCount - c.DataSlotCount))
+	}
+	return c.getLoad(addedCount - c.DataSlotCount)
+}
+
+func (c *Candidate) countSlot(slot, increment int) {
+	c.SlotCount += increment
+	if slot < clustermap.DataShardCount {
+		c.DataSlotCount += increment
+	}
 }
 
 // Policy spreads each volume as evenly over racks as the candidates allow, and weights servers by
@@ -93,18 +110,20 @@ func (p *Policy) ChooseMembers() (members [clustermap.ShardCount]clustermap.Serv
 		}
 	}
 	addMembers(clustermap.ReplicaCount, (*Candidate).canStore, p.chooseReplica)
-	addMembers(clustermap.ShardCount, (*Candidate).canStore, p.chooseByFreeSpace)
+	addMembers(clustermap.ShardCount, (*Candidate).canStore, p.chooseMember)
 	usableCount := len(chosen)
-	addMembers(clustermap.ShardCount, func(*Candidate) bool { return true }, p.chooseByFreeSpace)
+	addMembers(clustermap.ShardCount, func(*Candidate) bool { return true }, p.chooseMember)
 	if usableCount < clustermap.QuorumSize || len(chosen) < clustermap.ShardCount {
 		return members, nil, errcode.Unavailable.Errorf("a volume needs %d servers, %d of them live with free space; the cluster has %d and %d",
 			clustermap.ShardCount, clustermap.QuorumSize, len(p.candidates), usableCount)
 	}
 	replicas = p.assignReplicas(chosen[:clustermap.ReplicaCount])
-	// Only data shards serve healthy reads, so the order of choice must not decide the slot.
-	for slot, index := range p.random.Perm(len(chosen)) {
-		members[slot] = chosen[index].ID
-		chosen[index].SlotCount++
+	// The members with the fewest data slots get this volume's. The order of choice must not break ties.
+	p.random.Shuffle(len(chosen), func(i, j int) { chosen[i], chosen[j] = chosen[j], chosen[i] })
+	slices.SortStableFunc(chosen, func(a, b *Candidate) int { return cmp.Compare(a.getKindLoad(0, 1), b.getKindLoad(0, 1)) })
+	for slot, member := range chosen {
+		members[slot] = member.ID
+		member.countSlot(slot, 1)
 	}
 	return members, replicas, nil
 }
@@ -117,15 +136,15 @@ func (p *Policy) ChooseTarget(placement *clustermap.Placement, slot int, exclude
 	if len(options) == 0 {
 		return 0, errcode.Unavailable.Errorf("no live server with free space is outside volume %s to take shard %d", placement.Volume, slot)
 	}
-	target := p.chooseByFreeSpace(options)
-	p.transferSlot(placement.Members[slot], target)
+	target := p.chooseByFreeSpace(options, func(c *Candidate) float64 { return c.getLoad(1) + c.getKindLoad(slot, 1) })
+	p.transferSlot(slot, placement.Members[slot], target)
 	return target.ID, nil
 }
 
-func (p *Policy) transferSlot(sourceID clustermap.ServerID, target *Candidate) {
-	target.SlotCount++
+func (p *Policy) transferSlot(slot int, sourceID clustermap.ServerID, target *Candidate) {
+	target.countSlot(slot, 1)
 	if source := p.byID[sourceID]; source != nil {
-		source.SlotCount--
+		source.countSlot(slot, -1)
 	}
 }
 
@@ -171,10 +190,15 @@ func (p *Policy) listOptions(rackCounts []int, isEligible func(*Candidate) bool)
 // chooseReplica prefers the fewest replicas, because replicas carry all upload traffic.
 func (p *Policy) chooseReplica(options []*Candidate) *Candidate {
 	lowestCount := slices.MinFunc(options, func(a, b *Candidate) int { return a.ReplicaCount - b.ReplicaCount }).ReplicaCount
-	return p.chooseByFreeSpace(slices.DeleteFunc(options, func(c *Candidate) bool { return c.ReplicaCount > lowestCount }))
+	return p.chooseMember(slices.DeleteFunc(options, func(c *Candidate) bool { return c.ReplicaCount > lowestCount }))
 }
 
-func (p *Policy) chooseByFreeSpace(options []*Candidate) *Candidate {
+func (p *Policy) chooseMember(options []*Candidate) *Candidate {
+	return p.chooseByFreeSpace(options, func(c *Candidate) float64 { return c.getLoad(1) })
+}
+
+// chooseByFreeSpace samples options in proportion to their free space, and returns the sample with the lowest getLoad.
+func (p *Policy) chooseByFreeSpace(options []*Candidate, getLoad func(*Candidate) float64) *Candidate {
 	cumulativeWeights := p.weightBuffer[:len(options)]
 	var totalWeight float64
 	for index, option := range options {
@@ -184,7 +208,7 @@ func (p *Policy) chooseByFreeSpace(options []*Candidate) *Candidate {
 	var best *Candidate
 	for range sampleCount {
 		index, _ := slices.BinarySearch(cumulativeWeights, p.random.Float64()*totalWeight)
-		if best == nil || options[index].getLoad(1) < best.getLoad(1) {
+		if best == nil || getLoad(options[index]) < getLoad(best) {
 			best = options[index]
 		}
 	}

@@ -27,8 +27,8 @@ func buildCandidates(serverCount, rackCount int) []Candidate {
 func buildPolicy(candidates []Candidate, placements []*clustermap.Placement) *Policy {
 	policy := NewPolicy(candidates, rand.New(rand.NewPCG(1, 1)))
 	for _, placement := range placements {
-		for _, id := range placement.Members {
-			policy.byID[id].SlotCount++
+		for slot, id := range placement.Members {
+			policy.byID[id].countSlot(slot, 1)
 		}
 	}
 	return policy
@@ -76,6 +76,22 @@ func TestNewVolumesSurviveARackAndLoadServersEvenly(t *testing.T) {
 		require.Len(t, replicaRacks, clustermap.ReplicaCount)
 	}
 	require.Empty(t, policy.PlanRebalance(placements, 1))
+}
+
+// getDataImbalance returns the highest number of data shards on a server, divided by the mean.
+func getDataImbalance(placements []*clustermap.Placement, serverCount int) float64 {
+	counts := make([]int, serverCount+1)
+	for _, placement := range placements {
+		for _, id := range placement.Members[:clustermap.DataShardCount] {
+			counts[id]++
+		}
+	}
+	return float64(slices.Max(counts)*serverCount) / float64(len(placements)*clustermap.DataShardCount)
+}
+
+func TestFewVolumesSpreadTheirDataShardsEvenly(t *testing.T) {
+	placements := createVolumes(t, buildPolicy(buildCandidates(300, 15), nil), 600)
+	require.Less(t, getDataImbalance(placements, 300), 1.11)
 }
 
 func TestDeadServersFillOnlyTheSlotsBeyondAQuorum(t *testing.T) {

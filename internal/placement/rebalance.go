@@ -73,6 +73,8 @@ func (c *Candidate) getFreeFraction() float64 {
 	return float64(c.FreeBytes) / float64(max(c.CapacityBytes, 1))
 }
 
+func (c *Candidate) isLowOnSpace() bool { return c.getFreeFraction() < lowSpaceFraction }
+
 func (r *rebalancePlanner) sortTargets() {
 	slices.SortStableFunc(r.targets, func(a, b *Candidate) int { return cmp.Compare(a.getLoad(1), b.getLoad(1)) })
 }
@@ -90,8 +92,8 @@ func (r *rebalancePlanner) planMove(placement *clustermap.Placement) (Move, bool
 		if source == nil || !source.IsLive {
 			continue
 		}
-		if target := r.findTarget(placement, rackCounts, source); target != nil {
-			r.transferSlot(source.ID, target)
+		if target := r.findTarget(placement, rackCounts, slot, source); target != nil {
+			r.transferSlot(slot, source.ID, target)
 			r.sortTargets()
 			return Move{Volume: placement.Volume, Slot: slot, Target: target.ID}, true
 		}
@@ -101,7 +103,7 @@ func (r *rebalancePlanner) planMove(placement *clustermap.Placement) (Move, bool
 
 // findTarget returns the least loaded server to which a move from source improves the rack spread,
 // or improves the load and keeps the spread.
-func (r *rebalancePlanner) findTarget(placement *clustermap.Placement, rackCounts []int, source *Candidate) *Candidate {
+func (r *rebalancePlanner) findTarget(placement *clustermap.Placement, rackCounts []int, slot int, source *Candidate) *Candidate {
 	remainingCount := rackCounts[source.rackIndex] - 1
 	isRackCrowded := remainingCount*r.rackCount >= clustermap.ShardCount
 	for _, target := range r.targets {
@@ -110,8 +112,9 @@ func (r *rebalancePlanner) findTarget(placement *clustermap.Placement, rackCount
 			break
 		}
 		keepsSpread := target.Rack == source.Rack || rackCounts[target.rackIndex] <= remainingCount
+		keepsKindsEven := source.isLowOnSpace() || target.getKindLoad(slot, 0) < source.getKindLoad(slot, 0)
 		improvesSpread := isRackCrowded && rackCounts[target.rackIndex] < remainingCount
-		if (improvesSpread || improvesLoad && keepsSpread) && !placement.HasMember(target.ID) {
+		if (improvesSpread || improvesLoad && keepsSpread && keepsKindsEven) && !placement.HasMember(target.ID) {
 			return target
 		}
 	}
@@ -119,7 +122,7 @@ func (r *rebalancePlanner) findTarget(placement *clustermap.Placement, rackCount
 }
 
 func (r *rebalancePlanner) improvesLoad(source, target *Candidate) bool {
-	if source.getFreeFraction() < lowSpaceFraction {
+	if source.isLowOnSpace() {
 		return true
 	}
 	isUnbalanced := r.getImbalance(source) > 1 || r.getImbalance(target) < -1 && r.getImbalance(source) > 0

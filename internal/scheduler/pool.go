@@ -60,7 +60,7 @@ func (s *Scheduler) getPolicy(now time.Time) *placement.Policy {
 		freeBytes, capacityBytes := server.GetCapacity()
 		candidates = append(candidates, placement.Candidate{
 			ID: server.Entry.ID, Rack: server.Entry.Rack, FreeBytes: freeBytes, CapacityBytes: capacityBytes,
-			SlotCount: load.SlotCount, ReplicaCount: load.ReplicaCount, IsLive: server.IsLive,
+			SlotCount: load.SlotCount, DataSlotCount: load.DataSlotCount, ReplicaCount: load.ReplicaCount, IsLive: server.IsLive,
 		})
 	}
 	s.policy, s.policyExpiryTime = placement.NewPolicy(candidates, s.random), now.Add(policyLifetime)
