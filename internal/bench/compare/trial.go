@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	zipfExponent   = 0.99
-	warmUpDuration = 500 * time.Millisecond
+	zipfExponent = 0.99
+	// A warm-up is warmUpFactor times as long as its measurement, up to maxWarmUpDuration. New processes and
+	// readers need seconds to open connections, grow their heaps and fetch maps. See journal/benchmark-method.md.
+	warmUpFactor      = 2
+	maxWarmUpDuration = 3 * time.Second
 	// maxTaskDuration bounds a seal, repair or scrub.
 	maxTaskDuration = 10 * time.Minute
 
@@ -153,7 +156,7 @@ func (t *trial) newReadPlan(label label, duration time.Duration, rate float64) t
 }
 
 func (t *trial) warmUp(ctx context.Context, label label) error {
-	_, _, err := t.runTraffic(ctx, label, t.newReadPlan(label, warmUpDuration, 0))
+	_, _, err := t.runTraffic(ctx, label, t.newReadPlan(label, min(warmUpFactor*t.Duration, maxWarmUpDuration), 0))
 	return cmp.Or(err, context.Cause(ctx))
 }
 
