@@ -66,8 +66,11 @@ func (c *Client) dialConnection(ctx context.Context, address string, isStream bo
 }
 
 func dialSocket(ctx context.Context, address string, config *tls.Config) (stream, socket net.Conn, err error) {
-	if socket, err = new(net.Dialer).DialContext(ctx, "tcp", address); err != nil || config == nil {
-		return socket, socket, err
+	if socket, err = new(net.Dialer).DialContext(ctx, "tcp", address); err != nil {
+		return nil, nil, err
+	}
+	if socket = wrapSocket(socket); config == nil {
+		return socket, socket, nil
 	}
 	if config.ServerName == "" {
 		config = config.Clone()

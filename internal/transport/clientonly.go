@@ -13,9 +13,18 @@ import (
 
 // Servers run only on Linux. These declarations turn its features off, so that a Client compiles elsewhere.
 
+type tcpSocket struct{ net.Conn }
+
+func wrapSocket(socket net.Conn) net.Conn { return &tcpSocket{socket} }
+
+func (s *tcpSocket) writeParts(parts net.Buffers) error {
+	_, err := parts.WriteTo(s.Conn)
+	return err
+}
+
 const minSendfileSize = math.MaxInt64
 
-func (*connection) writeWithSendfile([][]byte, syscall.Conn, vfs.Section) error {
+func (*connection) writeWithSendfile(*tcpSocket, [][]byte, syscall.Conn, vfs.Section) error {
 	return errors.ErrUnsupported
 }
 

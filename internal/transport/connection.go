@@ -26,11 +26,7 @@ type connection struct {
 	// Conn is socket, or the TLS connection on it.
 	net.Conn
 	socket net.Conn
-	// rawSocket is nil unless sendfile can write to the connection.
-	rawSocket syscall.RawConn
-	reader    *bufio.Reader
-	// pendingParts is a field because a local variable would be allocated for every writev.
-	pendingParts net.Buffers
+	reader *bufio.Reader
 	// progressTimeout is zero on a client, where the context of the call bounds each transfer.
 	progressTimeout time.Duration
 	// receivedBytes counts the bytes since the read deadline was set.
@@ -47,12 +43,7 @@ type sendError struct {
 }
 
 func newConnection(stream, socket net.Conn) connection {
-	c := connection{Conn: stream, socket: socket, reader: bufio.NewReaderSize(stream, readBufferSize)}
-	if plain, isPlain := stream.(*net.TCPConn); isPlain {
-		// SyscallConn fails only on a nil connection.
-		c.rawSocket, _ = plain.SyscallConn()
-	}
-	return c
+	return connection{Conn: stream, socket: socket, reader: bufio.NewReaderSize(stream, readBufferSize)}
 }
 
 // abort closes the socket without a TLS alert, which could block.
@@ -116,8 +107,9 @@ func (c *connection) writeFrame(header frameHeader, message any, body Body) erro
 	if err := encoder.encodeFrame(header, message, body); err != nil {
 		return &sendError{error: err}
 	}
-	if file, isOSFile := body.Section.File.(syscall.Conn); isOSFile && c.rawSocket != nil && body.Section.Length >= minSendfileSize {
-		return c.writeWithSendfile(encoder.parts, file, body.Section)
+	plain, isPlain := c.Conn.(*tcpSocket)
+	if file, isOSFile := body.Section.File.(syscall.Conn); isOSFile && isPlain && body.Section.Length >= minSendfileSize {
+		return c.writeWithSendfile(plain, encoder.parts, file, body.Section)
 	}
 	if body.Section.Length > 0 {
 		return c.writeWithCopy(encoder, body.Section)
@@ -125,18 +117,15 @@ func (c *connection) writeFrame(header frameHeader, message any, body Body) erro
 	return c.writeParts(encoder.parts)
 }
 
-// writeParts sends parts in one writev, unless they need more than one progress deadline.
+// writeParts sends parts in one vectored write, unless they need more than one progress deadline.
 func (c *connection) writeParts(parts [][]byte) (err error) {
 	if socket, isEncrypted := c.socket.(*tlsSocket); isEncrypted {
 		socket.startBatch()
 		defer func() { err = cmp.Or(err, socket.finishBatch()) }()
 	}
-	if c.progressTimeout == 0 || sumLengths(parts) <= progressSize {
+	if plain, isPlain := c.Conn.(*tcpSocket); isPlain && (c.progressTimeout == 0 || sumLengths(parts) <= progressSize) {
 		c.extendWriteDeadline()
-		c.pendingParts = parts
-		_, err := c.pendingParts.WriteTo(c.Conn)
-		c.pendingParts = nil
-		return err
+		return plain.writeParts(parts)
 	}
 	for _, part := range parts {
 		for chunk := range slices.Chunk(part, progressSize) {

@@ -11,17 +11,13 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
-const (
-	// minSendfileSize is the section length below which pread and writev cost less than sendfile.
-	minSendfileSize = 16 << 10
-	// maxVectorCount is the kernel's IOV_MAX.
-	maxVectorCount = 1024
-)
+// minSendfileSize is the section length below which pread and sendmsg cost less than sendfile.
+const minSendfileSize = 16 << 10
 
 // writeWithSendfile sends parts and then section. Control keeps the descriptor open without
 // serializing readers, so a concurrent Close either fails the frame before its first byte or is deferred.
-func (c *connection) writeWithSendfile(parts [][]byte, file syscall.Conn, section vfs.Section) error {
-	transfer := &fileTransfer{connection: c, parts: parts, section: section}
+func (c *connection) writeWithSendfile(socket *tcpSocket, parts [][]byte, file syscall.Conn, section vfs.Section) error {
+	transfer := &fileTransfer{connection: c, socket: socket, parts: parts, section: section}
 	rawFile, err := file.SyscallConn()
 	if err == nil {
 		err = rawFile.Control(transfer.sendFrame)
@@ -35,6 +31,7 @@ func (c *connection) writeWithSendfile(parts [][]byte, file syscall.Conn, sectio
 // fileTransfer holds the unsent remainder of a frame.
 type fileTransfer struct {
 	connection     *connection
+	socket         *tcpSocket
 	parts          [][]byte
 	section        vfs.Section
 	fileDescriptor int
@@ -55,7 +52,11 @@ func (t *fileTransfer) sendFrame(fileDescriptor uintptr) {
 	// readahead far past the section. This hint makes one read of exactly the section instead.
 	_ = unix.Fadvise(t.fileDescriptor, t.section.Offset, t.section.Length, unix.FADV_WILLNEED)
 	t.connection.extendWriteDeadline()
-	if err := t.connection.rawSocket.Write(t.fillSocket); err != nil {
+	// With MSG_MORE, the header shares a packet with the section.
+	if _, t.err = t.socket.sendAll(nil, t.parts, unix.MSG_MORE); t.err != nil {
+		return
+	}
+	if err := t.socket.raw.Write(t.fillSocket); err != nil {
 		t.err = err
 	}
 }
@@ -63,12 +64,7 @@ func (t *fileTransfer) sendFrame(fileDescriptor uintptr) {
 // fillSocket writes until the frame is complete or has failed. It returns false if the socket is full.
 func (t *fileTransfer) fillSocket(socketDescriptor uintptr) (isDone bool) {
 	for t.section.Length > 0 {
-		var err error
-		if len(t.parts) > 0 {
-			err = t.sendParts(int(socketDescriptor))
-		} else {
-			err = t.sendSection(int(socketDescriptor))
-		}
+		err := t.sendSection(int(socketDescriptor))
 		if errors.Is(err, unix.EAGAIN) {
 			return false
 		}
@@ -78,23 +74,6 @@ func (t *fileTransfer) fillSocket(socketDescriptor uintptr) (isDone bool) {
 		}
 	}
 	return true
-}
-
-// sendParts uses MSG_MORE, so that the header shares a packet with the section.
-func (t *fileTransfer) sendParts(socketDescriptor int) error {
-	vectors := t.parts[:min(len(t.parts), maxVectorCount)]
-	count, err := unix.SendmsgBuffers(socketDescriptor, vectors, nil, nil, unix.MSG_MORE|unix.MSG_NOSIGNAL)
-	if err != nil {
-		return err
-	}
-	for len(t.parts) > 0 && count >= len(t.parts[0]) {
-		count -= len(t.parts[0])
-		t.parts = t.parts[1:]
-	}
-	if count > 0 {
-		t.parts[0] = t.parts[0][count:]
-	}
-	return nil
 }
 
 // sendSection passes an explicit offset, so the file position that all readers share is not used.

@@ -115,7 +115,7 @@ func (s *Server) Serve(listener net.Listener, httpHandler http.Handler) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.startConnection(socket)
+			s.startConnection(wrapSocket(socket))
 		case s.acceptCtx.Err() != nil:
 		case errors.Is(err, net.ErrClosed):
 			return err
