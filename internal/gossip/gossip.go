@@ -6,6 +6,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,14 +23,16 @@ import (
 )
 
 const (
-	// A server that has just started exchanges often and with many, because its address book may be old.
-	startupRoundCount = 20
-	startupInterval   = 100 * time.Millisecond
-	startupFanOut     = 3
-	steadyInterval    = 500 * time.Millisecond
+	// A server exchanges often and with many after its start, and after an exchange has corrected its
+	// entries of other servers: its address book, or those of its peers, may then be old.
+	fastRoundCount = 20
+	fastInterval   = 100 * time.Millisecond
+	fastFanOut     = 3
+	steadyInterval = 500 * time.Millisecond
 
-	exchangeTimeout        = time.Second
-	maxConcurrentExchanges = 256
+	exchangeTimeout = time.Second
+	// maxConcurrentExchanges keeps announcements to silent addresses from delaying the next round.
+	maxConcurrentExchanges = 2048
 )
 
 var peersFile = datadir.StateFile{Name: "peers", Format: fileheader.Format{Magic: "BELLPEER", Version: 1}}
@@ -48,11 +51,14 @@ type Service struct {
 	stored storedPeers
 	// hasMoved is set if the server was last known on another address.
 	hasMoved bool
+	// wasCorrected is set when an exchange changes the entry of a third server.
+	wasCorrected atomic.Bool
+	wakeUp       wait.Signal
 }
 
 // Open loads the persisted peers and enters the server into n.Map with address and rack.
 func Open(n *node.Node, masters *leaderclient.Client, address, rack string) *Service {
-	service := &Service{node: n, masters: masters, self: clustermap.Server{ID: n.ID, Address: address, Rack: rack}}
+	service := &Service{node: n, masters: masters, self: clustermap.Server{ID: n.ID, Address: address, Rack: rack}, wakeUp: wait.NewSignal()}
 	if err := n.Directories.ReadState(peersFile, &service.stored); err != nil {
 		n.Logger.Debug("starting without persisted peers", "error", err)
 	}
@@ -70,52 +76,109 @@ func (s *Service) Run(ctx context.Context) {
 	exchanges.SetLimit(maxConcurrentExchanges)
 	announced := map[clustermap.Server]bool{}
 	for round := 0; ctx.Err() == nil; round++ {
+		if s.wasCorrected.Swap(false) {
+			round = 0
+		}
+		isFast := round < fastRoundCount
 		s.mergeServers(nil)
 		servers := s.node.Map.ListServers()
 		digest := computeDigest(servers)
-		interval, fanOut := steadyInterval, 1
-		if round < startupRoundCount {
-			interval, fanOut = startupInterval, startupFanOut
-		}
-		for rank, index := range rand.Perm(len(servers)) {
-			server := servers[index]
-			// A server that has moved tells everyone, at each address under which it learns of them.
-			needsAnnouncement := s.hasMoved && round < startupRoundCount && !announced[server]
-			if needsAnnouncement {
-				announced[server] = true
-			}
-			if (rank < fanOut || needsAnnouncement) && server.ID != s.node.ID {
-				exchanges.Go(func() error { return s.exchangeWith(ctx, server, digest) })
-			}
+		for _, address := range s.chooseAddresses(servers, isFast, announced) {
+			exchanges.Go(func() error { return s.exchangeWith(ctx, address, digest) })
 		}
 		s.persistPeers(servers)
-		wait.Sleep(ctx, interval)
+		if wait.Sleep(ctx, fastInterval) && !isFast {
+			s.wakeUp.Wait(ctx, steadyInterval-fastInterval)
+		}
 	}
 	_ = exchanges.Wait() // A later round repeats a failed exchange.
 }
 
-func (s *Service) exchangeWith(ctx context.Context, server clustermap.Server, digest uint64) error {
+// chooseAddresses returns the peers of one round, and adds the announcements among them to announced.
+func (s *Service) chooseAddresses(servers []clustermap.Server, isFast bool, announced map[clustermap.Server]bool) (addresses []string) {
+	if s.node.Directories.Cluster() == 0 {
+		return nil
+	}
+	for rank, index := range rand.Perm(len(servers)) {
+		server := servers[index]
+		// A server that has moved tells everyone, at each address under which it learns of them.
+		needsAnnouncement := s.hasMoved && isFast && !announced[server]
+		if needsAnnouncement {
+			announced[server] = true
+		}
+		if (rank == 0 || isFast && rank < fastFanOut || needsAnnouncement) && server.ID != s.node.ID {
+			addresses = append(addresses, server.Address)
+		}
+	}
+	// Until the map stream starts, a master without a leader may be the only node on a known address.
+	if masters := s.masters.Addresses(); len(masters) > 0 && s.node.Map.Cursor() == (clustermap.Cursor{}) {
+		addresses = append(addresses, masters[rand.N(len(masters))])
+	}
+	return addresses
+}
+
+// exchangeWith pulls the address book on address, and pushes the server's own if the other lacks an entry.
+func (s *Service) exchangeWith(ctx context.Context, address string, digest uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	request := &protocol.AddressExchange{Cluster: s.node.Directories.Cluster(), Digest: digest, Servers: []clustermap.Server{s.node.Self()}}
-	// Any server of the cluster will do, so that servers that swapped addresses still find each other.
-	response, err := protocol.ExchangeAddresses.Call(ctx, s.node.Client, transport.Peer{Address: server.Address}, request)
-	if err == nil {
-		s.mergeServers(response.Servers)
+	received, err := s.sendEntries(ctx, address, digest, s.node.Self())
+	if err != nil || len(received) == 0 {
+		return err
+	}
+	servers := s.node.Map.ListServers()
+	if digest = computeDigest(servers); digest != computeDigest(received) {
+		_, err = s.sendEntries(ctx, address, digest, servers...)
 	}
 	return err
 }
 
-func (s *Service) handleExchange(_ context.Context, _ *transport.Call, request *protocol.AddressExchange) (*protocol.AddressExchange, error) {
-	response := &protocol.AddressExchange{Cluster: s.node.Directories.Cluster()}
-	if request.Cluster == 0 || request.Cluster != response.Cluster {
-		return nil, errcode.Conflict.Errorf("server is in cluster %s, not %s", response.Cluster, request.Cluster)
+func (s *Service) sendEntries(ctx context.Context, address string, digest uint64, servers ...clustermap.Server) (received []clustermap.Server, err error) {
+	request := &protocol.AddressExchange{Cluster: s.node.Directories.Cluster(), Digest: digest, Servers: servers, Masters: s.masters.Addresses()}
+	// Any node of the cluster will do, so that servers that swapped addresses still find each other.
+	response, err := protocol.ExchangeAddresses.Call(ctx, s.node.Client, transport.Peer{Address: address}, request)
+	if err != nil {
+		return nil, err
 	}
-	s.mergeServers(request.Servers)
-	if servers := s.node.Map.ListServers(); request.Digest != computeDigest(servers) {
+	s.mergeReceived(response.Servers)
+	return response.Servers, nil
+}
+
+func (s *Service) handleExchange(_ context.Context, _ *transport.Call, request *protocol.AddressExchange) (*protocol.AddressExchange, error) {
+	if !s.isSameCluster(request) {
+		return nil, errcode.Conflict.Errorf("server is in cluster %s, not %s", s.node.Directories.Cluster(), request.Cluster)
+	}
+	s.mergeReceived(request.Servers)
+	return buildResponse(request, s.node.Map.ListServers()), nil
+}
+
+// isSameCluster compares the masters if the server has no cluster ID yet, so that a server on an empty disk
+// can route reads before any master answers.
+func (s *Service) isSameCluster(request *protocol.AddressExchange) bool {
+	if cluster := s.node.Directories.Cluster(); cluster != 0 {
+		return request.Cluster == cluster
+	}
+	return slices.ContainsFunc(s.masters.Addresses(), func(address string) bool { return slices.Contains(request.Masters, address) })
+}
+
+func buildResponse(request *protocol.AddressExchange, servers []clustermap.Server) *protocol.AddressExchange {
+	response := &protocol.AddressExchange{Cluster: request.Cluster}
+	if request.Digest != computeDigest(servers) {
 		response.Servers = servers
 	}
-	return response, nil
+	return response
+}
+
+// mergeReceived merges the entries of a message. A single one is the sender's, which announces it itself.
+func (s *Service) mergeReceived(servers []clustermap.Server) {
+	isCorrection := len(servers) > 1 && slices.ContainsFunc(servers, func(server clustermap.Server) bool {
+		known, _ := s.node.Map.GetServer(server.ID)
+		return server.Version > known.Version
+	})
+	s.mergeServers(servers)
+	if isCorrection {
+		s.wasCorrected.Store(true)
+		s.wakeUp.Notify()
+	}
 }
 
 // mergeServers merges entries, then raises the server's own above any that contradicts it. The wall

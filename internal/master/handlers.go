@@ -32,7 +32,11 @@ func (m *master) registerMethods(processCtx context.Context) {
 		}
 		return mapSender.HandleRequest(ctx, call, cursor)
 	})
-	handleOnLeader(m, protocol.Heartbeat, m.handleHeartbeat)
+	protocol.ExchangeAddresses.Handle(m.server, m.rendezvous.HandleExchange)
+	protocol.Heartbeat.Handle(m.server, func(ctx context.Context, _ *transport.Call, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
+		m.rendezvous.RecordServer(request.Cluster, request.Server)
+		return runOnLeader(ctx, m, request, m.handleHeartbeat)
+	})
 	handleOnLeader(m, protocol.GetStatus, m.getLeaderStatus)
 	handleOnLeader(m, protocol.StartOperation, (*scheduler.Scheduler).StartOperation)
 	handleOnLeader(m, protocol.WaitForOperation, (*scheduler.Scheduler).WaitForOperation)
@@ -44,13 +48,19 @@ func handleOnLeader[Request, Response any](m *master, method transport.Method[Re
 	handler func(*scheduler.Scheduler, context.Context, *Request) (*Response, error),
 ) {
 	method.Handle(m.server, func(ctx context.Context, _ *transport.Call, request *Request) (*Response, error) {
-		if current := m.scheduler.Load(); current != nil {
-			if response, err := handler(current, ctx, request); !errors.Is(err, errcode.NotLeader) {
-				return response, err
-			}
-		}
-		return nil, m.newRedirect("this master is not the leader")
+		return runOnLeader(ctx, m, request, handler)
 	})
+}
+
+func runOnLeader[Request, Response any](ctx context.Context, m *master, request *Request,
+	handler func(*scheduler.Scheduler, context.Context, *Request) (*Response, error),
+) (*Response, error) {
+	if current := m.scheduler.Load(); current != nil {
+		if response, err := handler(current, ctx, request); !errors.Is(err, errcode.NotLeader) {
+			return response, err
+		}
+	}
+	return nil, m.newRedirect("this master is not the leader")
 }
 
 func (m *master) newRedirect(message string) error {
@@ -61,6 +71,7 @@ func (m *master) handleHeartbeat(current *scheduler.Scheduler, ctx context.Conte
 	response, err := current.HandleHeartbeat(ctx, request)
 	if err == nil {
 		response.Masters = m.consensus.ListMasters()
+		response.MayHaveVolumes = !current.IsSettled() || m.state.Map.CountVolumes() > 0
 	}
 	return response, err
 }
@@ -84,7 +95,9 @@ func (m *master) getStatus(ctx context.Context, request *protocol.StatusRequest)
 // handleLookup needs no leader: the answer is a hint, and an old address book still leads to the servers.
 func (m *master) handleLookup(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	m.metrics.lookupCount.Inc()
-	return request.Select(m.state.Map), nil
+	response := request.Select(m.state.Map)
+	response.Servers = m.rendezvous.CompleteServers(m.state.Cluster(), response.Servers)
+	return response, nil
 }
 
 func (m *master) waitForMapChanges(ctx context.Context, cursor clustermap.Cursor) error {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-photos/bellstore/internal/consensus"
+	"github.com/bellhaven-photos/bellstore/internal/gossip"
 	"github.com/bellhaven-photos/bellstore/internal/lease"
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/masterstate"
@@ -25,12 +26,13 @@ const (
 )
 
 type master struct {
-	config    Config
-	address   string
-	state     *masterstate.State
-	consensus *consensus.Node
-	client    *transport.Client
-	server    *transport.Server
+	config     Config
+	address    string
+	state      *masterstate.State
+	consensus  *consensus.Node
+	client     *transport.Client
+	server     *transport.Server
+	rendezvous *gossip.Rendezvous
 	// scheduler is nil unless this master is the leader.
 	scheduler atomic.Pointer[scheduler.Scheduler]
 	metrics   *metrics
@@ -51,7 +53,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	m := &master{
-		config: config, address: address, state: masterstate.New(),
+		config: config, address: address, state: masterstate.New(), rendezvous: gossip.NewRendezvous(),
 		client: transport.NewClient(transport.ClientConfig{Security: config.Security}),
 		server: transport.NewServer(transport.ServerConfig{Security: config.Security, RequireReadToken: config.RequireReadToken, Logger: config.Logger}),
 	}

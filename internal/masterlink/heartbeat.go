@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -35,9 +36,10 @@ type Inventory interface {
 
 // Reporter sends the heartbeats of one server.
 type Reporter struct {
-	masters *leaderclient.Client
-	logger  *slog.Logger
-	wakeUp  wait.Signal
+	masters        *leaderclient.Client
+	logger         *slog.Logger
+	wakeUp         wait.Signal
+	isClusterEmpty atomic.Bool
 
 	mutex sync.Mutex
 	// changed holds every volume whose report may differ from the last one that was sent.
@@ -61,6 +63,9 @@ func (r *Reporter) MarkChanged(volume clustermap.VolumeID) {
 	r.mutex.Unlock()
 	r.wakeUp.Notify()
 }
+
+// IsClusterEmpty reports whether the last response of the leader showed that no volume exists.
+func (r *Reporter) IsClusterEmpty() bool { return r.isClusterEmpty.Load() }
 
 // Run sends heartbeats until ctx ends.
 func (r *Reporter) Run(ctx context.Context, inventory Inventory) {
@@ -122,6 +127,7 @@ func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request
 	}
 	r.masters.AddAddresses(response.Masters)
 	r.acknowledgedSequence, r.requestedGap = request.Sequence, response.MinGap
+	r.isClusterEmpty.Store(response.Cluster != 0 && !response.MayHaveVolumes)
 	if response.NeedsInventory {
 		r.acknowledgedSequence = 0
 		r.wakeUp.Notify()

@@ -3,6 +3,8 @@ package masterlink
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -26,25 +28,51 @@ type FollowedMap interface {
 	Cursor() clustermap.Cursor
 	ApplyDelta(*clustermap.Delta)
 	ListServers() []clustermap.Server
+	CountServers() int
+	CountVolumes() int
 }
 
 // FollowMap keeps clusterMap current until ctx ends. It follows any master, and pulls the map from
 // other servers while the masters are down or busy, so that a restarted server can route without them.
 func FollowMap(ctx context.Context, client *transport.Client, masters *leaderclient.Client, clusterMap FollowedMap) {
-	var lastPullTime time.Time
-	pullInterval := watchRetryInterval
+	var isFollowing atomic.Bool
+	var puller sync.WaitGroup
+	defer puller.Wait()
+	// Each silent master takes seconds to detect, so the pulls after a start do not wait for the watches.
+	puller.Go(func() { runPulls(ctx, client, clusterMap, &isFollowing) })
 	for ctx.Err() == nil {
 		addresses := masters.Addresses()
 		for _, index := range rand.Perm(len(addresses)) {
 			for watchMaster(ctx, client, addresses[index], clusterMap) == nil {
-				pullInterval = watchRetryInterval
+				isFollowing.Store(true)
 			}
 		}
-		if time.Since(lastPullTime) >= pullInterval {
-			lastPullTime, pullInterval = time.Now(), min(pullInterval*5/4, maxPullInterval)
-			go pullFromServer(ctx, client, clusterMap)
-		}
+		isFollowing.Store(false)
 		wait.Sleep(ctx, watchRetryInterval)
+	}
+}
+
+// runPulls pulls the map from random servers unless isFollowing is set. When all have restarted, each knows
+// only its own volumes and a pull about doubles them, so one that adds volumes starts the next at once.
+func runPulls(ctx context.Context, client *transport.Client, clusterMap FollowedMap, isFollowing *atomic.Bool) {
+	volumesAdded := wait.NewSignal()
+	var dueTime time.Time
+	pullInterval, volumeCount := watchRetryInterval, 0
+	for volumesAdded.Wait(ctx, watchRetryInterval) {
+		// A server that knows only itself has nobody to ask yet.
+		needsPull := !isFollowing.Load() && clusterMap.CountServers() > 1
+		if !needsPull || clusterMap.CountVolumes() > volumeCount {
+			dueTime, pullInterval, volumeCount = time.Time{}, watchRetryInterval, clusterMap.CountVolumes()
+		}
+		if !needsPull || time.Now().Before(dueTime) {
+			continue
+		}
+		dueTime, pullInterval = time.Now().Add(pullInterval), min(pullInterval*5/4, maxPullInterval)
+		go func(previousCount int) {
+			if pullFromServer(ctx, client, clusterMap); clusterMap.CountVolumes() > previousCount {
+				volumesAdded.Notify()
+			}
+		}(volumeCount)
 	}
 }
 

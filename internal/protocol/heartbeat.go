@@ -43,6 +43,8 @@ type HeartbeatResponse struct {
 	Masters []string `cbor:"3,keyasint,omitempty"`
 	// MinGap is the least time until the server's next heartbeat. It bounds the leader's total heartbeat rate.
 	MinGap time.Duration `cbor:"4,keyasint,omitempty"`
+	// MayHaveVolumes is set unless the leader has merged the servers' reports and found no volume.
+	MayHaveVolumes bool `cbor:"5,keyasint,omitempty"`
 }
 
 // VolumeReport is everything that one server stores of one volume. It replaces the previous report.

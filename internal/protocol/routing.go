@@ -20,7 +20,7 @@ var (
 	// WatchMap is the map stream: a master that follows a leader, or is one, replies when it has changes
 	// after the cursor, or with an empty delta after WatchMapTimeout.
 	WatchMap = MapMethod{ID: 12, Name: "WatchMap", Scope: auth.ScopeNode}
-	// ExchangeAddresses merges address book entries between two servers.
+	// ExchangeAddresses merges address book entries between a server and another node.
 	ExchangeAddresses = transport.Method[AddressExchange, AddressExchange]{ID: 13, Name: "ExchangeAddresses", Scope: auth.ScopeNode, SkipsSuspectMark: true}
 )
 
@@ -33,6 +33,8 @@ type LookupRequest struct {
 	Volume clustermap.VolumeID `cbor:"1,keyasint,omitempty"`
 	// Writable selects the placements of the writable volumes.
 	Writable bool `cbor:"2,keyasint,omitempty"`
+	// AllServers selects the whole address book, also if Volume is known.
+	AllServers bool `cbor:"3,keyasint,omitempty"`
 }
 
 // LookupResponse holds the selected placements that the node knows. Servers holds the entries that
@@ -40,6 +42,8 @@ type LookupRequest struct {
 type LookupResponse struct {
 	Placements []*clustermap.Placement `cbor:"1,keyasint,omitempty"`
 	Servers    []clustermap.Server     `cbor:"2,keyasint,omitempty"`
+	// IsMapPartial is set if the node lacks the volume, and has received no map with volumes since its start.
+	IsMapPartial bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Select answers r from clusterMap.
@@ -48,9 +52,13 @@ func (r *LookupRequest) Select(clusterMap *clustermap.Map) *LookupResponse {
 		return &LookupResponse{Placements: clusterMap.ListWritable(), Servers: clusterMap.ListServers()}
 	}
 	if route := clusterMap.GetRoute(r.Volume); route != nil {
+		if r.AllServers {
+			route.Servers = clusterMap.ListServers()
+		}
 		return &LookupResponse{Placements: []*clustermap.Placement{route.Placement}, Servers: route.Servers}
 	}
-	return &LookupResponse{Servers: clusterMap.ListServers()}
+	isMapPartial := clusterMap.Cursor() == clustermap.Cursor{} || clusterMap.CountVolumes() == 0
+	return &LookupResponse{Servers: clusterMap.ListServers(), IsMapPartial: isMapPartial}
 }
 
 // AddressExchange carries address book entries. The reply holds the whole address book if the
@@ -59,4 +67,6 @@ type AddressExchange struct {
 	Cluster clustermap.ClusterID `cbor:"1,keyasint"`
 	Digest  uint64               `cbor:"2,keyasint,omitempty"`
 	Servers []clustermap.Server  `cbor:"3,keyasint,omitempty"`
+	// Masters, in a request, identifies the cluster to a receiver that has no cluster ID.
+	Masters []string `cbor:"4,keyasint,omitempty"`
 }

@@ -47,9 +47,10 @@ func (r *Resolver) refreshRoute(volume clustermap.VolumeID, failed *clustermap.P
 		limiter = r.unknownVolumeLimiter
 	}
 	failedMembers := view.ListMembers()
-	hasChanged := false
-	query := &search{request: protocol.LookupRequest{Volume: volume}}
+	hasChanged, areMapsPartial := false, true
+	query := &search{request: protocol.LookupRequest{Volume: volume}, acceptsBootstrapRoute: true}
 	query.handleAnswer = func(response *protocol.LookupResponse) bool {
+		areMapsPartial = areMapsPartial && response.IsMapPartial
 		if route := extractRoute(volume, response); route != nil {
 			r.Routes.CorrectRoute(view.Placement, route)
 		} else if failed != nil {
@@ -65,6 +66,8 @@ func (r *Resolver) refreshRoute(volume clustermap.VolumeID, failed *clustermap.P
 	switch err := r.runSearch(context.Background(), query); {
 	case err != nil || hasChanged:
 		return err
+	case areMapsPartial:
+		return errcode.Unavailable.Errorf("volume %s: no server that answered has received the map since its start", volume)
 	case r.Routes.GetPlacement(volume) == nil:
 		return fmt.Errorf("volume %s: %w", volume, ErrUnknownVolume)
 	}

@@ -34,7 +34,8 @@ const (
 
 // seedList is the immutable result of a bootstrap.
 type seedList struct {
-	servers   []clustermap.Server
+	// response holds the address book, and the placement of the volume whose search started the bootstrap.
+	response  *protocol.LookupResponse
 	fetchTime time.Time
 }
 
@@ -43,6 +44,8 @@ type search struct {
 	request protocol.LookupRequest
 	// preferred are asked first, in order. Other servers are asked in random order.
 	preferred []transport.Peer
+	// acceptsBootstrapRoute lets the bootstrap's response count as an answer, which saves a new connection.
+	acceptsBootstrapRoute bool
 	// handleAnswer is called for one answer at a time.
 	handleAnswer func(*protocol.LookupResponse) (isDone bool)
 
@@ -71,9 +74,7 @@ func (r *Resolver) runSearch(ctx context.Context, s *search) error {
 	r.askPeers(ctx, s, knownPeers, knownServerTimeout, &r.counters.lookupCount)
 	var bootstrapErr error
 	if !s.isDone && (2*s.answerCount <= len(peers) || len(peers) < clustermap.ShardCount) {
-		bootstrapErr = r.bootstraps.startOrJoin(struct{}{}, r.fetchSeeds).Wait(ctx)
-		peers = listPeers(listPeers(nil, r.getSeeds()), r.Routes.ListServers())
-		r.askPeers(ctx, s, r.orderPeers(peers), bootstrapTimeout, &r.counters.lookupCount)
+		bootstrapErr = r.askSeeds(ctx, s)
 	}
 	if s.answerCount > 0 {
 		return nil
@@ -81,9 +82,24 @@ func (r *Resolver) runSearch(ctx context.Context, s *search) error {
 	return cmp.Or(bootstrapErr, s.describeFailure("no server answered"))
 }
 
-// fetchSeeds asks the bootstrap addresses for the address book alone, so that a cold process costs
-// the masters one request whatever the number of its readers and volumes.
-func (s *sharedState) fetchSeeds() error {
+// askSeeds continues s with the result of a bootstrap. It returns the error of the bootstrap.
+func (r *Resolver) askSeeds(ctx context.Context, s *search) error {
+	err := r.bootstraps.startOrJoin(struct{}{}, func() error { return r.fetchSeeds(s.request.Volume) }).Wait(ctx)
+	if err == nil && s.acceptsBootstrapRoute {
+		if response := r.seeds.Load().response; extractRoute(s.request.Volume, response) != nil {
+			s.recordAnswer(response)
+		}
+	}
+	if !s.isDone {
+		peers := listPeers(listPeers(nil, r.getSeeds()), r.Routes.ListServers())
+		r.askPeers(ctx, s, r.orderPeers(peers), bootstrapTimeout, &r.counters.lookupCount)
+	}
+	return err
+}
+
+// fetchSeeds asks the bootstrap addresses for the address book and for one volume, so that a cold process
+// costs the masters one request whatever the number of its readers and volumes.
+func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
 	if last := s.seeds.Load(); last != nil && time.Since(last.fetchTime) < minBootstrapInterval {
 		return nil
 	}
@@ -92,25 +108,26 @@ func (s *sharedState) fetchSeeds() error {
 	for index, address := range addresses {
 		servers[index].Address = address
 	}
-	var seeds []clustermap.Server
-	bootstrap := &search{handleAnswer: func(response *protocol.LookupResponse) bool {
-		if len(response.Servers) > len(seeds) {
-			seeds = response.Servers
+	longest := new(protocol.LookupResponse)
+	bootstrap := &search{request: protocol.LookupRequest{Volume: volume, AllServers: true}}
+	bootstrap.handleAnswer = func(response *protocol.LookupResponse) bool {
+		if len(response.Servers) > len(longest.Servers) {
+			longest = response
 		}
 		// A node that has started on an empty disk knows too few servers to end the search.
-		return len(seeds) >= clustermap.ShardCount
-	}}
+		return len(longest.Servers) >= clustermap.ShardCount
+	}
 	s.askPeers(context.Background(), bootstrap, s.orderPeers(listPeers(nil, servers)), bootstrapTimeout, &s.counters.bootstrapCount)
-	if len(seeds) == 0 {
+	if len(longest.Servers) == 0 {
 		return bootstrap.describeFailure("no endpoint returned a server list")
 	}
-	s.seeds.Store(&seedList{servers: seeds, fetchTime: time.Now()})
+	s.seeds.Store(&seedList{response: longest, fetchTime: time.Now()})
 	return nil
 }
 
 func (s *sharedState) getSeeds() []clustermap.Server {
 	if last := s.seeds.Load(); last != nil {
-		return last.servers
+		return last.response.Servers
 	}
 	return nil
 }
@@ -149,8 +166,7 @@ func (s *sharedState) askPeers(ctx context.Context, query *search, peers iter.Se
 		switch {
 		case err == nil:
 			s.counters.addMapBytes(response)
-			query.answerCount++
-			query.isDone = query.handleAnswer(response)
+			query.recordAnswer(response)
 		case errors.Is(err, errcode.Unauthorized):
 			query.err, query.isDone = err, true
 		default:
@@ -160,6 +176,11 @@ func (s *sharedState) askPeers(ctx context.Context, query *search, peers iter.Se
 			return
 		}
 	}
+}
+
+func (s *search) recordAnswer(response *protocol.LookupResponse) {
+	s.answerCount++
+	s.isDone = s.handleAnswer(response)
 }
 
 func (s *search) describeFailure(summary string) error {

@@ -145,7 +145,11 @@ func (s *server) newHTTPHandler(config *Config) http.Handler {
 	return mux
 }
 
-func (s *server) isReady() bool { return s.Directories.Cluster() != 0 && s.members.IsReady() }
+// isReady needs no complete map: one that has a volume also names servers, which a search asks for the others.
+func (s *server) isReady() bool {
+	canRoute := s.Map.CountVolumes() > 0 || s.reporter.IsClusterEmpty()
+	return canRoute && s.Directories.Cluster() != 0 && s.members.IsReady()
+}
 
 func (s *server) serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	// Draining requests need leases, so the loops outlive ctx.

@@ -35,6 +35,10 @@ func (s *mapStream) Cursor() clustermap.Cursor {
 // ListServers returns no peers, so the masters send every snapshot.
 func (*mapStream) ListServers() []clustermap.Server { return nil }
 
+func (*mapStream) CountServers() int { return 0 }
+
+func (*mapStream) CountVolumes() int { return 0 }
+
 func (s *mapStream) ApplyDelta(delta *clustermap.Delta) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
