@@ -22,7 +22,7 @@ func newOperationCommands(output *printer) []*cobra.Command {
 		newVolumeCommand(output, protocol.OperationSeal, "Convert writable volumes into 14 shards"),
 		newVolumeCommand(output, protocol.OperationScrub, "Verify the checksums of volumes, and repair any damage"),
 		newVolumeCommand(output, protocol.OperationCompact, "Reclaim the space of deleted photos in sealed volumes"),
-		newVolumeCommand(output, protocol.OperationAcknowledge, "Accept that incomplete volumes may lack photos, and count them as healthy"),
+		newVolumeCommand(output, protocol.OperationAcknowledge, "Accept the loss of the photos that incomplete volumes lack, and drop the files kept for them"),
 		newMoveCommand(output),
 		newRebalanceCommand(output),
 		newDrainCommand(output),

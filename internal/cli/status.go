@@ -56,7 +56,7 @@ func judgeSafety(status *protocol.ClusterStatus) (verdict string, exitError erro
 		return fmt.Sprintf("DEGRADED: all data is readable, with reduced redundancy in %s. %s",
 			formatCount(counts.Degraded, "volume"), formatTolerance(status.FailureTolerance)), exitDegraded
 	case status.Health == protocol.Incomplete:
-		return fmt.Sprintf("INCOMPLETE: %s may lack photos; 'bellstore acknowledge' accepts that. %s",
+		return fmt.Sprintf("INCOMPLETE: %s may lack photos. Bring lost servers back, or accept the loss with 'bellstore acknowledge'. %s",
 			formatCount(counts.Incomplete, "volume"), formatTolerance(status.FailureTolerance)), exitDegraded
 	case counts.Writable+counts.Sealing+counts.Sealed == 0:
 		return "HEALTHY: the cluster has no volumes yet.", nil

@@ -12,6 +12,9 @@ import (
 // that a disk reads a block again.
 const retainedCheckInterval = 15 * time.Second
 
+// acknowledgeHint ends the reason of each wait that only a returning server or an operator can end.
+const acknowledgeHint = "bring servers back, or 'bellstore acknowledge' drops the files and those photos"
+
 // damageProgress holds what jobs have found out about blocks with fewer than 10 intact shards.
 type damageProgress struct {
 	// undecodableGeneration has failed a rebuild on such a block.
@@ -42,14 +45,18 @@ func (p *pass) encodeDecodableNeedles() bool {
 	return found
 }
 
-// recoverOmittedNeedles encodes the volume again once a retained generation can supply a needle.
+// recoverOmittedNeedles encodes the volume again once a retained generation can supply a needle, or is
+// no longer needed.
 func (p *pass) recoverOmittedNeedles() bool {
 	if len(p.describeGeneration().RetainedGenerations) == 0 {
 		return false
 	}
-	if p.damage.recoverableGeneration == p.placement.Generation {
+	switch {
+	case p.isDiscardingOmitted():
+		p.proposeEncode(nil, PriorityRequested, "the loss of the omitted photos is acknowledged")
+	case p.damage.recoverableGeneration == p.placement.Generation:
 		p.proposeEncode(nil, PriorityRedundancy, "omitted photos are decodable or deleted")
-	} else if p.hasReached(p.damage.checkTime.Add(retainedCheckInterval)) {
+	case p.hasReached(p.damage.checkTime.Add(retainedCheckInterval)):
 		holders := p.listShardHolders()
 		members := slices.DeleteFunc(slices.Clone(holders), func(holder Holder) bool { return !p.placement.HasMember(holder.Server) })
 		p.proposeJob(Job{
@@ -57,7 +64,7 @@ func (p *pass) recoverOmittedNeedles() bool {
 			Priority: PriorityRequested, Reason: "the index omits undecodable photos",
 		})
 	}
-	p.waitFor("photos are undecodable, and their damaged shards are kept until a server returns with an intact one")
+	p.waitFor("damaged shards are kept for undecodable photos: %s", acknowledgeHint)
 	return p.decision.Job != nil
 }
 
@@ -66,6 +73,16 @@ func (p *pass) isLossAcknowledged() bool {
 	acknowledged := p.record.AcknowledgedGeneration
 	isLaterLoss := func(retained clustermap.Generation) bool { return retained >= acknowledged }
 	return acknowledged != 0 && !slices.ContainsFunc(p.describeGeneration().RetainedGenerations, isLaterLoss)
+}
+
+// isDiscardingOmitted depends on the intent, which ends, so that an acknowledgement drops no file that turns up later.
+func (p *pass) isDiscardingOmitted() bool {
+	return p.hasIntent(protocol.OperationAcknowledge) && p.isLossAcknowledged()
+}
+
+// keepsDamagedFiles reports whether files are kept because they may hold needles that the index omits.
+func (p *pass) keepsDamagedFiles() bool {
+	return len(p.describeGeneration().RetainedGenerations) > 0 || p.logs.hasMissingNeedles && p.decision.Status.ReplicaCount > 0
 }
 
 // listShardHolders returns the shards of every generation, on members or elsewhere.

@@ -138,7 +138,9 @@ type Job struct {
 	Targets     []Holder
 	// ShardHolders lists the shard files of any generation on live servers.
 	ShardHolders []Holder
-	Priority     Priority
+	// DiscardsOmitted is set for the encode of an acknowledge operation.
+	DiscardsOmitted bool
+	Priority        Priority
 	// FailureTolerance is that of the volume when the job was planned.
 	FailureTolerance int
 	Reason           string

@@ -52,7 +52,14 @@ func (p *pass) finishIntents() bool {
 		switch {
 		case intent.Kind == protocol.OperationSeal:
 			isDone = p.isSealed() && len(p.placement.Replicas) == 0 && p.decision.Status.ReplicaCount == 0
+		case intent.Kind == protocol.OperationAcknowledge && !p.isLossAcknowledged():
+			p.failIntent(intent, "more photos became undecodable after the acknowledgement")
+		case intent.Kind == protocol.OperationAcknowledge:
+			isDone = p.decision.Status.Health != protocol.Unreadable && !p.keepsDamagedFiles()
 		case intent.Kind == protocol.OperationDrain && isDone && !p.getReport(intent.Source).IsEmpty():
+			if p.keepsDamagedFiles() {
+				p.waitFor("server %s keeps files for photos that the index omits: %s", intent.Source, acknowledgeHint)
+			}
 			p.waitFor("server %s still holds files that the volume needs", intent.Source)
 			isDone = false
 		}

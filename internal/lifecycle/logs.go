@@ -42,9 +42,16 @@ func containsAll(versions, subset []logVersion) bool {
 	return !slices.ContainsFunc(subset, func(version logVersion) bool { return !slices.Contains(versions, version) })
 }
 
-// isLogRedundant reports whether each needle of the log on server is indexed or tombstoned.
+// isLogRedundant reports whether each needle of the log on server is indexed, tombstoned or discarded.
 func (p *pass) isLogRedundant(server clustermap.ServerID) bool {
-	return p.logs.generation == p.placement.Generation && !p.logs.hasMissingNeedles && slices.Contains(p.logs.checked, p.getLogVersion(server))
+	return p.logs.generation == p.placement.Generation && !p.needsLogs() && slices.Contains(p.logs.checked, p.getLogVersion(server))
+}
+
+// needsLogs reports whether the checked logs hold needles that the index lacks. An operator can discard
+// only those that an encode of the same logs has found corrupt.
+func (p *pass) needsLogs() bool {
+	areDiscarded := p.isDiscardingOmitted() && containsAll(p.logs.encoded, p.logs.checked)
+	return p.logs.hasMissingNeedles && !areDiscarded
 }
 
 // retireLogs makes the logs of a sealed volume obsolete, once the shards hold all of their needles.
@@ -60,8 +67,8 @@ func (p *pass) retireLogs() bool {
 		if p.checkLogs(logs) || p.encodeMissingNeedles(logs) {
 			return true
 		}
-		if p.logs.hasMissingNeedles {
-			p.waitFor("the logs are kept because they hold needles that could not be encoded")
+		if p.needsLogs() {
+			p.waitFor("the logs are kept for photos that could not be encoded: %s", acknowledgeHint)
 			return false
 		}
 	}

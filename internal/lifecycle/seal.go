@@ -131,7 +131,7 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 	p.proposeJob(Job{
 		Kind: protocol.JobEncode, Executor: p.chooseExecutor(logs, targets), Sources: logs, Targets: targets, ShardHolders: p.listShardHolders(),
 		Generation: p.placement.Generation + clustermap.Generation(p.Random.Uint64N(maxGenerationIncrement)+1), Priority: priority, Reason: reason,
-		logVersions: p.listLogVersions(logs),
+		DiscardsOmitted: p.isDiscardingOmitted(), logVersions: p.listLogVersions(logs),
 	})
 }
 

@@ -39,6 +39,23 @@ func TestAcknowledgementDoesNotCoverALaterLoss(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAcknowledgeOperationDiscardsOmittedNeedles(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	const retained = 5
+	for index := range f.reports {
+		f.reports[index].DeletedBytes, f.reports[index].Shards[0].RetainedGenerations = 1, []clustermap.Generation{retained}
+	}
+	f.record.AcknowledgedGeneration, f.record.GarbageTime = f.record.Placement.Generation, f.environment.Now
+	f.record.Intents = []Intent{{Operation: 1, Kind: protocol.OperationCompact}}
+	assert.False(t, f.planAfter(0).Job.DiscardsOmitted)
+
+	f.record.Intents[0].Kind = protocol.OperationAcknowledge
+	assert.True(t, f.planAfter(0).Job.DiscardsOmitted)
+
+	f.record.AcknowledgedGeneration = retained
+	assert.Contains(t, f.planAfter(0).Change.Outcomes[0].Failure, "after the acknowledgement")
+}
+
 func TestIncompleteIndexIsNotHealthy(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
 	for index := range f.reports {

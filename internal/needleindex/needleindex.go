@@ -26,6 +26,9 @@ const (
 	entriesPerPage = checksumOffset / entrySize
 )
 
+// ErrIncomplete is the result of a lookup that an incomplete index cannot answer.
+var ErrIncomplete = errcode.Unavailable.Errorf("absent from an incomplete index")
+
 // Entry locates a needle record in the data shard that its key names.
 type Entry struct {
 	ID         photoid.ID

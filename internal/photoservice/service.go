@@ -26,6 +26,7 @@ type Membership interface {
 	IsDeleted(id photoid.ID) bool
 	GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch
 	Delete(ctx context.Context, id photoid.ID, recordSize uint32) error
+	CheckJournalCapacity(volume clustermap.VolumeID) error
 }
 
 // Replicas is the part of a replica.Store that the service uses.

@@ -96,6 +96,8 @@ type Job struct {
 	Targets    []ShardHolder
 	// ShardHolders lists the shard files of any generation, for JobEncode and JobCheckRetained.
 	ShardHolders []ShardHolder
+	// DiscardsOmitted makes JobEncode stop retaining the generations whose omitted needles it cannot recover.
+	DiscardsOmitted bool
 }
 
 // ShardHolder pairs a server with a shard. ShardIndex is unused where the source is a log.

@@ -64,7 +64,7 @@ func (c *catalog) hasEntry(entry *catalogEntry) bool {
 }
 
 // recoverOmittedNeedles adds the decodable needles of the retained generations, which stay retained
-// while they may hold any other.
+// while they may hold any other, unless the job discards those.
 func (e *execution) recoverOmittedNeedles(ctx context.Context, needles *catalog) {
 	omitted := e.listOmissions(ctx, needles)
 	for _, entry := range omitted.entries {
@@ -74,7 +74,10 @@ func (e *execution) recoverOmittedNeedles(ctx context.Context, needles *catalog)
 		e.progress.DoneBytes.Add(int64(entry.RecordSize))
 	}
 	if omitted.hasUnreadableIndex || len(slices.DeleteFunc(omitted.entries, needles.hasEntry)) > 0 {
-		needles.retainedGenerations, needles.isComplete = needles.generation.manifest.RetainedGenerations, false
+		needles.isComplete = false
+		if !e.job.DiscardsOmitted {
+			needles.retainedGenerations = needles.generation.manifest.RetainedGenerations
+		}
 	} else if omitted.hasCompleteIndex {
 		needles.isComplete = true
 	}

@@ -2,10 +2,12 @@ package shardstore
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/needleindex"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/shard"
@@ -63,7 +65,7 @@ func (s *Store) Find(id photoid.ID, generation clustermap.Generation) (location 
 			location = protocol.NeedleLocation{Generation: generation, Offset: entry.Offset, RecordSize: entry.RecordSize}
 			return nil
 		case file.Header.IsIncomplete:
-			return errcode.Unavailable.Errorf("photo %s is absent from an incomplete index", id.Redacted())
+			return fmt.Errorf("photo %s is %w", id.Redacted(), needleindex.ErrIncomplete)
 		}
 		return errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
 	})

@@ -1,7 +1,10 @@
 package faults
 
 import (
+	"bytes"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,16 +14,24 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/test/harness"
 )
+
+// createUndecodableBlock returns a volume that retains a generation for lostPhoto, and the members of that
+// generation. Those with parity are stopped.
+func createUndecodableBlock(t *testing.T) (v *volume, members []*localcluster.Node, lostPhoto *harness.Photo) {
+	const serverCount = clustermap.ShardCount + clustermap.ParityShardCount + 1
+	v = startCluster(t, localcluster.Config{ServerCount: serverCount, RepairDelay: shortRepairDelay}).createSealedVolume()
+	members, lostPhoto = v.listMembers(), v.listLivePhotos(0)[0]
+	v.corruptFile(members[0], datadir.Shards, dataOffset)
+	v.Apply(v.Kill, members[clustermap.DataShardCount:]...)
+	v.waitForCondition("the decodable photos have 14 shards", func() bool { return v.getStatus().Health == protocol.Incomplete })
+	return v, members, lostPhoto
+}
 
 func TestUndecodableBlockCostsOnlyItsPhotoUntilAServerReturns(t *testing.T) {
 	t.Parallel()
-	v := startCluster(t, localcluster.Config{ServerCount: clustermap.ShardCount + clustermap.ParityShardCount, RepairDelay: shortRepairDelay}).createSealedVolume()
-	members, lostPhoto := v.listMembers(), v.listLivePhotos(0)[0]
-	parityMembers := members[clustermap.DataShardCount:]
-	v.corruptFile(members[0], datadir.Shards, dataOffset)
-	v.Apply(v.Kill, parityMembers...)
-	v.waitForCondition("the decodable photos have 14 shards", func() bool { return v.getStatus().Health == protocol.Incomplete })
+	v, members, lostPhoto := createUndecodableBlock(t)
 	output, err := v.TryCommand("status")
 	require.Error(t, err)
 	require.Contains(t, output, "INCOMPLETE")
@@ -37,14 +48,59 @@ func TestUndecodableBlockCostsOnlyItsPhotoUntilAServerReturns(t *testing.T) {
 	}
 	v.RestartNodes(stopped...)
 
-	// Neither an acknowledgement nor a compaction may drop the damaged generation.
-	v.runOperation("acknowledge")
+	// A compaction must not drop the damaged generation.
 	v.DeletePhotos(v.listLivePhotos(1)[0])
 	v.runOperation("compact")
-	v.waitForCondition("the acknowledged volume is healthy", func() bool { return v.getStatus().Health == protocol.Healthy })
 	v.requireUnavailable(lostPhoto)
-	v.RestartNodes(parityMembers[0])
+	v.RestartNodes(members[clustermap.DataShardCount])
 	v.verifyRecovery()
 	_, err = v.TryCommand(v.buildCommand("acknowledge")...)
 	require.ErrorContains(t, err, "is not incomplete")
+}
+
+func TestDeleteOfTheUndecodablePhotoReleasesItsGeneration(t *testing.T) {
+	t.Parallel()
+	v, _, lostPhoto := createUndecodableBlock(t)
+	deletedPhotos := v.photos[:deletedCount]
+	require.Positive(t, v.countStoredPhotos(deletedPhotos))
+	v.DeletePhotos(lostPhoto)
+	v.verifyErasure(deletedPhotos)
+}
+
+// verifyAcknowledgement requires that status names the command, and that the command erases the deleted
+// photos and costs only lostPhoto.
+func (v *volume) verifyAcknowledgement(lostPhoto *harness.Photo) {
+	v.T.Helper()
+	v.waitForCondition("status names the command", func() bool {
+		output, _ := v.TryCommand("status") // The exit status is 3.
+		return strings.Contains(output, "'bellstore acknowledge' drops the files")
+	})
+	require.Positive(v.T, v.countStoredPhotos(v.photos[:deletedCount]))
+	v.runOperation("acknowledge")
+	require.Zero(v.T, v.countStoredPhotos(v.photos[:deletedCount]))
+	v.WaitUntil(v.checkRedundancy)
+	v.requireUnavailable(lostPhoto)
+	v.DeletePhotos(lostPhoto)
+	v.verifyRecovery()
+}
+
+func TestAcknowledgementReleasesARetainedGeneration(t *testing.T) {
+	t.Parallel()
+	v, members, lostPhoto := createUndecodableBlock(t)
+	v.verifyAcknowledgement(lostPhoto)
+	v.RunCommand("drain", members[1].ID, "--wait")
+}
+
+func TestAcknowledgementReleasesLogsWithANeedleThatIsCorruptInAll(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, localcluster.Config{}).fillVolume()
+	v.DeletePhotos(v.photos[:deletedCount]...)
+	lostPhoto := v.listLivePhotos(0)[0]
+	for _, replica := range v.listReplicas() {
+		contents, err := os.ReadFile(v.listFiles(replica, datadir.Replicas)[0])
+		require.NoError(t, err)
+		v.corruptFile(replica, datadir.Replicas, int64(bytes.Index(contents, lostPhoto.Content)))
+	}
+	v.RunCommand("seal", v.id.String())
+	v.verifyAcknowledgement(lostPhoto)
 }

@@ -102,6 +102,8 @@ func (m fakeMembership) Delete(_ context.Context, id photoid.ID, _ uint32) error
 	return nil
 }
 
+func (fakeMembership) CheckJournalCapacity(clustermap.VolumeID) error { return nil }
+
 type fakeReplicas struct{ *Server }
 
 func (r fakeReplicas) Find(id photoid.ID) (vfs.Section, error) {
