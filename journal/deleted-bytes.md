@@ -1,0 +1,44 @@
+# Bytes that no compaction erased
+
+## Abandoned upload attempts
+
+The [release audit](release-audit.md) found 9 of 5,613 deleted photos on disk after a compaction. The copies that it traced in an earlier
+run came from attempts that were retried on another volume. The primary assigned the whole ID, so after its crash, or a lost
+reply, nobody could name the copy.
+
+| Option | Decision |
+| --- | --- |
+| The acknowledged needle names the earlier attempts, and its delete cascades | Changes the record format, and a delete would need the quorums of several volumes |
+| The uploader confirms each upload, and unconfirmed needles expire | A second round for every upload, and a lost confirmation loses a photo |
+| Look the needle up by its cookie, and delete it | Absence proves nothing: a paused primary appends later, and a log can return after the seal |
+| Hand the cancellation to the primary of the retry | Needs a durable queue on that server, because a power loss is one cause of retries |
+| **A tombstone for the cookie, stored whether or not the needle exists** | Chosen |
+
+Only the last was built. The journal is a grow-only set that every encode subtracts, so the order of the append, the
+cancellation and the seal does not matter. The record format is unchanged.
+
+- **It cannot match an acknowledged photo.** Each transmission has its own random cookie, and the uploader cancels only those whose ID
+  it does not return. A match takes the 64-bit cookie and 28 bits of the checksum, in one volume.
+- **It grants no new right.** It takes the `write` scope and the secret parts of an ID, which already allow a delete.
+- **It takes 5 members and one round.** A delete takes 10, and waits 2 s whenever a member is down, which is the usual cause of a retry.
+  That wait protects readers, and this needle has none. Any 5 members include one that survives 4 losses, and one in each sync quorum.
+- **It runs beside the retry,** and the upload waits for it, so `bellstore put` needs no server to take it over.
+- **A refusal is not canceled,** or a full or overloaded primary would cause 14 more requests. The primary flags an error that follows its write.
+
+The price is that a cancellation counts as garbage even if no needle exists, and a second time if the primary deleted the needle too.
+That can start one seal or compaction at `--max-garbage-age` that erases nothing.
+
+**Wrong guess: that one attempt is one transmission.** The transport repeats a request whose pooled connection breaks, so a lost reply left two
+needles in one volume, with no error at all. With one cookie per attempt, the first would stay, or its cancellation would erase both.
+
+The 4 cases of `TestAttempt*IsErased` search the disks for the bytes. All 4 fail if the encoder ignores cancellations.
+
+## Files that are kept for lost photos
+
+A retained generation was dropped once each omitted photo was recovered or deleted. But the delete of an omitted photo got 503, because its
+existence could not be checked, so only recovery could end it. A delete now accepts any ID that an incomplete index lacks. A limit on the
+journal's length replaces the check, as it does for cancellations.
+
+`acknowledge` drops the files, and also logs that were kept for a needle that is corrupt in all of them. It does so through an intent, not
+through the stored acknowledged generation. The stored value would apply to acknowledgements that were made when the command promised to change no file,
+and to intact logs that return later. No timer releases the files: they may hold the last copy of an acknowledged photo.
