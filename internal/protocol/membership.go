@@ -10,7 +10,7 @@ import (
 // The methods between the members of a volume. The receiver first persists the routes of the request.
 var (
 	// Sync returns the placements and tombstones that the sender lacks.
-	Sync = transport.Method[SyncRequest, SyncResponse]{ID: 40, Name: "Sync", Scope: auth.ScopeNode, IsUrgent: true}
+	Sync = transport.Method[SyncRequest, SyncResponse]{ID: 40, Name: "Sync", Scope: auth.ScopeNode, IsUrgent: true, IsPrompt: true}
 	// StoreTombstone is one round of a delete.
 	StoreTombstone = transport.Method[TombstoneRequest, TombstoneResponse]{ID: 41, Name: "StoreTombstone", Scope: auth.ScopeNode}
 )

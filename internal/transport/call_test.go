@@ -170,5 +170,4 @@ func TestUnusedAddressExpires(t *testing.T) {
 	require.Nil(t, target.takeConnection("", false))
 	client.removeEndpoints((*endpoint).expireIdle)
 	require.Nil(t, client.findEndpoint(address))
-	require.False(t, target.continueProbing())
 }

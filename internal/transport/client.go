@@ -20,12 +20,16 @@ const (
 	probeTimeout    = time.Second
 	// expiryInterval is the least time after which an unused connection or address is dropped.
 	expiryInterval = 30 * time.Second
+	// keepAliveDelay exceeds the lifetime of an idle connection, so that a pool sends no TCP keep-alives.
+	keepAliveDelay = 3 * expiryInterval
 )
 
 // ClientConfig configures a Client. A client with Keys authenticates as a node and ignores Token.
 type ClientConfig struct {
 	Security
 	Token string
+	// DialContext defaults to that of a net.Dialer.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client makes calls over pooled connections. It is safe for concurrent use.
@@ -41,6 +45,9 @@ type Client struct {
 // NewClient returns a client, which the caller must close.
 func NewClient(config ClientConfig) *Client {
 	config.Token = strings.TrimSpace(config.Token)
+	if config.DialContext == nil {
+		config.DialContext = (&net.Dialer{KeepAlive: keepAliveDelay}).DialContext
+	}
 	client := &Client{config: config}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	go func() {
@@ -100,12 +107,19 @@ func (c *Client) GetReceivedBytes(address string) uint64 {
 }
 
 // IsSuspect reports whether address was marked and has not replied since. A mark never blocks a call.
+// It also starts a probe if one is due, so a process probes only the addresses that it would use.
 func (c *Client) IsSuspect(address string) bool {
 	target := c.findEndpoint(address)
 	if target == nil || !target.isSuspect.Load() {
 		return false
 	}
 	target.wasUsed.Store(true)
+	if target.startProbeIfDue() {
+		go func() {
+			defer target.finishProbe()
+			_ = c.probeEndpoint(c.ctx, target, address, probeTimeout) // A reply clears the mark.
+		}()
+	}
 	return true
 }
 
@@ -113,14 +127,7 @@ func (c *Client) IsSuspect(address string) bool {
 func (c *Client) MarkSuspect(address string) {
 	target := c.getOrCreateEndpoint(address)
 	target.wasUsed.Store(true)
-	if target.markSuspect() {
-		go func() {
-			for delay := firstProbeDelay; wait.Sleep(c.ctx, delay) && target.continueProbing(); delay = probeInterval {
-				// Probes do not count as use, so they stop when nobody asks about the address.
-				_ = c.probeEndpoint(c.ctx, target, address, probeTimeout)
-			}
-		}()
-	}
+	target.markSuspect()
 }
 
 // Probe checks that a node on address replies within timeout.
@@ -170,6 +177,12 @@ func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {
 func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingCall) error {
 	if err := ctx.Err(); err != nil {
 		return err
+	}
+	if call.isPrompt && !call.isUrgent {
+		if err := target.window.startCall(ctx); err != nil {
+			return err
+		}
+		defer target.window.finishCall()
 	}
 	acquired, isPooled, err := c.acquireConnection(ctx, target, call)
 	if err != nil {

@@ -22,11 +22,17 @@ type outgoingCall struct {
 	methodID         uint8
 	methodName       string
 	isUrgent         bool
+	isPrompt         bool
 	skipsSuspectMark bool
 	peer             Peer
 	request          any
 	body             Body
 
+	// window, if not nil, records the time from sendTime to the start of the reply.
+	window   *congestionWindow
+	sendTime time.Time
+	// isAbandoned means that the caller has stopped waiting for the reply.
+	isAbandoned     bool
 	hasReplyStarted bool
 	// A complete reply sets either response and replyBody, or replyErr.
 	response  any
@@ -48,7 +54,7 @@ type clientConnection struct {
 func (c *Client) dialConnection(ctx context.Context, address string, isStream bool) (*clientConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	stream, socket, err := dialSocket(ctx, address, c.config.TLS)
+	stream, socket, err := c.dialSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -65,8 +71,9 @@ func (c *Client) dialConnection(ctx context.Context, address string, isStream bo
 	return dialed, nil
 }
 
-func dialSocket(ctx context.Context, address string, config *tls.Config) (stream, socket net.Conn, err error) {
-	if socket, err = new(net.Dialer).DialContext(ctx, "tcp", address); err != nil {
+func (c *Client) dialSocket(ctx context.Context, address string) (stream, socket net.Conn, err error) {
+	config := c.config.TLS
+	if socket, err = c.config.DialContext(ctx, "tcp", address); err != nil {
 		return nil, nil, err
 	}
 	if socket = wrapSocket(socket); config == nil {
@@ -119,6 +126,12 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 		return err
 	}
 	call.hasReplyStarted = true
+	if call.window != nil {
+		call.window.recordReply(call.sendTime)
+	}
+	if call.isAbandoned && header.messageSize+header.bodySize > maxDrainSize {
+		return errReplyTooLargeToDrain
+	}
 	if header.kind == kindRequest || header.methodID != call.methodID || max(header.messageSize, header.bodySize) > maxPayloadSize ||
 		header.kind == kindError && header.bodySize != 0 {
 		return fmt.Errorf("reply header %+v is invalid for method %d", header, call.methodID)

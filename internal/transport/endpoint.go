@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,7 +19,15 @@ const (
 	// maxDialCount bounds the concurrent dials of one address. A dial costs both sides several calls'
 	// work, so without a bound a slow server would attract the dials that keep it slow.
 	maxDialCount = 8
+	// A connection outlives an abandoned call if the reply arrives within drainTimeout and has at most
+	// maxDrainSize bytes. Otherwise each timeout would cost a server that is already late a handshake.
+	drainTimeout = 5 * time.Second
+	maxDrainSize = 64 << 10
+	// maxDrainCount bounds the connections to one address that wait for such a reply.
+	maxDrainCount = 8
 )
+
+var errReplyTooLargeToDrain = errors.New("the reply to an abandoned call costs more than a new connection")
 
 // endpoint is a client's state for one address.
 type endpoint struct {
@@ -25,51 +35,52 @@ type endpoint struct {
 	receivedBytes atomic.Uint64
 	isSuspect     atomic.Bool
 	// wasUsed is cleared once per expiryInterval.
-	wasUsed   atomic.Bool
+	wasUsed    atomic.Bool
+	window     *congestionWindow
+	drainCount atomic.Int64
+
 	dialSlots chan struct{}
 	// suspectDialSlot replaces dialSlots while the address is suspect. In an overload, every client
 	// suspects most servers at once, and its searches then call all of them.
 	suspectDialSlot chan struct{}
-	// connectionReturned wakes one call that is waiting for a dial slot.
+	// priorityDialSlots serves urgent calls and probes. One that waited behind the dials of an outage would
+	// detect its end late.
+	priorityDialSlots chan struct{}
+	// connectionReturned wakes one call that is not urgent and is waiting for a dial slot.
 	connectionReturned wait.Signal
 
 	mutex sync.Mutex
 	// idle is a stack, so the connections that a burst added stay unused and expire.
-	idle      []*clientConnection
-	isProbing bool
-	isClosed  bool
+	idle          []*clientConnection
+	isProbing     bool
+	nextProbeTime time.Time
+	isClosed      bool
 }
 
 func newEndpoint() *endpoint {
-	return &endpoint{dialSlots: make(chan struct{}, maxDialCount), suspectDialSlot: make(chan struct{}, 1), connectionReturned: wait.NewSignal()}
+	return &endpoint{
+		window: newCongestionWindow(), connectionReturned: wait.NewSignal(),
+		dialSlots: make(chan struct{}, maxDialCount), suspectDialSlot: make(chan struct{}, 1), priorityDialSlots: make(chan struct{}, maxDialCount),
+	}
 }
 
 // acquireConnection returns an idle connection for call, or else whichever comes first: a connection that
 // another call returns, or a slot in which it dials a new one.
 func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *outgoingCall) (_ *clientConnection, isPooled bool, _ error) {
-	// A probe that waited behind the dials of an outage would detect its end late.
-	mayDial := call.isUrgent || call.methodID == probeMethod.ID
 	var timeout <-chan time.Time
 	for {
 		if pooled := target.takeConnection(c.config.getSigningKeyID(), call.isUrgent); pooled != nil {
 			return pooled, true, nil
 		}
-		if mayDial {
-			dialed, err := c.dialConnection(ctx, call.peer.Address, false)
-			return dialed, false, err
-		}
 		if timeout == nil {
 			timeout = time.After(dialTimeout)
 		}
-		slots := target.dialSlots
-		if target.isSuspect.Load() {
-			slots = target.suspectDialSlot
-		}
+		slots, returned := target.selectDialSlots(call)
 		select {
 		case slots <- struct{}{}:
-			dialed, err := c.dialInSlot(ctx, target, call.peer.Address, slots)
+			dialed, err := c.dialInSlot(ctx, target, call, slots)
 			return dialed, false, err
-		case <-target.connectionReturned:
+		case <-returned:
 		case <-timeout:
 			return nil, false, fmt.Errorf("no connection became available within %v", dialTimeout)
 		case <-ctx.Done():
@@ -78,19 +89,33 @@ func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *
 	}
 }
 
-// dialInSlot dials address, and frees an element of slots when the dial ends. If ctx ends first, the dial
+// selectDialSlots also returns the signal of a connection that call can use, or nil.
+func (e *endpoint) selectDialSlots(call *outgoingCall) (slots chan struct{}, returned wait.Signal) {
+	switch {
+	case call.isUrgent:
+		return e.priorityDialSlots, nil
+	case call.methodID == probeMethod.ID:
+		return e.priorityDialSlots, e.connectionReturned
+	case e.isSuspect.Load():
+		return e.suspectDialSlot, e.connectionReturned
+	}
+	return e.dialSlots, e.connectionReturned
+}
+
+// dialInSlot dials the peer of call, and frees an element of slots when the dial ends. If ctx ends first, the dial
 // continues and its connection joins the pool: the server pays for an abandoned dial too, so callers with
 // short timeouts would otherwise dial faster than it accepts.
-func (c *Client) dialInSlot(ctx context.Context, target *endpoint, address string, slots <-chan struct{}) (*clientConnection, error) {
+func (c *Client) dialInSlot(ctx context.Context, target *endpoint, call *outgoingCall, slots <-chan struct{}) (*clientConnection, error) {
 	var dialed *clientConnection
 	result := make(chan error)
 	go func() {
 		var err error
-		dialed, err = c.dialConnection(context.WithoutCancel(ctx), address, false)
+		dialed, err = c.dialConnection(context.WithoutCancel(ctx), call.peer.Address, false)
 		select {
 		case result <- err:
 		case <-ctx.Done():
 			if err == nil {
+				dialed.isUrgent = call.isUrgent
 				target.returnConnection(dialed)
 			}
 		}
@@ -136,18 +161,41 @@ func (e *endpoint) returnConnection(used *clientConnection) {
 
 // exchangeFrames runs call on active, and then returns active to the pool or closes it.
 func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection, call *outgoingCall) error {
-	stopAbort := context.AfterFunc(ctx, active.abort)
+	stopInterrupt := context.AfterFunc(ctx, func() { _ = active.SetDeadline(time.Unix(0, 1)) })
 	active.endpointBytes, active.isUrgent = &e.receivedBytes, call.isUrgent
+	if call.isPrompt {
+		call.window, call.sendTime = e.window, time.Now()
+	}
 	err := active.exchangeFrames(ctx, call)
-	if stopAbort() && err == nil && !active.isBroken {
+	switch {
+	case stopInterrupt() && err == nil && !active.isBroken:
 		e.returnConnection(active)
-	} else {
+	case errors.Is(err, os.ErrDeadlineExceeded) && !active.isBroken && !call.hasReplyStarted:
+		go e.drainReply(active, *call)
+	default:
 		active.abort()
 	}
 	if err == nil {
 		e.isSuspect.Store(false)
 	}
 	return err
+}
+
+// drainReply discards the reply to call, and then returns active to the pool or closes it.
+func (e *endpoint) drainReply(active *clientConnection, call outgoingCall) {
+	defer e.drainCount.Add(-1)
+	call.isAbandoned, call.response = true, new(any)
+	active.setReadTimeout(drainTimeout)
+	if e.drainCount.Add(1) > maxDrainCount || active.readReply(context.Background(), &call) != nil {
+		active.abort()
+	} else {
+		call.replyBody.Release()
+		active.clearDeadlines()
+		e.returnConnection(active)
+	}
+	if call.hasReplyStarted {
+		e.isSuspect.Store(false)
+	}
 }
 
 // expireIdle closes the connections that have been idle since its last call, and reports whether the
@@ -182,18 +230,25 @@ func (e *endpoint) close() {
 	e.closeIdle()
 }
 
-// markSuspect sets the mark, and reports whether the caller must start the one probe loop of e.
-func (e *endpoint) markSuspect() (mustProbe bool) {
+func (e *endpoint) markSuspect() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.isSuspect.Store(true)
-	mustProbe, e.isProbing = !e.isProbing, true
-	return mustProbe
+	if !e.isSuspect.Swap(true) {
+		e.nextProbeTime = time.Now().Add(firstProbeDelay)
+	}
 }
 
-func (e *endpoint) continueProbing() bool {
+// startProbeIfDue reports whether the caller must probe the address, and then call finishProbe.
+func (e *endpoint) startProbeIfDue() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.isProbing = e.isSuspect.Load() && !e.isClosed
-	return e.isProbing
+	isDue := !e.isProbing && time.Until(e.nextProbeTime) <= 0
+	e.isProbing = e.isProbing || isDue
+	return isDue
+}
+
+func (e *endpoint) finishProbe() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isProbing, e.nextProbeTime = false, time.Now().Add(probeInterval)
 }

@@ -37,7 +37,7 @@ func TestAbandonedDialJoinsPool(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	target.dialSlots <- struct{}{}
-	_, err := client.dialInSlot(ctx, target, server.peer.Address, target.dialSlots)
+	_, err := client.dialInSlot(ctx, target, &outgoingCall{peer: server.peer}, target.dialSlots)
 	require.ErrorIs(t, err, context.Canceled)
 
 	require.Eventually(t, func() bool { return len(target.dialSlots) == 0 }, testTimeout, time.Millisecond)

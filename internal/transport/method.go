@@ -16,8 +16,11 @@ type Method[Request, Response any] struct {
 	ID    uint8
 	Name  string
 	Scope auth.Scope
-	// IsUrgent gives the method connections that no other method can occupy, and exempts it from the dial limit.
+	// IsUrgent gives the method connections and dial slots that no other method can occupy.
 	IsUrgent bool
+	// IsPrompt means that an idle server replies at once, so that the delay of a reply measures its load.
+	// That delay limits the calls in flight, unless the method is urgent.
+	IsPrompt bool
 	// SkipsSuspectMark is for calls to arbitrary peers: an unreachable one is not marked, and so not probed.
 	SkipsSuspectMark bool
 }
@@ -83,7 +86,7 @@ func (m Method[Request, Response]) CallWithBody(ctx context.Context, client *Cli
 	defer body.release()
 	response := new(Response)
 	call := outgoingCall{
-		methodID: m.ID, methodName: m.Name, isUrgent: m.IsUrgent, skipsSuspectMark: m.SkipsSuspectMark,
+		methodID: m.ID, methodName: m.Name, isUrgent: m.IsUrgent, isPrompt: m.IsPrompt, skipsSuspectMark: m.SkipsSuspectMark,
 		peer: peer, request: request, body: body, response: response,
 	}
 	if err := client.executeCall(ctx, &call); err != nil {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -46,7 +47,7 @@ func Listen(address string, security Security) (net.Listener, error) {
 	if security.TLS != nil && len(security.TLS.Certificates) == 0 {
 		return nil, errcode.InvalidArgument.Errorf("a node that uses TLS needs --tls-cert and --tls-key")
 	}
-	return net.Listen("tcp", resolved.String())
+	return (&net.ListenConfig{KeepAlive: keepAliveDelay}).Listen(context.Background(), "tcp", resolved.String())
 }
 
 // TLSFiles holds the paths of PEM files. An empty CA selects the system's root certificates.

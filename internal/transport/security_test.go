@@ -70,7 +70,7 @@ func TestScopesApplyToRPCAndHTTP(t *testing.T) {
 	} {
 		server := startServer(t, ServerConfig{Security: Security{keys, tlsConfig}, RequireReadToken: test.requireReadToken})
 		server.StreamListener()
-		client := newTestClient(t, ClientConfig{Security{test.keys, tlsConfig}, test.token})
+		client := newTestClient(t, ClientConfig{Security: Security{test.keys, tlsConfig}, Token: test.token})
 		require.Equal(t, test.canRead, isAllowed(readMethod.Call(t.Context(), client, server.peer, nil)), test.name)
 		require.Equal(t, test.canWrite, isAllowed(echoMethod.Call(t.Context(), client, server.peer, nil)), test.name)
 		require.Equal(t, test.isNode, isAllowed(nodeMethod.Call(t.Context(), client, server.peer, nil)), test.name)
