@@ -20,7 +20,8 @@ const (
 	readGrowthFactor = 16
 )
 
-var errBudgetExhausted = errcode.Overloaded.Errorf("the server is overloaded: its memory budget for photo transfers is exhausted")
+// ErrBudgetExhausted is the refusal of a Budget in this process.
+var ErrBudgetExhausted = errcode.Overloaded.Errorf("the server is overloaded: its memory budget for photo transfers is exhausted")
 
 // Budget bounds memory that is held for as long as a remote client chooses. It never queues.
 type Budget struct {
@@ -57,7 +58,7 @@ func (r *Reservation) GrowTo(size int64) error {
 	}
 	remainingBytes := r.budget.freeBytes - (size - r.size)
 	if remainingBytes < size {
-		return errBudgetExhausted
+		return ErrBudgetExhausted
 	}
 	r.budget.freeBytes, r.size = remainingBytes, size
 	return nil

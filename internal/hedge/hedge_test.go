@@ -24,7 +24,7 @@ func TestDelayFollowsLatency(t *testing.T) {
 		for range 1000 {
 			policy.RecordSuccess(step.latency, 1000)
 		}
-		require.InEpsilon(t, step.expectedDelay, policy.GetDelay(), 1.0/riseDivisor)
+		require.InEpsilon(t, step.expectedDelay, policy.getDelay(), 1.0/riseDivisor)
 	}
 }
 
@@ -111,12 +111,12 @@ func TestTimeoutsRiseOnlyWhileMostRequestsAreSlow(t *testing.T) {
 			}
 		}
 		recordRequests(4)
-		require.Less(t, policy.GetStallTimeout(), maxDelay)
+		require.Less(t, policy.GetStallTimeout(), maxProbeDelay)
 		recordRequests(14)
 		require.InEpsilon(t, stallFactor*time.Second, policy.GetStallTimeout(), 0.1)
 		require.InEpsilon(t, outlierFactor*time.Second, policy.GetOutlierDelay(), 0.1)
 		time.Sleep(sampleLifetime)
-		require.Less(t, policy.GetStallTimeout(), maxDelay)
+		require.Less(t, policy.GetStallTimeout(), maxProbeDelay)
 	})
 }
 

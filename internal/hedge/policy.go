@@ -8,7 +8,10 @@ import (
 
 const (
 	minDelay = 10 * time.Millisecond
-	maxDelay = 100 * time.Millisecond
+	// maxDelay is far above the latency of a busy cluster. Any lower limit would hedge its ordinary requests.
+	maxDelay = time.Second
+	// maxProbeDelay bounds the time to detect a silent server, whatever the latency of the others.
+	maxProbeDelay = 100 * time.Millisecond
 	// delayFactor is the ratio of the delay to the tracked latency quantile.
 	delayFactor = 3
 	// The delay rises by 1/riseDivisor for a sample above the quantile and falls by 1/fallDivisor for
@@ -40,20 +43,22 @@ type Policy struct {
 	latencies  medianTracker
 }
 
-// NewPolicy returns a policy with the longest delay and a full budget.
+// NewPolicy returns a policy with the longest probe delay and a full budget.
 func NewPolicy() *Policy {
 	policy := &Policy{latencies: medianTracker{startTime: time.Now()}}
-	policy.delay.Store(int64(maxDelay))
+	policy.delay.Store(int64(maxProbeDelay))
 	return policy
 }
 
-// GetDelay returns the time after which an unanswered request counts as slow.
-func (p *Policy) GetDelay() time.Duration { return time.Duration(p.delay.Load()) }
+// GetProbeDelay returns the time after which the server of an unanswered request is probed.
+func (p *Policy) GetProbeDelay() time.Duration { return min(p.getDelay(), maxProbeDelay) }
+
+func (p *Policy) getDelay() time.Duration { return time.Duration(p.delay.Load()) }
 
 // GetOutlierDelay returns the time after which a request is slow and also much slower than the others.
 // Only then can a hedge help: when all requests are slow, it adds to the cause.
 func (p *Policy) GetOutlierDelay() time.Duration {
-	return max(p.GetDelay(), outlierFactor*p.latencies.getMedian())
+	return max(p.getDelay(), outlierFactor*p.latencies.getMedian())
 }
 
 // GetStallTimeout returns the least time after which a request may be hedged outside the budget.
@@ -67,7 +72,7 @@ func (p *Policy) GetMeanSize() int { return int(p.meanSize.Load()) }
 // RecordSuccess adapts the delay to a request that returned size bytes, and refills the budget.
 func (p *Policy) RecordSuccess(latency time.Duration, size int) {
 	p.latencies.recordLatency(latency)
-	delay := p.GetDelay()
+	delay := p.getDelay()
 	if latency*delayFactor > delay {
 		p.delay.Store(int64(min(delay+delay/riseDivisor, maxDelay)))
 	} else if delay > minDelay {

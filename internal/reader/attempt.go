@@ -1,7 +1,9 @@
 package reader
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -20,9 +22,11 @@ const (
 	noLeaseStallTimeout = 100 * time.Millisecond
 	// coordinatorDelayFactor lengthens the hedge delay of a coordinator, which hedges its own sources.
 	coordinatorDelayFactor = 4
-	// maxFaultyMemberCount is the number of slow members, or of members without a lease, that a read
-	// bypasses. More than that share one cause, and further attempts would only add load.
+	// maxFaultyMemberCount is the number of members that a read bypasses for being slow, overloaded or
+	// without a lease. More than that share one cause, and further attempts would only add load.
 	maxFaultyMemberCount = clustermap.ParityShardCount
+	// negligibleDelay is the reply delay up to which a coordinator keeps its rank.
+	negligibleDelay = 2 * time.Millisecond
 )
 
 type attemptKind uint8
@@ -59,6 +63,18 @@ func (a attempt) newRequest(id photoid.ID, sources []transport.Peer) *protocol.R
 	return request
 }
 
+// rankCoordinators sorts the members by their reply delay times their position in the photo's hash order.
+// Readers thus agree on a coordinator, and share its cache, unless it is much busier than the next ones.
+func (o readOperation) rankCoordinators(view routecache.View) []transport.Peer {
+	members := view.RankCoordinators(o.id.Key)
+	costs := make(map[clustermap.ServerID]time.Duration, len(members))
+	for index, member := range members {
+		costs[member.ID] = time.Duration(index+1) * max(o.config.Transport.EstimateDelay(member.Address), negligibleDelay)
+	}
+	slices.SortStableFunc(members, func(a, b transport.Peer) int { return cmp.Compare(costs[a.ID], costs[b.ID]) })
+	return members
+}
+
 // chooseAttempt returns the best attempt that the round has not made: the direct sources, then the
 // coordinators. Without a lease, local reconstruction follows the first coordinator.
 func (r *recovery) chooseAttempt(view routecache.View) (next attempt, found bool) {
@@ -68,13 +84,13 @@ func (r *recovery) chooseAttempt(view routecache.View) (next attempt, found bool
 		}
 	}
 	local := attempt{kind: localAttempt, peer: localPeer}
-	mayReconstruct := len(r.peersWithoutLease) > 0 && r.overloadCount == 0 && view.Placement.State == clustermap.Sealed
-	for _, member := range view.RankCoordinators(r.id.Key) {
+	mayReconstruct := len(r.peersWithoutLease) > 0 && !r.wasOverloaded && view.Placement.State == clustermap.Sealed
+	if mayReconstruct && r.round.hasAskedCoordinator && r.isCandidate(local) {
+		return local, true
+	}
+	for _, member := range r.rankCoordinators(view) {
 		if next = (attempt{kind: coordinatorAttempt, peer: member, sourceCount: len(r.sources)}); r.isCandidate(next) {
 			return next, true
-		}
-		if mayReconstruct && r.round.started[next] && r.isCandidate(local) {
-			return local, true
 		}
 	}
 	return attempt{}, false
@@ -102,13 +118,18 @@ func (r *recovery) isUntried(next attempt) bool {
 // mayStart reports whether next is due, and charges the budget for it if it is optional work. isWaiting
 // means that a responsive server is working on the read.
 func (r *recovery) mayStart(next attempt, isWaiting bool) bool {
-	if next.kind == coordinatorAttempt && max(len(r.peersWithoutLease), r.countResponsivePeers()) > maxFaultyMemberCount {
-		return !isWaiting && (!r.round.hasAskedCoordinator && !r.round.isOverloaded || r.spendBudget(next))
+	if next.kind == coordinatorAttempt && max(len(r.peersWithoutLease), r.countResponsivePeers(), r.round.overloadCount) > maxFaultyMemberCount {
+		return !isWaiting && r.round.overloadCount == 0 && (!r.round.hasAskedCoordinator || r.spendBudget(next))
 	}
-	if !isWaiting {
-		return !r.round.isOverloaded || next.kind == directAttempt || r.spendBudget(next)
+	// An overloaded owner counts as a slow one, because a reconstruction would multiply the load that it shed.
+	isOwnerOverloaded := r.round.overloadCount > 0 && next.kind != directAttempt && !r.round.hasAskedCoordinator
+	if !isWaiting && !isOwnerOverloaded {
+		return true
 	}
 	elapsed, minTimeout := time.Since(r.lastStart), stallFactor*r.prober.GetSilenceTimeout()
+	if !isWaiting {
+		elapsed = time.Since(r.startTime)
+	}
 	if len(r.peersWithoutLease) > 0 {
 		minTimeout = noLeaseStallTimeout
 	}

@@ -88,7 +88,7 @@ func (o readOperation) chooseFirstAttempt(view routecache.View, sources []transp
 			return attempt{kind: directAttempt, peer: source}, true
 		}
 	}
-	for _, member := range view.RankCoordinators(o.id.Key) {
+	for _, member := range o.rankCoordinators(view) {
 		if !o.prober.IsSuspect(member.Address) {
 			return attempt{kind: coordinatorAttempt, peer: member, sourceCount: len(sources)}, true
 		}
@@ -114,7 +114,7 @@ func (o readOperation) readInline(ctx context.Context, placement *clustermap.Pla
 		err   error
 	}
 	hedged.Add(1)
-	timer := time.AfterFunc(o.hedges.GetDelay(), func() {
+	timer := time.AfterFunc(o.hedges.GetProbeDelay(), func() {
 		defer hedged.Done()
 		defer cancelInline()
 		recovery := newRecovery(o, results)
@@ -169,7 +169,9 @@ func (o readOperation) requestRecord(ctx context.Context, peer transport.Peer, r
 	}
 	request.SenderTime = sendTime.UnixNano()
 	o.requestCount.Add(1)
-	response, record, err := protocol.Read.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{})
+	method := protocol.Read
+	method.IsPrompt = !request.Reconstruct
+	response, record, err := method.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{})
 	if err != nil {
 		return nil, err
 	}

@@ -127,7 +127,7 @@ func validateID(id photoid.ID) error {
 
 // isFinal reports whether no other server would answer differently than err.
 func isFinal(err error) bool {
-	return errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Unauthorized) ||
+	return errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Unauthorized) || errors.Is(err, admission.ErrBudgetExhausted) ||
 		errors.Is(err, errcode.InvalidArgument) || errors.Is(err, resolver.ErrUnknownVolume) || errors.Is(err, resolver.ErrFencedVolume)
 }
 

@@ -29,8 +29,6 @@ const (
 	maxRetryInterval = 200 * time.Millisecond
 	// maxPollRate bounds the timer wake-ups per second of all recoveries, whatever the backlog.
 	maxPollRate = 20_000
-	// maxOverloadCount is the number of errcode.Overloaded replies after which an operation fails.
-	maxOverloadCount = 3
 )
 
 var errNoMember = errors.New("no member of the volume is reachable")
@@ -50,9 +48,10 @@ type recovery struct {
 	lastStart   time.Time
 	refresh     *resolver.Task
 
-	round                                  roundState
-	retryInterval                          time.Duration
-	overloadCount, coordinatorFailureCount int
+	round                   roundState
+	retryInterval           time.Duration
+	coordinatorFailureCount int
+	wasOverloaded           bool
 	// isLarge is set once a server has refused a hedge because of the photo's size.
 	isLarge bool
 	// peersWithoutLease holds the distinct members that have replied errcode.NoLease.
@@ -63,7 +62,7 @@ type recovery struct {
 
 type roundState struct {
 	started             map[attempt]bool
-	isOverloaded        bool
+	overloadCount       int
 	hasRefreshed        bool
 	hasAskedCoordinator bool
 }
@@ -123,7 +122,7 @@ func (r *recovery) advanceRound(ctx context.Context) bool {
 		// Otherwise the reads of a silent server or an unreadable volume would starve the others.
 		r.releaseSlot()
 	}
-	if r.overloadCount >= maxOverloadCount || elapsed >= readRetryWindow && r.coordinatorFailureCount >= maxCoordinatorFailureCount {
+	if elapsed >= readRetryWindow && r.coordinatorFailureCount >= maxCoordinatorFailureCount {
 		return isWaiting
 	}
 	next, found := r.chooseAttempt(view)
@@ -162,7 +161,7 @@ func (r *recovery) probePending(view routecache.View) (isWaiting bool) {
 		case peer == localPeer:
 		case r.prober.IsSuspect(peer.Address):
 			silentCount++
-		case time.Since(startTime) >= r.hedges.GetDelay():
+		case time.Since(startTime) >= r.hedges.GetProbeDelay():
 			r.prober.StartProbe(peer.Address)
 		}
 	}
@@ -202,13 +201,14 @@ func (r *recovery) recordFailure(result *attemptResult) {
 		}
 	case errcode.Moved, errcode.WrongServer, errcode.Unreachable:
 		r.failure = cmp.Or(r.failure, result.err)
-	case errcode.Overloaded:
-		r.overloadCount++
-		r.failure, r.round.isOverloaded = result.err, true
 	case errcode.NoLease:
 		if r.failure = result.err; !slices.Contains(r.peersWithoutLease, result.peer) {
 			r.peersWithoutLease = append(r.peersWithoutLease, result.peer)
 		}
+	case errcode.Overloaded:
+		r.round.overloadCount++
+		r.wasOverloaded = true
+		fallthrough
 	default:
 		if r.failure = result.err; result.kind == coordinatorAttempt {
 			r.coordinatorFailureCount++

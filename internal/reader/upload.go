@@ -31,6 +31,8 @@ const (
 	// No upload goes to a volume for as long as its failed attempt took, within these bounds.
 	minExclusionTime = 200 * time.Millisecond
 	maxExclusionTime = 2 * time.Second
+	// maxOverloadCount is the number of errcode.Overloaded replies after which an upload fails.
+	maxOverloadCount = 3
 )
 
 var errNoWritableVolume = errors.New("no writable volume has 3 reachable replicas")

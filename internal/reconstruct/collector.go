@@ -152,7 +152,7 @@ func (c *collector) hedgeSlowSources() {
 	size := int(c.request.Location.RecordSize)
 	for _, source := range c.sources {
 		elapsed := time.Since(source.startTime)
-		if source.state != sourcePending && source.state != sourceSlow || elapsed < c.hedges.GetDelay() {
+		if source.state != sourcePending && source.state != sourceSlow || elapsed < c.hedges.GetProbeDelay() {
 			continue
 		}
 		c.config.Prober.StartProbe(source.peer.Address)

@@ -26,7 +26,7 @@ const (
 type source struct {
 	peer       transport.Peer
 	shardIndex int
-	cost       int
+	cost       time.Duration
 
 	state     sourceState
 	startTime time.Time
@@ -34,7 +34,7 @@ type source struct {
 	contents *buffer.Buffer
 }
 
-// rankSources returns the holders in order of preference: the local one, the others by load with ties
+// rankSources returns the holders in order of preference: the local one, the others by delay with ties
 // in random order, and last the needle's own shard, whose holder has already failed the reader.
 func (r *Reconstructor) rankSources(request Request) []*source {
 	sources := make([]*source, 0, clustermap.ShardCount+1)
@@ -44,11 +44,11 @@ func (r *Reconstructor) rankSources(request Request) []*source {
 		case holder.peer.Address == "":
 			continue
 		case shardIndex == request.ID.Key.ShardIndex():
-			holder.cost = math.MaxInt
+			holder.cost = math.MaxInt64
 		case id == r.config.ServerID:
-			holder.cost = math.MinInt
+			holder.cost = math.MinInt64
 		default:
-			holder.cost = r.config.Transport.GetLoad(holder.peer.Address)
+			holder.cost = r.config.Transport.EstimateDelay(holder.peer.Address)
 		}
 		sources = append(sources, holder)
 	}
