@@ -11,6 +11,10 @@ const (
 	minCapacityBits = 12
 	// Each power of two has 1<<stepBits size classes, which wastes at most a quarter of a buffer.
 	stepBits = 2
+	// A request above minBorrowSize takes a free buffer of the next maxBorrowCount classes rather than
+	// fault in new pages. The allocator aligns all such buffers to pages, which direct I/O needs.
+	minBorrowSize  = 32 << 10
+	maxBorrowCount = 4
 	// A larger buffer than maxRetainedCapacity is pooled only until the next garbage collection. A pool keeps one
 	// idle buffer per processor and size class, and the collector would double that as live heap.
 	maxRetainedCapacity = 4 << 20
@@ -31,18 +35,25 @@ type Buffer struct {
 // Get returns a buffer of length size.
 func Get(size int) *Buffer {
 	class, capacity := getSizeClass(size)
-	var buffer *Buffer
-	switch pooled := pools[class].Get().(type) {
-	case *Buffer:
-		buffer = pooled
-	case weak.Pointer[Buffer]:
-		buffer = pooled.Value()
+	buffer := takePooled(class)
+	for step := 1; buffer == nil && size > minBorrowSize && step <= maxBorrowCount; step++ {
+		buffer = takePooled(class + step)
 	}
 	if buffer == nil {
 		buffer = &Buffer{storage: make([]byte, capacity)}
 	}
 	buffer.Bytes = buffer.storage[:size]
 	return buffer
+}
+
+func takePooled(class int) *Buffer {
+	switch pooled := pools[class].Get().(type) {
+	case *Buffer:
+		return pooled
+	case weak.Pointer[Buffer]:
+		return pooled.Value()
+	}
+	return nil
 }
 
 // Release returns b to the pool. It must be called at most once. It does nothing if b is nil.
