@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"syscall"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 )
@@ -36,7 +37,7 @@ type FS interface {
 	GetUsage(path string) (Usage, error)
 }
 
-// File is an open file, safe for concurrent use. A file of the operating system is also a syscall.Conn.
+// File is an open file, safe for concurrent use. A file of the operating system is also an OSFile.
 type File interface {
 	io.ReaderAt
 	io.WriterAt
@@ -57,6 +58,17 @@ type File interface {
 	DropCache()
 	Truncate(size int64) error
 	Size() (int64, error)
+}
+
+// MaxCachedReadSize bounds OSFile.ReadCachedAt, which the scheduler cannot preempt.
+const MaxCachedReadSize = 1 << 20
+
+// OSFile holds the methods that only a File of the operating system has.
+type OSFile interface {
+	syscall.Conn
+	// ReadCachedAt fills destination from the page cache, and never waits for the disk. It returns false
+	// after any error or miss, and always before Linux 6.5.
+	ReadCachedAt(destination []byte, offset int64) (isComplete bool)
 }
 
 // DirectReadFS is an FS whose Open returns files that read from the device.
