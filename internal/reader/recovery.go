@@ -104,7 +104,7 @@ func (r *recovery) run(ctx context.Context) (*Photo, error) {
 			if isFinal(r.refresh.Err) {
 				return nil, r.refresh.Err
 			}
-			r.failure, r.refresh = cmp.Or(r.failure, r.refresh.Err), nil
+			r.finishRefresh()
 		case <-pollTimer.C:
 		case <-ctx.Done():
 		}
@@ -186,6 +186,15 @@ func (r *recovery) startRefresh(view routecache.View) {
 	if r.refresh == nil {
 		r.refresh = r.resolver.StartRefresh(r.id.Volume, view.Placement)
 	}
+}
+
+// finishRefresh probes all members of a route that has arrived late. That opens their connections and finds
+// the silent ones while the first attempt runs.
+func (r *recovery) finishRefresh() {
+	if r.refresh.Err == nil && time.Since(r.startTime) >= r.prober.GetSilenceTimeout() {
+		r.probeMembers(r.Routes().GetView(r.id.Volume))
+	}
+	r.failure, r.refresh = cmp.Or(r.failure, r.refresh.Err), nil
 }
 
 func (r *recovery) recordFailure(result *attemptResult) {

@@ -50,7 +50,9 @@ type search struct {
 	handleAnswer func(*protocol.LookupResponse) (isDone bool)
 
 	answerCount int
-	isDone      bool
+	// hasAnswer is answerCount > 0, for other goroutines.
+	hasAnswer atomic.Bool
+	isDone    bool
 	// err is the first failure, or a refusal of the credentials.
 	err error
 }
@@ -71,7 +73,7 @@ func (r *Resolver) runSearch(ctx context.Context, s *search) error {
 		peers = listPeers(s.preferred, append(r.Routes.ListServers(), r.getSeeds()...))
 		r.orderPeers(peers)(func(peer transport.Peer) bool { return peer == first || yield(peer) })
 	}
-	r.askPeers(ctx, s, knownPeers, knownServerTimeout, &r.counters.lookupCount)
+	r.askKnownPeers(ctx, s, knownPeers)
 	var bootstrapErr error
 	if !s.isDone && (2*s.answerCount <= len(peers) || len(peers) < clustermap.ShardCount) {
 		bootstrapErr = r.askSeeds(ctx, s)
@@ -82,9 +84,26 @@ func (r *Resolver) runSearch(ctx context.Context, s *search) error {
 	return cmp.Or(bootstrapErr, s.describeFailure("no server answered"))
 }
 
+// askKnownPeers starts the bootstrap beside its fan-out if all peers are silent, and ends if that answers first.
+func (r *Resolver) askKnownPeers(ctx context.Context, s *search, peers iter.Seq[transport.Peer]) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silenceTimer := time.AfterFunc(r.config.Prober.GetSilenceTimeout(), func() {
+		if !s.hasAnswer.Load() && r.startBootstrap(s.request.Volume).Wait(ctx) == nil && !s.hasAnswer.Load() {
+			cancel()
+		}
+	})
+	defer silenceTimer.Stop()
+	r.askPeers(ctx, s, peers, knownServerTimeout, &r.counters.lookupCount)
+}
+
+func (s *sharedState) startBootstrap(volume clustermap.VolumeID) *Task {
+	return s.bootstraps.startOrJoin(struct{}{}, func() error { return s.fetchSeeds(volume) })
+}
+
 // askSeeds continues s with the result of a bootstrap. It returns the error of the bootstrap.
 func (r *Resolver) askSeeds(ctx context.Context, s *search) error {
-	err := r.bootstraps.startOrJoin(struct{}{}, func() error { return r.fetchSeeds(s.request.Volume) }).Wait(ctx)
+	err := r.startBootstrap(s.request.Volume).Wait(ctx)
 	if err == nil && s.acceptsBootstrapRoute {
 		if response := r.seeds.Load().response; extractRoute(s.request.Volume, response) != nil {
 			s.recordAnswer(response)
@@ -180,6 +199,7 @@ func (s *sharedState) askPeers(ctx context.Context, query *search, peers iter.Se
 
 func (s *search) recordAnswer(response *protocol.LookupResponse) {
 	s.answerCount++
+	s.hasAnswer.Store(true)
 	s.isDone = s.handleAnswer(response)
 }
 

@@ -47,6 +47,8 @@ type clientConnection struct {
 	isUrgent bool
 	// isBroken means that a request was not sent completely.
 	isBroken bool
+	// isTokenReplyPending means that the next reply is that of PresentToken.
+	isTokenReplyPending bool
 	// isExpiring is guarded by the mutex of the pool.
 	isExpiring bool
 }
@@ -121,6 +123,14 @@ func (c *clientConnection) exchangeFrames(ctx context.Context, call *outgoingCal
 }
 
 func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) error {
+	if c.isTokenReplyPending {
+		c.isTokenReplyPending = false
+		tokenCall := outgoingCall{methodID: presentTokenMethod.ID, response: new(struct{})}
+		err := c.readReply(ctx, &tokenCall)
+		if tokenCall.replyBody.Release(); err != nil || tokenCall.replyErr != nil {
+			return cmp.Or(err, tokenCall.replyErr)
+		}
+	}
 	header, err := c.readHeader()
 	if err != nil {
 		return err

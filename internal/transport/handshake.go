@@ -40,13 +40,20 @@ func (c *connection) getChannelBinding() ([]byte, error) {
 	return state.ExportKeyingMaterial(channelBindingLabel, nil, channelBindingSize)
 }
 
-func (c *clientConnection) authenticate(ctx context.Context, config ClientConfig) (err error) {
+func (c *clientConnection) authenticate(ctx context.Context, config ClientConfig) error {
 	if config.Keys != nil {
 		return c.proveKey(ctx, config.Keys)
 	}
-	if config.Token != "" {
-		_, err = presentTokenMethod.callOnConnection(ctx, c, &config.Token)
+	if config.Token == "" {
+		return nil
 	}
+	// A dial holds its slot until the server has answered once. After a TLS handshake it has, so the first
+	// request follows the token without a round trip.
+	if config.TLS != nil {
+		c.isTokenReplyPending = true
+		return c.writeFrame(frameHeader{kind: kindRequest, methodID: presentTokenMethod.ID}, &config.Token, Body{})
+	}
+	_, err := presentTokenMethod.callOnConnection(ctx, c, &config.Token)
 	return err
 }
 

@@ -1,14 +1,19 @@
 package servicetest
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
+
+// RemoteToken identifies the connections of a client that is far from the cluster.
+const RemoteToken = "remote-client"
 
 // Proxy is a loopback address whose behavior a test controls. It stays bound until the test ends, so a
 // reader with an outdated address never reaches another process.
@@ -48,18 +53,39 @@ func (p *Proxy) DiscardRequests() {
 func (p *Proxy) RejectConnections() { p.setHandler(func(net.Conn) {}) }
 
 // ForwardTo connects the address to server.
-func (p *Proxy) ForwardTo(server *Server) {
+func (p *Proxy) ForwardTo(server *Server) { p.ForwardWithDelay(server.DirectAddress, 0) }
+
+// ForwardWithDelay connects the address to target. On a connection that presents RemoteToken, the TCP
+// handshake and each request take roundTripTime.
+func (p *Proxy) ForwardWithDelay(target string, roundTripTime time.Duration) {
 	p.setHandler(func(accepted net.Conn) {
-		upstream, err := net.Dial("tcp", server.DirectAddress)
+		upstream, err := net.Dial("tcp", target)
 		if err != nil {
 			return
 		}
 		go func() {
-			_, _ = io.Copy(upstream, accepted)
+			_, _ = io.Copy(&delayedWriter{Writer: upstream, delay: roundTripTime}, accepted)
 			_ = upstream.Close()
 		}()
 		_, _ = io.Copy(accepted, upstream)
 	})
+}
+
+type delayedWriter struct {
+	io.Writer
+	delay    time.Duration
+	isRemote bool
+}
+
+func (w *delayedWriter) Write(chunk []byte) (int, error) {
+	if !w.isRemote && bytes.Contains(chunk, []byte(RemoteToken)) {
+		w.isRemote = true
+		time.Sleep(w.delay)
+	}
+	if w.isRemote {
+		time.Sleep(w.delay)
+	}
+	return w.Writer.Write(chunk)
 }
 
 func (p *Proxy) setHandler(handler func(net.Conn)) {
