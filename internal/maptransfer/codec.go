@@ -52,7 +52,8 @@ func encodeDelta(delta *clustermap.Delta) ([]byte, error) {
 	return cbor.Marshal(&packed)
 }
 
-func decodeDelta(encoded []byte) (*clustermap.Delta, error) {
+// DecodeDelta decodes the reply body of a protocol.MapMethod. The result does not refer to encoded.
+func DecodeDelta(encoded []byte) (*clustermap.Delta, error) {
 	var packed packedDelta
 	if err := deltaDecoder.Unmarshal(encoded, &packed); err != nil {
 		return nil, errcode.Corrupt.Errorf("decode map delta: %v", err)

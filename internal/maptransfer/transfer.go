@@ -78,6 +78,18 @@ func (s *Sender) getEncoding(since clustermap.Cursor) (encoded []byte, isSnapsho
 	return s.encodings[since], isSnapshot, err
 }
 
+// Receiver applies the replies of a Sender to a map.
+type Receiver struct{ *clustermap.Map }
+
+// ApplyEncodedDelta merges the reply body of a protocol.MapMethod.
+func (r Receiver) ApplyEncodedDelta(encoded []byte) error {
+	delta, err := DecodeDelta(encoded)
+	if err == nil {
+		r.ApplyDelta(delta)
+	}
+	return err
+}
+
 // FetchDelta requests the changes after since from peer. It also returns their encoded size.
 func FetchDelta(
 	ctx context.Context, client *transport.Client, method protocol.MapMethod, peer transport.Peer, since clustermap.Cursor,
@@ -87,6 +99,6 @@ func FetchDelta(
 		return nil, 0, err
 	}
 	defer body.Release()
-	delta, err = decodeDelta(body.Bytes)
+	delta, err = DecodeDelta(body.Bytes)
 	return delta, len(body.Bytes), err
 }

@@ -40,7 +40,7 @@ func TestEncodingIsCompactAndLeavesItsInputUnchanged(t *testing.T) {
 	encoded, err := encodeDelta(delta)
 	require.NoError(t, err)
 	require.Less(t, len(encoded), 64*volumeCount)
-	decoded, err := decodeDelta(encoded)
+	decoded, err := DecodeDelta(encoded)
 	require.NoError(t, err)
 	require.Equal(t, delta, decoded)
 	require.Equal(t, newDelta(1, volumeCount), delta)
@@ -50,7 +50,7 @@ func TestInvalidPlacementsAreCorrupt(t *testing.T) {
 	for _, placement := range []*clustermap.Placement{nil, {Replicas: []clustermap.ServerID{1}}} {
 		encoded, err := cbor.Marshal(packedDelta{clustermap.Delta{Placements: []*clustermap.Placement{placement}}, []uint64{5}})
 		require.NoError(t, err)
-		_, err = decodeDelta(encoded)
+		_, err = DecodeDelta(encoded)
 		require.ErrorIs(t, err, errcode.Corrupt)
 	}
 }
@@ -69,7 +69,7 @@ func TestSnapshotTransfersAreLimitedAndSmallDeltasAreNot(t *testing.T) {
 			if call.Reply.Release != nil {
 				release = call.Reply.Release
 			}
-			return decodeDelta(call.Reply.Parts[0])
+			return DecodeDelta(call.Reply.Parts[0])
 		}
 		for range maxSnapshotTransferCount {
 			_, err := requestDelta(clustermap.Cursor{})
@@ -99,7 +99,7 @@ func FuzzDecodeDelta(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		delta, err := decodeDelta(encoded)
+		delta, err := DecodeDelta(encoded)
 		if err != nil {
 			require.ErrorIs(t, err, errcode.Corrupt)
 			return
@@ -107,7 +107,7 @@ func FuzzDecodeDelta(f *testing.F) {
 		clustermap.NewMap().ApplyDelta(delta)
 		canonical, err := encodeDelta(delta)
 		require.NoError(t, err)
-		delta, err = decodeDelta(canonical)
+		delta, err = DecodeDelta(canonical)
 		require.NoError(t, err)
 		repeated, err := encodeDelta(delta)
 		require.NoError(t, err)

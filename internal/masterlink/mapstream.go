@@ -9,7 +9,6 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
-	"github.com/bellhaven-photos/bellstore/internal/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -23,10 +22,10 @@ const (
 	maxPullInterval = 30 * time.Second
 )
 
-// FollowedMap is the part of a clustermap.Map that FollowMap uses.
+// FollowedMap is the part of a maptransfer.Receiver that FollowMap uses.
 type FollowedMap interface {
 	Cursor() clustermap.Cursor
-	ApplyDelta(*clustermap.Delta)
+	ApplyEncodedDelta(encoded []byte) error
 	ListServers() []clustermap.Server
 	CountServers() int
 	CountVolumes() int
@@ -80,11 +79,17 @@ func watchMaster(ctx context.Context, client *transport.Client, address string, 
 	ctx, cancel := context.WithTimeout(ctx, protocol.WatchMapTimeout+mapTransferTimeout)
 	defer cancel()
 	go cancelWhenIsolated(ctx, cancel, client, address)
-	delta, _, err := maptransfer.FetchDelta(ctx, client, protocol.WatchMap, transport.Peer{Address: address}, clusterMap.Cursor())
-	if err == nil {
-		clusterMap.ApplyDelta(delta)
+	return applyChanges(ctx, client, protocol.WatchMap, transport.Peer{Address: address}, clusterMap)
+}
+
+// applyChanges fetches the changes after the cursor of clusterMap from peer.
+func applyChanges(ctx context.Context, client *transport.Client, method protocol.MapMethod, peer transport.Peer, clusterMap FollowedMap) error {
+	_, body, err := method.CallWithBody(ctx, client, peer, new(clusterMap.Cursor()), transport.Body{})
+	if err != nil {
+		return err
 	}
-	return err
+	defer body.Release()
+	return clusterMap.ApplyEncodedDelta(body.Bytes)
 }
 
 // cancelWhenIsolated ends a watch on a silent or leaderless master, which looks like one that has no changes.
@@ -108,8 +113,6 @@ func pullFromServer(ctx context.Context, client *transport.Client, clusterMap Fo
 	ctx, cancel := context.WithTimeout(ctx, mapTransferTimeout)
 	defer cancel()
 	server := servers[rand.N(len(servers))]
-	delta, _, err := maptransfer.FetchDelta(ctx, client, protocol.GetMap, transport.Peer{Address: server.Address, ID: server.ID}, clusterMap.Cursor())
-	if err == nil {
-		clusterMap.ApplyDelta(delta)
-	}
+	// After a failure, the next pull asks another server.
+	_ = applyChanges(ctx, client, protocol.GetMap, transport.Peer{Address: server.Address, ID: server.ID}, clusterMap)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/gossip"
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
 	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/masterlink"
 	"github.com/bellhaven-photos/bellstore/internal/membership"
 	"github.com/bellhaven-photos/bellstore/internal/needle"
@@ -161,7 +162,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 		loops.Go(func() { run(loopCtx) })
 	}
 	loops.Go(func() { s.reporter.Run(loopCtx, s) })
-	loops.Go(func() { masterlink.FollowMap(loopCtx, s.Client, s.masters, s.Map) })
+	loops.Go(func() { masterlink.FollowMap(loopCtx, s.Client, s.masters, maptransfer.Receiver{Map: s.Map}) })
 
 	s.Logger.Info("server started", "id", s.ID, "address", s.Self().Address, "rack", s.Self().Rack)
 	served := make(chan error, 1)

@@ -48,6 +48,9 @@ type lightCluster struct {
 	serversByID map[clustermap.ServerID]*lightServer
 	// meanJobSeconds sets the geometric distribution of job durations. It must be positive.
 	meanJobSeconds atomic.Int64
+	// createdVolumeCount counts the new volumes whose primary has received their first placement.
+	createdVolumeCount atomic.Int64
+	deltas             deltaCache
 }
 
 // newLightCluster returns a stopped cluster. Its servers hold volumeCount sealed volumes, and its masters nothing.
@@ -107,7 +110,7 @@ func (c *lightCluster) addSealedVolume(volume clustermap.VolumeID, random *rand.
 	for slot, rack := range random.Perm(rackCount)[:clustermap.ShardCount] {
 		member := c.servers[random.IntN(len(c.servers)/rackCount)*rackCount+rack]
 		placement.Members[slot] = member.entry.ID
-		member.volumes[volume] = lightVolume{placement, []protocol.ShardReport{newShardReport(placement.Generation, slot)}}
+		member.volumes[volume] = lightVolume{placement: placement, shards: []protocol.ShardReport{newShardReport(placement.Generation, slot)}}
 	}
 }
 

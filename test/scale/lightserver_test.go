@@ -42,6 +42,7 @@ type lightVolume struct {
 	placement *clustermap.Placement
 	// shards is immutable.
 	shards []protocol.ShardReport
+	isFull bool
 }
 
 func (s *lightServer) start() {
@@ -57,7 +58,7 @@ func (s *lightServer) start() {
 	s.registerHandlers(server)
 
 	ctx, cancel := context.WithCancel(context.Background())
-	stream := &mapStream{arrivalTimes: map[clustermap.VolumeID]time.Time{}}
+	stream := &mapStream{deltas: &s.cluster.deltas, arrivalTimes: map[clustermap.VolumeID]time.Time{}}
 	var loops sync.WaitGroup
 	loops.Go(func() { _ = server.Serve(listener, nil) })
 	loops.Go(func() { reporter.Run(ctx, s) })
@@ -115,6 +116,9 @@ func (s *lightServer) applyPlacement(placement *clustermap.Placement) {
 		volume.placement, s.incarnation = placement, max(s.incarnation, placement.Epoch.Incarnation)
 		return true
 	})
+	if isNew && placement.Epoch.Counter == 1 && placement.Replicas[0] == s.entry.ID {
+		s.cluster.createdVolumeCount.Add(1)
+	}
 	if isNew && isMember {
 		for _, member := range placement.Holders() {
 			s.cluster.serversByID[member].applyPlacement(placement)
@@ -192,7 +196,7 @@ func (s *lightServer) BuildReport(id clustermap.VolumeID) protocol.VolumeReport 
 	if placement := s.volumes[id].placement; placement != nil {
 		report.Epoch, report.LeaseEpoch = placement.Epoch, placement.Epoch
 		if placement.HasReplica(s.entry.ID) {
-			report.Replica = &protocol.ReplicaReport{FileBytes: needleBytes, NeedleCount: 1, IsCaughtUp: true}
+			report.Replica = &protocol.ReplicaReport{FileBytes: needleBytes, NeedleCount: 1, IsCaughtUp: true, NeedsSeal: s.volumes[id].isFull}
 		}
 	}
 	return report
