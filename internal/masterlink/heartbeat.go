@@ -21,6 +21,9 @@ const (
 	heartbeatTimeout = 10 * time.Second
 	// joinInterval is the heartbeat interval until the server has joined a cluster and is ready.
 	joinInterval = 100 * time.Millisecond
+	// initialSequence is never sent, so the first heartbeats are empty deltas that no leader can apply. The
+	// inventory then goes once to a leader that asks for it, and not to every master during an election.
+	initialSequence = 1
 )
 
 // Inventory is the server as its heartbeats describe it.
@@ -53,7 +56,10 @@ type Reporter struct {
 
 // NewReporter returns a reporter that sends nothing before Run.
 func NewReporter(masters *leaderclient.Client, logger *slog.Logger) *Reporter {
-	return &Reporter{masters: masters, logger: logger, wakeUp: wait.NewSignal(), changed: map[clustermap.VolumeID]struct{}{}}
+	return &Reporter{
+		masters: masters, logger: logger, wakeUp: wait.NewSignal(), changed: map[clustermap.VolumeID]struct{}{},
+		sequence: initialSequence, acknowledgedSequence: initialSequence,
+	}
 }
 
 // MarkChanged schedules a heartbeat with the report of volume. It never blocks.
@@ -76,6 +82,9 @@ func (r *Reporter) Run(ctx context.Context, inventory Inventory) {
 		if isFailing := err != nil && ctx.Err() == nil; isFailing != wasFailing {
 			r.logTransition(err)
 			wasFailing = isFailing
+		}
+		if isInventoryRequested := request.BaseSequence != 0 && r.acknowledgedSequence == 0; isInventoryRequested {
+			continue
 		}
 		if err != nil || request.Cluster == 0 || !request.IsReady {
 			wait.Sleep(ctx, joinInterval)
@@ -101,7 +110,10 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 	volumes := r.changed
 	r.changed = map[clustermap.VolumeID]struct{}{}
 	r.mutex.Unlock()
-	if r.acknowledgedSequence == 0 {
+	switch r.acknowledgedSequence {
+	case initialSequence:
+		volumes = nil
+	case 0:
 		for _, volume := range inventory.ListVolumes() {
 			volumes[volume] = struct{}{}
 		}

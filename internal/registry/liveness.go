@@ -94,16 +94,23 @@ func (r *Registry) markDown(server *Server, now time.Time, reason string) {
 // ExpireServers marks the silent servers as down. Call it several times per heartbeat interval: a
 // longer gap means that the leader itself was paused, which does not count against the servers.
 func (r *Registry) ExpireServers(now time.Time) {
-	gap := now.Sub(r.expiryTime)
+	if now.Sub(r.expiryTime) > protocol.HeartbeatInterval {
+		r.ExtendTimeouts(now)
+	}
 	r.expiryTime = now
 	for _, server := range r.servers {
-		if gap > protocol.HeartbeatInterval {
-			server.heartbeatTime = server.heartbeatTime.Add(min(gap, now.Sub(server.heartbeatTime)))
-		}
 		if server.DownTime.IsZero() && now.Sub(server.heartbeatTime) > HeartbeatTimeout {
 			r.markDown(server, now, fmt.Sprintf("no heartbeat for %s", HeartbeatTimeout))
 		}
 	}
+}
+
+// ExtendTimeouts keeps the time since the last call of ExpireServers from counting against the servers.
+func (r *Registry) ExtendTimeouts(now time.Time) {
+	for _, server := range r.servers {
+		server.heartbeatTime = server.heartbeatTime.Add(max(min(now.Sub(r.expiryTime), now.Sub(server.heartbeatTime)), 0))
+	}
+	r.expiryTime = now
 }
 
 // CountServers returns the numbers of servers that are live, and that are neither live nor down yet.

@@ -25,11 +25,23 @@ func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.Heart
 	}
 	cluster := s.state.Cluster()
 	if cluster == 0 {
-		return &protocol.HeartbeatResponse{NeedsInventory: true}, nil
+		// The sender of a delta is asked for its inventory later, when the registry can apply it.
+		return &protocol.HeartbeatResponse{NeedsInventory: request.BaseSequence == 0}, nil
 	}
 	if request.Cluster != 0 && request.Cluster != cluster {
 		return s.resolveClusterConflict(request, cluster)
 	}
+	response := s.applyHeartbeat(request, cluster)
+	s.inventories.releaseSlot(request.Server.ID)
+	if response.NeedsInventory && request.BaseSequence != 0 {
+		if err := s.inventories.acquireSlot(ctx, request.Server.ID); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest, cluster clustermap.ClusterID) *protocol.HeartbeatResponse {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.observeIncarnation(request.Incarnation)
@@ -49,7 +61,7 @@ func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.Heart
 	if !needsInventory {
 		response.MinGap = time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
 	}
-	return response, nil
+	return response
 }
 
 // resolveClusterConflict lets a side that has never had a volume take the cluster ID of the other. Masters

@@ -56,9 +56,10 @@ type Scheduler struct {
 	// wake holds a pending request for a cycle.
 	wake wait.Signal
 	// settled is closed once the servers have reported and their placements are merged.
-	settled chan struct{}
-	stopped chan struct{}
-	workers sync.WaitGroup
+	settled     chan struct{}
+	stopped     chan struct{}
+	workers     sync.WaitGroup
+	inventories *inventoryLimiter
 
 	// commitMutex is held from the start of a command until it is applied, so each command is built on
 	// the result of the last. It is locked before mutex.
@@ -94,7 +95,7 @@ type Scheduler struct {
 func New(config Config) *Scheduler {
 	now := time.Now()
 	s := &Scheduler{
-		config: config, state: config.State,
+		config: config, state: config.State, inventories: newInventoryLimiter(),
 		wake: wait.NewSignal(), committed: make(chan struct{}), settled: make(chan struct{}), stopped: make(chan struct{}),
 		volumes: map[clustermap.VolumeID]*volume{}, epochBacklogs: map[clustermap.ServerID]int{},
 		jobs:     newJobQueue(),
@@ -193,12 +194,19 @@ func (s *Scheduler) runCycle(ctx context.Context, isTick bool) error {
 	return nil
 }
 
+func (s *Scheduler) expireServers(now time.Time) {
+	if s.inventories.hasWaiters() {
+		s.registry.ExtendTimeouts(now)
+	}
+	s.registry.ExpireServers(now)
+}
+
 func (s *Scheduler) fillBatch(current *batch, isTick bool) {
 	if s.raiseIncarnation(current) || s.chooseCluster(current) {
 		return
 	}
 	if isTick {
-		s.registry.ExpireServers(current.now)
+		s.expireServers(current.now)
 		s.registry.Traffic.RecordSample(current.now)
 	}
 	s.applyServerChanges(current)
