@@ -233,9 +233,11 @@ func (e *endpoint) close() {
 func (e *endpoint) markSuspect() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !e.isSuspect.Swap(true) {
-		e.nextProbeTime = time.Now().Add(firstProbeDelay)
+	delay := firstProbeDelay
+	if e.isSuspect.Swap(true) {
+		delay = probeInterval // The call that failed has done the work of a probe.
 	}
+	e.nextProbeTime = time.Now().Add(delay)
 }
 
 // startProbeIfDue reports whether the caller must probe the address, and then call finishProbe.

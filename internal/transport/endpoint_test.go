@@ -2,13 +2,17 @@ package transport
 
 import (
 	"context"
+	"net"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestDialLimitExemptsOnlyUrgentMethodsAndProbes(t *testing.T) {
+func TestUrgentMethodsAndProbesHaveTheirOwnDialSlots(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
 	for range maxDialCount {
 		client.getOrCreateEndpoint(server.peer.Address).dialSlots <- struct{}{}
@@ -56,4 +60,40 @@ func TestSuspectAddressHasOneDialSlot(t *testing.T) {
 
 	<-target.suspectDialSlot
 	require.NoError(t, server.callEcho(t.Context(), client))
+}
+
+func TestLateReplyKeepsItsConnectionAndClearsTheMark(t *testing.T) {
+	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
+	ctx, cancel := context.WithCancel(t.Context())
+	unblock, result := server.startBlockedCall(ctx, client, Body{})
+	cancel()
+	require.ErrorIs(t, <-result, context.Canceled)
+	client.MarkSuspect(server.peer.Address)
+	close(unblock)
+
+	target := client.findEndpoint(server.peer.Address)
+	require.Eventually(t, func() bool { return !target.isSuspect.Load() }, testTimeout, time.Millisecond)
+	for range maxDialCount {
+		target.dialSlots <- struct{}{}
+	}
+	require.NoError(t, server.callEcho(t.Context(), client))
+}
+
+func TestSuspectAddressIsProbedOnlyWhileItIsInDemand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const address = "dead:1"
+		var dialCount atomic.Int64
+		client := newTestClient(t, ClientConfig{DialContext: func(context.Context, string, string) (net.Conn, error) {
+			dialCount.Add(1)
+			return nil, syscall.ECONNREFUSED
+		}})
+		client.MarkSuspect(address)
+		time.Sleep(10 * probeInterval)
+		require.Zero(t, dialCount.Load())
+		for range 100 {
+			require.True(t, client.IsSuspect(address))
+			time.Sleep(probeInterval / 10)
+		}
+		require.EqualValues(t, 10, dialCount.Load())
+	})
 }

@@ -1,0 +1,33 @@
+package transport
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+func TestCongestionWindowFollowsTheReplyDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window := newCongestionWindow()
+		fillWindow := func(delay time.Duration) (callCount int) {
+			for range 200 {
+				window.recordReply(time.Now().Add(-delay))
+			}
+			for window.tryStartCall() {
+				callCount++
+			}
+			return callCount
+		}
+		require.Equal(t, 3, fillWindow(maxQueuedDelay*2/5))
+		require.ErrorIs(t, window.startCall(t.Context()), errcode.Overloaded)
+
+		time.AfterFunc(congestionTimeout/2, window.finishCall)
+		require.Zero(t, fillWindow(maxQueuedDelay*2/5))
+		require.NoError(t, window.startCall(t.Context()))
+		require.InDelta(t, 100-3, fillWindow(maxQueuedDelay/100), 1)
+	})
+}
