@@ -31,16 +31,16 @@ const (
 	// An idle process therefore stays small.
 	headroomPerCore = 512 << 20
 	maxHeadroom     = 128 << 20
-	// defaultGCPercent and minHeapSize are the runtime's defaults.
-	defaultGCPercent = 100
+	// DefaultGCPercent and minHeapSize are the runtime's defaults.
+	DefaultGCPercent = 100
 	minHeapSize      = 4 << 20
 )
 
-// Run adjusts GOMAXPROCS, up to its initial value, and GOGC until ctx ends. It leaves a setting alone if
-// its environment variable is set.
-func Run(ctx context.Context) {
-	history := usageHistory{maxProcessorCount: runtime.GOMAXPROCS(0)}
-	appliedGCPercent := defaultGCPercent
+// Run adjusts GOMAXPROCS, up to its initial value, and GOGC, from minGCPercent, until ctx ends. It leaves
+// a setting alone if its environment variable is set.
+func Run(ctx context.Context, minGCPercent int) {
+	history := usageHistory{maxProcessorCount: runtime.GOMAXPROCS(0), minGCPercent: minGCPercent}
+	appliedGCPercent := DefaultGCPercent
 	for {
 		startTime, startCPUTime := time.Now(), GetProcessCPUTime()
 		if !wait.Sleep(ctx, sampleInterval) {
@@ -73,6 +73,7 @@ func GetProcessCPUTime() time.Duration {
 
 type usageHistory struct {
 	maxProcessorCount int
+	minGCPercent      int
 	// usedCores is a ring buffer.
 	usedCores [sampleCount]float64
 	nextIndex int
@@ -94,7 +95,7 @@ func (h *usageHistory) chooseProcessorCount() int {
 // and allocating a few of them again would trigger the next.
 func (h *usageHistory) chooseGCPercent(liveHeapSize uint64) int {
 	headroom := min(uint64(slices.Max(h.usedCores[:])*headroomPerCore), maxHeadroom)
-	percent := defaultGCPercent
+	percent := h.minGCPercent
 	for growth := max(liveHeapSize, minHeapSize); 2*growth <= headroom; growth *= 2 {
 		percent *= 2
 	}

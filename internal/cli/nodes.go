@@ -2,8 +2,6 @@ package cli
 
 import (
 	"log/slog"
-	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -107,9 +105,7 @@ func newMasterCommand(output *printer) *cobra.Command {
 		}
 		config.RepairDelay = max(config.RepairDelay, time.Nanosecond) // Zero would select the default.
 		config.RequireReadToken, config.Logger = node.requireReadToken, node.newLogger(output)
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(masterGCPercent)
-		}
+		go autotune.Run(command.Context(), masterGCPercent)
 		return master.Run(command.Context(), config)
 	}
 	return command
@@ -136,7 +132,7 @@ func newServerCommand(output *printer) *cobra.Command {
 			return err
 		}
 		config.RequireReadToken, config.Logger = node.requireReadToken, node.newLogger(output)
-		go autotune.Run(command.Context())
+		go autotune.Run(command.Context(), autotune.DefaultGCPercent)
 		return server.Run(command.Context(), config)
 	}
 	return command
