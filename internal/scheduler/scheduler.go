@@ -25,7 +25,7 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// cycleGapPerJob separates the cycles of a busy leader, so that one pass covers the reports of all
 	// members of a volume. An idle leader reacts at once.
-	cycleGapPerJob = 50 * time.Microsecond
+	cycleGapPerJob = 200 * time.Microsecond
 	// maxColdStartDelay caps how long repair waits for servers that start after the masters.
 	maxColdStartDelay = 30 * time.Second
 )
@@ -129,7 +129,11 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	defer cancel()
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	var tickTime time.Time
 	for isTick := true; ; {
+		if isTick {
+			tickTime = time.Now()
+		}
 		if err := s.runCycle(ctx, isTick); err != nil {
 			return err
 		}
@@ -138,7 +142,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-s.wake:
-			isTick = false
+			isTick = time.Since(tickTime) >= tickInterval
 		case <-ticker.C:
 			isTick = true
 		}
