@@ -36,6 +36,12 @@ func (s *Server) ReportsVolume(volume clustermap.VolumeID) bool {
 // ListVolumes yields the volumes of the server's latest reports, also while it is down.
 func (s *Server) ListVolumes() iter.Seq[clustermap.VolumeID] { return maps.Keys(s.volumes) }
 
+// ListVolumes yields the volumes that have a report.
+func (r *Registry) ListVolumes() iter.Seq[clustermap.VolumeID] { return maps.Keys(r.reports.packed) }
+
+// HasReports reports whether any volume has a report.
+func (r *Registry) HasReports() bool { return len(r.reports.packed) > 0 }
+
 // GetReports returns the latest reports of volume, including those of servers that are down. The
 // slice is valid until the next call of GetReports.
 func (r *Registry) GetReports(volume clustermap.VolumeID) []lifecycle.Report {

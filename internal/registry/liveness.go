@@ -65,7 +65,11 @@ func (r *Registry) registerServer(request *protocol.HeartbeatRequest, now time.T
 }
 
 func (r *Registry) applyDirectories(server *Server, directories []protocol.DirectoryReport, now time.Time) {
+	server.maxFileBytes = 0
 	for _, directory := range directories {
+		if directory.Failure == "" {
+			server.maxFileBytes = max(server.maxFileBytes, directory.FreeBytes)
+		}
 		wasInService := func(old protocol.DirectoryReport) bool { return old.Path == directory.Path && old.Failure == "" }
 		if directory.Failure != "" && slices.ContainsFunc(server.Directories, wasInService) {
 			r.recordEvent(server, now, fmt.Sprintf("has lost directory %q", directory.Path), directory.Failure)

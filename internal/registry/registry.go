@@ -23,6 +23,8 @@ type Server struct {
 	Directories []protocol.DirectoryReport
 	Inventory   InventoryTotals
 
+	// maxFileBytes is the free space of the emptiest directory that is in service.
+	maxFileBytes  int64
 	heartbeatTime time.Time
 	bootID        clustermap.BootID
 	sequence      uint64
@@ -95,14 +97,9 @@ func (r *Registry) GetServerState(id clustermap.ServerID) lifecycle.ServerState 
 	if server == nil {
 		return lifecycle.ServerState{DownTime: r.RegistrationTime}
 	}
-	state := lifecycle.ServerState{IsLive: server.IsLive, IsDraining: server.IsDraining, IsReplaced: server.IsReplaced, DownTime: server.DownTime}
+	state := lifecycle.ServerState{IsLive: server.IsLive, IsDraining: server.IsDraining, IsReplaced: server.IsReplaced, DownTime: server.DownTime, FreeBytes: server.maxFileBytes}
 	if state.DownTime.IsZero() {
 		state.DownTime = server.heartbeatTime
-	}
-	for index := range server.Directories {
-		if directory := &server.Directories[index]; directory.Failure == "" {
-			state.FreeBytes = max(state.FreeBytes, directory.FreeBytes)
-		}
 	}
 	return state
 }

@@ -114,7 +114,7 @@ func New(config Config) *Scheduler {
 		}
 		repairHoldTime = now.Add(min(config.RepairDelay, maxColdStartDelay))
 	}
-	s.registry = registry.New(servers, now, func(id clustermap.VolumeID) { s.markDirty(s.getVolume(id)) })
+	s.registry = registry.New(servers, now, s.handleReportChange)
 	s.registry.RepairHoldTime = repairHoldTime
 	for _, record := range s.state.ListRecords() {
 		s.markDirty(s.getVolume(record.Volume))

@@ -103,7 +103,17 @@ func (s *Scheduler) hasInventories() bool {
 		}
 	}
 	s.startup.hasInventories = true
+	for id := range s.registry.ListVolumes() {
+		s.handleReportChange(id)
+	}
 	return true
+}
+
+// handleReportChange leaves the first inventories to hasInventories, which visits each volume once and not 14 times.
+func (s *Scheduler) handleReportChange(id clustermap.VolumeID) {
+	if s.startup.hasInventories {
+		s.markDirty(s.getVolume(id))
+	}
 }
 
 // updateSettled reports whether every volume has been planned with the newest placement of any live server.
