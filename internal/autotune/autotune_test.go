@@ -26,12 +26,12 @@ func TestProcessorCountFollowsDemand(t *testing.T) {
 }
 
 func TestOnlyASmallBusyHeapGetsHeadroom(t *testing.T) {
-	var history usageHistory
+	history := usageHistory{minGCPercent: DefaultGCPercent}
 	history.addSample(0.01)
-	require.Equal(t, defaultGCPercent, history.chooseGCPercent(0))
+	require.Equal(t, DefaultGCPercent, history.chooseGCPercent(0))
 	history.addSample(8)
 	require.Equal(t, 800, history.chooseGCPercent(maxHeadroom/8))
-	require.Equal(t, defaultGCPercent, history.chooseGCPercent(maxHeadroom))
+	require.Equal(t, DefaultGCPercent, history.chooseGCPercent(maxHeadroom))
 }
 
 func TestRunShrinksAnIdleProcess(t *testing.T) {
@@ -39,7 +39,7 @@ func TestRunShrinksAnIdleProcess(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "4")
 	shortCtx, cancelShort := context.WithTimeout(t.Context(), 2*sampleInterval)
 	defer cancelShort()
-	Run(shortCtx)
+	Run(shortCtx, DefaultGCPercent)
 	require.Equal(t, 4, runtime.GOMAXPROCS(0))
 
 	t.Setenv("GOMAXPROCS", "")
@@ -47,6 +47,6 @@ func TestRunShrinksAnIdleProcess(t *testing.T) {
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	running.Go(func() { Run(ctx) })
+	running.Go(func() { Run(ctx, DefaultGCPercent) })
 	require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == 1 }, time.Minute, sampleInterval)
 }
