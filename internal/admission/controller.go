@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
@@ -25,6 +24,8 @@ const (
 	HTTPRead
 	HTTPWrite
 	Seal
+	// UrgentRepair restores data that has little redundancy left.
+	UrgentRepair
 	Repair
 	Move
 	Scrub
@@ -46,18 +47,17 @@ const (
 var classPolicies = [classCount]struct {
 	name         string
 	sharePercent int64
-	// bytesPerSecond is the rate of Throttle while there is foreground work.
-	bytesPerSecond rate.Limit
 }{
-	DirectRead:     {"direct read", 20, rate.Inf},
-	Reconstruction: {"reconstruction", 6, rate.Inf},
-	Upload:         {"upload", 15, rate.Inf},
-	HTTPRead:       {"HTTP read", 12, rate.Inf},
-	HTTPWrite:      {"HTTP write", 8, rate.Inf},
-	Seal:           {"seal", 6, 48 << 20},
-	Repair:         {"repair", 8, 192 << 20},
-	Move:           {"move", 4, 96 << 20},
-	Scrub:          {"scrub", 2, 32 << 20},
+	DirectRead:     {"direct read", 20},
+	Reconstruction: {"reconstruction", 6},
+	Upload:         {"upload", 15},
+	HTTPRead:       {"HTTP read", 12},
+	HTTPWrite:      {"HTTP write", 8},
+	Seal:           {"seal", 6},
+	UrgentRepair:   {"urgent repair", 8},
+	Repair:         {"repair", 8},
+	Move:           {"move", 4},
+	Scrub:          {"scrub", 2},
 }
 
 func (c Class) String() string { return classPolicies[c].name }
@@ -72,8 +72,8 @@ type Config struct {
 type Controller struct {
 	classes   [classCount]classState
 	startTime time.Time
-	// throttleEnd is the time after startTime until which background work is paced.
-	throttleEnd atomic.Int64
+	// pacingEnd is the time after startTime until which background work is paced.
+	pacingEnd atomic.Int64
 }
 
 type classState struct {
@@ -82,9 +82,9 @@ type classState struct {
 	maxCost     int64
 	queueLength atomic.Int64
 	// queueStart is the time after Controller.startTime at which the queue was last empty.
-	queueStart    atomic.Int64
-	limiter       *rate.Limiter
-	steps         pacer
+	queueStart atomic.Int64
+	// nextStep is held from the start of a paced step until the next may start.
+	nextStep      *semaphore.Weighted
 	errOverloaded error
 }
 
@@ -96,8 +96,7 @@ func New(config Config) *Controller {
 		controller.classes[class] = classState{
 			share:         semaphore.NewWeighted(shareBytes),
 			maxCost:       shareBytes / 2,
-			limiter:       rate.NewLimiter(policy.bytesPerSecond, throttleBurstBytes),
-			steps:         pacer{interval: initialStepInterval},
+			nextStep:      semaphore.NewWeighted(1),
 			errOverloaded: errcode.Overloaded.Errorf("the server is overloaded: the %s queue is full", Class(class)),
 		}
 	}

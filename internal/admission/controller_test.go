@@ -93,43 +93,6 @@ func TestGoodputHoldsAtTwiceThePeak(t *testing.T) {
 	})
 }
 
-func TestThrottlePacesOnlyBesideForegroundWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		controller := New(Config{})
-		measureDelay := func(class Class, bytes int) time.Duration {
-			start := time.Now()
-			require.NoError(t, controller.Throttle(t.Context(), class, bytes))
-			return time.Since(start)
-		}
-		fillShare(t, controller, Repair)
-		require.Zero(t, measureDelay(Scrub, 1<<30))
-		fillShare(t, controller, DirectRead)
-		require.InDelta(t, 83*time.Millisecond, measureDelay(Repair, 20<<20), float64(time.Millisecond))
-		require.Equal(t, 500*time.Millisecond, measureDelay(Scrub, 20<<20))
-		require.Less(t, measureDelay(Scrub, 1<<30), foregroundWindow, "pacing ends with the foreground work")
-	})
-}
-
-func TestStepIntervalFollowsStepDuration(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const stepCount = 1000
-		controller := New(Config{})
-		measureInterval := func(duration time.Duration, beforeStep func()) time.Duration {
-			start := time.Now()
-			for range stepCount {
-				beforeStep()
-				finish := controller.PaceStep(t.Context(), Repair)
-				time.Sleep(duration)
-				finish()
-			}
-			return time.Since(start) / stepCount
-		}
-		require.Equal(t, time.Millisecond, measureInterval(time.Millisecond, func() {}))
-		require.InEpsilon(t, stepIntervalFactor*time.Millisecond, measureInterval(time.Millisecond, controller.recordForegroundWork), 0.05)
-		require.InEpsilon(t, maxStepInterval, measureInterval(100*time.Millisecond, controller.recordForegroundWork), 0.05)
-	})
-}
-
 func BenchmarkAdmit(b *testing.B) {
 	controller, ctx := New(Config{}), b.Context()
 	b.ReportAllocs()

@@ -2,53 +2,71 @@ package admission
 
 import (
 	"context"
-	"math/rand/v2"
-	"sync"
 	"time"
-
-	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-const (
-	// stepIntervalFactor is the ratio of the time between two paced steps to the duration of one.
-	stepIntervalFactor  = 20
-	initialStepInterval = 200 * time.Millisecond
-	// maxStepInterval gives background work a minimum rate on a saturated server.
-	maxStepInterval = 500 * time.Millisecond
-)
+// foregroundWindow is how long background work is paced after a foreground request.
+const foregroundWindow = time.Second
 
-// pacer spaces the steps of one class. A step takes longer when the CPU, the disk or the network of any
-// server in it is busy, so the interval follows whichever resource is scarce.
-type pacer struct {
-	mutex     sync.Mutex
-	interval  time.Duration
-	lastStart time.Time
+// pacing limits a background class beside foreground work. A step takes longer when the CPU, the disk or
+// the network of any server in it is busy, so a duty cycle follows whichever resource is scarce.
+type pacing struct {
+	// stepSize counts the bytes of one shard. A seal or a repair transfers 10 to 14 times as many, which
+	// is still less than the reconstruction of an average photo.
+	stepSize int64
+	// dutyPercent is the share of the time in which the server runs a step of the class.
+	dutyPercent int
+	// maxStepInterval overrides dutyPercent, and so gives the class a minimum rate on a saturated server.
+	maxStepInterval time.Duration
 }
 
-// PaceStep waits until the next step of a background class may start, or until ctx ends. It does not wait
-// on a server without recent foreground work. The caller calls finish when the step has ended.
-func (c *Controller) PaceStep(ctx context.Context, class Class) (finish func()) {
+// The minimum rates of Seal and Scrub suffice for the sizing in docs/scaling.md.
+var pacings = [classCount]pacing{
+	Seal:         {128 << 10, 10, 100 * time.Millisecond},
+	UrgentRepair: {128 << 10, 25, 100 * time.Millisecond},
+	Repair:       {128 << 10, 5, 400 * time.Millisecond},
+	Move:         {256 << 10, 5, 200 * time.Millisecond},
+	Scrub:        {256 << 10, 2, 25 * time.Millisecond},
+}
+
+func (c *Controller) recordForegroundWork() {
+	// Most requests only read pacingEnd, so its cache line stays shared between cores.
+	end := time.Since(c.startTime) + foregroundWindow
+	if end-time.Duration(c.pacingEnd.Load()) > foregroundWindow/10 {
+		c.pacingEnd.Store(int64(end))
+	}
+}
+
+func (c *Controller) hasForegroundWork() bool {
+	return time.Since(c.startTime) < time.Duration(c.pacingEnd.Load())
+}
+
+// GetStepSize returns the bytes of one shard that the next step of a background class covers. That is
+// maxSize on a server without recent foreground work, and otherwise a power of two.
+func (c *Controller) GetStepSize(class Class, maxSize int64) int64 {
 	if !c.hasForegroundWork() {
-		return func() {}
+		return maxSize
 	}
-	steps := &c.classes[class].steps
-	wait.Sleep(ctx, time.Until(steps.reserveStart()))
+	return min(pacings[class].stepSize, maxSize)
+}
+
+// PaceStep waits until the next step of a background class may start, and fails only when ctx ends. The
+// steps of all jobs start in arrival order, and none waits on a server without recent foreground work. The
+// caller calls finish when the step has ended; otherwise the next step starts after the maximum interval.
+func (c *Controller) PaceStep(ctx context.Context, class Class) (finish func(), err error) {
+	if !c.hasForegroundWork() {
+		return func() {}, ctx.Err()
+	}
+	policy, nextStep := pacings[class], c.classes[class].nextStep
+	if err := nextStep.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
 	startTime := time.Now()
-	return func() { steps.recordDuration(time.Since(startTime)) }
-}
-
-func (p *pacer) reserveStart() time.Time {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.lastStart = p.lastStart.Add(p.interval); time.Until(p.lastStart) < 0 {
-		// One failure starts jobs on all servers at once, and their first steps must not coincide.
-		p.lastStart = time.Now().Add(rand.N(p.interval + 1))
-	}
-	return p.lastStart
-}
-
-func (p *pacer) recordDuration(duration time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.interval = (p.interval + min(stepIntervalFactor*duration, maxStepInterval)) / 2
+	timer := time.AfterFunc(policy.maxStepInterval, func() { nextStep.Release(1) })
+	return func() {
+		duration := time.Since(startTime)
+		if interval := duration * 100 / time.Duration(policy.dutyPercent); interval < policy.maxStepInterval && timer.Stop() {
+			timer.Reset(interval - duration)
+		}
+	}, nil
 }

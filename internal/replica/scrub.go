@@ -34,10 +34,12 @@ func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID, counter *prog
 		counter.TotalBytes.Add(int64(entry.RecordSize))
 	}
 	for _, entry := range entries {
-		if err := s.node.Admission.Throttle(ctx, admission.Scrub, int(entry.RecordSize)); err != nil {
+		finishStep, err := s.node.Admission.PaceStep(ctx, admission.Scrub)
+		if err != nil {
 			return 0, err
 		}
 		wasDamaged = s.verifyNeedle(ctx, r, entry.ID) || wasDamaged
+		finishStep()
 		counter.DoneBytes.Add(int64(entry.RecordSize))
 	}
 	if wasDamaged {

@@ -3,7 +3,6 @@ package shardjob
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +18,6 @@ import (
 const (
 	// maxStripesInFlight bounds the memory of a job: a stripe has at most 14 chunks.
 	maxStripesInFlight = 3
-	// maxPacedTargetCount is the number of missing shards above which durability outranks read latency.
-	maxPacedTargetCount = 2
 
 	// requestTimeout bounds a request that no other server can answer instead.
 	requestTimeout = 20 * time.Second
@@ -107,35 +104,39 @@ func callEach(ctx context.Context, transfers []*shardstore.Transfer, timeout tim
 }
 
 func (e *execution) sendIndex(ctx context.Context, transfers []*shardstore.Transfer, out *output) error {
-	var indexOffset int64
-	for pages := range slices.Chunk(out.indexPages, shard.ChunkSize) {
-		err := e.sendChunks(ctx, transfers, out.class, func(shardIndex int) (int64, []byte) {
-			return out.manifest.GetDataSize(shardIndex) + indexOffset, pages
-		})
+	for offset, size := int64(0), int64(len(out.indexPages)); offset < size; {
+		length, finishStep, err := e.startStep(ctx, out.class, size-offset)
 		if err != nil {
 			return err
 		}
-		indexOffset += shard.ChunkSize
+		err = e.sendChunks(ctx, transfers, func(shardIndex int) (int64, []byte) {
+			return out.manifest.GetDataSize(shardIndex) + offset, out.indexPages[offset:][:length]
+		})
+		if finishStep(); err != nil {
+			return err
+		}
+		offset += length
 	}
 	return nil
 }
 
-func (e *execution) sendStripes(ctx context.Context, transfers []*shardstore.Transfer, out *output) (err error) {
+func (e *execution) sendStripes(ctx context.Context, transfers []*shardstore.Transfer, out *output) error {
 	pipeline, ctx := errgroup.WithContext(ctx)
 	pipeline.SetLimit(maxStripesInFlight)
 	var size int64
 	for _, target := range e.job.Targets {
 		size = max(size, out.manifest.GetDataSize(target.ShardIndex))
 	}
-	for offset := int64(0); offset < size; offset += shard.ChunkSize {
-		current := &stripe{offset: offset, length: min(shard.ChunkSize, size-offset)}
-		finishStep := e.paceStripe(ctx, out.class)
-		if err = ctx.Err(); err == nil && out.startStripe != nil {
+	for offset := int64(0); offset < size; {
+		length, finishStep, err := e.startStep(ctx, out.class, size-offset)
+		current := &stripe{offset: offset, length: length}
+		if err == nil && out.startStripe != nil {
 			err = out.startStripe(ctx, current)
 		}
 		if err != nil {
-			break
+			return cmp.Or(pipeline.Wait(), err)
 		}
+		offset += length
 		pipeline.Go(func() error {
 			defer finishStep()
 			defer releaseBuffers(current.buffers[:])
@@ -143,32 +144,27 @@ func (e *execution) sendStripes(ctx context.Context, transfers []*shardstore.Tra
 				return err
 			}
 			// A data shard that has ended gets empty writes, which keep its transfer from expiring.
-			return e.sendChunks(ctx, transfers, out.class, func(shardIndex int) (int64, []byte) {
-				storedLength := getStoredLength(out.manifest, shardIndex, offset, current.length)
-				return min(offset, out.manifest.GetDataSize(shardIndex)), current.chunks[shardIndex][:storedLength]
+			return e.sendChunks(ctx, transfers, func(shardIndex int) (int64, []byte) {
+				storedLength := getStoredLength(out.manifest, shardIndex, current.offset, current.length)
+				return min(current.offset, out.manifest.GetDataSize(shardIndex)), current.chunks[shardIndex][:storedLength]
 			})
 		})
 	}
-	return cmp.Or(pipeline.Wait(), err)
+	return pipeline.Wait()
 }
 
-// paceStripe paces moves and repairs that are not urgent. A seal must keep up with the uploads instead.
-func (e *execution) paceStripe(ctx context.Context, class admission.Class) (finish func()) {
-	if class == admission.Seal || len(e.job.Targets) > maxPacedTargetCount {
-		return func() {}
-	}
-	return e.node.Admission.PaceStep(ctx, class)
+// startStep waits for the next step of class, and returns how many of the remaining bytes of a shard it covers.
+func (e *execution) startStep(ctx context.Context, class admission.Class, remainingSize int64) (length int64, finish func(), err error) {
+	finish, err = e.node.Admission.PaceStep(ctx, class)
+	return min(e.node.Admission.GetStepSize(class, shard.ChunkSize), remainingSize), finish, err
 }
 
-// sendChunks writes one chunk to each transfer. The throttle counts the bytes written.
-func (e *execution) sendChunks(ctx context.Context, transfers []*shardstore.Transfer, class admission.Class, getChunk func(shardIndex int) (offset int64, blocks []byte)) error {
+// sendChunks writes one chunk to each transfer.
+func (e *execution) sendChunks(ctx context.Context, transfers []*shardstore.Transfer, getChunk func(shardIndex int) (offset int64, blocks []byte)) error {
 	byteCount := 0
 	for _, transfer := range transfers {
 		_, blocks := getChunk(transfer.Header.ShardIndex)
 		byteCount += len(blocks)
-	}
-	if err := e.node.Admission.Throttle(ctx, class, byteCount); err != nil {
-		return err
 	}
 	defer e.progress.DoneBytes.Add(int64(byteCount))
 	return callEach(ctx, transfers, requestTimeout, func(transfer *shardstore.Transfer, ctx context.Context) error {

@@ -8,6 +8,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
+// urgentTargetCount is the number of missing shards from which durability outranks read latency.
+const urgentTargetCount = 3
+
 func (e *execution) copyShard(ctx context.Context) error {
 	targets := e.job.Targets
 	if len(targets) != 1 || targets[0].Server.ID != e.node.ID {
@@ -20,6 +23,9 @@ func (e *execution) copyShard(ctx context.Context) error {
 }
 
 func (e *execution) rebuildShards(ctx context.Context) error {
+	if len(e.job.Targets) >= urgentTargetCount {
+		return e.restoreShards(ctx, admission.UrgentRepair)
+	}
 	return e.restoreShards(ctx, admission.Repair)
 }
 

@@ -68,12 +68,14 @@ func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admiss
 	defer file.Close()
 	bodySize := file.Header.GetBodySize(stored.name.ShardIndex)
 	counter.TotalBytes.Add(bodySize)
-	for offset := int64(0); offset < bodySize; offset += shard.ChunkSize {
-		length := min(shard.ChunkSize, bodySize-offset)
-		if err := s.node.Admission.Throttle(ctx, class, int(length)); err != nil {
+	for offset, length := int64(0), int64(0); offset < bodySize; offset += length {
+		length = min(s.node.Admission.GetStepSize(class, shard.ChunkSize), bodySize-offset)
+		finishStep, err := s.node.Admission.PaceStep(ctx, class)
+		if err != nil {
 			return err
 		}
-		if err := file.VerifyBlocks(offset, length); err != nil {
+		err = file.VerifyBlocks(offset, length)
+		if finishStep(); err != nil {
 			return s.recordError(stored, err)
 		}
 		counter.DoneBytes.Add(length)
