@@ -64,6 +64,8 @@ type ListNeedlesResponse struct {
 	IsCaughtUp bool
 	// HasLostNeedles is set if the log replaces one that is unreadable or is known to have held needles.
 	HasLostNeedles bool
+	// MayLackUploadMark is set if the journal has not caught up, so that HasLostNeedles may be false in error.
+	MayLackUploadMark bool
 	// Needles is in file order.
 	Needles []NeedleSummary
 }

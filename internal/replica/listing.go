@@ -19,6 +19,7 @@ func (s *Store) handleListNeedles(_ context.Context, _ *transport.Call, request 
 	if err != nil {
 		return nil, err
 	}
+	response.MayLackUploadMark = !s.members.IsCaughtUp(r.volume) // The catch-up may add the mark, so it is read first.
 	response.HasLostNeedles = s.hasLostNeedles(r)
 	r.barrier.Lock()
 	entries := r.log.ListNeedles()

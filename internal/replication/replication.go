@@ -34,14 +34,14 @@ func IsUnionComplete(job *protocol.Job, listings []*protocol.ListNeedlesResponse
 	return listedCount == clustermap.ReplicaCount && !areAllLogsLost(listings) || HasCaughtUpLog(listings)
 }
 
-// areAllLogsLost reports whether listings are only the empty replacements of logs that held needles.
+// areAllLogsLost reports whether listings may be only the empty replacements of logs that held needles.
 // Such logs never catch up, so they take no uploads and stay empty.
 func areAllLogsLost(listings []*protocol.ListNeedlesResponse) (areLost bool) {
 	for _, listing := range listings {
 		if len(listing.Needles) > 0 {
 			return false
 		}
-		areLost = areLost || listing.HasLostNeedles
+		areLost = areLost || listing.HasLostNeedles || listing.MayLackUploadMark
 	}
 	return areLost
 }
