@@ -65,7 +65,7 @@ func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID
 	if err != nil {
 		return nil, fmt.Errorf("list the photos: %w", err)
 	}
-	result, err := s.savePhotos(ctx, volume, export, &found.tombstones)
+	result, err := s.savePhotos(ctx, volume, export, &found.Tombstones)
 	if err != nil {
 		return nil, err
 	}

@@ -17,10 +17,10 @@ import (
 
 const maxConcurrentExportCount = 32
 
-// survivors is the union of what the live servers store of a fenced volume.
-type survivors struct {
-	placement                *clustermap.Placement
-	tombstones               tombstone.Contents
+// Survivors is the union of what the live servers store of a fenced volume.
+type Survivors struct {
+	Placement                *clustermap.Placement
+	Tombstones               tombstone.Contents
 	logHolders, shardHolders []protocol.ShardHolder
 	// intactJournalCount counts the last members that have persisted the fence in an intact journal.
 	intactJournalCount int
@@ -28,8 +28,8 @@ type survivors struct {
 
 // fenceServers persists the fenced placement on servers and merges their journals. Every one must reply:
 // the photos of a silent server would be reported as lost.
-func (s *Salvager) fenceServers(ctx context.Context, placement *clustermap.Placement, servers []clustermap.Server) (*survivors, error) {
-	found := &survivors{placement: placement}
+func (s *Salvager) fenceServers(ctx context.Context, placement *clustermap.Placement, servers []clustermap.Server) (*Survivors, error) {
+	found := &Survivors{Placement: placement}
 	var mutex sync.Mutex
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxConcurrentExportCount)
@@ -41,18 +41,23 @@ func (s *Salvager) fenceServers(ctx context.Context, placement *clustermap.Place
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			found.addServer(server, response, tombstones)
+			found.AddServer(server, response, tombstones)
 			return nil
 		})
 	}
 	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
-	if found.intactJournalCount < clustermap.MinIntactJournalCount {
-		return nil, errcode.Unavailable.Errorf("%d live members have an intact journal, and salvage needs %d to exclude every deleted photo",
-			found.intactJournalCount, clustermap.MinIntactJournalCount)
+	return found, found.CheckJournals()
+}
+
+// CheckJournals returns an error unless Tombstones holds every delete that was or will be acknowledged.
+func (s *Survivors) CheckJournals() error {
+	if s.intactJournalCount < clustermap.MinIntactJournalCount {
+		return errcode.Unavailable.Errorf("%d live members have an intact journal, and salvage needs %d to exclude every deleted photo",
+			s.intactJournalCount, clustermap.MinIntactJournalCount)
 	}
-	return found, nil
+	return nil
 }
 
 func (s *Salvager) exportJournal(ctx context.Context, server clustermap.Server, placement *clustermap.Placement) (*protocol.ExportJournalResponse, []tombstone.Tombstone, error) {
@@ -68,20 +73,21 @@ func (s *Salvager) exportJournal(ctx context.Context, server clustermap.Server, 
 	return response, tombstones, err
 }
 
-func (s *survivors) addServer(server clustermap.Server, response *protocol.ExportJournalResponse, tombstones []tombstone.Tombstone) {
+// AddServer merges the reply of server to protocol.ExportJournal.
+func (s *Survivors) AddServer(server clustermap.Server, response *protocol.ExportJournalResponse, tombstones []tombstone.Tombstone) {
 	report := &response.Report
-	s.tombstones.Apply(tombstone.Update{Tombstones: tombstones})
+	s.Tombstones.Apply(tombstone.Update{Tombstones: tombstones})
 	if report.Replica != nil {
 		s.logHolders = append(s.logHolders, protocol.ShardHolder{Server: server})
 	}
 	for _, shard := range report.Shards {
-		if shard.Generation == s.placement.Generation {
+		if shard.Generation == s.Placement.Generation {
 			s.shardHolders = append(s.shardHolders, protocol.ShardHolder{Server: server, ShardIndex: shard.ShardIndex})
 		}
 	}
 	// A journal that was lost on one disk with the shard starts again as intact, and is complete only after a lease.
-	mayBeRecreated := s.placement.Generation != 0 && len(report.Shards) == 0 && report.LeaseEpoch == clustermap.Epoch{}
-	if response.IsIntact && !mayBeRecreated && report.Epoch == s.placement.Epoch && slices.Contains(s.placement.Members[:], server.ID) {
+	mayBeRecreated := s.Placement.Generation != 0 && len(report.Shards) == 0 && report.LeaseEpoch == clustermap.Epoch{}
+	if response.IsIntact && !mayBeRecreated && report.Epoch == s.Placement.Epoch && slices.Contains(s.Placement.Members[:], server.ID) {
 		s.intactJournalCount++
 	}
 }
