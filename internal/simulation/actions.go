@@ -16,8 +16,8 @@ const (
 	// maxDestroyedCount leaves enough servers for 14 members and a move.
 	maxDestroyedCount = 3
 	maxIntentCount    = 6
-	// retainedPhotos are never deleted, so that a loss stays visible.
-	retainedPhotos photoSet = 0x1111_1111_1111_1111
+	// permanentPhotos are never deleted, so that a loss stays visible.
+	permanentPhotos photoSet = 0x1111_1111_1111_1111
 )
 
 // action is a request or a fault. The mean interval of a run lies between the two bounds.
@@ -35,7 +35,8 @@ var workloadActions = []action{
 	{2 * time.Second, 30 * time.Second, (*swarm).requestCompaction},
 }
 
-var faultActions = []action{
+// delayFaults cost only time.
+var delayFaults = []action{
 	{500 * time.Millisecond, 5 * time.Second, (*swarm).isolateGroup},
 	{500 * time.Millisecond, 5 * time.Second, (*swarm).isolateGroup},
 	{300 * time.Millisecond, 5 * time.Second, (*swarm).stallTraffic},
@@ -44,13 +45,17 @@ var faultActions = []action{
 	{time.Second, 5 * time.Second, (*swarm).skewClock},
 	{300 * time.Millisecond, 5 * time.Second, func(w *swarm, h *host) { w.restartServer(h, w.drawDowntime()) }},
 	{3 * time.Second, 12 * time.Second, (*swarm).restartGroup},
+	{time.Second, 8 * time.Second, func(w *swarm, _ *host) { w.masters.leader.pauseProcess(w.drawFaultDuration(), w.drawBool(0.5)) }},
+	{time.Second, 8 * time.Second, (*swarm).changeLeader},
+}
+
+// lossFaults destroy durable state.
+var lossFaults = []action{
 	{300 * time.Millisecond, 5 * time.Second, (*swarm).rollBackDisk},
 	{2 * time.Second, 12 * time.Second, (*swarm).rollBackGroup},
 	{500 * time.Millisecond, 8 * time.Second, (*swarm).loseFiles},
 	{time.Second, 12 * time.Second, (*swarm).loseHost},
 	{time.Second, 8 * time.Second, (*swarm).loseShard},
-	{time.Second, 8 * time.Second, func(w *swarm, _ *host) { w.masters.leader.pauseProcess(w.drawFaultDuration(), w.drawBool(0.5)) }},
-	{time.Second, 8 * time.Second, (*swarm).changeLeader},
 	{time.Second, 8 * time.Second, (*swarm).rollBackMasters},
 }
 
@@ -90,7 +95,7 @@ func (w *swarm) readPhotos(*host) {
 }
 
 func (w *swarm) deletePhoto(*host) {
-	if keys := slices.Collect((w.history.uploaded &^ w.history.deleted &^ retainedPhotos).listKeys()); len(keys) > 0 {
+	if keys := slices.Collect((w.history.uploaded &^ w.history.deleted &^ permanentPhotos).listKeys()); len(keys) > 0 {
 		w.startDelete(drawElement(w.simulation, w.hosts[:]...), drawElement(w.simulation, keys...))
 	}
 }
@@ -216,8 +221,8 @@ func (w *swarm) loseHost(h *host) {
 }
 
 func (w *swarm) loseShard(h *host) {
-	if w.mayLoseData(h) {
-		w.corruptShard(h)
+	if w.mayLoseData(h) && len(h.disk.shards) > 0 {
+		w.corruptShard(h, w.random.IntN(len(h.disk.shards)))
 	}
 }
 

@@ -21,6 +21,7 @@ func (s *simulation) startUpload() {
 			s.history.uploaded |= photo
 			s.history.needsUploadCheck = true
 			s.logEvent("upload of photo %s is acknowledged", photo)
+			primary.storeUploadMark()
 		}
 	})
 }
@@ -38,7 +39,7 @@ func (s *simulation) startDelete(h *host, key photoid.Key) {
 		s.history.mayBeDeleted |= newPhotoSet(key)
 		s.logEvent("%s: deletes photo %d", h, key)
 		s.markBranch("delete started", h)
-		switch coordinator.coordinateDelete(placement, getPhotoID(key)) {
+		switch coordinator.coordinateDelete(placement, key, recordSize) {
 		case lease.ConfirmedByAll:
 			s.acknowledgeDelete(key, "delete confirmed by all", h)
 		case lease.LeasesExpired:
@@ -53,6 +54,7 @@ func (s *simulation) acknowledgeDelete(key photoid.Key, branch string, coordinat
 	s.history.deleted |= newPhotoSet(key)
 	s.logEvent("delete of photo %d is acknowledged", key)
 	s.markBranch(branch, coordinator)
+	s.checkSalvagedPhotos()
 	for _, h := range s.hosts {
 		if h.server != nil && h.server.listMissingTombstones() != 0 {
 			s.startRead(h, s.readClientClock())

@@ -15,6 +15,8 @@ import (
 const (
 	maxPhotoCount = 64
 	recordSize    = 1000
+	// uploadMarkKey is the key of no photo. Its tombstone is the upload mark.
+	uploadMarkKey photoid.Key = 0
 	// serverIDStride is added to the ID of a host's server by each wipe.
 	serverIDStride = 100
 )
@@ -44,6 +46,15 @@ type manifest struct {
 	photos        photoSet
 	excludedBytes int64
 	isIncomplete  bool
+	// retainedGenerations may be nil. It is a pointer so that manifests are comparable.
+	retainedGenerations *[]clustermap.Generation
+}
+
+func (m manifest) listRetainedGenerations() []clustermap.Generation {
+	if m.retainedGenerations == nil {
+		return nil
+	}
+	return slices.Clip(*m.retainedGenerations)
 }
 
 type shardFile struct {
@@ -86,6 +97,8 @@ type host struct {
 	// server is nil while the host is down.
 	server      *server
 	isDestroyed bool
+	// isFull makes the server report no free space.
+	isFull bool
 }
 
 func (h *host) String() string {

@@ -8,7 +8,9 @@ import (
 const (
 	// maxResumeJitter reorders the events that wait for the end of a pause.
 	maxResumeJitter = 200 * time.Microsecond
-	horizonStep     = 50 * time.Millisecond
+	// maxEventCount ends a run whose messages multiply while its clock hardly advances.
+	maxEventCount = 3_000_000
+	horizonStep   = 50 * time.Millisecond
 )
 
 type event struct {
@@ -116,6 +118,9 @@ func (s *simulation) runEvents() {
 		if next := s.takeNextEvent(); !next.isObsolete() {
 			s.now = next.time
 			next.process.dispatch(next.run)
+		}
+		if s.eventCount > maxEventCount {
+			s.reportViolation(NoRecovery, "the run has not ended after %d events", maxEventCount)
 		}
 	}
 	for _, unfinished := range s.tasks {

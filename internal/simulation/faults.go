@@ -45,12 +45,10 @@ func (d disk) truncateJournal(entryCount int) disk {
 	return d
 }
 
-// corruptShard damages a shard file without the knowledge of its server.
-func (s *simulation) corruptShard(h *host) {
-	if len(h.disk.shards) > 0 {
-		s.recordLoss(h)
-		h.disk.shards = slices.Clone(h.disk.shards)
-		h.disk.shards[s.random.IntN(len(h.disk.shards))].isCorrupt = true
-		s.markBranch("shard corrupted", h)
-	}
+// corruptShard damages the file at index in h.disk.shards, without the knowledge of its server.
+func (s *simulation) corruptShard(h *host, index int) {
+	s.recordLoss(h)
+	h.disk.shards = slices.Clone(h.disk.shards)
+	h.disk.shards[index].isCorrupt = true
+	s.markBranch("shard corrupted", h)
 }

@@ -18,6 +18,7 @@ const (
 var (
 	heartbeatMethod = method{heartbeatTraffic, protocol.HeartbeatInterval}
 	directories     = []protocol.DirectoryReport{{CapacityBytes: 1 << 40, FreeBytes: 1 << 40}}
+	fullDirectories = []protocol.DirectoryReport{{CapacityBytes: 1 << 40}}
 )
 
 func (s *server) markReportChanged() {
@@ -76,6 +77,9 @@ func (s *server) buildHeartbeat(sequence, baseSequence uint64) *protocol.Heartbe
 		Server: clustermap.Server{ID: s.id, Address: strconv.Itoa(s.machine.address)}, BootID: s.bootID,
 		Sequence: sequence, BaseSequence: baseSequence, Directories: directories, Incarnation: s.getHighestIncarnation(),
 	}
+	if s.host.isFull {
+		request.Directories = fullDirectories
+	}
 	if s.host.hasJoinedCluster {
 		request.Cluster = clusterID
 	}
@@ -86,7 +90,7 @@ func (s *server) buildHeartbeat(sequence, baseSequence uint64) *protocol.Heartbe
 }
 
 func (s *server) buildReport() protocol.VolumeReport {
-	report := protocol.VolumeReport{Volume: volumeID}
+	report := protocol.VolumeReport{Volume: volumeID, HasUploadMark: s.hasUploadMark()}
 	if status := s.member.GetStatus(volumeID); status.Placement != nil {
 		report.Epoch, report.LeaseEpoch, report.DeletedBytes = status.Placement.Epoch, status.LeaseEpoch, status.DeletedBytes
 	}
@@ -99,6 +103,7 @@ func (s *server) buildReport() protocol.VolumeReport {
 		report.Shards = append(report.Shards, protocol.ShardReport{
 			ShardCopy: file.getName(), NeedleCount: file.photos.countPhotos(), NeedleBytes: file.photos.countPhotos() * recordSize,
 			ExcludedBytes: file.excludedBytes, IsIncomplete: file.isIncomplete, IsVerified: isIntact, IsCorrupt: isChecked && !isIntact,
+			RetainedGenerations: file.listRetainedGenerations(),
 		})
 	}
 	return report

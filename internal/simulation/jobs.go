@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/replication"
 )
@@ -21,7 +22,7 @@ const (
 var (
 	shardMethod = method{transferTraffic, time.Second}
 
-	errTooFewShards        = errors.New("too few shards are readable")
+	errTooFewShards        = errcode.Unavailable.Errorf("too few shards are readable")
 	errConflictingManifest = errors.New("generation has another manifest")
 	errUnknownTransfer     = errors.New("transfer has ended")
 )
@@ -66,6 +67,8 @@ func (e *execution) runJob() {
 		e.err = e.restoreShards()
 	case protocol.JobCheckReplica:
 		e.err = e.checkReplicas()
+	case protocol.JobCheckRetained:
+		e.err = e.checkRetainedGenerations()
 	case protocol.JobScrub:
 		e.status.CorruptFileCount = len(e.disk.shards) - len(e.readShards(func(shardFile) bool { return true }))
 	}
@@ -88,7 +91,8 @@ func listServerIDs(holders []protocol.ShardHolder) (ids []clustermap.ServerID) {
 // catalog is the union of the placement's generation and the logs, less the tombstones.
 type catalog struct {
 	manifest
-	current generationView
+	current    generationView
+	tombstones photoSet
 }
 
 func (e *execution) buildCatalog() (result catalog, err error) {
@@ -100,7 +104,7 @@ func (e *execution) buildCatalog() (result catalog, err error) {
 	}
 	isComplete := replication.IsUnionComplete(e.job, listings)
 	if e.placement.Generation != 0 {
-		if result.current = e.openGeneration(e.job.Targets); result.current.shards != 0 {
+		if result.current = e.openGeneration(e.placement.Generation, slices.Concat(e.job.ShardHolders, e.job.Targets)); result.current.shards != 0 {
 			isComplete = isComplete || !result.current.isIncomplete
 		} else if !replication.HasCaughtUpLog(listings) {
 			return result, errTooFewShards
@@ -111,7 +115,8 @@ func (e *execution) buildCatalog() (result catalog, err error) {
 		photos |= collectPhotos(listing.Needles)
 	}
 	err = e.acquireLease(0)
-	result.manifest = manifest{e.job.Generation, photos &^ e.tombstones, e.journal.Log.DeletedBytes, !isComplete}
+	result.tombstones = e.tombstones
+	result.manifest = manifest{e.job.Generation, photos &^ e.tombstones, e.journal.Log.DeletedBytes, !isComplete, nil}
 	return result, err
 }
 
@@ -120,12 +125,14 @@ func (e *execution) encodeVolume() error {
 	if err != nil {
 		return err
 	}
-	readable := e.fetchNeedles(listServerIDs(e.job.Sources)...)
-	if needles.current.isDecodable() {
-		readable |= needles.current.photos
-	}
-	if needles.photos&^readable != 0 {
-		return errMissingNeedle
+	readable := e.fetchNeedles(listServerIDs(e.job.Sources)...) | needles.current.listReadablePhotos() | e.recoverOmittedPhotos(&needles)
+	if lost := needles.photos &^ readable; lost != 0 {
+		if !needles.current.isDamageConfirmed || lost&^needles.current.photos != 0 {
+			return errMissingNeedle
+		}
+		needles.photos, needles.isIncomplete = needles.photos&^lost, true
+		needles.retainedGenerations = new(append(needles.current.listRetainedGenerations(), e.placement.Generation))
+		e.markBranch("undecodable photos omitted", e.host)
 	}
 	if needles.isIncomplete {
 		e.markBranch("incomplete index encoded", e.host)
@@ -158,7 +165,7 @@ func (e *execution) copyShard() error {
 }
 
 func (e *execution) restoreShards() error {
-	view := e.openGeneration(slices.Concat(e.job.Sources, e.job.Targets))
+	view := e.openGeneration(e.placement.Generation, slices.Concat(e.job.Sources, e.job.Targets))
 	for _, target := range e.job.Targets {
 		if view.shards&(1<<target.ShardIndex) == 0 && !view.isDecodable() {
 			return errTooFewShards

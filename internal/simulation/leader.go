@@ -88,6 +88,7 @@ func (l *leader) commitState(next masterState) bool {
 			l.markBranch("second master group committed", nil)
 		}
 		if p := next.record.Placement; p != l.state.record.Placement {
+			l.checkCommit(l.state.record.Placement, p)
 			l.history.generations, l.history.needsUploadCheck = append(l.history.generations, p.Generation), true
 			l.logEvent("epoch %s: %s, generation %s, members %d, target %d for slot %d, replicas %d",
 				p.Epoch, p.State, p.Generation, p.Members, p.MoveTarget, p.MoveSlot, p.Replicas)
@@ -119,8 +120,14 @@ func (l *leader) runCycle() bool {
 	}
 	if len(l.masters.requestedIntents) > 0 && next.record.Placement != nil && l.masters.leader == l {
 		next.record = new(*next.record)
+		if slices.ContainsFunc(l.masters.requestedIntents, func(intent lifecycle.Intent) bool { return intent.Kind == protocol.OperationAcknowledge }) {
+			next.record.AcknowledgedGeneration = next.record.Placement.Generation
+		}
 		next.record.Intents, l.masters.requestedIntents = slices.Concat(next.record.Intents, l.masters.requestedIntents), nil
 		return l.commitState(next)
+	}
+	if l.masters.fenceRequest != nil && l.masters.leader == l {
+		return l.commitFence()
 	}
 	if l.isDirty || !l.wakeTime.IsZero() && !now.Before(l.wakeTime) {
 		return l.planVolume(now)

@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/lease"
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
 // masterState is the result of a prefix of the replicated log.
@@ -26,6 +27,8 @@ type masterGroup struct {
 	needsRecovery bool
 	// requestedIntents wait for a leader to commit them.
 	requestedIntents []lifecycle.Intent
+	// fenceRequest, if set, is a salvage or retire operation that waits for the leader.
+	fenceRequest *protocol.Operation
 }
 
 func (g *masterGroup) getState() masterState { return g.log[len(g.log)-1] }

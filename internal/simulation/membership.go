@@ -44,6 +44,7 @@ func (s *server) appendUpdate(update tombstone.Update) {
 }
 
 func (s *server) observeJournal() {
+	s.checkEpochOrder()
 	s.disk.journal = s.journal.State
 	s.tombstones = s.disk.listTombstones()
 	if s.eventLog != nil && s.journal.Placement != nil {
@@ -66,6 +67,7 @@ func (s *server) performActions() {
 	}
 	if len(actions.ReportVolumes) > 0 {
 		s.markReportChanged()
+		s.checkLeaseEpoch()
 	}
 	if len(actions.MarkIntact) > 0 {
 		s.markBranch("damaged journal caught up", s.host)
@@ -99,7 +101,7 @@ func (s *server) waitForSync(read lease.Read, verdict lease.Verdict) error {
 
 func (s *server) acquireLease(senderTime int64) error { return s.waitForSync(s.checkLease(senderTime)) }
 
-func (s *server) coordinateDelete(placement *clustermap.Placement, id photoid.ID) lease.Outcome {
+func (s *server) coordinateDelete(placement *clustermap.Placement, key photoid.Key, deletedBytes uint32) lease.Outcome {
 	deletion := lease.NewDeletion(placement, s.readClock())
 	var wakeup signal
 	for {
@@ -108,7 +110,7 @@ func (s *server) coordinateDelete(placement *clustermap.Placement, id photoid.ID
 			return step.Outcome
 		}
 		if round := step.Round; round != nil {
-			request := &protocol.TombstoneRequest{Route: buildRoute(round.Placement), ID: id, RecordSize: recordSize}
+			request := &protocol.TombstoneRequest{Route: buildRoute(round.Placement), ID: getPhotoID(key), RecordSize: deletedBytes}
 			handle := func(target *server, reply replyFunc[*protocol.TombstoneResponse]) {
 				reply(target.storeTombstone(request), nil)
 			}

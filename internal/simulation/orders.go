@@ -25,6 +25,7 @@ func (l *leader) sendOrder(order *lifecycle.Order) {
 		selected = dropMethod
 	}
 	startCall(l.process, order.Server, selected, func(target *server, reply replyFunc[*protocol.FenceResponse]) {
+		defer target.checkOrderEffect(order.Incarnation, len(target.host.snapshots))
 		switch order.Kind {
 		case lifecycle.OrderFence:
 			reply(target.handleFence(order.Incarnation), nil)
@@ -36,8 +37,9 @@ func (l *leader) sendOrder(order *lifecycle.Order) {
 	}, func(response *protocol.FenceResponse, _ error) {
 		if response != nil {
 			l.incarnations.ObserveIncarnation(response.Incarnation)
-			l.planner.RecordFence(order, response)
-			l.markDirty()
+			if l.planner.RecordFence(order, response) {
+				l.markDirty()
+			}
 		}
 	})
 }
@@ -47,8 +49,8 @@ func (l *leader) startJob(job *lifecycle.Job) {
 	l.planner.StartJob(job, l.registry.GetReports(volumeID))
 	l.runningJob = &protocol.Job{
 		Order: protocol.Order{Incarnation: job.Incarnation, Route: buildRoute(job.Placement)},
-		ID:    drawID[uint64](l.simulation), Kind: job.Kind, Generation: job.Generation,
-		Sources: resolveHolders(job.Sources), Targets: resolveHolders(job.Targets),
+		ID:    drawID[uint64](l.simulation), Kind: job.Kind, Generation: job.Generation, DiscardsOmitted: job.DiscardsOmitted,
+		Sources: resolveHolders(job.Sources), Targets: resolveHolders(job.Targets), ShardHolders: resolveHolders(job.ShardHolders),
 	}
 	l.pollJob(job.Executor, l.runningJob)
 }

@@ -73,5 +73,7 @@ func (s *server) handleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		}
 	}
 	defer s.performActions()
-	return s.member.AnswerPoll(request, s.readWallClock())
+	response := s.member.AnswerPoll(request, s.readWallClock())
+	s.checkGrants(request.Sender.ID, response.Deltas)
+	return response
 }

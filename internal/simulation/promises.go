@@ -17,6 +17,10 @@ type history struct {
 	nextKey photoid.Key
 	// uploaded and deleted are acknowledged. mayBeDeleted holds every photo whose delete has started.
 	uploaded, deleted, mayBeDeleted photoSet
+	// mayBeLost holds the photos that a scenario has destroyed, or that an operator has retired.
+	mayBeLost photoSet
+	// salvaged holds the photos that any salvage may have saved.
+	salvaged photoSet
 	// generations holds the generation of every placement that a leader has committed.
 	generations []clustermap.Generation
 	// staleRanges holds, by photo, every range that a server would have returned since its delete.
@@ -41,6 +45,10 @@ func (s *simulation) checkPromises(p *process) {
 
 func (s *server) listMissingTombstones() photoSet { return s.history.deleted &^ s.tombstones }
 
+func (s *server) hasLease() bool {
+	return s.member.HasWarmLease(volumeID, s.readClientClock(), s.readClock())
+}
+
 // checkDeletes fails if a read that arrived now could return a deleted photo. A lease is enough for
 // that, because the bytes may be cached.
 func (s *server) checkDeletes() {
@@ -48,7 +56,7 @@ func (s *server) checkDeletes() {
 	if missing == 0 {
 		return
 	}
-	if s.member.HasWarmLease(volumeID, s.readClientClock(), s.readClock()) {
+	if s.hasLease() {
 		s.reportViolation(ReturnedDelete, "%s has a lease, and no tombstone of photos %s", s.host, missing)
 	}
 	for _, file := range s.disk.shards {
@@ -89,15 +97,21 @@ func (s *simulation) checkUploads() {
 		inLogs[0] |= h.disk.logPhotos
 	}
 	durable, generation := inLogs[s.budget.countRemainingReplicaLosses()], s.findNewestGeneration()
-	for _, view := range s.listCommittedGenerations() {
+	views, usable := s.listCommittedGenerations(), []clustermap.Generation{generation}
+	for _, view := range views {
+		if view.generation == generation {
+			usable = append(usable, view.listRetainedGenerations()...)
+		}
+	}
+	for _, view := range views {
 		if missing := live &^ view.photos; missing != 0 && !view.isIncomplete {
 			s.reportViolation(FalseNotFound, "the complete index of generation %s lacks photos %s", view.generation, missing)
 		}
-		if view.generation == generation && view.countShards()-s.budget.countRemainingLosses() >= clustermap.DataShardCount {
+		if slices.Contains(usable, view.generation) && view.countShards()-s.budget.countRemainingLosses() >= clustermap.DataShardCount {
 			durable |= view.photos
 		}
 	}
-	if endangered := live &^ durable; endangered != 0 {
+	if endangered := live &^ durable &^ s.history.mayBeLost; endangered != 0 {
 		s.reportViolation(LostUpload, "photos %s would not survive the loss of %d more disks", endangered, s.budget.countRemainingLosses())
 	}
 }

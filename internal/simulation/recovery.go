@@ -23,6 +23,13 @@ func (s *simulation) requireWithin(timeout time.Duration, findProblem func() str
 	}
 }
 
+// requireProgress reports problem unless isDone becomes true within taskDuration.
+func (s *simulation) requireProgress(problem string, isDone func() bool) {
+	if s.waitUntil(isDone); !isDone() {
+		s.reportViolation(NoRecovery, "after %s, %s", taskDuration, problem)
+	}
+}
+
 // stopFaults heals the network and the clocks. Stopped and paused processes return by themselves.
 func (s *simulation) stopFaults() {
 	s.logEvent("faults stop")
@@ -36,11 +43,14 @@ func (s *simulation) stopFaults() {
 // waitForRecovery requires a volume to heal by itself. If it is still writable then, it must also seal.
 func (s *simulation) waitForRecovery() {
 	s.driver.sleep(conditionPollInterval)
+	if placement := s.masters.getPlacement(); placement != nil && placement.IsFenced() {
+		s.retireVolume()
+	}
 	s.requireWithin(recoveryTimeout, s.findUnfinishedWork)
 	if s.masters.getPlacement().State == clustermap.Writable {
 		s.sealVolume()
 	}
-	s.requireWithin(lease.Duration, s.findMemberWithoutLease)
+	s.requireReads(serverAddresses)
 	s.requireWithin(recoveryTimeout, s.findUnfinishedWork)
 }
 
@@ -54,15 +64,17 @@ func (s *simulation) sealVolume() {
 	})
 }
 
-func (s *simulation) findMemberWithoutLease() (problem string) {
-	for _, id := range s.masters.getPlacement().Members {
-		h := s.hosts[getAddress(id)]
-		if h.server == nil || !h.server.member.HasWarmLease(volumeID, s.readClientClock(), h.server.readClock()) {
-			s.startRead(h, s.readClientClock())
-			problem = fmt.Sprintf("%s answers no reads", h)
+// requireReads requires each member in group to get a lease within a lease duration.
+func (s *simulation) requireReads(group addressSet) {
+	s.requireWithin(lease.Duration, func() (problem string) {
+		for _, h := range s.listHosts(group) {
+			if s.masters.getPlacement().HasMember(h.id) && (h.server == nil || !h.server.hasLease()) {
+				s.startRead(h, s.readClientClock())
+				problem = fmt.Sprintf("%s answers no reads", h)
+			}
 		}
-	}
-	return problem
+		return problem
+	})
 }
 
 // findUnfinishedWork is findMissingRedundancy, and also finds leftover files and operations.
@@ -95,7 +107,7 @@ func (s *simulation) findMissingRedundancy() string {
 	case placement.MoveTarget != 0 || placement.State != clustermap.Writable && len(placement.Replicas) > 0:
 		return "a move or a seal is unfinished"
 	}
-	for slot, id := range placement.Members {
+	for slot, id := range placement.Holders() {
 		member := s.findServer(id)
 		if member == nil {
 			return fmt.Sprintf("the member of slot %d is down", slot)
@@ -131,7 +143,7 @@ func (s *server) findMissingData(placement *clustermap.Placement, slot int) stri
 		if file.generation != placement.Generation || file.shardIndex != slot {
 			return "has an obsolete shard"
 		}
-		if s.history.listLivePhotos()&^file.photos != 0 {
+		if s.history.listLivePhotos()&^s.history.mayBeLost&^file.photos != 0 {
 			return "has a shard that lacks a live photo"
 		}
 	}

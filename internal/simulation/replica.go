@@ -93,12 +93,25 @@ func (s *server) storeUpload() photoSet {
 	return 0
 }
 
+func (s *server) hasUploadMark() bool { return s.tombstones&newPhotoSet(uploadMarkKey) != 0 }
+
+func (s *server) storeUploadMark() {
+	if placement := s.getPlacement(); placement != nil && !s.hasUploadMark() && !s.isStoringUploadMark {
+		s.isStoringUploadMark = true
+		s.coordinateDelete(placement, uploadMarkKey, 0)
+		s.isStoringUploadMark = false
+	}
+}
+
 func (s *server) listLog(placement *clustermap.Placement) (*protocol.ListNeedlesResponse, error) {
 	s.persistReceived(buildRoute(placement), nil)
 	if !s.disk.hasLog {
 		return nil, errNoLog
 	}
-	response := &protocol.ListNeedlesResponse{BootID: s.logBootID, Route: buildRoute(s.getPlacement()), IsCaughtUp: s.isLogCaughtUp}
+	response := &protocol.ListNeedlesResponse{
+		BootID: s.logBootID, Route: buildRoute(s.getPlacement()), IsCaughtUp: s.isLogCaughtUp,
+		HasLostNeedles: s.HasLostNeedles(), MayLackUploadMark: !s.IsJournalCaughtUp(),
+	}
 	for key := range s.disk.logPhotos.listKeys() {
 		response.Needles = append(response.Needles, protocol.NeedleSummary{ID: getPhotoID(key), RecordSize: recordSize})
 	}
@@ -161,5 +174,6 @@ func (s *server) CopyNeedles(_ context.Context, peer clustermap.ServerID, needle
 
 func (s *server) HasNeedle(id photoid.ID) bool { return s.disk.logPhotos&newPhotoSet(id.Key) != 0 }
 
-// HasLostNeedles is false because it matters only if all three logs are lost, which exceeds the loss budget.
-func (s *server) HasLostNeedles() bool { return false }
+func (s *server) HasLostNeedles() bool {
+	return s.hasUploadMark() && s.disk.logPhotos == 0
+}

@@ -41,24 +41,53 @@ var Directed = []Scenario{
 	{"six-old-disks", runSixOldDisks},
 	{"six-damaged-journals", runSixDamagedJournals},
 	{"reordered-journals", runReorderedJournals},
+	{"six-rejoined-members", runSixRejoinedMembers},
+	{"epoch-on-one-member", runEpochOnOneMember},
+	{"move-with-nine-slots", runMoveWithNineSlots},
 
 	{"delayed-first-round", runDelayedFirstRound},
 	{"rollbacks-between-rounds", runRollbacksBetweenRounds},
 	{"outdated-coordinator", runOutdatedCoordinator},
 	{"delete-during-a-move", runDeleteDuringMove},
 	{"delete-after-a-move", runDeleteAfterMove},
+	{"delete-on-old-disks", runDeleteOnOldDisks},
 
-	{"two-empty-replicas", runTwoEmptyReplicas},
+	{"lost-replica", runLostReplica},
+	{"two-old-logs", runTwoOldLogs},
 	{"peer-restart-during-a-merge", runPeerRestartDuringMerge},
 	{"merge-of-dropped-logs", runMergeOfDroppedLogs},
+	{"three-empty-replicas", runThreeEmptyReplicas},
+	{"rollback-after-a-listing", runRollbackAfterListing},
+	{"isolated-primary", runIsolatedPrimary},
+	{"freeze-on-one-replica", runFreezeOnOneReplica},
 
 	{"encodes-with-members-down", runEncodesWithMembersDown},
 	{"corruption-after-a-degraded-seal", runCorruptionAfterDegradedSeal},
 	{"old-log-with-members-down", runOldLogWithMembersDown},
+	{"rollbacks-before-a-commit", runRollbacksBeforeCommit},
+	{"corruption-before-a-log-drop", runCorruptionBeforeLogDrop},
+	{"three-members-down", runThreeMembersDown},
+	{"unreadable-compaction", runUnreadableCompaction},
+	{"undecodable-photo", runUndecodablePhoto},
+	{"acknowledged-loss", runAcknowledgedLoss},
+	{"retained-generation-under-random-faults", runRetainedGenerationUnderRandomFaults},
+
 	{"corrupt-move-target", runCorruptMoveTarget},
+	{"restarted-move-target", runRestartedMoveTarget},
+	{"emptied-move-target", runEmptiedMoveTarget},
+	{"isolated-move-target", runIsolatedMoveTarget},
+	{"two-moves-to-one-target", runTwoMovesToOneTarget},
+	{"delayed-drop-order", runDelayedDropOrder},
 	{"repairs-without-a-quorum", runRepairsWithoutQuorum},
+
 	{"placement-on-one-member", runPlacementOnOneMember},
 	{"two-master-groups", runTwoMasterGroups},
+	{"orders-after-a-fence", runOrdersAfterFence},
+
+	{"salvage-with-lost-journals", runSalvageWithLostJournals},
+	{"salvage-with-former-members", runSalvageWithFormerMembers},
+	{"premature-salvage", runPrematureSalvage},
+	{"salvage-under-random-faults", runSalvageUnderRandomFaults},
 }
 
 // selectAddresses returns the addresses from first to last, inclusive.
@@ -128,6 +157,23 @@ func (s *simulation) startMove(slot, address int) {
 func (s *simulation) moveAndWait(slot int) {
 	s.startMove(slot, targetAddress)
 	s.waitUntil(func() bool { return s.masters.getPlacement().Members[slot] == s.hosts[targetAddress].id })
+}
+
+// interruptMove pauses the leader while slot has two holders, and lets the leases of earlier epochs expire.
+func (s *simulation) interruptMove(slot int) {
+	s.startMove(slot, targetAddress)
+	s.waitUntil(func() bool { return s.hosts[targetAddress].disk.journal.Placement != nil })
+	s.masters.leader.pauseProcess(taskDuration, false)
+	s.driver.sleep(2 * lease.Duration)
+}
+
+// freezeOneMember commits the freeze, and lets only the host at address learn of it.
+func (s *simulation) freezeOneMember(address int) (syncs *partition) {
+	syncs = s.dropMessages(1<<address, allAddresses, syncTraffic)
+	s.dropMessages(masterAddresses, allAddresses&^(1<<address), orderTraffic)
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationSeal})
+	s.waitUntil(func() bool { return s.hosts[address].disk.journal.Placement.State == clustermap.Sealing })
+	return syncs
 }
 
 // snapshotDisks returns a function that restarts a group on the current disks, whatever the loss budget.

@@ -54,15 +54,13 @@ func runOutdatedCoordinator(s *simulation) {
 	s.moveAndWait(staleAddress)
 	s.driver.sleep(2 * lease.Duration)
 	s.readFromAll()
-	s.deleteAndWait(1)
+	s.startDelete(s.hosts[0], 1)
+	s.requireProgress("the delete is not acknowledged", func() bool { return s.history.deleted != 0 })
 }
 
 // runDeleteDuringMove deletes a photo on all holders but the move target.
 func runDeleteDuringMove(s *simulation) {
-	s.startMove(staleAddress, targetAddress)
-	s.waitUntil(func() bool { return s.hosts[targetAddress].disk.journal.Placement != nil })
-	s.masters.leader.pauseProcess(taskDuration, false)
-	s.driver.sleep(2 * lease.Duration)
+	s.interruptMove(staleAddress)
 	s.readFromAll()
 	s.isolateAddresses(1<<targetAddress, allTraffic)
 	s.deleteAndWait(1)
@@ -75,4 +73,17 @@ func runDeleteAfterMove(s *simulation) {
 	s.moveAndWait(staleAddress)
 	s.driver.sleep(settleDuration)
 	s.deleteAndWait(1)
+}
+
+// runDeleteOnOldDisks exceeds the loss budget. A delete reaches 10 holders of an obsolete epoch, 6 of them on old disks.
+func runDeleteOnOldDisks(s *simulation) {
+	restoreDisks := s.snapshotDisks()
+	s.moveQuorumOverlap()
+	s.healNetwork()
+	s.isolateAddresses(quorumOverlap|minority, allTraffic)
+	s.dropMessages(quorumOverlap, allAddresses, syncTraffic)
+	restoreDisks(quorumOverlap)
+	s.startDelete(s.hosts[staleAddress], 1)
+	s.waitForDelete(1)
+	s.readFromAll()
 }

@@ -16,6 +16,9 @@ const (
 // minority is the largest set of members that a quorum can miss.
 var minority = selectAddresses(10, staleAddress)
 
+// quorumOverlap is the smallest set of members that makes a quorum with minority.
+var quorumOverlap = selectAddresses(4, 9)
+
 // runIsolatedMinority deletes a photo just after the other side of a partition has renewed its leases.
 func runIsolatedMinority(s *simulation) {
 	s.driver.sleep(2 * lease.Duration)
@@ -68,6 +71,9 @@ func runUninformedFormerMember(s *simulation) {
 	s.driver.sleep(2 * lease.Duration)
 	s.readFromAll()
 	s.deleteAndWait(1)
+	if former := s.hosts[staleAddress]; former.disk.journal.Placement.HasMember(former.id) {
+		s.reportBrokenInvariant("%s has polled the members of a newer epoch, and has not persisted it", former)
+	}
 }
 
 // runSixFormerMembers leaves 10 shards on servers that have caught up and lack a tombstone, under three epochs.
@@ -77,24 +83,28 @@ func runSixFormerMembers(s *simulation) {
 	runIsolatedMinority(s)
 }
 
-// runSixDroppedJournals offers the first epoch again to 6 former members, through 4 members that still hold it.
-func runSixDroppedJournals(s *simulation) {
-	formerMembers := selectAddresses(4, 9)
+// moveQuorumOverlap replaces and restarts the members in quorumOverlap, without the knowledge of minority.
+func (s *simulation) moveQuorumOverlap() {
 	s.isolateAddresses(minority, allTraffic&^heartbeatTraffic)
-	for index, h := range s.listHosts(formerMembers) {
+	for index, h := range s.listHosts(quorumOverlap) {
 		s.startMove(h.address, targetAddress+index)
 		s.waitForBranch("journal dropped", h, func() { s.restartServer(h, 0) })
 	}
+}
+
+// runSixDroppedJournals offers the first epoch again to 6 former members, through 4 members that still hold it.
+func runSixDroppedJournals(s *simulation) {
+	s.moveQuorumOverlap()
 	s.deleteAndWait(1)
 	s.healNetwork()
-	s.isolateAddresses(formerMembers|minority, allTraffic)
+	s.isolateAddresses(quorumOverlap|minority, allTraffic)
 	s.readRepeatedly()
 }
 
 // runSixOldDisks exceeds the loss budget. Only one of the 10 members without the tombstone reaches the other 9.
 func runSixOldDisks(s *simulation) {
 	s.sealVolume()
-	restoreDisks, restored := s.snapshotDisks(), selectAddresses(4, 9)
+	restoreDisks, restored := s.snapshotDisks(), quorumOverlap
 	runIsolatedMinority(s)
 	s.healNetwork()
 	s.isolateAddresses(restored|minority, allTraffic)
@@ -105,11 +115,10 @@ func runSixOldDisks(s *simulation) {
 
 // runSixDamagedJournals exceeds the loss budget with damage that the servers detect.
 func runSixDamagedJournals(s *simulation) {
-	damaged := selectAddresses(4, 9)
 	runIsolatedMinority(s)
 	s.healNetwork()
-	s.isolateAddresses(damaged|minority, allTraffic)
-	for _, h := range s.listHosts(damaged) {
+	s.isolateAddresses(quorumOverlap|minority, allTraffic)
+	for _, h := range s.listHosts(quorumOverlap) {
 		s.replaceDisk(h, h.disk.truncateJournal(0), 0)
 	}
 	s.readRepeatedly()
@@ -129,4 +138,59 @@ func runReorderedJournals(s *simulation) {
 	s.deleteAndWait(2)
 	s.healNetwork()
 	s.readRepeatedly()
+}
+
+// runSixRejoinedMembers makes 6 members leave and rejoin without a restart. Their new journals have a
+// tombstone before the cursors of a member that missed all of this.
+func runSixRejoinedMembers(s *simulation) {
+	s.isolateAddresses(quorumOverlap|minority, syncTraffic|deleteTraffic)
+	s.dropMessages(allAddresses, minority, deleteTraffic)
+	s.startDelete(s.hosts[4], 1)
+	s.startDelete(s.hosts[0], 2)
+	queries := s.bufferMessages(staleMember, quorumOverlap|minority, syncTraffic) // Only a poll with another digest gets a cursor.
+	s.driver.sleep(settleDuration)
+	s.readFromAll()
+	s.endPartitions(queries)
+	s.driver.sleep(settleDuration)
+	s.healNetwork()
+	s.isolateAddresses(minority, allTraffic&^heartbeatTraffic)
+	s.waitForDelete(2)
+	for _, h := range s.listHosts(quorumOverlap) {
+		s.moveAndWait(h.address)
+		s.waitUntil(func() bool { return h.disk.journal.Condition == tombstone.Dropped })
+		// Only hosts 0 to 3 stored tombstone 2 before tombstone 1.
+		syncs := s.bufferMessages(^selectAddresses(0, 3), 1<<h.address, syncTraffic)
+		s.startMove(h.address, h.address)
+		s.waitUntil(func() bool { return h.server.listMissingTombstones() == 0 })
+		s.endPartitions(syncs)
+	}
+	s.healNetwork()
+	s.isolateAddresses(quorumOverlap|minority, allTraffic)
+	// The stale member must poll first, because a poll of a peer would bring the new epoch and reset its cursors.
+	replies, polls := s.dropMessages(quorumOverlap, minority, allTraffic), s.bufferMessages(staleMember, quorumOverlap, syncTraffic)
+	s.readRepeatedly()
+	replies.receivers &^= staleMember
+	s.endPartitions(polls)
+	s.readRepeatedly()
+}
+
+// runEpochOnOneMember offers a member the grants of the previous epoch, before and after a restart.
+func runEpochOnOneMember(s *simulation) {
+	s.readFromAll()
+	syncs := s.freezeOneMember(staleAddress)
+	s.readFromAll()
+	s.restartServer(s.hosts[staleAddress], 0)
+	s.endPartitions(syncs)
+	s.driver.sleep(settleDuration)
+}
+
+// runMoveWithNineSlots connects 10 servers, two of which hold the same slot.
+func runMoveWithNineSlots(s *simulation) {
+	s.interruptMove(3)
+	s.isolateAddresses(minority|1<<9, allTraffic)
+	s.readRepeatedly()
+	s.readFromAll()
+	if source := s.hosts[3]; source.server.hasLease() {
+		s.reportBrokenInvariant("%s has renewed its lease while it reached only 9 slots", source)
+	}
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
@@ -25,11 +24,15 @@ func runEncodesWithMembersDown(s *simulation) {
 	s.attemptOperation(protocol.OperationCompact)
 }
 
-// runCorruptionAfterDegradedSeal leaves 9 intact shards, a corrupt one and the logs.
+// runCorruptionAfterDegradedSeal leaves 9 intact shards, the logs and, for some seeds, a corrupt shard.
 func runCorruptionAfterDegradedSeal(s *simulation) {
 	s.disconnectMembers(minority)
 	s.attemptOperation(protocol.OperationSeal)
-	s.corruptShard(s.hosts[3])
+	if s.drawBool(0.5) {
+		s.corruptShard(s.hosts[3], 0)
+	} else {
+		s.replaceDisk(s.hosts[3], disk{}, 0)
+	}
 }
 
 // runOldLogWithMembersDown returns a dropped log, which holds an unacknowledged needle and lacks a later
@@ -51,69 +54,94 @@ func runOldLogWithMembersDown(s *simulation) {
 	s.driver.sleep(taskDuration)
 }
 
-// runCorruptMoveTarget exceeds the loss budget. The source of a finished move holds one of the last 10 intact shards.
-func runCorruptMoveTarget(s *simulation) {
-	s.sealVolume()
-	s.dropMessages(masterAddresses, 1<<3, dropTraffic)
-	s.moveAndWait(3)
-	for _, h := range s.listHosts(minority | 1<<targetAddress) {
-		s.corruptShard(h)
-		s.restartServer(h, 0)
-	}
-	s.replaceLeader(0, 0)
-}
-
-// runRepairsWithoutQuorum requests 6 new members while 10 old ones hear nothing of it.
-func runRepairsWithoutQuorum(s *simulation) {
-	s.isolateAddresses(selectAddresses(4, staleAddress), allTraffic&^heartbeatTraffic)
-	s.replaceSixMembers(func(group addressSet) { s.isolateAddresses(group, heartbeatTraffic) })
-	s.deleteAndWait(1)
-	s.readRepeatedly()
-}
-
-// runPlacementOnOneMember loses the commit of a compaction everywhere but on one member, which returns later.
-func runPlacementOnOneMember(s *simulation) {
-	s.masters.config.RepairDelay = time.Minute
+// runRollbacksBeforeCommit exceeds the loss budget. Five members lose a new generation before they report it.
+func runRollbacksBeforeCommit(s *simulation) {
 	s.sealVolume()
 	s.deleteAndWait(1)
-	oldState := s.masters.getState()
+	restoreDisks, restored := s.snapshotDisks(), minority|1<<9
+	heartbeats := s.dropMessages(restored, masterAddresses, heartbeatTraffic)
 	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationCompact})
-	s.waitForBranch("epoch committed", nil, func() {
-		s.isolateAddresses(staleMember, syncTraffic)
-		s.dropMessages(masterAddresses, ^staleMember, orderTraffic|dropTraffic)
-	})
-	s.driver.sleep(settleDuration)
-	s.restoreMasterState(oldState)
-	s.replaceLeader(0, 0)
-	s.healNetwork()
-	s.isolateAddresses(staleMember, allTraffic)
-	s.dropMessages(masterAddresses, allAddresses, drawElement(s, 0, orderTraffic))
+	s.waitUntil(func() bool { return s.result.Branches["encode job finished"] == 2 })
+	restoreDisks(restored)
+	s.endPartitions(heartbeats)
+}
+
+// runCorruptionBeforeLogDrop exceeds the loss budget. Five shards fail after the logs have become obsolete.
+func runCorruptionBeforeLogDrop(s *simulation) {
+	drops := s.dropMessages(masterAddresses, allAddresses, dropTraffic)
+	s.attemptOperation(protocol.OperationSeal)
+	s.dropMessages(allAddresses, allAddresses, transferTraffic)
+	s.corruptAndScrubShards(minority | 1<<9)
+	s.driver.sleep(time.Second)
+	s.endPartitions(drops)
 	s.driver.sleep(taskDuration)
 }
 
-// runTwoMasterGroups interrupts the masters with a second group, restored from their disks. The orders
-// of that group arrive after the first one has compacted the volume.
-func runTwoMasterGroups(s *simulation) {
+// corruptAndScrubShards damages the newest shard on each host of group, and lets its server find the damage.
+func (s *simulation) corruptAndScrubShards(group addressSet) {
+	for _, h := range s.listHosts(group) {
+		s.corruptShard(h, len(h.disk.shards)-1)
+		h.server.readShards(func(shardFile) bool { return true })
+	}
+}
+
+// runThreeMembersDown leaves so few members, of a sealed volume for some seeds, that a repair has no grace period.
+func runThreeMembersDown(s *simulation) {
+	s.masters.config.RepairDelay = time.Hour
+	if s.drawBool(0.5) {
+		s.sealVolume()
+	}
+	s.isolateAddresses(selectAddresses(11, staleAddress), allTraffic)
+	s.driver.sleep(taskDuration)
+	s.requireProgress("no member is replaced", func() bool { return !s.masters.getPlacement().HasMember(s.hosts[11].id) })
+}
+
+// omitPhoto corrupts the parity while the host at address is down, until a generation omits the photo with that key.
+func (s *simulation) omitPhoto(address int) {
+	generation := s.masters.getPlacement().Generation
+	s.isolateAddresses(1<<address, allTraffic)
+	s.corruptAndScrubShards(minority)
+	s.driver.sleep(taskDuration)
+	s.requireProgress("the decodable photos have no parity", func() bool { return s.masters.getPlacement().Generation != generation })
+}
+
+// runUndecodablePhoto leaves a photo only in a retained generation, until a former member returns.
+func runUndecodablePhoto(s *simulation) {
+	s.sealVolume()
+	s.omitPhoto(3)
+}
+
+// runAcknowledgedLoss discards an omitted photo. For some seeds, another becomes undecodable during that operation.
+func runAcknowledgedLoss(s *simulation) {
+	runUndecodablePhoto(s)
+	s.history.mayBeLost = newPhotoSet(3)
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationAcknowledge})
+	if s.drawBool(0.5) {
+		s.omitPhoto(4)
+	} else {
+		s.requireProgress("the retained generation is not dropped", func() bool { return len(s.hosts[0].disk.shards) == 1 })
+	}
+}
+
+// runRetainedGenerationUnderRandomFaults lets the member of runUndecodablePhoto return during the workload.
+func runRetainedGenerationUnderRandomFaults(s *simulation) {
+	runUndecodablePhoto(s)
+	s.driver.schedule(s.drawDuration(time.Second, swarmDuration), s.healNetwork)
+	injectRandomFaults(s)
+}
+
+// runUnreadableCompaction makes a new generation undecodable before the old one is dropped.
+func runUnreadableCompaction(s *simulation) {
 	s.sealVolume()
 	s.deleteAndWait(1)
+	drops := s.dropMessages(masterAddresses, allAddresses, dropTraffic)
+	s.attemptOperation(protocol.OperationCompact)
+	s.disconnectMembers(1 << 3)
+	s.corruptAndScrubShards(minority)
 	s.driver.sleep(time.Second)
-	firstGroup, generation := s.masters, s.masters.getPlacement().Generation
-	firstGroup.leader.pauseProcess(taskDuration, false)
-
-	s.masters.log, s.masters.needsRecovery = slices.Clone(s.masters.log), true
-	s.electLeader(0)
-	s.startMove(staleAddress, targetAddress)
-	orders := s.bufferMessages(masterAddresses, 0, orderTraffic)
-	s.waitForBranch("epoch committed", nil, func() { orders.receivers = allAddresses })
-	s.driver.sleep(settleDuration)
-	s.masters.leader.isStopped, orders.receivers = true, 0
-
-	s.masters = firstGroup
-	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationCompact})
-	s.requireWithin(recoveryTimeout, func() string {
-		if s.masters.getPlacement().Generation == generation {
-			return "the volume is not compacted"
-		}
-		return s.findUnfinishedWork()
-	})
+	s.endPartitions(drops)
+	s.driver.sleep(taskDuration)
+	if len(s.hosts[0].disk.shards) < 2 {
+		s.reportBrokenInvariant("the only generation that the live servers can decode was dropped")
+	}
 }

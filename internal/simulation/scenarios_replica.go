@@ -3,14 +3,16 @@ package simulation
 import (
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
-func (s *simulation) loseLogs(group addressSet) {
+// rollBackLogs leaves one needle in each log, because the upload mark would reveal the loss of all.
+func (s *simulation) rollBackLogs(group addressSet) {
 	for _, h := range s.listHosts(group) {
 		contents := h.disk
-		contents.hasLog, contents.logPhotos = false, 0
+		contents.logPhotos = newPhotoSet(1)
 		s.replaceDisk(h, contents, 0)
 	}
 }
@@ -21,11 +23,18 @@ func (s *simulation) attemptOperation(kind protocol.OperationKind) {
 	s.driver.sleep(taskDuration)
 }
 
-// runTwoEmptyReplicas seals a volume while the only log with its photos is unreachable.
-func runTwoEmptyReplicas(s *simulation) {
+// runLostReplica requires a volume with two logs to get parity without an operator.
+func runLostReplica(s *simulation) {
+	s.masters.config.RepairDelay = 0
+	s.isolateAddresses(1<<1, allTraffic)
+	s.requireProgress("the volume is not sealed", func() bool { return s.masters.getPlacement().State == clustermap.Sealed })
+}
+
+// runTwoOldLogs seals a volume while the only log with its photos is unreachable.
+func runTwoOldLogs(s *simulation) {
 	s.masters.config.RepairDelay = 0
 	s.isolateAddresses(1<<2, transferTraffic)
-	s.loseLogs(selectAddresses(0, 1))
+	s.rollBackLogs(selectAddresses(0, 1))
 	s.driver.sleep(2 * fetchMethod.timeout)
 	s.isolateAddresses(1<<2, allTraffic)
 	s.driver.sleep(taskDuration)
@@ -35,22 +44,25 @@ func runTwoEmptyReplicas(s *simulation) {
 // runPeerRestartDuringMerge moves the only copy of the photos from host 1 to host 0 between their listings by host 2.
 func runPeerRestartDuringMerge(s *simulation) {
 	firstRecovery := s.dropMessages(1<<0, 1<<1, listingTraffic)
-	s.loseLogs(1<<0 | 1<<2)
+	s.rollBackLogs(1<<0 | 1<<2)
 	secondListing := s.bufferMessages(1<<2, 0, listingTraffic)
 	s.waitForBranch("log listed", s.hosts[1], func() { secondListing.receivers = 1 << 1 })
 	s.driver.sleep(settleDuration)
 	s.endPartitions(firstRecovery)
 	s.waitUntil(func() bool { return s.hosts[0].server.isLogCaughtUp })
 	s.isolateAddresses(1<<1, transferTraffic)
-	s.loseLogs(1 << 1)
+	s.rollBackLogs(1 << 1)
 	s.endPartitions(secondListing)
 	s.driver.sleep(time.Second)
 }
 
-// runMergeOfDroppedLogs lets an empty replica that has missed the seal merge peers that have lost every file since.
+// runMergeOfDroppedLogs lets a replica with an old log that has missed the seal merge peers that have lost every file since.
 func runMergeOfDroppedLogs(s *simulation) {
+	restoreDisks := s.snapshotDisks()
+	s.startUpload()
+	s.driver.sleep(settleDuration)
 	s.isolateAddresses(1<<2, listingTraffic)
-	s.loseLogs(1 << 2)
+	restoreDisks(1 << 2)
 	s.driver.sleep(settleDuration)
 	s.isolateAddresses(1<<2, allTraffic)
 	s.driver.sleep(taskDuration)
@@ -61,4 +73,64 @@ func runMergeOfDroppedLogs(s *simulation) {
 		s.replaceDisk(h, disk{}, settleDuration)
 	}
 	s.driver.sleep(taskDuration)
+}
+
+// runThreeEmptyReplicas exceeds the loss budget, and destroys the photos. The new logs are listed before
+// their journals have the upload mark: by each other, and for some seeds by an encoder.
+func runThreeEmptyReplicas(s *simulation) {
+	s.history.mayBeLost = s.history.uploaded
+	syncs := s.bufferMessages(allAddresses, replicaAddresses, syncTraffic)
+	for _, h := range s.listHosts(replicaAddresses) {
+		s.replaceDisk(h, disk{}, 0)
+	}
+	s.waitUntil(func() bool { return s.hosts[0].disk.hasLog && s.hosts[1].disk.hasLog && s.hosts[2].disk.hasLog })
+	s.driver.sleep(syncWaitTimeout / 4)
+	if s.drawBool(0.5) {
+		s.requestOperation(lifecycle.Intent{Kind: protocol.OperationSeal})
+	}
+	s.driver.sleep(syncWaitTimeout / 4)
+	s.endPartitions(syncs)
+}
+
+// runRollbackAfterListing lets a replica lose its freeze mark after an encoder has listed its log. The
+// encoder is no replica, because the only live one is full, and no other member knows of the freeze.
+func runRollbackAfterListing(s *simulation) {
+	const encoderAddress = 4
+	listed, restoreDisks := s.hosts[2], s.snapshotDisks()
+	listed.isFull = true
+	s.dropMessages(masterAddresses, allAddresses&^(1<<encoderAddress), orderTraffic)
+	s.bufferMessages(1<<encoderAddress, allAddresses, syncTraffic)
+	s.isolateAddresses(selectAddresses(0, 1), heartbeatTraffic)
+	syncs := s.dropMessages(1<<listed.address, allAddresses, syncTraffic)
+	s.waitUntil(func() bool { return listed.disk.journal.Placement.State == clustermap.Sealing })
+	restoreDisks(1 << listed.address)
+	s.endPartitions(syncs)
+	s.waitUntil(func() bool { return listed.server != nil && listed.server.isLogCaughtUp })
+	s.startUpload()
+	s.driver.sleep(settleDuration)
+}
+
+// runIsolatedPrimary seals a volume whose primary has a lease and cannot learn of the freeze.
+func runIsolatedPrimary(s *simulation) {
+	s.readFromAll()
+	s.isolateAddresses(1<<0, allTraffic&^heartbeatTraffic)
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationSeal})
+	s.waitUntil(func() bool { return s.masters.leader.runningJob != nil })
+	s.startUpload()
+	s.driver.sleep(settleDuration)
+	if appended := s.hosts[0].disk.logPhotos &^ s.history.uploaded; appended != 0 {
+		s.reportBrokenInvariant("the primary appended photos %s after the start of the encode", appended)
+	}
+}
+
+// runFreezeOnOneReplica restarts a replica while only one of its peers knows of the freeze.
+func runFreezeOnOneReplica(s *simulation) {
+	s.freezeOneMember(1)
+	restarted := s.hosts[0]
+	s.restartServer(restarted, 0)
+	s.waitForBranch("log caught up", restarted, func() {
+		if restarted.disk.journal.Placement.State == clustermap.Writable {
+			s.reportBrokenInvariant("the log on %s takes uploads after merging a frozen log", restarted)
+		}
+	})
 }

@@ -21,12 +21,15 @@ type server struct {
 
 	journal    tombstone.Contents
 	tombstones photoSet
-	member     *lease.Member
-	pollers    map[clustermap.ServerID]*poller
-	readWakeup signal
+	// droppedTombstones holds the deletes that were acknowledged when this process last dropped its journal.
+	droppedTombstones photoSet
+	member            *lease.Member
+	pollers           map[clustermap.ServerID]*poller
+	readWakeup        signal
 
-	logBootID     clustermap.BootID
-	isLogCaughtUp bool
+	logBootID           clustermap.BootID
+	isLogCaughtUp       bool
+	isStoringUploadMark bool
 
 	// isShardIntact holds the result of the last read or write of each shard file by this process.
 	isShardIntact map[clustermap.InstallID]bool
@@ -94,6 +97,7 @@ func (s *simulation) restartServer(h *host, downtime time.Duration) {
 // syncDisk follows each change of s.disk.
 func (s *server) syncDisk() {
 	s.host.snapshots = append(s.host.snapshots, *s.disk)
+	s.writes.recordDisk(s.host)
 	s.history.needsUploadCheck = true
 }
 
@@ -148,7 +152,7 @@ func (s *server) dropFiles(order *protocol.DropOrder) error {
 	}
 	dropped, err := s.journal.PlanDrop(s.id)
 	if err == nil {
-		s.journal = tombstone.Contents{State: dropped}
+		s.journal, s.droppedTombstones = tombstone.Contents{State: dropped}, s.history.deleted
 		s.observeJournal()
 		s.markBranch("journal dropped", s.host)
 	}

@@ -13,11 +13,23 @@ type generationView struct {
 	manifest
 	// shards has bit i set if shard i is intact.
 	shards uint16
+	// isDamageConfirmed is set if a source is corrupt and every source has replied.
+	isDamageConfirmed bool
 }
 
 func (v generationView) countShards() int { return bits.OnesCount16(v.shards) }
 
 func (v generationView) isDecodable() bool { return v.countShards() >= clustermap.DataShardCount }
+
+// listReadablePhotos puts the photo with key k in data shard k modulo 10.
+func (v generationView) listReadablePhotos() (photos photoSet) {
+	for key := range v.photos.listKeys() {
+		if v.isDecodable() || v.shards&(1<<(key%clustermap.DataShardCount)) != 0 {
+			photos |= newPhotoSet(key)
+		}
+	}
+	return photos
+}
 
 // readShards verifies the files that match, and returns the intact ones.
 func (s *server) readShards(matches func(shardFile) bool) (intact []shardFile) {
@@ -34,26 +46,28 @@ func (s *server) readShards(matches func(shardFile) bool) (intact []shardFile) {
 	return intact
 }
 
-// openGeneration reads the placement's generation from holders and from the members.
-func (e *execution) openGeneration(holders []protocol.ShardHolder) (view generationView) {
+// openGeneration reads generation from holders and from the members.
+func (e *execution) openGeneration(generation clustermap.Generation, holders []protocol.ShardHolder) (view generationView) {
 	holders = slices.Clone(holders)
 	for slot, id := range e.placement.Holders() {
 		if member := (protocol.ShardHolder{Server: clustermap.Server{ID: id}, ShardIndex: slot}); !slices.Contains(holders, member) {
 			holders = append(holders, member)
 		}
 	}
-	responses, _ := callServers(e.process, listServerIDs(holders), shardMethod, func(source *server) ([]shardFile, error) {
+	responses, err := callServers(e.process, listServerIDs(holders), shardMethod, func(source *server) ([]shardFile, error) {
 		isRequested := func(file shardFile) bool {
 			holder := protocol.ShardHolder{Server: clustermap.Server{ID: source.id}, ShardIndex: file.shardIndex}
-			return file.generation == e.placement.Generation && slices.Contains(holders, holder)
+			return file.generation == generation && slices.Contains(holders, holder)
 		}
 		// A source detects damage, but serving blocks does not verify the whole file.
 		source.readShards(func(file shardFile) bool { return isRequested(file) && file.isCorrupt })
-		return slices.DeleteFunc(slices.Clone(source.disk.shards), func(file shardFile) bool { return !isRequested(file) || file.isCorrupt }), nil
+		return slices.DeleteFunc(slices.Clone(source.disk.shards), func(file shardFile) bool { return !isRequested(file) }), nil
 	})
 	for _, file := range slices.Concat(responses...) {
-		if view.shards == 0 || file.manifest == view.manifest {
-			view = generationView{file.manifest, view.shards | 1<<file.shardIndex}
+		if file.isCorrupt {
+			view.isDamageConfirmed = err == nil
+		} else if view.shards == 0 || file.manifest == view.manifest {
+			view.manifest, view.shards = file.manifest, view.shards|1<<file.shardIndex
 		}
 	}
 	return view

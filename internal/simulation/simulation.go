@@ -24,15 +24,16 @@ const (
 	recoveryTimeout   = 5 * time.Minute
 )
 
-// Check names a promise that the simulation checks.
+// Check names what the simulation checks.
 type Check string
 
-// The checks. The first three run after every event.
+// The checks. The first three run after every event. All but the last are promises.
 const (
-	ReturnedDelete Check = "returned delete"
-	FalseNotFound  Check = "false not found"
-	LostUpload     Check = "lost upload"
-	NoRecovery     Check = "no recovery"
+	ReturnedDelete  Check = "returned delete"
+	FalseNotFound   Check = "false not found"
+	LostUpload      Check = "lost upload"
+	NoRecovery      Check = "no recovery"
+	BrokenInvariant Check = "broken invariant"
 )
 
 // Violation is the first failed check of a run.
@@ -44,6 +45,14 @@ type Violation struct {
 
 func (v *Violation) Error() string {
 	return fmt.Sprintf("violation: %s at %s: %s", v.Check, v.Time, v.Message)
+}
+
+// Options configures a run.
+type Options struct {
+	// EventLog may be nil.
+	EventLog io.Writer
+	// IgnoresInvariants continues past a broken invariant, to show whether a promise breaks too.
+	IgnoresInvariants bool
 }
 
 // Result describes one run.
@@ -59,8 +68,9 @@ type Result struct {
 type simulation struct {
 	eventLoop
 	// eventLog is nil unless the caller asked for one.
-	eventLog io.Writer
-	result   Result
+	eventLog          io.Writer
+	result            Result
+	ignoresInvariants bool
 
 	// driver runs the scenario, the clients and the faults. It never fails.
 	driver  *process
@@ -68,6 +78,7 @@ type simulation struct {
 	hosts   [hostCount]*host
 	masters masterGroup
 	history history
+	writes  writeHistory
 	budget  lossBudget
 	// clientClockOffset is the error of the wall clock that stamps reads.
 	clientClockOffset time.Duration
@@ -75,10 +86,12 @@ type simulation struct {
 	onBranch func(branch string, subject *host)
 }
 
-// Run creates a volume, runs scenario, stops the faults and waits for recovery. eventLog may be nil.
-func Run(scenario Scenario, seed uint64, eventLog io.Writer) Result {
-	s := &simulation{eventLog: eventLog, result: Result{Branches: map[string]int{}}}
+// Run creates a volume, runs scenario, stops the faults and waits for recovery.
+func Run(scenario Scenario, seed uint64, options Options) Result {
+	s := &simulation{eventLog: options.EventLog, ignoresInvariants: options.IgnoresInvariants, result: Result{Branches: map[string]int{}}}
 	s.random = rand.New(rand.NewPCG(seed, 0))
+	s.writes = writeHistory{epochSlots: map[clustermap.Epoch]uint16{}, generationShards: map[clustermap.Generation]uint16{}}
+	s.history.nextKey = uploadMarkKey + 1
 	s.driver = s.newProcess(&machine{clockRate: 1})
 	s.driver.startTask(func() {
 		s.startCluster()

@@ -27,9 +27,10 @@ const (
 )
 
 var (
-	firstSeed    = flag.Uint64("first-seed", 0, "first seed of each scenario")
-	seedCount    = flag.Uint64("seed-count", 0, "number of seeds of each scenario (default: a quick run)")
-	eventLogPath = flag.String("event-log", "", "`file` that receives the whole event log of a failed seed")
+	firstSeed      = flag.Uint64("first-seed", 0, "first seed of each scenario")
+	seedCount      = flag.Uint64("seed-count", 0, "number of seeds of each scenario (default: a quick run)")
+	isPromisesOnly = flag.Bool("promises-only", false, "ignore broken invariants")
+	eventLogPath   = flag.String("event-log", "", "`file` that receives the whole event log of a failed seed")
 )
 
 // rareBranches must all run within the default number of seeds.
@@ -57,7 +58,7 @@ func runSeeds(t *testing.T, scenario simulation.Scenario, count uint64) simulati
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+count && ctx.Err() == nil; seed++ {
 		runs.Go(func() error {
-			result := simulation.Run(scenario, seed, nil)
+			result := simulation.Run(scenario, seed, simulation.Options{IgnoresInvariants: *isPromisesOnly})
 			mutex.Lock()
 			defer mutex.Unlock()
 			if result.Violation != nil && (total.Violation == nil || seed < failedSeed) {
@@ -80,7 +81,7 @@ func runSeeds(t *testing.T, scenario simulation.Scenario, count uint64) simulati
 
 func printEventLog(t *testing.T, scenario simulation.Scenario, seed uint64) {
 	var eventLog bytes.Buffer
-	simulation.Run(scenario, seed, &eventLog)
+	simulation.Run(scenario, seed, simulation.Options{EventLog: &eventLog, IgnoresInvariants: *isPromisesOnly})
 	if *eventLogPath != "" {
 		require.NoError(t, os.WriteFile(*eventLogPath, eventLog.Bytes(), 0o644))
 		return
@@ -109,9 +110,9 @@ func TestSwarm(t *testing.T) {
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(10) {
 		var firstLog, secondLog bytes.Buffer
-		expected := simulation.Run(simulation.Swarm, seed, nil)
-		require.Equal(t, expected, simulation.Run(simulation.Swarm, seed, &firstLog))
-		require.Equal(t, expected, simulation.Run(simulation.Swarm, seed, &secondLog))
+		expected := simulation.Run(simulation.Swarm, seed, simulation.Options{})
+		require.Equal(t, expected, simulation.Run(simulation.Swarm, seed, simulation.Options{EventLog: &firstLog}))
+		require.Equal(t, expected, simulation.Run(simulation.Swarm, seed, simulation.Options{EventLog: &secondLog}))
 		require.True(t, bytes.Equal(firstLog.Bytes(), secondLog.Bytes()), "event logs of seed %d differ", seed)
 	}
 }

@@ -41,6 +41,16 @@ func runSwarm(s *simulation) {
 	if s.drawBool(0.3) {
 		s.sealVolume()
 	}
+	injectRandomFaults(s)
+}
+
+func injectRandomFaults(s *simulation) {
+	startSwarm(s, drawElement(s, nil, nil, nil, masterStressActions), slices.Concat(delayFaults, lossFaults))
+	s.driver.sleep(swarmDuration)
+}
+
+// startSwarm runs the workload, extraActions and a subset of faults for swarmDuration.
+func startSwarm(s *simulation, extraActions, faults []action) *swarm {
 	w := &swarm{simulation: s, endTime: s.now + swarmDuration}
 	w.skewedAddress = drawElement(s, -1, -1, masterAddress, s.random.IntN(clustermap.ShardCount))
 	for range maxLossCount {
@@ -52,17 +62,17 @@ func runSwarm(s *simulation) {
 		duplicationProbability: drawElement(s, 0, 0, 0.02, 0.2),
 		delayProbability:       drawElement(s, 0, 0, 0.02, 0.2),
 	}
-	for _, selected := range slices.Concat(workloadActions, drawElement(s, nil, nil, nil, masterStressActions)) {
+	for _, selected := range slices.Concat(workloadActions, extraActions) {
 		w.repeatAction(selected)
 	}
 	faultProbability := drawElement(s, 0.15, 0.3, 0.5)
-	for _, selected := range faultActions {
+	for _, selected := range faults {
 		if s.drawBool(faultProbability) {
 			w.repeatAction(selected)
 		}
 	}
-	w.installTriggers()
-	s.driver.sleep(swarmDuration)
+	w.installTriggers(faults)
+	return w
 }
 
 // repeatAction runs selected as a Poisson process, at a rate that is drawn once.
@@ -97,12 +107,12 @@ type trigger struct {
 	remainingCount int
 }
 
-func (w *swarm) installTriggers() {
+func (w *swarm) installTriggers(faults []action) {
 	triggers := map[string][]*trigger{}
 	for range w.random.IntN(maxTriggerCount + 1) {
 		branch := drawElement(w.simulation, triggerBranches...)
 		triggers[branch] = append(triggers[branch], &trigger{
-			action:      drawElement(w.simulation, drawElement(w.simulation, faultActions, faultActions, workloadActions)...),
+			action:      drawElement(w.simulation, drawElement(w.simulation, faults, faults, workloadActions)...),
 			probability: drawElement(w.simulation, 0.03, 0.2, 1), usesSubject: w.drawBool(0.7), remainingCount: 1 + w.random.IntN(maxTriggerRepeatCount),
 		})
 	}

@@ -3,7 +3,6 @@ package mutation_test
 import (
 	"bytes"
 	"encoding/json"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -23,7 +22,7 @@ type plantedBug struct {
 var plantedBugs = []plantedBug{
 	{
 		"no-lease-check",
-		replaceText("photoservice/read.go", "s.members.AcquireLease(ctx, request.ID.Volume, request.SenderTime)", "error(nil)"),
+		skipCall("photoservice/read.go", "s.members.AcquireLease(ctx, request.ID.Volume, request.SenderTime)"),
 		func(verdict *history.Verdict) history.Violations { return verdict.ReturnedDeletes },
 	},
 	{
@@ -36,14 +35,14 @@ var plantedBugs = []plantedBug{
 		// The logs are dropped once 10 shards exist, and the other 4 are never written.
 		"replica-dropped-early",
 		slices.Concat(
-			replaceText("lifecycle/seal.go", "if p.canStoreShard(server) {", "if p.canStoreShard(server) && slot < clustermap.DataShardCount {"),
-			assumeFalse("lifecycle/repair.go", "p.restoreShards()"), earlyLogDrop),
+			replaceValue("lifecycle/seal.go", "p.canStoreShard(server)", "p.canStoreShard(server) && slot < clustermap.DataShardCount"),
+			assumeFalse("lifecycle/repair.go", "p.restoreShards()"), earlyReplicaRemoval, earlyLogDrop),
 		func(verdict *history.Verdict) history.Violations { return verdict.LostUploads },
 	},
 }
 
-func runWorkload(t *testing.T, bellbench, bellstore, name string) (verdict *history.Verdict, exitErr error) {
-	command := exec.CommandContext(t.Context(), bellbench,
+func runWorkload(t *testing.T, bellbench, bellstore, name, mutationName string) (verdict *history.Verdict, exitErr error) {
+	command := newMutantCommand(t, mutationName, bellbench,
 		"run", filepath.Join("testdata", name+".json"), "--bellstore", bellstore, "--dir", t.TempDir(), "--json")
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
@@ -55,13 +54,17 @@ func runWorkload(t *testing.T, bellbench, bellstore, name string) (verdict *hist
 }
 
 func TestBellbenchReportsPlantedBugs(t *testing.T) {
-	bellbench, unmodified := buildBinary(t, "./cmd/bellbench", nil, "build"), buildBinary(t, "./cmd/bellstore", nil, "build")
+	mutations := map[string][]edit{}
+	for _, bug := range plantedBugs {
+		mutations[bug.name] = bug.edits
+	}
+	bellbench, bellstore := buildBinary(t, "./cmd/bellbench", nil, "build"), buildBinary(t, "./cmd/bellstore", mutations, "build")
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			_, exitErr := runWorkload(t, bellbench, unmodified, bug.name)
-			require.NoError(t, exitErr, "the unmodified program must pass the workload")
-			verdict, exitErr := runWorkload(t, bellbench, buildBinary(t, "./cmd/bellstore", bug.edits, "build"), bug.name)
+			_, exitErr := runWorkload(t, bellbench, bellstore, bug.name, "")
+			require.NoError(t, exitErr, "the program must pass the workload with no active mutation")
+			verdict, exitErr := runWorkload(t, bellbench, bellstore, bug.name, bug.name)
 			require.Error(t, exitErr)
 			require.Positive(t, bug.selectViolations(verdict).Count, "verdict: %+v", verdict)
 		})

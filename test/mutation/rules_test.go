@@ -2,97 +2,141 @@ package mutation_test
 
 import "slices"
 
-var rules = slices.Concat(leaseRules, deleteRules, replicaRules, lifecycleRules, masterRecoveryRules)
-
-func replaceText(path, oldText, newText string) []edit { return []edit{{path, oldText, newText}} }
-
-// assumeTrue and assumeFalse keep condition in the source, so that its variables stay in use.
-func assumeTrue(path, condition string) []edit {
-	return replaceText(path, condition, "(true || "+condition+")")
-}
-
-func assumeFalse(path, condition string) []edit {
-	return replaceText(path, condition, "(false && ("+condition+"))")
-}
+// promiseRules are the rules without which the simulation breaks a promise.
+var promiseRules = slices.Concat(leaseRules, deleteRules, replicaRules, lifecycleRules, moveRules, masterRecoveryRules, salvageRules)
 
 var leaseRules = []rule{
-	{"a lease needs a quorum of grants", "isolated-minority", replaceText("lease/volume.go", "peerGrantCount = clustermap.QuorumSize - 1", "peerGrantCount = 3")},
+	{"a lease needs a quorum of grants", "isolated-minority", replaceValue("lease/volume.go", "peerGrantCount-1", "2")},
 	{"a lease expires", "delayed-grants", assumeTrue("lease/read.go", "now < v.leaseExpiry")},
-	{"a grant counts from the start of its poll", "delayed-grants", replaceText("lease/poll.go", "poll.startTime + grantLifetime", "now + grantLifetime")},
-	{"the holder subtracts a margin", "isolated-minority", replaceText("lease/lease.go", "Duration - Margin", "Duration")},
-	{"a grant is between members of one epoch", "uninformed-former-member", slices.Concat(
-		assumeFalse("lease/poll.go", "delta.Epoch != v.Placement.Epoch"),
-		replaceText("lease/answer.go", "v.findLink(sender) == nil", "v == nil"),
-		replaceText("lease/answer.go", ", Route: m.getNewerRoute(v, query.Epoch)", ""))},
+	{"a grant counts from the start of its poll", "delayed-grants", replaceValue("lease/poll.go", "«poll.startTime» + grantLifetime", "now")},
+	{"the holder subtracts a margin", "isolated-minority", slices.Concat(
+		replaceValue("lease/poll.go", "poll.startTime + «grantLifetime»", "Duration"), replaceValue("lease/volume.go", "grantLifetime", "Duration"))},
 	{"a poll in flight does not cover a later epoch", "polls-across-a-rejoin", assumeTrue("lease/poll.go", "l.firstSequence <= received.sequence")},
 	{"a poll from before a join is ignored", "polls-across-a-rejoin", assumeTrue("lease/poll.go", "l.volume.joinSequence <= poll.sequence")},
-	{"a former member loses its lease", "", replaceText("lease/member.go", "slot, isMember, false, 0", "slot, isMember, false, v.leaseExpiry")},
+	{"a former member loses its lease", "", replaceValue("lease/member.go", "slot, isMember, false, «0»", "v.leaseExpiry")},
 	{"the time of a request is checked", "frozen-clock-in-minority", assumeTrue("lease/read.go", "senderTime < v.senderTimeLimit")},
 	{"a request without a time waits for a sync", "frozen-clock-in-minority", assumeTrue("lease/read.go", "senderTime > 0")},
-	{"the time limit is the median of the grants", "frozen-clock-in-minority", replaceText("lease/volume.go", "(len(wallTimes)-1)/2", "len(wallTimes)-1")},
-	{"a waiting read needs a later sync", "", replaceText("lease/read.go", "v.syncedSequence >= read.sequence", "v.syncedSequence > 0")},
-	{"the digest covers the tombstones", "", replaceText("lease/volume.go", ", state.Log.Digest}", "}")},
+	{"the time limit is the median of the grants", "frozen-clock-in-minority", replaceValue("lease/volume.go", "(len(wallTimes)-1)/2", "len(wallTimes)-1")},
+	{"a waiting read needs a later sync", "", replaceValue("lease/read.go", "v.syncedSequence >= «read.sequence»", "1")},
+	{"the digest covers the tombstones", "", replaceValue("lease/volume.go", "state.Log.Digest", "0")},
 	{"a cursor is for one boot ID", "reordered-journals", assumeTrue("lease/answer.go", "query.Cursor.BootID == m.bootID")},
+	{"a cursor is for one epoch", "six-rejoined-members", assumeTrue("lease/answer.go", "query.Epoch == v.Placement.Epoch")},
 	{"a partial delta is no grant", "", slices.Concat(
-		replaceText("lease/answer.go", "maxTombstonesPerResponse = 16384", "maxTombstonesPerResponse = 1"), // A run has few tombstones.
+		replaceValue("lease/answer.go", ":= «maxTombstonesPerResponse»", "1"), // A run has few tombstones.
 		assumeFalse("lease/poll.go", "delta.IsTruncated"))},
-	{"a dropped journal keeps its placement", "six-dropped-journals", replaceText("tombstone/contents.go", "Placement: s.Placement, Condition: Dropped", "")},
+	{"a dropped journal keeps its placement", "six-dropped-journals", replaceValue("tombstone/contents.go", "State{Placement: s.Placement, Condition: Dropped}", "State{}")},
 	{"a catch-up needs a quorum", "six-old-disks", assumeFalse("lease/volume.go", "!merged.isQuorum()")},
 	{"a damaged journal is not an empty one", "six-damaged-journals", assumeFalse("lease/volume.go", "intact.countSlots() < clustermap.MinIntactJournalCount")},
-	{"a member grants only after its catch-up", "six-old-disks", slices.Concat(
-		replaceText("lease/poll.go", "if delta.IsCaughtUp {", "if true {"), assumeFalse("lease/answer.go", "!l.volume.isCaughtUp"))},
-	{"a member vouches for a range only after its catch-up", "six-old-disks", replaceText("lease/member.go", "if s.IsCaughtUp {", "if s.Placement != nil && s.Placement.HasMember(self) {")},
-	{"a reconstruction without a lease uses only members", "six-former-members", replaceText("reconstruct/ranges.go", "if hasLease {", "if true {")},
-	{"a reconstruction without a lease uses one epoch", "six-former-members", replaceText("reconstruct/ranges.go", "epoch == candidate.MemberEpoch", "epoch != clustermap.Epoch{}")},
+	{"a delta is a grant only after the catch-up", "six-old-disks", assumeTrue("lease/poll.go", "if «delta.IsCaughtUp» {")},
+	{"equal digests are a grant only after the catch-up", "six-old-disks", assumeFalse("lease/answer.go", "!l.volume.isCaughtUp")},
+	{"a member vouches for a range only after its catch-up", "six-old-disks", replaceValue("lease/member.go", "s.IsCaughtUp", "s.Placement != nil && s.Placement.HasMember(self)")},
+	{"a reconstruction without a lease uses only members", "six-former-members", assumeTrue("reconstruct/ranges.go", "if «hasLease» {")},
+	{"a reconstruction without a lease uses one epoch", "six-former-members", replaceValue("reconstruct/ranges.go", "epoch == candidate.MemberEpoch", "epoch != clustermap.Epoch{}")},
 }
 
 var deleteRules = []rule{
-	{"a delete needs a quorum", "", replaceText("lease/deletion.go", "!round.repeatedSlots.isQuorum()", "round.repeatedSlots == 0")},
+	{"a delete needs a quorum", "repairs-without-a-quorum", replaceValue("lease/deletion.go", "!round.repeatedSlots.isQuorum()", "round.repeatedSlots == 0")},
 	{"a delete has a second round", "delayed-first-round", assumeTrue("lease/deletion.go", "found && bootID == response.BootID")},
 	{"the second round checks the boot IDs", "rollbacks-between-rounds", assumeTrue("lease/deletion.go", "bootID == response.BootID")},
-	{"a delete is confirmed under one epoch", "outdated-coordinator", slices.Concat(
-		assumeFalse("lease/deletion.go", "response.Epoch != d.placement.Epoch"),
-		assumeFalse("lease/deletion.go", "route.Placement.Epoch.IsAfter(d.placement.Epoch)"))},
-	{"a delete waits for the leases", "", replaceText("lease/deletion.go", "now >= d.quorumRound.startTime+Duration", "true")},
-	{"a quick delete needs every holder", "", assumeTrue("lease/deletion.go", "round.replies.hasEveryHolder(d.placement)")},
-	{"a quick delete needs the move target", "delete-during-a-move", replaceText("lease/deletion.go", "for _, server := range placement.Holders()", "for _, server := range placement.Members")},
+	{"a delete is confirmed under one epoch", "delete-on-old-disks", assumeFalse("lease/deletion.go", "response.Epoch != d.placement.Epoch")},
+	{"a delete restarts under a newer epoch", "outdated-coordinator", assumeFalse("lease/deletion.go", "route.Placement.Epoch.IsAfter(d.placement.Epoch)")},
+	{"a member confirms a delete only after its catch-up", "delete-on-old-disks", replaceValue("lease/member.go", "v != nil && «v.isCaughtUp»", "v.isMember")},
+	{"a delete waits for the leases", "", assumeTrue("lease/deletion.go", "now >= d.quorumRound.startTime+Duration")},
+	{"a quick delete needs every holder", "isolated-minority", assumeTrue("lease/deletion.go", "round.replies.hasEveryHolder(d.placement)")},
+	{"a quick delete needs the move target", "delete-during-a-move", replaceValue("lease/deletion.go", "!found", "!found && server != placement.MoveTarget")},
 	{"a quick delete needs an old enough epoch", "delete-after-a-move", assumeTrue("lease/member.go", "now >= v.leaseEpochStart+Duration")},
 }
 
 var replicaRules = []rule{
 	{"a frozen log takes no uploads", "", assumeFalse("replication/replication.go", "placement.State != clustermap.Writable")},
-	{"a recovery merges both peers", "two-empty-replicas", replaceText("replication/recovery.go", "if err != nil {\n\t\treturn errors.Join(err,", "if len(sources) == 0 {\n\t\treturn errors.Join(err,")},
-	{"a recovery copies every needle", "two-empty-replicas", assumeFalse("replication/recovery.go", "len(missing) > 0")},
+	{"an encode waits for the freeze", "rollback-after-a-listing", assumeTrue("lifecycle/seal.go", "p.requireFreeze()")},
+	{"a recovery starts after the catch-up of the journal", "three-empty-replicas", assumeFalse("replication/recovery.go", "!r.replica.IsJournalCaughtUp()")},
+	{"a recovery merges both peers", "two-old-logs", replaceValue("replication/recovery.go", "«err != nil» {\n\t\treturn errors.Join(err,", "len(sources) == 0")},
+	{"a recovery copies every needle", "two-old-logs", assumeFalse("replication/recovery.go", "len(missing) > 0")},
 	{"a recovery checks the boot IDs", "peer-restart-during-a-merge", assumeFalse("replication/recovery.go", "listing.BootID != source.bootID")},
-	{"a recovery ends with a sync", "merge-of-dropped-logs", replaceText("replication/recovery.go", "r.replica.SyncJournal(ctx)", "ctx.Err()")},
-	{"an index of too few logs is incomplete", "two-empty-replicas", assumeTrue("replication/replication.go", "listedCount == clustermap.ReplicaCount")},
+	{"a recovery ends with a sync", "merge-of-dropped-logs", skipCall("replication/recovery.go", "r.replica.SyncJournal(ctx)")},
+	{"an index of too few logs is incomplete", "two-old-logs", assumeTrue("replication/replication.go", "listedCount == clustermap.ReplicaCount")},
+	{"a journal may lack the upload mark until its catch-up", "three-empty-replicas", assumeFalse("replication/replication.go", "listing.MayLackUploadMark")},
+	{"three lost logs never catch up", "three-empty-replicas", assumeFalse("replication/recovery.go", "r.replica.HasLostNeedles()")},
+	{"an index of three lost logs is incomplete", "three-empty-replicas", assumeTrue("replication/replication.go", "!areAllLogsLost(listings)")},
 }
 
-var earlyLogDrop = slices.Concat(
-	assumeFalse("lifecycle/logs.go", "status.ShardCount < clustermap.ShardCount"),
-	assumeTrue("lifecycle/drop.go", "p.decision.Status.ShardCount == clustermap.ShardCount"))
+var (
+	earlyReplicaRemoval = assumeFalse("lifecycle/logs.go", "status.ShardCount < clustermap.ShardCount")
+	earlyLogDrop        = assumeTrue("lifecycle/drop.go", "p.decision.Status.ShardCount == clustermap.ShardCount")
+)
 
 var lifecycleRules = []rule{
-	{"an epoch needs leases under the previous one", "repairs-without-a-quorum", slices.Concat(
-		assumeTrue("lifecycle/epoch.go", "leaseCount >= clustermap.QuorumSize"), assumeTrue("lifecycle/move.go", "p.hasLease(target)"))},
-	{"a compaction needs every shard", "encodes-with-members-down", replaceText("lifecycle/seal.go", "return clustermap.ShardCount", "return clustermap.DataShardCount")},
+	{"a compaction needs every shard", "encodes-with-members-down", replaceValue("lifecycle/seal.go", "return «clustermap.ShardCount»", "clustermap.DataShardCount")},
 	{"an encode of a returned log needs every shard", "old-log-with-members-down", assumeFalse("lifecycle/seal.go", "len(p.placement.Replicas) == 0")},
-	{"logs stay until every shard exists", "encodes-with-members-down", earlyLogDrop},
-	{"a log is compared with the index before its drop", "two-empty-replicas", assumeTrue("lifecycle/drop.go", "p.isLogRedundant(report.Server)")},
-	{"unindexed needles are encoded again", "two-empty-replicas", assumeFalse("lifecycle/logs.go", "p.encodeMissingNeedles(logs)")},
-	{"a source stays until the target has verified its shard", "corrupt-move-target", slices.Concat(
-		assumeFalse("lifecycle/drop.go", "!kept.IsVerified"), assumeFalse("lifecycle/pass.go", "p.verifyBeforeDrop()"))},
+	{"a generation is committed only with enough reported shards", "rollbacks-before-a-commit", assumeFalse("lifecycle/seal.go", "shardCount < p.getRequiredShardCount(job.Sources)")},
+	{"each encode has a unique generation", "", replaceValue("lifecycle/seal.go", "Uint64N(«maxGenerationIncrement»)", "uint64(1)")},
+	{"a shard counts only for its own generation", "rollbacks-before-a-commit", assumeFalse("lifecycle/inventory.go", "shard.Generation != generation")},
+	{"replicas stay listed until every shard exists", "corruption-after-a-degraded-seal", earlyReplicaRemoval},
+	{"a log is dropped only while every shard is intact", "corruption-before-a-log-drop", earlyLogDrop},
+	{"a log is compared with the index before its drop", "two-old-logs", assumeTrue("lifecycle/drop.go", "p.isLogRedundant(report.Server)")},
+	{"unindexed needles are encoded again", "two-old-logs", assumeFalse("lifecycle/logs.go", "p.encodeMissingNeedles(logs)")},
 	{"an uncommitted generation is not dropped", "", assumeFalse("lifecycle/drop.go", "p.encodeJob.Generation == shard.Generation")},
 	{"a drop needs a lease quorum", "placement-on-one-member", assumeTrue("lifecycle/drop.go", "p.requireLeaseQuorum()")},
+	{"a server refuses a drop order of an older epoch", "delayed-drop-order", assumeFalse("lifecycle/ordercheck.go", "report.Epoch.IsAfter(placement.Epoch)")},
 	{"logs replace an undecodable generation", "corruption-after-a-degraded-seal", assumeFalse("lifecycle/repair.go", "len(logs) > 0")},
 	{"lost shards are repaired", "", assumeFalse("lifecycle/repair.go", "p.restoreShards()")},
-	{"a volume with a lost replica is sealed", "", assumeFalse("lifecycle/seal.go", "p.isLost(server, min(p.RepairDelay, maxReplicaDelay))")},
+	{"an unsealed volume replaces lost members", "three-members-down", assumeTrue("lifecycle/repair.go", "«!p.needsReplacement(slot)» || isActiveReplica")},
+	{"an urgent repair has no grace period", "three-members-down", assumeFalse("lifecycle/repair.go", "p.isUrgent()")},
+	{"a volume with a lost replica is sealed", "lost-replica", assumeFalse("lifecycle/seal.go", "p.isLost(server, min(p.RepairDelay, maxReplicaDelay))")},
+	{"the decodable photos of a damaged generation are encoded again", "undecodable-photo", assumeFalse("lifecycle/repair.go", "p.encodeDecodableNeedles()")},
+	{"a retained generation is not dropped", "undecodable-photo", assumeFalse("lifecycle/drop.go", "slices.Contains(p.describeGeneration().RetainedGenerations, shard.Generation)")},
+	{"only an acknowledgement discards omitted photos", "undecodable-photo", assumeTrue("lifecycle/damage.go", "p.hasIntent(protocol.OperationAcknowledge) && p.isLossAcknowledged()")},
+	{"an acknowledgement discards omitted photos", "acknowledged-loss", assumeFalse("lifecycle/damage.go", "case «p.isDiscardingOmitted()»")},
+	{"an acknowledgement does not cover a later loss", "acknowledged-loss", assumeFalse("lifecycle/damage.go", "retained >= acknowledged")},
+	{"omitted photos are recovered", "undecodable-photo", assumeFalse("lifecycle/pass.go", "p.recoverOmittedNeedles()")},
+}
+
+var moveRules = []rule{
+	{"a move copies before it adds the target", "emptied-move-target", assumeTrue("lifecycle/move.go", "case «!p.isSealed()»:")},
+	{"a server holds one slot", "two-moves-to-one-target", assumeTrue("lifecycle/target.go", "!p.placement.HasMember(server)")},
+	{"a move waits for a lease on the target", "isolated-move-target", assumeTrue("lifecycle/move.go", "p.hasLease(target)")},
+	{"a source stays until the target has verified its shard", "corrupt-move-target", assumeFalse("lifecycle/drop.go", "!kept.IsVerified")},
+	{"a restarted target verifies its shard again", "restarted-move-target", assumeFalse("lifecycle/pass.go", "p.verifyBeforeDrop()")},
 }
 
 var masterRecoveryRules = []rule{
 	{"a recovered leader starts an incarnation", "", assumeTrue("lifecycle/incarnation.go", "!t.NeedsIncarnation")},
-	{"an incarnation exceeds those of the servers", "two-master-groups", replaceText("lifecycle/incarnation.go", "t.highestObserved = max(t.highestObserved, incarnation)", "")},
+	{"an incarnation exceeds those of the servers", "two-master-groups", replaceValue("lifecycle/incarnation.go", "max(t.highestObserved, «incarnation»)", "0")},
 	{"a leader adopts a newer placement", "", assumeFalse("lifecycle/pass.go", "p.adoptPlacement()")},
 	{"an epoch needs a fence", "two-master-groups", assumeFalse("lifecycle/epoch.go", "!p.requireFence()")},
 	{"a drop needs an epoch of the current incarnation", "placement-on-one-member", assumeTrue("lifecycle/drop.go", "p.placement.Epoch.Incarnation == p.Incarnation")},
+}
+
+var salvageRules = []rule{
+	{"a volume with a quorum is not salvaged", "premature-salvage", assumeFalse("lifecycle/fenced.go", "liveCount >= clustermap.QuorumSize")},
+	{"a fenced volume has no members", "premature-salvage", assumeFalse("clustermap/placement.go", "if «p.IsFenced()» {")},
+	{"a salvage needs six journals", "salvage-with-lost-journals", assumeFalse("salvage/survivors.go", "s.intactJournalCount < clustermap.MinIntactJournalCount")},
+	{"a salvage does not count a damaged journal", "salvage-with-lost-journals", assumeTrue("salvage/survivors.go", "response.IsIntact")},
+	{"a salvage does not count a recreated journal", "salvage-with-lost-journals", assumeTrue("salvage/survivors.go", "!mayBeRecreated")},
+	{"a salvage does not count a former member", "salvage-with-former-members", assumeTrue("salvage/survivors.go", "slices.Contains(s.Placement.Members[:], server.ID)")},
+	{"a salvage merges the journals", "salvage-with-former-members", replaceValue("salvage/survivors.go", "Tombstones: «tombstones»", "nil")},
+	{"only a started salvage can finish", "premature-salvage", assumeFalse("lifecycle/fenced.go", "placement.State != clustermap.Salvaging")},
+	{"only a salvaged volume is retired", "premature-salvage", assumeFalse("lifecycle/fenced.go", "placement.State != clustermap.Salvaged")},
+	{"files stay until the volume is retired", "premature-salvage", replaceValue("lifecycle/fenced.go", "switch «p.placement.State» {", "clustermap.Retired")},
+	{"a retired volume drops its files", "premature-salvage", assumeFalse("lifecycle/pass.go", "p.placement.IsFenced()")},
+}
+
+// invariantRules are backed by other rules, so the simulation finds only a broken invariant without one.
+var invariantRules = []rule{
+	{"a delta of another epoch is no grant", "epoch-on-one-member", assumeFalse("lease/poll.go", "delta.Epoch != v.Placement.Epoch")},
+	{"only members exchange journals", "uninformed-former-member", replaceValue("lease/answer.go", "v.findLink(sender) == nil", "v == nil")},
+	{"a reply carries a newer placement", "uninformed-former-member", replaceValue("lease/answer.go", "m.getNewerRoute(v, query.Epoch)", "nil")},
+	{"the digest covers the epoch", "epoch-on-one-member", replaceValue("lease/volume.go", "placement.Epoch.Counter", "0")},
+	{"a shared grant does not cover a later epoch", "epoch-on-one-member", replaceValue("lease/volume.go", "max(«l.firstSequence», l.grant.sequence)", "0")},
+	{"the two holders of a slot count once", "move-with-nine-slots", assumeTrue("lease/volume.go", "l.slot != v.slot")},
+	{"a member catches up again after a rejoin", "polls-across-a-rejoin", replaceValue("lease/member.go", "slot, isMember, «false», 0", "v.isCaughtUp")},
+	{"a journal ignores an older placement", "six-dropped-journals", replaceValue("tombstone/contents.go", "placement.Epoch.IsAfter(c.Placement.Epoch)", "placement.Epoch != c.Placement.Epoch")},
+	{"a recovery merges the freeze marks", "freeze-on-one-replica", skipCall("replication/recovery.go", "r.replica.ApplyFreezeMark(listing.Route)")},
+	{"an unconfirmed freeze lasts a lease duration", "isolated-primary", assumeFalse("lifecycle/seal.go", "&& «isUnconfirmed»")},
+	{"an epoch needs leases under the previous one", "repairs-without-a-quorum", assumeFalse("lifecycle/epoch.go", "!p.requireLeaseQuorum()")},
+	{"an old generation stays while the new one is unreadable", "unreadable-compaction", assumeTrue("lifecycle/drop.go", "p.decision.Status.Health != protocol.Unreadable")},
+	{"a move ends if the target loses its copy", "emptied-move-target", assumeFalse("lifecycle/move.go", "p.isSealed() && !p.hasIntactShard(target)")},
+	{"a fence needs a quorum", "", replaceValue("lifecycle/epoch.go", "p.countSlots(isFenced) >= «clustermap.QuorumSize»", "1")},
+	{"a fenced server refuses older orders", "orders-after-a-fence", assumeFalse("lifecycle/ordercheck.go", "order.Incarnation < fence")},
 }

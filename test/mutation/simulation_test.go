@@ -2,8 +2,9 @@ package mutation_test
 
 import (
 	"flag"
-	"os/exec"
+	"fmt"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,15 +24,24 @@ type rule struct {
 }
 
 func TestSimulationFailsWithoutEachRule(t *testing.T) {
+	rules, mutations := slices.Concat(promiseRules, invariantRules), map[string][]edit{}
 	for _, removed := range rules {
+		require.NotContains(t, mutations, removed.name)
+		mutations[removed.name] = removed.edits
+	}
+	binary := buildBinary(t, "./internal/simulation", mutations, "test", "-c", "-vet=off")
+	output, err := newMutantCommand(t, "", binary, "-seed-count", "2").CombinedOutput()
+	require.NoError(t, err, "the simulation fails with no active mutation: %s", output)
+
+	for index, removed := range rules {
 		t.Run(removed.name, func(t *testing.T) {
 			t.Parallel()
 			pattern := "^TestSwarm$"
 			if removed.scenario != "" {
 				pattern = "^TestDirectedScenarios$/^" + removed.scenario + "$"
 			}
-			binary := buildBinary(t, "./internal/simulation", removed.edits, "test", "-c", "-vet=off")
-			output, err := exec.CommandContext(t.Context(), binary, "-test.run", pattern, "-test.cpu", "1", "-seed-count", *seedCount).CombinedOutput()
+			output, err := newMutantCommand(t, removed.name, binary, "-test.run", pattern, "-test.cpu", "1",
+				"-seed-count", *seedCount, fmt.Sprintf("-promises-only=%t", index < len(promiseRules))).CombinedOutput()
 			require.Error(t, err, "the simulation passes without the rule: %s", output)
 			require.Regexp(t, violationPattern, string(output))
 			t.Logf("%s", violationPattern.Find(output))

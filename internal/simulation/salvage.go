@@ -1,0 +1,83 @@
+package simulation
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/salvage"
+	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+)
+
+// This file stands for the salvage and retire commands.
+
+// requestFence reports whether the leader has committed the state of a salvage or retire operation.
+func (s *simulation) requestFence(kind protocol.OperationKind, expected clustermap.State) bool {
+	s.masters.fenceRequest = &protocol.Operation{Kind: kind}
+	s.waitUntil(func() bool { return s.masters.fenceRequest == nil })
+	s.masters.fenceRequest = nil
+	s.driver.sleep(settleDuration)
+	return s.masters.getPlacement().State >= expected
+}
+
+func (l *leader) commitFence() bool {
+	next, request := l.state, l.masters.fenceRequest
+	l.masters.fenceRequest = nil
+	fenced, err := lifecycle.FencePlacement(next.record.Placement, request, next.incarnation, l.registry.GetServerState)
+	if err != nil {
+		l.logEvent("leader refuses %s: %v", request.Kind, err)
+		return true
+	}
+	next.record = new(*next.record)
+	next.record.Placement = fenced
+	return l.commitState(next)
+}
+
+type exportedJournal struct {
+	protocol.ExportJournalResponse
+	tombstones []tombstone.Tombstone
+}
+
+// salvageVolume counts every photo without a merged tombstone as saved, whichever shards survive.
+func (s *simulation) salvageVolume() (isFinished bool) {
+	if !s.requestFence(protocol.OperationSalvage, clustermap.Salvaging) {
+		return false
+	}
+	var liveIDs []clustermap.ServerID
+	for _, registered := range s.masters.leader.registry.ListServers() {
+		if registered.IsLive {
+			liveIDs = append(liveIDs, registered.Entry.ID)
+		}
+	}
+	survivors, command := salvage.Survivors{Placement: s.masters.getPlacement()}, s.newProcess(s.newMachine(masterAddress))
+	journals, err := callServers(command, liveIDs, listingMethod, func(target *server) (exportedJournal, error) {
+		target.persistReceived(buildRoute(survivors.Placement), nil)
+		isIntact := target.journal.Placement != nil && target.journal.Condition == tombstone.Intact
+		return exportedJournal{protocol.ExportJournalResponse{Report: target.buildReport(), IsIntact: isIntact}, target.journal.Log.Entries}, nil
+	})
+	for index, journal := range journals {
+		survivors.AddServer(clustermap.Server{ID: liveIDs[index]}, &journal.ExportJournalResponse, journal.tombstones)
+	}
+	if err != nil || survivors.CheckJournals() != nil {
+		return false
+	}
+	for key := range s.history.uploaded.listKeys() {
+		if _, isDeleted := survivors.Tombstones.Find(getPhotoID(key)); !isDeleted {
+			s.history.salvaged |= newPhotoSet(key)
+		}
+	}
+	s.checkSalvagedPhotos()
+	return s.requestFence(protocol.OperationFinishSalvage, clustermap.Salvaged)
+}
+
+func (s *simulation) checkSalvagedPhotos() {
+	if returned := s.history.salvaged & s.history.deleted; returned != 0 {
+		s.reportViolation(ReturnedDelete, "a salvage has saved photos %s", returned)
+	}
+}
+
+// retireVolume repeats the salvage of a fenced volume until it finishes, and then releases the files.
+func (s *simulation) retireVolume() {
+	s.requireProgress("the salvage has not finished", s.salvageVolume)
+	s.history.mayBeLost = ^photoSet(0)
+	s.requireProgress("the volume is not retired", func() bool { return s.requestFence(protocol.OperationRetire, clustermap.Retired) })
+}

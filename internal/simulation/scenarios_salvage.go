@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+// runSalvageWithLostJournals leaves 6 members. Four have missed a delete, and two have lost it since.
+func runSalvageWithLostJournals(s *simulation) {
+	s.sealVolume()
+	runIsolatedMinority(s)
+	s.isolateAddresses(selectAddresses(0, 7), allTraffic)
+	for _, h := range s.listHosts(selectAddresses(8, 9)) {
+		s.replaceDisk(h, drawElement(s, h.disk.truncateJournal(0), disk{}), 0)
+	}
+	s.salvageFrom(selectAddresses(8, staleAddress))
+}
+
+// runSalvageWithFormerMembers repeats a salvage with 4 members and 6 former members, which have all missed a delete.
+func runSalvageWithFormerMembers(s *simulation) {
+	runSixFormerMembers(s)
+	s.salvageFrom(spareAddresses)
+	s.salvageFrom(quorumOverlap | minority)
+}
+
+// salvageFrom attempts a salvage while only group is live.
+func (s *simulation) salvageFrom(group addressSet) {
+	s.healNetwork()
+	s.isolateAddresses(serverAddresses&^group, allTraffic)
+	s.isolateAddresses(quorumOverlap|minority, syncTraffic)
+	s.driver.sleep(taskDuration)
+	s.salvageVolume()
+}
+
+// runPrematureSalvage issues each command too early, and then deletes a photo through members that
+// only the masters cannot reach.
+func runPrematureSalvage(s *simulation) {
+	if s.requestFence(protocol.OperationSalvage, clustermap.Salvaging) {
+		s.reportViolation(NoRecovery, "a volume with 14 live members is fenced, and will never answer a read")
+	}
+	s.isolateAddresses(quorumOverlap, heartbeatTraffic)
+	s.disconnectMembers(0)
+	s.requestFence(protocol.OperationFinishSalvage, clustermap.Salvaged)
+	s.requestFence(protocol.OperationRetire, clustermap.Retired)
+	s.requireProgress("the salvage has not finished", s.salvageVolume)
+	s.deleteAndWait(1)
+}
+
+// runSalvageUnderRandomFaults hides 5 to 8 members from the masters, and attempts salvages during the
+// workload. No disk returns to an old state, because a salvage cannot detect that.
+func runSalvageUnderRandomFaults(s *simulation) {
+	if s.drawBool(0.5) {
+		s.sealVolume()
+	}
+	w := startSwarm(s, nil, delayFaults)
+	s.driver.sleep(s.drawDuration(time.Millisecond, swarmDuration/2))
+	hidden := w.drawGroup(w.drawHost(), 5+s.random.IntN(4))
+	s.isolateAddresses(hidden, drawElement(s, allTraffic, heartbeatTraffic, heartbeatTraffic|syncTraffic))
+	for s.now < w.endTime {
+		s.salvageVolume()
+	}
+}
