@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -12,8 +13,13 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
-// searchWindowSize is the read size of the search for the next frame after a damaged range.
-const searchWindowSize = 256 << 10
+const (
+	// searchWindowSize is the read size of the search for the next frame after a damaged range.
+	searchWindowSize = 256 << 10
+	// The frame headers are prefetched in at most maxSegmentCount segments of at least minSegmentSize bytes.
+	maxSegmentCount = 32
+	minSegmentSize  = 16 << 20
+)
 
 // Open recovers the log at path. It reads every frame header, but only the content that a crash may
 // have torn. If the file cannot be written, the log serves reads and reports a Failure.
@@ -38,6 +44,7 @@ func (l *Log) loadFile() (err error) {
 		return err
 	}
 	l.size = max(fileSize, firstFrameOffset)
+	l.prefetchHeaders()
 	tail, err := l.indexSyncedFrames()
 	if err != nil {
 		return err
@@ -82,34 +89,52 @@ func (l *Log) readFrameHeader(offset int64) (frame frameHeader, isValid bool, er
 	return frame, isValid && frame.needle.ID.Volume == l.identity.Volume, nil
 }
 
+// prefetchHeaders fills the page cache for indexSyncedFrames. Each header gives the offset of the next, so one
+// walk of a full log would wait for 100,000 disk reads in turn.
+func (l *Log) prefetchHeaders() {
+	segmentSize := max(l.size/maxSegmentCount+1, minSegmentSize)
+	var walks sync.WaitGroup
+	for start := int64(firstFrameOffset); start < l.size && segmentSize < l.size; start += segmentSize {
+		// indexSyncedFrames reports a read error that matters.
+		walks.Go(func() { _ = l.walkFrames(start, min(start+segmentSize, l.size), func(frameHeader) {}) })
+	}
+	walks.Wait()
+}
+
 // indexSyncedFrames indexes the frames that a later frame proves to be synced, and returns the rest.
 func (l *Log) indexSyncedFrames() (tail []frameHeader, err error) {
-	for offset := int64(firstFrameOffset); offset < l.size; {
-		frame, isValid, err := l.readFrameHeader(offset)
-		if err != nil {
-			return nil, err
-		}
-		if !isValid || frame.salt != l.salt {
-			if offset, err = l.findSalt(offset + 1); err != nil {
-				return nil, err
-			}
-			continue
-		}
+	err = l.walkFrames(firstFrameOffset, l.size, func(frame frameHeader) {
 		for ; len(tail) > 0 && tail[0].endOffset() <= frame.syncedOffset; tail = tail[1:] {
 			l.countFrame(&tail[0])
 			l.indexFrame(&tail[0])
 		}
 		tail = append(tail, frame)
-		offset = frame.endOffset()
-	}
-	return tail, nil
+	})
+	return tail, err
 }
 
-// findSalt returns the first position of the salt at or after offset, or the size of the log.
-func (l *Log) findSalt(offset int64) (int64, error) {
+// walkFrames calls visit for each valid frame header from offset until endOffset, in order.
+func (l *Log) walkFrames(offset, endOffset int64, visit func(frameHeader)) error {
+	for offset < endOffset {
+		frame, isValid, err := l.readFrameHeader(offset)
+		if err != nil {
+			return err
+		}
+		if isValid && frame.salt == l.salt {
+			visit(frame)
+			offset = frame.endOffset()
+		} else if offset, err = l.findSalt(offset+1, endOffset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findSalt returns the first position of the salt at or after offset. The result is at least endOffset if none precedes that.
+func (l *Log) findSalt(offset, endOffset int64) (int64, error) {
 	window := buffer.Get(searchWindowSize)
 	defer window.Release()
-	for ; offset < l.size; offset += searchWindowSize - (saltSize - 1) {
+	for ; offset < endOffset; offset += searchWindowSize - (saltSize - 1) {
 		count, err := l.file.ReadAt(window.Bytes, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err
@@ -118,7 +143,7 @@ func (l *Log) findSalt(offset int64) (int64, error) {
 			return offset + int64(index), nil
 		}
 	}
-	return l.size, nil
+	return endOffset, nil
 }
 
 // recoverFrame settles a frame that may not have been synced, before a new frame declares it synced.

@@ -6,8 +6,11 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -150,6 +153,26 @@ func TestOpenReadsOnlyTheContentOfTheTail(t *testing.T) {
 	})
 	require.Len(t, openLog(t, fs).ListNeedles(), needleCount)
 	require.Equal(t, fileHeaderReadCount+needleCount+tailReadCount, callCounts[memfs.Read])
+}
+
+func TestOpenOverlapsTheHeaderReadsOfALargeLog(t *testing.T) {
+	const needleCount, readDuration = 8, time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		fs, log := createLog(t)
+		uploadPhotos(t, log, slices.Repeat([][]byte{make([]byte, 2*minSegmentSize/needleCount)}, needleCount)...)
+		var activeCount atomic.Int64
+		var hasOverlapped atomic.Bool
+		fs.SetHook(func(operation memfs.Operation, _ string) error {
+			defer activeCount.Add(-1)
+			if activeCount.Add(1) > 1 && operation == memfs.Read {
+				hasOverlapped.Store(true)
+			}
+			time.Sleep(readDuration)
+			return nil
+		})
+		require.Len(t, openLog(t, fs).ListNeedles(), needleCount)
+		require.True(t, hasOverlapped.Load())
+	})
 }
 
 func TestOpenRefusesAndPreservesUnusableFiles(t *testing.T) {
