@@ -6,6 +6,8 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/time/rate"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
@@ -17,6 +19,10 @@ var (
 	maxJobCounts       = [...]int{lifecycle.PriorityRedundancy: 1024, lifecycle.PriorityRequested: 512, lifecycle.PriorityBackground: 256}
 	maxServerJobCounts = [...]int{lifecycle.PriorityRedundancy: 4, lifecycle.PriorityRequested: 2, lifecycle.PriorityBackground: 1}
 )
+
+// maxJobStartRate, per second, bounds the leader's CPU use however short the jobs are. Jobs on shards
+// of 3 GB reach a tenth of it. See journal/scaling.md.
+const maxJobStartRate = 400
 
 // task is a queued or running job.
 type task struct {
@@ -89,6 +95,7 @@ type jobQueue struct {
 	blocked         map[clustermap.ServerID]map[*task]struct{}
 	running         map[*task]struct{}
 	serverJobCounts map[clustermap.ServerID]int
+	startLimiter    *rate.Limiter
 	// taskCount counts queued and running tasks.
 	taskCount int
 }
@@ -98,6 +105,7 @@ func newJobQueue() jobQueue {
 		blocked:         map[clustermap.ServerID]map[*task]struct{}{},
 		running:         map[*task]struct{}{},
 		serverJobCounts: map[clustermap.ServerID]int{},
+		startLimiter:    rate.NewLimiter(maxJobStartRate, maxJobCounts[lifecycle.PriorityRedundancy]),
 	}
 }
 
@@ -123,7 +131,7 @@ func (q *jobQueue) updatePriority(changed *task) {
 
 // takeRunnableTask returns the first task within the limits, or nil. Pass it to startTask or removeTask.
 func (q *jobQueue) takeRunnableTask() *task {
-	for len(q.ready) > 0 && len(q.running) < maxJobCounts[q.ready[0].job.Priority] {
+	for len(q.ready) > 0 && len(q.running) < maxJobCounts[q.ready[0].job.Priority] && q.startLimiter.Tokens() >= 1 {
 		next := heap.Pop(&q.ready).(*task)
 		index := slices.IndexFunc(next.servers, func(server clustermap.ServerID) bool {
 			return q.serverJobCounts[server] >= maxServerJobCounts[next.job.Priority]
@@ -141,6 +149,7 @@ func (q *jobQueue) takeRunnableTask() *task {
 }
 
 func (q *jobQueue) startTask(started *task) {
+	q.startLimiter.Reserve()
 	q.running[started] = struct{}{}
 	for _, server := range started.servers {
 		q.serverJobCounts[server]++

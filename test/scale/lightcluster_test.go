@@ -161,7 +161,7 @@ func (c *lightCluster) waitUntilHealthy(liveServerCount, sealedVolumeCount int) 
 			status.VolumeCounts.Sealed >= sealedVolumeCount && status.VolumeCounts.AcceptingUploads > 0 {
 			return true
 		}
-		time.Sleep(250 * time.Millisecond)
+		time.Sleep(500 * time.Millisecond)
 		return false
 	})
 }
