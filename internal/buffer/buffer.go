@@ -50,7 +50,7 @@ func takePooled(class int) *Buffer {
 	switch pooled := pools[class].Get().(type) {
 	case *Buffer:
 		return pooled
-	case weak.Pointer[Buffer]:
+	case *weak.Pointer[Buffer]:
 		return pooled.Value()
 	}
 	return nil
@@ -68,7 +68,7 @@ func (b *Buffer) Release() {
 	b.Bytes = nil
 	class, _ := getSizeClass(len(b.storage))
 	if len(b.storage) > maxRetainedCapacity {
-		pools[class].Put(weak.Make(b))
+		pools[class].Put(new(weak.Make(b)))
 	} else {
 		pools[class].Put(b)
 	}
