@@ -82,7 +82,14 @@ func (p *pass) isDiscardingOmitted() bool {
 
 // keepsDamagedFiles reports whether files are kept because they may hold needles that the index omits.
 func (p *pass) keepsDamagedFiles() bool {
-	return len(p.describeGeneration().RetainedGenerations) > 0 || p.logs.hasMissingNeedles && p.decision.Status.ReplicaCount > 0
+	return len(p.describeGeneration().RetainedGenerations) > 0 || p.logs.hasMissingNeedles && p.decision.Status.ReplicaCount > 0 ||
+		p.decision.Status.IsIncomplete && slices.ContainsFunc(p.reports, func(report *Report) bool { return report.HasUnreadableLog })
+}
+
+// needsUnreadableLogs reports whether the volume may depend on a log that a later start can open.
+func (p *pass) needsUnreadableLogs() bool {
+	status := &p.decision.Status
+	return len(p.placement.Replicas) > 0 || status.ShardCount < clustermap.ShardCount || status.IsIncomplete && !p.isDiscardingOmitted()
 }
 
 // listShardHolders returns the shards of every generation, on members or elsewhere.

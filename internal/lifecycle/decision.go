@@ -103,10 +103,11 @@ type Order struct {
 	Incarnation uint64
 	// Placement is the committed placement, or nil for a volume without a record.
 	Placement *clustermap.Placement
-	// Shards, Replica and Journal are the fields of a protocol.DropOrder.
-	Shards  []protocol.ShardCopy
-	Replica bool
-	Journal bool
+	// Shards and the fields after it are the fields of a protocol.DropOrder.
+	Shards        []protocol.ShardCopy
+	Replica       bool
+	UnreadableLog bool
+	Journal       bool
 }
 
 // Priority ranks jobs. A lower value runs first.

@@ -13,7 +13,7 @@ import (
 func (p *pass) dropObsoleteFiles() (hasObsoleteFiles bool) {
 	for _, report := range p.reports {
 		order := p.buildDropOrder(report)
-		if len(order.Shards) == 0 && !order.Replica && !order.Journal {
+		if len(order.Shards) == 0 && !order.Replica && !order.UnreadableLog && !order.Journal {
 			continue
 		}
 		hasObsoleteFiles = true
@@ -40,7 +40,8 @@ func (p *pass) buildDropOrder(report *Report) Order {
 	}
 	order.Replica = report.hasLog() && len(p.placement.Replicas) == 0 &&
 		p.decision.Status.ShardCount == clustermap.ShardCount && p.isLogRedundant(report.Server)
-	keepsFiles := len(order.Shards) < len(report.Shards) || report.Replica != nil && !order.Replica
+	order.UnreadableLog = report.HasUnreadableLog && !p.needsUnreadableLogs()
+	keepsFiles := len(order.Shards) < len(report.Shards) || report.Replica != nil && !order.Replica || report.HasUnreadableLog && !order.UnreadableLog
 	order.Journal = !keepsFiles && report.Epoch != (clustermap.Epoch{}) && !p.placement.HasMember(report.Server)
 	return order
 }

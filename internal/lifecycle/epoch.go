@@ -67,7 +67,7 @@ func (p *pass) sendOrder(order Order) {
 	for _, sent := range p.sentOrders {
 		isEqual := sent.Kind == order.Kind && sent.Server == order.Server && sent.Incarnation == order.Incarnation &&
 			getEpoch(sent.Placement) == getEpoch(order.Placement) &&
-			sent.Replica == order.Replica && sent.Journal == order.Journal && slices.Equal(sent.Shards, order.Shards)
+			sent.Replica == order.Replica && sent.UnreadableLog == order.UnreadableLog && sent.Journal == order.Journal && slices.Equal(sent.Shards, order.Shards)
 		if isEqual && !p.hasReached(sent.retryTime) {
 			return
 		}

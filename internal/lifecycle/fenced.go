@@ -61,7 +61,7 @@ func (p *pass) planFencedVolume() {
 		p.waitFor("bellstore retire has not been run")
 	default:
 		for _, report := range p.reports {
-			order := Order{Kind: OrderDrop, Server: report.Server, Replica: true, Journal: true}
+			order := Order{Kind: OrderDrop, Server: report.Server, Replica: true, UnreadableLog: true, Journal: true}
 			for _, shard := range report.Shards {
 				order.Shards = append(order.Shards, shard.ShardCopy)
 			}

@@ -33,7 +33,7 @@ func CheckDropOrder(self clustermap.ServerID, order *protocol.DropOrder, report 
 		return errcode.Conflict.Errorf("drop order for volume %s has epoch %s, but the server has %s", placement.Volume, placement.Epoch, report.Epoch)
 	case dropsNeededShard && !keepsNeededShard:
 		neededFile = "shard"
-	case order.Replica && (placement.State < clustermap.Sealed || placement.HasReplica(self)):
+	case (order.Replica || order.UnreadableLog) && (placement.State < clustermap.Sealed || placement.HasReplica(self)):
 		neededFile = "log"
 	case order.Journal && isMember:
 		neededFile = "journal"

@@ -60,11 +60,13 @@ type VolumeReport struct {
 	Replica      *ReplicaReport `cbor:"6,keyasint,omitempty"`
 	// HasUploadMark is set if the volume is known to have acknowledged an upload.
 	HasUploadMark bool `cbor:"7,keyasint,omitempty"`
+	// HasUnreadableLog is set if the server keeps a log file that it could not open or merge.
+	HasUnreadableLog bool `cbor:"8,keyasint,omitempty"`
 }
 
 // IsEmpty reports whether the server stores nothing of the volume.
 func (r *VolumeReport) IsEmpty() bool {
-	return r.Epoch == clustermap.Epoch{} && len(r.Shards) == 0 && r.Replica == nil
+	return r.Epoch == clustermap.Epoch{} && len(r.Shards) == 0 && r.Replica == nil && !r.HasUnreadableLog
 }
 
 // ShardCopy names one shard file of a volume.

@@ -58,6 +58,8 @@ type DropOrder struct {
 	Shards []ShardCopy
 	// Replica removes the needle log of a sealed volume, after a JobCheckReplica found nothing missing.
 	Replica bool
+	// UnreadableLog removes the log files that the server could not open or merge.
+	UnreadableLog bool
 	// Journal removes the journal of a former member that has no other file of the volume.
 	Journal bool
 }

@@ -106,27 +106,37 @@ func (s *Store) combineLogs(target, source *replica) *replica {
 }
 
 func (s *Store) keepUnreadableFile(id clustermap.VolumeID, file logFile, err error) {
-	s.node.Logger.Error("log is unreadable, and is kept until the replica has caught up", "path", file.path, "error", err)
+	s.node.Logger.Error("log is unreadable, and is kept until its photos are known to be stored elsewhere", "path", file.path, "error", err)
 	file.reportError(err)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.unreadableFiles[id] = append(s.unreadableFiles[id], file)
+}
+
+func (s *Store) hasUnreadableFile(id clustermap.VolumeID) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.unreadableFiles[id]) > 0
 }
 
 // hasLostNeedles reports whether r replaces a log that may have held needles which r lacks.
 func (s *Store) hasLostNeedles(r *replica) bool {
-	s.fileMutex.Lock()
-	defer s.fileMutex.Unlock()
-	return len(s.unreadableFiles[r.volume]) > 0 || s.members.HasUploadMark(r.volume) && r.log.GetStatus(0).NeedleCount == 0
+	return s.hasUnreadableFile(r.volume) || s.members.HasUploadMark(r.volume) && r.log.GetStatus(0).NeedleCount == 0
 }
 
-func (s *Store) removeUnreadableFiles(id clustermap.VolumeID) {
+// DropUnreadableFiles removes the log files of a volume that could not be opened or merged.
+func (s *Store) DropUnreadableFiles(id clustermap.VolumeID) error {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	for _, file := range s.unreadableFiles[id] {
 		if err := file.remove(s.node.Directories.FS); err != nil {
-			s.node.Logger.Warn("cannot remove a replaced log", "error", err)
+			return err
 		}
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	delete(s.unreadableFiles, id)
+	return nil
 }
 
 // getOrCreateReplica creates a missing log if the journal lists the server as a replica.

@@ -58,7 +58,9 @@ func (s *Store) recoverReplica(ctx context.Context, r *replica) {
 	for delay := minRetryDelay; s.isOpen(r); delay = min(2*delay, maxRetryDelay) {
 		err := recovery.MergePeers(ctx)
 		if err == nil {
-			s.removeUnreadableFiles(r.volume)
+			if err := s.DropUnreadableFiles(r.volume); err != nil {
+				s.node.Logger.Warn("cannot remove a replaced log", "error", err)
+			}
 			close(r.caughtUp)
 			s.node.MarkChanged(r.volume)
 			return

@@ -40,15 +40,16 @@ type Store struct {
 	scanSignal wait.Signal
 	mergeSlots *semaphore.Weighted
 
-	// fileMutex serializes the creation and the removal of log files, and guards the next two fields.
+	// fileMutex serializes the creation and the removal of log files, and guards isClosed.
 	fileMutex sync.Mutex
-	// unreadableFiles may hold the only copy of a needle, so they stay until the replica has caught up.
-	unreadableFiles map[clustermap.VolumeID][]logFile
-	isClosed        bool
+	isClosed  bool
 
-	// mutex guards replicas. A writer holds fileMutex too.
+	// mutex guards the fields below. A writer holds fileMutex too.
 	mutex    sync.RWMutex
 	replicas map[clustermap.VolumeID]*replica
+	// unreadableFiles may hold the only copy of a needle, so they stay until the replica has caught up or
+	// the leader drops them.
+	unreadableFiles map[clustermap.VolumeID][]logFile
 }
 
 // replica is one open log.
@@ -134,15 +135,16 @@ func (s *Store) Find(id photoid.ID) (vfs.Section, error) {
 	return vfs.Section{}, s.attachRoute(id.Volume, s.newRecoveringError(id.Volume))
 }
 
-// ListVolumes returns the volumes that have a log.
+// ListVolumes returns the volumes that have a log, readable or not. A volume may appear twice.
 func (s *Store) ListVolumes() []clustermap.VolumeID {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return slices.Collect(maps.Keys(s.replicas))
+	return slices.AppendSeq(slices.Collect(maps.Keys(s.replicas)), maps.Keys(s.unreadableFiles))
 }
 
-// FillReport sets report.Replica if the server has a log or is listed as a replica.
+// FillReport sets report.HasUnreadableLog, and report.Replica if the server has a log or is listed as a replica.
 func (s *Store) FillReport(report *protocol.VolumeReport) {
+	report.HasUnreadableLog = s.hasUnreadableFile(report.Volume)
 	if r := s.getReplica(report.Volume); r != nil {
 		isCaughtUp := r.isCaughtUp()
 		status, needsSeal := s.getStatus(r)

@@ -104,5 +104,7 @@ func (s *Scheduler) sendOrder(ctx context.Context, order *lifecycle.Order) error
 	if order.Kind == lifecycle.OrderPush {
 		return s.config.Servers.ApplyPlacement(ctx, s.getPeer(order.Server), &common)
 	}
-	return s.config.Servers.Drop(ctx, s.getPeer(order.Server), &protocol.DropOrder{Order: common, Shards: order.Shards, Replica: order.Replica, Journal: order.Journal})
+	return s.config.Servers.Drop(ctx, s.getPeer(order.Server), &protocol.DropOrder{
+		Order: common, Shards: order.Shards, Replica: order.Replica, UnreadableLog: order.UnreadableLog, Journal: order.Journal,
+	})
 }

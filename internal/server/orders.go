@@ -83,7 +83,7 @@ func (s *server) dropFiles(order *protocol.DropOrder) error {
 		return err
 	}
 	defer s.MarkChanged(volume)
-	s.Logger.Info("dropping files", "volume", volume, "shards", order.Shards, "replica", order.Replica, "journal", order.Journal)
+	s.Logger.Info("dropping files", "volume", volume, "shards", order.Shards, "replica", order.Replica, "unreadable_log", order.UnreadableLog, "journal", order.Journal)
 	for _, shardCopy := range order.Shards {
 		if err := s.shards.Drop(volume, shardCopy); err != nil {
 			return err
@@ -91,6 +91,11 @@ func (s *server) dropFiles(order *protocol.DropOrder) error {
 	}
 	if order.Replica {
 		if err := s.replicas.Drop(volume); err != nil {
+			return err
+		}
+	}
+	if order.UnreadableLog {
+		if err := s.replicas.DropUnreadableFiles(volume); err != nil {
 			return err
 		}
 	}
