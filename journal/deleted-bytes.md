@@ -33,6 +33,16 @@ needles in one volume, with no error at all. With one cookie per attempt, the fi
 
 The 4 cases of `TestAttempt*IsErased` search the disks for the bytes. All 4 fail if the encoder ignores cancellations.
 
+In one random run of each version, 16 uploaders wrote for 60 s to 16 servers on 2 cores, while servers were killed and paused and volumes
+were sealed. Every photo was then read and deleted, and every file was searched after `compact --all`. No upload or read failed.
+
+| Servers | Kills; pauses | Photos | Still on disk |
+| --- | --- | --- | --- |
+| 836e3b9 | 40; 40 | 4,044 | 97 |
+| With cancellations | 38; 38 | 10,367 | 0 |
+
+Both runs used the new client. The first made fewer uploads because its servers refused the cancellations, and each retried upload waited 5 s.
+
 ## Files that are kept for lost photos
 
 A retained generation was dropped once each omitted photo was recovered or deleted. But the delete of an omitted photo got 503, because its
@@ -42,3 +52,14 @@ journal's length replaces the check, as it does for cancellations.
 `acknowledge` drops the files, and also logs that were kept for a needle that is corrupt in all of them. It does so through an intent, not
 through the stored acknowledged generation. The stored value would apply to acknowledgements that were made when the command promised to change no file,
 and to intact logs that return later. No timer releases the files: they may hold the last copy of an acknowledged photo.
+
+## Unreadable logs
+
+A review for other leaks found one that a test reproduced. A log that cannot be opened was removed only when its replacement caught up. If the
+volume was sealed first, no report named the file, and it stayed for ever. It is now reported, and dropped under the rules above.
+
+Two findings of the review are unchanged:
+
+- Garbage is the largest sum of tombstone sizes on a member, less the sum that the encoder applied. If the encoder alone had an unacknowledged
+  tombstone, and is lost before any peer polls it, that many bytes of later deletes go uncounted. This was not reproduced.
+- A coordinator's cache keeps a deleted photo in memory until its next read or its eviction. It never serves it.

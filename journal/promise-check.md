@@ -111,7 +111,7 @@ photos. We did not run `salvage`. The next wipe left 7 or 8 shards, and 269 of t
 | The same, but retain the old generation and merge it back (chosen) | Doubles the volume's space until then. The list is in the shard header, so it survives the loss of the masters |
 
 `TestUndecodableBlockCostsOnlyItsPhotoUntilAServerReturns` timed out before the change. Generations now ascend, which
-lets `bellstore acknowledge` tell a later loss from an accepted one. No command releases a retained generation yet.
+lets `bellstore acknowledge` tell a later loss from an accepted one. The [release of a retained generation](deleted-bytes.md) came later.
 
 ### 3. A cold reader trusted a node with an empty disk (fixed)
 

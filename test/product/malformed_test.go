@@ -53,6 +53,7 @@ func TestMalformedClientRequestsCauseNoPanicAndNoDamage(t *testing.T) {
 		protocol.ReportCorruption.ID: protocol.PhotoRequest{ID: id},
 		protocol.Delete.ID:           protocol.PhotoRequest{ID: photoid.ID{Volume: id.Volume, Key: id.Key, Checksum: id.Checksum}},
 		protocol.Upload.ID:           protocol.UploadRequest{Volume: id.Volume, ContentType: "image/png"},
+		protocol.CancelUpload.ID:     protocol.CancelUploadRequest{ID: photoid.ID{Volume: id.Volume, Checksum: id.Checksum}, RecordSize: 1},
 		protocol.Lookup.ID:           protocol.LookupRequest{Volume: id.Volume},
 		protocol.GetMap.ID:           protocol.Empty{},
 	} {
