@@ -127,10 +127,12 @@ func (c *recoveringLog) CopyNeedles(ctx context.Context, peer clustermap.ServerI
 	fetches, fetchCtx := errgroup.WithContext(ctx)
 	fetches.SetLimit(maxConcurrentFetches)
 	for _, summary := range needles {
-		if c.node.Admission.Throttle(fetchCtx, admission.Repair, int(summary.RecordSize)) != nil {
+		finishStep, err := c.node.Admission.PaceStep(fetchCtx, admission.UrgentRepair)
+		if err != nil {
 			break
 		}
 		fetches.Go(func() error {
+			defer finishStep()
 			switch err := c.copyNeedle(fetchCtx, c.replica, c.node.GetPeer(peer), summary.ID, int64(summary.RecordSize)); {
 			case err == nil:
 				c.metrics.mergedNeedles.Inc()
