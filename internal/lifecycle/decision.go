@@ -114,8 +114,10 @@ type Order struct {
 type Priority uint8
 
 const (
-	// PriorityRedundancy is for repairs and seals.
-	PriorityRedundancy Priority = iota
+	// PriorityUrgent is for the rebuild of a volume that survives at most one more failure.
+	PriorityUrgent Priority = iota
+	// PriorityRedundancy is for other repairs and for seals.
+	PriorityRedundancy
 	// PriorityRequested is for the work of an operation.
 	PriorityRequested
 	// PriorityBackground is for periodic scrubs and automatic compactions.

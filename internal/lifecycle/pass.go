@@ -145,7 +145,9 @@ func (p *pass) shouldCancelJob() bool {
 	if job.Kind != protocol.JobRebuild && slices.ContainsFunc(job.Sources, isDown) {
 		return true
 	}
-	return job.Priority != PriorityRedundancy && p.isUrgent() && status.FailureTolerance < job.FailureTolerance
+	// A rebuild that started before the volume became urgent is paced to last much longer than its replacement.
+	isPreemptible := job.Priority > PriorityRedundancy || job.Priority == PriorityRedundancy && job.Kind == protocol.JobRebuild
+	return isPreemptible && p.isUrgent() && status.FailureTolerance < job.FailureTolerance
 }
 
 // waitForJobReports keeps the reports from before a job from being mistaken for its result.

@@ -102,9 +102,13 @@ func (p *pass) rebuildShards(targets []Holder) bool {
 		sources = append(sources, p.listCopies(func(shard *protocol.ShardReport) bool { return shard.IsCorrupt })...)
 	}
 	if countDistinctSlots(sources) >= clustermap.DataShardCount {
+		priority := PriorityRedundancy
+		if p.isUrgent() {
+			priority = PriorityUrgent
+		}
 		p.proposeJob(Job{
 			Kind: protocol.JobRebuild, Executor: p.chooseExecutor(nil, targets), Sources: sources, Targets: targets,
-			Priority: PriorityRedundancy, Reason: reason,
+			Priority: priority, Reason: reason,
 		})
 		return true
 	}

@@ -14,10 +14,10 @@ import (
 )
 
 // A job starts only while the running jobs of all priorities are below the limits of its own. The
-// lower limits keep capacity free for repairs and seals.
+// lower limits keep capacity free for the higher priorities.
 var (
-	maxJobCounts       = [...]int{lifecycle.PriorityRedundancy: 1024, lifecycle.PriorityRequested: 512, lifecycle.PriorityBackground: 256}
-	maxServerJobCounts = [...]int{lifecycle.PriorityRedundancy: 4, lifecycle.PriorityRequested: 2, lifecycle.PriorityBackground: 1}
+	maxJobCounts       = [...]int{lifecycle.PriorityUrgent: 2048, lifecycle.PriorityRedundancy: 1024, lifecycle.PriorityRequested: 512, lifecycle.PriorityBackground: 256}
+	maxServerJobCounts = [...]int{lifecycle.PriorityUrgent: 8, lifecycle.PriorityRedundancy: 4, lifecycle.PriorityRequested: 2, lifecycle.PriorityBackground: 1}
 )
 
 // maxJobStartRate, per second, bounds the leader's CPU use however short the jobs are. Jobs on shards

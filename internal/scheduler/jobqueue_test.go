@@ -12,11 +12,11 @@ import (
 func TestJobQueueOrdersByRiskThenTrafficWithinServerLimits(t *testing.T) {
 	queue := newJobQueue()
 	tasks := []*task{
-		newTask(&volume{id: 0}, &lifecycle.Job{Executor: 1, FailureTolerance: 3}),
-		newTask(&volume{id: 1, reconstructionCount: 9}, &lifecycle.Job{Executor: 1, FailureTolerance: 3}),
-		newTask(&volume{id: 2}, &lifecycle.Job{Executor: 1, FailureTolerance: 2}),
-		newTask(&volume{id: 3}, &lifecycle.Job{Executor: 1, FailureTolerance: 1}),
-		newTask(&volume{id: 4}, &lifecycle.Job{Executor: 1}),
+		newTask(&volume{id: 0}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityRedundancy, FailureTolerance: 3}),
+		newTask(&volume{id: 1, reconstructionCount: 9}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityRedundancy, FailureTolerance: 3}),
+		newTask(&volume{id: 2}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityRedundancy, FailureTolerance: 2}),
+		newTask(&volume{id: 3}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityRedundancy, FailureTolerance: 1}),
+		newTask(&volume{id: 4}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityRedundancy}),
 		newTask(&volume{id: 5}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityRequested}),
 		newTask(&volume{id: 6}, &lifecycle.Job{Executor: 2, Priority: lifecycle.PriorityBackground}),
 	}
@@ -33,4 +33,6 @@ func TestJobQueueOrdersByRiskThenTrafficWithinServerLimits(t *testing.T) {
 	assert.Equal(t, []clustermap.VolumeID{4, 3, 2, 1, 6}, startRunnable())
 	queue.finishTask(tasks[4])
 	assert.Equal(t, []clustermap.VolumeID{0}, startRunnable())
+	queue.addTask(newTask(&volume{id: 7}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityUrgent}))
+	assert.Equal(t, []clustermap.VolumeID{7}, startRunnable(), "an urgent rebuild does not wait for paced jobs")
 }
