@@ -13,7 +13,7 @@ const (
 	// maxProbeDelay bounds the time to detect a silent server, whatever the latency of the others.
 	maxProbeDelay = 100 * time.Millisecond
 	// delayFactor is the ratio of the delay to the tracked latency quantile.
-	delayFactor = 3
+	delayFactor = 4
 	// The delay rises by 1/riseDivisor for a sample above the quantile and falls by 1/fallDivisor for
 	// any other, so it is stable when about 3% of the samples are above.
 	riseDivisor = 8

@@ -26,6 +26,8 @@ const (
 	minTransferRate    = 1 << 20
 )
 
+var errDeclined = errcode.Overloaded.Errorf("the coordinator is reconstructing another photo")
+
 // coordinateRead returns the verified record of a photo whose direct sources have failed the caller.
 // leaseErr is nil or errcode.NoLease.
 func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequest, view routecache.View, leaseErr error) (*buffer.Buffer, error) {
@@ -55,6 +57,10 @@ func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequ
 		return nil, err
 	}
 	return s.cache.loadRecord(ctx, id, func() (*buffer.Buffer, error) {
+		defer s.fetchCount.Add(-1)
+		if s.fetchCount.Add(1) > 1 && request.MayDecline {
+			return nil, errDeclined
+		}
 		return s.fetchRecord(reconstruct.Request{ID: id, View: view, Location: location, HasLease: true})
 	})
 }

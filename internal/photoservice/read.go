@@ -65,10 +65,10 @@ func (s *Service) readLocal(ctx context.Context, request *protocol.ReadRequest) 
 
 func (s *Service) serveRead(ctx context.Context, request *protocol.ReadRequest) (record, error) {
 	startTime := time.Now()
-	if request.Reconstruct && !request.IsHedge {
+	found, err := s.findRecord(ctx, request)
+	if request.Reconstruct && !request.IsHedge && !errors.Is(err, errDeclined) {
 		s.traffic.degradedReads.Inc()
 	}
-	found, err := s.findRecord(ctx, request)
 	if err != nil {
 		return record{}, s.attachRoute(request.ID.Volume, err)
 	}

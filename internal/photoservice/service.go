@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -65,6 +66,8 @@ type Service struct {
 
 	cache      *recordCache
 	popularity majorityVote
+	// fetchCount is the number of records that the server is getting from other servers.
+	fetchCount atomic.Int64
 	// ctx bounds the shared reconstructions, which belong to no single request.
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -2,6 +2,7 @@ package photoservice_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -120,4 +121,24 @@ func TestServerNeverSuppliesItsOwnTimeToItself(t *testing.T) {
 	_, err := f.coordinator.Service.Reader().Read(t.Context(), f.id, 0)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, owner.GetState().LastSenderTime, startTime)
+}
+
+func TestCoordinatorDeclinesOnlyASecondOptionalReconstruction(t *testing.T) {
+	cluster := servicetest.Start(t, 14)
+	photos, coordinator := cluster.CreateSealedVolume(3000), cluster.Servers[13].Node
+	for _, server := range cluster.Servers {
+		server.UpdateState(func(state *servicetest.State) { state.DiskDelay = time.Second })
+	}
+	requestPhoto := func(index int, mayDecline bool) error {
+		request := &protocol.ReadRequest{ID: photos[index].ID, Reconstruct: true, MayDecline: mayDecline}
+		_, err := protocol.Read.Call(t.Context(), cluster.Master.Client, cluster.Master.GetPeer(coordinator.ID), request)
+		return err
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { assert.NoError(t, requestPhoto(0, true)) })
+	isSource := func(server *servicetest.Server) bool { return coordinator.Client.GetLoad(server.Proxy.Address) > 0 }
+	require.Eventually(t, func() bool { return slices.ContainsFunc(cluster.Servers, isSource) }, 5*time.Second, time.Millisecond)
+	require.ErrorIs(t, requestPhoto(1, true), errcode.Overloaded)
+	require.NoError(t, requestPhoto(1, false))
 }

@@ -52,6 +52,8 @@ type ReadRequest struct {
 	IsHedge bool `cbor:"5,keyasint,omitempty"`
 	// IsHeaderOnly lets the receiver reply with a prefix of the record that holds the needle header.
 	IsHeaderOnly bool `cbor:"6,keyasint,omitempty"`
+	// MayDecline lets a coordinator that is reconstructing another photo reply errcode.Overloaded at once.
+	MayDecline bool `cbor:"7,keyasint,omitempty"`
 }
 
 // MaxHedgedRecordSize is the size in bytes above which a slow read is explained by the transfer itself.

@@ -55,7 +55,7 @@ type attempt struct {
 func (a attempt) newRequest(id photoid.ID, sources []transport.Peer) *protocol.ReadRequest {
 	request := &protocol.ReadRequest{ID: id}
 	if a.kind == coordinatorAttempt {
-		request.Reconstruct, request.KnownSources = true, append([]transport.Peer(nil), sources...)
+		request.Reconstruct, request.MayDecline, request.KnownSources = true, true, append([]transport.Peer(nil), sources...)
 		if len(sources) == 0 {
 			request.KnownSources = []transport.Peer{{}} // An empty list would turn redirects off.
 		}
@@ -123,7 +123,7 @@ func (r *recovery) mayStart(next attempt, isWaiting bool) bool {
 	}
 	// An overloaded owner counts as a slow one, because a reconstruction would multiply the load that it shed.
 	isOwnerOverloaded := r.round.overloadCount > 0 && next.kind != directAttempt && !r.round.hasAskedCoordinator
-	if !isWaiting && !isOwnerOverloaded {
+	if !isWaiting && !isOwnerOverloaded || r.isReplacementDue {
 		return true
 	}
 	elapsed, minTimeout := time.Since(r.lastStart), stallFactor*r.prober.GetSilenceTimeout()
@@ -166,13 +166,13 @@ func (r *recovery) recordStart(started attempt, startTime time.Time) {
 	r.round.started[started] = true
 	r.round.hasAskedCoordinator = r.round.hasAskedCoordinator || started.kind == coordinatorAttempt
 	r.pending[started.peer] = startTime
-	r.lastAttempt, r.lastStart = started, startTime
+	r.lastAttempt, r.lastStart, r.isReplacementDue = started, startTime, false
 }
 
 func (r *recovery) startAttempt(ctx context.Context, next attempt, view routecache.View, isHedge bool) {
 	r.recordStart(next, time.Now())
 	request := next.newRequest(r.id, r.sources)
-	request.IsHedge = isHedge
+	request.IsHedge, request.MayDecline = isHedge, request.MayDecline && !r.wasDeclined
 	go func() {
 		result := &attemptResult{attempt: next, placement: view.Placement}
 		if next.kind == localAttempt {

@@ -36,3 +36,11 @@ func TestViralPhotoSpreadsOverMembersAndStaysDeletable(t *testing.T) {
 	updateStates(f.Servers, func(state *servicetest.State) { state.Tombstones[f.photos[0].ID] = true })
 	f.readConcurrently(2, errcode.NotFound)
 }
+
+func TestReadBypassesFourOverloadedMembersWithNoBudget(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 14, photoSize)
+	f.reader.DrainHedgeBudget()
+	updateStates(f.listInAttemptOrder()[:4], func(state *servicetest.State) { state.LeaseErr = errcode.Overloaded })
+	f.requirePhotos(f.photos[0])
+}

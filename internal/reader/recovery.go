@@ -54,6 +54,8 @@ type recovery struct {
 	wasOverloaded           bool
 	// isLarge is set once a server has refused a hedge because of the photo's size.
 	isLarge bool
+	// One coordinator may decline the read. isReplacementDue is set from then until the next attempt.
+	wasDeclined, isReplacementDue bool
 	// peersWithoutLease holds the distinct members that have replied errcode.NoLease.
 	peersWithoutLease []transport.Peer
 	// failure is the most relevant error so far.
@@ -215,6 +217,10 @@ func (r *recovery) recordFailure(result *attemptResult) {
 			r.peersWithoutLease = append(r.peersWithoutLease, result.peer)
 		}
 	case errcode.Overloaded:
+		if result.kind == coordinatorAttempt && !r.wasDeclined {
+			r.wasDeclined, r.isReplacementDue = true, true
+			return
+		}
 		r.round.overloadCount++
 		r.wasOverloaded = true
 		fallthrough

@@ -21,6 +21,10 @@ const (
 	minStallTimeout = 400 * time.Millisecond
 	// suspectTimeout is the time for which a reconstruction waits for a suspect source that it cannot replace.
 	suspectTimeout = 600 * time.Millisecond
+	// A reconstruction requests maxPendingBytes at once, but at least minPendingCount ranges. More would
+	// only queue on its own link, ahead of the server's other traffic.
+	maxPendingBytes = 1 << 20
+	minPendingCount = 3
 )
 
 var errNoSource = errors.New("the other members are unreachable or hold no shard")
@@ -85,11 +89,11 @@ func (c *collector) collectRecord(ctx context.Context) (*buffer.Buffer, error) {
 	}
 }
 
-// requestRanges keeps missingCount timely requests in flight. If the remaining sources cannot supply
+// requestRanges keeps up to missingCount timely requests in flight. If the remaining sources cannot supply
 // that many ranges it starts none and returns false, so an unreadable volume costs no transfer.
 func (c *collector) requestRanges(ctx context.Context, missingCount int) bool {
 	spares := make([]*source, 0, clustermap.ShardCount+1)
-	slowCount := 0
+	pendingCount, slowCount := 0, 0
 	for _, source := range c.sources {
 		switch source.state {
 		case sourceUnused:
@@ -97,17 +101,18 @@ func (c *collector) requestRanges(ctx context.Context, missingCount int) bool {
 				spares = append(spares, source)
 			}
 		case sourcePending:
-			missingCount--
+			pendingCount++
 		case sourceSlow:
 			if time.Since(source.startTime) < suspectTimeout || !c.config.Prober.IsSuspect(source.peer.Address) {
 				slowCount++
 			}
 		}
 	}
-	if len(spares)+slowCount < missingCount {
+	if len(spares)+pendingCount+slowCount < missingCount {
 		return false
 	}
-	for index := range min(missingCount, len(spares)) {
+	windowSize := max(minPendingCount, maxPendingBytes/max(int(c.request.Location.RecordSize), 1))
+	for index := range min(min(missingCount, windowSize)-pendingCount, len(spares)) {
 		spares[index].state, spares[index].startTime = sourcePending, time.Now()
 		go c.fetchRange(ctx, spares[index])
 	}

@@ -12,7 +12,7 @@ import (
 
 const (
 	// delaySampleDivisor is the inverse weight of one sample in the average reply delay.
-	delaySampleDivisor = 4
+	delaySampleDivisor = 8
 	// delayHalfLife lets an address that callers avoid for its delay get new samples.
 	delayHalfLife = 2 * time.Second
 	// maxQueuedDelay bounds the product of an address's reply delay and the prompt calls in flight to it.
