@@ -76,8 +76,8 @@ func (c *testCluster) startServer(index int, fs vfs.FS, paths ...string) {
 	n.MarkChanged = func(clustermap.VolumeID) { server.changeCount.Add(1) }
 	members, err := membership.Open(n)
 	require.NoError(c.t, err)
-	server.Store, err = Open(n, members, testMaxPhotoSize)
-	require.NoError(c.t, err)
+	server.Store = Open(n, members, testMaxPhotoSize)
+	require.NoError(c.t, server.LoadLogs())
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var loops sync.WaitGroup
 	loops.Go(func() { members.Run(ctx) })

@@ -54,20 +54,45 @@ func (s *Store) getIdentity(id clustermap.VolumeID) volume.Identity {
 	return volume.Identity{Cluster: s.node.Directories.Cluster(), Volume: id}
 }
 
-func (s *Store) loadLogs() error {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentOpens)
+func (s *Store) listLogFiles() map[clustermap.VolumeID][]logFile {
+	files := map[clustermap.VolumeID][]logFile{}
 	for _, directory := range s.node.Directories.List() {
 		names, err := directory.ListFiles(datadir.Replicas)
 		directory.ReportError(err)
 		for _, name := range names {
 			var id clustermap.VolumeID
 			if prefix, _, _ := strings.Cut(name, "-"); strings.HasSuffix(name, logSuffix) && id.UnmarshalText([]byte(prefix)) == nil {
-				group.Go(func() error { return s.loadLog(id, logFile{directory, directory.Join(datadir.Replicas, name)}) })
+				files[id] = append(files[id], logFile{directory, directory.Join(datadir.Replicas, name)})
 			}
 		}
 	}
-	return group.Wait()
+	return files
+}
+
+// LoadLogs scans the logs that Open found, which takes one disk read per needle. Meanwhile Find serves those
+// that are loaded, and uploads and listings fail. Run, FillReport, Drop and jobs must wait for its success.
+// Further calls wait for the result of the first.
+func (s *Store) LoadLogs() error { return s.loadLogs() }
+
+func (s *Store) loadFiles(initialFiles map[clustermap.VolumeID][]logFile) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentOpens)
+	for id, files := range initialFiles {
+		for _, file := range files {
+			group.Go(func() error { return s.loadLog(id, file) })
+		}
+	}
+	err := group.Wait()
+	s.isLoaded.Store(err == nil)
+	return err
+}
+
+// CheckLoaded returns errcode.Unavailable until LoadLogs has succeeded.
+func (s *Store) CheckLoaded() error {
+	if !s.isLoaded.Load() {
+		return errcode.Unavailable.Errorf("server %s is still scanning its logs", s.node.ID)
+	}
+	return nil
 }
 
 func (s *Store) loadLog(id clustermap.VolumeID, file logFile) error {
@@ -141,6 +166,9 @@ func (s *Store) DropUnreadableFiles(id clustermap.VolumeID) error {
 
 // getOrCreateReplica creates a missing log if the journal lists the server as a replica.
 func (s *Store) getOrCreateReplica(id clustermap.VolumeID) (*replica, error) {
+	if err := s.CheckLoaded(); err != nil {
+		return nil, err
+	}
 	if r := s.getReplica(id); r != nil {
 		return r, nil
 	}

@@ -39,6 +39,8 @@ type Store struct {
 	// scanSignal makes Run look for replicas to recover.
 	scanSignal wait.Signal
 	mergeSlots *semaphore.Weighted
+	loadLogs   func() error
+	isLoaded   atomic.Bool
 
 	// fileMutex serializes the creation and the removal of log files, and guards isClosed.
 	fileMutex sync.Mutex
@@ -87,23 +89,23 @@ func (r *replica) isCaughtUp() bool {
 	}
 }
 
-// Open loads the logs and registers the RPC handlers.
-func Open(n *node.Node, members *membership.Table, maxPhotoSize int64) (*Store, error) {
+// Open lists the logs and registers the RPC handlers. The caller calls LoadLogs next.
+func Open(n *node.Node, members *membership.Table, maxPhotoSize int64) *Store {
 	s := &Store{
 		node: n, members: members, maxPhotoSize: maxPhotoSize, metrics: newMetrics(n.Metrics),
 		scanSignal: wait.NewSignal(), mergeSlots: semaphore.NewWeighted(maxConcurrentMerges),
 		unreadableFiles: map[clustermap.VolumeID][]logFile{}, replicas: map[clustermap.VolumeID]*replica{},
 	}
-	if err := s.loadLogs(); err != nil {
-		return nil, errors.Join(err, s.Close())
-	}
+	files := s.listLogFiles()
+	s.loadLogs = sync.OnceValue(func() error { return s.loadFiles(files) })
+	members.ExpectJournals(slices.Collect(maps.Keys(files)))
 	n.Directories.OnFailure(func(*datadir.Directory) { s.scanSignal.Notify() })
 	protocol.Upload.Handle(n.Server, s.handleUpload)
 	protocol.Replicate.Handle(n.Server, s.handleReplicate)
 	protocol.ProbeLog.Handle(n.Server, s.handleProbeLog)
 	protocol.ListNeedles.Handle(n.Server, s.handleListNeedles)
 	protocol.FetchNeedle.Handle(n.Server, s.handleFetchNeedle)
-	return s, nil
+	return s
 }
 
 // Close closes the logs.

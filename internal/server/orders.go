@@ -43,6 +43,9 @@ func (s *server) handleFence(_ context.Context, _ *transport.Call, request *prot
 }
 
 func (s *server) handleExportJournal(_ context.Context, call *transport.Call, route *clustermap.Route) (*protocol.ExportJournalResponse, error) {
+	if err := s.replicas.LoadLogs(); err != nil {
+		return nil, err
+	}
 	if err := s.members.ApplyRoute(route); err != nil {
 		return nil, err
 	}
@@ -65,6 +68,9 @@ func (s *server) raiseFence(incarnation uint64) error {
 func (s *server) applyOrder(order *protocol.Order, action func() error) error {
 	if order.Route == nil || order.Route.Placement == nil {
 		return errcode.InvalidArgument.Errorf("order has no placement")
+	}
+	if err := s.replicas.LoadLogs(); err != nil {
+		return err
 	}
 	s.fenceMutex.RLock()
 	defer s.fenceMutex.RUnlock()

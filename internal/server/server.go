@@ -113,14 +113,12 @@ func (s *server) openServices(config *Config) (err error) {
 		return err
 	}
 	s.closers = append(s.closers, s.members.Close)
-	if s.replicas, err = replica.Open(s.Node, s.members, config.MaxPhotoSize); err != nil {
-		return err
-	}
+	s.replicas = replica.Open(s.Node, s.members, config.MaxPhotoSize)
 	s.closers = append(s.closers, s.replicas.Close)
 	if s.shards, err = shardstore.Open(s.Node); err != nil {
 		return err
 	}
-	s.members.ExpectJournals(append(s.shards.ListVolumes(), s.replicas.ListVolumes()...))
+	s.members.ExpectJournals(s.shards.ListVolumes())
 	s.jobs = shardjob.New(s.Node, s.shards, s.members, s.replicas)
 	s.closers = append(s.closers, s.shards.Close, adaptCloser(s.jobs.Close))
 	photoConfig := photoservice.Config{ReconstructionCacheSize: config.ReconstructionCacheSize, GetMasters: s.masters.Addresses}
@@ -149,7 +147,7 @@ func (s *server) newHTTPHandler(config *Config) http.Handler {
 // isReady needs no complete map: one that has a volume also names servers, which a search asks for the others.
 func (s *server) isReady() bool {
 	canRoute := s.Map.CountVolumes() > 0 || s.reporter.IsClusterEmpty()
-	return canRoute && s.Directories.Cluster() != 0 && s.members.IsReady()
+	return canRoute && s.Directories.Cluster() != 0 && s.members.IsReady() && s.replicas.CheckLoaded() == nil
 }
 
 func (s *server) serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
@@ -158,18 +156,26 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	defer stopLoops()
-	for _, run := range []func(context.Context){s.Directories.Run, s.gossip.Run, s.members.Run, s.replicas.Run, s.shards.Run} {
+	for _, run := range []func(context.Context){s.Directories.Run, s.gossip.Run, s.members.Run, s.shards.Run} {
 		loops.Go(func() { run(loopCtx) })
 	}
-	loops.Go(func() { s.reporter.Run(loopCtx, s) })
+	failures := make(chan error, 2)
+	// Full logs take seconds to scan, and shards, leases and deletes do not need them.
+	loops.Go(func() {
+		if err := s.replicas.LoadLogs(); err != nil {
+			failures <- err
+			return
+		}
+		loops.Go(func() { s.replicas.Run(loopCtx) })
+		s.reporter.Run(loopCtx, s)
+	})
 	loops.Go(func() { masterlink.FollowMap(loopCtx, s.Client, s.masters, maptransfer.Receiver{Map: s.Map}) })
 
 	s.Logger.Info("server started", "id", s.ID, "address", s.Self().Address, "rack", s.Self().Rack)
-	served := make(chan error, 1)
-	go func() { served <- s.Server.Serve(listener, handler) }()
+	go func() { failures <- s.Server.Serve(listener, handler) }()
+	var failure error
 	select {
-	case err := <-served:
-		return err
+	case failure = <-failures:
 	case <-ctx.Done():
 	}
 	s.Logger.Info("draining requests")
@@ -178,7 +184,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 	if err := s.Server.Shutdown(drainCtx); err != nil {
 		s.Logger.Warn("requests were still in flight at the drain timeout", "timeout", drainTimeout, "error", err)
 	}
-	return nil
+	return failure
 }
 
 func (s *server) close() error {

@@ -119,7 +119,8 @@ func (m *memoryCluster) startAllNodes() {
 	m.startServers(m.machines...)
 }
 
-func (m *memoryCluster) startServers(machines ...*machine) {
+// launchServers does not wait for readiness.
+func (m *memoryCluster) launchServers(machines ...*machine) {
 	for _, started := range machines {
 		config := server.Config{
 			FS: started.fs, Directories: started.paths, Listen: started.node.Address, Rack: started.node.Rack,
@@ -127,6 +128,14 @@ func (m *memoryCluster) startServers(machines ...*machine) {
 		}
 		started.stopServer = m.startNode(config.Listen, func(ctx context.Context) error { return server.Run(ctx, config) })
 	}
+}
+
+func (m *memoryCluster) startServers(machines ...*machine) {
+	m.launchServers(machines...)
+	m.waitForServers(machines...)
+}
+
+func (m *memoryCluster) waitForServers(machines ...*machine) {
 	for _, started := range machines {
 		m.waitForCondition(started.node.Name()+" is ready", func() bool {
 			status, _, _ := m.SendRequest(started.node, http.MethodGet, "/readyz", nil)

@@ -1,15 +1,19 @@
 package faults
 
 import (
+	"context"
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
 )
 
 // startFilledCluster starts 3 masters and stores sealed, unsealed and deleted photos.
@@ -102,4 +106,33 @@ func TestWipedServerRoutesReadsWhileWipedMastersRecover(t *testing.T) {
 	c.WaitForNodes(wiped)
 	require.NotEmpty(t, c.fetchPlacements(protocol.GetMap, wiped.Address), "the server is ready without a map")
 	c.verifyReads()
+}
+
+func TestSealedPhotosAreServedWhileLogsAreScanned(t *testing.T) {
+	t.Parallel()
+	m := startMemoryCluster(t, 1)
+	sealed := m.UploadPhotos(12)
+	m.SealAll()
+	unsealed := m.UploadPhotos(1)[0]
+	stopServers(m.machines...)
+	scanCtx, resumeScans := context.WithCancel(t.Context())
+	defer resumeScans()
+	for _, stopped := range m.machines {
+		stopped.fs.SetHook(func(operation memfs.Operation, path string) error {
+			if operation == memfs.Read && strings.HasSuffix(path, ".log") {
+				<-scanCtx.Done()
+			}
+			return nil
+		})
+	}
+	m.launchServers(m.machines...)
+	m.waitUntilListening(m.listRunningServers()...)
+	for _, photo := range sealed {
+		require.NoError(t, m.CheckClientRead(m.Client, photo))
+	}
+	m.DeletePhotos(sealed[0])
+	require.ErrorIs(t, m.CheckClientRead(m.Client, unsealed), client.ErrUnavailable)
+	resumeScans()
+	m.waitForServers(m.machines...)
+	m.verifyRecovery()
 }
