@@ -114,13 +114,13 @@ repeat the sequence with no panic.
 
 `Range: bytes=-0` got 206 with an invalid `Content-Range`, and an invalid `--max-photo-size` exited with 1 (`5261372`).
 
-### 4. A wiped server refuses HTTP requests until it has a map (open)
+### 4. A wiped server refuses HTTP requests until it has a map ([fixed](restart.md))
 
 After a power loss with 2 servers and all 3 masters wiped, those 2 servers answered 64 reads and 2 deletes with 503 for 2.7 s: "no server that
 answered knows the volume". An empty server knows only the masters, and they knew no volume yet. The other servers and the Go client
 answered. `/readyz` needs a cluster ID but no map, so it may not cover all of that time.
 
-### 5. Reads are slightly slow just after all servers restart (open)
+### 5. Reads are slightly slow just after all servers restart ([examined](restart.md), not audited again)
 
 This is finding 5 of the first check. In 1 of 7 total restarts, with 4 servers and all masters still down, 5 reads that began within 0.2 s
 of the processes' start took up to 2.1 s. None failed. The first check saw 3.6 s, with more volumes on each server.

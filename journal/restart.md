@@ -1,0 +1,66 @@
+# Reads after a restart
+
+The [audit](release-audit.md) left three misses of the 2-second bound: reads just after a restart of all servers, HTTP reads on a
+wiped server, and a client at 120 ms from 4 failed members.
+
+## Method
+
+16 servers and 3 masters ran on 4 cores that other work also used, from the page cache, under an open loop of 265 reads a second
+through a warm client, new clients and HTTP. Times run from the start of the last process. Each cell is one run. The old build had
+1,273 volumes on a disk, and the new one 873 in tmpfs, so compare the failures and not the times.
+
+| Case | Failed reads before; start of the last one | Failed reads after | Slowest read after |
+| --- | --- | --- | --- |
+| All nodes restart | 0 | 0 | 0.7 s |
+| 12 servers restart; 4 and the masters stay down | 0 | 0 | 0.6 s |
+| The same, with those paused | 0 | 0 | 1.2 s |
+| The same, 11 on new addresses, and the 12th starts 2 s later | 6; 2.0 s | 0 | 1.9 s |
+| 12 restart on new addresses, with the masters | 8; 1.0 s | 0 | 1.7 s |
+| The same, with 1 master of 3 | 329, until the others returned | 0 | 1.4 s |
+| All restart, 4 on old disks | 0 | 0 | 2.4 s |
+| All restart; 2 servers and all masters wiped | 291; 3.3 s | 0 | 0.9 s |
+| 2 servers wiped, no master | 906, until the masters returned | 0 | 0.8 s |
+
+The times over 1 s are mostly CPU: in the 2.4 s case, one pass of `/healthz` over the servers took 1.1 s. The profile is flat, with
+dials, first polls and the waiting reads. With 175 volumes and 53 reads a second, the slowest read took 0.27 s with 4 old disks,
+0.15 to 0.19 s with 4 servers down, and 0.87 s with 4 paused. We did not repeat the audit on separate machines.
+
+We had guessed that suspect marks and the retry interval of polls cost most of the time. They do not: a restarted server polls
+its peers, each polls back at once, and the reply clears the mark.
+
+## Finding servers
+
+| Cause | Change |
+| --- | --- |
+| Only a leader's commit spread addresses, and a restarted or wiped master listed none | Every master lists the servers that have called it, and takes part in gossip |
+| Gossip only pulled, so a moved server had to draw the one valid address: 8 s on average with 16 servers | It also pushes, and is fast again after each correction |
+| A wiped server refused gossip, because it has no cluster ID | It accepts a peer that names one of its masters. It does not take that ID, because the leader recognizes an empty server by its lack |
+| The first map pull followed a 2 s timeout for each silent master | Pulls run beside the watch, and one that adds volumes starts the next |
+| "No server knows the volume" was final, even from an empty map | It is retried while only partial maps have answered |
+
+A map on disk would make a restart independent of pulls, but adds a format and does not help a wiped server.
+
+## Scanning logs
+
+The audit's volumes were small, which hid the largest cost. A start read each frame header of each log in turn, and answered
+nothing meanwhile. A cold 3 GB log with 10,000 photos took 3.06, 1.44 and 2.42 s, so a full one would take 14 to 31 s.
+
+Walking 32 segments at once to fill the page cache gave 0.61, 0.36 and 0.65 s in alternating runs. The scan also runs beside the
+other services now, so only the photos of that log wait. An index checkpoint would remove that wait too, but is a new format.
+
+## A distant client
+
+A call on a new connection took 3 round trips with a token, and 4 with TLS too. A cold read made three such calls in turn: bootstrap,
+lookup and read. The table has 5 runs each, with 14 servers of which 4 are silent, 2 silent bootstrap addresses, 120 ms and no TLS.
+
+| Build | Cold | Every cached address is silent |
+| --- | --- | --- |
+| Before | 0.95 to 1.10 s | 2.00 to 2.22 s |
+| The bootstrap returns the route | 1.32 to 1.60 s | 1.98 to 2.09 s |
+| It also starts after 200 ms of silence, and a late route is probed on all members | 1.03 to 1.77 s | 1.79 to 1.97 s |
+
+The first change alone was a loss here. With 14 servers, the lookup's fan-out had opened a connection to every member, which the
+probes now do in a cluster of any size.
+
+Over TLS, the first request follows the token without waiting. Without TLS it still waits: that reply is what holds a dial's slot
+until an overloaded server has accepted the connection.
