@@ -77,7 +77,7 @@ func (o readOperation) rankCoordinators(view routecache.View) []transport.Peer {
 
 // chooseAttempt returns the best attempt that the round has not made: the direct sources, then the
 // coordinators. Without a lease, local reconstruction follows the first coordinator.
-func (r *recovery) chooseAttempt(view routecache.View) (next attempt, found bool) {
+func (r *recovery) chooseAttempt(view routecache.View, coordinators []transport.Peer) (next attempt, found bool) {
 	for _, source := range r.sources {
 		if next = (attempt{kind: directAttempt, peer: source}); r.isCandidate(next) {
 			return next, true
@@ -88,7 +88,7 @@ func (r *recovery) chooseAttempt(view routecache.View) (next attempt, found bool
 	if mayReconstruct && r.round.hasAskedCoordinator && r.isCandidate(local) {
 		return local, true
 	}
-	for _, member := range r.rankCoordinators(view) {
+	for _, member := range coordinators {
 		if next = (attempt{kind: coordinatorAttempt, peer: member, sourceCount: len(r.sources)}); r.isCandidate(next) {
 			return next, true
 		}

@@ -127,9 +127,12 @@ func (r *recovery) advanceRound(ctx context.Context) bool {
 	if elapsed >= readRetryWindow && r.coordinatorFailureCount >= maxCoordinatorFailureCount {
 		return isWaiting
 	}
-	next, found := r.chooseAttempt(view)
+	// Most calls start nothing, so the coordinators are ranked only once an attempt is due.
+	next, found := r.chooseAttempt(view, view.ListMembers())
 	if found && r.mayStart(next, isWaiting) {
-		r.startAttempt(ctx, next, view, isWaiting)
+		if next, found = r.chooseAttempt(view, r.rankCoordinators(view)); found {
+			r.startAttempt(ctx, next, view, isWaiting)
+		}
 		return true
 	}
 	if found && isWaiting {

@@ -1,0 +1,70 @@
+# Congestion: steer and limit by reply delay
+
+## Problem
+
+On [real machines](real-machines.md), hedges cost a quarter of the peak, a bad day raised the p99 8 to 18 times, and an
+overload sustained itself. The server process used under a fifth of a saturated core. The queues were in the kernel's
+network path, where neither admission nor the 500 ms socket check sees them.
+
+## Method
+
+`test/saturation` runs the real reader, transport, photo service and leases in simulated time. Each machine has one
+first-in, first-out resource: 80 µs per packet and 120 MB/s, or 60 MB/s on every fourth server. Photos average 300 KB and
+are read uniformly, by one reader per 3 servers. There is no disk, cache, upload, repair or packet loss.
+
+With the old code it shows all three symptoms. Each figure below is one run on 30 servers, and rates are per server.
+Runs of one version differ by about 15% in p99.
+
+## Bad-day latency
+
+Each change alone, with 2 servers killed at 55 reads/s. The healthy p99 is 33 ms.
+
+| Change | p99, ms | Closed-loop reads/s, healthy | Kept |
+| --- | --- | --- | --- |
+| None | 458 | 114 | |
+| No budgeted hedges | 203 | 148 | No: paused servers need them |
+| Hedge delay limited to 1 s instead of 100 ms | 187 | 145 | Yes |
+| A coordinator with a reconstruction in flight declines, up to 3 times per read | 263 | | Once per read |
+| Sources ranked by reply delay | 572 | | Yes, see below |
+| No hedges of ranges | 460 | | No |
+| No probe of an address that is sending bytes | 515 | | No |
+| Replies of up to 1 MiB to cancelled calls are drained | 668 | | Up to 64 KiB |
+
+I had suspected probes and handshakes. The cause was the 100 ms limit: once the 97th percentile passed 33 ms, ordinary
+reads were hedged, and each hedge slowed 10 servers. Until that was fixed, it hid every other gain.
+
+Then, cumulatively, at 75 reads/s:
+
+| Change | p99, ms |
+| --- | --- |
+| Hedge delay, and sources and coordinators ranked by reply delay | 180 |
+| A reconstruction has 1 MiB in flight | 123 |
+| Hedge delay of 4 instead of 3 times the percentile | 127 |
+| One coordinator may decline | 113 |
+| The reply delay averages 8 samples instead of 4 | 106 |
+| Not kept: two declines, and less weight on the hash order, which both cost cache hits | 95 |
+
+At 55 reads/s, ranking the sources lowered the busiest server from 83% to 70% at the same p99. Ranking the coordinators
+lowered the p99 from 164 to 142 ms. The 1 MiB window costs a photo over 350 KB three round trips instead of one.
+
+## Recovery
+
+With 2 servers killed, readers offer 450 reads/s for 3 s, and then 55 again. The table counts failed or late reads, of about 6,600
+per column.
+
+| Version | 0 to 4 s after the burst | 4 to 8 s | 8 to 12 s |
+| --- | --- | --- | --- |
+| Old code (600 reads/s for 4 s) | 3,048 | 2,460 | 3,962 |
+| Hedge delay alone | 1,302 | 1,530 | 1,951 |
+| Drained replies and bounded dials alone | 1,419 | 1,881 | 2,523 |
+| Reconstruction share of 1% instead of 6% alone | 1,560 | 707 | 497 |
+| Hedge delay, ranking and a prototype of the congestion window | 113 | 0 | 0 |
+| The same with drained replies and bounded dials | 59 | 0 | 0 |
+
+Deep queues make live servers look silent and cost leases, and both turn one transfer into ten. Making the resulting
+timeouts cheaper did not break that loop; keeping the queues short did. A client admits a call while its calls in flight
+to the address, times the reply delay, stay under 1 s. A fixed limit per address would not fit both one busy reader and
+a hundred. A limit of 300 ms, or the smaller share, changed the goodput at 280 reads/s by under 10% (175 and 200 against 188).
+
+The window admits one call per process in any case. It therefore cannot protect a server from thousands of processes with
+one read each, and the failure budgets of [overload.md](overload.md) remain for that case, which is not measured.

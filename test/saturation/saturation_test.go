@@ -1,0 +1,76 @@
+// Package saturation tests the read path on servers of limited and uneven capacity, in simulated time.
+// See journal/congestion.md.
+package saturation
+
+import (
+	"flag"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// normalRate is the reads per second and server at which the slowest healthy server is about 40% busy.
+const normalRate = 55
+
+var serverCount = flag.Int("servers", 30, "number of simulated servers")
+
+func runSimulation(t *testing.T, scenario func(*testing.T, *cluster)) {
+	if buildInfo, _ := debug.ReadBuildInfo(); slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		t.Skip("a simulation copies gigabytes, which takes minutes under the race detector")
+	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, *serverCount, 1)
+		c.runOpenLoop(normalRate, 3*time.Second).waitForResult()
+		scenario(t, c)
+	})
+}
+
+func requireNormalService(t *testing.T, measured result) {
+	t.Helper()
+	t.Log(measured)
+	require.Zero(t, measured.missedCount)
+	require.Less(t, measured.p99, 500*time.Millisecond)
+}
+
+func TestBadDayFailsNoRead(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*server){"killed": killServer, "paused": pauseServer} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, func(t *testing.T, c *cluster) {
+				c.injectFault(fault)
+				requireNormalService(t, c.runOpenLoop(1.4*normalRate, 5*time.Second).waitForResult())
+			})
+		})
+	}
+}
+
+func TestDegradedClusterRecoversFromSaturationUnderLoad(t *testing.T) {
+	runSimulation(t, func(t *testing.T, c *cluster) {
+		c.injectFault(killServer)
+		burst := c.runOpenLoop(8*normalRate, 3*time.Second)
+		recovery := c.runOpenLoop(normalRate, 6*time.Second)
+		requireNormalService(t, c.runOpenLoop(normalRate, 3*time.Second).waitForResult())
+		t.Log(burst.waitForResult(), "\n", recovery.waitForResult())
+		require.Greater(t, burst.waitForResult().p99, readDeadline, "the burst must exceed the capacity")
+	})
+}
+
+func TestSaturatedServersCauseFewHedges(t *testing.T) {
+	runSimulation(t, func(t *testing.T, c *cluster) {
+		measured := c.runClosedLoop(6, 4*time.Second)
+		t.Log(measured)
+		require.Zero(t, measured.missedCount)
+		var hedgeCount, requestCount uint64
+		for _, source := range c.readers {
+			counters := source.GetCounters()
+			hedgeCount, requestCount = hedgeCount+counters.HedgeCount, requestCount+counters.RequestCount
+		}
+		t.Logf("%d hedges in %d requests", hedgeCount, requestCount)
+		require.Less(t, hedgeCount, requestCount/100)
+	})
+}
