@@ -8,7 +8,7 @@ if [[ $# != 2 || ! $2 =~ ^(bad-day|urgent-repair|seal|scrub)$ ]]; then
 	exit 2
 fi
 bellstore=$1/bellstore bellbench=$1/bellbench scenario=$2
-directory=$(mktemp -d) hub=bellstore-$$ master=10.77.0.1:9300
+directory=$(mktemp -d) hub=bellstore-$$ master=198.18.0.1:9300
 namespaces=() pids=()
 
 remove_cluster() {
@@ -32,7 +32,7 @@ start_node() {
 }
 
 start_server() {
-	local namespace=$hub-$1 address=10.77.0.$((10 + $1)) limit=(root tbf rate 704mbit burst 128k latency 1s)
+	local namespace=$hub-$1 address=198.18.0.$((10 + $1)) limit=(root tbf rate 704mbit burst 128k latency 1s)
 	add_namespace "$namespace"
 	ip -n "$hub" link add name "veth$1" mtu 60000 master bridge0 up type veth peer name eth0 mtu 60000 netns "$namespace"
 	ip -n "$namespace" address add "$address/24" dev eth0
