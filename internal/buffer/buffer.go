@@ -11,10 +11,10 @@ const (
 	minCapacityBits = 12
 	// Each power of two has 1<<stepBits size classes, which wastes at most a quarter of a buffer.
 	stepBits = 2
-	// A request above minBorrowSize takes a free buffer of the next maxBorrowCount classes rather than
-	// fault in new pages. The allocator aligns all such buffers to pages, which direct I/O needs.
+	// A request above minBorrowSize takes a free buffer of the next maxBorrowCount classes, at most twice its
+	// size, rather than fault in new pages. The allocator aligns all such buffers to pages, as direct I/O needs.
 	minBorrowSize  = 32 << 10
-	maxBorrowCount = 4
+	maxBorrowCount = 1<<stepBits - 1
 	// A larger buffer than maxRetainedCapacity is pooled only until the next garbage collection. A pool keeps one
 	// idle buffer per processor and size class, and the collector would double that as live heap.
 	maxRetainedCapacity = 4 << 20

@@ -38,3 +38,20 @@ func TestReslicedBufferIsReusedWhole(t *testing.T) {
 	first.Release()
 	require.Len(t, Get(5100).Bytes, 5100)
 }
+
+func TestGetBorrowsAtMostTwiceTheSize(t *testing.T) {
+	const capacity = 256 << 10
+	// The race detector makes a pool drop buffers at random.
+	isEverBorrowed := func(capacity, size int) bool {
+		for range 100 {
+			Get(capacity).Release()
+			if cap(Get(size).Bytes) == capacity {
+				return true
+			}
+		}
+		return false
+	}
+	require.True(t, isEverBorrowed(capacity, capacity/2+1))
+	require.False(t, isEverBorrowed(capacity, capacity/2))
+	require.False(t, isEverBorrowed(minBorrowSize*5/4, minBorrowSize))
+}
