@@ -16,10 +16,12 @@ import (
 
 const (
 	zipfExponent = 0.99
-	// A warm-up is warmUpFactor times as long as its measurement, up to maxWarmUpDuration. New processes and
-	// readers need seconds to open connections, grow their heaps and fetch maps. See journal/benchmark-method.md.
-	warmUpFactor      = 2
-	maxWarmUpDuration = 3 * time.Second
+	// The first warm-up of a measure lasts warmUpFactor times Config.Duration, up to maxWarmUpDuration. New processes
+	// and readers need seconds to grow their heaps, connect and fetch maps. See journal/benchmark-method.md.
+	warmUpFactor      = 3
+	maxWarmUpDuration = 6 * time.Second
+	// popularityWarmUpDuration follows a change of the popularity alone.
+	popularityWarmUpDuration = 500 * time.Millisecond
 	// maxTaskDuration bounds a seal, repair or scrub.
 	maxTaskDuration = 10 * time.Minute
 
@@ -156,7 +158,11 @@ func (t *trial) newReadPlan(label label, duration time.Duration, rate float64) t
 }
 
 func (t *trial) warmUp(ctx context.Context, label label) error {
-	_, _, err := t.runTraffic(ctx, label, t.newReadPlan(label, min(warmUpFactor*t.Duration, maxWarmUpDuration), 0))
+	duration := popularityWarmUpDuration
+	if label.popularity == t.Popularities[0] {
+		duration = min(warmUpFactor*t.Duration, maxWarmUpDuration)
+	}
+	_, _, err := t.runTraffic(ctx, label, t.newReadPlan(label, duration, 0))
 	return cmp.Or(err, context.Cause(ctx))
 }
 
