@@ -11,12 +11,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
-const (
-	// minSendfileSize is the section length below which pread and sendmsg cost less than sendfile.
-	minSendfileSize = 16 << 10
-	// maxCachedCopySize is that length for a cached section, whose copy needs only raw system calls.
-	maxCachedCopySize = 256 << 10
-)
+// minSendfileSize is the section length below which pread and sendmsg cost less than sendfile.
+const minSendfileSize = 16 << 10
 
 // writeWithSendfile sends parts and then section. Control keeps the descriptor open without
 // serializing readers, so a concurrent Close either fails the frame or is deferred.
@@ -49,14 +45,15 @@ type fileTransfer struct {
 	err       error
 }
 
-// sendCachedCopy sends as much of a small, cached frame as the socket takes at once. It leaves the rest to
-// sendfile, so a slow receiver holds no buffer.
+// sendCachedCopy sends as much of a cached frame as the socket takes at once. The copy needs only raw
+// system calls, and costs less than the wake-ups around a sendfile (journal/direct-reads.md). The rest is
+// left to sendfile, so a slow receiver holds no buffer.
 func (t *fileTransfer) sendCachedCopy(file vfs.OSFile) {
-	if len(t.parts) > 1 || t.section.Length > maxCachedCopySize {
+	if len(t.parts) > 1 || t.section.Length > vfs.MaxCachedReadSize {
 		return
 	}
 	// With one size class, every frame reuses the same memory.
-	scratch := buffer.Get(maxCachedCopySize)
+	scratch := buffer.Get(vfs.MaxCachedReadSize)
 	defer scratch.Release()
 	contents := scratch.Bytes[:t.section.Length]
 	if !file.ReadCachedAt(contents, t.section.Offset) {

@@ -11,17 +11,17 @@ import (
 )
 
 func TestSendfileCompletesAPartlySentCopy(t *testing.T) {
-	const frameCount = 8
+	const frameCount, sectionLength = 8, 256 << 10
 	dialed, accepted := connectSockets(t)
-	require.NoError(t, dialed.SetWriteBuffer(maxCachedCopySize/4))
+	require.NoError(t, dialed.SetWriteBuffer(sectionLength/4))
 	sender, receiver := newConnection(dialed, dialed), newConnection(accepted, accepted)
-	contents := generateBytes(maxCachedCopySize + frameCount)
+	contents := generateBytes(sectionLength + frameCount)
 	file := createFile(t, contents)
 	var group errgroup.Group
 	group.Go(func() (err error) {
 		defer sender.abort()
 		for offset := int64(0); offset < frameCount && err == nil; offset++ {
-			err = sender.writeFrame(frameHeader{}, nil, Body{Section: vfs.Section{File: file, Offset: offset, Length: maxCachedCopySize}})
+			err = sender.writeFrame(frameHeader{}, nil, Body{Section: vfs.Section{File: file, Offset: offset, Length: sectionLength}})
 		}
 		return err
 	})
@@ -30,7 +30,7 @@ func TestSendfileCompletesAPartlySentCopy(t *testing.T) {
 		require.NoError(t, err)
 		payload, err := receiver.readBuffer(header.messageSize + header.bodySize)
 		require.NoError(t, err)
-		require.True(t, bytes.Equal(contents[offset:][:maxCachedCopySize], payload.Bytes[header.messageSize:]), "frame %d", offset)
+		require.True(t, bytes.Equal(contents[offset:][:sectionLength], payload.Bytes[header.messageSize:]), "frame %d", offset)
 	}
 	require.NoError(t, group.Wait())
 }
