@@ -29,7 +29,7 @@ func (s *shardSet) hasShard(shardIndex int) bool { return *s&(1<<shardIndex) != 
 
 // query sends one request to as few sources as it needs. It never relies on a demoted source: it calls
 // further sources beside it, and ends with the first sufficient set of replies. So a silent server delays
-// a job once, by sourceTimeout, unless the job cannot finish without it.
+// a job by sourceTimeout once per demotionDuration, unless the job cannot finish without it.
 type query[Reply any] struct {
 	// The replies are sufficient if they cover requiredCount shards, or a nonempty directShards.
 	requiredCount int
@@ -119,7 +119,7 @@ func (q *query[Reply]) callPreferredSources(ctx context.Context) bool {
 	}
 	for _, candidates := range []shardSet{q.directShards, ^q.directShards} {
 		q.callSources(ctx, func(from *source) bool {
-			if q.isSufficient(expected) || from.isDemoted.Load() || !candidates.hasShard(from.shardIndex) || expected.hasShard(from.shardIndex) {
+			if q.isSufficient(expected) || from.isDemoted() || !candidates.hasShard(from.shardIndex) || expected.hasShard(from.shardIndex) {
 				return false
 			}
 			expected.addShard(from.shardIndex)
@@ -138,7 +138,7 @@ func (q *query[Reply]) callSources(ctx context.Context, shouldCall func(*source)
 			continue
 		}
 		sent := &request{source: from}
-		sent.isSuspect.Store(from.isDemoted.Load())
+		sent.isSuspect.Store(from.isDemoted())
 		q.pending = append(q.pending, sent)
 		go func() {
 			reply, err := q.callWithRetries(ctx, sent)
@@ -151,7 +151,7 @@ func (q *query[Reply]) callSources(ctx context.Context, shouldCall func(*source)
 // callWithRetries repeats a request after each retryable failure, until ctx ends.
 func (q *query[Reply]) callWithRetries(ctx context.Context, sent *request) (Reply, error) {
 	demoteSource := func() {
-		sent.isDemoted.Store(true)
+		sent.recordFailure()
 		sent.isSuspect.Store(true)
 		q.demotion.Notify()
 	}
@@ -162,11 +162,15 @@ func (q *query[Reply]) callWithRetries(ctx context.Context, sent *request) (Repl
 		if ctx.Err() != nil {
 			return reply, err
 		}
-		if !sent.isRetryable(err) {
-			sent.isDemoted.Store(err != nil && !errors.Is(err, errcode.Corrupt))
+		if err == nil || errors.Is(err, errcode.Corrupt) {
+			sent.demotionTime.Store(nil)
 			return reply, err
 		}
-		if demoteSource(); !wait.Sleep(ctx, delay) {
+		demoteSource()
+		if !sent.isRetryable(err) {
+			return reply, err
+		}
+		if !wait.Sleep(ctx, delay) {
 			return reply, errors.Join(err, ctx.Err())
 		}
 	}

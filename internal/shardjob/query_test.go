@@ -1,13 +1,16 @@
 package shardjob
 
 import (
+	"context"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/shard"
 	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
 )
@@ -57,4 +60,25 @@ func TestJobsDoNotWaitForUnneededPausedServers(t *testing.T) {
 			require.Less(t, time.Since(startTime), requestTimeout)
 		})
 	}
+}
+
+func TestOverloadedSourceIsPreferredAgainAfterItsDemotion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sources := []*source{{shardIndex: 0}, {shardIndex: 1}}
+		var hasRefused atomic.Bool
+		queryShardIndex := func() int {
+			shardIndex, err := queryAnySource(t.Context(), sources, false, func(_ context.Context, from *source) (int, error) {
+				if !hasRefused.Swap(true) {
+					return 0, errcode.Overloaded
+				}
+				return from.shardIndex, nil
+			})
+			require.NoError(t, err)
+			return shardIndex
+		}
+		require.Equal(t, 1, queryShardIndex())
+		require.Equal(t, 1, queryShardIndex())
+		time.Sleep(demotionDuration)
+		require.Equal(t, 0, queryShardIndex())
+	})
 }

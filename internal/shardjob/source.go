@@ -3,10 +3,14 @@ package shardjob
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
+
+// demotionDuration keeps one failed request from making a copy decode the rest of its shard.
+const demotionDuration = time.Minute
 
 // source is a server that may hold one shard.
 type source struct {
@@ -14,8 +18,15 @@ type source struct {
 	shardIndex int
 	// isSpare is set for a member that the master has not listed. It may be down.
 	isSpare bool
-	// isDemoted is set while the last request is overdue, or has failed for another reason than a corrupt range.
-	isDemoted atomic.Bool
+	// demotionTime is set while the last request is overdue, or has failed for another reason than a corrupt range.
+	demotionTime atomic.Pointer[time.Time]
+}
+
+func (s *source) recordFailure() { s.demotionTime.Store(new(time.Now())) }
+
+func (s *source) isDemoted() bool {
+	demotionTime := s.demotionTime.Load()
+	return demotionTime != nil && (s.isSpare || time.Since(*demotionTime) < demotionDuration)
 }
 
 // listSources returns holders, the local ones first, and then the other members of the placement as
@@ -30,7 +41,9 @@ func (e *execution) listSources(holders []protocol.ShardHolder) (sources []*sour
 			sources = slices.Insert(sources, 0, added)
 			return
 		}
-		added.isDemoted.Store(isSpare || e.node.Client.IsSuspect(e.node.GetPeer(server).Address))
+		if isSpare || e.node.Client.IsSuspect(e.node.GetPeer(server).Address) {
+			added.recordFailure()
+		}
 		sources = append(sources, added)
 	}
 	for _, holder := range holders {
