@@ -15,10 +15,11 @@ import (
 type File struct {
 	Header *Header
 
-	file            vfs.File
-	index           needleindex.Reader
-	bodyOffset      int64
-	checksumsOffset int64
+	file vfs.File
+	// lookupIndex is index with a vfs.RandomReader.
+	index, lookupIndex needleindex.Reader
+	bodyOffset         int64
+	checksumsOffset    int64
 }
 
 // Open reads only the header of the file at path. A damaged header is errcode.Corrupt.
@@ -40,11 +41,15 @@ func Open(fs vfs.FS, path string) (*File, error) {
 
 func newFile(file vfs.File, header *Header, headerSize int64) *File {
 	bodyOffset := alignUp(headerSize)
-	pages := io.NewSectionReader(file, bodyOffset+header.GetDataSize(header.ShardIndex), header.Index.Size())
+	openIndex := func(source io.ReaderAt) needleindex.Reader {
+		pages := io.NewSectionReader(source, bodyOffset+header.GetDataSize(header.ShardIndex), header.Index.Size())
+		return needleindex.Reader{Volume: header.Volume, Summary: header.Index, Pages: pages}
+	}
 	return &File{
 		Header:          header,
 		file:            file,
-		index:           needleindex.Reader{Volume: header.Volume, Summary: header.Index, Pages: pages},
+		index:           openIndex(file),
+		lookupIndex:     openIndex(vfs.RandomReader{File: file}),
 		bodyOffset:      bodyOffset,
 		checksumsOffset: bodyOffset + header.GetBodySize(header.ShardIndex),
 	}
@@ -77,7 +82,7 @@ func (f *File) MarkCorrupt() error {
 
 // FindNeedle looks id up in the index.
 func (f *File) FindNeedle(id photoid.ID) (entry needleindex.Entry, found bool, err error) {
-	return f.index.Find(id)
+	return f.lookupIndex.Find(id)
 }
 
 // GetSection returns an unverified range of the data, which may extend into the zero padding of a data shard.

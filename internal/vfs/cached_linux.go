@@ -8,14 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ReadAt avoids an ordinary system call for a cached range. See ReadCachedAt.
-func (f osFile) ReadAt(destination []byte, offset int64) (int, error) {
-	if f.ReadCachedAt(destination, offset) {
-		return len(destination), nil
-	}
-	return f.File.ReadAt(destination, offset)
-}
-
 // ReadCachedAt makes raw system calls, which do not wake the runtime's monitor thread. One that waited for
 // a hung disk would stop the whole process. RWF_NOWAIT alone does not rule that out: it still submits the
 // read of a missing page, and an update of the access time waits for the file system's journal.

@@ -32,7 +32,7 @@ func TestReadCachedAtUsesOnlyThePageCache(t *testing.T) {
 	require.Equal(t, contents[offset:offset+length], destination)
 	lastOffset := int64(len(contents) - 1)
 	require.False(t, file.ReadCachedAt(destination[:2], lastOffset))
-	count, err := file.ReadAt(destination[:2], lastOffset)
+	count, err := RandomReader{file}.ReadAt(destination[:2], lastOffset)
 	require.Equal(t, 1, count)
 	require.ErrorIs(t, err, io.EOF)
 
@@ -40,11 +40,11 @@ func TestReadCachedAtUsesOnlyThePageCache(t *testing.T) {
 	require.NoError(t, file.Truncate(holeOffset+length))
 	require.False(t, file.ReadCachedAt(destination, holeOffset))
 	require.False(t, hasAllPages(file.Fd(), holeOffset, 1), "a miss started a read")
-	_, err = file.ReadAt(destination, holeOffset)
+	_, err = RandomReader{file}.ReadAt(destination, holeOffset)
 	require.NoError(t, err)
 	require.Equal(t, make([]byte, length), destination)
 
 	require.NoError(t, file.Close())
-	_, err = file.ReadAt(destination, offset)
+	_, err = RandomReader{file}.ReadAt(destination, offset)
 	require.ErrorIs(t, err, os.ErrClosed)
 }

@@ -67,8 +67,20 @@ const MaxCachedReadSize = 1 << 20
 type OSFile interface {
 	syscall.Conn
 	// ReadCachedAt fills destination from the page cache, and never waits for the disk. It returns false
-	// after any error or miss, and always before Linux 6.5.
+	// after any error or miss, and always before Linux 6.5. It is for random reads: in a sequential scan the
+	// kernel would submit readahead, which can wait for a full disk queue.
 	ReadCachedAt(destination []byte, offset int64) (isComplete bool)
+}
+
+// RandomReader is an io.ReaderAt for random reads of File. It tries OSFile.ReadCachedAt first.
+type RandomReader struct{ File File }
+
+// ReadAt implements io.ReaderAt.
+func (r RandomReader) ReadAt(destination []byte, offset int64) (int, error) {
+	if file, isOSFile := r.File.(OSFile); isOSFile && file.ReadCachedAt(destination, offset) {
+		return len(destination), nil
+	}
+	return r.File.ReadAt(destination, offset)
 }
 
 // DirectReadFS is an FS whose Open returns files that read from the device.
