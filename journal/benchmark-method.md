@@ -69,3 +69,27 @@ no replica survived a seal. The peer gets 30 volumes where bellstore opens 15, s
 
 bellstore's default repair delay of 5 minutes would keep repair out of a 10 s bad day. Both systems repair within it:
 bellstore after 1 s, and SeaweedFS by `ec.rebuild` after its moves.
+
+## Warm-up
+
+`degraded_reads` was 2.2x SeaweedFS for uniform reads in the full run, but 6.5x for the Zipf reads that followed 2.5 s
+later. The harness restarts bellstore for this measure, to shrink its caches, and opens 1,000 new readers. The uniform
+sample began 0.5 s after that. SeaweedFS is not restarted, and had just served `healthy_reads`.
+
+Repeating the sample shows the ramp. At 836e3b9, 3.5 GB on 4 cores, `--popularity uniform,uniform,uniform,uniform,uniform`, one run:
+
+| Sample of 2 s | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Reads/s | 1,375 | 1,793 | 2,749 | 2,792 | 5,743 |
+| Server µs per read | 1,898 | 1,422 | 1,017 | 1,035 | 513 |
+| Driver µs per read | 889 | 694 | 398 | 345 | 173 |
+| The servers' page faults since the previous sample, or their start | 266,000 | 106,000 | 118,000 | 57,000 | 41,000 |
+
+Each server touched 86 MB for the first time. A reconstruction takes 11 buffers, and each size class had its own. We
+suspect that such faults are unusually slow on this virtual machine, but did not time them. The readers also miss their
+route caches and fetch the map, and the servers dial each other. It is not the disk: the servers read 0.6 MB from it. Repair
+is disabled. We did not establish why an earlier 2 GB run had escaped the ramp.
+
+Every system now gets 6 s of unmeasured reads before the first popularity of each measure. That hides a real cost, so it
+is stated here: a new process serves its first 1,000 or so reads at up to 4 times the CPU. Letting a request take a
+larger free buffer (2cf593e) cut the faults of one fixed sequence of read phases from 14,800 to 11,700 per server.
