@@ -49,9 +49,10 @@ A retained generation was dropped once each omitted photo was recovered or delet
 existence could not be checked, so only recovery could end it. A delete now accepts any ID that an incomplete index lacks. A limit on the
 journal's length replaces the check, as it does for cancellations.
 
-`acknowledge` drops the files, and also logs that were kept for a needle that is corrupt in all of them. It does so through an intent, not
+`acknowledge --drop-files` drops the files, and also logs that were kept for a needle that is corrupt in all of them. It does so through an intent, not
 through the stored acknowledged generation. The stored value would apply to acknowledgements that were made when the command promised to change no file,
-and to intact logs that return later. No timer releases the files: they may hold the last copy of an acknowledged photo.
+and to intact logs that return later. The first version needed no flag, but operators also acknowledge volumes that lack no photo,
+so a routine `acknowledge --all` could have discarded recoverable ones. No timer releases the files: they may hold the last copy of an acknowledged photo.
 
 ## Unreadable logs
 

@@ -22,7 +22,7 @@ func newOperationCommands(output *printer) []*cobra.Command {
 		newVolumeCommand(output, protocol.OperationSeal, "Convert writable volumes into 14 shards"),
 		newVolumeCommand(output, protocol.OperationScrub, "Verify the checksums of volumes, and repair any damage"),
 		newVolumeCommand(output, protocol.OperationCompact, "Reclaim the space of deleted photos in sealed volumes"),
-		newVolumeCommand(output, protocol.OperationAcknowledge, "Accept the loss of the photos that incomplete volumes lack, and drop the files kept for them"),
+		newAcknowledgeCommand(output),
 		newMoveCommand(output),
 		newRebalanceCommand(output),
 		newDrainCommand(output),
@@ -32,14 +32,28 @@ func newOperationCommands(output *printer) []*cobra.Command {
 
 func newVolumeCommand(output *printer, kind protocol.OperationKind, summary string) *cobra.Command {
 	command := &cobra.Command{Use: string(kind) + " (--all | VOLUME...)", Short: summary}
+	return attachOperation(command, output, addVolumeSelection(command))
+}
+
+func addVolumeSelection(command *cobra.Command) operationParser {
 	selectsAll := command.Flags().Bool("all", false, "select every volume")
-	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) (err error) {
+	return func(request *protocol.Operation, arguments []string) (err error) {
 		if *selectsAll == (len(arguments) > 0) {
 			return errcode.InvalidArgument.Errorf("give either --all or at least one VOLUME")
 		}
 		request.All = *selectsAll
 		request.Volumes, err = parseVolumeIDs(arguments)
 		return err
+	}
+}
+
+func newAcknowledgeCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{Use: "acknowledge (--all | VOLUME...)", Short: "Accept the loss of the photos that incomplete volumes lack"}
+	parseVolumes := addVolumeSelection(command)
+	dropsFiles := command.Flags().Bool("drop-files", false, "also drop the damaged files that are kept for those photos, which cannot be undone")
+	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) error {
+		request.IsForced = *dropsFiles
+		return parseVolumes(request, arguments)
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 const retainedCheckInterval = 15 * time.Second
 
 // acknowledgeHint ends the reason of each wait that only a returning server or an operator can end.
-const acknowledgeHint = "bring servers back, or 'bellstore acknowledge' drops the files and those photos"
+const acknowledgeHint = "bring servers back, or 'bellstore acknowledge --drop-files' drops the files and those photos"
 
 // damageProgress holds what jobs have found out about blocks with fewer than 10 intact shards.
 type damageProgress struct {

@@ -56,7 +56,8 @@ type Operation struct {
 	Server string
 	// Fraction is the share of all shards that a rebalance moves. Zero moves as many as balance needs.
 	Fraction float64
-	// IsForced allows the retirement of a volume without a quorum that is not salvaged.
+	// IsForced allows the retirement of a volume without a quorum that is not salvaged, and lets an
+	// acknowledgement drop damaged files.
 	IsForced bool
 }
 

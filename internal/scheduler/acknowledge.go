@@ -7,8 +7,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
-// acknowledgeVolumes makes incomplete volumes count as healthy. Its intents drop the files that are kept
-// for their omitted photos.
+// acknowledgeVolumes makes incomplete volumes count as healthy. A forced request also adds intents, which
+// drop the files that are kept for their omitted photos.
 func (s *Scheduler) acknowledgeVolumes(current *batch, operation *masterstate.Operation, request *protocol.Operation) error {
 	records, err := s.selectRecords(request)
 	if err != nil {
@@ -16,8 +16,13 @@ func (s *Scheduler) acknowledgeVolumes(current *batch, operation *masterstate.Op
 	}
 	for _, record := range records {
 		if s.getVolume(record.Volume).status.IsIncomplete {
-			current.addIntent(operation, record.Volume, lifecycle.Intent{})
-			current.records[record.Volume].AcknowledgedGeneration = record.Placement.Generation
+			next := *record
+			next.AcknowledgedGeneration, current.records[record.Volume] = record.Placement.Generation, &next
+			if request.IsForced {
+				current.addIntent(operation, record.Volume, lifecycle.Intent{})
+			} else {
+				operation.DoneCount++
+			}
 			current.addEvent(string(request.Kind), record.Volume, "the incomplete index counts as healthy", "operator request")
 		} else if !request.All {
 			return errcode.InvalidArgument.Errorf("volume %s is not incomplete", record.Volume)

@@ -73,10 +73,11 @@ func (v *volume) verifyAcknowledgement(lostPhoto *harness.Photo) {
 	v.T.Helper()
 	v.waitForCondition("status names the command", func() bool {
 		output, _ := v.TryCommand("status") // The exit status is 3.
-		return strings.Contains(output, "'bellstore acknowledge' drops the files")
+		return strings.Contains(output, "'bellstore acknowledge --drop-files'")
 	})
-	require.Positive(v.T, v.countStoredPhotos(v.photos[:deletedCount]))
 	v.runOperation("acknowledge")
+	require.Positive(v.T, v.countStoredPhotos(v.photos[:deletedCount]), "without --drop-files")
+	v.RunCommand(append(v.buildCommand("acknowledge"), "--drop-files")...)
 	require.Zero(v.T, v.countStoredPhotos(v.photos[:deletedCount]))
 	v.WaitUntil(v.checkRedundancy)
 	v.requireUnavailable(lostPhoto)

@@ -46,7 +46,7 @@ func TestUnreadableLogsOfAnIncompleteVolumeAreKeptUntilAcknowledged(t *testing.T
 	v.runOperation("seal")
 	v.waitForCondition("the volume is incomplete", func() bool { return v.getStatus().Health == protocol.Incomplete })
 	require.Equal(t, photoCount, v.countStoredPhotos(v.photos))
-	v.runOperation("acknowledge")
+	v.RunCommand(append(v.buildCommand("acknowledge"), "--drop-files")...)
 	require.Zero(t, v.countStoredPhotos(v.photos))
 	v.requireUnavailable(v.photos[deletedCount])
 }
