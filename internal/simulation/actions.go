@@ -56,6 +56,7 @@ var lossFaults = []action{
 	{500 * time.Millisecond, 8 * time.Second, (*swarm).loseFiles},
 	{time.Second, 12 * time.Second, (*swarm).loseHost},
 	{time.Second, 8 * time.Second, (*swarm).loseShard},
+	{2 * time.Second, 12 * time.Second, (*swarm).loseShardGroup},
 	{time.Second, 8 * time.Second, (*swarm).rollBackMasters},
 }
 
@@ -223,6 +224,15 @@ func (w *swarm) loseHost(h *host) {
 func (w *swarm) loseShard(h *host) {
 	if w.mayLoseData(h) && len(h.disk.shards) > 0 {
 		w.corruptShard(h, w.random.IntN(len(h.disk.shards)))
+	}
+}
+
+// loseShardGroup leaves a generation undecodable as soon as one more member is down.
+func (w *swarm) loseShardGroup(first *host) {
+	for _, h := range w.listHosts(w.drawGroup(first, maxLossCount)) {
+		if w.mayLoseData(h) && len(h.disk.shards) > 0 && h.server != nil {
+			w.corruptAndScrubShards(1 << h.address)
+		}
 	}
 }
 

@@ -52,3 +52,11 @@ func (s *simulation) corruptShard(h *host, index int) {
 	h.disk.shards[index].isCorrupt = true
 	s.markBranch("shard corrupted", h)
 }
+
+// corruptAndScrubShards damages the newest shard on each host of group, and lets its server find the damage.
+func (s *simulation) corruptAndScrubShards(group addressSet) {
+	for _, h := range s.listHosts(group) {
+		s.corruptShard(h, len(h.disk.shards)-1)
+		h.server.readShards(func(shardFile) bool { return true })
+	}
+}

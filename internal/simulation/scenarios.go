@@ -47,6 +47,7 @@ var Directed = []Scenario{
 
 	{"delayed-first-round", runDelayedFirstRound},
 	{"rollbacks-between-rounds", runRollbacksBetweenRounds},
+	{"move-between-rounds", runMoveBetweenRounds},
 	{"outdated-coordinator", runOutdatedCoordinator},
 	{"delete-during-a-move", runDeleteDuringMove},
 	{"delete-after-a-move", runDeleteAfterMove},
@@ -67,14 +68,18 @@ var Directed = []Scenario{
 	{"rollbacks-before-a-commit", runRollbacksBeforeCommit},
 	{"corruption-before-a-log-drop", runCorruptionBeforeLogDrop},
 	{"three-members-down", runThreeMembersDown},
+
 	{"unreadable-compaction", runUnreadableCompaction},
 	{"undecodable-photo", runUndecodablePhoto},
 	{"acknowledged-loss", runAcknowledgedLoss},
 	{"retained-generation-under-random-faults", runRetainedGenerationUnderRandomFaults},
+	{"ten-shards-on-one-member", runTenShardsOnOneMember},
+	{"shard-outside-its-slot", runShardOutsideItsSlot},
+	{"corruption-before-a-duplicate-drop", runCorruptionBeforeDuplicateDrop},
 
 	{"corrupt-move-target", runCorruptMoveTarget},
 	{"restarted-move-target", runRestartedMoveTarget},
-	{"emptied-move-target", runEmptiedMoveTarget},
+	{"damaged-move-target", runDamagedMoveTarget},
 	{"isolated-move-target", runIsolatedMoveTarget},
 	{"two-moves-to-one-target", runTwoMovesToOneTarget},
 	{"delayed-drop-order", runDelayedDropOrder},
@@ -83,6 +88,8 @@ var Directed = []Scenario{
 	{"placement-on-one-member", runPlacementOnOneMember},
 	{"two-master-groups", runTwoMasterGroups},
 	{"orders-after-a-fence", runOrdersAfterFence},
+	{"undetected-master-rollback", runUndetectedMasterRollback},
+	{"repeated-master-recovery", runRepeatedMasterRecovery},
 
 	{"salvage-with-lost-journals", runSalvageWithLostJournals},
 	{"salvage-with-former-members", runSalvageWithFormerMembers},

@@ -87,3 +87,18 @@ func runDeleteOnOldDisks(s *simulation) {
 	s.waitForDelete(1)
 	s.readFromAll()
 }
+
+// runMoveBetweenRounds delivers only one round of a delete before a move, and only rounds of the old epoch after it.
+func runMoveBetweenRounds(s *simulation) {
+	rounds := s.bufferMessages(coordinatorAddresses, 0, deleteTraffic)
+	s.startDelete(s.hosts[0], 1)
+	s.waitForBranch("tombstone stored", s.hosts[0], func() { rounds.receivers = allAddresses })
+	s.driver.sleep(settleDuration)
+	rounds.isBuffering = false
+	s.moveAndWait(staleAddress)
+	s.endPartitions(rounds)
+	s.dropMessages(coordinatorAddresses, allAddresses, deleteTraffic)
+	if s.waitForDelete(1); s.history.deleted != 0 {
+		s.reportBrokenInvariant("a delete is acknowledged, and no quorum has received two rounds under one epoch")
+	}
+}

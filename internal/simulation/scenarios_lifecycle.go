@@ -77,14 +77,6 @@ func runCorruptionBeforeLogDrop(s *simulation) {
 	s.driver.sleep(taskDuration)
 }
 
-// corruptAndScrubShards damages the newest shard on each host of group, and lets its server find the damage.
-func (s *simulation) corruptAndScrubShards(group addressSet) {
-	for _, h := range s.listHosts(group) {
-		s.corruptShard(h, len(h.disk.shards)-1)
-		h.server.readShards(func(shardFile) bool { return true })
-	}
-}
-
 // runThreeMembersDown leaves so few members, of a sealed volume for some seeds, that a repair has no grace period.
 func runThreeMembersDown(s *simulation) {
 	s.masters.config.RepairDelay = time.Hour
@@ -94,54 +86,4 @@ func runThreeMembersDown(s *simulation) {
 	s.isolateAddresses(selectAddresses(11, staleAddress), allTraffic)
 	s.driver.sleep(taskDuration)
 	s.requireProgress("no member is replaced", func() bool { return !s.masters.getPlacement().HasMember(s.hosts[11].id) })
-}
-
-// omitPhoto corrupts the parity while the host at address is down, until a generation omits the photo with that key.
-func (s *simulation) omitPhoto(address int) {
-	generation := s.masters.getPlacement().Generation
-	s.isolateAddresses(1<<address, allTraffic)
-	s.corruptAndScrubShards(minority)
-	s.driver.sleep(taskDuration)
-	s.requireProgress("the decodable photos have no parity", func() bool { return s.masters.getPlacement().Generation != generation })
-}
-
-// runUndecodablePhoto leaves a photo only in a retained generation, until a former member returns.
-func runUndecodablePhoto(s *simulation) {
-	s.sealVolume()
-	s.omitPhoto(3)
-}
-
-// runAcknowledgedLoss discards an omitted photo. For some seeds, another becomes undecodable during that operation.
-func runAcknowledgedLoss(s *simulation) {
-	runUndecodablePhoto(s)
-	s.history.mayBeLost = newPhotoSet(3)
-	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationAcknowledge})
-	if s.drawBool(0.5) {
-		s.omitPhoto(4)
-	} else {
-		s.requireProgress("the retained generation is not dropped", func() bool { return len(s.hosts[0].disk.shards) == 1 })
-	}
-}
-
-// runRetainedGenerationUnderRandomFaults lets the member of runUndecodablePhoto return during the workload.
-func runRetainedGenerationUnderRandomFaults(s *simulation) {
-	runUndecodablePhoto(s)
-	s.driver.schedule(s.drawDuration(time.Second, swarmDuration), s.healNetwork)
-	injectRandomFaults(s)
-}
-
-// runUnreadableCompaction makes a new generation undecodable before the old one is dropped.
-func runUnreadableCompaction(s *simulation) {
-	s.sealVolume()
-	s.deleteAndWait(1)
-	drops := s.dropMessages(masterAddresses, allAddresses, dropTraffic)
-	s.attemptOperation(protocol.OperationCompact)
-	s.disconnectMembers(1 << 3)
-	s.corruptAndScrubShards(minority)
-	s.driver.sleep(time.Second)
-	s.endPartitions(drops)
-	s.driver.sleep(taskDuration)
-	if len(s.hosts[0].disk.shards) < 2 {
-		s.reportBrokenInvariant("the only generation that the live servers can decode was dropped")
-	}
 }

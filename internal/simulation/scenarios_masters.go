@@ -10,10 +10,20 @@ import (
 
 // runPlacementOnOneMember loses the commit of a compaction everywhere but on one member, which returns later.
 func runPlacementOnOneMember(s *simulation) {
-	s.masters.config.RepairDelay = time.Minute
 	s.sealVolume()
-	s.deleteAndWait(1)
+	s.loseCompactionCommit(s.masters.getState(), true)
+}
+
+// runUndetectedMasterRollback also loses the seal, and starts no recovery of the masters.
+func runUndetectedMasterRollback(s *simulation) {
 	oldState := s.masters.getState()
+	s.sealVolume()
+	s.loseCompactionCommit(oldState, false)
+}
+
+func (s *simulation) loseCompactionCommit(oldState masterState, startsRecovery bool) {
+	s.masters.config.RepairDelay = time.Minute
+	s.deleteAndWait(1)
 	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationCompact})
 	s.waitForBranch("epoch committed", nil, func() {
 		s.isolateAddresses(staleMember, syncTraffic)
@@ -21,6 +31,7 @@ func runPlacementOnOneMember(s *simulation) {
 	})
 	s.driver.sleep(settleDuration)
 	s.restoreMasterState(oldState)
+	s.masters.needsRecovery = startsRecovery
 	s.replaceLeader(0, 0)
 	s.healNetwork()
 	s.isolateAddresses(staleMember, allTraffic)
@@ -66,4 +77,19 @@ func runOrdersAfterFence(s *simulation) {
 	s.replaceLeader(0, 0)
 	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationSeal})
 	s.waitForBranch("fence raised", s.hosts[staleAddress], func() { s.endPartitions(orders) })
+}
+
+// runRepeatedMasterRecovery restores the same disks twice, with a slow clock, before any server learns of the first recovery.
+func runRepeatedMasterRecovery(s *simulation) {
+	oldState := s.masters.getState()
+	var incarnations [2]uint64
+	for index := range incarnations {
+		s.restoreMasterState(oldState)
+		s.replaceLeader(0, -time.Minute)
+		s.driver.sleep(settleDuration)
+		incarnations[index] = s.masters.getState().incarnation
+	}
+	if incarnations[0] == incarnations[1] {
+		s.reportBrokenInvariant("two leaders with separate logs have incarnation %d", incarnations[0])
+	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
@@ -38,15 +39,20 @@ func runRestartedMoveTarget(s *simulation) {
 	s.driver.sleep(time.Second)
 }
 
-// runEmptiedMoveTarget removes the copy of a move target before the target learns that it holds the slot.
-func runEmptiedMoveTarget(s *simulation) {
+// runDamagedMoveTarget removes or corrupts the copy of a move target before the target learns that it holds the slot.
+func runDamagedMoveTarget(s *simulation) {
 	s.sealVolume()
 	target := s.hosts[targetAddress]
 	s.startMove(3, targetAddress)
-	s.waitForBranch("epoch committed", nil, func() { s.replaceDisk(target, disk{}, 0) })
+	s.waitForBranch("epoch committed", nil, func() {
+		for index := range target.disk.shards {
+			s.corruptShard(target, index)
+		}
+		s.replaceDisk(target, drawElement(s, target.disk, disk{}), 0)
+	})
 	s.requireProgress("the slot has not moved", func() bool { return s.masters.getPlacement().Members[3] == target.id })
-	if len(target.disk.shards) == 0 {
-		s.reportBrokenInvariant("a move replaced a member that has its shard by %s, which has none", target)
+	if !slices.ContainsFunc(target.disk.shards, func(file shardFile) bool { return !file.isCorrupt }) {
+		s.reportBrokenInvariant("a move replaced a member that has an intact shard by %s, which has none", target)
 	}
 }
 

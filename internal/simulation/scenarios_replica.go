@@ -56,23 +56,28 @@ func runPeerRestartDuringMerge(s *simulation) {
 	s.driver.sleep(time.Second)
 }
 
-// runMergeOfDroppedLogs lets a replica with an old log that has missed the seal merge peers that have lost every file since.
+// runMergeOfDroppedLogs lets a replica with an old log miss the end of a seal, and merge peers that have lost every file since.
 func runMergeOfDroppedLogs(s *simulation) {
-	restoreDisks := s.snapshotDisks()
-	s.startUpload()
-	s.driver.sleep(settleDuration)
-	s.isolateAddresses(1<<2, listingTraffic)
-	restoreDisks(1 << 2)
-	s.driver.sleep(settleDuration)
-	s.isolateAddresses(1<<2, allTraffic)
-	s.driver.sleep(taskDuration)
+	s.disconnectMembers(staleMember)
 	s.attemptOperation(protocol.OperationSeal)
+	s.dropMessages(1<<2, replicaAddresses, transferTraffic)
+	s.rollBackLogs(1 << 2)
+	s.driver.sleep(time.Second)
+	s.healNetwork()
+	s.dropMessages(1<<2, replicaAddresses, transferTraffic)
+	s.onBranch = func(string, *host) {
+		if len(s.masters.getPlacement().Replicas) == 0 {
+			s.onBranch = nil
+			s.isolateAddresses(1<<2, allTraffic&^heartbeatTraffic)
+		}
+	}
+	s.driver.sleep(taskDuration)
 	s.healNetwork()
 	s.isolateAddresses(replicaAddresses, allTraffic)
 	for _, h := range s.hosts[:2] {
 		s.replaceDisk(h, disk{}, settleDuration)
 	}
-	s.driver.sleep(taskDuration)
+	s.driver.sleep(s.drawDuration(time.Second, taskDuration)) // For some seeds, the partition ends during the final sync.
 }
 
 // runThreeEmptyReplicas exceeds the loss budget, and destroys the photos. The new logs are listed before

@@ -30,6 +30,7 @@ var leaseRules = []rule{
 	{"a delta is a grant only after the catch-up", "six-old-disks", assumeTrue("lease/poll.go", "if «delta.IsCaughtUp» {")},
 	{"equal digests are a grant only after the catch-up", "six-old-disks", assumeFalse("lease/answer.go", "!l.volume.isCaughtUp")},
 	{"a member vouches for a range only after its catch-up", "six-old-disks", replaceValue("lease/member.go", "s.IsCaughtUp", "s.Placement != nil && s.Placement.HasMember(self)")},
+	{"a member vouches only for the shard of its slot", "ten-shards-on-one-member", assumeTrue("lease/member.go", "heldSlot == slot")},
 	{"a reconstruction without a lease uses only members", "six-former-members", assumeTrue("reconstruct/ranges.go", "if «hasLease» {")},
 	{"a reconstruction without a lease uses one epoch", "six-former-members", replaceValue("reconstruct/ranges.go", "epoch == candidate.MemberEpoch", "epoch != clustermap.Epoch{}")},
 }
@@ -55,6 +56,7 @@ var replicaRules = []rule{
 	{"a recovery copies every needle", "two-old-logs", assumeFalse("replication/recovery.go", "len(missing) > 0")},
 	{"a recovery checks the boot IDs", "peer-restart-during-a-merge", assumeFalse("replication/recovery.go", "listing.BootID != source.bootID")},
 	{"a recovery ends with a sync", "merge-of-dropped-logs", skipCall("replication/recovery.go", "r.replica.SyncJournal(ctx)")},
+	{"a recovery fails if the sync reveals the seal", "merge-of-dropped-logs", assumeFalse("replication/recovery.go", "r.replica.GetListedPlacement() == nil")},
 	{"an index of too few logs is incomplete", "two-old-logs", assumeTrue("replication/replication.go", "listedCount == clustermap.ReplicaCount")},
 	{"a journal may lack the upload mark until its catch-up", "three-empty-replicas", assumeFalse("replication/replication.go", "listing.MayLackUploadMark")},
 	{"three lost logs never catch up", "three-empty-replicas", assumeFalse("replication/recovery.go", "r.replica.HasLostNeedles()")},
@@ -79,6 +81,8 @@ var lifecycleRules = []rule{
 	{"an uncommitted generation is not dropped", "", assumeFalse("lifecycle/drop.go", "p.encodeJob.Generation == shard.Generation")},
 	{"a drop needs a lease quorum", "placement-on-one-member", assumeTrue("lifecycle/drop.go", "p.requireLeaseQuorum()")},
 	{"a server refuses a drop order of an older epoch", "delayed-drop-order", assumeFalse("lifecycle/ordercheck.go", "report.Epoch.IsAfter(placement.Epoch)")},
+	{"a server refuses to drop its last intact shard", "corruption-before-a-duplicate-drop", assumeFalse("lifecycle/ordercheck.go", "dropsNeededShard && !keepsNeededShard")},
+	{"a shard outside its slot is adopted", "shard-outside-its-slot", assumeFalse("lifecycle/repair.go", "|| «len(p.listIntactCopies(slot)) > 0»")},
 	{"logs replace an undecodable generation", "corruption-after-a-degraded-seal", assumeFalse("lifecycle/repair.go", "len(logs) > 0")},
 	{"lost shards are repaired", "", assumeFalse("lifecycle/repair.go", "p.restoreShards()")},
 	{"an unsealed volume replaces lost members", "three-members-down", assumeTrue("lifecycle/repair.go", "«!p.needsReplacement(slot)» || isActiveReplica")},
@@ -93,7 +97,8 @@ var lifecycleRules = []rule{
 }
 
 var moveRules = []rule{
-	{"a move copies before it adds the target", "emptied-move-target", assumeTrue("lifecycle/move.go", "case «!p.isSealed()»:")},
+	{"a replica moves only after a freeze", "", assumeFalse("lifecycle/seal.go", "p.placement.HasReplica(p.placement.Members[intent.Slot])")},
+	{"a move copies before it adds the target", "damaged-move-target", assumeTrue("lifecycle/move.go", "case «!p.isSealed()»:")},
 	{"a server holds one slot", "two-moves-to-one-target", assumeTrue("lifecycle/target.go", "!p.placement.HasMember(server)")},
 	{"a move waits for a lease on the target", "isolated-move-target", assumeTrue("lifecycle/move.go", "p.hasLease(target)")},
 	{"a source stays until the target has verified its shard", "corrupt-move-target", assumeFalse("lifecycle/drop.go", "!kept.IsVerified")},
@@ -105,6 +110,8 @@ var masterRecoveryRules = []rule{
 	{"an incarnation exceeds those of the servers", "two-master-groups", replaceValue("lifecycle/incarnation.go", "max(t.highestObserved, «incarnation»)", "0")},
 	{"a leader adopts a newer placement", "", assumeFalse("lifecycle/pass.go", "p.adoptPlacement()")},
 	{"an epoch needs a fence", "two-master-groups", assumeFalse("lifecycle/epoch.go", "!p.requireFence()")},
+	{"a fence is repeated for an adopted placement", "placement-on-one-member", assumeFalse("lifecycle/epoch.go", "f.epoch != epoch")},
+	{"a lost epoch of the current incarnation starts another", "undetected-master-rollback", assumeFalse("lifecycle/epoch.go", "newest.Epoch.Incarnation >= p.Incarnation")},
 	{"a drop needs an epoch of the current incarnation", "placement-on-one-member", assumeTrue("lifecycle/drop.go", "p.placement.Epoch.Incarnation == p.Incarnation")},
 }
 
@@ -132,11 +139,14 @@ var invariantRules = []rule{
 	{"the two holders of a slot count once", "move-with-nine-slots", assumeTrue("lease/volume.go", "l.slot != v.slot")},
 	{"a member catches up again after a rejoin", "polls-across-a-rejoin", replaceValue("lease/member.go", "slot, isMember, «false», 0", "v.isCaughtUp")},
 	{"a journal ignores an older placement", "six-dropped-journals", replaceValue("tombstone/contents.go", "placement.Epoch.IsAfter(c.Placement.Epoch)", "placement.Epoch != c.Placement.Epoch")},
+	{"both rounds of a delete have one epoch", "move-between-rounds", assumeFalse("lease/deletion.go", "round.Placement != d.placement")},
 	{"a recovery merges the freeze marks", "freeze-on-one-replica", skipCall("replication/recovery.go", "r.replica.ApplyFreezeMark(listing.Route)")},
 	{"an unconfirmed freeze lasts a lease duration", "isolated-primary", assumeFalse("lifecycle/seal.go", "&& «isUnconfirmed»")},
 	{"an epoch needs leases under the previous one", "repairs-without-a-quorum", assumeFalse("lifecycle/epoch.go", "!p.requireLeaseQuorum()")},
 	{"an old generation stays while the new one is unreadable", "unreadable-compaction", assumeTrue("lifecycle/drop.go", "p.decision.Status.Health != protocol.Unreadable")},
-	{"a move ends if the target loses its copy", "emptied-move-target", assumeFalse("lifecycle/move.go", "p.isSealed() && !p.hasIntactShard(target)")},
+	{"a move ends if the target loses its copy", "damaged-move-target", assumeFalse("lifecycle/move.go", "p.isSealed() && !p.hasIntactShard(target)")},
+	{"a move target verifies its shard after a restart", "damaged-move-target", assumeFalse("lifecycle/move.go", "«!p.hasVerifiedShard(target)»:")},
+	{"an incarnation is unique", "repeated-master-recovery", replaceValue("lifecycle/incarnation.go", "Uint64N(«1<<incarnationRandomBits»)", "uint64(1)")},
 	{"a fence needs a quorum", "", replaceValue("lifecycle/epoch.go", "p.countSlots(isFenced) >= «clustermap.QuorumSize»", "1")},
 	{"a fenced server refuses older orders", "orders-after-a-fence", assumeFalse("lifecycle/ordercheck.go", "order.Incarnation < fence")},
 }
