@@ -22,7 +22,7 @@ keeps its files. Sync, the map stream and master recovery spread it like any oth
 catch-up uses.
 
 It is the one epoch that is issued without a lease quorum under the previous one. That rule keeps consecutive quorums
-intersecting, and this epoch has no quorum. The simulation does not cover it; tests on real processes do.
+intersecting, and this epoch has no quorum. [The simulation](simulation.md) and tests on real processes cover it.
 
 ## Who reads the photos
 

@@ -21,23 +21,25 @@ go test ./test/mutation
 | Whole servers under `testing/synctest` | Not built: the goroutine order is not seeded, so a failure would not replay |
 | The decision code, with the runtime around it replaced | Chosen |
 
-Real: `lease`, `lifecycle`, `registry`, `replication`, `tombstone.Contents` and `reconstruct.SelectRanges`. Replica
-recovery, the completeness of a union, the checks of fences and drop orders, the choice of an incarnation and the
+Real: `lease`, `lifecycle`, `registry`, `replication`, `tombstone.Contents`, `salvage.Survivors` and `reconstruct.SelectRanges`. Replica
+recovery, the completeness of a union, the checks of fences and drop orders, the choice of an incarnation, the salvage epoch and the
 selection of ranges were moved out of the runtime for this. Recovery is a sequence whose order is the rule, so it
 stayed sequential code behind an interface, and the simulation runs it as a coroutine.
 
 Replaced, and so not checked here: Raft (a log that only the newest leader can extend), file formats and torn writes,
-locking, the client's routing, the steps of an upload and of a job, and the 2-second bound. Photos are bits in a set.
+locking, the client's routing, the placement policy, the steps of an upload and of a job, the export of a salvage and the wait
+before it, and the 2-second bound. The rules inside those, such as the fsync on three logs, have no mutation. Photos are bits in a set.
 One volume changes on 20 servers; a second, idle one shares their polls.
 
 ## Checks
 
 | Check | Fails if |
 | --- | --- |
-| Returned delete | A server lacks an acknowledged tombstone and has a lease or allows a read; or the ranges that servers would have returned at any time since the delete can be decoded together |
+| Returned delete | A server lacks an acknowledged tombstone and has a lease or allows a read; or the ranges that servers would have returned at any time since the delete can be decoded together; or a salvage lacks the tombstone |
 | False not found | A caught-up log, or a complete index of a committed generation, lacks a live photo |
 | Lost upload | The disk losses that the budget still allows could destroy a live photo |
-| No recovery | 5 minutes after the faults, a shard or a lease is missing, or a leftover file or operation remains |
+| No recovery | 5 minutes after the faults, a shard or a lease is missing, or a leftover file or operation remains; or a request or a repair that a scenario leaves possible does not finish |
+| Broken invariant | See [below](#rules-that-only-an-invariant-shows) |
 
 The budget is 4 disks, 2 of them replicas. It is renewed after a lease duration at full redundancy, which is later
 than the design requires. A run has frozen clocks or one wrong wall clock, never both. Other faults have no limit.
@@ -58,35 +60,83 @@ A volume was sealed on 12 members, and 3 shards were then corrupt or lost. Corru
 a rebuild, so the planner repeated a rebuild that could not succeed, although the logs held every photo. Random faults
 reached this in about 1 seed of 30,000. With fewer than 10 intact shards, the logs now come first.
 
+## Finding: three lost logs could give a complete, empty index
+
+The upload mark tells three empty replacement logs from those of a new volume. It is in the journal, so a replaced disk
+loses it too, until the catch-up. A replica's recovery waited for that, but an encoder's listing did not. A seal in that
+interval made the lost photos "not found" and the volume healthy. A listing now says whether its journal has caught up.
+The search for a scenario that needs the recovery's wait led to this; `three-empty-replicas` confirmed it.
+
 ## Random faults are not enough
 
 Wrong guess: that random faults would find most removed rules. Each seed enables a subset of the faults, and fires
 some just after a commit, a confirmation or a listing. With 200 seeds each, that found 19 of the first 66 mutations.
 Two quorums share 6 slots and gossip repairs a gap in milliseconds, so most rules matter only when 6 to 10 servers are
-stale in the same way. The 25 directed scenarios build those states.
+stale in the same way. The 57 directed scenarios build those states.
 
-The table now removes 53 rules, and the simulation fails for each. It takes about 30 s on 14 cores, and 4 minutes of CPU time.
-Six entries remove two or three checks together, because each is backed by the others.
-The rules of catch-up, damaged journals, cursors and the verification before a drop are found by scenarios with more than 4 lost
-disks. Within the budget, any 10 slots hold the tombstone and any 10 shards decode, so those rules are slack.
+`test/mutation` removes 113 rules, one at a time, and the simulation fails for each. For 95 it must break a promise, with
+the invariants switched off: 38 return a delete, 12 give a false "not found", 20 lose an upload and 25 do not recover.
+Nine scenarios lose more disks than the budget allows, and say so. Within the budget, any 10 slots hold the tombstone and
+any 10 shards decode, so the rules that only those scenarios find are slack.
 
-## Rules that the others make redundant
+## Rules that looked redundant
 
-Each was removed alone, with no violation in the directed scenarios and 1,000 seeds. They stay as slack.
+Wrong guess: that a rule whose removal passes 1,000 seeds is covered by the others. Most of those break a promise alone.
 
-| Rule | What covers it |
+| Rule | Scenario | Result without it |
+| --- | --- | --- |
+| An encode waits for the freeze | The only live replica is full, so another member encodes; the replica then loses its freeze mark | False not found |
+| A recovery starts after the journal's catch-up | Three empty disks merge before they have the upload mark (over budget) | False not found |
+| A member confirms a delete only after its catch-up | Six former members on old disks confirm under an obsolete epoch (over budget) | Returned delete |
+| A cursor is for one epoch | Six members leave and rejoin with reordered journals; no disk is lost | Returned delete |
+| A generation needs enough reported shards | Five members lose it before the commit, and keep the old one (over budget) | Lost upload |
+| A server refuses a drop order of an older epoch | A slot moves away and back, and the source returns to the disk with the named copy | Lost upload |
+| A move copies before it adds the target | Any move of a shard | No recovery |
+| A move waits for a lease on the target | The target reaches only the masters, and 4 members are cut off | No recovery |
+
+Modelling more also hid rules. With the upload mark, an empty log no longer needs three of the rules of recovery, so
+their scenarios now use old logs.
+
+## Rules that only an invariant shows
+
+No scenario breaks a promise without one of these 18, so the simulation checks the step that the rule secures. The
+first seven invariants are checked in every run, against what the disks have held and the replies contain. The others
+do not hold under every fault, and are checked by the scenario that sets up their precondition.
+
+| Invariant | Rules that keep it |
 | --- | --- |
-| An encode waits for the freeze, or a lease duration | A listing freezes its log, an upload needs all three logs, and the encoder syncs with a quorum |
-| A replica's recovery starts after the journal's catch-up, and merges freeze marks | It ends with a sync |
-| A member confirms a delete only after its catch-up | A quorum for an outdated epoch needs more than 4 old disks |
-| The digest covers the epoch | A former member has no share in its peers' digests, and a grant between members carries the tombstones under any epoch |
-| A shared grant does not cover a later epoch | A joining member must merge 10 slots before it uses any grant |
-| A cursor is for one epoch | Only a peer that left and rejoined has a reordered journal, and quorums share more than one slot |
-| A generation is committed only with enough reported shards | The job succeeds only if every target has synced its shard, so a missing one is a counted loss |
-| A move copies before it changes the slot | The source's shard is dropped only after the member has verified its own |
-| A move waits for a lease on the target | The next epoch needs 10 leases |
-| A server refuses a drop order of an older epoch | The order names install IDs, and a log or journal that the placement needs is never dropped |
-| A fenced server refuses older orders | Its heartbeats carry the fence, so the older leader starts an incarnation before it sees another lease quorum |
+| Ten slots have persisted the epoch of a lease | The digest covers the epoch; neither a shared grant nor a delta counts for another epoch |
+| A grant is between members, and has the tombstones that its sender once dropped | Only members exchange journals; a member catches up again after a rejoin |
+| A running server's journal never returns to an older epoch | A journal ignores an older placement |
+| Ten slots have persisted the predecessor of an epoch | An epoch needs leases under the previous one |
+| Ten slots have persisted the fence before an incarnation's first epoch | A fence needs a quorum |
+| No order from below a server's fence changes its disk | A fenced server refuses older orders |
+| A placement has distinct holders, and has replicas until 14 shards were installed | None of the 18: both rules also break a promise |
+| Nine slots renew no lease | The two holders of a slot count once |
+| A former member that polls learns of its removal | A reply carries a newer placement |
+| An acknowledged delete had two rounds under one epoch | A round of an older epoch is ignored |
+| A log that has merged a frozen one is frozen | A recovery merges the freeze marks |
+| The primary appends nothing after an encode has started | An unconfirmed freeze lasts a lease duration |
+| A move never replaces an intact shard by a missing or corrupt one | A move ends if the target loses its copy; a restarted target verifies it again |
+| No drop removes the only generation that the live servers can decode | An old generation stays while the new one is unreadable |
+
+Six further checks in the code were removed with no violation in the scenarios and 120 seeds, and have no mutation:
+
+| Check | Why |
+| --- | --- |
+| Ranges are counted once per shard | Fewer than 10 distinct shards do not decode |
+| A fence response with a newer placement is no confirmation | The same response makes the planner adopt that placement first |
+| A repair copies a shard that it finds elsewhere | It saves work: a rebuild reads that copy too |
+| A prepared copy is not dropped | The member's own shard is verified then, so a drop costs another copy |
+| A generation is committed under the epoch of its job; and under its incarnation | The commit still needs a fence, a lease quorum and the reported shards. No scenario was built for these two |
+
+## One build for all mutations
+
+Compiling a test binary for each of 53 mutations took most of their 232 s of CPU time. Each mutation now wraps an expression in a test of an
+environment variable, so one binary holds all 113, and they take about 40 s. That binary must first pass with none active.
+
+Without the rule that a journal ignores an older placement, two epochs replaced each other without end, and the run took
+20 GB of memory. A run now fails after 3 million events.
 
 ## Planted bugs in the real programs
 
