@@ -156,7 +156,8 @@ func TestCorruptPhotoIsReportedAsLost(t *testing.T) {
 	f.SealAll()
 	f.DeletePhotos(f.deleted...)
 	path := listVolumeFiles(t, f.volume, f.members[0])[0]
-	original := string(f.undeleted[0].Content[2<<20:][:64])
+	// Only the first block is certain to be undecodable: the zero padding of a lost shard needs no server.
+	original := string(f.undeleted[0].Content[1<<10:][:64])
 	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(readFile(t, path), original, strings.Repeat("x", len(original)), 1)), 0o600))
 	f.Apply(f.Kill, f.members[1:6]...)
 	f.waitForMemberCount(9)
