@@ -36,7 +36,8 @@ func startSalvageFixture(t *testing.T) *salvageFixture {
 	require.NoError(t, err)
 	f.volume, f.members = f.Locate(large).Volume, f.ListMembers(large)
 	photos := []*harness.Photo{large}
-	for len(photos) < 30 {
+	// With 5 photos per shard, too few shards end before an undeleted photo for their padding to decode it.
+	for len(photos) < 50 {
 		photos = append(photos, slices.DeleteFunc(f.UploadPhotos(100), func(photo *harness.Photo) bool { return !strings.HasPrefix(photo.ID.Redacted(), f.volume) })...)
 	}
 	f.undeleted, f.deleted = photos[:20], photos[20:]
