@@ -17,7 +17,7 @@ const (
 	// Members send a new placement to each other. So with more than busyJobCount running jobs, the
 	// leader first pushes it to busyPushCount of them. The planner repeats the pushes that stay necessary.
 	busyJobCount  = 64
-	busyPushCount = 2
+	busyPushCount = 1
 )
 
 type orderKey struct {
