@@ -54,44 +54,23 @@ func newTask(entry *volume, job *lifecycle.Job) *task {
 	return &task{volume: entry, job: job, servers: servers}
 }
 
-// taskHeap puts the most endangered volume first, and then the hottest.
-type taskHeap []*task
-
-func (h taskHeap) Len() int { return len(h) }
-
-func (h taskHeap) Less(i, j int) bool {
-	a, b := h[i], h[j]
+// isBefore puts the most endangered volume first, and then the hottest.
+func (t *task) isBefore(other *task) bool {
 	return cmp.Or(
-		cmp.Compare(a.job.Priority, b.job.Priority),
-		cmp.Compare(a.job.FailureTolerance, b.job.FailureTolerance),
-		cmp.Compare(b.volume.reconstructionCount, a.volume.reconstructionCount),
+		cmp.Compare(t.job.Priority, other.job.Priority),
+		cmp.Compare(t.job.FailureTolerance, other.job.FailureTolerance),
+		cmp.Compare(other.volume.reconstructionCount, t.volume.reconstructionCount),
 		// A stable order finishes the jobs of one volume before it starts those of the next.
-		cmp.Compare(a.volume.id, b.volume.id),
+		cmp.Compare(t.volume.id, other.volume.id),
 	) < 0
 }
 
-func (h taskHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *taskHeap) Push(element any) {
-	pushed := element.(*task)
-	pushed.heapIndex = len(*h)
-	*h = append(*h, pushed)
-}
-
-func (h *taskHeap) Pop() any {
-	last := len(*h) - 1
-	popped := (*h)[last]
-	*h, popped.heapIndex = slices.Delete(*h, last, last+1), -1
-	return popped
-}
+func (t *task) setHeapIndex(index int) { t.heapIndex = index }
 
 // jobQueue orders tasks and enforces the job limits. A task that meets a busy server waits in that
 // server's set, so it is not examined again until the server finishes a job.
 type jobQueue struct {
-	ready           taskHeap
+	ready           indexedHeap[*task]
 	blocked         map[clustermap.ServerID]map[*task]struct{}
 	running         map[*task]struct{}
 	serverJobCounts map[clustermap.ServerID]int

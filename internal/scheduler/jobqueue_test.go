@@ -2,6 +2,8 @@ package scheduler
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -35,4 +37,24 @@ func TestJobQueueOrdersByRiskThenTrafficWithinServerLimits(t *testing.T) {
 	assert.Equal(t, []clustermap.VolumeID{0}, startRunnable())
 	queue.addTask(newTask(&volume{id: 7}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityUrgent}))
 	assert.Equal(t, []clustermap.VolumeID{7}, startRunnable(), "an urgent rebuild does not wait for paced jobs")
+}
+
+func TestJobQueueLimitsTheStartRateOfShortJobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newJobQueue()
+		for range 2000 {
+			queue.addTask(newTask(&volume{}, &lifecycle.Job{}))
+		}
+		runJobs := func() (count int) {
+			for next := queue.takeRunnableTask(); next != nil; next = queue.takeRunnableTask() {
+				queue.startTask(next)
+				queue.finishTask(next)
+				count++
+			}
+			return count
+		}
+		assert.Equal(t, maxJobCounts[lifecycle.PriorityRedundancy], runJobs())
+		time.Sleep(time.Second)
+		assert.Equal(t, maxJobStartRate, runJobs())
+	})
 }

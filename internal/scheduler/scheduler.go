@@ -75,11 +75,13 @@ type Scheduler struct {
 	epochBacklogs map[clustermap.ServerID]int
 	// dirtyVolumes is the queue of volumes to plan.
 	dirtyVolumes []*volume
-	jobs         jobQueue
-	outboxes     map[clustermap.ServerID]*outbox
-	pool         pool
-	startup      startup
-	random       *rand.Rand
+	// sleepingVolumes holds the volumes with a wake time. Timers would start a goroutine for each at once.
+	sleepingVolumes indexedHeap[*volume]
+	jobs            jobQueue
+	outboxes        map[clustermap.ServerID]*outbox
+	pool            pool
+	startup         startup
+	random          *rand.Rand
 	// pendingFences has an entry for each server with a running fence worker.
 	pendingFences map[clustermap.ServerID]fenceBatch
 	// policy is rebuilt after policyExpiryTime, or when it is nil.
@@ -127,26 +129,18 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer s.stop()
 	defer cancel()
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
 	var tickTime time.Time
-	for isTick := true; ; {
+	for s.wake.Wait(ctx, s.getIdleDuration(tickTime)) {
+		isTick := !time.Now().Before(tickTime)
 		if isTick {
-			tickTime = time.Now()
+			tickTime = time.Now().Add(tickInterval)
 		}
 		if err := s.runCycle(ctx, isTick); err != nil {
 			return err
 		}
 		time.Sleep(s.getCycleGap())
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-s.wake:
-			isTick = time.Since(tickTime) >= tickInterval
-		case <-ticker.C:
-			isTick = true
-		}
 	}
+	return nil
 }
 
 func (s *Scheduler) getCycleGap() time.Duration {
@@ -164,11 +158,6 @@ func (s *Scheduler) stop() {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	s.commitErr = errStopped
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, volume := range s.volumes {
-		s.setWakeTime(volume, time.Time{})
-	}
 }
 
 var errStopped = errcode.NotLeader.Errorf("this master is no longer the leader")

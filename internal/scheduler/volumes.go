@@ -20,8 +20,9 @@ type volume struct {
 	task *task
 	// reconstructionCount counts degraded reads since the volume was last healthy.
 	reconstructionCount uint64
-	timer               *time.Timer
-	wakeTime            time.Time
+	// wakeDeadline is wakeTime on the monotonic clock, and heapIndex the position in Scheduler.sleepingVolumes.
+	wakeTime, wakeDeadline time.Time
+	heapIndex              int
 	// pushedEpoch is that of the last push to a member.
 	pushedEpoch clustermap.Epoch
 
@@ -47,24 +48,6 @@ func (s *Scheduler) markDirty(entry *volume) {
 		entry.isDirty = true
 		s.dirtyVolumes = append(s.dirtyVolumes, entry)
 		s.wake.Notify()
-	}
-}
-
-func (s *Scheduler) setWakeTime(entry *volume, wakeTime time.Time) {
-	if entry.wakeTime.Equal(wakeTime) {
-		return
-	}
-	if entry.timer != nil {
-		entry.timer.Stop()
-	}
-	entry.wakeTime, entry.timer = wakeTime, nil
-	if !wakeTime.IsZero() {
-		entry.timer = time.AfterFunc(time.Until(wakeTime), func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.setWakeTime(entry, time.Time{})
-			s.markDirty(s.getVolume(entry.id))
-		})
 	}
 }
 
@@ -121,6 +104,7 @@ func (s *Scheduler) planDirtyVolumes(current *batch) {
 			return s.getPolicy(current.now).ChooseTarget(placement, slot, excluded...)
 		},
 	}
+	s.wakeDueVolumes(current.now)
 	count := min(len(s.dirtyVolumes), maxBatchVolumeCount)
 	for _, entry := range s.dirtyVolumes[:count] {
 		s.planVolume(current, environment, entry)
