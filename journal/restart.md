@@ -60,7 +60,8 @@ lookup and read. The table has 5 runs each, with 14 servers of which 4 are silen
 | It also starts after 200 ms of silence, and a late route is probed on all members | 1.03 to 1.77 s | 1.79 to 1.97 s |
 
 The first change alone was a loss here. With 14 servers, the lookup's fan-out had opened a connection to every member, which the
-probes now do in a cluster of any size.
+probes now do in a cluster of any size. The early bootstrap made 8 of 60 cold clients ask a master twice, so it is skipped
+for 5 s after a bootstrap.
 
 Over TLS, the first request follows the token without waiting. Without TLS it still waits: that reply is what holds a dial's slot
 until an overloaded server has accepted the connection.

@@ -36,7 +36,6 @@ func TestColdRemoteReaderBypassesFourSilentMembers(t *testing.T) {
 	t.Parallel()
 	f := newRemoteFixture(t, remoteRoundTripTime)
 	f.requirePhotos(f.photos[0])
-	require.EqualValues(t, 1, f.MasterLookupCount.Load())
 }
 
 func TestBootstrapReturnsTheFirstRoute(t *testing.T) {
@@ -45,6 +44,7 @@ func TestBootstrapReturnsTheFirstRoute(t *testing.T) {
 	f.reader = f.NewReader()
 	f.requirePhotos(f.photos[0])
 	require.Zero(t, f.reader.GetCounters().LookupCount)
+	require.EqualValues(t, 1, f.MasterLookupCount.Load())
 }
 
 func TestSilentCachedAddressesAndFourSilentMembers(t *testing.T) {

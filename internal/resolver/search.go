@@ -24,6 +24,9 @@ const (
 	bootstrapTimeout = time.Second
 	// minBootstrapInterval bounds the rate at which one process asks the masters.
 	minBootstrapInterval = 500 * time.Millisecond
+	// minEarlyBootstrapInterval replaces it before knownServerTimeout: servers that were just listed and
+	// are all silent are more likely distant or busy than gone.
+	minEarlyBootstrapInterval = 5 * time.Second
 
 	// A fan-out may always send freeLookupCount lookups. Further ones that get no reply are limited per
 	// process: each costs a new connection, and under overload every search would reach every server.
@@ -89,7 +92,10 @@ func (r *Resolver) askKnownPeers(ctx context.Context, s *search, peers iter.Seq[
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silenceTimer := time.AfterFunc(r.config.Prober.GetSilenceTimeout(), func() {
-		if !s.hasAnswer.Load() && r.startBootstrap(s.request.Volume).Wait(ctx) == nil && !s.hasAnswer.Load() {
+		if s.hasAnswer.Load() || r.hasBootstrappedWithin(minEarlyBootstrapInterval) {
+			return
+		}
+		if r.startBootstrap(s.request.Volume).Wait(ctx) == nil && !s.hasAnswer.Load() {
 			cancel()
 		}
 	})
@@ -119,7 +125,7 @@ func (r *Resolver) askSeeds(ctx context.Context, s *search) error {
 // fetchSeeds asks the bootstrap addresses for the address book and for one volume, so that a cold process
 // costs the masters one request whatever the number of its readers and volumes.
 func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
-	if last := s.seeds.Load(); last != nil && time.Since(last.fetchTime) < minBootstrapInterval {
+	if s.hasBootstrappedWithin(minBootstrapInterval) {
 		return nil
 	}
 	addresses := s.config.Bootstrap()
@@ -142,6 +148,11 @@ func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
 	}
 	s.seeds.Store(&seedList{response: longest, fetchTime: time.Now()})
 	return nil
+}
+
+func (s *sharedState) hasBootstrappedWithin(interval time.Duration) bool {
+	last := s.seeds.Load()
+	return last != nil && time.Since(last.fetchTime) < interval
 }
 
 func (s *sharedState) getSeeds() []clustermap.Server {
