@@ -70,7 +70,7 @@ also run with `GOGC=50`, to bring the peak under 1 GB. A third run, on 14 shared
 3.6 s, but a propagation p99 of 3.7 s and 45 s to rebuild empty masters. I attribute those two to the one
 process that decodes 1,000 map streams, and have not confirmed that. A fourth run, alone on 32 cores, gave a
 propagation p99 of 490 ms and 17 s to rebuild, but a failover of 4.98 s, a cold start of 16 s and a peak of 1,468 MB.
-The 977 MB therefore does not hold; I have not found the cause.
+The 977 MB therefore did not hold. leader-load.md has the causes and the fixes.
 
 Fencing is 14 calls per volume, once after a recovery, and 18% of the leader's CPU in that case. I left it alone,
 because it carries an invariant. Another 29% of the masters' CPU was the Go scheduler on 32 processors.
