@@ -111,6 +111,7 @@ func TestTimeoutsRiseOnlyWhileMostRequestsAreSlow(t *testing.T) {
 			}
 		}
 		recordRequests(4)
+		require.Equal(t, maxProbeDelay, policy.GetOutlierDelay())
 		require.Less(t, policy.GetStallTimeout(), maxProbeDelay)
 		recordRequests(14)
 		require.InEpsilon(t, stallFactor*time.Second, policy.GetStallTimeout(), 0.1)

@@ -56,10 +56,12 @@ func (p *Policy) GetProbeDelay() time.Duration { return min(p.getDelay(), maxPro
 func (p *Policy) getDelay() time.Duration { return time.Duration(p.delay.Load()) }
 
 // GetOutlierDelay returns the time after which a request is slow and also much slower than the others.
-// Only then can a hedge help: when all requests are slow, it adds to the cause.
 func (p *Policy) GetOutlierDelay() time.Duration {
-	return max(p.getDelay(), outlierFactor*p.latencies.getMedian())
+	return max(p.GetProbeDelay(), outlierFactor*p.latencies.getMedian())
 }
+
+// GetHedgeDelay returns the time after which a hedge can help. While many requests are slow, it adds to the cause.
+func (p *Policy) GetHedgeDelay() time.Duration { return max(p.getDelay(), p.GetOutlierDelay()) }
 
 // GetStallTimeout returns the least time after which a request may be hedged outside the budget.
 func (p *Policy) GetStallTimeout() time.Duration {

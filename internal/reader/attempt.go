@@ -133,7 +133,7 @@ func (r *recovery) mayStart(next attempt, isWaiting bool) bool {
 	if len(r.peersWithoutLease) > 0 {
 		minTimeout = noLeaseStallTimeout
 	}
-	delay, stallTimeout := r.hedges.GetOutlierDelay(), r.hedges.GetStallTimeout()
+	delay, stallTimeout := r.hedges.GetHedgeDelay(), r.hedges.GetStallTimeout()
 	if r.lastAttempt.kind != directAttempt {
 		delay, stallTimeout = delay*coordinatorDelayFactor, stallTimeout*coordinatorDelayFactor
 	}

@@ -120,7 +120,7 @@ func (r *recovery) advanceRound(ctx context.Context) bool {
 	r.sources = view.AppendSources(r.sources, r.id.Key)
 	isWaiting := r.probePending(view)
 	elapsed := time.Since(r.startTime)
-	if elapsed >= r.hedges.GetOutlierDelay() {
+	if elapsed >= r.hedges.GetOutlierDelay() || r.round.hasRefreshed {
 		// Otherwise the reads of a silent server or an unreadable volume would starve the others.
 		r.releaseSlot()
 	}

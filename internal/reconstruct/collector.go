@@ -167,7 +167,7 @@ func (c *collector) hedgeSlowSources() {
 			source.state = sourceSlow
 			// Failures are correlated, and finding each silent spare in turn would take too long.
 			c.probeUnusedSources()
-		case size > protocol.MaxHedgedRecordSize || elapsed < c.hedges.GetOutlierDelay():
+		case size > protocol.MaxHedgedRecordSize || elapsed < c.hedges.GetHedgeDelay():
 		case elapsed >= max(minStallTimeout, c.hedges.GetStallTimeout()) || c.hedges.SpendBudget(1, size):
 			source.state = sourceSlow
 		}
