@@ -47,6 +47,9 @@ Then, cumulatively, at 75 reads/s:
 At 55 reads/s, ranking the sources lowered the busiest server from 83% to 70% at the same p99. Ranking the coordinators
 lowered the p99 from 164 to 142 ms. The 1 MiB window costs a photo over 350 KB three round trips instead of one.
 
+On 300 simulated servers at 55 reads/s, the final code fails no read. The p99 is 32 ms when healthy, 145 ms with 20 servers
+killed and 253 ms with 20 paused, which misses the targets of 3 and 5 times. The closed-loop rate is 140, against 151 on 30 servers.
+
 ## Recovery
 
 With 2 servers killed, readers offer 450 reads/s for 3 s, and then 55 again. The table counts failed or late reads, of about 6,600
@@ -66,5 +69,8 @@ timeouts cheaper did not break that loop; keeping the queues short did. A client
 to the address, times the reply delay, stay under 1 s. A fixed limit per address would not fit both one busy reader and
 a hundred. A limit of 300 ms, or the smaller share, changed the goodput at 280 reads/s by under 10% (175 and 200 against 188).
 
-The window admits one call per process in any case. It therefore cannot protect a server from thousands of processes with
+At first a read kept its slot in the process's own window for the whole hedge delay. Freeing it after 100 ms again raised that
+goodput from 188 to 230, with the smaller ranges window in between, and the misses in the first 4 s after the burst from 116 to 1,460.
+
+The congestion window admits one call per process in any case. It therefore cannot protect a server from thousands of processes with
 one read each, and the failure budgets of [overload.md](overload.md) remain for that case, which is not measured.

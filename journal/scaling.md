@@ -49,7 +49,12 @@ between the end of the traffic and the restart of the dead servers. A shard repa
 present for the last reads. The one example printed fits: it started in the last 0.1 s, on a volume that had lacked
 a quorum since the kill. The checker now scans there; the other two runs include that fix.
 
-Not tried: a lower rate at 1,000 processes, a backoff for probes, and syncing with 9 members instead of 13.
+## Nine polls, and probes on demand
+
+A waiting read now polls 9 responsive peers, and the rest after 10 ms. A suspect address is probed only when a caller asks
+about it, and a failed poll counts as a probe. With these and the changes of [congestion.md](congestion.md) (93fad1c, which
+also has cheaper system calls), two runs of bad-day-1000 failed no read. The checker passed the first; the second one's
+verdict was not recorded. A server sent about 30 polls a second after the kill, against 46 to 49, and dials were 5% of its CPU.
 
 ## The masters, at 1,000 servers and 100,000 volumes
 
