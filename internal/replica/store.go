@@ -71,6 +71,8 @@ type replica struct {
 	isSizeReportPending atomic.Bool
 	isSealRequested     atomic.Bool
 	verifications       singleflight.Group
+	// activeUploadCount is the number of needles that the primary has started to append, and is replicating.
+	activeUploadCount atomic.Int64
 }
 
 func newReplica(id clustermap.VolumeID, log *volume.Log, file logFile) *replica {
@@ -161,26 +163,33 @@ func (s *Store) FillReport(report *protocol.VolumeReport) {
 // TakeUploadCount returns the number of uploads acknowledged since the previous call.
 func (s *Store) TakeUploadCount() uint64 { return s.uploadCount.Swap(0) }
 
+// getStatus lets only the primary request the seal of a full volume, once its uploads have ended. The
+// freeze would otherwise fail the upload that has filled the volume, and its retry on the next one.
 func (s *Store) getStatus(r *replica) (status volume.Status, needsSeal bool) {
-	var sizeLimit int64
-	if placement := s.members.GetPlacement(r.volume); placement != nil {
-		sizeLimit = placement.SizeLimit
+	sizeLimit, isPrimary := int64(0), false
+	if placement := s.getListedPlacement(r.volume); placement != nil {
+		sizeLimit, isPrimary = placement.SizeLimit, placement.Replicas[0] == s.node.ID
 	}
 	status = r.log.GetStatus(sizeLimit)
-	return status, status.IsFull || status.Failure != nil
+	return status, r.isSealRequested.Load() || status.Failure != nil || isPrimary && status.IsFull && r.activeUploadCount.Load() == 0
 }
 
-// reportAppend schedules the report that follows an append, and returns err, the append's result.
-func (s *Store) reportAppend(r *replica, err error) error {
-	r.file.reportError(err)
+// scheduleReport reports the need for a seal at once, and a new size after sizeReportInterval.
+func (s *Store) scheduleReport(r *replica, hasGrown bool) {
 	if _, needsSeal := s.getStatus(r); needsSeal && r.isSealRequested.CompareAndSwap(false, true) {
 		s.node.MarkChanged(r.volume)
-	} else if err == nil && r.isSizeReportPending.CompareAndSwap(false, true) {
+	} else if hasGrown && r.isSizeReportPending.CompareAndSwap(false, true) {
 		time.AfterFunc(sizeReportInterval, func() {
 			r.isSizeReportPending.Store(false)
 			s.node.MarkChanged(r.volume)
 		})
 	}
+}
+
+// reportAppend schedules the report that follows an append, and returns err, the append's result.
+func (s *Store) reportAppend(r *replica, err error) error {
+	r.file.reportError(err)
+	s.scheduleReport(r, err == nil)
 	if err != nil && errcode.Classify(err) == errcode.Internal {
 		// Another volume can take the upload, so a disk error is retryable.
 		return errcode.Unavailable.Errorf("log of volume %s on server %s has failed: %v", r.volume, s.node.ID, err)

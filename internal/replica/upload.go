@@ -65,13 +65,17 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 	r, header, err := s.appendAsPrimary(ctx, request, content, &replications)
 	// Secondaries need the same class. Primaries that held it while they wait would starve each other.
 	release()
-	err = cmp.Or(err, replications.Wait())
+	if err = cmp.Or(err, replications.Wait()); r == nil {
+		return photoid.ID{}, err
+	}
+	r.activeUploadCount.Add(-1)
+	s.scheduleReport(r, false)
 	if err == nil && !s.isOpen(r) {
 		// A peer may have merged the log that replaces r, which lacks the needle.
 		err = s.newRecoveringError(r.volume)
 	}
-	if err == nil || r == nil {
-		return header.ID, err
+	if err == nil {
+		return header.ID, nil
 	}
 	// The caller cancels the attempt too, so that the needle is erased if either process survives.
 	s.members.StartDelete(header.ID, uint32(header.RecordSize()))
@@ -96,7 +100,8 @@ func (s *Store) probeSuspectReplicas(ctx context.Context, id clustermap.VolumeID
 }
 
 // appendAsPrimary returns once the needle is synced here. The caller waits for replications, which
-// use content, even after an error. The replica is nil if nothing was written.
+// use content, even after an error. The replica is nil if nothing was written. Otherwise the caller
+// decrements its activeUploadCount.
 func (s *Store) appendAsPrimary(ctx context.Context, request *protocol.UploadRequest, content []byte, replications *errgroup.Group) (*replica, needle.Header, error) {
 	id := photoid.ID{Volume: request.Volume, Cookie: cmp.Or(request.Cookie, photoid.NewCookie()), Checksum: request.Checksum}
 	header, err := buildHeader(id, request.ContentType, content)
@@ -109,13 +114,15 @@ func (s *Store) appendAsPrimary(ctx context.Context, request *protocol.UploadReq
 	}
 	var primary *replica
 	err = s.appendIfWritable(ctx, request.Volume, func(r *replica, sizeLimit int64) error {
+		r.activeUploadCount.Add(1)
 		// The needle is written inside the barrier before it is sent. A secondary that confirms it and
 		// then loses it therefore finds it in this log's next listing.
 		pending, err := r.log.StartAppendWithNewKey(header, content, sizeLimit)
-		if pending != nil {
-			primary, header.ID = r, pending.ID()
+		if pending == nil {
+			r.activeUploadCount.Add(-1)
+			return err
 		}
-		if err != nil {
+		if primary, header.ID = r, pending.ID(); err != nil {
 			return err
 		}
 		for _, secondary := range secondaries {

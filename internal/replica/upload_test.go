@@ -77,6 +77,22 @@ func TestFullVolumeRequestsSeal(t *testing.T) {
 	require.ErrorIs(t, err, errcode.Conflict)
 }
 
+func TestFullVolumeRequestsNoSealDuringAnUpload(t *testing.T) {
+	c := startCluster(t, 10_000)
+	isBlocked, unblock := c.blockSyncs(2)
+	waitForUpload := startCall(func() (photoid.ID, error) { return c.uploadPhoto(strings.Repeat("x", 20_000)) })
+	c.waitUntil(func() bool { return isBlocked() && c.getReport(0).NeedleCount+c.getReport(1).NeedleCount == 2 })
+	_, err := c.uploadPhoto("x")
+	require.ErrorIs(t, err, errcode.Conflict)
+	for index := range clustermap.ReplicaCount {
+		require.False(t, c.getReport(index).NeedsSeal, "server %d", index)
+	}
+	unblock()
+	_, err = waitForUpload()
+	require.NoError(t, err)
+	require.True(t, c.getReport(0).NeedsSeal)
+}
+
 func TestDiskErrorRequestsSeal(t *testing.T) {
 	for _, index := range []int{0, 2} {
 		for failure, expected := range map[error]errcode.Code{syscall.EIO: errcode.Unavailable, syscall.ENOSPC: errcode.OutOfSpace} {
