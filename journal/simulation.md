@@ -118,6 +118,7 @@ do not hold under every fault, and are checked by the scenario that sets up thei
 | A log that has merged a frozen one is frozen | A recovery merges the freeze marks |
 | The primary appends nothing after an encode has started | An unconfirmed freeze lasts a lease duration |
 | A move never replaces an intact shard by a missing or corrupt one | A move ends if the target loses its copy; a restarted target verifies it again |
+| Two recoveries of the masters choose different incarnations | An incarnation has random bits |
 | No drop removes the only generation that the live servers can decode | An old generation stays while the new one is unreadable |
 
 Six further checks in the code were removed with no violation in the scenarios and 120 seeds, and have no mutation:
@@ -159,3 +160,4 @@ that to about 45 ms on a loaded 32-core AMD EPYC virtual machine.
 The first run of 100,000 seeds found the repair bug above. The second failed on seed 98,137, through an error in the
 simulation: it renewed the loss budget while a prepared move target held a corrupt shard, and so demanded tolerance of
 a fifth loss. With that corrected, seeds 0 to 99,999 passed at commit 1f717cc: 5.0 billion events in 75 minutes of CPU time.
+With the invariants, the upload mark and retained generations added, seeds 300,000 to 319,999 passed at commit afb1af6.
