@@ -74,3 +74,13 @@ goodput from 188 to 230, with the smaller ranges window in between, and the miss
 
 The congestion window admits one call per process in any case. It therefore cannot protect a server from thousands of processes with
 one read each, and the failure budgets of [overload.md](overload.md) remain for that case, which is not measured.
+
+## One shared machine
+
+Two alternating pairs of `bellbench compare --measures overload,bad_day_killed --popularity uniform --dataset-gb 1` on 7
+busy cores are inconclusive, because the 2 s sample of the peak varied twofold. Steering cannot help servers that share their cores.
+
+| Version | Peak reads/s | Goodput at twice the peak | Failed reads in the bad day at half of the peak |
+| --- | --- | --- | --- |
+| 836e3b9 | 6,355, 7,998 | 9,074, 9,172 | 0, 0 |
+| With these changes and cheaper system calls | 8,785, 14,371 | 8,867, 9,730 | 0, 9,177 |
