@@ -61,6 +61,7 @@ start_node "$hub" master --listen $master --repair-delay 5s --volume-size 128MiB
 for index in {1..30}; do start_server "$index"; done
 sleep 5
 run_workload 4500 --phases load,seal >/dev/null
+run_client "$bellstore" rebalance --wait >/dev/null
 run_workload 6000 --phases load >/dev/null
 
 start_time=$(($(date +%s) + 3))

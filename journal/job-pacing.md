@@ -1,0 +1,54 @@
+# Jobs beside reads: silent sources and small steps
+
+## A rebuild waited for paused servers
+
+On 300 machines, a rebuild from exactly 10 shards stalled for 40 s. One failed fetch started a last-resort attempt, which
+called each paused holder in sequence for 20 s. `TestJobsDoNotWaitForUnneededPausedServers` reproduced it: a rebuild failed
+after 80 s, a copy after 122 s, and a rebuild around corrupt blocks took 60 s.
+
+One query replaced the two attempts. It keeps the replies that it has, retries transient failures, calls further sources
+beside a suspect one, and ends with the first sufficient set. It also counts the zero padding of a lost shard as known.
+
+The scheduler already canceled the jobs of a down executor or target, and queues orders per server. But an urgent rebuild
+waited for the slots of paced jobs, and for its volume's own slower rebuild. It now has higher limits and cancels that rebuild.
+
+## Pacing
+
+A stripe of 1 MiB per shard moves 10 to 14 MiB, which occupies a link of 88 MB/s for 120 to 170 ms. Seals and urgent repairs
+had no duty cycle. Commit 9c26060 gave every class [one rule](../docs/lifecycle.md#pacing) with steps of 128 or 256 KiB, and
+lowered the minimum rate of an ordinary repair from 2.1 to 0.33 MB/s. The changes were measured only together.
+
+All figures compare f93df0c with 9c26060, alternately, on noisy AMD EPYC virtual machines with the data in memory.
+
+`scripts/bench-slow-links.sh` runs 30 servers with links of 88 MB/s on 6 cores, at 1,000 operations/s. The healthy p99 is about 25 ms.
+
+| Scenario | p99 of the worst second before, ms | After | Mean job before, s | After |
+| --- | --- | --- | --- | --- |
+| 15 seals | 249, 258, 230 | 67, 87, 50 | 3.3, 2.2, 2.0 | 4.2, 3.0, 2.9 |
+| 2 servers killed, 5% moved | 162, 95, 168 | 111, 170, 101 | 6.4, 6.9, 5.2 | unfinished, 12.6, 13.0 |
+
+The second row is within the noise: seconds before the repair began had 40 to 140 ms too. Six earlier runs of it, and six with
+4 servers killed, are left out. Their rebuilds took from 0.4 to 13 s, probably because the killed servers held very
+different numbers of shards. The script now rebalances first.
+
+`bellbench compare --measures seal_p99,repair_p99,scrub_p99 --popularity uniform --dataset-gb 1.2`, on 12 cores:
+
+| During | p99 before, ms | After | The job's MB/s before | After |
+| --- | --- | --- | --- | --- |
+| Nothing | 53, 7.0, 13 | 37, 21, 9.5 | | |
+| Scrub | 69, 12, 14 | 11, 11, 3.3 | 429, 385, 413 | 96, 99, 99 |
+| Seal | 87, 100, 63 | 33, 48, 19 | 80, 114, 113 | 72, 67, 76 |
+| Repair | 77, 69, 101 | 27, 114, 11 | 12, 17, 14 | 6.2, 7.3, 11 |
+
+The slow-link runs shared this machine, and the first row is higher than the scrub's, so it gives no valid ratios. Against
+the scrub's p99, seal and repair still miss the target of 1.5. The repair row includes the reconstructed reads. Without
+traffic, seals ran at 308, 494 and 416 MB/s before, and at 491, 488 and 474 after.
+
+The cost is durability on servers whose steps are slow: at the minimum rate, the repair of 20 servers takes 7 days instead of 27 hours.
+
+## Not kept
+
+- **Steps of 256 KiB on an idle server**, to fit the CPU's cache. Repair ran at 96, 124 and 100 MB/s, against 86, 152 and 160.
+- **A limit at the sources** was not built. A step's duration includes their delay, and each gets a tenth of its bytes.
+- **Spacing out epochs** was not built. It is the suspected rest of the seal's cost: in two of three runs the worst second
+  is the first, in which all volumes change their epoch.
