@@ -86,7 +86,7 @@ var lifecycleRules = []rule{
 	{"logs replace an undecodable generation", "corruption-after-a-degraded-seal", assumeFalse("lifecycle/repair.go", "len(logs) > 0")},
 	{"lost shards are repaired", "", assumeFalse("lifecycle/repair.go", "p.restoreShards()")},
 	{"an unsealed volume replaces lost members", "three-members-down", assumeTrue("lifecycle/repair.go", "«!p.needsReplacement(slot)» || isActiveReplica")},
-	{"an urgent repair has no grace period", "three-members-down", assumeFalse("lifecycle/repair.go", "p.isUrgent()")},
+	{"an urgent repair has no grace period", "three-members-down", assumeFalse("lifecycle/repair.go", "(«p.isUrgent()» || p.hasReached")},
 	{"a volume with a lost replica is sealed", "lost-replica", assumeFalse("lifecycle/seal.go", "p.isLost(server, min(p.RepairDelay, maxReplicaDelay))")},
 	{"the decodable photos of a damaged generation are encoded again", "undecodable-photo", assumeFalse("lifecycle/repair.go", "p.encodeDecodableNeedles()")},
 	{"a retained generation is not dropped", "undecodable-photo", assumeFalse("lifecycle/drop.go", "slices.Contains(p.describeGeneration().RetainedGenerations, shard.Generation)")},
