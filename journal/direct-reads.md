@@ -91,6 +91,55 @@ Both against the defaults, with `bellbench compare --dataset-gb 2` on 12 cores o
 280 MB of such pages. A blocked `sendfile` holds only its own thread: among uncached reads that took 7.1 ms on average, with
 the cores saturated, cached ones took 3.2 ms (one run).
 
+## Raw system calls
+
+Tracepoints counted 16.3 system calls and 5.1 context switches per read on the servers, of which 2.7 were `nanosleep` and
+1.5 `futex`. An ordinary system call in an idle Go process wakes `sysmon`. That thread then polls every 20 µs, and hands the
+processor to another thread if a call outlasts a tick, as a `sendfile` over loopback does. A raw system call wakes nothing,
+but it keeps its processor, so one that sleeps stops the process.
+
+Each row adds one change to the row above. The four variants of ae89127 or its parent ran side by side on a 32-core machine that
+ran nothing else, each with 30 servers, 1 GB and its driver on 8 cores drawn at random. The figures are the median and the range
+of 6 runs of `bellbench compare`, with uniform reads from the page cache. The host disturbed the first run, which is the worst in each cell.
+
+| Variant | Sealed reads/s | Server µs per read | Server µs per HTTP read | Reads/s, 2 servers killed | µs per upload |
+| --- | --- | --- | --- | --- | --- |
+| Ordinary system calls | 14,302 (9,552-15,763) | 308 (289-360) | 855 (811-1,158) | 9,152 (8,810-9,912) | 3,552 (3,443-8,444) |
+| Raw socket calls (089bdf8), larger free buffers (2cf593e) | 15,990 (11,616-17,133) | 290 (274-338) | 875 (772-1,074) | 9,683 (8,538-11,231) | 3,306 (3,170-7,744) |
+| A deadline timer only if the handler waits (ae50737) | 15,876 (12,947-17,388) | 286 (263-317) | 853 (743-1,260) | 10,009 (8,273-11,466) | 3,243 (2,991-7,286) |
+| **Cached index pages and sections of up to 1 MiB by raw calls** | 16,684 (10,199-17,508) | 278 (267-334) | 811 (775-1,067) | 9,834 (8,241-11,318) | 3,184 (2,776-7,487) |
+
+Together they give 17% more sealed reads, and were ahead in all 6 runs. The lazy timer alone is within the noise; the timer
+was 3.4% of a profile. An earlier series separated the other steps, in two groups that ran side by side (sealed reads/s):
+
+| Group | Variant | Runs |
+| --- | --- | --- |
+| 1 | Ordinary system calls | 12,435 / 13,758 / 15,228 |
+| | Raw socket calls | 13,061 / 14,333 / 14,850 |
+| | And a free buffer of up to 4 size classes more | 13,871 / 14,633 / 15,264 |
+| | Of up to 12 classes more | 14,168 / 14,635 / 14,771 |
+| 2 | No raw file call | 13,145 / 13,649 / 12,963 |
+| | Index pages | 13,104 / 13,222 / 13,234 |
+| | And sections of up to 256 KiB | 12,627 / 13,671 / 13,518 |
+| | Of up to 1 MiB | 13,591 / 14,676 / 14,121 |
+
+- **Wrong guess: that copying would pay only for small photos.** At 256 KiB a third of the reads still woke `sysmon`.
+- **`RWF_NOWAIT` is not enough.** On Linux 7.3 a miss returned `EAGAIN`, and 0.2 s later the page was cached: the call had submitted a
+  read, which can wait for a full queue. `cachestat` therefore comes first, files use `O_NOATIME`, and sequential scans keep ordinary
+  calls. Two cases can still submit a read: an eviction between the two calls, and a readahead marker that a scan has left. Neither
+  waits for the data, but the submission can wait on a disk that is already hung.
+- **A raw `sendfile` was rejected.** In a trial it halved the context switches, but it has no non-blocking form for the file, and
+  `cachestat` counts a page whose read is still in progress.
+- **Slowing `sysmon` was rejected.** A timer slack of 1 ms gave 2.8 context switches per read, and `GODEBUG=schedtrace`, which keeps it
+  from sleeping deeply, 2.1. Both delay the hand-off during a real disk read, which is the usual read at 900 TB.
+- **Costs.** The two copies are about 19% of the server's CPU. A server that is busy enough to amortize its wake-ups would do better
+  with `sendfile` ([transport.md](transport.md)). An uncached read gains only the socket calls. While `sysmon` sleeps, nothing
+  preempts a long computation until the next timer, at most 100 ms on a server.
+
+1.3x of nginx is still out of reach. User space is 40% of the server's CPU, and no function in it has more than 2% by itself. CBOR
+is about 7% in all; a hand-written codec would define each message twice, so we left it. A second trial of huge pages saved 4 to 10%
+on HTTP reads in two runs, and nothing clear on direct reads.
+
 ## Changes rejected
 
 | Change | Direct read | HTTP read |

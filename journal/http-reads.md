@@ -37,7 +37,10 @@ CPU caches, and `net/http` starts a goroutine for each request. That is why a 2 
   names the photo. Answering from the ID alone would confirm deleted photos. If the owner is down, the coordinator still
   reconstructs and sends the whole photo.
 - **One `writev` per response** gained nothing. `net/http` writes its first 4 KiB separately; merging the two writes gave
-  4.10 / 4.12 / 4.10 in server CPU per driver CPU, against 4.30 / 4.07 / 4.08.
+  4.10 / 4.12 / 4.10 in server CPU per driver CPU, against 4.30 / 4.07 / 4.08. With raw system calls it again
+  showed no gain, on a busy machine.
+- **Raw system calls** cut the servers' CPU from 855 to 811 µs per read, which is within the range of the runs. See
+  [direct-reads.md](direct-reads.md#raw-system-calls).
 
 ## Not built
 
