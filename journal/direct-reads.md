@@ -105,12 +105,14 @@ of 6 runs of `bellbench compare`, with uniform reads from the page cache. The ho
 | Variant | Sealed reads/s | Server µs per read | Server µs per HTTP read | Reads/s, 2 servers killed | µs per upload |
 | --- | --- | --- | --- | --- | --- |
 | Ordinary system calls | 14,302 (9,552-15,763) | 308 (289-360) | 855 (811-1,158) | 9,152 (8,810-9,912) | 3,552 (3,443-8,444) |
-| Raw socket calls (089bdf8), larger free buffers (2cf593e) | 15,990 (11,616-17,133) | 290 (274-338) | 875 (772-1,074) | 9,683 (8,538-11,231) | 3,306 (3,170-7,744) |
+| **Raw socket calls (089bdf8), larger free buffers (2cf593e)** | 15,990 (11,616-17,133) | 290 (274-338) | 875 (772-1,074) | 9,683 (8,538-11,231) | 3,306 (3,170-7,744) |
 | A deadline timer only if the handler waits (ae50737) | 15,876 (12,947-17,388) | 286 (263-317) | 853 (743-1,260) | 10,009 (8,273-11,466) | 3,243 (2,991-7,286) |
-| **Cached index pages and sections of up to 1 MiB by raw calls** | 16,684 (10,199-17,508) | 278 (267-334) | 811 (775-1,067) | 9,834 (8,241-11,318) | 3,184 (2,776-7,487) |
+| Cached index pages and sections of up to 1 MiB by raw calls (e7c55e1, 1bcdcac) | 16,684 (10,199-17,508) | 278 (267-334) | 811 (775-1,067) | 9,834 (8,241-11,318) | 3,184 (2,776-7,487) |
 
-Together they give 17% more sealed reads, and were ahead in all 6 runs. The lazy timer alone is within the noise; the timer
-was 3.4% of a profile. An earlier series separated the other steps, in two groups that ran side by side (sealed reads/s):
+We kept the second row, which gives 12% more sealed reads. The lazy timer is within the noise. The raw file calls add 5%, but only
+for cached photos, which are rare at 900 TB, and with them one hung disk could stop a whole server (see below).
+
+An earlier series separated the other steps, in two groups that ran side by side (sealed reads/s):
 
 | Group | Variant | Runs |
 | --- | --- | --- |

@@ -15,11 +15,10 @@ import (
 type File struct {
 	Header *Header
 
-	file vfs.File
-	// lookupIndex is index with a vfs.RandomReader.
-	index, lookupIndex needleindex.Reader
-	bodyOffset         int64
-	checksumsOffset    int64
+	file            vfs.File
+	index           needleindex.Reader
+	bodyOffset      int64
+	checksumsOffset int64
 }
 
 // Open reads only the header of the file at path. A damaged header is errcode.Corrupt.
@@ -41,15 +40,11 @@ func Open(fs vfs.FS, path string) (*File, error) {
 
 func newFile(file vfs.File, header *Header, headerSize int64) *File {
 	bodyOffset := alignUp(headerSize)
-	openIndex := func(source io.ReaderAt) needleindex.Reader {
-		pages := io.NewSectionReader(source, bodyOffset+header.GetDataSize(header.ShardIndex), header.Index.Size())
-		return needleindex.Reader{Volume: header.Volume, Summary: header.Index, Pages: pages}
-	}
+	pages := io.NewSectionReader(file, bodyOffset+header.GetDataSize(header.ShardIndex), header.Index.Size())
 	return &File{
 		Header:          header,
 		file:            file,
-		index:           openIndex(file),
-		lookupIndex:     openIndex(vfs.RandomReader{File: file}),
+		index:           needleindex.Reader{Volume: header.Volume, Summary: header.Index, Pages: pages},
 		bodyOffset:      bodyOffset,
 		checksumsOffset: bodyOffset + header.GetBodySize(header.ShardIndex),
 	}
@@ -82,7 +77,7 @@ func (f *File) MarkCorrupt() error {
 
 // FindNeedle looks id up in the index.
 func (f *File) FindNeedle(id photoid.ID) (entry needleindex.Entry, found bool, err error) {
-	return f.lookupIndex.Find(id)
+	return f.index.Find(id)
 }
 
 // GetSection returns an unverified range of the data, which may extend into the zero padding of a data shard.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"syscall"
 
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
@@ -23,7 +24,7 @@ func (s *tcpSocket) writeParts(parts net.Buffers) error {
 
 const minSendfileSize = math.MaxInt64
 
-func (*connection) writeWithSendfile(*tcpSocket, [][]byte, vfs.OSFile, vfs.Section) error {
+func (*connection) writeWithSendfile(*tcpSocket, [][]byte, syscall.Conn, vfs.Section) error {
 	return errors.ErrUnsupported
 }
 

@@ -7,10 +7,10 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
-	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
 const (
@@ -108,7 +108,7 @@ func (c *connection) writeFrame(header frameHeader, message any, body Body) erro
 		return &sendError{error: err}
 	}
 	plain, isPlain := c.Conn.(*tcpSocket)
-	if file, isOSFile := body.Section.File.(vfs.OSFile); isOSFile && isPlain && body.Section.Length >= minSendfileSize {
+	if file, isOSFile := body.Section.File.(syscall.Conn); isOSFile && isPlain && body.Section.Length >= minSendfileSize {
 		return c.writeWithSendfile(plain, encoder.parts, file, body.Section)
 	}
 	if body.Section.Length > 0 {

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
 
@@ -15,18 +15,15 @@ import (
 const minSendfileSize = 16 << 10
 
 // writeWithSendfile sends parts and then section. Control keeps the descriptor open without
-// serializing readers, so a concurrent Close either fails the frame or is deferred.
-func (c *connection) writeWithSendfile(socket *tcpSocket, parts [][]byte, file vfs.OSFile, section vfs.Section) error {
+// serializing readers, so a concurrent Close either fails the frame before its first byte or is deferred.
+func (c *connection) writeWithSendfile(socket *tcpSocket, parts [][]byte, file syscall.Conn, section vfs.Section) error {
 	transfer := &fileTransfer{connection: c, socket: socket, parts: parts, section: section}
-	if transfer.sendCachedCopy(file); transfer.section.Length == 0 {
-		return nil
-	}
 	rawFile, err := file.SyscallConn()
 	if err == nil {
 		err = rawFile.Control(transfer.sendFrame)
 	}
 	if err != nil {
-		return newSectionError(section, err, transfer.hasStarted)
+		return newSectionError(section, err, false)
 	}
 	return transfer.err
 }
@@ -38,33 +35,9 @@ type fileTransfer struct {
 	parts          [][]byte
 	section        vfs.Section
 	fileDescriptor int
-	// hasStarted means that sendCachedCopy has sent a part of the frame.
-	hasStarted bool
 	// sentBytes counts the bytes since the write deadline was set.
 	sentBytes int
 	err       error
-}
-
-// sendCachedCopy sends as much of a cached frame as the socket takes at once. The copy needs only raw
-// system calls, and costs less than the wake-ups around a sendfile (journal/direct-reads.md). The rest is
-// left to sendfile, so a slow receiver holds no buffer.
-func (t *fileTransfer) sendCachedCopy(file vfs.OSFile) {
-	if len(t.parts) > 1 || t.section.Length > vfs.MaxCachedReadSize {
-		return
-	}
-	// With one size class, every frame reuses the same memory.
-	scratch := buffer.Get(vfs.MaxCachedReadSize)
-	defer scratch.Release()
-	contents := scratch.Bytes[:t.section.Length]
-	if !file.ReadCachedAt(contents, t.section.Offset) {
-		return
-	}
-	sentCount := t.socket.sendAvailable(append(t.parts, contents))
-	sentPrefixSize := min(sentCount, len(t.parts[0]))
-	t.parts[0] = t.parts[0][sentPrefixSize:]
-	t.section.Offset += int64(sentCount - sentPrefixSize)
-	t.section.Length -= int64(sentCount - sentPrefixSize)
-	t.hasStarted = sentCount > 0
 }
 
 func (t *fileTransfer) sendFrame(fileDescriptor uintptr) {
@@ -72,7 +45,7 @@ func (t *fileTransfer) sendFrame(fileDescriptor uintptr) {
 	// After the header is sent, a short file could only be reported by closing the connection.
 	var status unix.Stat_t
 	if err := unix.Fstat(t.fileDescriptor, &status); err != nil || status.Size < t.section.Offset+t.section.Length {
-		t.err = newSectionError(t.section, cmp.Or(err, io.EOF), t.hasStarted)
+		t.err = newSectionError(t.section, cmp.Or(err, io.EOF), false)
 		return
 	}
 	// sendfile reads in steps of 64 KiB, which the kernel takes for a sequential scan and follows with

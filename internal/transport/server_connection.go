@@ -69,7 +69,7 @@ func (c *serverConnection) serveCalls() error {
 }
 
 // serveCall answers the request that starts with header. It returns an error if c is no longer usable.
-func (c *serverConnection) serveCall(parent context.Context, header frameHeader) error {
+func (c *serverConnection) serveCall(ctx context.Context, header frameHeader) error {
 	handler, err := c.server.selectHandler(header, c.identity)
 	if err == nil && handler.scope == auth.ScopeRead {
 		err = c.server.backlog.checkDelay(c.socket)
@@ -82,8 +82,8 @@ func (c *serverConnection) serveCall(parent context.Context, header frameHeader)
 		state = stateNodeRequest
 	}
 	c.server.connections.setState(c, state)
-	ctx := newCallContext(parent, header.timeout)
-	defer ctx.cancel()
+	ctx, cancel := newCallContext(ctx, header.timeout)
+	defer cancel()
 	if header.messageSize+header.bodySize > int64(c.reader.Buffered()) {
 		c.setReadTimeout(c.progressTimeout)
 	}
@@ -100,6 +100,13 @@ func (c *serverConnection) serveCall(parent context.Context, header frameHeader)
 		return c.answerWithNodeBody(ctx, request)
 	}
 	return c.answerWithClientBody(ctx, request)
+}
+
+func newCallContext(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if timeout == 0 {
+		return context.WithCancel(parent)
+	}
+	return context.WithTimeout(parent, timeout)
 }
 
 type incomingRequest struct {

@@ -102,17 +102,6 @@ func (s *tcpSocket) sendAll(first []byte, parts [][]byte, flags int) (int, error
 	return w.count, s.convertError("write", err, w.errno)
 }
 
-// sendAvailable sends the prefix of parts that fits into the socket, and returns its length. It leaves
-// an error to the next write, and must not be concurrent with one.
-func (s *tcpSocket) sendAvailable(parts [][]byte) (sentCount int) {
-	_ = s.raw.Control(func(descriptor uintptr) {
-		if count, errno := sendRaw(descriptor, nil, parts, unix.MSG_NOSIGNAL); errno == 0 {
-			sentCount = count
-		}
-	})
-	return sentCount
-}
-
 func (w *socketSender) sendParts(descriptor uintptr) (isDone bool) {
 	for w.skipBytes(0); len(w.current) > 0; {
 		var count int

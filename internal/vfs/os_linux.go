@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -35,16 +34,7 @@ func openFile(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := osFile{File: file}
-	// SyscallConn fails only on a nil file.
-	opened.raw, _ = file.SyscallConn()
-	// As a flag of open, O_NOATIME would refuse a file that belongs to another user.
-	err = opened.callWithDescriptor("fcntl", func(descriptor int) error {
-		_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_NOATIME)
-		return err
-	})
-	opened.updatesAccessTime = err != nil
-	return opened, nil
+	return osFile{file}, nil
 }
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
@@ -101,11 +91,7 @@ func (osFS) GetUsage(path string) (Usage, error) {
 	return Usage{CapacityBytes: int64(stat.Blocks) * stat.Frsize, FreeBytes: int64(stat.Bavail) * stat.Frsize}, nil
 }
 
-type osFile struct {
-	*os.File
-	raw               syscall.RawConn
-	updatesAccessTime bool
-}
+type osFile struct{ *os.File }
 
 // callDirect opens a second descriptor, because O_DIRECT on the first would apply to concurrent reads.
 // unix.EINVAL means that nothing was transferred, and that the first descriptor may work.
@@ -176,8 +162,12 @@ func (f osFile) Size() (int64, error) {
 
 // callWithDescriptor keeps the descriptor open during call, so a concurrent Close cannot recycle it.
 func (f osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
 	var callErr error
-	err := f.raw.Control(func(descriptor uintptr) {
+	err = raw.Control(func(descriptor uintptr) {
 		for callErr = unix.EINTR; errors.Is(callErr, unix.EINTR); {
 			callErr = call(int(descriptor))
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
-	"syscall"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 )
@@ -37,7 +36,7 @@ type FS interface {
 	GetUsage(path string) (Usage, error)
 }
 
-// File is an open file, safe for concurrent use. A file of the operating system is also an OSFile.
+// File is an open file, safe for concurrent use. A file of the operating system is also a syscall.Conn.
 type File interface {
 	io.ReaderAt
 	io.WriterAt
@@ -58,29 +57,6 @@ type File interface {
 	DropCache()
 	Truncate(size int64) error
 	Size() (int64, error)
-}
-
-// MaxCachedReadSize bounds OSFile.ReadCachedAt, which the scheduler cannot preempt.
-const MaxCachedReadSize = 1 << 20
-
-// OSFile holds the methods that only a File of the operating system has.
-type OSFile interface {
-	syscall.Conn
-	// ReadCachedAt fills destination from the page cache, and never waits for the disk. It returns false
-	// after any error or miss, and always before Linux 6.5. It is for random reads: in a sequential scan the
-	// kernel would submit readahead, which can wait for a full disk queue.
-	ReadCachedAt(destination []byte, offset int64) (isComplete bool)
-}
-
-// RandomReader is an io.ReaderAt for random reads of File. It tries OSFile.ReadCachedAt first.
-type RandomReader struct{ File File }
-
-// ReadAt implements io.ReaderAt.
-func (r RandomReader) ReadAt(destination []byte, offset int64) (int, error) {
-	if file, isOSFile := r.File.(OSFile); isOSFile && file.ReadCachedAt(destination, offset) {
-		return len(destination), nil
-	}
-	return r.File.ReadAt(destination, offset)
 }
 
 // DirectReadFS is an FS whose Open returns files that read from the device.
