@@ -49,7 +49,7 @@ func (m *Member) observePoll(p *peer, request *protocol.SyncRequest, isEqual boo
 		}
 		if l := m.volumes[query.Volume].findLink(p.id); l != nil && query.IsCaughtUp && !l.isPeerCaughtUp {
 			l.isPeerCaughtUp = true
-			m.requestQuery(l)
+			m.raiseQueryPriority(l, firstGrantQuery)
 		}
 	}
 }

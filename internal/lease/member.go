@@ -165,9 +165,11 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool) {
 }
 
 // requestQuery makes the next poll of the link's peer due at once, and include the link's volume.
-func (m *Member) requestQuery(l *link) {
-	if l.priority != urgentQuery {
-		l.priority, l.peer.isSettled = urgentQuery, false
+func (m *Member) requestQuery(l *link) { m.raiseQueryPriority(l, urgentQuery) }
+
+func (m *Member) raiseQueryPriority(l *link, priority queryPriority) {
+	if l.priority < priority {
+		l.priority, l.peer.isSettled = priority, false
 		m.actions.PollPeers = append(m.actions.PollPeers, l.peer.id)
 	}
 }

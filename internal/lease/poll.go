@@ -107,7 +107,7 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 	if p.isSettled {
 		return poll, now
 	}
-	for _, priority := range [...]queryPriority{awaitedQuery, urgentQuery, backgroundQuery} {
+	for _, priority := range [...]queryPriority{awaitedQuery, urgentQuery, firstGrantQuery, backgroundQuery} {
 		for _, l := range p.links {
 			if l.getPriority() == priority && len(poll.queried) < maxQueriesPerPoll {
 				l.priority = noQuery
@@ -220,6 +220,9 @@ func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, received gran
 	m.updateCatchUp(v)
 	if delta.IsCaughtUp {
 		l.grant = received
+		if l.priority == firstGrantQuery {
+			l.priority = noQuery
+		}
 	}
 	// Otherwise the next read that outlives the current lease computes the new one.
 	if v.awaitsGrants() {

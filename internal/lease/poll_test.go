@@ -167,3 +167,28 @@ func TestFailedPeerIsRetriedQuicklyOnlyForAWaitingRead(t *testing.T) {
 	_, dueTime = server.StartPoll(failed, c.now)
 	require.Equal(t, c.now+activeRetryInterval, dueTime)
 }
+
+func TestConcurrentPollsOfANewEpochAreNotRepeated(t *testing.T) {
+	c := newCluster(t)
+	c.pollCount = 0
+	c.commitEpoch(func(*clustermap.Placement) {})
+	var deliveries []func()
+	for _, server := range c.servers {
+		deliveries = append(deliveries, c.sendPolls(server)...)
+	}
+	deliverResults(deliveries)
+	c.deliverPolls()
+	c.requireLeasedEpoch(c.servers[:14])
+	require.Equal(t, 14*13, c.pollCount)
+}
+
+func TestPeerThatCatchesUpDuringAPollIsPolledAgain(t *testing.T) {
+	c := newCluster(t)
+	setIsolated(c.servers[9:13], true)
+	c.replaceLastMember()
+	repliesBeforeCatchUp := c.sendPolls(c.servers[0])
+	c.deliverPolls()
+	deliverResults(repliesBeforeCatchUp)
+	c.deliverPolls()
+	c.requireLeasedEpoch(c.servers[:1])
+}

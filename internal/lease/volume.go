@@ -48,6 +48,9 @@ type queryPriority uint8
 const (
 	noQuery queryPriority = iota
 	backgroundQuery
+	// firstGrantQuery follows a peer's announcement that it gives grants. The poll in flight may have
+	// crossed that announcement, and its grant then cancels the query.
+	firstGrantQuery
 	urgentQuery
 	// awaitedQuery is never stored in a link: getPriority derives it.
 	awaitedQuery
