@@ -132,7 +132,12 @@ func TestHungDiskLeavesOtherDirectoriesInService(t *testing.T) {
 	for len(servers) == 0 {
 		unaffected = m.createSealedVolume()
 		servers = slices.DeleteFunc(excludeNodes(affected.listMembers()[1:clustermap.DataShardCount], unaffected.listNonMembers()...), func(server *localcluster.Node) bool {
-			return getJournalDirectory(affected, server) == getJournalDirectory(unaffected, server)
+			// A server chooses the directory of each file independently.
+			paths := slices.Concat(unaffected.listFiles(server, datadir.Journals), unaffected.listFiles(server, datadir.Replicas))
+			if server == unaffected.listMembers()[0] {
+				paths = append(paths, unaffected.listFiles(server, datadir.Shards)...) // hasLease reads this shard.
+			}
+			return slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(path, getJournalDirectory(affected, server)) })
 		})
 	}
 	server, hungDirectory := servers[0], getJournalDirectory(affected, servers[0])
