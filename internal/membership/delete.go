@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -17,9 +18,11 @@ import (
 const (
 	// maxPendingDeletes limits the deletes that one server coordinates at a time.
 	maxPendingDeletes = 4096
-	// maxCallsPerMember limits the unanswered requests of one delete to one member: both rounds and a
-	// retry. Each holds a connection, so repeating every round would flood a member that is only slow.
+	// maxCallsPerMember limits the unanswered calls of one delete to one member. Each holds a connection.
 	maxCallsPerMember = 3
+	// resendInterval is the time for which the next call to a member waits for a reply. One call per round
+	// would flood a member that is only slow.
+	resendInterval = 1500 * time.Millisecond
 )
 
 // pendingDelete is shared by a delete and its retries. err is set before done is closed.
@@ -28,8 +31,26 @@ type pendingDelete struct {
 	err  error
 }
 
+// memberCalls is the state of one delete's calls to one member.
+type memberCalls struct {
+	// unsentRounds have one placement, and so one request. A single call delivers it for all of them.
+	// None may be skipped: a round needs a quorum by itself, and slow members would each skip different ones.
+	unsentRounds    []*lease.Round
+	unansweredCount int
+	nextCallTime    time.Time
+}
+
+func (c *memberCalls) isCallDue() bool {
+	return len(c.unsentRounds) > 0 && c.unansweredCount < maxCallsPerMember && time.Until(c.nextCallTime) <= 0
+}
+
+func (c *memberCalls) recordReply() {
+	c.unansweredCount--
+	c.nextCallTime = time.Time{}
+}
+
 type roundReply struct {
-	round    *lease.Round
+	rounds   []*lease.Round
 	server   clustermap.ServerID
 	response *protocol.TombstoneResponse
 	err      error
@@ -93,7 +114,7 @@ func (t *Table) coordinateDelete(placement *clustermap.Placement, request protoc
 	defer cancel()
 	deletion := lease.NewDeletion(placement, t.readClock())
 	replies := make(chan roundReply)
-	callCounts := map[clustermap.ServerID]int{}
+	members := map[clustermap.ServerID]*memberCalls{}
 	lastFailure := "members are silent or catching up"
 	for {
 		step := deletion.Advance(t.readClock())
@@ -106,15 +127,18 @@ func (t *Table) coordinateDelete(placement *clustermap.Placement, request protoc
 				clustermap.QuorumSize, request.ID.Redacted(), lastFailure)
 		}
 		if step.Round != nil {
-			t.sendRound(ctx, step.Round, request, callCounts, replies)
+			queueRound(step.Round, members)
 		}
+		t.sendRounds(ctx, request, members, replies)
 		select {
 		case reply := <-replies:
-			callCounts[reply.server]--
+			members[reply.server].recordReply()
 			if reply.err != nil {
 				lastFailure = fmt.Sprintf("server %s: %v", reply.server, reply.err)
-			} else {
-				deletion.HandleReply(reply.round, reply.server, reply.response)
+				continue
+			}
+			for _, round := range reply.rounds {
+				deletion.HandleReply(round, reply.server, reply.response)
 			}
 		case <-time.After(step.WakeTime - t.readClock()):
 		case <-ctx.Done():
@@ -123,20 +147,29 @@ func (t *Table) coordinateDelete(placement *clustermap.Placement, request protoc
 	}
 }
 
-// sendRound runs in a task, so it may add tasks while Close waits.
-func (t *Table) sendRound(
-	ctx context.Context, round *lease.Round, request protocol.TombstoneRequest, callCounts map[clustermap.ServerID]int, replies chan<- roundReply,
-) {
-	request.Route = t.node.Map.BuildRoute(round.Placement)
+func queueRound(round *lease.Round, members map[clustermap.ServerID]*memberCalls) {
+	isObsolete := func(unsent *lease.Round) bool { return unsent.Placement != round.Placement }
 	for _, server := range round.Placement.Holders() {
-		if callCounts[server] >= maxCallsPerMember {
+		if members[server] == nil {
+			members[server] = &memberCalls{}
+		}
+		members[server].unsentRounds = append(slices.DeleteFunc(members[server].unsentRounds, isObsolete), round)
+	}
+}
+
+// sendRounds starts the calls that are due. It runs in a task, so it may add tasks while Close waits.
+func (t *Table) sendRounds(ctx context.Context, template protocol.TombstoneRequest, members map[clustermap.ServerID]*memberCalls, replies chan<- roundReply) {
+	for server, calls := range members {
+		if !calls.isCallDue() {
 			continue
 		}
-		callCounts[server]++
+		rounds, request := calls.unsentRounds, template
+		*calls = memberCalls{unansweredCount: calls.unansweredCount + 1, nextCallTime: time.Now().Add(resendInterval)}
 		t.tasks.Go(func() {
+			request.Route = t.node.Map.BuildRoute(rounds[0].Placement)
 			response, err := t.sendTombstone(ctx, server, &request)
 			select {
-			case replies <- roundReply{round, server, response, err}:
+			case replies <- roundReply{rounds, server, response, err}:
 			case <-ctx.Done():
 			}
 		})

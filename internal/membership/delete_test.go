@@ -8,29 +8,51 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
-func TestDeleteBoundsItsCallsToSilentMembers(t *testing.T) {
+// maxPollCount bounds the polls among the calls to a silent member.
+const maxPollCount = 10
+
+// startWithSilentMember returns a coordinator with 8 live peers and a silent one.
+func startWithSilentMember(t *testing.T) (coordinator *Table, countCalls func() int) {
 	t.Parallel()
 	c := startCluster(t, 14, newMemoryFS)
 	silent, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	defer silent.Close()
+	t.Cleanup(func() { _ = silent.Close() })
 	stopServers(c.tables[9:]...)
 	moved := c.tables[9].node.Self()
 	moved.Address = silent.Addr().String()
 	moved.Version++
 	c.tables[0].node.Map.MergeServers(moved)
-	require.ErrorIs(t, c.tables[0].Delete(t.Context(), testPhoto, 1), errcode.Unavailable)
-
-	// The listener never replied, so each call left one connection in its backlog.
-	require.NoError(t, silent.SetDeadline(time.Now().Add(time.Second)))
-	callCount := 0
-	for connection, err := silent.Accept(); err == nil; connection, err = silent.Accept() {
-		t.Cleanup(func() { _ = connection.Close() })
-		callCount++
+	return c.tables[0], func() (callCount int) {
+		// The listener never replied, so each call left one connection in its backlog.
+		require.NoError(t, silent.SetDeadline(time.Now().Add(time.Second)))
+		for connection, err := silent.Accept(); err == nil; connection, err = silent.Accept() {
+			t.Cleanup(func() { _ = connection.Close() })
+			callCount++
+		}
+		require.Positive(t, callCount)
+		return callCount
 	}
-	const maxPollCount = 10
-	require.Positive(t, callCount)
-	require.LessOrEqual(t, callCount, maxCallsPerMember+maxPollCount)
+}
+
+func TestDeleteBoundsItsCallsToSilentMembers(t *testing.T) {
+	coordinator, countCalls := startWithSilentMember(t)
+	require.ErrorIs(t, coordinator.Delete(t.Context(), testPhoto, 1), errcode.Unavailable)
+	require.LessOrEqual(t, countCalls(), maxCallsPerMember+maxPollCount)
+}
+
+func TestRepeatedRoundsWaitForTheReplyOfASlowMember(t *testing.T) {
+	const deleteCount = 30
+	coordinator, countCalls := startWithSilentMember(t)
+	startTime := time.Now()
+	for key := range photoid.Key(deleteCount) {
+		coordinator.StartDelete(photoid.ID{Volume: testVolume, Key: key}, 1)
+	}
+	time.Sleep(resendInterval / 2)
+	stopServers(coordinator)
+	maxCallCount := deleteCount * int(1+time.Since(startTime)/resendInterval)
+	require.LessOrEqual(t, countCalls(), maxCallCount+maxPollCount)
 }

@@ -64,14 +64,16 @@ func (r *Reader) Delete(ctx context.Context, id photoid.ID) error {
 
 func (r *Reader) deleteOnMember(ctx context.Context, id photoid.ID, view routecache.View, member transport.Peer, retryCount int) error {
 	timeout := coordinatorTimeout * time.Duration(retryCount+1)
-	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+	deadline := time.Now().Add(timeout)
+	attemptCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	err := r.callWatched(attemptCtx, []transport.Peer{member}, retryCount, func(ctx context.Context) error {
 		_, err := protocol.Delete.Call(ctx, r.config.Transport, member, &protocol.PhotoRequest{ID: id})
 		return err
 	})
 	r.resolver.ApplyCorrection(view.Placement, member, err)
-	if err != nil && attemptCtx.Err() != nil && ctx.Err() == nil {
+	// The member has the same deadline, and its reply can arrive before the timer of attemptCtx fires.
+	if err != nil && time.Until(deadline) <= 0 && ctx.Err() == nil {
 		return errcode.Unreachable.Errorf("server %s did not finish the delete within %v", member.Address, timeout)
 	}
 	return err
