@@ -95,8 +95,9 @@ func (m *Member) IsCaughtUp() bool {
 }
 
 // PlanUpdate returns what the server must persist of a received placement, which may be nil, and tombstones.
+// A replica that has lost its slot and its journal persists it too, because a complete index needs its log.
 func (m *Member) PlanUpdate(id clustermap.VolumeID, placement *clustermap.Placement, tombstones []tombstone.Tombstone) tombstone.Update {
-	if m.GetStatus(id).Placement == nil && (placement == nil || !placement.HasMember(m.id)) {
+	if m.GetStatus(id).Placement == nil && (placement == nil || !placement.HasMember(m.id) && !placement.HasReplica(m.id)) {
 		return tombstone.Update{}
 	}
 	return tombstone.Update{Placement: placement, Tombstones: tombstones}

@@ -65,7 +65,7 @@ func (p *pass) recoverOmittedNeedles() bool {
 		})
 	}
 	p.waitFor("damaged shards are kept for undecodable photos: %s", acknowledgeHint)
-	return p.decision.Job != nil
+	return p.decision.Change != nil || p.decision.Job != nil
 }
 
 // isLossAcknowledged holds across compactions. A later loss retains the acknowledged generation or a newer one.

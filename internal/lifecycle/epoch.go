@@ -112,12 +112,18 @@ func (p *pass) adoptPlacement() bool {
 	return p.decision.IsAdopting
 }
 
-// pushPlacement sends the placement to the live members and former members that lack it.
+// pushPlacement sends the placement to the live members, replicas and former members that lack it.
 func (p *pass) pushPlacement() {
-	for _, server := range p.placement.Holders() {
+	pushIfMissing := func(server clustermap.ServerID) {
 		if p.getReport(server).Epoch != p.placement.Epoch && p.GetServer(server).IsLive {
 			p.sendOrder(Order{Kind: OrderPush, Server: server})
 		}
+	}
+	for _, server := range p.placement.Holders() {
+		pushIfMissing(server)
+	}
+	for _, server := range p.placement.Replicas {
+		pushIfMissing(server)
 	}
 	for _, report := range p.reports {
 		if report.Epoch != p.placement.Epoch && report.Epoch != (clustermap.Epoch{}) && !p.placement.HasMember(report.Server) {
@@ -152,6 +158,17 @@ func (p *pass) requireFence() bool {
 	}
 	p.waitFor("%d members are fenced, expected %d", len(p.fence.servers), clustermap.QuorumSize)
 	return false
+}
+
+// requireOwnEpoch reports whether a quorum has had a lease under an epoch of this incarnation, and issues
+// one if needed. Every higher epoch then descends from it. An epoch of an earlier incarnation gives no such
+// guarantee: other masters may have replaced it, and may still drop files under it.
+func (p *pass) requireOwnEpoch() bool {
+	if p.placement.Epoch.Incarnation != p.Incarnation {
+		p.issueEpoch()
+		return false
+	}
+	return p.requireLeaseQuorum()
 }
 
 // issueEpoch returns the placement of the next epoch for the caller to edit, or nil if it must wait.

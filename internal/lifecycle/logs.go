@@ -2,10 +2,15 @@ package lifecycle
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
+
+// logCheckInterval is the time between checks of logs with unindexed needles, whose tombstones the last
+// executor may have lacked. It exceeds intentTimeout, so that a stalled operation still fails.
+const logCheckInterval = 5 * time.Minute
 
 // logVersion identifies the content of a needle log, so that a log that changes is checked again.
 type logVersion struct {
@@ -20,9 +25,12 @@ type logProgress struct {
 	generation clustermap.Generation
 	// encoded lists the logs that this leader encoded the generation from.
 	encoded []logVersion
-	// checked lists the logs of the last check, and hasMissingNeedles is its result.
+	// checked lists the logs of the last check, which ended at checkTime. hasMissingNeedles is its result.
 	checked           []logVersion
+	checkTime         time.Time
 	hasMissingNeedles bool
+	// missingLogTime is when a live replica was first seen without a log, or zero.
+	missingLogTime time.Time
 }
 
 func (p *pass) getLogVersion(server clustermap.ServerID) logVersion {
@@ -79,15 +87,31 @@ func (p *pass) retireLogs() bool {
 	if len(p.placement.Replicas) == 0 {
 		return false
 	}
-	mayReturn := func(server clustermap.ServerID) bool {
-		return !p.GetServer(server).IsLive && !p.isLost(server, p.RepairDelay)
-	}
-	if status.IsIncomplete && slices.ContainsFunc(p.placement.Replicas, mayReturn) {
-		p.waitFor("the index is incomplete and a replica is down")
+	if status.IsIncomplete && p.waitForReplicas() {
 		return false
 	}
 	if next := p.issueEpoch(); next != nil {
 		next.Replicas = nil
+	}
+	return true
+}
+
+// waitForReplicas reports whether a listed replica may still supply a log that completes the index.
+func (p *pass) waitForReplicas() bool {
+	lacksLog := func(server clustermap.ServerID) bool {
+		return p.GetServer(server).IsLive && !p.getReport(server).hasLog()
+	}
+	mayReturn := func(server clustermap.ServerID) bool {
+		return !p.GetServer(server).IsLive && !p.isLost(server, p.RepairDelay)
+	}
+	isLogMissing := slices.ContainsFunc(p.placement.Replicas, lacksLog)
+	switch hasTimedOut := p.hasLasted(isLogMissing, &p.logs.missingLogTime, catchUpTimeout); {
+	case isLogMissing && !hasTimedOut:
+		p.waitFor("the index is incomplete and a replica has not created its log")
+	case slices.ContainsFunc(p.placement.Replicas, mayReturn):
+		p.waitFor("the index is incomplete and a replica is down")
+	default:
+		return false
 	}
 	return true
 }
@@ -112,7 +136,8 @@ func (p *pass) encodeMissingNeedles(logs []Holder) bool {
 
 func (p *pass) checkLogs(logs []Holder) bool {
 	versions := p.listLogVersions(logs)
-	if containsAll(p.logs.checked, versions) && (!p.logs.hasMissingNeedles || len(versions) == len(p.logs.checked)) {
+	isOutdated := p.logs.hasMissingNeedles && (len(versions) != len(p.logs.checked) || p.hasReached(p.logs.checkTime.Add(logCheckInterval)))
+	if containsAll(p.logs.checked, versions) && !isOutdated {
 		return false
 	}
 	var indexHolders []Holder

@@ -125,7 +125,7 @@ func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time
 	case protocol.JobCopy, protocol.JobRebuild:
 		state.prepared = append(state.prepared, job.Targets...)
 	case protocol.JobCheckReplica:
-		state.logs.checked, state.logs.hasMissingNeedles = job.logVersions, status.MissingNeedleCount > 0
+		state.logs.checked, state.logs.checkTime, state.logs.hasMissingNeedles = job.logVersions, now, status.MissingNeedleCount > 0
 	case protocol.JobCheckRetained:
 		if status.IsRecoverable {
 			state.damage.recoverableGeneration = job.Generation

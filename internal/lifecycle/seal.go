@@ -102,7 +102,7 @@ func (p *pass) encodeFrozenLogs() bool {
 // requireFreeze reports whether no upload can be acknowledged any more: every replica has persisted
 // the freeze, or every lease from before it has expired.
 func (p *pass) requireFreeze() bool {
-	if !p.requireLeaseQuorum() {
+	if !p.requireOwnEpoch() {
 		return false
 	}
 	isUnconfirmed := slices.ContainsFunc(p.placement.Replicas, func(server clustermap.ServerID) bool {
@@ -126,6 +126,9 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 	if requiredCount := p.getRequiredShardCount(logs); len(targets) < requiredCount {
 		p.waitFor("%d members are live with space for a shard, expected %d", len(targets), requiredCount)
 		p.wakeAt(p.Now.Add(targetRetryInterval))
+		return
+	}
+	if !p.requireOwnEpoch() {
 		return
 	}
 	p.proposeJob(Job{
@@ -166,7 +169,7 @@ func (p *pass) commitGeneration() bool {
 		return false
 	}
 	shardCount := p.countSlots(func(holder Holder) bool { return p.findIntactShard(holder, job.Generation) != nil })
-	if job.Incarnation != p.Incarnation || job.Placement.Epoch != p.placement.Epoch || shardCount < p.getRequiredShardCount(job.Sources) {
+	if job.Placement.Epoch != p.placement.Epoch || shardCount < p.getRequiredShardCount(job.Sources) {
 		p.encodeJob = nil
 		p.failures.recordFailure(job.Kind, fmt.Sprintf("generation %s was discarded with %d reported shards", job.Generation, shardCount), p.Now)
 		return false

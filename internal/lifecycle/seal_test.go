@@ -67,3 +67,29 @@ func TestIncompleteIndexIsNotHealthy(t *testing.T) {
 	f.stopServers(1)
 	assert.Equal(t, protocol.Degraded, f.planAfter(0).Status.Health)
 }
+
+// An executor that lacks a cancellation, or whose version ignores it, counts the omitted needle as missing.
+func TestLogsWithUnindexedNeedlesAreCheckedAgain(t *testing.T) {
+	f := newFixture(t, clustermap.Sealing)
+	f.runJob(protocol.JobEncode, protocol.JobStatus{})
+	f.planAfter(0)
+	f.grantLeases(f.record.Placement.Members[:]...)
+	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 1})
+	decision := f.planAfter(0)
+	assert.Contains(t, decision.WaitReason, "the logs are kept")
+	assert.Equal(t, f.environment.Now.Add(logCheckInterval), decision.WakeTime)
+
+	f.environment.Now = decision.WakeTime
+	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{})
+	f.planAfter(0)
+	assert.Empty(t, f.record.Placement.Replicas)
+}
+
+func TestIncompleteIndexWaitsForAMissingLogUntilATimeout(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.record.Placement.Replicas = f.record.Placement.Members[:clustermap.ReplicaCount]
+	f.reports[0].Shards[0].IsIncomplete = true
+	assert.Contains(t, f.planAfter(0).WaitReason, "has not created its log")
+	f.planAfter(catchUpTimeout)
+	assert.Empty(t, f.record.Placement.Replicas)
+}

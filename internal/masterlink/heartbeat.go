@@ -118,12 +118,14 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 			volumes[volume] = struct{}{}
 		}
 	}
-	r.sequence++
-	request := inventory.DescribeServer()
-	request.Sequence, request.BaseSequence = r.sequence, r.acknowledgedSequence
+	var reports []protocol.VolumeReport
 	for volume := range volumes {
-		request.Volumes = append(request.Volumes, inventory.BuildReport(volume))
+		reports = append(reports, inventory.BuildReport(volume))
 	}
+	// The incarnation is read last, so that the leader learns of every fence that precedes a reported lease.
+	request := inventory.DescribeServer()
+	r.sequence++
+	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports
 	return request
 }
 

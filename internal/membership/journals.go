@@ -8,7 +8,7 @@ import (
 )
 
 // ApplyRoute merges a committed route into the map. It persists the placement if that is newer than
-// the journal's, and the server is a member or has a journal.
+// the journal's, and the server is a member or a replica, or has a journal.
 func (t *Table) ApplyRoute(route *clustermap.Route) error {
 	if err := validateRoute(route); err != nil {
 		return err

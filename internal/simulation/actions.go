@@ -213,8 +213,7 @@ func (w *swarm) loseHost(h *host) {
 	if !w.mayLoseData(h) {
 		return
 	}
-	w.replaceDisk(h, disk{}, w.drawDowntime())
-	h.id, h.snapshots, h.hasJoinedCluster = h.id+serverIDStride, []disk{{}}, false
+	w.wipeHost(h, w.drawDowntime())
 	if w.destroyedCount < maxDestroyedCount && w.drawBool(0.4) {
 		h.isDestroyed = true
 		w.destroyedCount++

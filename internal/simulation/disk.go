@@ -90,6 +90,8 @@ type host struct {
 	*machine
 	id   clustermap.ServerID
 	disk disk
+	// advertisedAddress is the address in heartbeats. Messages are routed by server ID.
+	advertisedAddress string
 	// snapshots holds the disk after each write under id.
 	snapshots []disk
 	// hasJoinedCluster is set once a leader has answered a heartbeat under id.

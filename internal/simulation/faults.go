@@ -35,6 +35,12 @@ func (s *simulation) replaceDisk(h *host, contents disk, downtime time.Duration)
 	s.markBranch("data lost", h)
 }
 
+// wipeHost replaces the server of h by a new, empty one.
+func (s *simulation) wipeHost(h *host, downtime time.Duration) {
+	s.replaceDisk(h, disk{}, downtime)
+	h.id, h.snapshots, h.hasJoinedCluster = h.id+serverIDStride, []disk{{}}, false
+}
+
 // truncateJournal returns d with a journal that has detectably lost all but entryCount tombstones.
 func (d disk) truncateJournal(entryCount int) disk {
 	if d.journal.Condition != tombstone.Dropped {

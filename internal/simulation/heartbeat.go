@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"strconv"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -74,7 +73,7 @@ func (s *server) sendHeartbeat(target *leader, request *protocol.HeartbeatReques
 
 func (s *server) buildHeartbeat(sequence, baseSequence uint64) *protocol.HeartbeatRequest {
 	request := &protocol.HeartbeatRequest{
-		Server: clustermap.Server{ID: s.id, Address: strconv.Itoa(s.machine.address)}, BootID: s.bootID,
+		Server: clustermap.Server{ID: s.id, Address: s.host.advertisedAddress}, BootID: s.bootID,
 		Sequence: sequence, BaseSequence: baseSequence, Directories: directories, Incarnation: s.getHighestIncarnation(),
 	}
 	if s.host.isFull {

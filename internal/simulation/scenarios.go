@@ -61,6 +61,8 @@ var Directed = []Scenario{
 	{"rollback-after-a-listing", runRollbackAfterListing},
 	{"isolated-primary", runIsolatedPrimary},
 	{"freeze-on-one-replica", runFreezeOnOneReplica},
+	{"reused-replica-address", runReusedReplicaAddress},
+	{"power-loss-with-two-old-disks", runPowerLossWithTwoOldDisks},
 
 	{"encodes-with-members-down", runEncodesWithMembersDown},
 	{"corruption-after-a-degraded-seal", runCorruptionAfterDegradedSeal},
@@ -90,6 +92,9 @@ var Directed = []Scenario{
 	{"orders-after-a-fence", runOrdersAfterFence},
 	{"undetected-master-rollback", runUndetectedMasterRollback},
 	{"repeated-master-recovery", runRepeatedMasterRecovery},
+	{"superseded-freeze", runSupersededFreeze},
+	{"drop-by-older-masters", runDropByOlderMasters},
+	{"epoch-during-an-encode", runEpochDuringEncode},
 
 	{"salvage-with-lost-journals", runSalvageWithLostJournals},
 	{"salvage-with-former-members", runSalvageWithFormerMembers},

@@ -139,3 +139,33 @@ func runFreezeOnOneReplica(s *simulation) {
 		}
 	})
 }
+
+// runReusedReplicaAddress is runTwoOldLogs, with a new server at the address of the only current log. The
+// masters cannot tell that from a wipe of that replica, so it must not complete the index.
+func runReusedReplicaAddress(s *simulation) {
+	s.restartServer(s.hosts[2], 2*taskDuration)
+	s.rollBackLogs(selectAddresses(0, 1))
+	spare := s.hosts[hostCount-1]
+	s.wipeHost(spare, 0)
+	spare.advertisedAddress = s.hosts[2].advertisedAddress
+	s.requireProgress("the volume is not sealed after the replacement of a replica", func() bool {
+		return s.masters.leader.registry.GetServerState(s.hosts[2].id).IsReplaced && s.masters.getPlacement().State == clustermap.Sealed
+	})
+}
+
+// runPowerLossWithTwoOldDisks requires a complete index, although the seal precedes the return of two
+// replicas, whose disks may be older than the volume.
+func runPowerLossWithTwoOldDisks(s *simulation) {
+	s.masters.config.RepairDelay = 5 * time.Minute
+	for _, h := range s.hosts {
+		if h.address < maxReplicaLossCount {
+			s.replaceDisk(h, drawElement(s, disk{}, drawElement(s, h.snapshots...)), s.drawDuration(time.Second, 2*taskDuration))
+		} else {
+			s.restartServer(h, time.Second)
+		}
+	}
+	s.sealVolume()
+	if s.hosts[2].disk.shards[0].isIncomplete {
+		s.reportViolation(NoRecovery, "the index stays incomplete after the return of all replicas")
+	}
+}

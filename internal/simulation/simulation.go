@@ -10,6 +10,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -107,7 +108,7 @@ func Run(scenario Scenario, seed uint64, options Options) Result {
 
 func (s *simulation) startCluster() {
 	for index := range s.hosts {
-		s.hosts[index] = &host{machine: s.newMachine(index), id: clustermap.ServerID(index + 1), snapshots: []disk{{}}}
+		s.hosts[index] = &host{machine: s.newMachine(index), id: clustermap.ServerID(index + 1), advertisedAddress: strconv.Itoa(index), snapshots: []disk{{}}}
 		s.startServer(s.hosts[index])
 	}
 	s.startMasters()

@@ -50,7 +50,7 @@ var deleteRules = []rule{
 
 var replicaRules = []rule{
 	{"a frozen log takes no uploads", "", assumeFalse("replication/replication.go", "placement.State != clustermap.Writable")},
-	{"an encode waits for the freeze", "rollback-after-a-listing", assumeTrue("lifecycle/seal.go", "p.requireFreeze()")},
+	{"an encode waits for the freeze", "rollback-after-a-listing", slices.Concat(assumeTrue("lifecycle/seal.go", "p.requireFreeze()"), earlyEncode)},
 	{"a recovery starts after the catch-up of the journal", "three-empty-replicas", assumeFalse("replication/recovery.go", "!r.replica.IsJournalCaughtUp()")},
 	{"a recovery merges both peers", "two-old-logs", replaceValue("replication/recovery.go", "«err != nil» {\n\t\treturn errors.Join(err,", "len(sources) == 0")},
 	{"a recovery copies every needle", "two-old-logs", assumeFalse("replication/recovery.go", "len(missing) > 0")},
@@ -58,12 +58,16 @@ var replicaRules = []rule{
 	{"a recovery ends with a sync", "merge-of-dropped-logs", skipCall("replication/recovery.go", "r.replica.SyncJournal(ctx)")},
 	{"a recovery fails if the sync reveals the seal", "merge-of-dropped-logs", assumeFalse("replication/recovery.go", "r.replica.GetListedPlacement() == nil")},
 	{"an index of too few logs is incomplete", "two-old-logs", assumeTrue("replication/replication.go", "listedCount == clustermap.ReplicaCount")},
+	{"a replica without a slot recreates its log", "power-loss-with-two-old-disks", assumeTrue("lease/member.go", "!placement.HasReplica(m.id)")},
+	{"an incomplete index waits for the log of a live replica", "power-loss-with-two-old-disks", assumeFalse("lifecycle/logs.go", "isLogMissing && !hasTimedOut")},
+	{"an incomplete index waits for a replica that is down", "power-loss-with-two-old-disks", assumeFalse("lifecycle/logs.go", "slices.ContainsFunc(p.placement.Replicas, mayReturn)")},
 	{"a journal may lack the upload mark until its catch-up", "three-empty-replicas", assumeFalse("replication/replication.go", "listing.MayLackUploadMark")},
 	{"three lost logs never catch up", "three-empty-replicas", assumeFalse("replication/recovery.go", "r.replica.HasLostNeedles()")},
 	{"an index of three lost logs is incomplete", "three-empty-replicas", assumeTrue("replication/replication.go", "!areAllLogsLost(listings)")},
 }
 
 var (
+	earlyEncode         = assumeFalse("lifecycle/seal.go", "«!p.requireOwnEpoch()» {\n\t\treturn\n")
 	earlyReplicaRemoval = assumeFalse("lifecycle/logs.go", "status.ShardCount < clustermap.ShardCount")
 	earlyLogDrop        = assumeTrue("lifecycle/drop.go", "p.decision.Status.ShardCount == clustermap.ShardCount")
 )
@@ -112,6 +116,9 @@ var masterRecoveryRules = []rule{
 	{"an epoch needs a fence", "two-master-groups", assumeFalse("lifecycle/epoch.go", "!p.requireFence()")},
 	{"a fence is repeated for an adopted placement", "placement-on-one-member", assumeFalse("lifecycle/epoch.go", "f.epoch != epoch")},
 	{"a lost epoch of the current incarnation starts another", "undetected-master-rollback", assumeFalse("lifecycle/epoch.go", "newest.Epoch.Incarnation >= p.Incarnation")},
+	{"a seal needs a freeze of the current incarnation", "superseded-freeze", assumeFalse("lifecycle/epoch.go", "p.placement.Epoch.Incarnation != p.Incarnation")},
+	{"a compaction needs an epoch of the current incarnation", "drop-by-older-masters", earlyEncode},
+	{"a generation is committed under the epoch of its job", "epoch-during-an-encode", assumeFalse("lifecycle/seal.go", "job.Placement.Epoch != p.placement.Epoch")},
 	{"a drop needs an epoch of the current incarnation", "placement-on-one-member", assumeTrue("lifecycle/drop.go", "p.placement.Epoch.Incarnation == p.Incarnation")},
 }
 

@@ -1,0 +1,87 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+// withholdNextEpoch buffers the orders with the next epoch that the leader issues. staleMember stays
+// unfenced, so it accepts them at any later time, and its polls spread the epoch to the fenced members.
+func (s *simulation) withholdNextEpoch() (orders *partition) {
+	orders = s.bufferMessages(masterAddresses, 0, orderTraffic)
+	defer s.endPartitions(s.dropMessages(masterAddresses, staleMember, orderTraffic))
+	s.onBranch = func(branch string, _ *host) {
+		if branch == "epoch committed" && s.masters.getPlacement().Epoch.Incarnation == s.masters.getState().incarnation {
+			s.onBranch, orders.receivers = nil, allAddresses
+		}
+	}
+	s.waitUntil(func() bool { return s.onBranch == nil })
+	s.driver.sleep(settleDuration)
+	s.onBranch, orders.receivers = nil, 0
+	return orders
+}
+
+// runSupersededFreeze lets a recovery adopt a freeze, while a writable epoch of a higher incarnation is in flight.
+func runSupersededFreeze(s *simulation) {
+	oldState := s.masters.getState()
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationSeal})
+	freeze := s.withholdNextEpoch()
+
+	s.restoreMasterState(oldState)
+	s.replaceLeader(0, 0)
+	s.startMove(3, targetAddress)
+	writableEpoch := s.withholdNextEpoch()
+
+	s.restoreMasterState(oldState)
+	s.replaceLeader(settleDuration, 0)
+	s.endPartitions(freeze)
+	s.withholdNextEpoch().receivers = allAddresses
+
+	s.endPartitions(writableEpoch)
+	s.driver.sleep(2 * settleDuration)
+	s.startUpload()
+	s.driver.sleep(settleDuration)
+}
+
+// runDropByOlderMasters lets the older of two master groups drop every shard of the other's new generation.
+func runDropByOlderMasters(s *simulation) { s.interruptCompaction(serverAddresses) }
+
+// runEpochDuringEncode lets it drop 4 shards, so that the other members still report a lease quorum.
+func runEpochDuringEncode(s *simulation) { s.interruptCompaction(minority) }
+
+// interruptCompaction pauses restored masters between an encode and its commit. The original masters run
+// meanwhile, and drop the uncommitted generation from group, whose next heartbeats are lost.
+func (s *simulation) interruptCompaction(group addressSet) {
+	const pauseDuration = protocol.HeartbeatInterval * 3 / 2 // The poll of the job must not time out.
+	s.sealVolume()
+	s.deleteAndWait(1)
+	s.driver.sleep(time.Second)
+	original := s.masters
+	original.log = slices.Clone(original.log)
+
+	s.restoreMasterState(original.getState())
+	s.replaceLeader(0, 0)
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationCompact})
+	jobResult := s.bufferMessages(0, masterAddresses, orderTraffic)
+	s.waitForBranch("shard installed", s.hosts[clustermap.ShardCount-1], func() { jobResult.senders = serverAddresses })
+	s.driver.sleep(5 * settleDuration)
+	restored := s.masters
+	restored.leader.pauseProcess(pauseDuration, false)
+	restored.leader.lostAddresses, jobResult.senders = serverAddresses, 0
+	// For some seeds, the leader gets the result before any newer report.
+	s.driver.schedule(drawElement(s, 0, pauseDuration+protocol.HeartbeatInterval), func() { s.endPartitions(jobResult) })
+
+	s.masters = original
+	s.electLeader(0)
+	s.dropMessages(masterAddresses, serverAddresses&^group, dropTraffic)
+	s.driver.sleep(pauseDuration - settleDuration)
+	s.masters.leader.isStopped = true
+
+	s.masters, restored.leader.lostAddresses = restored, 0
+	s.dropMessages(group, masterAddresses, heartbeatTraffic)
+	s.driver.sleep(2 * protocol.HeartbeatInterval)
+}
