@@ -56,6 +56,10 @@ about it, and a failed poll counts as a probe. With these and the changes of [co
 also has cheaper system calls), two runs of bad-day-1000 failed no read. The checker passed the first; the second one's
 verdict was not recorded. A server sent about 30 polls a second after the kill, against 46 to 49, and dials were 5% of its CPU.
 
+Probes only on demand were a mistake: an idle process kept its mark for up to a minute after the server had returned, so its
+next read was a reconstruction. Background probes are back. Without demand they slow to one per 1.5 s as the mark ages, and a
+failed poll still replaces one. The runs above were not repeated with them.
+
 ## The masters, at 1,000 servers and 100,000 volumes
 
 By calculation a cold start made 1,000 encodings of a 17 MB map at once, so this was fixed before the first run.

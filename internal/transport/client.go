@@ -18,6 +18,10 @@ const (
 	firstProbeDelay = 20 * time.Millisecond
 	probeInterval   = 500 * time.Millisecond
 	probeTimeout    = time.Second
+	// While no caller asks about a suspect address, its probes slow down from probeInterval to
+	// maxProbeInterval as its mark ages. That exceeds the interval of polls, whose failures then replace them.
+	maxProbeInterval = 1500 * time.Millisecond
+	markAgeDivisor   = 4
 	// expiryInterval is the least time after which an unused connection or address is dropped.
 	expiryInterval = 30 * time.Second
 	// keepAliveDelay exceeds the lifetime of an idle connection, so that a pool sends no TCP keep-alives.
@@ -107,19 +111,13 @@ func (c *Client) GetReceivedBytes(address string) uint64 {
 }
 
 // IsSuspect reports whether address was marked and has not replied since. A mark never blocks a call.
-// It also starts a probe if one is due, so a process probes only the addresses that it would use.
 func (c *Client) IsSuspect(address string) bool {
 	target := c.findEndpoint(address)
 	if target == nil || !target.isSuspect.Load() {
 		return false
 	}
 	target.wasUsed.Store(true)
-	if target.startProbeIfDue() {
-		go func() {
-			defer target.finishProbe()
-			_ = c.probeEndpoint(c.ctx, target, address, probeTimeout) // A reply clears the mark.
-		}()
-	}
+	target.isInDemand.Store(true)
 	return true
 }
 
@@ -127,7 +125,22 @@ func (c *Client) IsSuspect(address string) bool {
 func (c *Client) MarkSuspect(address string) {
 	target := c.getOrCreateEndpoint(address)
 	target.wasUsed.Store(true)
-	target.markSuspect()
+	if target.markSuspect() {
+		go c.probeUntilReply(target, address)
+	}
+}
+
+// probeUntilReply also runs in an idle process, whose next operation would otherwise avoid a server that
+// returned long ago. Probes do not count as use, so they end when target expires.
+func (c *Client) probeUntilReply(target *endpoint, address string) {
+	markTime := time.Now()
+	for delay := firstProbeDelay; wait.Sleep(c.ctx, delay) && target.continueProbing(); delay = probeInterval {
+		interval := min(time.Since(markTime)/markAgeDivisor, maxProbeInterval)
+		isDue := target.isInDemand.Swap(false) || time.Since(*target.failureTime.Load()) >= interval
+		if isDue && c.probeEndpoint(c.ctx, target, address, probeTimeout) != nil {
+			target.recordFailure()
+		}
+	}
 }
 
 // Probe checks that a node on address replies within timeout.

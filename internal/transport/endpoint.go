@@ -34,6 +34,10 @@ type endpoint struct {
 	callCount     atomic.Int64
 	receivedBytes atomic.Uint64
 	isSuspect     atomic.Bool
+	// isInDemand is set if a caller has seen the suspect mark since the last probe started.
+	isInDemand atomic.Bool
+	// failureTime is that of the last mark or failed probe.
+	failureTime atomic.Pointer[time.Time]
 	// wasUsed is cleared once per expiryInterval.
 	wasUsed    atomic.Bool
 	window     *congestionWindow
@@ -51,10 +55,9 @@ type endpoint struct {
 
 	mutex sync.Mutex
 	// idle is a stack, so the connections that a burst added stay unused and expire.
-	idle          []*clientConnection
-	isProbing     bool
-	nextProbeTime time.Time
-	isClosed      bool
+	idle      []*clientConnection
+	isProbing bool
+	isClosed  bool
 }
 
 func newEndpoint() *endpoint {
@@ -230,27 +233,21 @@ func (e *endpoint) close() {
 	e.closeIdle()
 }
 
-func (e *endpoint) markSuspect() {
+// markSuspect reports whether the caller must probe the address until continueProbing returns false.
+func (e *endpoint) markSuspect() (mustProbe bool) {
+	e.recordFailure()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	delay := firstProbeDelay
-	if e.isSuspect.Swap(true) {
-		delay = probeInterval // The call that failed has done the work of a probe.
-	}
-	e.nextProbeTime = time.Now().Add(delay)
+	e.isSuspect.Store(true)
+	mustProbe, e.isProbing = !e.isProbing, true
+	return mustProbe
 }
 
-// startProbeIfDue reports whether the caller must probe the address, and then call finishProbe.
-func (e *endpoint) startProbeIfDue() bool {
+func (e *endpoint) continueProbing() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	isDue := !e.isProbing && time.Until(e.nextProbeTime) <= 0
-	e.isProbing = e.isProbing || isDue
-	return isDue
+	e.isProbing = e.isSuspect.Load() && !e.isClosed
+	return e.isProbing
 }
 
-func (e *endpoint) finishProbe() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.isProbing, e.nextProbeTime = false, time.Now().Add(probeInterval)
-}
+func (e *endpoint) recordFailure() { e.failureTime.Store(new(time.Now())) }

@@ -68,10 +68,10 @@ func TestLateReplyKeepsItsConnectionAndClearsTheMark(t *testing.T) {
 	unblock, result := server.startBlockedCall(ctx, client, Body{})
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)
-	client.MarkSuspect(server.peer.Address)
+	target := client.findEndpoint(server.peer.Address)
+	target.isSuspect.Store(true) // MarkSuspect would start a probe, which also clears the mark.
 	close(unblock)
 
-	target := client.findEndpoint(server.peer.Address)
 	require.Eventually(t, func() bool { return !target.isSuspect.Load() }, testTimeout, time.Millisecond)
 	for range maxDialCount {
 		target.dialSlots <- struct{}{}
@@ -79,7 +79,7 @@ func TestLateReplyKeepsItsConnectionAndClearsTheMark(t *testing.T) {
 	require.NoError(t, server.callEcho(t.Context(), client))
 }
 
-func TestSuspectAddressIsProbedOnlyWhileItIsInDemand(t *testing.T) {
+func TestProbeRateOfAnOldMarkFollowsDemand(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const address = "dead:1"
 		var dialCount atomic.Int64
@@ -88,12 +88,26 @@ func TestSuspectAddressIsProbedOnlyWhileItIsInDemand(t *testing.T) {
 			return nil, syscall.ECONNREFUSED
 		}})
 		client.MarkSuspect(address)
-		time.Sleep(10 * probeInterval)
-		require.Zero(t, dialCount.Load())
+		time.Sleep(markAgeDivisor * maxProbeInterval)
+		dialCount.Store(0)
+		time.Sleep(3 * maxProbeInterval)
+		require.EqualValues(t, 3, dialCount.Swap(0))
+		for range 5 {
+			client.MarkSuspect(address)
+			time.Sleep(2 * probeInterval)
+		}
+		require.Zero(t, dialCount.Load(), "failed calls replace the probes")
 		for range 100 {
 			require.True(t, client.IsSuspect(address))
 			time.Sleep(probeInterval / 10)
 		}
 		require.EqualValues(t, 10, dialCount.Load())
 	})
+}
+
+func TestIdleClientClearsTheMarkOfAResponsiveServer(t *testing.T) {
+	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
+	client.MarkSuspect(server.peer.Address)
+	target := client.findEndpoint(server.peer.Address)
+	require.Eventually(t, func() bool { return !target.isSuspect.Load() }, testTimeout, pollInterval)
 }
