@@ -22,6 +22,10 @@ const (
 	probeTimeout      = time.Second
 	// probesPerTimeout bounds the probes of one address per silence timeout.
 	probesPerTimeout = 4
+	// These bound the burst and the rate of the probes that hints cause to responsive servers. In an overload
+	// every reply has such hints.
+	maxWrongHintCount   = 64
+	wrongHintsPerSecond = 2
 )
 
 // Prober marks silent addresses as suspect. A slow request alone never marks an address: skipping a
@@ -32,11 +36,15 @@ type Prober struct {
 	active         sync.Map
 	roundTrips     roundTripTable
 	hedgingFanOuts *semaphore.Weighted
+	hintBudget     *FailureBudget
 }
 
 // NewProber returns a prober that sets the marks of client.
 func NewProber(client *transport.Client) *Prober {
-	return &Prober{client: client, hedgingFanOuts: semaphore.NewWeighted(maxHedgingFanOutCount)}
+	return &Prober{
+		client: client, hedgingFanOuts: semaphore.NewWeighted(maxHedgingFanOutCount),
+		hintBudget: NewFailureBudget(maxWrongHintCount, wrongHintsPerSecond),
+	}
 }
 
 // IsSuspect reports whether address has failed, or was silent during a probe, and has not replied since.
@@ -53,18 +61,32 @@ func (p *Prober) areAllSuspect(peers map[transport.Peer]struct{}) bool {
 
 // StartProbe checks address in the background, and sets or clears its mark.
 func (p *Prober) StartProbe(address string) {
-	if _, isActive := p.active.LoadOrStore(address, nil); isActive {
+	if _, isActive := p.active.LoadOrStore(address, nil); !isActive {
+		go p.probeAddress(address)
+	}
+}
+
+// VerifyHint probes an address, which may be empty, that another process has found to be late.
+func (p *Prober) VerifyHint(address string) {
+	if _, isActive := p.active.Load(address); isActive || address == "" || p.IsSuspect(address) || !p.hintBudget.StartAttempt() {
 		return
 	}
+	_, isActive := p.active.LoadOrStore(address, nil)
 	go func() {
-		p.probeAddress(address)
-		time.AfterFunc(p.GetSilenceTimeout()/probesPerTimeout, func() { p.active.Delete(address) })
+		if isActive || !p.probeAddress(address) {
+			p.hintBudget.RefundAttempt()
+		}
 	}()
+}
+
+func (p *Prober) finishProbe(address string) {
+	time.AfterFunc(p.GetSilenceTimeout()/probesPerTimeout, func() { p.active.Delete(address) })
 }
 
 // probeAddress marks address if the probe fails, or if no call receives a byte from it for the silence
 // timeout. The probe stays open after that: a late reply clears the mark and keeps the connection.
-func (p *Prober) probeAddress(address string) {
+func (p *Prober) probeAddress(address string) (hasReplied bool) {
+	defer p.finishProbe(address)
 	startTime, wasSuspect := time.Now(), p.IsSuspect(address)
 	result := make(chan error, 1)
 	go func() { result <- p.client.Probe(context.Background(), address, probeTimeout) }()
@@ -77,7 +99,7 @@ func (p *Prober) probeAddress(address string) {
 			} else if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 				p.client.MarkSuspect(address)
 			}
-			return
+			return err == nil
 		case <-time.After(p.GetSilenceTimeout()):
 			if p.client.GetReceivedBytes(address) == receivedBytes {
 				p.client.MarkSuspect(address)

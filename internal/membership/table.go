@@ -31,6 +31,8 @@ type Table struct {
 	metrics   metrics
 	startTime time.Time
 	isReady   atomic.Bool
+	// latePeers is replaced with mutex held.
+	latePeers atomic.Pointer[[]clustermap.ServerID]
 	// syncErrorLog limits the messages about a full disk, which every poll would repeat.
 	syncErrorLog   rate.Sometimes
 	placementSlots *semaphore.Weighted

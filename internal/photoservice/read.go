@@ -39,7 +39,9 @@ func (s *Service) handleRead(ctx context.Context, call *transport.Call, request 
 		call.Reply.Parts, call.Reply.Release = [][]byte{found.contents.Bytes}, found.contents.Release
 	}
 	isViral := !request.IsHeaderOnly && s.popularity.recordRead(request.ID) && s.cache.canRetain(found.getSize())
-	return &protocol.ReadResponse{MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes(), IsViral: isViral}, nil
+	return &protocol.ReadResponse{
+		MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes(), IsViral: isViral, LatePeers: s.members.ListLatePeers(),
+	}, nil
 }
 
 // readLocal is handleRead for the server's own reader.

@@ -28,6 +28,7 @@ type Membership interface {
 	GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch
 	Delete(ctx context.Context, id photoid.ID, recordSize uint32) error
 	CheckJournalCapacity(volume clustermap.VolumeID) error
+	ListLatePeers() []clustermap.ServerID
 }
 
 // Replicas is the part of a replica.Store that the service uses.

@@ -68,6 +68,8 @@ type ReadResponse struct {
 	// IsViral means that the photo gets most of the server's reads and fits a coordinator's cache, so
 	// the caller may spread its reads over the members.
 	IsViral bool `cbor:"3,keyasint,omitempty"`
+	// LatePeers lists servers that have yet to answer a poll. The caller may probe them before it needs them.
+	LatePeers []clustermap.ServerID `cbor:"4,keyasint,omitempty"`
 }
 
 // UploadRequest precedes the content of a photo.

@@ -176,6 +176,9 @@ func (o readOperation) requestRecord(ctx context.Context, peer transport.Peer, r
 		return nil, err
 	}
 	o.resolver.FollowMap(peer, response)
+	for _, id := range response.LatePeers {
+		o.prober.VerifyHint(o.Routes().GetPeer(id).Address)
+	}
 	if response.IsViral {
 		o.viralPhotos.addPhoto(o.id)
 	}

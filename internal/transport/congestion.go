@@ -36,6 +36,8 @@ type congestionWindow struct {
 	callCount    int
 	averageDelay time.Duration
 	sampleTime   time.Time
+	// silenceStart is the send time of the first request since the last reply, or zero.
+	silenceStart time.Time
 }
 
 func newCongestionWindow() *congestionWindow {
@@ -85,12 +87,21 @@ func (w *congestionWindow) finishCall() {
 	w.callFinished.Notify()
 }
 
+func (w *congestionWindow) recordRequest(sendTime time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.silenceStart.IsZero() {
+		w.silenceStart = sendTime
+	}
+}
+
 func (w *congestionWindow) recordReply(sendTime time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now := time.Now()
 	delay := w.getDelay(now)
 	w.averageDelay, w.sampleTime = delay+(now.Sub(sendTime)-delay)/delaySampleDivisor, now
+	w.silenceStart = time.Time{}
 }
 
 // getDelay returns the decayed average. The caller holds mutex.
@@ -99,7 +110,8 @@ func (w *congestionWindow) getDelay(now time.Time) time.Duration {
 }
 
 // EstimateDelay returns the recent reply delay of address, multiplied by one more than the number of calls
-// in flight to it. It is zero for an address that has not replied lately.
+// in flight to it. The delay is at least the time for which requests have had no reply.
+// Otherwise the average of a silent address would decay, and make it the preferred one.
 func (c *Client) EstimateDelay(address string) time.Duration {
 	target := c.findEndpoint(address)
 	if target == nil {
@@ -107,5 +119,10 @@ func (c *Client) EstimateDelay(address string) time.Duration {
 	}
 	target.window.mutex.Lock()
 	defer target.window.mutex.Unlock()
-	return target.window.getDelay(time.Now()) * time.Duration(target.callCount.Load()+1)
+	now, callCount := time.Now(), target.callCount.Load()
+	delay := target.window.getDelay(now)
+	if !target.window.silenceStart.IsZero() {
+		delay = max(delay, now.Sub(target.window.silenceStart))
+	}
+	return delay * time.Duration(callCount+1)
 }

@@ -31,3 +31,18 @@ func TestCongestionWindowFollowsTheReplyDelay(t *testing.T) {
 		require.InDelta(t, 100-3, fillWindow(maxQueuedDelay/100), 1)
 	})
 }
+
+func TestEstimatedDelayGrowsUntilAReplyArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const address = "server:1"
+		client := newTestClient(t, ClientConfig{})
+		window := client.getOrCreateEndpoint(address).window
+		for range 2 {
+			window.recordRequest(time.Now())
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, 2*time.Second, client.EstimateDelay(address))
+		window.recordReply(time.Now())
+		require.Zero(t, client.EstimateDelay(address))
+	})
+}

@@ -168,6 +168,7 @@ func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection,
 	active.endpointBytes, active.isUrgent = &e.receivedBytes, call.isUrgent
 	if call.isPrompt {
 		call.window, call.sendTime = e.window, time.Now()
+		e.window.recordRequest(call.sendTime)
 	}
 	err := active.exchangeFrames(ctx, call)
 	switch {

@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
 // normalRate is the reads per second and server at which the slowest healthy server is about 40% busy.
@@ -72,5 +75,23 @@ func TestSaturatedServersCauseFewHedges(t *testing.T) {
 		}
 		t.Logf("%d hedges in %d requests", hedgeCount, requestCount)
 		require.Less(t, hedgeCount, requestCount/100)
+	})
+}
+
+func TestReaderSkipsAPausedOwnerThatOnlyPollsHaveFound(t *testing.T) {
+	runSimulation(t, func(t *testing.T, c *cluster) {
+		source, paused := c.readers[0], c.servers[0]
+		hasPausedOwner := func(id photoid.ID) bool {
+			return c.volumes[id.Volume].placement.Members[id.Key.ShardIndex()] == paused.node.ID
+		}
+		pauseServer(paused)
+		reads, endTime := c.newPhase(lease.Duration)
+		for id := slices.DeleteFunc(slices.Clone(c.photos), hasPausedOwner)[0]; time.Now().Before(endTime); {
+			c.readPhoto(reads, source, id)
+		}
+		previousCount := source.GetCounters().RequestCount
+		c.readPhoto(reads, source, c.photos[slices.IndexFunc(c.photos, hasPausedOwner)])
+		require.NoError(t, reads.lastErr)
+		require.Equal(t, previousCount+1, source.GetCounters().RequestCount)
 	})
 }

@@ -104,6 +104,8 @@ func (m fakeMembership) Delete(_ context.Context, id photoid.ID, _ uint32) error
 
 func (fakeMembership) CheckJournalCapacity(clustermap.VolumeID) error { return nil }
 
+func (fakeMembership) ListLatePeers() []clustermap.ServerID { return nil }
+
 type fakeReplicas struct{ *Server }
 
 func (r fakeReplicas) Find(id photoid.ID) (vfs.Section, error) {
