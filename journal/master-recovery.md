@@ -41,3 +41,4 @@ log, it installed the leader's snapshot every 7 ms and never applied a command, 
 A term can still repeat if the masters that forgot it also have clocks that are behind the previous recovery. The
 returning master then needs an empty directory. The servers are the backstop for the data: a leader that
 sees an incarnation or an epoch that its log lacks starts a higher incarnation and fences the volume.
+[The simulation](simulation.md#finding-an-encode-under-an-adopted-epoch) showed that it must do so before an encode, not only before its commit.

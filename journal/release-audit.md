@@ -125,7 +125,7 @@ answered. `/readyz` needs a cluster ID but no map, so it may not cover all of th
 This is finding 5 of the first check. In 1 of 7 total restarts, with 4 servers and all masters still down, 5 reads that began within 0.2 s
 of the processes' start took up to 2.1 s. None failed. The first check saw 3.6 s, with more volumes on each server.
 
-### 6. Six volumes stayed `incomplete` with no photo missing (open)
+### 6. Six volumes stayed `incomplete` with no photo missing ([fixed for rolled-back disks](incomplete-indexes.md), not for wiped ones)
 
 They were sealed just after a total power loss that came with 2 wiped or rolled-back disks. A replica that has restarted cannot prove that
 its own disk is current. The audit found all their photos, but `status` prints `INCOMPLETE` until an operator runs `acknowledge`.

@@ -67,15 +67,35 @@ loses it too, until the catch-up. A replica's recovery waited for that, but an e
 interval made the lost photos "not found" and the volume healthy. A listing now says whether its journal has caught up.
 The search for a scenario that needs the recovery's wait led to this; `three-empty-replicas` confirmed it.
 
+## Finding: an encode under an adopted epoch
+
+Wrong guess: that a job only adds files, so a recovered leader needs its fence only for the commit. A fence stops orders, but an
+epoch that reaches one unfenced member still spreads through polls. An encode under an epoch of an earlier incarnation broke two promises:
+
+| Scenario | Sequence | Result |
+| --- | --- | --- |
+| `superseded-freeze` | Masters A commit a freeze. Masters B miss it, and commit a writable epoch. Both are delayed. Masters C adopt the freeze, encode, fence and commit. B's epoch arrives before C's, and the volume takes an upload | False not found |
+| `drop-by-older-masters` | Restored masters compact. No server has learned of their incarnation, so the original masters drop the new shards as abandoned. The fence finds no newer epoch, and the commit uses reports from before the drops | Lost upload: the placement names a generation with no shards |
+
+An encode now starts only after 10 slots have reported a lease under an epoch of the leader's own incarnation. Any higher incarnation fences some of those slots.
+If it did so before their reports, the heartbeats carried its number, and the leader started over. If it does so later, it adopts that epoch.
+So every higher epoch descends from the freeze, and those slots refuse older drop orders. This costs one epoch per volume and recovery, at its first encode.
+The argument needs a heartbeat to read the incarnation after its reports. The server did the reverse, which the simulation's atomic heartbeats could not show.
+
+A freeze that no such quorum has confirmed can still be replaced by a writable epoch. Nothing is encoded under it.
+
+The commit no longer compares the incarnation of its job: other masters need an epoch of their own to change or drop anything, so comparing the
+epoch covers it. `epoch-during-an-encode` loses an upload without that comparison. No random seed reached any of these three.
+
 ## Random faults are not enough
 
 Wrong guess: that random faults would find most removed rules. Each seed enables a subset of the faults, and fires
 some just after a commit, a confirmation or a listing. With 200 seeds each, that found 19 of the first 66 mutations.
 Two quorums share 6 slots and gossip repairs a gap in milliseconds, so most rules matter only when 6 to 10 servers are
-stale in the same way. The 57 directed scenarios build those states.
+stale in the same way. The 62 directed scenarios build those states.
 
-`test/mutation` removes 113 rules, one at a time, and the simulation fails for each. For 95 it must break a promise, with
-the invariants switched off: 38 return a delete, 12 give a false "not found", 20 lose an upload and 25 do not recover.
+`test/mutation` removes 119 rules, one at a time, and the simulation fails for each. For 101 it must break a promise, with
+the invariants switched off: 39 return a delete, 13 give a false "not found", 22 lose an upload and 27 do not recover.
 Nine scenarios lose more disks than the budget allows, and say so. Within the budget, any 10 slots hold the tombstone and
 any 10 shards decode, so the rules that only those scenarios find are slack.
 
@@ -121,20 +141,19 @@ do not hold under every fault, and are checked by the scenario that sets up thei
 | Two recoveries of the masters choose different incarnations | An incarnation has random bits |
 | No drop removes the only generation that the live servers can decode | An old generation stays while the new one is unreadable |
 
-Six further checks in the code were removed with no violation in the scenarios and 120 seeds, and have no mutation:
+Four further checks in the code were removed with no violation in the scenarios and 120 seeds, and have no mutation. Each is reachable, and stays:
 
 | Check | Why |
 | --- | --- |
-| Ranges are counted once per shard | Fewer than 10 distinct shards do not decode |
-| A fence response with a newer placement is no confirmation | The same response makes the planner adopt that placement first |
+| Ranges are counted once per shard | Fewer than 10 distinct shards do not decode, so a wrong count fails a read instead of waiting for another range. A unit test covers it |
+| A fence response with a newer placement is no confirmation | The same response makes the planner adopt that placement first. The check keeps the fence independent of the order of the planner's steps |
 | A repair copies a shard that it finds elsewhere | It saves work: a rebuild reads that copy too |
 | A prepared copy is not dropped | The member's own shard is verified then, so a drop costs another copy |
-| A generation is committed under the epoch of its job; and under its incarnation | The commit still needs a fence, a lease quorum and the reported shards. No scenario was built for these two |
 
 ## One build for all mutations
 
 Compiling a test binary for each of 53 mutations took most of their 232 s of CPU time. Each mutation now wraps an expression in a test of an
-environment variable, so one binary holds all 113, and they take about 40 s. That binary must first pass with none active.
+environment variable, so one binary holds all 119, and they take about 40 s. That binary must first pass with none active.
 
 Without the rule that a journal ignores an older placement, two epochs replaced each other without end, and the run took
 20 GB of memory. A run now fails after 3 million events.
