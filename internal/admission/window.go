@@ -13,6 +13,9 @@ const (
 	windowTimeout = 1900 * time.Millisecond
 	// windowTargetWait is the predicted wait above which a request is refused on arrival.
 	windowTargetWait = 1500 * time.Millisecond
+	// minOverloadDuration is the time for which waits must stay long before they predict others. One pause of
+	// the process also makes the waits long, but its backlog then drains at full speed.
+	minOverloadDuration = 250 * time.Millisecond
 	// maxWindowQueueLength applies while no request has waited long enough to predict a wait.
 	maxWindowQueueLength = 1 << 17
 )
@@ -26,12 +29,14 @@ type Window struct {
 	queueLength atomic.Int64
 	// queueLimit is the length of a queue that drains in windowTargetWait.
 	queueLimit atomic.Int64
+	// overloadStart is the end of the first long wait since the last short one, or nil.
+	overloadStart atomic.Pointer[time.Time]
 }
 
 // NewWindow returns a window with slotCount free slots.
 func NewWindow(slotCount int) *Window {
 	window := &Window{slots: make(chan struct{}, slotCount)}
-	window.queueLimit.Store(maxWindowQueueLength)
+	window.clearOverload()
 	return window
 }
 
@@ -45,7 +50,7 @@ func (w *Window) AcquireSlot(ctx context.Context) error {
 	position := w.queueLength.Add(1)
 	defer w.queueLength.Add(-1)
 	if position == 1 {
-		w.queueLimit.Store(maxWindowQueueLength)
+		w.clearOverload()
 	} else if position > w.queueLimit.Load() {
 		return errWindowFull
 	}
@@ -69,9 +74,17 @@ func (w *Window) ReleaseSlot() { <-w.slots }
 
 // recordWait derives queueLimit from the last wait alone, so no state outlasts an overload.
 func (w *Window) recordWait(position int64, wait time.Duration) {
-	limit := int64(maxWindowQueueLength)
-	if wait > windowTargetWait/2 {
-		limit = min(limit, max(position*int64(windowTargetWait)/int64(wait), int64(cap(w.slots))))
+	switch overloadStart := w.overloadStart.Load(); {
+	case wait <= windowTargetWait/2:
+		w.clearOverload()
+	case overloadStart == nil:
+		w.overloadStart.Store(new(time.Now()))
+	case time.Since(*overloadStart) >= minOverloadDuration:
+		w.queueLimit.Store(min(maxWindowQueueLength, max(position*int64(windowTargetWait)/int64(wait), int64(cap(w.slots)))))
 	}
-	w.queueLimit.Store(limit)
+}
+
+func (w *Window) clearOverload() {
+	w.overloadStart.Store(nil)
+	w.queueLimit.Store(maxWindowQueueLength)
 }

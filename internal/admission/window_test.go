@@ -67,3 +67,23 @@ func TestWindowWaitEnds(t *testing.T) {
 		require.ErrorIs(t, window.AcquireSlot(ctx), context.DeadlineExceeded)
 	})
 }
+
+func TestOnePauseDoesNotRefuseTheBurstAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		window := NewWindow(windowSlotCount)
+		var group sync.WaitGroup
+		for range windowSlotCount {
+			require.NoError(t, window.AcquireSlot(t.Context()))
+			time.AfterFunc(800*time.Millisecond, window.ReleaseSlot)
+		}
+		startRequests := func(count int) {
+			for range count {
+				group.Go(func() { assert.NoError(t, runInWindow(t.Context(), window)) })
+			}
+		}
+		startRequests(2 * windowSlotCount)
+		time.Sleep(801 * time.Millisecond)
+		startRequests(400)
+		group.Wait()
+	})
+}
