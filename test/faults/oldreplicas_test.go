@@ -28,7 +28,8 @@ func TestReplicasOnDisksOlderThanTheVolumeCompleteItsIndex(t *testing.T) {
 	c.RestartNodes(excludeNodes(c.Servers(), rolledBack...)...)
 	waitForSeal := c.startCommand(v.buildCommand("seal")...)
 	c.waitForCondition("both replicas have lost their slots", func() bool {
-		return len(excludeNodes(rolledBack, v.listMembers()...)) == len(rolledBack)
+		placement := v.getPlacement()
+		return !slices.ContainsFunc(placement.Replicas[:len(rolledBack)], placement.HasMember)
 	})
 	c.RestartNodes(rolledBack...)
 	waitForSeal()
