@@ -76,6 +76,20 @@ a power loss it may lag by one append, and damage to that last append then looks
 The randomized model of the starting design does not cover these changes. Scripted tests cover each rule. Of 11
 single-line mutations of `internal/lease`, they caught 10; `TestDeltaOfAnOlderEpochIsNoGrant` was added for the other.
 
+## Slow deletes multiplied their own load
+
+225 concurrent deletes with 3 members down timed out when CPU was short. Every 250 ms round called the members that had yet
+to reply, up to 3 times, and then skipped them. After 3 s, 2 of which are the wait for the leases, the client started each
+delete again on another member. With 3 clusters on 2 cores, builds in turn:
+
+| Build | Failed runs of 6 |
+| --- | --- |
+| Before | 6 |
+| One call delivers all rounds that a member has missed, and a retry always gets 6 s | 1 |
+| The server bounds its index lookup instead, and the client waits while it answers probes | 2 |
+
+These runs do not separate the last two. I kept the last, because it repeats no work.
+
 ## Open
 
 A poll persists its deltas before the next poll of the same peer starts. A data directory that hangs without

@@ -46,4 +46,4 @@ into a reused buffer. Reads of the hung disk therefore still block, and readers 
 - A new server answered 503 until its map arrived: its address book held only itself, that one server answered, and
   so the search never used the bootstrap addresses.
 - A delete waited out its whole deadline on a coordinator whose disk hung, because that server still answered probes.
-  The client now tries another member after 3 s.
+  The server now fails the delete after 3 s without an index lookup, and the client tries another member.

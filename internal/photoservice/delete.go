@@ -3,6 +3,7 @@ package photoservice
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -14,10 +15,17 @@ import (
 // unknownRecordSize is not zero, so that the tombstone starts a compaction if a concurrent encode recovers its needle.
 const unknownRecordSize = 1
 
+const (
+	// existenceCheckTimeout lets a client move on from a server whose disk hangs, which still answers probes.
+	existenceCheckTimeout = 3 * time.Second
+	// maxExistenceCheckCount bounds the goroutines that such a disk blocks.
+	maxExistenceCheckCount = 4096
+)
+
 // deletePhoto coordinates a delete. A local tombstone alone never answers it: the delete that wrote the
 // tombstone may not have reached a quorum.
 func (s *Service) deletePhoto(ctx context.Context, id photoid.ID) (*protocol.Empty, error) {
-	recordSize, err := s.checkExistence(ctx, id)
+	recordSize, err := s.checkExistenceWithTimeout(ctx, id)
 	if err == nil {
 		err = s.members.Delete(ctx, id, recordSize)
 	}
@@ -26,6 +34,30 @@ func (s *Service) deletePhoto(ctx context.Context, id photoid.ID) (*protocol.Emp
 	}
 	s.traffic.deleteCount.Add(1)
 	return &protocol.Empty{}, nil
+}
+
+// checkExistenceWithTimeout uses a goroutine, because a disk read cannot be canceled.
+func (s *Service) checkExistenceWithTimeout(ctx context.Context, id photoid.ID) (uint32, error) {
+	if s.existenceCheckCount.Add(1) > maxExistenceCheckCount {
+		s.existenceCheckCount.Add(-1)
+		return 0, errcode.Overloaded.Errorf("server %s has %d index lookups of deletes in progress", s.node.ID, maxExistenceCheckCount)
+	}
+	ctx, cancel := context.WithTimeout(ctx, existenceCheckTimeout)
+	defer cancel()
+	var recordSize uint32
+	result := make(chan error, 1)
+	go func() {
+		defer s.existenceCheckCount.Add(-1)
+		var err error
+		recordSize, err = s.checkExistence(ctx, id)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return recordSize, err
+	case <-ctx.Done():
+		return 0, errcode.Unavailable.Errorf("look up photo %s on server %s: %v", id.Redacted(), s.node.ID, ctx.Err())
+	}
 }
 
 // checkExistence succeeds if id may have been stored, so that invented IDs cannot grow the journals. The

@@ -69,6 +69,8 @@ type Service struct {
 	popularity majorityVote
 	// fetchCount is the number of records that the server is getting from other servers.
 	fetchCount atomic.Int64
+	// existenceCheckCount includes the checks that have timed out.
+	existenceCheckCount atomic.Int64
 	// ctx bounds the shared reconstructions, which belong to no single request.
 	ctx    context.Context
 	cancel context.CancelFunc

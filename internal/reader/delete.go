@@ -20,9 +20,6 @@ const (
 	defaultDeleteTimeout = 30 * time.Second
 	// deleteRetryWindow is the time after which a delete starts no new attempt.
 	deleteRetryWindow = 6 * time.Second
-	// coordinatorTimeout bounds a first attempt, and each retry adds as much. It exceeds the wait for
-	// the leases to expire. A member whose disk hangs still answers probes.
-	coordinatorTimeout = 3 * time.Second
 )
 
 // Delete returns nil once no later read can return the photo id. Repeating it succeeds. A photo that
@@ -62,19 +59,13 @@ func (r *Reader) Delete(ctx context.Context, id photoid.ID) error {
 	return describeFailure(ctx, "delete photo "+id.Redacted(), cmp.Or(failure, ctx.Err(), errNoMember))
 }
 
+// deleteOnMember waits while member answers probes. A member bounds each step of a delete itself, and
+// another one would repeat all of its calls and its wait for the leases.
 func (r *Reader) deleteOnMember(ctx context.Context, id photoid.ID, view routecache.View, member transport.Peer, retryCount int) error {
-	timeout := coordinatorTimeout * time.Duration(retryCount+1)
-	deadline := time.Now().Add(timeout)
-	attemptCtx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	err := r.callWatched(attemptCtx, []transport.Peer{member}, retryCount, func(ctx context.Context) error {
+	err := r.callWatched(ctx, []transport.Peer{member}, retryCount, func(ctx context.Context) error {
 		_, err := protocol.Delete.Call(ctx, r.config.Transport, member, &protocol.PhotoRequest{ID: id})
 		return err
 	})
 	r.resolver.ApplyCorrection(view.Placement, member, err)
-	// The member has the same deadline, and its reply can arrive before the timer of attemptCtx fires.
-	if err != nil && time.Until(deadline) <= 0 && ctx.Err() == nil {
-		return errcode.Unreachable.Errorf("server %s did not finish the delete within %v", member.Address, timeout)
-	}
 	return err
 }

@@ -90,6 +90,15 @@ func TestDeletePassesFailedAndFormerMembers(t *testing.T) {
 	require.Zero(t, ordered[0].Service.TakeTraffic().DeleteCount)
 }
 
+func TestDeleteWaitsForASlowCoordinator(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 14, photoSize)
+	ordered := f.listInAttemptOrder()
+	updateStates(ordered[:1], func(state *servicetest.State) { state.DeleteDelay = 4 * time.Second })
+	require.NoError(t, f.reader.Delete(t.Context(), f.photos[0].ID))
+	require.EqualValues(t, 1, ordered[0].Service.TakeTraffic().DeleteCount)
+}
+
 func TestPhotoThatWasNeverStored(t *testing.T) {
 	f := newFixture(t, 14, photoSize)
 	wrongCookie := f.photos[0].ID

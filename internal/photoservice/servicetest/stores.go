@@ -26,6 +26,8 @@ type State struct {
 	IsIndexCorrupt bool
 	// UploadErr is returned by every upload.
 	UploadErr error
+	// DeleteDelay delays every delete that the server coordinates.
+	DeleteDelay time.Duration
 
 	// LastSenderTime is the argument of the last lease check.
 	LastSenderTime int64
@@ -95,7 +97,10 @@ func (m fakeMembership) GetMemberEpoch(volume clustermap.VolumeID, slot int) clu
 	return clustermap.Epoch{}
 }
 
-func (m fakeMembership) Delete(_ context.Context, id photoid.ID, _ uint32) error {
+func (m fakeMembership) Delete(ctx context.Context, id photoid.ID, _ uint32) error {
+	if !wait.Sleep(ctx, m.GetState().DeleteDelay) {
+		return ctx.Err()
+	}
 	for _, server := range m.cluster.Servers {
 		server.UpdateState(func(state *State) { state.Tombstones[id] = true })
 	}
