@@ -18,6 +18,9 @@ const (
 	minOverloadDuration = 250 * time.Millisecond
 	// maxWindowQueueLength applies while no request has waited long enough to predict a wait.
 	maxWindowQueueLength = 1 << 17
+	// targetHoldTime is the median time in a slot at which the number of slots settles. Slower reads also
+	// pay for probes and recovery timers, so more of them in flight complete fewer per second.
+	targetHoldTime = 100 * time.Millisecond
 )
 
 var errWindowFull = errcode.Overloaded.Errorf("the reader is overloaded: reads start faster than the CPU, the network or the servers complete them")
@@ -25,17 +28,24 @@ var errWindowFull = errcode.Overloaded.Errorf("the reader is overloaded: reads s
 // Window bounds the requests that a process has in flight. Excess requests wait in the process, where
 // they cost no connection, no buffer and no work on a server. It is safe for concurrent use.
 type Window struct {
-	slots       chan struct{}
-	queueLength atomic.Int64
+	// slots holds an element for each request in flight and for each disabled slot.
+	slots            chan struct{}
+	disabledCount    atomic.Int64
+	maxDisabledCount int64
+	queueLength      atomic.Int64
 	// queueLimit is the length of a queue that drains in windowTargetWait.
 	queueLimit atomic.Int64
 	// overloadStart is the end of the first long wait since the last short one, or nil.
 	overloadStart atomic.Pointer[time.Time]
 }
 
-// NewWindow returns a window with slotCount free slots.
-func NewWindow(slotCount int) *Window {
-	window := &Window{slots: make(chan struct{}, slotCount)}
+// NewWindow returns a window with minSlotCount free slots, which grows up to maxSlotCount.
+func NewWindow(minSlotCount, maxSlotCount int) *Window {
+	window := &Window{slots: make(chan struct{}, maxSlotCount), maxDisabledCount: int64(maxSlotCount - minSlotCount)}
+	window.disabledCount.Store(window.maxDisabledCount)
+	for range window.maxDisabledCount {
+		window.slots <- struct{}{}
+	}
 	window.clearOverload()
 	return window
 }
@@ -69,8 +79,19 @@ func (w *Window) AcquireSlot(ctx context.Context) error {
 	}
 }
 
-// ReleaseSlot must be called once for each successful AcquireSlot.
-func (w *Window) ReleaseSlot() { <-w.slots }
+// ReleaseSlot must be called once for each successful AcquireSlot. A holdTime above targetHoldTime
+// disables the slot. A shorter one enables another slot if requests are waiting.
+func (w *Window) ReleaseSlot(holdTime time.Duration) {
+	count := w.disabledCount.Load()
+	if holdTime > targetHoldTime {
+		if count < w.maxDisabledCount && w.disabledCount.CompareAndSwap(count, count+1) {
+			return
+		}
+	} else if count > 0 && w.queueLength.Load() > 0 && w.disabledCount.CompareAndSwap(count, count-1) {
+		<-w.slots
+	}
+	<-w.slots
+}
 
 // recordWait derives queueLimit from the last wait alone, so no state outlasts an overload.
 func (w *Window) recordWait(position int64, wait time.Duration) {

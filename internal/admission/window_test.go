@@ -24,7 +24,7 @@ func runInWindow(ctx context.Context, window *Window) error {
 	err := window.AcquireSlot(ctx)
 	if err == nil {
 		time.Sleep(windowServiceTime)
-		window.ReleaseSlot()
+		window.ReleaseSlot(windowServiceTime)
 	}
 	return err
 }
@@ -32,7 +32,7 @@ func runInWindow(ctx context.Context, window *Window) error {
 func TestWindowRefusesSustainedOverloadOnArrivalAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount = 80_000
-		window := NewWindow(windowSlotCount)
+		window := NewWindow(windowSlotCount, windowSlotCount)
 		var group sync.WaitGroup
 		var successCount, lateRefusalCount atomic.Int64
 		for range requestCount {
@@ -59,7 +59,7 @@ func TestWindowRefusesSustainedOverloadOnArrivalAndRecovers(t *testing.T) {
 
 func TestWindowWaitEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		window := NewWindow(1)
+		window := NewWindow(1, 1)
 		require.NoError(t, window.AcquireSlot(t.Context()))
 		require.ErrorIs(t, window.AcquireSlot(t.Context()), errcode.Overloaded)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
@@ -70,11 +70,11 @@ func TestWindowWaitEnds(t *testing.T) {
 
 func TestOnePauseDoesNotRefuseTheBurstAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		window := NewWindow(windowSlotCount)
+		window := NewWindow(windowSlotCount, windowSlotCount)
 		var group sync.WaitGroup
 		for range windowSlotCount {
 			require.NoError(t, window.AcquireSlot(t.Context()))
-			time.AfterFunc(800*time.Millisecond, window.ReleaseSlot)
+			time.AfterFunc(800*time.Millisecond, func() { window.ReleaseSlot(800 * time.Millisecond) })
 		}
 		startRequests := func(count int) {
 			for range count {
@@ -85,5 +85,36 @@ func TestOnePauseDoesNotRefuseTheBurstAfterIt(t *testing.T) {
 		time.Sleep(801 * time.Millisecond)
 		startRequests(400)
 		group.Wait()
+	})
+}
+
+func TestWindowSizeFollowsTheMedianHoldTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxSlotCount, slowHoldTime = 8 * windowSlotCount, targetHoldTime + time.Millisecond
+		window := NewWindow(windowSlotCount, maxSlotCount)
+		// countInFlight runs a closed loop that cycles through holdTimes, and samples it after 2 seconds.
+		countInFlight := func(holdTimes ...time.Duration) int {
+			var group sync.WaitGroup
+			defer group.Wait()
+			var requestCount, inFlightCount atomic.Int64
+			endTime := time.Now().Add(3 * time.Second)
+			for range maxSlotCount + windowSlotCount {
+				group.Go(func() {
+					for time.Now().Before(endTime) && assert.NoError(t, window.AcquireSlot(t.Context())) {
+						holdTime := holdTimes[int(requestCount.Add(1))%len(holdTimes)]
+						inFlightCount.Add(1)
+						time.Sleep(holdTime)
+						inFlightCount.Add(-1)
+						window.ReleaseSlot(holdTime)
+					}
+				})
+			}
+			time.Sleep(2 * time.Second)
+			synctest.Wait()
+			return int(inFlightCount.Load())
+		}
+		require.Equal(t, maxSlotCount, countInFlight(windowServiceTime))
+		require.Equal(t, windowSlotCount, countInFlight(slowHoldTime))
+		require.Greater(t, countInFlight(windowServiceTime, windowServiceTime, slowHoldTime), maxSlotCount/2, "a slow minority")
 	})
 }

@@ -98,7 +98,7 @@ func (o readOperation) chooseFirstAttempt(view routecache.View, sources []transp
 
 func (o readOperation) releaseSlot() {
 	if !o.isSlotReleased.Swap(true) {
-		o.window.ReleaseSlot()
+		o.window.ReleaseSlot(time.Since(o.startTime))
 	}
 }
 

@@ -28,6 +28,8 @@ import (
 const (
 	minWindowSize     = 128
 	windowSizePerCore = 16
+	// minServerWindowSize is the size to which a server's window shrinks while most reads are slow.
+	minServerWindowSize = 16
 )
 
 // Config configures a Reader. A client sets only Transport and Bootstrap.
@@ -78,7 +80,7 @@ func New(config Config) *Reader {
 			config:        config,
 			prober:        prober,
 			hedges:        hedge.NewPolicy(),
-			window:        admission.NewWindow(max(minWindowSize, windowSizePerCore*runtime.GOMAXPROCS(0))),
+			window:        newWindow(config),
 			reconstructor: reconstruct.New(reconstruct.Config{Transport: config.Transport, Prober: prober}),
 		},
 		resolver: resolver.New(resolver.Config{Transport: config.Transport, Prober: prober, Bootstrap: config.Bootstrap, Map: config.Map}),
@@ -153,4 +155,13 @@ func applyDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Co
 		return context.WithCancel(ctx)
 	}
 	return context.WithTimeout(ctx, timeout)
+}
+
+// newWindow gives a client a fixed window, because its latency may be distance and not queueing.
+func newWindow(config Config) *admission.Window {
+	size := max(minWindowSize, windowSizePerCore*runtime.GOMAXPROCS(0))
+	if config.ReadLocal == nil {
+		return admission.NewWindow(size, size)
+	}
+	return admission.NewWindow(minServerWindowSize, size)
 }
