@@ -32,7 +32,7 @@ func runInWindow(ctx context.Context, window *Window) error {
 func TestWindowRefusesSustainedOverloadOnArrivalAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount = 80_000
-		window := NewWindow(windowSlotCount, windowSlotCount)
+		window := NewWindow(windowSlotCount)
 		var group sync.WaitGroup
 		var successCount, lateRefusalCount atomic.Int64
 		for range requestCount {
@@ -59,7 +59,7 @@ func TestWindowRefusesSustainedOverloadOnArrivalAndRecovers(t *testing.T) {
 
 func TestWindowWaitEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		window := NewWindow(1, 1)
+		window := NewWindow(1)
 		require.NoError(t, window.AcquireSlot(t.Context()))
 		require.ErrorIs(t, window.AcquireSlot(t.Context()), errcode.Overloaded)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
@@ -70,7 +70,7 @@ func TestWindowWaitEnds(t *testing.T) {
 
 func TestOnePauseDoesNotRefuseTheBurstAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		window := NewWindow(windowSlotCount, windowSlotCount)
+		window := NewWindow(windowSlotCount)
 		var group sync.WaitGroup
 		for range windowSlotCount {
 			require.NoError(t, window.AcquireSlot(t.Context()))
@@ -91,7 +91,7 @@ func TestOnePauseDoesNotRefuseTheBurstAfterIt(t *testing.T) {
 func TestWindowSizeFollowsTheMedianHoldTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxSlotCount, slowHoldTime = 8 * windowSlotCount, targetHoldTime + time.Millisecond
-		window := NewWindow(windowSlotCount, maxSlotCount)
+		window := NewAdaptiveWindow(windowSlotCount, maxSlotCount)
 		// countInFlight runs a closed loop that cycles through holdTimes, and samples it after 2 seconds.
 		countInFlight := func(holdTimes ...time.Duration) int {
 			var group sync.WaitGroup
@@ -116,5 +116,46 @@ func TestWindowSizeFollowsTheMedianHoldTime(t *testing.T) {
 		require.Equal(t, maxSlotCount, countInFlight(windowServiceTime))
 		require.Equal(t, windowSlotCount, countInFlight(slowHoldTime))
 		require.Greater(t, countInFlight(windowServiceTime, windowServiceTime, slowHoldTime), maxSlotCount/2, "a slow minority")
+	})
+}
+
+func TestAdaptiveWindowKeepsGoodputAndLatencyAtTwiceThePeak(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestCount, maxSlotCount = 80_000, 1000
+		window := NewAdaptiveWindow(windowSlotCount, maxSlotCount)
+		// The backend completes one request per millisecond, and half as many while its queue is long.
+		backend := make(chan struct{}, 1)
+		runRequest := func() error {
+			if err := window.AcquireSlot(t.Context()); err != nil {
+				return err
+			}
+			startTime := time.Now()
+			backend <- struct{}{}
+			if time.Sleep(time.Millisecond); time.Since(startTime) > 4*targetHoldTime {
+				time.Sleep(time.Millisecond)
+			}
+			<-backend
+			window.ReleaseSlot(time.Since(startTime))
+			return nil
+		}
+		var group sync.WaitGroup
+		var fastSuccessCount atomic.Int64
+		for range requestCount {
+			group.Go(func() {
+				if startTime := time.Now(); runRequest() == nil && time.Since(startTime) < time.Second {
+					fastSuccessCount.Add(1)
+				}
+			})
+			time.Sleep(time.Millisecond / 2)
+		}
+		group.Wait()
+		require.Greater(t, fastSuccessCount.Load(), int64(0.9*requestCount/2))
+
+		time.Sleep(sheddingDuration)
+		for range 1400 {
+			group.Go(func() { assert.NoError(t, runRequest(), "a burst that drains in time") })
+			time.Sleep(time.Millisecond / 4)
+		}
+		group.Wait()
 	})
 }

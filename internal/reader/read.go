@@ -61,7 +61,7 @@ func (r *Reader) executeRead(ctx context.Context, operation readOperation) (*Pho
 	if err := validateID(id); err != nil {
 		return nil, err
 	}
-	if err := r.window.AcquireSlot(ctx); errors.Is(err, errcode.Overloaded) {
+	if err := r.readWindow.AcquireSlot(ctx); errors.Is(err, errcode.Overloaded) {
 		return nil, err
 	} else if err != nil {
 		return nil, describeFailure(ctx, "read photo "+id.Redacted(), err)
@@ -98,7 +98,7 @@ func (o readOperation) chooseFirstAttempt(view routecache.View, sources []transp
 
 func (o readOperation) releaseSlot() {
 	if !o.isSlotReleased.Swap(true) {
-		o.window.ReleaseSlot(time.Since(o.startTime))
+		o.readWindow.ReleaseSlot(time.Since(o.startTime))
 	}
 }
 

@@ -24,12 +24,14 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
-// The number of reads that a reader and its clones run at once, outliers excluded.
+// The number of reads, outliers excluded, and of uploads that a reader and its clones run at once.
 const (
 	minWindowSize     = 128
 	windowSizePerCore = 16
-	// minServerWindowSize is the size to which a server's window shrinks while most reads are slow.
+	// minServerWindowSize is the size to which a server's window shrinks while most requests are slow.
 	minServerWindowSize = 16
+	// clientUploadWindowSize admits the highest --concurrency of "bellstore put".
+	clientUploadWindowSize = 1024
 )
 
 // Config configures a Reader. A client sets only Transport and Bootstrap.
@@ -59,7 +61,8 @@ type sharedState struct {
 	config        Config
 	prober        *hedge.Prober
 	hedges        *hedge.Policy
-	window        *admission.Window
+	readWindow    *admission.Window
+	uploadWindow  *admission.Window
 	reconstructor *reconstruct.Reconstructor
 	viralPhotos   viralSet
 	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
@@ -74,13 +77,15 @@ type sharedState struct {
 
 // New returns a reader with an empty cache. It does not use the network.
 func New(config Config) *Reader {
+	readWindow, uploadWindow := newWindows(config)
 	prober := hedge.NewProber(config.Transport)
 	return &Reader{
 		sharedState: &sharedState{
 			config:        config,
 			prober:        prober,
 			hedges:        hedge.NewPolicy(),
-			window:        newWindow(config),
+			readWindow:    readWindow,
+			uploadWindow:  uploadWindow,
 			reconstructor: reconstruct.New(reconstruct.Config{Transport: config.Transport, Prober: prober}),
 		},
 		resolver: resolver.New(resolver.Config{Transport: config.Transport, Prober: prober, Bootstrap: config.Bootstrap, Map: config.Map}),
@@ -157,11 +162,11 @@ func applyDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Co
 	return context.WithTimeout(ctx, timeout)
 }
 
-// newWindow gives a client a fixed window, because its latency may be distance and not queueing.
-func newWindow(config Config) *admission.Window {
+// newWindows gives a client fixed windows, because its latency may be distance and not queueing.
+func newWindows(config Config) (reads, uploads *admission.Window) {
 	size := max(minWindowSize, windowSizePerCore*runtime.GOMAXPROCS(0))
 	if config.ReadLocal == nil {
-		return admission.NewWindow(size, size)
+		return admission.NewWindow(size), admission.NewWindow(clientUploadWindowSize)
 	}
-	return admission.NewWindow(minServerWindowSize, size)
+	return admission.NewAdaptiveWindow(minServerWindowSize, size), admission.NewAdaptiveWindow(minServerWindowSize, size)
 }

@@ -60,12 +60,13 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 	deadline := time.Now().Add(uploadRetryWindow)
 	var failure error
 	for attemptCount := 0; attemptCount < minUploadAttemptCount || time.Now().Before(deadline); attemptCount++ {
-		view, err := r.waitForVolume(ctx, deadline)
+		view, err := r.admitUpload(ctx, deadline)
 		if err != nil {
 			return photoid.ID{}, describeFailure(ctx, "upload", cmp.Or(failure, err))
 		}
 		startTime := time.Now()
 		id, err := current.uploadToVolume(ctx, view, failureCounts[errcode.Unreachable])
+		r.uploadWindow.ReleaseSlot(time.Since(startTime))
 		if err == nil || isFinal(err) || errors.Is(err, errcode.TooLarge) {
 			return id, err
 		}
@@ -117,6 +118,23 @@ func (u *upload) uploadToVolume(ctx context.Context, view routecache.View, retry
 		cancelIfSent()
 	}
 	return id, err
+}
+
+// admitUpload returns a volume and acquires a slot of uploadWindow. No slot is held during the wait for
+// a volume, which may outlast the window's timeout.
+func (r *Reader) admitUpload(ctx context.Context, deadline time.Time) (routecache.View, error) {
+	view, err := r.waitForVolume(ctx, deadline)
+	if err == nil {
+		err = r.uploadWindow.AcquireSlot(ctx)
+	}
+	if err != nil {
+		return routecache.View{}, err
+	}
+	// The volume may have become full or suspect during the wait for the slot.
+	if current, found := r.chooseVolume(); found {
+		return current, nil
+	}
+	return view, nil
 }
 
 // waitForVolume returns a usable writable volume, refreshing the pool until it has one or deadline passes.
