@@ -88,7 +88,9 @@ delete again on another member. With 3 clusters on 2 cores, builds in turn:
 | One call delivers all rounds that a member has missed, and a retry always gets 6 s | 1 |
 | The server bounds its index lookup instead, and the client waits while it answers probes | 2 |
 
-These runs do not separate the last two. I kept the last, because it repeats no work.
+These runs do not separate the last two. I kept the last, because it repeats no work. The remaining failures
+came from repeats to members that had already confirmed, which kept the CPU saturated. Sending those every 1.5 s cut the
+failures with 4 clusters on 2 cores from 10 of 12 runs to 3. A delete with all members up took 3.7 to 4.2 ms before and after.
 
 ## Open
 

@@ -46,6 +46,8 @@ type Deletion struct {
 // Round is one request to every holder of Placement.
 type Round struct {
 	Placement *clustermap.Placement
+	// IsRepeat is set if the round started only because roundInterval had passed.
+	IsRepeat bool
 
 	startTime Instant
 	// earlier holds the confirmations received before startTime, and replies those of this round.
@@ -84,8 +86,8 @@ func (d *Deletion) Advance(now Instant) Step {
 	}
 	var round *Round
 	if now >= d.nextRoundTime {
+		round = &Round{Placement: d.placement, IsRepeat: d.nextRoundTime != 0, startTime: now, earlier: maps.Clone(d.bootIDs), replies: confirmations{}}
 		d.nextRoundTime = now + roundInterval
-		round = &Round{Placement: d.placement, startTime: now, earlier: maps.Clone(d.bootIDs), replies: confirmations{}}
 	}
 	return Step{Round: round, WakeTime: min(d.nextRoundTime, d.deadline)}
 }

@@ -20,8 +20,8 @@ const (
 	maxPendingDeletes = 4096
 	// maxCallsPerMember limits the unanswered calls of one delete to one member. Each holds a connection.
 	maxCallsPerMember = 3
-	// resendInterval is the time for which the next call to a member waits for a reply. One call per round
-	// would flood a member that is only slow.
+	// resendInterval is the time after which a call is repeated although it is unanswered or was confirmed.
+	// One call per round would keep a slow cluster slow.
 	resendInterval = 1500 * time.Millisecond
 )
 
@@ -38,15 +38,21 @@ type memberCalls struct {
 	unsentRounds    []*lease.Round
 	unansweredCount int
 	nextCallTime    time.Time
+	// hasConfirmed is set if a confirmation has arrived since the last call.
+	hasConfirmed bool
 }
 
 func (c *memberCalls) isCallDue() bool {
-	return len(c.unsentRounds) > 0 && c.unansweredCount < maxCallsPerMember && time.Until(c.nextCallTime) <= 0
+	isNew := func(round *lease.Round) bool { return !round.IsRepeat }
+	return len(c.unsentRounds) > 0 && c.unansweredCount < maxCallsPerMember &&
+		(time.Until(c.nextCallTime) <= 0 || c.hasConfirmed && slices.ContainsFunc(c.unsentRounds, isNew))
 }
 
-func (c *memberCalls) recordReply() {
+func (c *memberCalls) recordReply(reply roundReply) {
 	c.unansweredCount--
-	c.nextCallTime = time.Time{}
+	if c.hasConfirmed = reply.err == nil && reply.response.Epoch == reply.rounds[0].Placement.Epoch; !c.hasConfirmed {
+		c.nextCallTime = time.Time{}
+	}
 }
 
 type roundReply struct {
@@ -132,7 +138,7 @@ func (t *Table) coordinateDelete(placement *clustermap.Placement, request protoc
 		t.sendRounds(ctx, request, members, replies)
 		select {
 		case reply := <-replies:
-			members[reply.server].recordReply()
+			members[reply.server].recordReply(reply)
 			if reply.err != nil {
 				lastFailure = fmt.Sprintf("server %s: %v", reply.server, reply.err)
 				continue

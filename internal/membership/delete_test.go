@@ -7,8 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
 // maxPollCount bounds the polls among the calls to a silent member.
@@ -55,4 +58,18 @@ func TestRepeatedRoundsWaitForTheReplyOfASlowMember(t *testing.T) {
 	stopServers(coordinator)
 	maxCallCount := deleteCount * int(1+time.Since(startTime)/resendInterval)
 	require.LessOrEqual(t, countCalls(), maxCallCount+maxPollCount)
+}
+
+func TestOnlyAMemberThatHasNotConfirmedGetsARepeatAtOnce(t *testing.T) {
+	placement := &clustermap.Placement{Epoch: clustermap.Epoch{Counter: 1}}
+	deletion := lease.NewDeletion(placement, 0)
+	first := deletion.Advance(0)
+	repeat := deletion.Advance(first.WakeTime).Round
+	for epoch, isExpectedDue := range map[clustermap.Epoch]bool{placement.Epoch: false, {}: true} {
+		calls := memberCalls{unsentRounds: []*lease.Round{repeat}, unansweredCount: 1, nextCallTime: time.Now().Add(time.Hour)}
+		calls.recordReply(roundReply{rounds: []*lease.Round{first.Round}, response: &protocol.TombstoneResponse{Epoch: epoch}})
+		require.Equal(t, isExpectedDue, calls.isCallDue())
+		calls.unsentRounds = append(calls.unsentRounds, first.Round)
+		require.True(t, calls.isCallDue())
+	}
 }
