@@ -48,7 +48,7 @@ At 55 reads/s, ranking the sources lowered the busiest server from 83% to 70% at
 lowered the p99 from 164 to 142 ms. The 1 MiB window costs a photo over 350 KB three round trips instead of one.
 
 On 300 simulated servers at 55 reads/s, the final code fails no read. The p99 is 32 ms when healthy, 145 ms with 20 servers
-killed and 253 ms with 20 paused, which misses the targets of 3 and 5 times. The closed-loop rate is 140, against 151 on 30 servers.
+killed and 253 ms with 20 paused, which misses the targets of 3 and 5 times ([later changes](bad-day-tail.md)). The closed-loop rate is 140, against 151 on 30 servers.
 
 ## Recovery
 

@@ -44,12 +44,14 @@ func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
 		}
 		t.metrics.polls.Inc()
 		poll.Request.Sender = t.node.Self()
+		sendTime := time.Now()
 		response, err := t.sendPoll(peer, poll.Request)
 		if err != nil {
 			t.metrics.pollFailures.Inc()
 			t.applyEvent(func() { t.member.FailPoll(poll, t.readClock()) })
 			continue
 		}
+		t.recordPollDelay(time.Since(sendTime))
 		t.finishPoll(poll, response)
 	}
 }

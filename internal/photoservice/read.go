@@ -40,7 +40,8 @@ func (s *Service) handleRead(ctx context.Context, call *transport.Call, request 
 	}
 	isViral := !request.IsHeaderOnly && s.popularity.recordRead(request.ID) && s.cache.canRetain(found.getSize())
 	return &protocol.ReadResponse{
-		MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes(), IsViral: isViral, LatePeers: s.members.ListLatePeers(),
+		MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes(), IsViral: isViral,
+		LatePeers: s.members.ListLatePeers(), PollDelay: s.members.GetPollDelay(),
 	}, nil
 }
 

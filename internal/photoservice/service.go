@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -28,6 +29,7 @@ type Membership interface {
 	GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch
 	Delete(ctx context.Context, id photoid.ID, recordSize uint32) error
 	CheckJournalCapacity(volume clustermap.VolumeID) error
+	GetPollDelay() time.Duration
 	ListLatePeers() []clustermap.ServerID
 }
 

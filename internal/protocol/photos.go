@@ -3,6 +3,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/bellhaven-photos/bellstore/internal/auth"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -70,6 +72,8 @@ type ReadResponse struct {
 	IsViral bool `cbor:"3,keyasint,omitempty"`
 	// LatePeers lists servers that have yet to answer a poll. The caller may probe them before it needs them.
 	LatePeers []clustermap.ServerID `cbor:"4,keyasint,omitempty"`
+	// PollDelay is the mean round trip of the server's polls, by which the caller ranks coordinators.
+	PollDelay time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // UploadRequest precedes the content of a photo.

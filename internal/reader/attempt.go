@@ -65,14 +65,31 @@ func (a attempt) newRequest(id photoid.ID, sources []transport.Peer) *protocol.R
 
 // rankCoordinators sorts the members by their reply delay times their position in the photo's hash order.
 // Readers thus agree on a coordinator, and share its cache, unless it is much busier than the next ones.
+// A reader has few samples of each server in a large cluster, so the half with the higher poll delay ranks last.
 func (o readOperation) rankCoordinators(view routecache.View) []transport.Peer {
 	members := view.RankCoordinators(o.id.Key)
 	costs := make(map[clustermap.ServerID]time.Duration, len(members))
+	maxPollDelay := max(o.computeMedianPollDelay(members), negligibleDelay)
 	for index, member := range members {
 		costs[member.ID] = time.Duration(index+1) * max(o.config.Transport.EstimateDelay(member.Address), negligibleDelay)
+		if o.config.Transport.GetReportedDelay(member.Address) > maxPollDelay {
+			costs[member.ID] *= clustermap.ShardCount
+		}
 	}
 	slices.SortStableFunc(members, func(a, b transport.Peer) int { return cmp.Compare(costs[a.ID], costs[b.ID]) })
 	return members
+}
+
+func (o readOperation) computeMedianPollDelay(members []transport.Peer) time.Duration {
+	if len(members) == 0 {
+		return 0
+	}
+	delays := make([]time.Duration, len(members))
+	for index, member := range members {
+		delays[index] = o.config.Transport.GetReportedDelay(member.Address)
+	}
+	slices.Sort(delays)
+	return delays[len(delays)/2]
 }
 
 // chooseAttempt returns the best attempt that the round has not made: the direct sources, then the

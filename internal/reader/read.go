@@ -176,6 +176,7 @@ func (o readOperation) requestRecord(ctx context.Context, peer transport.Peer, r
 		return nil, err
 	}
 	o.resolver.FollowMap(peer, response)
+	o.config.Transport.SetReportedDelay(peer.Address, response.PollDelay)
 	for _, id := range response.LatePeers {
 		o.prober.VerifyHint(o.Routes().GetPeer(id).Address)
 	}

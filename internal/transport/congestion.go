@@ -126,3 +126,16 @@ func (c *Client) EstimateDelay(address string) time.Duration {
 	}
 	return delay * time.Duration(callCount+1)
 }
+
+// SetReportedDelay stores the delay that the node on address has measured for itself.
+func (c *Client) SetReportedDelay(address string, delay time.Duration) {
+	c.getOrCreateEndpoint(address).reportedDelay.Store(int64(delay))
+}
+
+// GetReportedDelay returns the value of SetReportedDelay, or zero once address has been unused for expiryInterval.
+func (c *Client) GetReportedDelay(address string) time.Duration {
+	if target := c.findEndpoint(address); target != nil {
+		return time.Duration(target.reportedDelay.Load())
+	}
+	return 0
+}

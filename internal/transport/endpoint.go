@@ -33,6 +33,7 @@ var errReplyTooLargeToDrain = errors.New("the reply to an abandoned call costs m
 type endpoint struct {
 	callCount     atomic.Int64
 	receivedBytes atomic.Uint64
+	reportedDelay atomic.Int64
 	isSuspect     atomic.Bool
 	// isInDemand is set if a caller has seen the suspect mark since the last probe started.
 	isInDemand atomic.Bool

@@ -1,0 +1,36 @@
+package reader
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/routecache"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+)
+
+func TestOnlyAPollDelayAboveTheMedianLowersACoordinatorsRank(t *testing.T) {
+	route := &clustermap.Route{Placement: &clustermap.Placement{Volume: 1, State: clustermap.Sealed}}
+	for slot := range route.Placement.Members {
+		id := clustermap.ServerID(slot + 1)
+		route.Placement.Members[slot] = id
+		route.Servers = append(route.Servers, clustermap.Server{ID: id, Address: fmt.Sprintf("server%d:1", slot)})
+	}
+	client := transport.NewClient(transport.ClientConfig{})
+	defer client.Close()
+	operation, view := readOperation{Reader: New(Config{Transport: client})}, routecache.NewView(route)
+	hashOrder := view.RankCoordinators(operation.id.Key)
+
+	client.SetReportedDelay(hashOrder[0].Address, negligibleDelay)
+	require.Equal(t, hashOrder, operation.rankCoordinators(view))
+
+	client.SetReportedDelay(hashOrder[0].Address, 2*negligibleDelay)
+	require.Equal(t, hashOrder[1:clustermap.QuorumSize+1], operation.rankCoordinators(view)[:clustermap.QuorumSize])
+
+	for _, member := range hashOrder {
+		client.SetReportedDelay(member.Address, 2*negligibleDelay)
+	}
+	require.Equal(t, hashOrder, operation.rankCoordinators(view))
+}

@@ -1,0 +1,65 @@
+# The slowest 1% of a bad day
+
+## Problem
+
+On 300 [simulated servers](congestion.md#method) at 55 reads/s each, the healthy p99 is 31 ms. The targets are 3 times that
+with 20 killed, and 5 times with 20 paused. In the first 5 s, one run each:
+
+| Reads | Share of all | Of the slowest 1%, killed (p99 166 ms) | Paused (p99 317 ms) |
+| --- | --- | --- | --- |
+| The owner is up | 93.7% | 13% | 0.5% |
+| A reader's first reads of a failed owner | 2.5% | 39% | 70% |
+| Its later ones | 3.8% | 48% | 29% |
+
+With paused servers the cause is discovery. With killed ones it is the reconstruction, at a median of 55 ms.
+
+## Kept
+
+Each row adds one change. A figure is the p99 of one run in ms, over 5 s after 4 s of healthy load, or 10 s after 10 s.
+
+| Change | Killed, 5 s | Paused, 5 s | Killed, 10 s | Paused, 10 s |
+| --- | --- | --- | --- | --- |
+| None | 166 | 317 | | |
+| An unanswered request or poll raises the reply delay | | 254 | | |
+| Replies name the peers with late polls, which readers probe | 167, 152, 154 | 186 | 143, 144 | 160 |
+| The half of the members with the higher poll delay coordinates last | 140, 142, 144 | | 121, 120 | 150 |
+
+Over 10 s that is 3.9 times healthy when killed, **a miss**, and 4.8 times when paused. The first second is still 5 and 9
+times, and the last three are 2.9 to 3.4 times.
+
+The delay of a silent source had decayed, so coordinators preferred it. A reader gets one sample of each server in 2 s, so
+its own ranking of coordinators did little at this size. A server's mean over all its polls has 100 samples a second.
+
+The last rule lets more members cache one photo. With Zipf reads and caches on 150 servers, its prototype still gave 80 ms,
+against 90 and 95. Cache hits were not counted.
+
+## Not kept
+
+150 servers, 10 killed, 5 s, each change alone. The baseline is 144 and 136 ms, and the prototype of the last rule 107.
+
+| Change | p99, ms |
+| --- | --- |
+| A read or range borrows the idle connection of polls instead of dialing | 135 |
+| An eleventh range for photos under 200 KB | 136 |
+| Twice, and half, the ranges in flight | 160, 141 |
+| Reply delay normalized by its sample count, with a half-life of 20 s, and both | 131, 139, 122 |
+| Poll delay times the hash index plus 1, plus 3, and plus 8 | 146; 126; 107 and 138 |
+| Members rank last from 1.25 times the median poll delay | 145 |
+| The kept rule with 4,096 samples instead of 512 | 111 |
+| For reference: readers know the servers with slow links, and never choose them | 86 |
+
+The last row meets the target, so a better measure of a server's capacity is the next thing to try.
+
+## Polls per epoch
+
+The first polls of an epoch cross. Each told its receiver that the sender gives grants, and so caused a second poll, although
+the first was about to bring the grant. That grant now cancels the second poll. With 14 members on loopback, an epoch costs 182
+polls instead of 259 to 284 (6 runs of 20 epochs each).
+
+Polling only 9 peers would cost 126. It was not built: a silent one among them would delay the epoch's first lease by a timeout.
+
+## Oldest job first
+
+Not built. A server runs at most 4 ordinary rebuilds, so serving the oldest first ends each 1.5 job durations sooner on average.
+By calculation that is 25% with the 8 jobs per server of a small test, and 1% with 300. A waiting job would also need steps to
+keep its transfers from expiring after 30 s.
