@@ -48,7 +48,10 @@ against 90 and 95. Cache hits were not counted.
 | The kept rule with 4,096 samples instead of 512 | 111 |
 | For reference: readers know the servers with slow links, and never choose them | 86 |
 
-The last row meets the target, so a better measure of a server's capacity is the next thing to try.
+On 300 servers over 10 s, preferring 5 members instead of 8 gave 109 and 112 ms, a gain under 10%. 4,096 samples gave 129 twice,
+and both together 118 and 127.
+
+The reference row meets the target, so a better measure of a server's capacity is the next thing to try.
 
 ## Polls per epoch
 
