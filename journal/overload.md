@@ -38,6 +38,8 @@ measured only together, and the last two have not been measured under load.
 | 170 reconstructions at once need 4 s of a 1 Gbit link, which is their timeout | Their share fell from 25% to 6% |
 
 - Refusing at a predicted wait of 0.75 s failed reads of the bad day that could have met their 2 seconds. It is now 1.5 s.
+- Predicting from one long wait refused the backlog of a process that had only paused: 392 of 400 requests in a simulated
+  pause of 0.8 s. Waits must now stay long for 250 ms first.
 - The class queues' rule below, 25 ms once the queue stands, would refuse any closed loop wider than the window.
 - 48 slots per core instead of 16 gave 83% and 57% against 55% and 71%, which is noise.
 

@@ -58,7 +58,8 @@ verdict was not recorded. A server sent about 30 polls a second after the kill, 
 
 Probes only on demand were a mistake: an idle process kept its mark for up to a minute after the server had returned, so its
 next read was a reconstruction. Background probes are back. Without demand they slow to one per 1.5 s as the mark ages, and a
-failed poll still replaces one. The runs above were not repeated with them.
+failed poll still replaces one. The runs above were not repeated with them. The test of swapped addresses failed 3 of 12
+runs before, and 0 of 24 after.
 
 ## The masters, at 1,000 servers and 100,000 volumes
 
