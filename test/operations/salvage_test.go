@@ -14,7 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/salvage"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
@@ -49,6 +51,21 @@ func (f *salvageFixture) waitForMemberCount(expected int) {
 		for _, volume := range getStatus(f.Cluster).Volumes {
 			if volume.MemberCount != expected {
 				return fmt.Errorf("volume %s has %d live members, expected %d", volume.Volume, volume.MemberCount, expected)
+			}
+		}
+		return nil
+	})
+}
+
+// waitForOtherVolumes waits until every volume but f.volume has 10 members and is readable. The exception
+// is an empty writable volume whose 3 replicas are all among the 4 stopped servers.
+func (f *salvageFixture) waitForOtherVolumes() {
+	f.WaitUntil(func() error {
+		for _, volume := range getStatus(f.Cluster).Volumes {
+			hasLostAllReplicas := volume.State == clustermap.Sealing && volume.WaitReason == "no replica is live"
+			hasRecovered := volume.MemberCount == clustermap.QuorumSize && (volume.Health != protocol.Unreadable || hasLostAllReplicas)
+			if hasRecovered == (volume.Volume.String() == f.volume) {
+				return fmt.Errorf("volume %s was salvaged, and found the status %+v", f.volume, volume)
 			}
 		}
 		return nil
@@ -125,12 +142,7 @@ func TestSealedVolumeIsSalvagedAndRetired(t *testing.T) {
 
 	// The fence outlasts the return of a quorum, with which a second run decodes the lost photos.
 	f.RestartNodes(f.members[6:10]...)
-	f.WaitUntil(func() error {
-		if status := getStatus(f.Cluster); status.VolumeCounts.Unreadable > 1 {
-			return fmt.Errorf("%d volumes are unreadable", status.VolumeCounts.Unreadable)
-		}
-		return nil
-	})
+	f.waitForOtherVolumes()
 	f.verifyOldIDsAreUnavailable()
 	assert.Empty(t, f.salvageVolume().Lost)
 
