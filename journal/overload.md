@@ -1,5 +1,7 @@
 # Overload: fixed shares, short queues, and budgets for slow clients
 
+HTTP traffic, and the Go client on cores of its own, are measured in [http-overload.md](http-overload.md).
+
 ## Result
 
 `taskset -c 0-11 bellbench compare --bellstore BIN --measures overload --popularity uniform --dataset-gb 2`, page cache.
