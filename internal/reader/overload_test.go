@@ -1,6 +1,7 @@
 package reader_test
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoservice/servicetest"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
 // readConcurrently reads the first photo readCount times on each of 64 goroutines.
@@ -43,4 +46,29 @@ func TestReadBypassesFourOverloadedMembersWithNoBudget(t *testing.T) {
 	f.reader.DrainHedgeBudget()
 	updateStates(f.listInAttemptOrder()[:4], func(state *servicetest.State) { state.LeaseErr = errcode.Overloaded })
 	f.requirePhotos(f.photos[0])
+}
+
+func TestServerRefusesUploadsBeyondItsWindow(t *testing.T) {
+	t.Parallel()
+	const windowSize = 16
+	f := newFixture(t, 14, photoSize)
+	f.PublishPlacement(f.NewPlacement(2, 0, 1, 2), f.Servers)
+	stallCtx, endStall := context.WithTimeout(t.Context(), 10*readDeadline)
+	defer endStall()
+	protocol.Upload.Handle(f.Servers[0].Node.Server, func(context.Context, *transport.Call, *protocol.UploadRequest) (*protocol.UploadResponse, error) {
+		<-stallCtx.Done()
+		return &protocol.UploadResponse{ID: f.photos[0].ID}, nil
+	})
+	results := make(chan error, windowSize+1)
+	for range cap(results) {
+		go func() {
+			_, err := f.Servers[3].Service.Reader().Upload(t.Context(), f.photos[0].Content, servicetest.ContentType)
+			results <- err
+		}()
+	}
+	require.ErrorIs(t, <-results, errcode.Overloaded)
+	endStall()
+	for range windowSize {
+		require.NoError(t, <-results)
+	}
 }
