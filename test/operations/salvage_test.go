@@ -58,7 +58,7 @@ func (f *salvageFixture) waitForMemberCount(expected int) {
 }
 
 // waitForOtherVolumes waits until every volume but f.volume has 10 members and is readable. The exception
-// is an empty writable volume whose 3 replicas are all among the 4 stopped servers.
+// is an unsealed volume whose 3 replicas are all among the 4 stopped servers.
 func (f *salvageFixture) waitForOtherVolumes() {
 	f.WaitUntil(func() error {
 		for _, volume := range getStatus(f.Cluster).Volumes {
