@@ -96,7 +96,8 @@ func (m *master) getStatus(ctx context.Context, request *protocol.StatusRequest)
 func (m *master) handleLookup(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	m.metrics.lookupCount.Inc()
 	response := request.Select(m.state.Map)
-	response.Servers = m.rendezvous.CompleteServers(m.state.Cluster(), response.Servers)
+	response.Cluster = m.state.Cluster()
+	response.Servers = m.rendezvous.CompleteServers(response.Cluster, response.Servers)
 	return response, nil
 }
 

@@ -44,6 +44,8 @@ type LookupResponse struct {
 	Servers    []clustermap.Server     `cbor:"2,keyasint,omitempty"`
 	// IsMapPartial is set if the node lacks the volume, and has received no map with volumes since its start.
 	IsMapPartial bool `cbor:"3,keyasint,omitempty"`
+	// Cluster is that of the node, or zero if it has joined none.
+	Cluster clustermap.ClusterID `cbor:"4,keyasint,omitempty"`
 }
 
 // Select answers r from clusterMap.

@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/hedge"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/routecache"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
@@ -23,6 +24,8 @@ type Config struct {
 	Bootstrap func() []string
 	// Map is the map of the server that the resolver runs in, or nil in a client.
 	Map *clustermap.Map
+	// GetCluster returns the cluster of that server. It is nil in a client.
+	GetCluster func() clustermap.ClusterID
 }
 
 // Resolver owns one route cache. It is safe for concurrent use, and has no goroutine while idle.
@@ -46,6 +49,8 @@ type sharedState struct {
 
 	bootstraps taskGroup[struct{}]
 	seeds      atomic.Pointer[seedList]
+	// pinnedCluster is the cluster of the first answer with a placement. One without volumes may still change its ID.
+	pinnedCluster atomic.Uint64
 }
 
 // New returns a resolver with an empty cache.
@@ -63,6 +68,22 @@ func New(config Config) *Resolver {
 // result of the bootstrap.
 func (s *sharedState) Clone() *Resolver {
 	return &Resolver{sharedState: s, Routes: routecache.New(s.config.Map, s.config.Prober.IsSuspect)}
+}
+
+// checkCluster rejects the answer of a node of another cluster, which has taken an address of this one.
+// Uploads to its volumes would be acknowledged, but no other reader would find them.
+func (s *sharedState) checkCluster(address string, response *protocol.LookupResponse) error {
+	if len(response.Placements) > 0 {
+		s.pinnedCluster.CompareAndSwap(0, uint64(response.Cluster))
+	}
+	expected := clustermap.ClusterID(s.pinnedCluster.Load())
+	if s.config.GetCluster != nil {
+		expected = s.config.GetCluster()
+	}
+	if expected != 0 && response.Cluster != 0 && response.Cluster != expected {
+		return errcode.Unavailable.Errorf("the node on %s belongs to cluster %s, expected %s", address, response.Cluster, expected)
+	}
+	return nil
 }
 
 // ApplyCorrection updates the cache from the error of a call to peer, which was chosen from placement.

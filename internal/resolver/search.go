@@ -187,10 +187,13 @@ func (s *sharedState) askPeers(ctx context.Context, query *search, peers iter.Se
 		}
 		requestCount.Add(1)
 		response, err := protocol.Lookup.Call(ctx, s.config.Transport, peer, &query.request)
-		if isCharged && ctx.Err() == nil {
+		if isCharged && ctx.Err() == nil && !errors.Is(err, errcode.Unauthorized) {
 			s.lookupBudget.RefundAttempt()
 		}
-		return response, err
+		if err != nil {
+			return nil, err
+		}
+		return response, s.checkCluster(peer.Address, response)
 	}
 	for response, err := range hedge.FanOutLazily(ctx, s.config.Prober, peers, sendLookup) {
 		switch {
@@ -198,7 +201,7 @@ func (s *sharedState) askPeers(ctx context.Context, query *search, peers iter.Se
 			s.counters.addMapBytes(response)
 			query.recordAnswer(response)
 		case errors.Is(err, errcode.Unauthorized):
-			query.err, query.isDone = err, true
+			query.err = err // The search continues, because the node may have another cluster's key.
 		default:
 			query.err = cmp.Or(query.err, err)
 		}

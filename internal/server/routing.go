@@ -12,7 +12,9 @@ import (
 // registerRouting lets a caller find any volume, and the leader, through any server.
 func (s *server) registerRouting() {
 	protocol.Lookup.Handle(s.Server, func(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-		return request.Select(s.Map), nil
+		response := request.Select(s.Map)
+		response.Cluster = s.Directories.Cluster()
+		return response, nil
 	})
 	protocol.GetMap.Handle(s.Server, maptransfer.NewSender(s.Map).HandleRequest)
 	redirectToMasters(s, protocol.GetStatus)

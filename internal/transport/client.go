@@ -180,6 +180,10 @@ func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {
 	if err == nil {
 		return call.replyErr
 	}
+	if call.peer.ID != 0 && errors.Is(err, errcode.Unauthorized) {
+		// The handshake has failed, so a node of another cluster may have taken the server's address.
+		err = errcode.Unreachable.Errorf("call %s on %s: %v", call.methodName, call.peer.Address, err)
+	}
 	if err = classifyFailure(ctx, call.methodName, call.peer.Address, err); errors.Is(err, errcode.Unreachable) && !call.skipsSuspectMark {
 		c.MarkSuspect(call.peer.Address)
 	}
