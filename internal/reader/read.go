@@ -67,7 +67,7 @@ func (r *Reader) executeRead(ctx context.Context, operation readOperation) (*Pho
 		return nil, describeFailure(ctx, "read photo "+id.Redacted(), err)
 	}
 	operation.Reader, operation.startTime, operation.isSlotReleased = r, time.Now(), new(atomic.Bool)
-	defer operation.releaseSlot()
+	defer func() { operation.releaseSlot(time.Since(operation.startTime)) }()
 	view := r.Routes().GetView(id.Volume)
 	sources := view.AppendSources(make([]transport.Peer, 0, routecache.MaxSourceCount), id.Key)
 	first, found := operation.chooseFirstAttempt(view, sources)
@@ -96,9 +96,9 @@ func (o readOperation) chooseFirstAttempt(view routecache.View, sources []transp
 	return attempt{}, false
 }
 
-func (o readOperation) releaseSlot() {
+func (o readOperation) releaseSlot(holdTime time.Duration) {
 	if !o.isSlotReleased.Swap(true) {
-		o.readWindow.ReleaseSlot(time.Since(o.startTime))
+		o.readWindow.ReleaseSlot(holdTime)
 	}
 }
 

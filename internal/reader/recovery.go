@@ -121,8 +121,9 @@ func (r *recovery) advanceRound(ctx context.Context) bool {
 	isWaiting := r.probePending(view)
 	elapsed := time.Since(r.startTime)
 	if elapsed >= r.hedges.GetOutlierDelay() || r.round.hasRefreshed {
-		// Otherwise the reads of a silent server or an unreadable volume would starve the others.
-		r.releaseSlot()
+		// Otherwise the reads of a silent server or an unreadable volume would starve the others. Their
+		// time is not queueing in this process, so it must not shrink the window either.
+		r.releaseSlot(0)
 	}
 	if elapsed >= readRetryWindow && r.coordinatorFailureCount >= maxCoordinatorFailureCount {
 		return isWaiting
