@@ -25,7 +25,7 @@ var pacings = [classCount]pacing{
 	Seal:         {128 << 10, 10, 100 * time.Millisecond},
 	UrgentRepair: {128 << 10, 25, 100 * time.Millisecond},
 	Repair:       {128 << 10, 5, 400 * time.Millisecond},
-	Move:         {256 << 10, 5, 200 * time.Millisecond},
+	Move:         {128 << 10, 2, 800 * time.Millisecond},
 	Scrub:        {256 << 10, 2, 25 * time.Millisecond},
 }
 
