@@ -1,7 +1,7 @@
 # Overload on 300 real machines
 
-[docs/scaling.md](../docs/scaling.md#real-machines) describes the cluster of build D. Builds A to C ran on other machines,
-with 150 drivers and 120,000 photos. Every figure is from one run of 10 to 60 s.
+[docs/scaling.md](../docs/scaling.md#real-machines) has the current figures, from [builds I and J](#builds-e-to-j). Builds A to D ran on 300 one-core machines:
+A to C with 150 drivers and 120,000 photos, and D with 100 drivers, 80,000 photos and volumes of 128 MiB. Every figure is from one run of 10 to 60 s.
 The builds were not alternated, and each also has the unrelated commits up to its base.
 
 | Build | Content |
@@ -84,8 +84,15 @@ when they were requested, but the first 10 s of the killed run had a per-second 
 
 ## The bad day with build D
 
-D did not collapse in three runs, and a complete audit after each found no loss. All three still failed `bellbench check`;
-[docs/scaling.md](../docs/scaling.md#real-machines) has their figures. The third is the closest to the run that collapsed:
+D did not collapse in three runs, and a complete audit after each found no loss. All three still failed `bellbench check`.
+
+| 20 servers | Killed | Paused | Killed |
+| --- | --- | --- | --- |
+| Operations/s, 1% of them writes | 10,000 | 10,000 | 13,800 |
+| Healthy p99, and worst 10 s p99 | 44, 348 ms | 44, 383 ms | 62, 1,122 ms |
+| Failed reads, and reads over 2 s | 0, 3 | 0, 9 | 64, 603 |
+
+The third is the closest to the run that collapsed:
 
 | 20 servers killed at 13,800 operations/s | C | D |
 | --- | --- | --- |
@@ -103,7 +110,7 @@ about a quarter less repair. The machines and the killed servers differed. Nothi
 exhausted. D also never reached the state that C could not leave: its median server was at most 68% busy over 5 s, and
 the 90th percentile 92%. Recovery from a saturation of the whole cluster remains untested.
 
-Open problems:
+Open problems at that time:
 
 - At 10,000 operations/s, the per-second p99 was 130 to 230 ms for 8 s after the fault, and then rose to about 750 ms in
   both runs. The sampled reads over 2 s began 9 to 11 s after the fault, when about 140 tasks were running or queued.
@@ -125,3 +132,71 @@ Open problems:
 - In a trial of A on 30 servers, one of at most 14 running drivers made 417 reads/s. If the others matched it, that is
   about 195 per server, and 300 servers reach half of that against a target of 80%.
 - 1,000 machines were allocated too late to start the store on them.
+
+## Builds E to J
+
+These ran with the method of [docs/scaling.md](../docs/scaling.md#real-machines). Plain TCP gave 430 replies/s per core on one-core
+machines and 389 on two-core ones, so two servers share a machine. Driver 0 was not run, because it scrapes every node just before its first read.
+
+| Build | Commit | Main changes |
+| --- | --- | --- |
+| E | 836e3b9 | D, as released |
+| F | 31f1ad2 | [Congestion windows and fewer hedges](congestion.md), [small paced steps](job-pacing.md), no wait for unneeded silent sources, balanced data shards |
+| G | f6bbbf6 | |
+| H | ae89127 | Cheaper direct reads |
+| I | 324ee8c | Fewer polls per epoch |
+| J | 8ff614d with slower moves | Coordinators ranked by poll delay, an upload window |
+
+### 30 servers
+
+Each row is another cluster or another set of machines. The fault takes 2 servers.
+
+| Build | Drivers | Plain TCP/s | Peak reads/s | Reads/s in the mix | Bad-day rate | Healthy p99 | Worst p99, killed | Worst p99, paused |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| E | 8 | 8,200 | 6,100 | 3,700 | 1,850 | 47 ms | 9,104 of 80,945 reads failed | 1,564 ms; 2 failed, 72 over 2 s |
+| F | 8 | 8,900 | 8,400 | 4,850 | 1,850 | 38 ms | 74 ms | 61 ms |
+| H | 10 | 11,900 | 11,600 | 5,400 | 2,600 | 20 ms | 138 ms | |
+| H | 10 | 11,600 | 12,000 | 5,300 | 2,600 | 29 ms | 79 ms | |
+
+**Wrong guess: that the collapse needed 300 servers, and that the failure budgets had ended it.** With 6.7% uploads in place of 1% writes, E
+collapsed on 30. Its p99 passed 2 s when repair started, and over half of the reads still failed when repair had almost ended.
+The run had 24,000 lease failures and 74,000 dials, against 0 and 6,000 with F. F's changes were not measured one by one here.
+
+At the peak, E's hedges read 1.30 shard bytes per byte served, and F's 1.03. H's 390 reads/s per server are more than I's 320, and so is the plain TCP
+rate of its machines. Against H's figure, 300 servers reach 63%.
+
+E served 12,000 reads/s and 830 uploads/s of 8 KB with a p99 of 73 ms.
+
+### 300 servers
+
+| Build | Machines | Volumes | Rate | Healthy p99 | Worst p99, killed | Failed reads | Over 2 s | Dials by servers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| G | 45 | 16 MiB | 3,000 | 48 ms | 1,024 ms | 0 of 148,898 | 30 | 89,000 |
+| I | 150 | 32 MiB | 17,200 | 49 ms | 1,351 ms | 599 of 938,849 | 636 | 340,000 |
+| J | 149 | 32 MiB | 17,200 | 57 ms | 473 ms | 0 of 597,492 | 52 | 217,000 |
+
+Every audit was clean, and every run recovered under load. With I, the median server was 86% busy, reads failed from 6 to 21 s after the kill, and the p99 then
+settled at 170 ms.
+
+**Slower moves.** A move's minimum rate was 1.3 MB/s, four times that of a repair, and each finished move costs two epochs of at least
+182 polls. J lowers it to 0.16 MB/s, and the share of time from 5% to 2%. The cost is a slower drain or rebalance under load. **J does
+not isolate that change:** it has 11 other commits, other victims, 18% fewer photos at the start, and a shorter run.
+
+### A partly connected machine
+
+In the first store of build I, one machine had no link to most others, but the leader counted its servers as live. Reads were
+served around it: 64,900 reads/s with 6 in flight per server and 74,600 with 12, none failed or over 2 s.
+
+**`seal --all` failed after 54 s, with 11 volumes still sealing.** An encode targets every live member, and fails if the executor cannot reach one.
+The photos stay on their 3 replicas. An encode that leaves out an unreachable target would avoid this, and is not built.
+
+The mix reached 33,100 reads/s with 4 in flight per server. With 8 it fell to 26,700, 23 uploads failed and 13 reads took over 2 s.
+Full or sealing volumes refused 11,000 attempts, against 25,000 accepted. That concurrency was not repeated after the machine was replaced.
+
+### Open problems
+
+- The sampled failures were of one popular photo per run. Its reader's congestion window to the owner timed out, and no other attempt succeeded within 2 s.
+- Connection pools grow when replies slow down, so dials add load just when the CPUs saturate. Their cost was not isolated.
+- A server's jobs take turns, so its rebuilds finish together and late. Running the oldest first would restore redundancy sooner.
+- Uploads choose a volume at random, so the slowest machine probably limits the mix.
+- None of these bad days had volumes over 64 MiB, so the share of the tail that is due to frequent epochs and seals is unknown.
