@@ -182,6 +182,9 @@ settled at 170 ms.
 182 polls. J lowers it to 0.16 MB/s, and the share of time from 5% to 2%. The cost is a slower drain or rebalance under load. **J does
 not isolate that change:** it has 11 other commits, other victims, 18% fewer photos at the start, and a shorter run.
 
+At that minimum, filling one new server with 4.2 TB would take 300 days. The slow pace therefore now applies only while the target server
+is repairing. That rule has not run on 300 servers, and it lets moves run faster than in J until the repairs begin.
+
 ### A partly connected machine
 
 In the first store of build I, one machine had no link to most others, but the leader counted its servers as live. Reads were

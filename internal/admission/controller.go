@@ -74,6 +74,8 @@ type Controller struct {
 	startTime time.Time
 	// pacingEnd is the time after startTime until which background work is paced.
 	pacingEnd atomic.Int64
+	// repairEnd is the time after startTime until which moves yield to repairs.
+	repairEnd atomic.Int64
 }
 
 type classState struct {

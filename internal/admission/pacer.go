@@ -25,8 +25,18 @@ var pacings = [classCount]pacing{
 	Seal:         {128 << 10, 10, 100 * time.Millisecond},
 	UrgentRepair: {128 << 10, 25, 100 * time.Millisecond},
 	Repair:       {128 << 10, 5, 400 * time.Millisecond},
-	Move:         {128 << 10, 2, 800 * time.Millisecond},
+	Move:         {256 << 10, 5, 200 * time.Millisecond},
 	Scrub:        {256 << 10, 2, 25 * time.Millisecond},
+}
+
+// yieldingMovePacing applies to moves while the server repairs, because a move restores no redundancy.
+var yieldingMovePacing = pacing{128 << 10, 2, 800 * time.Millisecond}
+
+func (c *Controller) getPacing(class Class) pacing {
+	if class == Move && time.Since(c.startTime) < time.Duration(c.repairEnd.Load()) {
+		return yieldingMovePacing
+	}
+	return pacings[class]
 }
 
 func (c *Controller) recordForegroundWork() {
@@ -47,7 +57,7 @@ func (c *Controller) GetStepSize(class Class, maxSize int64) int64 {
 	if !c.hasForegroundWork() {
 		return maxSize
 	}
-	return min(pacings[class].stepSize, maxSize)
+	return min(c.getPacing(class).stepSize, maxSize)
 }
 
 // PaceStep waits until the next step of a background class may start, and fails only when ctx ends. The
@@ -57,9 +67,12 @@ func (c *Controller) PaceStep(ctx context.Context, class Class) (finish func(), 
 	if !c.hasForegroundWork() {
 		return func() {}, ctx.Err()
 	}
-	policy, nextStep := pacings[class], c.classes[class].nextStep
+	policy, nextStep := c.getPacing(class), c.classes[class].nextStep
 	if err := nextStep.Acquire(ctx, 1); err != nil {
 		return nil, err
+	}
+	if class == Repair || class == UrgentRepair {
+		c.repairEnd.Store(int64(time.Since(c.startTime) + foregroundWindow))
 	}
 	startTime := time.Now()
 	timer := time.AfterFunc(policy.maxStepInterval, func() { nextStep.Release(1) })

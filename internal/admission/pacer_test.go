@@ -45,6 +45,26 @@ func TestJobsShareOneDutyCycleWithAMinimumRate(t *testing.T) {
 	})
 }
 
+func TestMovesYieldOnlyWhileTheServerRepairs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := New(Config{})
+		startStep := func(class Class) time.Time {
+			controller.recordForegroundWork()
+			_, err := controller.PaceStep(t.Context(), class)
+			require.NoError(t, err)
+			return time.Now()
+		}
+		measureMoveInterval := func() time.Duration {
+			firstStart := startStep(Move)
+			return startStep(Move).Sub(firstStart)
+		}
+		startStep(Repair)
+		require.Equal(t, yieldingMovePacing.maxStepInterval, measureMoveInterval())
+		time.Sleep(foregroundWindow)
+		require.Equal(t, pacings[Move].maxStepInterval, measureMoveInterval())
+	})
+}
+
 func TestStepsAreSmallOnlyBesideForegroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxSize = 1 << 20
