@@ -149,11 +149,15 @@ func (s *Store) hasLostNeedles(r *replica) bool {
 	return s.hasUnreadableFile(r.volume) || s.members.HasUploadMark(r.volume) && r.log.GetStatus(0).NeedleCount == 0
 }
 
-// DropUnreadableFiles removes the log files of a volume that could not be opened or merged.
+// DropUnreadableFiles removes the log files of a volume that could not be opened or merged. One in a
+// failed directory stays on disk, and is reported again if a later start finds it.
 func (s *Store) DropUnreadableFiles(id clustermap.VolumeID) error {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	for _, file := range s.unreadableFiles[id] {
+		if file.isLost() {
+			continue
+		}
 		if err := file.remove(s.node.Directories.FS); err != nil {
 			return err
 		}

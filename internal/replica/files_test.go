@@ -41,6 +41,18 @@ func (c *testCluster) destroyLog(index int) string {
 	return path
 }
 
+// failDirectory makes every operation in the directory of file fail, until the server takes it out of service.
+func (c *testCluster) failDirectory(index int, file logFile) {
+	c.getServer(index).disk.SetHook(func(_ memfs.Operation, path string) error {
+		if strings.HasPrefix(path, file.directory.Path) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	file.reportError(syscall.EIO)
+	c.waitUntil(file.isLost)
+}
+
 func TestUnreadableLogIsRemovedAfterCatchUp(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	photos := c.uploadPhotos(5)
@@ -65,6 +77,24 @@ func TestUnreadableLogsAreKeptIfNoReplicaIsIntact(t *testing.T) {
 	}
 }
 
+// The leader starts no move, compaction or scrub of a volume while a server reports an obsolete file.
+func TestUnreadableLogInAFailedDirectoryCountsAsDropped(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	c.uploadPhotos(1)
+	c.issueEpoch(clustermap.Sealed, nil)
+	c.publishPlacement()
+	c.destroyLog(1)
+	c.startServer(1, c.snapshotDisk(1), "/data", "/spare")
+	server := c.getServer(1)
+	require.True(t, server.hasUnreadableFile(testVolume))
+	c.failDirectory(1, server.unreadableFiles[testVolume][0])
+	require.NoError(t, server.DropUnreadableFiles(testVolume))
+	require.Empty(t, server.ListVolumes())
+
+	c.restartServer(1, c.snapshotDisk(1), "/data", "/spare")
+	require.True(t, c.getServer(1).hasUnreadableFile(testVolume), "the file is reported again when its directory returns")
+}
+
 func TestLogThatCannotBeCreatedRequestsSeal(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	// After the upload mark, a power loss would need a rewrite of the journal, and this disk has no reserve.
@@ -86,13 +116,7 @@ func TestFailedDirectoryIsReplacedAndReturns(t *testing.T) {
 	c.waitUntilCaughtUp()
 	photos := c.uploadPhotos(5)
 	server, lost := c.getServer(1), c.getServer(1).getReplica(testVolume)
-	server.disk.SetHook(func(_ memfs.Operation, path string) error {
-		if strings.HasPrefix(path, "/data") {
-			return syscall.EIO
-		}
-		return nil
-	})
-	lost.file.reportError(syscall.EIO)
+	c.failDirectory(1, lost.file)
 	c.waitUntil(func() bool { return !server.isOpen(lost) })
 	c.waitUntilCaughtUp()
 	c.requirePhotos(photos, 1)
