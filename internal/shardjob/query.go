@@ -24,8 +24,9 @@ const (
 // shardSet has one bit for each shard index.
 type shardSet uint16
 
-func (s *shardSet) addShard(shardIndex int)      { *s |= 1 << shardIndex }
-func (s *shardSet) hasShard(shardIndex int) bool { return *s&(1<<shardIndex) != 0 }
+func (s *shardSet) addShard(shardIndex int)     { *s |= 1 << shardIndex }
+func (s shardSet) hasShard(shardIndex int) bool { return s&(1<<shardIndex) != 0 }
+func (s shardSet) countShards() int             { return bits.OnesCount16(uint16(s)) }
 
 // query sends one request to as few sources as it needs. It never relies on a demoted source: it calls
 // further sources beside it, and ends with the first sufficient set of replies. So a silent server delays
@@ -105,7 +106,7 @@ func (q *query[Reply]) collectReplies(ctx context.Context, sources []*source) er
 }
 
 func (q *query[Reply]) isSufficient(shards shardSet) bool {
-	return bits.OnesCount16(uint16(shards)) >= q.requiredCount || q.directShards != 0 && q.directShards&^shards == 0
+	return shards.countShards() >= q.requiredCount || q.directShards != 0 && q.directShards&^shards == 0
 }
 
 // callPreferredSources calls sources that are not demoted until their replies would be sufficient, and

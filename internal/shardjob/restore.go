@@ -5,11 +5,13 @@ import (
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
-// urgentTargetCount is the number of missing shards from which durability outranks read latency.
-const urgentTargetCount = 3
+// urgentLossCount is the number of missing or corrupt shards from which durability outranks read latency.
+const urgentLossCount = 3
 
 func (e *execution) copyShard(ctx context.Context) error {
 	targets := e.job.Targets
@@ -23,10 +25,22 @@ func (e *execution) copyShard(ctx context.Context) error {
 }
 
 func (e *execution) rebuildShards(ctx context.Context) error {
-	if len(e.job.Targets) >= urgentTargetCount {
-		return e.restoreShards(ctx, admission.UrgentRepair)
+	return e.restoreShards(ctx, chooseRebuildClass(e.job))
+}
+
+// chooseRebuildClass counts the intact shards, because a cluster with few spare servers has fewer targets than losses.
+func chooseRebuildClass(job *protocol.Job) admission.Class {
+	var sources, targets shardSet
+	for _, source := range job.Sources {
+		sources.addShard(source.ShardIndex)
 	}
-	return e.restoreShards(ctx, admission.Repair)
+	for _, target := range job.Targets {
+		targets.addShard(target.ShardIndex)
+	}
+	if clustermap.ShardCount-(sources&^targets).countShards() >= urgentLossCount {
+		return admission.UrgentRepair
+	}
+	return admission.Repair
 }
 
 // restoreShards installs shards of an existing generation on the targets. The targets are sources too,
