@@ -71,7 +71,7 @@ func addMasterTuningFlags(flags *pflag.FlagSet, config *master.Config, defaultVo
 	addSizeFlag(flags, &config.VolumeSize, "volume-size", defaultVolumeSize, "size at which a volume is sealed")
 	addDurationFlag(flags, &config.RepairDelay, "repair-delay", master.DefaultRepairDelay, "grace period before the shards of an unreachable server are rebuilt")
 	flags.Float64Var(&config.GarbageThreshold, "garbage-threshold", master.DefaultGarbageThreshold, "deleted fraction of a sealed volume that starts its compaction")
-	addDurationFlag(flags, &config.MaxGarbageAge, "max-garbage-age", master.DefaultMaxGarbageAge, "longest time that a deleted photo's bytes stay on disk")
+	addDurationFlag(flags, &config.MaxGarbageAge, "max-garbage-age", master.DefaultMaxGarbageAge, "age of a deleted photo at which its volume is compacted")
 	addDurationFlag(flags, &config.ScrubInterval, "scrub-interval", master.DefaultScrubInterval, "time between background scrubs of a volume")
 }
 
