@@ -27,7 +27,9 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	e.recoverOmittedNeedles(ctx, needles)
+	if err := e.recoverOmittedNeedles(ctx, needles); err != nil {
+		return err
+	}
 	if err := e.encodeCatalog(ctx, needles); !errors.Is(err, errNoIntactLog) {
 		return err
 	}

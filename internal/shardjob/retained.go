@@ -3,6 +3,7 @@ package shardjob
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -22,9 +23,9 @@ func (entry *catalogEntry) markIfUndecodable(err error) error {
 	return err
 }
 
-func (entry *catalogEntry) isDecodable(ctx context.Context) bool {
+func (entry *catalogEntry) checkDecodable(ctx context.Context) error {
 	record := &recordStream{entry: entry, readRange: new(dataStream).readIndexedRange}
-	return record.verifyRemainder(ctx) == nil
+	return record.verifyRemainder(ctx)
 }
 
 func compareEntries(a, b *catalogEntry) int { return photoid.Compare(a.ID, b.ID) }
@@ -33,9 +34,9 @@ func compareEntries(a, b *catalogEntry) int { return photoid.Compare(a.ID, b.ID)
 type omissions struct {
 	// entries holds the undeleted needles that the catalog lacks, once for each generation that has them.
 	entries []*catalogEntry
-	// hasUnreadableIndex is set if entries may lack needles.
-	hasUnreadableIndex bool
-	hasCompleteIndex   bool
+	// indexErr joins the failures to read an index. If it is set, entries may lack needles.
+	indexErr         error
+	hasCompleteIndex bool
 }
 
 func (e *execution) listOmissions(ctx context.Context, needles *catalog) (omitted omissions) {
@@ -45,7 +46,7 @@ func (e *execution) listOmissions(ctx context.Context, needles *catalog) (omitte
 	for _, generation := range needles.generation.manifest.RetainedGenerations {
 		reader, indexed, err := e.listGeneration(ctx, generation, e.job.ShardHolders)
 		if err != nil {
-			omitted.hasUnreadableIndex = true
+			omitted.indexErr = errors.Join(omitted.indexErr, err)
 			continue
 		}
 		omitted.hasCompleteIndex = omitted.hasCompleteIndex || !reader.manifest.IsIncomplete
@@ -65,15 +66,22 @@ func (c *catalog) hasEntry(entry *catalogEntry) bool {
 
 // recoverOmittedNeedles adds the decodable needles of the retained generations, which stay retained
 // while they may hold any other, unless the job discards those.
-func (e *execution) recoverOmittedNeedles(ctx context.Context, needles *catalog) {
+func (e *execution) recoverOmittedNeedles(ctx context.Context, needles *catalog) error {
 	omitted := e.listOmissions(ctx, needles)
+	if err := e.checkDiscard(omitted.indexErr); err != nil {
+		return err
+	}
 	for _, entry := range omitted.entries {
-		if index, found := slices.BinarySearchFunc(needles.entries, entry, compareEntries); !found && entry.isDecodable(ctx) {
-			needles.entries = slices.Insert(needles.entries, index, entry)
+		if index, found := slices.BinarySearchFunc(needles.entries, entry, compareEntries); !found {
+			if decodeErr := entry.checkDecodable(ctx); decodeErr == nil {
+				needles.entries = slices.Insert(needles.entries, index, entry)
+			} else if err := e.checkDiscard(decodeErr); err != nil {
+				return err
+			}
 		}
 		e.progress.DoneBytes.Add(int64(entry.RecordSize))
 	}
-	if omitted.hasUnreadableIndex || len(slices.DeleteFunc(omitted.entries, needles.hasEntry)) > 0 {
+	if omitted.indexErr != nil || len(slices.DeleteFunc(omitted.entries, needles.hasEntry)) > 0 {
 		needles.isComplete = false
 		if !e.job.DiscardsOmitted {
 			needles.retainedGenerations = needles.generation.manifest.RetainedGenerations
@@ -81,6 +89,15 @@ func (e *execution) recoverOmittedNeedles(ctx context.Context, needles *catalog)
 	} else if omitted.hasCompleteIndex {
 		needles.isComplete = true
 	}
+	return nil
+}
+
+// checkDiscard fails a job that would discard needles after readErr, which a later attempt may not get.
+func (e *execution) checkDiscard(readErr error) error {
+	if e.job.DiscardsOmitted && isTransient(readErr) {
+		return fmt.Errorf("omitted photos are kept until every source has replied: %w", readErr)
+	}
+	return nil
 }
 
 func (e *execution) checkRetainedGenerations(ctx context.Context) error {
@@ -90,7 +107,7 @@ func (e *execution) checkRetainedGenerations(ctx context.Context) error {
 	}
 	omitted := e.listOmissions(ctx, needles)
 	sample := rand.Perm(len(omitted.entries))[:min(len(omitted.entries), maxCheckedNeedleCount)]
-	e.result.IsRecoverable = len(sample) == 0 && !omitted.hasUnreadableIndex ||
-		slices.ContainsFunc(sample, func(index int) bool { return omitted.entries[index].isDecodable(ctx) })
+	e.result.IsRecoverable = len(sample) == 0 && omitted.indexErr == nil ||
+		slices.ContainsFunc(sample, func(index int) bool { return omitted.entries[index].checkDecodable(ctx) == nil })
 	return nil
 }
