@@ -66,8 +66,12 @@ func (a attempt) newRequest(id photoid.ID, sources []transport.Peer) *protocol.R
 // rankCoordinators sorts the members by their reply delay times their position in the photo's hash order.
 // Readers thus agree on a coordinator, and share its cache, unless it is much busier than the next ones.
 // A reader has few samples of each server in a large cluster, so the half with the higher poll delay ranks last.
+// A repeated read keeps the hash order, because a cache hit costs less than a reconstruction on any member.
 func (o readOperation) rankCoordinators(view routecache.View) []transport.Peer {
 	members := view.RankCoordinators(o.id.Key)
+	if o.coordinatedPhotos.hasPhoto(o.id) {
+		return members
+	}
 	costs := make(map[clustermap.ServerID]time.Duration, len(members))
 	maxPollDelay := max(o.computeMedianPollDelay(members), negligibleDelay)
 	for index, member := range members {

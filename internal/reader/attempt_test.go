@@ -11,7 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
-func TestOnlyAPollDelayAboveTheMedianLowersACoordinatorsRank(t *testing.T) {
+func prepareRanking(t *testing.T) (*transport.Client, readOperation, routecache.View) {
 	route := &clustermap.Route{Placement: &clustermap.Placement{Volume: 1, State: clustermap.Sealed}}
 	for slot := range route.Placement.Members {
 		id := clustermap.ServerID(slot + 1)
@@ -19,8 +19,22 @@ func TestOnlyAPollDelayAboveTheMedianLowersACoordinatorsRank(t *testing.T) {
 		route.Servers = append(route.Servers, clustermap.Server{ID: id, Address: fmt.Sprintf("server%d:1", slot)})
 	}
 	client := transport.NewClient(transport.ClientConfig{})
-	defer client.Close()
-	operation, view := readOperation{Reader: New(Config{Transport: client})}, routecache.NewView(route)
+	t.Cleanup(func() { client.Close() })
+	return client, readOperation{Reader: New(Config{Transport: client})}, routecache.NewView(route)
+}
+
+func TestRepeatedReadKeepsTheHashOrderOfCoordinators(t *testing.T) {
+	client, operation, view := prepareRanking(t)
+	hashOrder := view.RankCoordinators(operation.id.Key)
+	client.SetReportedDelay(hashOrder[0].Address, 2*negligibleDelay)
+	require.NotEqual(t, hashOrder, operation.rankCoordinators(view))
+
+	operation.coordinatedPhotos.addPhoto(operation.id)
+	require.Equal(t, hashOrder, operation.rankCoordinators(view))
+}
+
+func TestOnlyAPollDelayAboveTheMedianLowersACoordinatorsRank(t *testing.T) {
+	client, operation, view := prepareRanking(t)
 	hashOrder := view.RankCoordinators(operation.id.Key)
 
 	client.SetReportedDelay(hashOrder[0].Address, negligibleDelay)

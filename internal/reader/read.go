@@ -180,6 +180,9 @@ func (o readOperation) requestRecord(ctx context.Context, peer transport.Peer, r
 	for _, id := range response.LatePeers {
 		o.prober.VerifyHint(o.Routes().GetPeer(id).Address)
 	}
+	if request.Reconstruct {
+		o.coordinatedPhotos.addPhoto(o.id)
+	}
 	if response.IsViral {
 		o.viralPhotos.addPhoto(o.id)
 	}

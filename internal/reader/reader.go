@@ -66,7 +66,8 @@ type sharedState struct {
 	readWindow    *admission.Window
 	uploadWindow  *admission.Window
 	reconstructor *reconstruct.Reconstructor
-	viralPhotos   viralSet
+	// viralPhotos were reported as viral by a server, and coordinatedPhotos were served by a coordinator.
+	viralPhotos, coordinatedPhotos photoSet
 	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
 	excludedVolumes sync.Map
 	// recoveryCount is the number of recoveries in progress.

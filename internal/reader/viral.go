@@ -1,38 +1,12 @@
 package reader
 
 import (
-	"sync/atomic"
-	"time"
-
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/routecache"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
-const (
-	viralSetSize = 64
-	// viralLifetime is the time after the last protocol.ReadResponse.IsViral for which reads are spread.
-	viralLifetime = 2 * time.Second
-	// spreadLoad is the number of calls in flight to a server at which a viral photo goes to the next one.
-	spreadLoad = 2
-)
-
-// viralSet holds the photos that servers have reported as viral. A collision evicts the older one.
-type viralSet [viralSetSize]atomic.Pointer[viralPhoto]
-
-type viralPhoto struct {
-	id         photoid.ID
-	reportTime time.Time
-}
-
-func (s *viralSet) addPhoto(id photoid.ID) {
-	s[id.Cookie%viralSetSize].Store(&viralPhoto{id, time.Now()})
-}
-
-func (s *viralSet) hasPhoto(id photoid.ID) bool {
-	entry := s[id.Cookie%viralSetSize].Load()
-	return entry != nil && entry.id == id && time.Since(entry.reportTime) < viralLifetime
-}
+// spreadLoad is the number of calls in flight to a server at which a viral photo goes to the next one.
+const spreadLoad = 2
 
 // spreadViralRead replaces preferred, if its server is busy, with the first less busy source or
 // coordinator. Each coordinator reconstructs the photo once, and then serves it from its cache.
