@@ -72,3 +72,12 @@ A move waits for four reports in turn, and a server spaces its heartbeats by 20 
 One run of 110 s mixed uploads and operations with random kills and pauses of up to 2 servers, master kills,
 four restarts of all masters and one loss of all their disks. All 3,752 uploads succeeded and read back, no
 operation reported a failure, and the disks ended with exactly 14 shard files per sealed volume and 3 logs per writable one.
+
+## A member that only sends heartbeats
+
+The leader counts a server as live by its heartbeats, and an encode needed all of its targets. A member that accepted no
+requests therefore blocked the seals of all its volumes: in a test, 6 attempts failed in 2 minutes, on 3 executors in turn.
+
+A retry may now skip the targets whose transfers do not begin, down to the 10 that a degraded seal needs anyway. The first attempt
+may not, so one lost connection costs no repair. The repair then avoids the skipped member. The same test seals after 41 s, which is
+two request timeouts. A compaction still needs all 14, because no log backs its result.

@@ -123,7 +123,8 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 			targets = append(targets, Holder{server, slot})
 		}
 	}
-	if requiredCount := p.getRequiredShardCount(logs); len(targets) < requiredCount {
+	requiredCount := p.getRequiredShardCount(logs)
+	if len(targets) < requiredCount {
 		p.waitFor("%d members are live with space for a shard, expected %d", len(targets), requiredCount)
 		p.wakeAt(p.Now.Add(targetRetryInterval))
 		return
@@ -131,10 +132,15 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 	if !p.requireOwnEpoch() {
 		return
 	}
+	optionalCount := 0
+	if p.failures.count > 0 {
+		// A member may send heartbeats although the executor cannot reach it.
+		optionalCount = len(targets) - requiredCount
+	}
 	p.proposeJob(Job{
 		Kind: protocol.JobEncode, Executor: p.chooseExecutor(logs, targets), Sources: logs, Targets: targets, ShardHolders: p.listShardHolders(),
 		Generation: p.placement.Generation + clustermap.Generation(p.Random.Uint64N(maxGenerationIncrement)+1), Priority: priority, Reason: reason,
-		DiscardsOmitted: p.isDiscardingOmitted(), logVersions: p.listLogVersions(logs),
+		DiscardsOmitted: p.isDiscardingOmitted(), OptionalTargetCount: optionalCount, logVersions: p.listLogVersions(logs),
 	})
 }
 
@@ -192,6 +198,12 @@ func (p *pass) commitGeneration() bool {
 	}
 	p.describeChange(string(kind), fmt.Sprintf("encoded generation %s on %d members", job.Generation, shardCount), job.Reason)
 	p.encodeJob, p.prepared, p.failures = nil, nil, failureHistory{}
+	for _, target := range job.Targets {
+		// The repair prefers another server to one that the job has skipped.
+		if job.OptionalTargetCount > 0 && p.findIntactShard(target, job.Generation) == nil {
+			p.failures.excludeServer(target.Server)
+		}
+	}
 	p.logs = logProgress{generation: job.Generation, encoded: job.logVersions}
 	return true
 }

@@ -100,6 +100,8 @@ type Job struct {
 	ShardHolders []ShardHolder
 	// DiscardsOmitted makes JobEncode stop retaining the generations whose omitted needles it cannot recover.
 	DiscardsOmitted bool
+	// OptionalTargetCount is the number of Targets that the job may skip if their transfers cannot begin.
+	OptionalTargetCount int
 }
 
 // ShardHolder pairs a server with a shard. ShardIndex is unused where the source is a log.

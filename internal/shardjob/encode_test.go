@@ -164,6 +164,24 @@ func TestOnlyIntactCaughtUpLogReplacesLostGeneration(t *testing.T) {
 	c.sealVolume(needles).requireVolume(needles, true)
 }
 
+func TestSealSkipsAtMostItsOptionalTargets(t *testing.T) {
+	c, needles := startCluster(t), makeMixedNeedles()
+	c.writeLog(0, needles, true)
+	nodetest.Stop(c.servers[8].node)
+	nodetest.Stop(c.servers[9].node)
+	job := protocol.Job{Kind: protocol.JobEncode, Generation: 1, Sources: c.listMembers(0, 1), Targets: c.listMembers(0, firstSpare), OptionalTargetCount: 1}
+	_, err := c.runJob(0, job)
+	require.Equal(t, errcode.Unreachable, errcode.Classify(err))
+	c.requireNoFiles(0)
+
+	job.OptionalTargetCount = 2
+	status, err := c.runJob(0, job)
+	require.NoError(t, err)
+	require.Equal(t, status.TotalBytes, status.DoneBytes)
+	c.placement.Generation = job.Generation
+	c.requireShards(needles, append(c.listMembers(0, 8), c.listMembers(10, firstSpare)...))
+}
+
 func TestFailedSealLeavesNoFiles(t *testing.T) {
 	for name, failure := range map[string]struct {
 		inject   func(*testCluster)

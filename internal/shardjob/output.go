@@ -3,6 +3,7 @@ package shardjob
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,7 +73,6 @@ func (e *execution) installShards(ctx context.Context, out *output) (err error) 
 	var transfers []*shardstore.Transfer
 	for _, target := range e.job.Targets {
 		transfers = append(transfers, e.shards.NewTransfer(target.Server.ID, out.manifest.GetHeader(target.ShardIndex)))
-		e.progress.TotalBytes.Add(out.manifest.GetBodySize(target.ShardIndex))
 	}
 	defer func() {
 		if err != nil {
@@ -80,8 +80,11 @@ func (e *execution) installShards(ctx context.Context, out *output) (err error) 
 			_ = callEach(context.WithoutCancel(ctx), transfers, abortTimeout, (*shardstore.Transfer).Abort)
 		}
 	}()
-	if err := callEach(ctx, transfers, requestTimeout, (*shardstore.Transfer).Begin); err != nil {
+	if transfers, err = e.beginTransfers(ctx, transfers); err != nil {
 		return err
+	}
+	for _, transfer := range transfers {
+		e.progress.TotalBytes.Add(out.manifest.GetBodySize(transfer.Header.ShardIndex))
 	}
 	if err := e.sendIndex(ctx, transfers, out); err != nil {
 		return err
@@ -90,6 +93,30 @@ func (e *execution) installShards(ctx context.Context, out *output) (err error) 
 		return err
 	}
 	return callEach(ctx, transfers, commitTimeout, (*shardstore.Transfer).Commit)
+}
+
+// beginTransfers returns the transfers that have begun, or all of them and an error if more than the job's
+// OptionalTargetCount have not.
+func (e *execution) beginTransfers(ctx context.Context, transfers []*shardstore.Transfer) ([]*shardstore.Transfer, error) {
+	var mutex sync.Mutex
+	var begun []*shardstore.Transfer
+	err := callEach(ctx, transfers, requestTimeout, func(transfer *shardstore.Transfer, ctx context.Context) error {
+		if err := transfer.Begin(ctx); err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		begun = append(begun, transfer)
+		return nil
+	})
+	skippedCount := len(transfers) - len(begun)
+	if skippedCount > e.job.OptionalTargetCount {
+		return transfers, err
+	}
+	if err != nil {
+		e.node.Logger.Warn("job skips targets", "volume", e.placement.Volume, "skipped_count", skippedCount, "error", err)
+	}
+	return begun, nil
 }
 
 // callEach calls method on all transfers at once, waits for all, and returns the first error.

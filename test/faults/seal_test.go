@@ -158,3 +158,19 @@ func (c *cluster) requireUnavailable(photos ...*harness.Photo) {
 	reads.Wait()
 	require.False(c.T, c.T.Failed())
 }
+
+func TestSealOmitsAMemberThatOnlySendsHeartbeats(t *testing.T) {
+	t.Parallel()
+	c, proxies := startProxiedCluster(t, localcluster.Config{})
+	v := c.fillVolume()
+	unreachable := excludeNodes(v.listMembers(), v.listReplicas()...)[0]
+	proxies.setUnreachable(unreachable)
+	waitForSeal := v.startCommand(v.buildCommand("seal")...)
+	v.waitForCondition("14 shards have replaced the logs", func() bool { return len(v.listReplicas()) == 0 })
+	require.NotContains(t, v.listMembers(), unreachable)
+
+	// The operation also waits until the former member has dropped its journal.
+	proxies.setUnreachable()
+	waitForSeal()
+	v.verifyRecovery()
+}
