@@ -66,3 +66,23 @@ Polling only 9 peers would cost 126. It was not built: a silent one among them w
 Not built. A server runs at most 4 ordinary rebuilds, so serving the oldest first ends each 1.5 job durations sooner on average.
 By calculation that is 25% with the 8 jobs per server of a small test, and 1% with 300. A waiting job would also need steps to
 keep its transfers from expiring after 30 s.
+
+## Repeated reads
+
+Steering did cost cache hits: with Zipf reads, `compare` gave 1.36 shard bytes per byte served, against 1.18 before and a target of 1.25.
+Clusters differ more than the variants do, so four variants took turns on each of 4 clusters, 3 times for 2 s: 30 servers with 2 killed,
+8 cores, 4 GB in memory, closed loop. The table has each cluster's median.
+
+| Order of the coordinators | Shard bytes per byte served |
+| --- | --- |
+| Always steered | 1.18, 1.23, 1.15, 1.09 |
+| Steered, but a repeated read keeps the hash order (kept) | 1.11, 1.11, 1.12, 1.03 |
+| Steered, but a repeated read returns to its last coordinator | 1.13, 1.16, 1.12, 1.05 |
+| Always the hash order | 1.12, 1.13, 1.10, 1.03 |
+
+Reads per second did not differ beyond the noise. A first read is steered as before, so uniform traffic is unaffected. The
+benchmark's readers share one process and so see all repeats; many small processes would gain less. The prototype's entries did not
+expire, and the kept ones last 2 s.
+
+In an earlier run, beside builds on the other cores, one cluster fell to 1,447 reads/s for a few seconds, missed a bound, and recovered.
+Its log was not kept, and 6 other clusters did not show it.
