@@ -120,7 +120,13 @@ func (t *trial) measureBadDay(ctx context.Context, label label) error {
 	var faults errgroup.Group
 	faults.Go(func() error { return t.applyBadDayFaults(ctx, label.measure == measureBadDayPaused) })
 	recorded, checker, err := t.runTraffic(ctx, label, plan)
-	if err = cmp.Or(faults.Wait(), err, context.Cause(ctx)); err != nil {
+	faultErr := faults.Wait()
+	if faultErr != nil && t.bellstore == nil {
+		// The peer's moves and repairs can fail under this load. Its reads still count.
+		t.result.Violations = append(t.result.Violations, label.measure+": "+faultErr.Error())
+		faultErr = nil
+	}
+	if err = cmp.Or(faultErr, err, context.Cause(ctx)); err != nil {
 		return err
 	}
 	timeline := checker.BuildTimeline(t.WindowSeconds)
