@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/test/harness"
@@ -82,7 +83,8 @@ func TestOperatorCommands(t *testing.T) {
 
 func TestStatusAndCheckStopFollowFailures(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, localcluster.Config{})
+	// The lost shards are mostly empty, so a spare server could replace one before the leader detects the fifth loss.
+	cluster := harness.Start(t, localcluster.Config{ServerCount: clustermap.ShardCount})
 	photo := cluster.UploadPhotos(1)[0]
 	cluster.SealAll()
 	members := cluster.ListMembers(photo)
