@@ -38,10 +38,11 @@ func (s *Service) handleRead(ctx context.Context, call *transport.Call, request 
 	if call.Reply.Section = found.section; found.contents != nil {
 		call.Reply.Parts, call.Reply.Release = [][]byte{found.contents.Bytes}, found.contents.Release
 	}
-	isViral := !request.IsHeaderOnly && s.popularity.recordRead(request.ID) && s.cache.canRetain(found.getSize())
+	canRetain := s.cache.canRetain(found.getSize())
+	isViral := !request.IsHeaderOnly && s.popularity.recordRead(request.ID) && canRetain
 	return &protocol.ReadResponse{
 		MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes(), IsViral: isViral,
-		LatePeers: s.members.ListLatePeers(), PollDelay: s.members.GetPollDelay(),
+		LatePeers: s.members.ListLatePeers(), PollDelay: s.members.GetPollDelay(), IsCacheable: request.Reconstruct && canRetain,
 	}, nil
 }
 

@@ -74,6 +74,8 @@ type ReadResponse struct {
 	LatePeers []clustermap.ServerID `cbor:"4,keyasint,omitempty"`
 	// PollDelay is the mean round trip of the server's polls, by which the caller ranks coordinators.
 	PollDelay time.Duration `cbor:"5,keyasint,omitempty"`
+	// IsCacheable is set by a coordinator whose cache can keep the record.
+	IsCacheable bool `cbor:"6,keyasint,omitempty"`
 }
 
 // UploadRequest precedes the content of a photo.

@@ -27,6 +27,8 @@ const (
 	maxFaultyMemberCount = clustermap.ParityShardCount
 	// negligibleDelay is the reply delay up to which a coordinator keeps its rank.
 	negligibleDelay = 2 * time.Millisecond
+	// negligibleRepeatDelay replaces it for a repeated read, which is probably a cache hit.
+	negligibleRepeatDelay = 30 * time.Millisecond
 )
 
 type attemptKind uint8
@@ -66,16 +68,16 @@ func (a attempt) newRequest(id photoid.ID, sources []transport.Peer) *protocol.R
 // rankCoordinators sorts the members by their reply delay times their position in the photo's hash order.
 // Readers thus agree on a coordinator, and share its cache, unless it is much busier than the next ones.
 // A reader has few samples of each server in a large cluster, so the half with the higher poll delay ranks last.
-// A repeated read keeps the hash order, because a cache hit costs less than a reconstruction on any member.
 func (o readOperation) rankCoordinators(view routecache.View) []transport.Peer {
 	members := view.RankCoordinators(o.id.Key)
-	if o.coordinatedPhotos.hasPhoto(o.id) {
-		return members
-	}
 	costs := make(map[clustermap.ServerID]time.Duration, len(members))
-	maxPollDelay := max(o.computeMedianPollDelay(members), negligibleDelay)
+	minDelay := negligibleDelay
+	if o.cachedPhotos.hasPhoto(o.id) {
+		minDelay = negligibleRepeatDelay
+	}
+	maxPollDelay := max(o.computeMedianPollDelay(members), minDelay)
 	for index, member := range members {
-		costs[member.ID] = time.Duration(index+1) * max(o.config.Transport.EstimateDelay(member.Address), negligibleDelay)
+		costs[member.ID] = time.Duration(index+1) * max(o.config.Transport.EstimateDelay(member.Address), minDelay)
 		if o.config.Transport.GetReportedDelay(member.Address) > maxPollDelay {
 			costs[member.ID] *= clustermap.ShardCount
 		}
@@ -94,6 +96,24 @@ func (o readOperation) computeMedianPollDelay(members []transport.Peer) time.Dur
 	}
 	slices.Sort(delays)
 	return delays[len(delays)/2]
+}
+
+// chooseFirstAttempt returns the first direct source that is not suspect, or else the first such coordinator.
+// It also prefers a coordinator that has probably cached the photo to a source with a much higher delay.
+func (o readOperation) chooseFirstAttempt(view routecache.View, sources []transport.Peer) (first attempt, found bool) {
+	isUsable := func(peer transport.Peer) bool { return !o.prober.IsSuspect(peer.Address) }
+	if index := slices.IndexFunc(sources, isUsable); index >= 0 {
+		first, found = attempt{kind: directAttempt, peer: sources[index]}, true
+	}
+	if found && (o.isHeaderOnly || !o.cachedPhotos.hasPhoto(o.id)) {
+		return first, true
+	}
+	coordinators, estimateDelay := o.rankCoordinators(view), o.config.Transport.EstimateDelay
+	index := slices.IndexFunc(coordinators, isUsable)
+	if index < 0 || found && estimateDelay(first.peer.Address) <= 2*estimateDelay(coordinators[index].Address)+negligibleRepeatDelay {
+		return first, found
+	}
+	return attempt{kind: coordinatorAttempt, peer: coordinators[index], sourceCount: len(sources)}, true
 }
 
 // chooseAttempt returns the best attempt that the round has not made: the direct sources, then the

@@ -23,14 +23,17 @@ func prepareRanking(t *testing.T) (*transport.Client, readOperation, routecache.
 	return client, readOperation{Reader: New(Config{Transport: client})}, routecache.NewView(route)
 }
 
-func TestRepeatedReadKeepsTheHashOrderOfCoordinators(t *testing.T) {
+func TestRepeatedReadIgnoresSmallDelaysOfCoordinators(t *testing.T) {
 	client, operation, view := prepareRanking(t)
 	hashOrder := view.RankCoordinators(operation.id.Key)
 	client.SetReportedDelay(hashOrder[0].Address, 2*negligibleDelay)
 	require.NotEqual(t, hashOrder, operation.rankCoordinators(view))
 
-	operation.coordinatedPhotos.addPhoto(operation.id)
+	operation.cachedPhotos.addPhoto(operation.id)
 	require.Equal(t, hashOrder, operation.rankCoordinators(view))
+
+	client.SetReportedDelay(hashOrder[0].Address, 2*negligibleRepeatDelay)
+	require.NotEqual(t, hashOrder, operation.rankCoordinators(view))
 }
 
 func TestOnlyAPollDelayAboveTheMedianLowersACoordinatorsRank(t *testing.T) {

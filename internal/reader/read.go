@@ -81,21 +81,6 @@ func (r *Reader) executeRead(ctx context.Context, operation readOperation) (*Pho
 	return operation.readInline(ctx, view.Placement, first, first.newRequest(id, sources))
 }
 
-// chooseFirstAttempt returns the first direct source that is not suspect, or else the first such coordinator.
-func (o readOperation) chooseFirstAttempt(view routecache.View, sources []transport.Peer) (first attempt, found bool) {
-	for _, source := range sources {
-		if !o.prober.IsSuspect(source.Address) {
-			return attempt{kind: directAttempt, peer: source}, true
-		}
-	}
-	for _, member := range o.rankCoordinators(view) {
-		if !o.prober.IsSuspect(member.Address) {
-			return attempt{kind: coordinatorAttempt, peer: member, sourceCount: len(sources)}, true
-		}
-	}
-	return attempt{}, false
-}
-
 func (o readOperation) releaseSlot(holdTime time.Duration) {
 	if !o.isSlotReleased.Swap(true) {
 		o.readWindow.ReleaseSlot(holdTime)
@@ -180,8 +165,8 @@ func (o readOperation) requestRecord(ctx context.Context, peer transport.Peer, r
 	for _, id := range response.LatePeers {
 		o.prober.VerifyHint(o.Routes().GetPeer(id).Address)
 	}
-	if request.Reconstruct {
-		o.coordinatedPhotos.addPhoto(o.id)
+	if response.IsCacheable {
+		o.cachedPhotos.addPhoto(o.id)
 	}
 	if response.IsViral {
 		o.viralPhotos.addPhoto(o.id)

@@ -66,8 +66,8 @@ type sharedState struct {
 	readWindow    *admission.Window
 	uploadWindow  *admission.Window
 	reconstructor *reconstruct.Reconstructor
-	// viralPhotos were reported as viral by a server, and coordinatedPhotos were served by a coordinator.
-	viralPhotos, coordinatedPhotos photoSet
+	// viralPhotos were reported as viral by a server, and cachedPhotos as cacheable by a coordinator.
+	viralPhotos, cachedPhotos photoSet
 	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
 	excludedVolumes sync.Map
 	// recoveryCount is the number of recoveries in progress.

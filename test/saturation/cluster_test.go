@@ -51,12 +51,12 @@ type server struct {
 }
 
 // startCluster must be called in a synctest bubble.
-func startCluster(t *testing.T, serverCount int, seed uint64) *cluster {
+func startCluster(t *testing.T, serverCount int, seed uint64, config photoservice.Config) *cluster {
 	t.Cleanup(func() { time.Sleep(drainTimeout) })
 	c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), network: network{}, volumes: map[clustermap.VolumeID]*volume{}}
 	clusterMap := clustermap.NewMap()
 	for index := range serverCount {
-		c.startServer(index, clusterMap)
+		c.startServer(index, clusterMap, config)
 	}
 	for index := range serverCount / serversPerReader {
 		client := transport.NewClient(transport.ClientConfig{DialContext: c.network.addMachine(fmt.Sprint("reader", index), 2*serverBytesPerSecond).dial})
@@ -70,7 +70,7 @@ func startCluster(t *testing.T, serverCount int, seed uint64) *cluster {
 	return c
 }
 
-func (c *cluster) startServer(index int, clusterMap *clustermap.Map) {
+func (c *cluster) startServer(index int, clusterMap *clustermap.Map, config photoservice.Config) {
 	bytesPerSecond := serverBytesPerSecond
 	if index%slowServerInterval == 1 {
 		bytesPerSecond /= 2
@@ -81,7 +81,7 @@ func (c *cluster) startServer(index int, clusterMap *clustermap.Map) {
 	s.members, err = membership.Open(s.node)
 	require.NoError(c.t, err)
 	go s.members.Run(c.t.Context())
-	s.service, err = photoservice.New(s.node, s.members, emptyReplicaStore{}, shardStore{s.node.ID, c.volumes}, photoservice.Config{})
+	s.service, err = photoservice.New(s.node, s.members, emptyReplicaStore{}, shardStore{s.node.ID, c.volumes}, config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(s.service.Close)
 	protocol.Lookup.Handle(s.node.Server, func(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {

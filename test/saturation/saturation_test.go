@@ -14,6 +14,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/lease"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/photoservice"
 )
 
 // normalRate is the reads per second and server at which the slowest healthy server is about 40% busy.
@@ -21,13 +22,18 @@ const normalRate = 55
 
 var serverCount = flag.Int("servers", 30, "number of simulated servers")
 
+// runSimulation runs scenario on servers without a reconstruction cache.
 func runSimulation(t *testing.T, scenario func(*testing.T, *cluster)) {
+	runConfiguredSimulation(t, photoservice.Config{}, scenario)
+}
+
+func runConfiguredSimulation(t *testing.T, config photoservice.Config, scenario func(*testing.T, *cluster)) {
 	if buildInfo, _ := debug.ReadBuildInfo(); slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("a simulation copies gigabytes, which takes minutes under the race detector")
 	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t, *serverCount, 1)
+		c := startCluster(t, *serverCount, 1, config)
 		c.runOpenLoop(normalRate, 3*time.Second).waitForResult()
 		scenario(t, c)
 	})
@@ -50,6 +56,30 @@ func TestBadDayFailsNoRead(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPopularPhotoLeavesItsSaturatedOwner(t *testing.T) {
+	// The photo gets a third of its owner's reads, so it is not viral, but it needs 80% of the owner's link.
+	const popularRate, duration = 35, 8 * time.Second
+	runConfiguredSimulation(t, photoservice.Config{ReconstructionCacheSize: 16 << 20}, func(t *testing.T, c *cluster) {
+		slowServer := c.servers[1].node.ID
+		id := c.photos[slices.IndexFunc(c.photos, func(id photoid.ID) bool {
+			isLargest := int(id.Key.Sequence()) == len(photoKilobytes)-1
+			return isLargest && c.volumes[id.Volume].placement.Members[id.Key.ShardIndex()] == slowServer
+		})]
+		c.injectFault(killServer)
+		popular, endTime := c.newPhase(duration)
+		popular.reads.Go(func() {
+			for ; time.Now().Before(endTime); time.Sleep(time.Second / popularRate) {
+				popular.reads.Go(func() { c.readPhoto(popular, c.readers[0], id) })
+			}
+		})
+		requireNormalService(t, c.runOpenLoop(1.4*normalRate, duration).waitForResult())
+		measured := popular.waitForResult()
+		t.Log(measured)
+		require.Zero(t, measured.missedCount)
+		require.Less(t, measured.p50, 300*time.Millisecond)
+	})
 }
 
 func TestDegradedClusterRecoversFromSaturationUnderLoad(t *testing.T) {
