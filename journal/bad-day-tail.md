@@ -82,7 +82,34 @@ Clusters differ more than the variants do, so four variants took turns on each o
 
 Reads per second did not differ beyond the noise. A first read is steered as before, so uniform traffic is unaffected. The
 benchmark's readers share one process and so see all repeats; many small processes would gain less. The prototype's entries did not
-expire, and the kept ones last 2 s.
+expire, and the kept ones last 2 s. The next section limits the rule to delays under 30 ms.
 
 In an earlier run, beside builds on the other cores, one cluster fell to 1,447 reads/s for a few seconds, missed a bound, and recovered.
 Its log was not kept, and 6 other clusters did not show it.
+
+## A popular photo on a saturated owner
+
+The failed reads that were sampled [on 300 machines](real-machines.md#open-problems) were of one photo per run. The simulation gives the same
+error, "waited over 1s for the replies to earlier ones", when one reader adds reads of one 1.38 MB photo whose owner has a link of 60 MB/s.
+That photo is most of the owner's bytes, but not of its requests, so it is not viral. Each read waited 600 ms for the hedge outside
+the budget, although a coordinator had the photo in its cache, and the abandoned requests kept the owner saturated.
+
+30 servers, 2 killed, 77 other reads/s each, caches of 128 MiB, 3 runs of 8 s. Misses are failed or late reads of any photo, of about 19,000.
+
+| Version | Photo's p50 at 35 reads/s, ms | Misses at 50 reads/s | Misses at 80 reads/s |
+| --- | --- | --- | --- |
+| Before | 614, 614, 611 | 4, 0, 0 | 353, 319, 295 |
+| The viral vote weighs bytes, and repeats ignore delays under 100 ms | 64, 61, 56 | 0 | 51, 29, 0 |
+| The same, and a cached photo skips an owner with a delay over 100 ms | 60, 58, 55 | 0 | 5, 3, 13 |
+| The same without the weighted vote | 104, 61, 87 | 0 | 2, 9, 1 |
+| The same with 30 ms | 49, 54, 52 | 0 | 14, 8, 0 |
+| The owner's delay must also be twice the coordinator's (kept) | 58, 116, 62 | 0 | 9, 17, 9 |
+
+The weighted vote adds nothing to the reader's rule, and would spread more photos in a healthy cluster. The last condition keeps a distant
+client, whose delays are all high, on its owners. At 80 reads/s the photo needs 1.8 times its owner's link from the first instant, and some reads still miss the bound.
+
+**Wrong guess: that a repeated read could ignore the delays altogether.** With a killed owner and a slow first coordinator, that gave 133 misses
+at 50 reads/s, where there had been none. The kept rule has none either, but raises that photo's p99 from 403 to 509 ms to 745 to 930 ms.
+
+The rule needs a cache that can keep the photo. With the 2 MiB caches of the runs on 300 machines, a photo over 1 MiB gains nothing: a prototype
+had 374 misses at 80 reads/s. The rule has not run on 300 machines.

@@ -191,7 +191,7 @@ In the first store of build I, one machine had no link to most others, but the l
 served around it: 64,900 reads/s with 6 in flight per server and 74,600 with 12, none failed or over 2 s.
 
 **`seal --all` failed after 54 s, with 11 volumes still sealing.** An encode targets every live member, and fails if the executor cannot reach one.
-The photos stay on their 3 replicas. An encode that leaves out an unreachable target would avoid this, and is not built.
+The photos stay on their 3 replicas. A retried encode [now skips such a target](lifecycle.md#a-member-that-only-sends-heartbeats).
 
 The mix reached 33,100 reads/s with 4 in flight per server. With 8 it fell to 26,700, 23 uploads failed and 13 reads took over 2 s.
 Full or sealing volumes refused 11,000 attempts, against 25,000 accepted. That concurrency was not repeated after the machine was replaced.
@@ -199,6 +199,7 @@ Full or sealing volumes refused 11,000 attempts, against 25,000 accepted. That c
 ### Open problems
 
 - The sampled failures were of one popular photo per run. Its reader's congestion window to the owner timed out, and no other attempt succeeded within 2 s.
+  [A later rule](bad-day-tail.md#a-popular-photo-on-a-saturated-owner) removes most of these in simulation.
 - Connection pools grow when replies slow down, so dials add load just when the CPUs saturate. Their cost was not isolated.
 - A server's jobs take turns, so its rebuilds finish together and late. Running the oldest first would restore redundancy sooner.
 - Uploads choose a volume at random, so the slowest machine probably limits the mix.
