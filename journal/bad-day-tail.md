@@ -82,7 +82,7 @@ Clusters differ more than the variants do, so four variants took turns on each o
 
 Reads per second did not differ beyond the noise. A first read is steered as before, so uniform traffic is unaffected. The
 benchmark's readers share one process and so see all repeats; many small processes would gain less. The prototype's entries did not
-expire, and the kept ones last 2 s. The next section limits the rule to delays under 30 ms.
+expire, and the kept ones last 2 s. The next section limits the rule to delays under 100 ms, and to photos that fit the cache.
 
 In an earlier run, beside builds on the other cores, one cluster fell to 1,447 reads/s for a few seconds, missed a bound, and recovered.
 Its log was not kept, and 6 other clusters did not show it.
@@ -103,13 +103,15 @@ the budget, although a coordinator had the photo in its cache, and the abandoned
 | The same, and a cached photo skips an owner with a delay over 100 ms | 60, 58, 55 | 0 | 5, 3, 13 |
 | The same without the weighted vote | 104, 61, 87 | 0 | 2, 9, 1 |
 | The same with 30 ms | 49, 54, 52 | 0 | 14, 8, 0 |
-| The owner's delay must also be twice the coordinator's (kept) | 58, 116, 62 | 0 | 9, 17, 9 |
+| The owner's delay must also be twice the coordinator's | 58, 116, 62 | 0 | 9, 17, 9 |
+| The same with 100 ms, and 1 read in 8 asks the owner anyway (kept) | 144, 126, 128 | 0 | 0, 6, 16 |
 
-The weighted vote adds nothing to the reader's rule, and would spread more photos in a healthy cluster. The last condition keeps a distant
-client, whose delays are all high, on its owners. At 80 reads/s the photo needs 1.8 times its owner's link from the first instant, and some reads still miss the bound.
+The weighted vote adds nothing to the reader's rule, and would spread more photos in a healthy cluster. The factor of two keeps a distant
+client, whose delays are all high, on its owners. Without the 1 in 8, a reader never returned to an owner that had been silent, which a test showed.
+30 ms cost cache hits: 1.27 to 1.52 shard bytes per byte for Zipf reads on 3 saturated clusters. At 80 reads/s the photo needs 1.8 times its owner's link from the first instant, and some reads still miss the bound.
 
 **Wrong guess: that a repeated read could ignore the delays altogether.** With a killed owner and a slow first coordinator, that gave 133 misses
-at 50 reads/s, where there had been none. The kept rule has none either, but raises that photo's p99 from 403 to 509 ms to 745 to 930 ms.
+at 50 reads/s, where there had been none. The kept rule has none either, but that photo's p99 is 835, 357 and 885 ms, against 405, 509 and 403.
 
 The rule needs a cache that can keep the photo. With the 2 MiB caches of the runs on 300 machines, a photo over 1 MiB gains nothing: a prototype
 had 374 misses at 80 reads/s. The rule has not run on 300 machines.

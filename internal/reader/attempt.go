@@ -3,6 +3,7 @@ package reader
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,7 +29,9 @@ const (
 	// negligibleDelay is the reply delay up to which a coordinator keeps its rank.
 	negligibleDelay = 2 * time.Millisecond
 	// negligibleRepeatDelay replaces it for a repeated read, which is probably a cache hit.
-	negligibleRepeatDelay = 30 * time.Millisecond
+	negligibleRepeatDelay = 100 * time.Millisecond
+	// One in sourceSampleInterval reads of a cached photo asks its source in any case, to measure the delay anew.
+	sourceSampleInterval = 8
 )
 
 type attemptKind uint8
@@ -105,7 +108,7 @@ func (o readOperation) chooseFirstAttempt(view routecache.View, sources []transp
 	if index := slices.IndexFunc(sources, isUsable); index >= 0 {
 		first, found = attempt{kind: directAttempt, peer: sources[index]}, true
 	}
-	if found && (o.isHeaderOnly || !o.cachedPhotos.hasPhoto(o.id)) {
+	if found && (o.isHeaderOnly || !o.cachedPhotos.hasPhoto(o.id) || rand.N(sourceSampleInterval) == 0) {
 		return first, true
 	}
 	coordinators, estimateDelay := o.rankCoordinators(view), o.config.Transport.EstimateDelay
