@@ -182,3 +182,4 @@ a fifth loss. With that corrected, seeds 0 to 99,999 passed at commit 1f717cc: 5
 With the invariants, the upload mark and retained generations added, seeds 0 to 10,999 and 300,000 to 319,999 passed at commit afb1af6.
 With the rule for encodes under adopted epochs, seeds 0 to 9,999, and 100 seeds of each scenario, passed at commit 30a84b1.
 Seeds 200,000 to 299,999 passed at commit 99ca5d1: 4.6 billion events in 59 minutes of CPU time.
+Seeds 7,000,001 to 7,100,000 passed at commit 77c89ba.
