@@ -27,3 +27,19 @@ Every run passed with no failed operation. CPU is server CPU per read; p99 is th
 With faults, the median p99 is 3.8 times lower, and the ranges do not overlap. Healthy throughput (0.95 times the
 baseline's median) and CPU per read (0.98 times healthy, 0.95 times with faults) show no gain: each median lies
 inside the baseline's range, or within 1 µs of it.
+
+## Comparison with 77c89ba
+
+The method is the same, after one unmeasured run of each commit. Every run passed with no failed operation.
+
+| Run | Commit | Healthy reads/s | Healthy CPU, µs | Faults CPU, µs | Faults p99, ms | Faults slowest read, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | baseline | 22,732 | 309 | 587 | 14.08 | 80 |
+| 2 | 77c89ba | 20,279 | 332 | 517 | 3.60 | 33 |
+| 3 | baseline | 21,718 | 316 | 615 | 25.21 | 154 |
+| 4 | 77c89ba | 23,842 | 277 | 558 | 4.05 | 46 |
+| 5 | baseline | 19,747 | 348 | 636 | 12.41 | 88 |
+| 6 | 77c89ba | 23,754 | 283 | 519 | 3.57 | 32 |
+
+With faults, the median p99 is 3.9 times lower and the CPU per read 16% lower, and neither pair of ranges overlaps. The healthy
+medians are 9% more reads and 11% less CPU, but those ranges overlap.
