@@ -97,3 +97,26 @@ failures with 4 clusters on 2 cores from 10 of 12 runs to 3. A delete with all m
 A poll persists its deltas before the next poll of the same peer starts. A data directory that hangs without
 returning an error can therefore cost the server its leases on volumes in other directories. Readers then
 reconstruct through other members.
+
+## Grants of the previous epoch
+
+[The audit](release-audit.md) powered off one rack and limited another to 4 syncs a second. When the repairs began, 27 reads failed and 64 took up to 6.4 s.
+A lease needed 9 grants under the holder's epoch, so a volume had none from the first member's write of a new epoch until the tenth's.
+
+The leader already paced the epochs, but only with 11 or fewer live members, which assumed at most 2 slow ones.
+
+| Option | Result |
+| --- | --- |
+| Pace the epochs of every volume | Not built. It slows each repair, and one sync of over 3 s still fails reads |
+| Servers report slow disks, and the leader paces their volumes | Not built, for the second reason |
+| A holder accepts grants of the directly preceding epoch (kept) | With 5 members at 6 s per sync, a test passed 3 of 3 runs. The old code failed 3 of 3 |
+
+The holder is at epoch E, and each granter is at E or at P, the epoch before it. Both hold the same slot in P as in E.
+
+- A delete under a later epoch than E: no granter has reached it, exactly as before.
+- A delete under P or E that waits for the leases: the 10 slots are slots of both, so they overlap its 10. It waits until earlier grants have expired.
+- A quick delete under P or E: it needs every member, and the holder is one. **A holder that joined in E would miss a quick delete under P**, so it accepts no such grant.
+- An earlier delete: E was issued after 10 slots had a lease with all grants under its parent, and so had merged their journals.
+
+Catch-up, and the lease epoch that a member reports, still use grants of one epoch. So the leader's rules are unchanged.
+A slow member that is still at P has no lease, and its reads go to a coordinator. A member that is two epochs behind gives no grant.

@@ -35,7 +35,9 @@ type testServer struct {
 	*Member
 	journals   map[clustermap.VolumeID]*tombstone.Contents
 	isIsolated bool
-	clockSkew  time.Duration
+	// hasStalledDisk makes the server answer polls without persisting anything.
+	hasStalledDisk bool
+	clockSkew      time.Duration
 }
 
 func buildRoute(placement *clustermap.Placement) *clustermap.Route {
@@ -80,6 +82,13 @@ func setIsolated(servers []*testServer, isIsolated bool) {
 	}
 }
 
+// stallDisks also keeps servers from polling, because they could not persist the replies.
+func stallDisks(servers []*testServer) {
+	for _, server := range servers {
+		server.hasStalledDisk = true
+	}
+}
+
 func (c *testCluster) restartServers(servers ...*testServer) {
 	for _, server := range servers {
 		c.lastBootID++
@@ -91,6 +100,9 @@ func (c *testCluster) restartServers(servers ...*testServer) {
 }
 
 func (s *testServer) persistUpdate(volume clustermap.VolumeID, route *clustermap.Route, tombstones []tombstone.Tombstone) {
+	if s.hasStalledDisk {
+		return
+	}
 	if route == nil {
 		route = &clustermap.Route{}
 	}
@@ -121,7 +133,7 @@ func (c *testCluster) hasLease(server *testServer) bool {
 // sendPolls sends the due polls of sender, and returns a function for each that delivers its result.
 func (c *testCluster) sendPolls(sender *testServer) (deliveries []func()) {
 	for _, receiver := range c.servers {
-		if sender.peers[receiver.id] == nil {
+		if sender.peers[receiver.id] == nil || sender.hasStalledDisk {
 			continue
 		}
 		if poll, _ := sender.StartPoll(receiver.id, c.now); poll != nil {

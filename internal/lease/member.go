@@ -119,7 +119,7 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool) {
 		v = &volume{id: id}
 		m.volumes[id] = v
 	}
-	isNewEpoch := v.Placement == nil || v.Placement.Epoch != state.Placement.Epoch
+	previous := v.Placement
 	digest := computeDigest(state)
 	if digest != v.digest || state.Condition != v.Condition {
 		m.actions.ReportVolumes = append(m.actions.ReportVolumes, id)
@@ -128,14 +128,14 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool) {
 		l.peer.digest += digest - v.digest
 	}
 	v.State, v.digest = state, digest
-	if isNewEpoch {
-		m.enterEpoch(v, sendsRoute)
+	if previous == nil || previous.Epoch != state.Placement.Epoch {
+		m.enterEpoch(v, previous, sendsRoute)
 	}
 }
 
-// enterEpoch replaces the links of v, so grants of different epochs never mix. A lease of the
-// previous epoch stays valid until it expires.
-func (m *Member) enterEpoch(v *volume, sendsRoute bool) {
+// enterEpoch replaces the links of v, and with them its grants. A lease of the previous placement,
+// which may be nil, stays valid until it expires.
+func (m *Member) enterEpoch(v *volume, previous *clustermap.Placement, sendsRoute bool) {
 	for _, old := range v.links {
 		old.peer.digest -= v.digest
 		old.peer.links = slices.DeleteFunc(old.peer.links, func(l *link) bool { return l == old })
@@ -158,11 +158,24 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool) {
 			m.peers[id] = &peer{id: id}
 		}
 		l := &link{volume: v, peer: m.peers[id], slot: peerSlot, firstSequence: m.nextSequence, needsRoute: sendsRoute}
+		if keepsSlot(previous, v.Placement, m.id) && keepsSlot(previous, v.Placement, id) {
+			l.previousEpoch = previous.Epoch
+		}
 		v.links = append(v.links, l)
 		l.peer.links = append(l.peer.links, l)
 		l.peer.digest += v.digest
 		m.requestQuery(l)
 	}
+}
+
+// keepsSlot reports whether next directly follows previous, and both give member the same slot.
+func keepsSlot(previous, next *clustermap.Placement, member clustermap.ServerID) bool {
+	if previous == nil || previous.Epoch.Counter+1 != next.Epoch.Counter {
+		return false
+	}
+	previousSlot, wasMember := previous.FindSlot(member)
+	nextSlot, _ := next.FindSlot(member)
+	return wasMember && previousSlot == nextSlot
 }
 
 // requestQuery makes the next poll of the link's peer due at once, and include the link's volume.

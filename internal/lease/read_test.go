@@ -172,3 +172,22 @@ func TestWidenSyncBypassesASilentPeer(t *testing.T) {
 	deliverResults(c.sendPolls(server))
 	require.Equal(t, Allowed, server.CheckRead(read))
 }
+
+func TestGrantsOfThePreviousEpochServeOnlyTheReadsOfMembersOfBoth(t *testing.T) {
+	c := newCluster(t)
+	server, oldEpoch := c.servers[0], c.placement.Epoch
+	storeTombstones(c.servers[1:2], 0, 1)
+	stallDisks(c.servers[1:6])
+	c.replaceLastMember()
+	require.True(t, c.hasLease(server))
+	c.advanceTime(2 * Duration)
+
+	require.True(t, c.hasLease(server))
+	require.Equal(t, 1, server.countTombstones())
+	require.Equal(t, oldEpoch, server.GetStatus(testVolume).LeaseEpoch)
+	require.False(t, c.hasLease(c.servers[spareIndex]))
+
+	c.commitEpoch(func(*clustermap.Placement) {})
+	c.advanceTime(2 * Duration)
+	require.False(t, c.hasLease(server), "grants from two epochs back must not count")
+}

@@ -29,11 +29,11 @@ type volume struct {
 	// The lease covers a read that arrives before leaseExpiry with a sender time below senderTimeLimit.
 	leaseExpiry     Instant
 	senderTimeLimit int64
-	// leaseEpochStart is the time of the first lease under leaseEpoch.
+	// leaseEpochStart is the time of the first lease whose grants were all of leaseEpoch.
 	leaseEpoch      clustermap.Epoch
 	leaseEpochStart Instant
 
-	// A quorum has granted, under one epoch, polls numbered syncedSequence or higher.
+	// A quorum has granted polls numbered syncedSequence or higher.
 	syncedSequence uint64
 	// awaitedSequence is the syncedSequence that the latest waiting read needs.
 	awaitedSequence uint64
@@ -72,6 +72,11 @@ type link struct {
 	// isMerged is set once all of the peer's journal is persisted here, and isIntact if it was undamaged.
 	isMerged, isIntact bool
 	grant              grant
+	// previousEpoch directly precedes the current one, and gave both servers the same slots, or is zero.
+	previousEpoch clustermap.Epoch
+	// previousEpochGrant lets reads continue while the peer's disk is slow to persist the current epoch.
+	// It does not count toward leaseEpoch, on which the master and the deletes rely.
+	previousEpochGrant grant
 }
 
 // grant is a complete reply of a caught-up peer. The zero value is no grant.
@@ -126,6 +131,22 @@ func (l *link) getLatestGrant() grant {
 	return l.grant
 }
 
+func (l *link) getReadGrant() grant {
+	if latest := l.getLatestGrant(); latest.sequence >= l.previousEpochGrant.sequence {
+		return latest
+	}
+	return l.previousEpochGrant
+}
+
+// recordPreviousEpochGrant reports whether delta is a new grant under l.previousEpoch.
+func (l *link) recordPreviousEpochGrant(delta *protocol.JournalDelta, received grant) bool {
+	isGrant := delta.Epoch == l.previousEpoch && delta.IsCaughtUp && !delta.IsTruncated && received.sequence > l.previousEpochGrant.sequence
+	if isGrant {
+		l.previousEpochGrant = received
+	}
+	return isGrant
+}
+
 // selectSlots returns the slots of the links that match, and the server's own if includesSelf.
 func (v *volume) selectSlots(includesSelf bool, matches func(*link) bool) (slots slotSet) {
 	if includesSelf {
@@ -163,20 +184,24 @@ func (m *Member) updateCatchUp(v *volume) {
 	}
 }
 
-func (m *Member) updateLease(v *volume, now Instant) {
-	if !v.isCaughtUp {
-		return
-	}
-	var grants [clustermap.ShardCount]grant
+// sortGrants returns the latest grant of each other slot, the newest first, and the oldest one that a quorum needs.
+func (v *volume) sortGrants(getGrant func(*link) grant) (grants [clustermap.ShardCount]grant, oldest grant) {
 	for _, l := range v.links {
-		if latest := l.getLatestGrant(); l.slot != v.slot && latest.sequence > grants[l.slot].sequence {
+		if latest := getGrant(l); l.slot != v.slot && latest.sequence > grants[l.slot].sequence {
 			grants[l.slot] = latest
 		}
 	}
 	// A later poll expires no earlier, so this order is by expiry too.
 	slices.SortFunc(grants[:], func(a, b grant) int { return cmp.Compare(b.sequence, a.sequence) })
 	const peerGrantCount = clustermap.QuorumSize - 1
-	oldest := grants[peerGrantCount-1]
+	return grants, grants[peerGrantCount-1]
+}
+
+func (m *Member) updateLease(v *volume, now Instant) {
+	if !v.isCaughtUp {
+		return
+	}
+	grants, oldest := v.sortGrants((*link).getReadGrant)
 	if oldest.sequence > v.syncedSequence {
 		m.wakeReads(v)
 		v.syncedSequence = oldest.sequence
@@ -186,7 +211,10 @@ func (m *Member) updateLease(v *volume, now Instant) {
 	}
 	v.leaseExpiry = oldest.expiry
 	v.senderTimeLimit = computeMedianWallTime(grants[:], now) + grantLifetime.Nanoseconds()
-	if !v.hasLeasedEpoch() {
+	if v.hasLeasedEpoch() {
+		return
+	}
+	if _, oldest = v.sortGrants((*link).getLatestGrant); oldest.expiry > now {
 		v.leaseEpoch, v.leaseEpochStart, v.isAwaitedByPeer = v.Placement.Epoch, now, false
 		m.actions.ReportVolumes = append(m.actions.ReportVolumes, v.id)
 	}

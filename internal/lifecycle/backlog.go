@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxEpochBacklog is the number of volumes whose quorum may wait for the journal syncs of one server.
-	// At 100 ms per sync they take less than the rest of a lease from the previous epoch.
+	// At 100 ms per sync they delay a delete, or the catch-up of a member, by 400 ms.
 	maxEpochBacklog = 4
 	// backlogRetryInterval is the time between the checks of a volume that waits for shorter backlogs.
 	backlogRetryInterval = 100 * time.Millisecond
@@ -17,7 +17,7 @@ const (
 // hasSpareMembers reports whether a quorum remains without two slow members.
 func (p *pass) hasSpareMembers() bool { return p.liveSlotCount > urgentSurvivorCount }
 
-// requireShortBacklogs reports whether a quorum can persist another epoch promptly. No lease is renewed
+// requireShortBacklogs reports whether a quorum can persist another epoch promptly. No delete is confirmed
 // from the first member's write until the tenth's, so the queue must form here and not at a slow disk.
 func (p *pass) requireShortBacklogs() bool {
 	if p.hasSpareMembers() {

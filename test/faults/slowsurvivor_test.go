@@ -49,3 +49,24 @@ func TestReadsMeetTheirBoundDuringARepairWithTwoSlowSurvivors(t *testing.T) {
 	}
 	m.verifyRecovery()
 }
+
+func TestReadsContinueWhileFiveMembersTakeSecondsToPersistAnEpoch(t *testing.T) {
+	const syncDuration = 6 * time.Second
+	t.Parallel()
+	m := startMemoryCluster(t, 1)
+	v := m.createSealedVolume()
+	members := v.listMembers()
+	slow := members[:clustermap.ParityShardCount+1]
+	for _, server := range slow {
+		delaySyncs(m.findMachine(server).fs, syncDuration)
+	}
+	stopReads := m.startReads(members[len(slow)])
+	waitForMove := v.startCommand(v.buildMoveCommand(paritySlot, v.listNonMembers()[0])...)
+	time.Sleep(syncDuration)
+	stopReads()
+	for _, server := range slow {
+		m.findMachine(server).fs.SetHook(nil)
+	}
+	waitForMove()
+	m.verifyRecovery()
+}
