@@ -92,11 +92,11 @@ epoch covers it. `epoch-during-an-encode` loses an upload without that compariso
 Wrong guess: that random faults would find most removed rules. Each seed enables a subset of the faults, and fires
 some just after a commit, a confirmation or a listing. With 200 seeds each, that found 19 of the first 66 mutations.
 Two quorums share 6 slots and gossip repairs a gap in milliseconds, so most rules matter only when 6 to 10 servers are
-stale in the same way. The 62 directed scenarios build those states.
+stale in the same way. The 66 directed scenarios build those states.
 
-`test/mutation` removes 119 rules, one at a time, and the simulation fails for each. For 101 it must break a promise, with
-the invariants switched off: 39 return a delete, 13 give a false "not found", 22 lose an upload and 27 do not recover.
-Nine scenarios lose more disks than the budget allows, and say so. Within the budget, any 10 slots hold the tombstone and
+`test/mutation` removes 125 rules, one at a time, and the simulation fails for each. For 105 it must break a promise, with
+the invariants switched off: 42 return a delete, 13 give a false "not found", 22 lose an upload and 28 do not recover.
+Ten scenarios lose more disks than the budget allows, and say so. Within the budget, any 10 slots hold the tombstone and
 any 10 shards decode, so the rules that only those scenarios find are slack.
 
 ## Rules that looked redundant
@@ -119,7 +119,7 @@ their scenarios now use old logs.
 
 ## Rules that only an invariant shows
 
-No scenario breaks a promise without one of these 18, so the simulation checks the step that the rule secures. The
+No scenario breaks a promise without one of these 20, so the simulation checks the step that the rule secures. The
 first seven invariants are checked in every run, against what the disks have held and the replies contain. The others
 do not hold under every fault, and are checked by the scenario that sets up their precondition.
 
@@ -131,8 +131,9 @@ do not hold under every fault, and are checked by the scenario that sets up thei
 | Ten slots have persisted the predecessor of an epoch | An epoch needs leases under the previous one |
 | Ten slots have persisted the fence before an incarnation's first epoch | A fence needs a quorum |
 | No order from below a server's fence changes its disk | A fenced server refuses older orders |
-| A placement has distinct holders, and has replicas until 14 shards were installed | None of the 18: both rules also break a promise |
+| A placement has distinct holders, and has replicas until 14 shards were installed | None of the 20: both rules also break a promise |
 | Nine slots renew no lease | The two holders of a slot count once |
+| Peers that are two epochs behind renew no lease | The previous epoch is adjacent; no other epoch gives grants |
 | A former member that polls learns of its removal | A reply carries a newer placement |
 | An acknowledged delete had two rounds under one epoch | A round of an older epoch is ignored |
 | A log that has merged a frozen one is frozen | A recovery merges the freeze marks |
@@ -150,10 +151,36 @@ Four further checks in the code were removed with no violation in the scenarios 
 | A repair copies a shard that it finds elsewhere | It saves work: a rebuild reads that copy too |
 | A prepared copy is not dropped | The member's own shard is verified then, so a drop costs another copy |
 
+## Grants of the previous epoch
+
+A simulated write takes no time, so a peer used to persist a new epoch before it answered the poll that carried it. A fault now
+stalls those writes on a group of servers. Random faults include it, and four scenarios check [the rule](deletes.md#grants-of-the-previous-epoch).
+
+| Condition | Scenario | Result without it |
+| --- | --- | --- |
+| Such a delta is a grant | `deletes-under-the-previous-epoch` | No recovery |
+| The delta is not truncated | The same | Returned delete |
+| The granter has caught up | `old-disks-at-the-previous-epoch` (over budget) | Returned delete |
+| The grant does not count toward the lease epoch | `delete-after-a-stalled-epoch`: a quick delete ignores the lease of a move's source | Returned delete |
+| The epochs are adjacent | `peers-two-epochs-behind` | Broken invariant |
+
+The holder's links come from its own epoch E, so its grants are from 9 other slots of E, on caught-up servers that have not passed E.
+The overlap with a delete's 10 slots needs no more than that. Three conditions are therefore redundant, and with all three removed the scenarios and 5,000 seeds broke no promise:
+
+| Condition | Why it breaks nothing alone |
+| --- | --- |
+| The holder had its slot | A peer sends no delta to a server outside its own placement. A holder with a new slot also has no lease until it has merged 10 slots at E. Those include a member that confirmed any quick delete under the previous epoch, and confirm no further one |
+| The granter had its slot | A server outside its own placement sends no delta. One that had another slot has the same journal, and counts once, for its slot in E |
+| The epochs are adjacent | Ten slots had a lease under the parent of E, so most grants come from servers that have left any older epoch |
+
+The two slot conditions have no mutation. A server changes slots in one step only between epochs of different masters, and
+`TestPreviousEpochGrantNeedsUnchangedSlots` fails without either. Adjacency compares only the counters, so the previous epoch may be a
+sibling of E's parent. The argument above does not need it to be the parent.
+
 ## One build for all mutations
 
 Compiling a test binary for each of 53 mutations took most of their 232 s of CPU time. Each mutation now wraps an expression in a test of an
-environment variable, so one binary holds all 119, and they take about 40 s. That binary must first pass with none active.
+environment variable, so one binary holds all 125, and they take about 40 s. That binary must first pass with none active.
 
 Without the rule that a journal ignores an older placement, two epochs replaced each other without end, and the run took
 20 GB of memory. A run now fails after 3 million events.
@@ -183,3 +210,4 @@ With the invariants, the upload mark and retained generations added, seeds 0 to 
 With the rule for encodes under adopted epochs, seeds 0 to 9,999, and 100 seeds of each scenario, passed at commit 30a84b1.
 Seeds 200,000 to 299,999 passed at commit 99ca5d1: 4.6 billion events in 59 minutes of CPU time.
 Seeds 7,000,001 to 7,100,000 passed at commit 77c89ba.
+With stalled placement writes among the random faults, seeds 0 to 9,999 passed.

@@ -191,3 +191,32 @@ func TestGrantsOfThePreviousEpochServeOnlyTheReadsOfMembersOfBoth(t *testing.T) 
 	c.advanceTime(2 * Duration)
 	require.False(t, c.hasLease(server), "grants from two epochs back must not count")
 }
+
+func TestPreviousEpochGrantNeedsUnchangedSlots(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		swappedSlots  [2]int
+		expectedLease bool
+	}{
+		"other members change slots": {[2]int{11, 12}, true},
+		"holder changes slots":       {[2]int{0, 12}, false},
+		"granters change slots":      {[2]int{1, 2}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			stallDisks(c.servers[1:3])
+			c.commitEpoch(func(p *clustermap.Placement) {
+				first, second := testCase.swappedSlots[0], testCase.swappedSlots[1]
+				p.Members[first], p.Members[second] = p.Members[second], p.Members[first]
+			})
+			c.advanceTime(Duration)
+			c.requireLeasedEpoch(c.servers[:1])
+
+			// The holder now reaches 8 peers at its epoch, and 2 at the previous one.
+			setIsolated(c.servers[3:6], true)
+			c.advanceTime(2 * Duration)
+			c.hasLease(c.servers[0]) // A read starts the polls.
+			c.advanceTime(Duration / 2)
+			require.Equal(t, testCase.expectedLease, c.hasLease(c.servers[0]))
+		})
+	}
+}

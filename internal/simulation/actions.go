@@ -41,6 +41,7 @@ var delayFaults = []action{
 	{500 * time.Millisecond, 5 * time.Second, (*swarm).isolateGroup},
 	{300 * time.Millisecond, 5 * time.Second, (*swarm).stallTraffic},
 	{500 * time.Millisecond, 5 * time.Second, (*swarm).stallMasterTraffic},
+	{500 * time.Millisecond, 5 * time.Second, (*swarm).stallGroupDisks},
 	{300 * time.Millisecond, 5 * time.Second, (*swarm).pauseServer},
 	{time.Second, 5 * time.Second, (*swarm).skewClock},
 	{300 * time.Millisecond, 5 * time.Second, func(w *swarm, h *host) { w.restartServer(h, w.drawDowntime()) }},
@@ -157,6 +158,10 @@ func (w *swarm) stallTraffic(h *host) {
 func (w *swarm) stallMasterTraffic(h *host) {
 	receivers, traffic := drawElement(w.simulation, serverAddresses, ^w.drawGroup(h, 4)), drawElement(w.simulation, dropTraffic, orderTraffic|dropTraffic)
 	w.endAfter(w.drawFaultDuration(), w.addPartition(masterAddresses, receivers, traffic, true))
+}
+
+func (w *swarm) stallGroupDisks(first *host) {
+	w.stallPlacementWrites(w.drawGroup(first, drawElement(w.simulation, 4, 5, 9, 13)), w.drawFaultDuration())
 }
 
 func (w *swarm) pauseServer(h *host) {

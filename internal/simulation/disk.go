@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -101,6 +102,8 @@ type host struct {
 	isDestroyed bool
 	// isFull makes the server report no free space.
 	isFull bool
+	// placementStallEnd is the time until which the server persists no placement from a poll or its reply.
+	placementStallEnd time.Duration
 }
 
 func (h *host) String() string {

@@ -26,6 +26,16 @@ func (p *process) pauseProcess(duration time.Duration, freezesClocks bool) {
 	p.schedule(duration, func() {})
 }
 
+// stallPlacementWrites keeps group at its epochs for duration, while it answers polls. A delete or a
+// listing still delivers its placement.
+func (s *simulation) stallPlacementWrites(group addressSet, duration time.Duration) {
+	orders := s.bufferMessages(masterAddresses, group, orderTraffic|dropTraffic)
+	s.driver.schedule(duration, func() { s.endPartitions(orders) })
+	for _, h := range s.listHosts(group) {
+		h.placementStallEnd = max(h.placementStallEnd, s.now+duration)
+	}
+}
+
 // replaceDisk restarts h with contents.
 func (s *simulation) replaceDisk(h *host, contents disk, downtime time.Duration) {
 	s.recordLoss(h)

@@ -55,11 +55,18 @@ func (p *poller) endPoll(poll *lease.Poll, response *protocol.SyncResponse) {
 	p.startPoll()
 }
 
+func (s *server) persistPolled(route *clustermap.Route, tombstones []tombstone.Tombstone) {
+	if s.now < s.host.placementStallEnd {
+		route = nil
+	}
+	s.persistReceived(route, tombstones)
+}
+
 func (s *server) persistDeltas(deltas []protocol.JournalDelta) (hasWritten bool) {
 	for _, delta := range deltas {
 		if delta.Route != nil || len(delta.Tombstones) > 0 {
 			tombstones, _ := tombstone.DecodeList(delta.Tombstones) // The simulated network corrupts no message.
-			s.persistReceived(delta.Route, tombstones)
+			s.persistPolled(delta.Route, tombstones)
 			hasWritten = true
 		}
 	}
@@ -69,7 +76,7 @@ func (s *server) persistDeltas(deltas []protocol.JournalDelta) (hasWritten bool)
 func (s *server) handleSync(request *protocol.SyncRequest) *protocol.SyncResponse {
 	for _, query := range request.Queries {
 		if query.Volume == volumeID {
-			s.persistReceived(query.Route, nil)
+			s.persistPolled(query.Route, nil)
 		}
 	}
 	defer s.performActions()

@@ -36,7 +36,7 @@ func (s *simulation) stopFaults() {
 	s.healNetwork()
 	s.network, s.onBranch, s.clientClockOffset = network{}, nil, 0
 	for _, h := range s.hosts {
-		h.wallClockError = 0
+		h.wallClockError, h.placementStallEnd = 0, 0
 	}
 }
 

@@ -45,6 +45,11 @@ var Directed = []Scenario{
 	{"epoch-on-one-member", runEpochOnOneMember},
 	{"move-with-nine-slots", runMoveWithNineSlots},
 
+	{"deletes-under-the-previous-epoch", runDeletesUnderPreviousEpoch},
+	{"old-disks-at-the-previous-epoch", runOldDisksAtPreviousEpoch},
+	{"delete-after-a-stalled-epoch", runDeleteAfterStalledEpoch},
+	{"peers-two-epochs-behind", runPeersTwoEpochsBehind},
+
 	{"delayed-first-round", runDelayedFirstRound},
 	{"rollbacks-between-rounds", runRollbacksBetweenRounds},
 	{"move-between-rounds", runMoveBetweenRounds},

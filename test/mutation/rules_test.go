@@ -3,7 +3,10 @@ package mutation_test
 import "slices"
 
 // promiseRules are the rules without which the simulation breaks a promise.
-var promiseRules = slices.Concat(leaseRules, deleteRules, replicaRules, lifecycleRules, moveRules, masterRecoveryRules, salvageRules)
+var promiseRules = slices.Concat(leaseRules, previousEpochRules, deleteRules, replicaRules, lifecycleRules, moveRules, masterRecoveryRules, salvageRules)
+
+// oneTombstonePerResponse makes deltas partial, because a run has few tombstones.
+var oneTombstonePerResponse = replaceValue("lease/answer.go", ":= «maxTombstonesPerResponse»", "1")
 
 var leaseRules = []rule{
 	{"a lease needs a quorum of grants", "isolated-minority", replaceValue("lease/volume.go", "peerGrantCount-1", "2")},
@@ -21,9 +24,7 @@ var leaseRules = []rule{
 	{"the digest covers the tombstones", "", replaceValue("lease/volume.go", "state.Log.Digest", "0")},
 	{"a cursor is for one boot ID", "reordered-journals", assumeTrue("lease/answer.go", "query.Cursor.BootID == m.bootID")},
 	{"a cursor is for one epoch", "six-rejoined-members", assumeTrue("lease/answer.go", "query.Epoch == v.Placement.Epoch")},
-	{"a partial delta is no grant", "", slices.Concat(
-		replaceValue("lease/answer.go", ":= «maxTombstonesPerResponse»", "1"), // A run has few tombstones.
-		assumeFalse("lease/poll.go", "delta.IsTruncated"))},
+	{"a partial delta is no grant", "", slices.Concat(oneTombstonePerResponse, assumeFalse("lease/poll.go", "delta.IsTruncated"))},
 	{"a dropped journal keeps its placement", "six-dropped-journals", replaceValue("tombstone/contents.go", "State{Placement: s.Placement, Condition: Dropped}", "State{}")},
 	{"a catch-up needs a quorum", "six-old-disks", assumeFalse("lease/volume.go", "!merged.isQuorum()")},
 	{"a damaged journal is not an empty one", "six-damaged-journals", assumeFalse("lease/volume.go", "intact.countSlots() < clustermap.MinIntactJournalCount")},
@@ -33,6 +34,15 @@ var leaseRules = []rule{
 	{"a member vouches only for the shard of its slot", "ten-shards-on-one-member", assumeTrue("lease/member.go", "heldSlot == slot")},
 	{"a reconstruction without a lease uses only members", "six-former-members", assumeTrue("reconstruct/ranges.go", "if «hasLease» {")},
 	{"a reconstruction without a lease uses one epoch", "six-former-members", replaceValue("reconstruct/ranges.go", "epoch == candidate.MemberEpoch", "epoch != clustermap.Epoch{}")},
+}
+
+var previousEpochRules = []rule{
+	{"a delta of the previous epoch is a grant", "deletes-under-the-previous-epoch", assumeFalse("lease/volume.go", "delta.Epoch == l.previousEpoch")},
+	{"a partial delta of the previous epoch is no grant", "deletes-under-the-previous-epoch", slices.Concat(
+		oneTombstonePerResponse, assumeTrue("lease/volume.go", "!delta.IsTruncated"))},
+	{"a delta of the previous epoch is a grant only after the catch-up", "old-disks-at-the-previous-epoch", assumeTrue("lease/volume.go", "delta.IsCaughtUp")},
+	{"a grant of the previous epoch does not count toward the lease epoch", "delete-after-a-stalled-epoch",
+		replaceValue("lease/volume.go", "(*link).getLatestGrant", "(*link).getReadGrant")},
 }
 
 var deleteRules = []rule{
@@ -139,6 +149,8 @@ var salvageRules = []rule{
 // invariantRules are backed by other rules, so the simulation finds only a broken invariant without one.
 var invariantRules = []rule{
 	{"a delta of another epoch is no grant", "epoch-on-one-member", assumeFalse("lease/poll.go", "delta.Epoch != v.Placement.Epoch")},
+	{"only the previous epoch gives other grants", "peers-two-epochs-behind", assumeTrue("lease/volume.go", "delta.Epoch == l.previousEpoch")},
+	{"the previous epoch is adjacent", "peers-two-epochs-behind", assumeFalse("lease/member.go", "previous.Epoch.Counter+1 != next.Epoch.Counter")},
 	{"only members exchange journals", "uninformed-former-member", replaceValue("lease/answer.go", "v.findLink(sender) == nil", "v == nil")},
 	{"a reply carries a newer placement", "uninformed-former-member", replaceValue("lease/answer.go", "m.getNewerRoute(v, query.Epoch)", "nil")},
 	{"the digest covers the epoch", "epoch-on-one-member", replaceValue("lease/volume.go", "placement.Epoch.Counter", "0")},

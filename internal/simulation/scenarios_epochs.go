@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
+)
+
+// scenarioStallDuration outlasts the faults of each scenario in this file.
+const scenarioStallDuration = time.Minute
+
+// freezeStaleMember leaves staleMember one epoch ahead of the other members, which keep answering its polls.
+func (s *simulation) freezeStaleMember() {
+	s.stallPlacementWrites(serverAddresses&^staleMember, scenarioStallDuration)
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationSeal})
+	s.waitUntil(func() bool { return s.hosts[staleAddress].disk.journal.Placement.State == clustermap.Sealing })
+}
+
+// runDeletesUnderPreviousEpoch requires a member to learn of two deletes, and renew its lease, from peers that are one epoch behind.
+func runDeletesUnderPreviousEpoch(s *simulation) {
+	requests := s.dropMessages(allAddresses, staleMember, syncTraffic|deleteTraffic)
+	s.freezeStaleMember()
+	s.deleteAndWait(1)
+	s.deleteAndWait(2)
+	requests.traffic = deleteTraffic
+	s.readRepeatedly()
+	s.requireReads(staleMember)
+}
+
+// runOldDisksAtPreviousEpoch exceeds the loss budget. A member reaches 9 peers that are one epoch behind
+// and lack a tombstone. Six of them are on old disks, and cannot catch up.
+func runOldDisksAtPreviousEpoch(s *simulation) {
+	restoreDisks := s.snapshotDisks()
+	requests := s.dropMessages(^minority, minority, syncTraffic|deleteTraffic)
+	s.deleteAndWait(1)
+	s.freezeStaleMember()
+	s.isolateAddresses(quorumOverlap|minority, syncTraffic)
+	restoreDisks(quorumOverlap)
+	s.endPartitions(requests)
+	s.readRepeatedly()
+	// The 10 members without the tombstone must receive it before they can catch up from each other under one epoch.
+	s.healNetwork()
+	s.dropMessages(quorumOverlap, quorumOverlap, syncTraffic)
+	s.readRepeatedly()
+}
+
+// runDeleteAfterStalledEpoch lets only the coordinator persist the last epoch of a move, for longer than
+// a lease duration. The source renews its lease until a delete delivers that epoch to all members.
+func runDeleteAfterStalledEpoch(s *simulation) {
+	s.startMove(staleAddress, targetAddress)
+	s.onBranch = func(string, *host) {
+		if s.masters.getPlacement().Members[staleAddress] == s.hosts[targetAddress].id {
+			s.onBranch = nil
+			s.stallPlacementWrites(serverAddresses&^coordinatorAddresses, scenarioStallDuration)
+		}
+	}
+	s.waitUntil(func() bool { return s.onBranch == nil })
+	s.readRepeatedly()
+	s.readRepeatedly()
+	s.isolateAddresses(staleMember, allTraffic)
+	s.deleteAndWait(1)
+}
+
+// runPeersTwoEpochsBehind connects a member that has skipped an epoch to 6 peers at its new epoch and 3 at its old one.
+func runPeersTwoEpochsBehind(s *simulation) {
+	s.isolateAddresses(minority, allTraffic&^heartbeatTraffic)
+	s.moveAndWait(3)
+	s.driver.sleep(2 * lease.Duration)
+	s.healNetwork()
+	s.stallPlacementWrites(minority&^staleMember, scenarioStallDuration)
+	s.isolateAddresses(quorumOverlap|minority, syncTraffic)
+	s.readRepeatedly()
+	if member := s.hosts[staleAddress]; member.server.hasLease() {
+		s.reportBrokenInvariant("%s has renewed its lease with grants from two epochs back", member)
+	}
+}
