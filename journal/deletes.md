@@ -111,11 +111,11 @@ The leader already paced the epochs, but only with 11 or fewer live members, whi
 | Servers report slow disks, and the leader paces their volumes | Not built, for the second reason |
 | A holder accepts grants of the directly preceding epoch (kept) | With 5 members at 6 s per sync, a test passed 3 of 3 runs. The old code failed 3 of 3 |
 
-The holder is at epoch E, and each granter is at E or at P, the epoch before it. Both hold the same slot in P as in E.
+The holder is at epoch E, and each granter is at E or at P, whose counter is one lower: its parent or a sibling of that. Both hold the same slot in P as in E.
 
 - A delete under a later epoch than E: no granter has reached it, exactly as before.
 - A delete under P or E that waits for the leases: the 10 slots are slots of both, so they overlap its 10. It waits until earlier grants have expired.
-- A quick delete under P or E: it needs every member, and the holder is one. **A holder that joined in E would miss a quick delete under P**, so it accepts no such grant.
+- A quick delete under P or E: it needs every member, and the holder is one. A holder that joined in E accepts no such grant, although its catch-up under E makes that condition redundant.
 - An earlier delete: E was issued after 10 slots had a lease with all grants under its parent, and so had merged their journals.
 
 Catch-up, and the lease epoch that a member reports, still use grants of one epoch. So the leader's rules are unchanged.

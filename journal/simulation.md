@@ -210,4 +210,6 @@ With the invariants, the upload mark and retained generations added, seeds 0 to 
 With the rule for encodes under adopted epochs, seeds 0 to 9,999, and 100 seeds of each scenario, passed at commit 30a84b1.
 Seeds 200,000 to 299,999 passed at commit 99ca5d1: 4.6 billion events in 59 minutes of CPU time.
 Seeds 7,000,001 to 7,100,000 passed at commit 77c89ba.
+Seed 8,051,357 then failed, on that commit too, through another error in the simulation: a wiped host joined under a new identity beside its old one
+and was wiped again, so 5 members were lost on 4 hosts. With each counted, seeds 8,000,001 to 8,100,000 passed at commit edbce23.
 With stalled placement writes among the random faults, seeds 0 to 9,999 passed.

@@ -168,7 +168,7 @@ func (m *Member) enterEpoch(v *volume, previous *clustermap.Placement, sendsRout
 	}
 }
 
-// keepsSlot reports whether next directly follows previous, and both give member the same slot.
+// keepsSlot reports whether the epoch counter of next follows that of previous, and both give member the same slot.
 func keepsSlot(previous, next *clustermap.Placement, member clustermap.ServerID) bool {
 	if previous == nil || previous.Epoch.Counter+1 != next.Epoch.Counter {
 		return false

@@ -72,7 +72,7 @@ type link struct {
 	// isMerged is set once all of the peer's journal is persisted here, and isIntact if it was undamaged.
 	isMerged, isIntact bool
 	grant              grant
-	// previousEpoch directly precedes the current one, and gave both servers the same slots, or is zero.
+	// previousEpoch has the counter before the current one and gave both servers the same slots, or is zero.
 	previousEpoch clustermap.Epoch
 	// previousEpochGrant lets reads continue while the peer's disk is slow to persist the current epoch.
 	// It does not count toward leaseEpoch, on which the master and the deletes rely.
