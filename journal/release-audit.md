@@ -5,22 +5,26 @@ not written the store. They use only the public client, HTTP, the command line a
 
 ## Promises and evidence
 
-The runs had 47,822 acknowledged uploads, 11,895 deleted photos and 1,928,425 reads. The run on separate machines is still to come.
+All runs together had 104,330 acknowledged uploads, 26,345 deleted photos and 4,220,920 reads.
 
 | Promise | Source | Evidence |
 | --- | --- | --- |
-| An acknowledged upload is saved | Requirements, `api.md` | Each was read through the client and HTTP after the faults: 0 failures |
+| An acknowledged upload is saved, also through a power loss | Requirements, `api.md`, `operations.md` | Each was read through the client and HTTP after the faults: 0 failures |
 | No 404 without a delete | `guarantees.md` | 0 |
 | A read is exact or an explicit error | Requirements, README | 0 differences in bytes, length, type, status, `Content-Range` or `ETag` |
-| A deleted photo never returns, also for HEAD, 304 and a hot photo | Requirements, `deletes.md` | 0 of 520,288 reads after an acknowledged delete |
-| Reads succeed with 4 shards lost, corrupt or unreachable, with or without masters | Requirements, README | 0 failures |
-| With 10 shards reachable, a read takes at most 2 s, whatever is cached | Requirements, `read-path.md` | The slowest took 1.5 s |
-| Deletes need no master, and can be repeated | README, `api.md` | 0 failures within the tolerance |
+| A deleted photo never returns, also for HEAD, 304 and a hot photo | Requirements, `deletes.md` | 0 of 1,145,428 reads after an acknowledged delete |
+| Reads succeed with 4 shards lost, corrupt or unreachable, with or without masters | Requirements, README | **38 failed** on `77c89ba`: finding 7 |
+| With 10 shards reachable, a read takes at most 2 s, whatever is cached | Requirements, `read-path.md` | **101 were slower** on `77c89ba`: findings 7 to 9 |
+| Deletes need no master, and can be repeated | README, `api.md` | No 404. Within the tolerance, 1 attempt failed: finding 10 |
 | Errors have a documented status or class, and each 503 has `Retry-After` | `api.md`, `client.md` | 0 others |
-| Volumes return to 14 shards on 14 servers with no operator, at most 4 in a rack | `guarantees.md`, `operations.md` | 526 of 526, by checksums and parity |
-| A rolling upgrade keeps the data and fails no request through the Go client | `operations.md` | 0 failures in 2 upgrades from `836e3b9`, one with that commit's client |
-| Compaction erases a deleted photo's bytes | `guarantees.md` | 1 copy stayed, in the run with the old client, which cancels no attempts |
-| Statuses, headers, limits, scopes, TLS, key rotation, exit codes, `put`, `move`, `drain`, `check-stop`, salvage, no IDs or tokens in logs | `api.md`, `cli.md`, `security.md` | One difference: the manual gave only a part of the `Content-Security-Policy`. It is corrected |
+| Volumes return to 14 shards on 14 servers with no operator, at most 4 in a rack, also after the loss of master disks | `guarantees.md`, `lifecycle.md` | 1,255 of 1,255, by checksums and parity. None that had a photo stayed `incomplete` |
+| A rolling upgrade keeps the data and fails no request through the Go client | `operations.md` | 0 failures in 3 upgrades from `836e3b9`, one with that commit's client |
+| Compaction erases a deleted photo's bytes, and those of its abandoned attempts | `guarantees.md` | 0 copies stayed with the current client. 1 did with the old one, which cancels no attempts |
+| Statuses, headers, size limits, scopes, token expiry, TLS, key rotation, exit codes, metric names, `put` resumption, `move`, `drain`, `check-stop`, salvage, `--max-garbage-age`, and no IDs or tokens in logs | `api.md`, `cli.md`, `security.md`, `operations.md` | 112 checks pass on `edbce23`. See finding 11 |
+
+Not checked: overload and the limits on queues, memory and transfer rates; frozen monotonic clocks; several directories per server, and
+failed or hung ones; swapped addresses; a master on a new address; undecodable blocks and `acknowledge`; TLS under random faults; the files in
+`deploy/`; volumes over 16 MiB under faults; and the performance figures. [The runs on 300 machines](real-machines.md) cover overload.
 
 ## Method
 
@@ -32,6 +36,7 @@ The load is open loop, from the page cache, and latency counts from the schedule
 the client and as raw, chunked and multipart HTTP. Reads use 4 warm clients, empty clones, new clients, 40 mostly idle clients, and HTTP to
 every server: GET, HEAD, ranges and `If-None-Match`. A fifth go to one hot photo, which is deleted after 4 to 11 s and read for 2 s more.
 Each upload is read at once, and each delete is followed by 13 concurrent reads. Seals, rebalances, compactions and drains run in a loop.
+Volumes have 16 MiB, the repair delay is 10 or 12 s, the scrub interval 90 or 120 s, and the maximum garbage age 10 minutes.
 
 At most 4 servers in 2 racks fail at once, except in the deliberate total outages. Wipes, rollbacks and corruption stay within a set of 4,
 which changes only after a scrub and its repairs. Masters fail independently, all 3 at once too. After the last fault nobody runs a command
@@ -39,14 +44,16 @@ until the disks have been scanned, so the background scrub has to find what is l
 
 The checks for wrong bytes, false 404s and returned deletes have no exemption. Success and the 2-second bound are not checked for:
 
-- A request that overlaps a time with more than 4 servers impaired. That time ends when the processes are started, with no allowance for their start-up.
+- A request that overlaps a time with more than 4 servers, or more than 2 racks, impaired. Slow disks and wrong clocks do not count.
+  That time ends when the processes are started, with no allowance for their start-up.
 - HTTP to a server that is itself stopped or disconnected, plus 1 s for connection errors.
 
-Photos under 32 bytes have no marker, so the search for deleted bytes omits them.
+Reads of a photo whose delete has been invoked are reported apart; none failed or was slow. Photos under 32 bytes have no marker, so the
+search for deleted bytes omits them.
 
 ## Runs on one machine
 
-The nodes and the recorder shared 16 cores with other work. The data was on tmpfs.
+The nodes and the recorder shared 12 or 16 cores with other work, at 28 uploads and about 900 reads a second. The data was on tmpfs.
 
 | Seed | Commit | Servers | Uploads | Deleted | Reads | Violations in the history | Slowest read | Volumes with 14 valid shards |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -54,12 +61,78 @@ The nodes and the recorder shared 16 cores with other work. The data was on tmpf
 | 7202 | `41017d8`, upgraded | 16 | 11,625 | 2,877 | 473,926 | 0 | 0.93 s | 124 of 124 |
 | 7404 | `41017d8` | 20 | 14,326 | 3,566 | 582,138 | 0 | 1.53 s | 162 of 162 |
 | 7505 | `b792a4f`, upgraded, old client | 16 | 11,964 | 2,989 | 491,277 | 0 | 0.90 s | 145 of 145 |
+| 7606 | `1d082fb` | 20 | 16,194 | 3,940 | 658,386 | 0 | 0.78 s | 163 of 163 |
+| 8707 | `edbce23`, upgraded | 20 | 12,587 | 3,094 | 509,680 | 0 | 1.29 s | 137 of 137 |
+
+Servers had 194 kills, 70 SIGTERMs, 83 pauses, 43 address changes, 26 wipes, 58 rollbacks, 13 full disks, 36 partitions and 959 corrupted files.
+Masters had 40 kills, 9 SIGTERMs, 22 pauses, 20 wipes, 11 rollbacks and 20 partitions. Besides, all nodes were killed at once 19 times.
+109,529 reads were exempt from the success and time checks.
+
+## Runs on separate machines
+
+Each master and server had a virtual machine with one core, in racks of 4, over a user-space tunnel. The load was 14 uploads and about 450 reads a
+second, and the median CPU use was 26 to 55%. A power loss drops unsynced writes. Partitions, slow disks and power losses followed a fixed
+list, beside the random faults.
+
+| | Run 1 |
+| --- | --- |
+| Commit | `77c89ba` |
+| Masters; servers; cores of the client | 3; 24; 4 |
+| Seconds of faults | 1,830 |
+| Acknowledged uploads; deleted photos; reads | 27,727; 7,416; 1,124,429 |
+| Lost uploads, wrong reads, false 404s, returned deletes, process crashes | 0 |
+| Reads exempt from the success and time checks | 36,554 |
+| Other reads that failed; that took over 2 s | 38; 101 |
+| p50, p99 and p99.9 of the checked reads of undeleted photos, ms | 4.5, 83, 932 |
+| Volumes with 14 valid shards, with no command | 429 of 429 |
+| Deleted photos still on disk after a compaction | 0 of 7,367 |
+| Finished encodes; rebuilds; shard copies | 1,302; 4,523; 9,732 |
+| Server killed; paused; on a new address; stopped by SIGTERM | 85; 52; 29; 13 |
+| Server disk wiped; rolled back; full; files corrupted | 19; 33; 8; 899 |
+| Master killed; paused; wiped; rolled back | 41; 22; 14; 19 |
+| Clock moved by 1.5 s to 1 day | 79 |
+| Partitions of 4 servers; of those, one-way; of the masters; into halves | 10; 4; 2; 1 |
+| Slow disks on a rack; packet loss and delay | 4; 1 |
+| Power loss of a rack; of all masters and servers | 2; 5 |
+
+## Findings
+
+Numbers 1 to 6 belong to [the previous audit](#findings-of-the-previous-audit).
+
+### 7. Reads failed with 4 servers down and 4 more on slow disks
+
+In run 1, one rack's disks were twice limited to 40 operations a second while 4 other servers were unreachable. 38 reads failed with "cannot sync volume
+with 10 slots", and 71 took up to 6.6 s. Nearly all began once the repairs had started. At 100 operations a second none did. A lease needed
+10 members on the new epoch, and the slow ones took seconds to persist it. Since `33b2b21`, [grants of the previous epoch count](deletes.md#grants-of-the-previous-epoch).
+
+### 8. Reads are slow just after all servers restart
+
+This is finding 5 again. After 2 of the 5 total power losses of run 1, 29 reads that began within 1.4 s of the processes' start took
+2.0 to 3.2 s. None failed. `guarantees.md` now excludes this case; the checker still counts it.
+
+### 9. A read of 6 MB took 2.04 s
+
+One rack was cut off from the client, and another's disks were limited to 2 MiB/s. We did not trace it further. `guarantees.md` now excludes the
+transfer of photos over 4 MiB; the checker still counts it.
+
+### 10. Writes can time out in a partial partition
+
+While 4 servers could reach the masters and the client but not the other servers, 8 uploads and 1 delete failed as unavailable after 8 to 10 s.
+The repeated delete succeeded. No promise bounds this, but the manual names only an unreachable master and fewer than 10 members as causes.
+
+### 11. Two texts were imprecise
+
+The manual gave only a part of the `Content-Security-Policy`, and is corrected. A `--wait` that is interrupted prints "no leading master" even if the leader is live.
 
 ## Errors of the audit itself
 
 The first search for deleted bytes reported 11 photos for seed 7101 and 16 for seed 7202, all in parity shards. Every photo starts with the same
 prefix and a serial number, and the parity of 10 equal prefixes is that prefix, followed by another plausible number. The search now also
 compares 16 random bytes of the photo. It found none on the same disks.
+
+A check of an unfinished history reported one false 404. Its delete was still in flight, and so not yet recorded; the whole history has it.
+
+In run 1, the scrub between the two destructive phases did not finish in 2 minutes under load, so both phases damaged the same 4 servers.
 
 ## Findings of the previous audit
 
