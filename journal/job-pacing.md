@@ -52,3 +52,23 @@ The cost is durability on servers whose steps are slow: at the minimum rate, the
 - **A limit at the sources** was not built. A step's duration includes their delay, and each gets a tenth of its bytes.
 - **Spacing out epochs** was not built. It is the suspected rest of the seal's cost: in two of three runs the worst second
   is the first, in which all volumes change their epoch.
+
+## The release against 836e3b9
+
+The commits alternated on an idle machine, with `compare --measures self --popularity uniform --dataset-gb 4 --duration 3s` on 12 cores. The runs after
+a semicolon had only the overload and the repair. They cover all changes between the commits, not the pacing alone.
+
+| | 836e3b9 | 33b2b21 |
+| --- | --- | --- |
+| Peak reads/s | 26,148, 30,767, 28,786; 19,236, 29,162, 26,615, 24,215 | 25,963, 27,224, 27,909; 24,748, 26,896, 28,429, 24,686 |
+| Goodput at twice that | 20,039, 23,453, 23,753; 17,149, 21,695, 21,141, 19,543 | 21,333, 22,752, 11,096; 19,994, 20,989, 20,393, 18,705 |
+| Bad-day p99, killed, ms | 94, 95, 82 | 31, 55, 105 |
+| Bad-day p99, paused | 80, 55, 78 | 33, 43, 81 |
+| p99 in a seal | 89, 49, 48 | 10, 28, 29 |
+| Its MB/s | 305, 256, 279 | 176, 153, 135 |
+| p99 in a repair | 71, 104, 33; 26, 938, 69, 34 | 12, 23, ∞; 29, 15, 16, 20 |
+| Its MB/s | 17, 29, 25; 19, 13, 25, 36 | 7.9, 10, 4.0; 12, 8.0, 12, 6.2 |
+
+Jobs beside reads run at about half the speed, and the p99 is usually 2 to 3 times lower. In the third run of 33b2b21, 181,454 reads failed during the repair,
+and its scrub and overload figures were bad too. A slower machine would explain all three, but that run had no measure of the machine's speed,
+and the later ones, which had, did not repeat it. So a regression that shows in 1 run of 7 is not excluded.
