@@ -70,17 +70,21 @@ func (s *sharedState) Clone() *Resolver {
 	return &Resolver{sharedState: s, Routes: routecache.New(s.config.Map, s.config.Prober.IsSuspect)}
 }
 
+// getExpectedCluster returns zero while the cluster is unknown.
+func (s *sharedState) getExpectedCluster() clustermap.ClusterID {
+	if s.config.GetCluster != nil {
+		return s.config.GetCluster()
+	}
+	return clustermap.ClusterID(s.pinnedCluster.Load())
+}
+
 // checkCluster rejects the answer of a node of another cluster, which has taken an address of this one.
 // Uploads to its volumes would be acknowledged, but no other reader would find them.
 func (s *sharedState) checkCluster(address string, response *protocol.LookupResponse) error {
 	if len(response.Placements) > 0 {
 		s.pinnedCluster.CompareAndSwap(0, uint64(response.Cluster))
 	}
-	expected := clustermap.ClusterID(s.pinnedCluster.Load())
-	if s.config.GetCluster != nil {
-		expected = s.config.GetCluster()
-	}
-	if expected != 0 && response.Cluster != 0 && response.Cluster != expected {
+	if expected := s.getExpectedCluster(); expected != 0 && response.Cluster != 0 && response.Cluster != expected {
 		return errcode.Unavailable.Errorf("the node on %s belongs to cluster %s, expected %s", address, response.Cluster, expected)
 	}
 	return nil

@@ -135,12 +135,16 @@ func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
 	}
 	longest := new(protocol.LookupResponse)
 	bootstrap := &search{request: protocol.LookupRequest{Volume: volume, AllServers: true}}
+	// Until a node has known a volume, any answer may be from another cluster on an old address.
+	needsRoute := volume != 0 && s.getExpectedCluster() == 0
 	bootstrap.handleAnswer = func(response *protocol.LookupResponse) bool {
-		if len(response.Servers) > len(longest.Servers) {
+		hasRoute := len(response.Placements) > 0
+		if len(response.Servers) > len(longest.Servers) || needsRoute && hasRoute {
 			longest = response
 		}
+		needsRoute = needsRoute && !hasRoute
 		// A node that has started on an empty disk knows too few servers to end the search.
-		return len(longest.Servers) >= clustermap.ShardCount
+		return len(longest.Servers) >= clustermap.ShardCount && !needsRoute
 	}
 	s.askPeers(context.Background(), bootstrap, s.orderPeers(listPeers(nil, servers)), bootstrapTimeout, &s.counters.bootstrapCount)
 	if len(longest.Servers) == 0 {

@@ -30,6 +30,9 @@ func TestAnotherClusterOnOldAddressesGetsNoUploadAndFailsNoRead(t *testing.T) {
 				cluster.RecordPhoto(id, content)
 				require.NoError(t, cluster.CheckClientRead(cluster.Client.Clone(), photo))
 			}
+			// The other cluster answers first, as it does when the earlier endpoints are slow.
+			coldClient := cluster.NewClient(cluster.Servers()[0].Address, cluster.Masters()[0].Address)
+			require.NoError(t, cluster.CheckClientRead(coldClient, photos[0]))
 			cluster.VerifyPhotos(cluster.Servers()[4:]...)
 			other.Apply(other.Kill, other.Servers()...)
 			cluster.VerifyPhotos(cluster.Servers()[4:]...)
