@@ -23,10 +23,28 @@ func createUndecodableBlock(t *testing.T) (v *volume, members []*localcluster.No
 	const serverCount = clustermap.ShardCount + clustermap.ParityShardCount + 1
 	v = startCluster(t, localcluster.Config{ServerCount: serverCount, RepairDelay: shortRepairDelay}).createSealedVolume()
 	members, lostPhoto = v.listMembers(), v.listLivePhotos(0)[0]
+	stopped := members[clustermap.DataShardCount:]
+	v.sealVolumesReplicatedOnlyOn(stopped)
 	v.corruptFile(members[0], datadir.Shards, dataOffset)
-	v.Apply(v.Kill, members[clustermap.DataShardCount:]...)
+	v.Apply(v.Kill, stopped...)
 	v.waitForCondition("the decodable photos have 14 shards", func() bool { return v.getStatus().Health == protocol.Incomplete })
 	return v, members, lostPhoto
+}
+
+// sealVolumesReplicatedOnlyOn keeps the loss of servers within the tolerance of every volume. One that
+// lost all 3 replicas would make the cluster's health unreadable.
+func (c *cluster) sealVolumesReplicatedOnlyOn(servers []*localcluster.Node) {
+	isExposed := func(placement *clustermap.Placement) bool {
+		return len(placement.Replicas) > 0 && len(excludeNodes(c.findServers(placement.Replicas...), servers...)) == 0
+	}
+	for {
+		placements := c.listPlacements()
+		index := slices.IndexFunc(placements, isExposed)
+		if index < 0 {
+			return
+		}
+		c.RunCommand("seal", placements[index].Volume.String(), "--wait")
+	}
 }
 
 func TestUndecodableBlockCostsOnlyItsPhotoUntilAServerReturns(t *testing.T) {
