@@ -5,19 +5,19 @@ not written the store. They use only the public client, HTTP, the command line a
 
 ## Promises and evidence
 
-All runs together had 104,330 acknowledged uploads, 26,345 deleted photos and 4,220,920 reads.
+All runs together had 129,099 acknowledged uploads, 33,570 deleted photos and 5,246,902 reads.
 
 | Promise | Source | Evidence |
 | --- | --- | --- |
 | An acknowledged upload is saved, also through a power loss | Requirements, `api.md`, `operations.md` | Each was read through the client and HTTP after the faults: 0 failures |
 | No 404 without a delete | `guarantees.md` | 0 |
 | A read is exact or an explicit error | Requirements, README | 0 differences in bytes, length, type, status, `Content-Range` or `ETag` |
-| A deleted photo never returns, also for HEAD, 304 and a hot photo | Requirements, `deletes.md` | 0 of 1,145,428 reads after an acknowledged delete |
-| Reads succeed with 4 shards lost, corrupt or unreachable, with or without masters | Requirements, README | **38 failed** on `77c89ba`: finding 7 |
-| With 10 shards reachable, a read takes at most 2 s, whatever is cached | Requirements, `read-path.md` | **101 were slower** on `77c89ba`: findings 7 to 9 |
-| Deletes need no master, and can be repeated | README, `api.md` | No 404. Within the tolerance, 1 attempt failed: finding 10 |
+| A deleted photo never returns, also for HEAD, 304 and a hot photo | Requirements, `deletes.md` | 0 of 1,454,657 reads after an acknowledged delete |
+| Reads succeed with 4 shards lost, corrupt or unreachable, with or without masters | Requirements, README | **Violated with slow disks**: 38 failed before the fix of finding 7, and 1 after it |
+| With 10 shards reachable, a read takes at most 2 s, whatever is cached | Requirements, `read-path.md` | **Violated**: 101 were slower before that fix, and 12 after it. See findings 7 to 9 |
+| Deletes need no master, and can be repeated | README, `api.md` | No 404. Within the tolerance, 5 attempts failed, and their repeats succeeded: finding 10 |
 | Errors have a documented status or class, and each 503 has `Retry-After` | `api.md`, `client.md` | 0 others |
-| Volumes return to 14 shards on 14 servers with no operator, at most 4 in a rack, also after the loss of master disks | `guarantees.md`, `lifecycle.md` | 1,255 of 1,255, by checksums and parity. None that had a photo stayed `incomplete` |
+| Volumes return to 14 shards on 14 servers with no operator, at most 4 in a rack, also after the loss of master disks | `guarantees.md`, `lifecycle.md` | 1,651 of 1,651, by checksums and parity. None that had a photo stayed `incomplete` |
 | A rolling upgrade keeps the data and fails no request through the Go client | `operations.md` | 0 failures in 3 upgrades from `836e3b9`, one with that commit's client |
 | Compaction erases a deleted photo's bytes, and those of its abandoned attempts | `guarantees.md` | 0 copies stayed with the current client. 1 did with the old one, which cancels no attempts |
 | Statuses, headers, size limits, scopes, token expiry, TLS, key rotation, exit codes, metric names, `put` resumption, `move`, `drain`, `check-stop`, salvage, `--max-garbage-age`, and no IDs or tokens in logs | `api.md`, `cli.md`, `security.md`, `operations.md` | 112 checks pass on `edbce23`. See finding 11 |
@@ -71,29 +71,29 @@ Masters had 40 kills, 9 SIGTERMs, 22 pauses, 20 wipes, 11 rollbacks and 20 parti
 ## Runs on separate machines
 
 Each master and server had a virtual machine with one core, in racks of 4, over a user-space tunnel. The load was 14 uploads and about 450 reads a
-second, and the median CPU use was 26 to 55%. A power loss drops unsynced writes. Partitions, slow disks and power losses followed a fixed
+second, and the median CPU use was 26 to 56%. A power loss drops unsynced writes. Partitions, slow disks and power losses followed a fixed
 list, beside the random faults.
 
-| | Run 1 |
-| --- | --- |
-| Commit | `77c89ba` |
-| Masters; servers; cores of the client | 3; 24; 4 |
-| Seconds of faults | 1,830 |
-| Acknowledged uploads; deleted photos; reads | 27,727; 7,416; 1,124,429 |
-| Lost uploads, wrong reads, false 404s, returned deletes, process crashes | 0 |
-| Reads exempt from the success and time checks | 36,554 |
-| Other reads that failed; that took over 2 s | 38; 101 |
-| p50, p99 and p99.9 of the checked reads of undeleted photos, ms | 4.5, 83, 932 |
-| Volumes with 14 valid shards, with no command | 429 of 429 |
-| Deleted photos still on disk after a compaction | 0 of 7,367 |
-| Finished encodes; rebuilds; shard copies | 1,302; 4,523; 9,732 |
-| Server killed; paused; on a new address; stopped by SIGTERM | 85; 52; 29; 13 |
-| Server disk wiped; rolled back; full; files corrupted | 19; 33; 8; 899 |
-| Master killed; paused; wiped; rolled back | 41; 22; 14; 19 |
-| Clock moved by 1.5 s to 1 day | 79 |
-| Partitions of 4 servers; of those, one-way; of the masters; into halves | 10; 4; 2; 1 |
-| Slow disks on a rack; packet loss and delay | 4; 1 |
-| Power loss of a rack; of all masters and servers | 2; 5 |
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| Commit | `77c89ba` | `edbce23` |
+| Masters; servers; cores of the client | 3; 24; 4 | 3; 20; 3 |
+| Seconds of faults | 1,830 | 1,810 |
+| Acknowledged uploads; deleted photos; reads | 27,727; 7,416; 1,124,429 | 24,769; 7,225; 1,025,982 |
+| Lost uploads, wrong reads, false 404s, returned deletes, process crashes | 0 | 0 |
+| Reads exempt from the success and time checks | 36,554 | 41,521 |
+| Other reads that failed; that took over 2 s | 38; 101 | 1; 12 |
+| p50, p99 and p99.9 of the checked reads of undeleted photos, ms | 4.5, 83, 932 | 4.9, 180, 859 |
+| Volumes with 14 valid shards, with no command | 429 of 429 | 396 of 396 |
+| Deleted photos still on disk after a compaction | 0 of 7,367 | 0 of 7,184 |
+| Finished encodes; rebuilds; shard copies | 1,302; 4,523; 9,732 | 1,328; 3,904; 7,648 |
+| Server killed; paused; on a new address; stopped by SIGTERM | 85; 52; 29; 13 | 91; 30; 28; 5 |
+| Server disk wiped; rolled back; full; files corrupted | 19; 33; 8; 899 | 19; 42; 12; 688 |
+| Master killed; paused; wiped; rolled back | 41; 22; 14; 19 | 34; 28; 20; 19 |
+| Clock moved by 1.5 s to 1 day | 79 | 79 |
+| Partitions of 4 servers; of those, one-way; of the masters; into halves | 10; 4; 2; 1 | 9; 3; 2; 1 |
+| Slow disks on a rack; packet loss and delay | 4; 1 | 6; 1 |
+| Power loss of a rack; of all masters and servers | 2; 5 | 3; 5 |
 
 ## Findings
 
@@ -105,20 +105,32 @@ In run 1, one rack's disks were twice limited to 40 operations a second while 4 
 with 10 slots", and 71 took up to 6.6 s. Nearly all began once the repairs had started. At 100 operations a second none did. A lease needed
 10 members on the new epoch, and the slow ones took seconds to persist it. Since `33b2b21`, [grants of the previous epoch count](deletes.md#grants-of-the-previous-epoch).
 
+Run 2 has that fix, and repeated the fault 5 times. In one of them, 1 read still failed with that error, and 6 small reads took 2.3 to 5.0 s.
+They began within 4 s of the partition, in 3 volumes. The failed read's volume had finished a move 0.1 s before, so its slow members may have been
+two epochs behind; we did not confirm that. Besides, one HEAD took 2.01 s, just after a rack's limit of 20 operations a second had ended. **These remain open.**
+
 ### 8. Reads are slow just after all servers restart
 
-This is finding 5 again. After 2 of the 5 total power losses of run 1, 29 reads that began within 1.4 s of the processes' start took
-2.0 to 3.2 s. None failed. `guarantees.md` now excludes this case; the checker still counts it.
+This is finding 5 again. After 4 of the 10 total power losses, reads that began within 1.4 s of the processes' start took 2.0 to 3.2 s: 29 in run 1, and 2 in
+run 2. None failed. `guarantees.md` now excludes this case; the checker still counts it.
 
-### 9. A read of 6 MB took 2.04 s
+### 9. Reads of large photos exceed 2 s beside slow disks
 
-One rack was cut off from the client, and another's disks were limited to 2 MiB/s. We did not trace it further. `guarantees.md` now excludes the
-transfer of photos over 4 MiB; the checker still counts it.
+4 reads of photos of 4.8 to 6 MB took 2.0 to 2.9 s, 1 in run 1 and 3 in run 2. Each time, one rack was unreachable and another had slow disks.
+`guarantees.md` now excludes the transfer of photos over 4 MiB; the checker still counts them.
 
-### 10. Writes can time out in a partial partition
+### 10. Uploads and deletes can time out although the masters answer
 
-While 4 servers could reach the masters and the client but not the other servers, 8 uploads and 1 delete failed as unavailable after 8 to 10 s.
-The repeated delete succeeded. No promise bounds this, but the manual names only an unreachable master and fewer than 10 members as causes.
+No promise bounds their time, and each error was `unavailable`.
+
+| Fault | Failed attempts, runs 1 and 2 |
+| --- | --- |
+| 4 servers reach the client and a master, but no other server. `guarantees.md` now names this case | 8 and 30 uploads, 1 and 1 deletes, after 8 to 10 s |
+| One rack's disks are limited to 20 operations and 2 MiB a second, for part of the time with another rack cut off from the client | 0 and 69 uploads, after 8 to 10 s |
+| A rack loses power while deletes are in flight | 0 and 3 deletes, at the caller's deadline of 20 s |
+
+The last 3 took 2 s when repeated, with the rack still off. The likely cause, which we did not reproduce: the client takes a refused probe for
+a server that is finishing its requests, and keeps waiting on a connection that the host has lost without a reset.
 
 ### 11. Two texts were imprecise
 
@@ -133,6 +145,7 @@ compares 16 random bytes of the photo. It found none on the same disks.
 A check of an unfinished history reported one false 404. Its delete was still in flight, and so not yet recorded; the whole history has it.
 
 In run 1, the scrub between the two destructive phases did not finish in 2 minutes under load, so both phases damaged the same 4 servers.
+Run 2 kept one set too. It has fewer servers and more slow-disk faults than run 1, so their latencies are not comparable.
 
 ## Findings of the previous audit
 
