@@ -93,3 +93,9 @@ is disabled. We did not establish why an earlier 2 GB run had escaped the ramp.
 Every system now gets 6 s of unmeasured reads before the first popularity of each measure. That hides a real cost, so it
 is stated here: a new process serves its first 1,000 or so reads at up to 4 times the CPU. Letting a request take a
 larger free buffer (2cf593e) cut the faults of one fixed sequence of read phases from 14,800 to 11,700 per server.
+
+## Failures of the peer
+
+Two comparisons ended early after a bad day of SeaweedFS. At 46100da, its `ec.rebuild` failed in the second run. At eeffbf1, its master listed 29 of
+30 servers after the first, in which 1,511 reads had failed. `compare` now lists such a failure and continues. Neither case has recurred to exercise that.
+The published figures are from 77c89ba, the last comparison that was complete.

@@ -120,13 +120,7 @@ func (t *trial) measureBadDay(ctx context.Context, label label) error {
 	var faults errgroup.Group
 	faults.Go(func() error { return t.applyBadDayFaults(ctx, label.measure == measureBadDayPaused) })
 	recorded, checker, err := t.runTraffic(ctx, label, plan)
-	faultErr := faults.Wait()
-	if faultErr != nil && t.bellstore == nil {
-		// The peer's moves and repairs can fail under this load. Its reads still count.
-		t.result.Violations = append(t.result.Violations, label.measure+": "+faultErr.Error())
-		faultErr = nil
-	}
-	if err = cmp.Or(faultErr, err, context.Cause(ctx)); err != nil {
+	if err = cmp.Or(t.recordPeerFailure(label, faults.Wait()), err, context.Cause(ctx)); err != nil {
 		return err
 	}
 	timeline := checker.BuildTimeline(t.WindowSeconds)
@@ -135,7 +129,17 @@ func (t *trial) measureBadDay(ctx context.Context, label label) error {
 	t.recordLatency(label, latency)
 	t.recordFigure(label, unitOfferedRate, rate)
 	t.result.BadDays = append(t.result.BadDays, BadDay{label.measure, label.popularity, timeline.Seconds})
-	return t.coded.RestoreServers(ctx)
+	return cmp.Or(t.recordPeerFailure(label, t.coded.RestoreServers(ctx)), context.Cause(ctx))
+}
+
+// recordPeerFailure returns err only for bellstore. The peer's commands and servers can fail on a bad day,
+// and its reads still count.
+func (t *trial) recordPeerFailure(label label, err error) error {
+	if err == nil || t.bellstore != nil {
+		return err
+	}
+	t.result.Violations = append(t.result.Violations, label.measure+": "+err.Error())
+	return nil
 }
 
 // applyBadDayFaults starts the peer's repair after its moves, because its shell runs one command at a time.
