@@ -120,3 +120,7 @@ The holder is at epoch E, and each granter is at E or at P, whose counter is one
 
 Catch-up, and the lease epoch that a member reports, still use grants of one epoch. So the leader's rules are unchanged.
 A slow member that is still at P has no lease, and its reads go to a coordinator. A member that is two epochs behind gives no grant.
+
+That last limit is the probable cause of what remains. With this rule, 1 of 5 such episodes still had 1 failed read and 6 slow ones. The failed read's
+volume had finished a move, which is two epochs, just before 4 other members were cut off. We have not reproduced it. The next step is to accept every earlier
+epoch since which both servers have kept their slots: without the adjacency and slot conditions, 5,000 seeds broke no promise.
