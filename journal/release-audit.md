@@ -5,19 +5,20 @@ not written the store. They use only the public client, HTTP, the command line a
 
 ## Promises and evidence
 
-All runs together had 129,099 acknowledged uploads, 33,570 deleted photos and 5,246,902 reads.
+All runs together had 136,677 acknowledged uploads, 35,431 deleted photos and 5,555,403 reads. The last run on one machine was on
+`71d166e`. The last on separate machines was on `edbce23`, which lacks one change to a new client's bootstrap (`eeffbf1`).
 
 | Promise | Source | Evidence |
 | --- | --- | --- |
 | An acknowledged upload is saved, also through a power loss | Requirements, `api.md`, `operations.md` | Each was read through the client and HTTP after the faults: 0 failures |
 | No 404 without a delete | `guarantees.md` | 0 |
 | A read is exact or an explicit error | Requirements, README | 0 differences in bytes, length, type, status, `Content-Range` or `ETag` |
-| A deleted photo never returns, also for HEAD, 304 and a hot photo | Requirements, `deletes.md` | 0 of 1,454,657 reads after an acknowledged delete |
+| A deleted photo never returns, also for HEAD, 304 and a hot photo | Requirements, `deletes.md` | 0 of 1,536,901 reads after an acknowledged delete |
 | Reads succeed with 4 shards lost, corrupt or unreachable, with or without masters | Requirements, README | **Violated with slow disks**: 38 failed before the fix of finding 7, and 1 after it |
 | With 10 shards reachable, a read takes at most 2 s, whatever is cached | Requirements, `read-path.md` | **Violated**: 101 were slower before that fix, and 12 after it. See findings 7 to 9 |
 | Deletes need no master, and can be repeated | README, `api.md` | No 404. Within the tolerance, 5 attempts failed, and their repeats succeeded: finding 10 |
 | Errors have a documented status or class, and each 503 has `Retry-After` | `api.md`, `client.md` | 0 others |
-| Volumes return to 14 shards on 14 servers with no operator, at most 4 in a rack, also after the loss of master disks | `guarantees.md`, `lifecycle.md` | 1,651 of 1,651, by checksums and parity. None that had a photo stayed `incomplete` |
+| Volumes return to 14 shards on 14 servers with no operator, at most 4 in a rack, also after the loss of master disks | `guarantees.md`, `lifecycle.md` | 1,731 of 1,731, by checksums and parity. None that had a photo stayed `incomplete` |
 | A rolling upgrade keeps the data and fails no request through the Go client | `operations.md` | 0 failures in 3 upgrades from `836e3b9`, one with that commit's client |
 | Compaction erases a deleted photo's bytes, and those of its abandoned attempts | `guarantees.md` | 0 copies stayed with the current client. 1 did with the old one, which cancels no attempts |
 | Statuses, headers, size limits, scopes, token expiry, TLS, key rotation, exit codes, metric names, `put` resumption, `move`, `drain`, `check-stop`, salvage, `--max-garbage-age`, and no IDs or tokens in logs | `api.md`, `cli.md`, `security.md`, `operations.md` | 112 checks pass on `edbce23`. See finding 11 |
@@ -39,8 +40,8 @@ Each upload is read at once, and each delete is followed by 13 concurrent reads.
 Volumes have 16 MiB, the repair delay is 10 or 12 s, the scrub interval 90 or 120 s, and the maximum garbage age 10 minutes.
 
 At most 4 servers in 2 racks fail at once, except in the deliberate total outages. Wipes, rollbacks and corruption stay within a set of 4,
-which changes only after a scrub and its repairs. Masters fail independently, all 3 at once too. After the last fault nobody runs a command
-until the disks have been scanned, so the background scrub has to find what is left.
+which changes only after a scrub and its repairs. Masters fail independently, all 3 at once too. After the last fault no operation is started
+until the disks have been scanned, so reads and the background scrub have to find what is left.
 
 The checks for wrong bytes, false 404s and returned deletes have no exemption. Success and the 2-second bound are not checked for:
 
@@ -63,10 +64,11 @@ The nodes and the recorder shared 12 or 16 cores with other work, at 28 uploads 
 | 7505 | `b792a4f`, upgraded, old client | 16 | 11,964 | 2,989 | 491,277 | 0 | 0.90 s | 145 of 145 |
 | 7606 | `1d082fb` | 20 | 16,194 | 3,940 | 658,386 | 0 | 0.78 s | 163 of 163 |
 | 8707 | `edbce23`, upgraded | 20 | 12,587 | 3,094 | 509,680 | 0 | 1.29 s | 137 of 137 |
+| 9308 | `71d166e` | 20 | 7,578 | 1,861 | 308,501 | 0 | 1.02 s | 80 of 80 |
 
-Servers had 194 kills, 70 SIGTERMs, 83 pauses, 43 address changes, 26 wipes, 58 rollbacks, 13 full disks, 36 partitions and 959 corrupted files.
-Masters had 40 kills, 9 SIGTERMs, 22 pauses, 20 wipes, 11 rollbacks and 20 partitions. Besides, all nodes were killed at once 19 times.
-109,529 reads were exempt from the success and time checks.
+Servers had 217 kills, 73 SIGTERMs, 89 pauses, 51 address changes, 27 wipes, 65 rollbacks, 15 full disks, 43 partitions and 1,010 corrupted files.
+Masters had 43 kills, 9 SIGTERMs, 26 pauses, 21 wipes, 11 rollbacks and 26 partitions. Besides, all nodes were killed at once 22 times.
+123,510 reads were exempt from the success and time checks.
 
 ## Runs on separate machines
 
