@@ -109,3 +109,13 @@ func (f *fixture) runJob(kind protocol.JobKind, status protocol.JobStatus) *Job 
 func listOrders(decision Decision, kind OrderKind) []Order {
 	return slices.DeleteFunc(slices.Clone(decision.Orders), func(order Order) bool { return order.Kind != kind })
 }
+
+// newFixtureWithUnindexedNeedle returns a sealed volume whose logs were found to hold a needle that its index lacks.
+func newFixtureWithUnindexedNeedle(t *testing.T) *fixture {
+	f := newFixture(t, clustermap.Sealing)
+	f.runJob(protocol.JobEncode, protocol.JobStatus{})
+	f.planAfter(0)
+	f.grantLeases(f.record.Placement.Members[:]...)
+	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 1})
+	return f
+}

@@ -63,11 +63,7 @@ func TestLateLogWithMissingNeedlesIsEncoded(t *testing.T) {
 }
 
 func TestNeedleThatCannotBeEncodedKeepsItsLogsWithoutALoop(t *testing.T) {
-	f := newFixture(t, clustermap.Sealing)
-	f.runJob(protocol.JobEncode, protocol.JobStatus{})
-	f.planAfter(0)
-	f.grantLeases(f.record.Placement.Members[:]...)
-	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 1})
+	f := newFixtureWithUnindexedNeedle(t)
 	decision := f.planAfter(time.Minute)
 	assert.Nil(t, decision.Job)
 	assert.Nil(t, decision.Change)

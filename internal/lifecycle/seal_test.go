@@ -70,11 +70,7 @@ func TestIncompleteIndexIsNotHealthy(t *testing.T) {
 
 // An executor that lacks a cancellation, or whose version ignores it, counts the omitted needle as missing.
 func TestLogsWithUnindexedNeedlesAreCheckedAgain(t *testing.T) {
-	f := newFixture(t, clustermap.Sealing)
-	f.runJob(protocol.JobEncode, protocol.JobStatus{})
-	f.planAfter(0)
-	f.grantLeases(f.record.Placement.Members[:]...)
-	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 1})
+	f := newFixtureWithUnindexedNeedle(t)
 	decision := f.planAfter(0)
 	assert.Contains(t, decision.WaitReason, "the logs are kept")
 	assert.Equal(t, f.environment.Now.Add(logCheckInterval), decision.WakeTime)
