@@ -73,32 +73,27 @@ func (a attempt) newRequest(id photoid.ID, sources []transport.Peer) *protocol.R
 // A reader has few samples of each server in a large cluster, so the half with the higher poll delay ranks last.
 func (o readOperation) rankCoordinators(view routecache.View) []transport.Peer {
 	members := view.RankCoordinators(o.id.Key)
-	costs := make(map[clustermap.ServerID]time.Duration, len(members))
+	if len(members) == 0 {
+		return nil
+	}
 	minDelay := negligibleDelay
 	if o.cachedPhotos.hasPhoto(o.id) {
 		minDelay = negligibleRepeatDelay
 	}
-	maxPollDelay := max(o.computeMedianPollDelay(members), minDelay)
+	pollDelays := make([]time.Duration, len(members))
+	for index, member := range members {
+		pollDelays[index] = o.config.Transport.GetReportedDelay(member.Address)
+	}
+	medianPollDelay := slices.Sorted(slices.Values(pollDelays))[len(members)/2]
+	costs := make(map[clustermap.ServerID]time.Duration, len(members))
 	for index, member := range members {
 		costs[member.ID] = time.Duration(index+1) * max(o.config.Transport.EstimateDelay(member.Address), minDelay)
-		if o.config.Transport.GetReportedDelay(member.Address) > maxPollDelay {
+		if pollDelays[index] > max(medianPollDelay, minDelay) {
 			costs[member.ID] *= clustermap.ShardCount
 		}
 	}
 	slices.SortStableFunc(members, func(a, b transport.Peer) int { return cmp.Compare(costs[a.ID], costs[b.ID]) })
 	return members
-}
-
-func (o readOperation) computeMedianPollDelay(members []transport.Peer) time.Duration {
-	if len(members) == 0 {
-		return 0
-	}
-	delays := make([]time.Duration, len(members))
-	for index, member := range members {
-		delays[index] = o.config.Transport.GetReportedDelay(member.Address)
-	}
-	slices.Sort(delays)
-	return delays[len(delays)/2]
 }
 
 // chooseFirstAttempt returns the first direct source that is not suspect, or else the first such coordinator.
