@@ -102,6 +102,8 @@ type Job struct {
 	DiscardsOmitted bool
 	// OptionalTargetCount is the number of Targets that the job may skip if their transfers cannot begin.
 	OptionalTargetCount int
+	// IsUrgent gives JobRebuild a larger share of the time beside foreground work.
+	IsUrgent bool
 }
 
 // ShardHolder pairs a server with a shard. ShardIndex is unused where the source is a log.

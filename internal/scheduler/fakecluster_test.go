@@ -52,6 +52,8 @@ type fakeCluster struct {
 	mutex     sync.Mutex
 	servers   map[clustermap.ServerID]*fakeServer
 	jobCounts map[protocol.JobKind]int
+	// urgentJobCount counts the finished jobs that had IsUrgent set.
+	urgentJobCount atomic.Int64
 }
 
 func newFakeCluster(t testing.TB) *fakeCluster {

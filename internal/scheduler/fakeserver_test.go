@@ -195,6 +195,9 @@ func (c *fakeCluster) RunJob(ctx context.Context, peer transport.Peer, job *prot
 	status := &protocol.JobStatus{IsDone: true}
 	return status, c.callServer(ctx, peer, &job.Order, remaining, func(executor *fakeServer) error {
 		c.jobCounts[job.Kind]++
+		if job.IsUrgent {
+			c.urgentJobCount.Add(1)
+		}
 		id := job.Route.Placement.Volume
 		shard := c.describeGeneration(job.Route.Placement)
 		if job.Kind == protocol.JobEncode || job.Kind == protocol.JobCheckReplica {

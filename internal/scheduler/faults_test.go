@@ -73,6 +73,23 @@ func TestMissingAndCorruptShardsAreRebuiltInPlace(t *testing.T) {
 	})
 }
 
+func TestRebuildOrderIsUrgentWithElevenIntactShards(t *testing.T) {
+	for lostCount, expectedCount := range map[int]int64{2: 0, 3: 1} {
+		t.Run(fmt.Sprint(lostCount, " lost"), func(t *testing.T) {
+			runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+				placement := c.listPlacements(clustermap.Sealed)[0]
+				entries := c.stopLeader()
+				for _, member := range placement.Members[:lostCount] {
+					c.editVolume(member, placement.Volume, func(volume *fakeVolume) { volume.Shards = nil })
+				}
+				c.startLeader(entries, false)
+				c.waitUntilClean(3 * time.Second)
+				assert.Equal(t, expectedCount, c.urgentJobCount.Load())
+			})
+		})
+	}
+}
+
 func TestShardOnAnotherServerIsAdopted(t *testing.T) {
 	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
 		placement := c.listPlacements(clustermap.Sealed)[0]

@@ -75,7 +75,7 @@ func (s *Scheduler) pollJob(ctx context.Context, running *task) (*protocol.JobSt
 		Order: protocol.Order{Incarnation: job.Incarnation, Route: s.state.Map.BuildRoute(job.Placement)},
 		ID:    clustermap.NewRandomID[uint64](), Kind: job.Kind, Generation: job.Generation, DiscardsOmitted: job.DiscardsOmitted,
 		Sources: s.resolveHolders(job.Sources), Targets: s.resolveHolders(job.Targets), ShardHolders: s.resolveHolders(job.ShardHolders),
-		OptionalTargetCount: job.OptionalTargetCount,
+		OptionalTargetCount: job.OptionalTargetCount, IsUrgent: job.Priority == lifecycle.PriorityUrgent,
 	}
 	for progressTime := time.Now(); time.Since(progressTime) < jobStallTimeout; {
 		pollCtx, cancel := context.WithTimeout(ctx, protocol.JobExpiry)

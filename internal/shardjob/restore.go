@@ -5,13 +5,8 @@ import (
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
-
-// urgentLossCount is the number of missing or corrupt shards from which durability outranks read latency.
-const urgentLossCount = 3
 
 func (e *execution) copyShard(ctx context.Context) error {
 	targets := e.job.Targets
@@ -25,22 +20,10 @@ func (e *execution) copyShard(ctx context.Context) error {
 }
 
 func (e *execution) rebuildShards(ctx context.Context) error {
-	return e.restoreShards(ctx, chooseRebuildClass(e.job))
-}
-
-// chooseRebuildClass counts the intact shards, because a cluster with few spare servers has fewer targets than losses.
-func chooseRebuildClass(job *protocol.Job) admission.Class {
-	var sources, targets shardSet
-	for _, source := range job.Sources {
-		sources.addShard(source.ShardIndex)
+	if e.job.IsUrgent {
+		return e.restoreShards(ctx, admission.UrgentRepair)
 	}
-	for _, target := range job.Targets {
-		targets.addShard(target.ShardIndex)
-	}
-	if clustermap.ShardCount-(sources&^targets).countShards() >= urgentLossCount {
-		return admission.UrgentRepair
-	}
-	return admission.Repair
+	return e.restoreShards(ctx, admission.Repair)
 }
 
 // restoreShards installs shards of an existing generation on the targets. The targets are sources too,
