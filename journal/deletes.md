@@ -121,6 +121,28 @@ The holder is at epoch E, and each granter is at E or at P, whose counter is one
 Catch-up, and the lease epoch that a member reports, still use grants of one epoch. So the leader's rules are unchanged.
 A slow member that is still at P has no lease, and its reads go to a coordinator. A member that is two epochs behind gives no grant.
 
-That last limit is the probable cause of what remains. With this rule, 1 of 5 such episodes still had 1 failed read and 6 slow ones. The failed read's
-volume had finished a move, which is two epochs, just before 4 other members were cut off. We have not reproduced it. The next step is to accept every earlier
-epoch since which both servers have kept their slots: without the adjacency and slot conditions, 5,000 seeds broke no promise.
+That last limit caused what remained: 1 of 5 such episodes still had 1 failed read and 6 slow ones.
+
+## Grants of any older epoch
+
+A move is two epochs, and 10 prompt members finish it without the slow ones. If 4 of the prompt ones are then cut off, nobody has a lease.
+`TestReadsContinueWithFourMembersDownAndFourThatMissedAMove` reproduces that, with the audit's error text. Its 4 slow members never finish a sync.
+Three changes followed. Each row includes the ones above it, with about 1,200 reads per run:
+
+| Change | Result |
+| --- | --- |
+| None | Reads fail |
+| A grant of any older epoch counts | No failure in 10 runs. In 6 of them, 430 to 522 reads took over 500 ms, and the slowest 1.2 to 1.5 s |
+| A member whose own writes are stalled refuses after 50 ms, not 750 | 7 to 44 over 500 ms, and the slowest 0.7 to 1.0 s, in 6 runs |
+| Members without a lease rank last as coordinators | Not timed. `TestReadFindsTheLeaseBehindFiveMembersWithoutOne` fails without it |
+
+The third was found by reading. The 4 slow members and the move's target, which they do not know, are 5 members without a lease. A read that had met all 5
+with an empty hedge budget asked one coordinator per round, and always the same one.
+
+The rule is now shorter: it compares no slots and no counters. The argument above changes only for a delete under an epoch before E's parent.
+When E was issued, 10 slots had a lease with all grants under that parent, so they had merged such deletes. The holder's 10 slots share at least 5 with them.
+That covers only answers given after E was issued, so the poll must have been sent under E. No scenario needs that condition: it would take about 10 epochs
+during one poll. `TestGrantOfAnOlderEpochNeedsAPollUnderTheCurrentOne` holds it.
+
+Not built: a member that keeps its lease on tombstones and placements that it has only in memory. Its disk would then never delay its own reads.
+The state machine would need two versions of each journal, and the quick refusal already keeps the bound with one second to spare.

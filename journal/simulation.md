@@ -133,7 +133,6 @@ do not hold under every fault, and are checked by the scenario that sets up thei
 | No order from below a server's fence changes its disk | A fenced server refuses older orders |
 | A placement has distinct holders, and has replicas until 14 shards were installed | None of the 20: both rules also break a promise |
 | Nine slots renew no lease | The two holders of a slot count once |
-| Peers that are two epochs behind renew no lease | The previous epoch is adjacent; no other epoch gives grants |
 | A former member that polls learns of its removal | A reply carries a newer placement |
 | An acknowledged delete had two rounds under one epoch | A round of an older epoch is ignored |
 | A log that has merged a frozen one is frozen | A recovery merges the freeze marks |
@@ -162,7 +161,7 @@ stalls those writes on a group of servers. Random faults include it, and four sc
 | The delta is not truncated | The same | Returned delete |
 | The granter has caught up | `old-disks-at-the-previous-epoch` (over budget) | Returned delete |
 | The grant does not count toward the lease epoch | `delete-after-a-stalled-epoch`: a quick delete ignores the lease of a move's source | Returned delete |
-| The epochs are adjacent | `peers-two-epochs-behind` | Broken invariant |
+| A delta from two epochs back is a grant too | `peers-two-epochs-behind` | No recovery |
 
 The holder's links come from its own epoch E, so its grants are from 9 other slots of E, on caught-up servers that have not passed E.
 The overlap with a delete's 10 slots needs no more than that. Three conditions are therefore redundant, and with all three removed the scenarios and 5,000 seeds broke no promise:
@@ -173,9 +172,8 @@ The overlap with a delete's 10 slots needs no more than that. Three conditions a
 | The granter had its slot | A server outside its own placement sends no delta. One that had another slot has the same journal, and counts once, for its slot in E |
 | The epochs are adjacent | Ten slots had a lease under the parent of E, so most grants come from servers that have left any older epoch |
 
-The two slot conditions have no mutation. A server changes slots in one step only between epochs of different masters, and
-`TestPreviousEpochGrantNeedsUnchangedSlots` fails without either. Adjacency compares only the counters, so the previous epoch may be a
-sibling of E's parent. The argument above does not need it to be the parent.
+All three have since been [removed](deletes.md#grants-of-any-older-epoch), because adjacency cost reads. `peers-two-epochs-behind` used to forbid that lease.
+It now requires it, after a delete that the holder and its 3 stalled peers have missed.
 
 ## One build for all mutations
 

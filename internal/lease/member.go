@@ -129,13 +129,12 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool) {
 	}
 	v.State, v.digest = state, digest
 	if previous == nil || previous.Epoch != state.Placement.Epoch {
-		m.enterEpoch(v, previous, sendsRoute)
+		m.enterEpoch(v, sendsRoute)
 	}
 }
 
-// enterEpoch replaces the links of v, and with them its grants. A lease of the previous placement,
-// which may be nil, stays valid until it expires.
-func (m *Member) enterEpoch(v *volume, previous *clustermap.Placement, sendsRoute bool) {
+// enterEpoch replaces the links of v, and with them its grants. The current lease stays valid until it expires.
+func (m *Member) enterEpoch(v *volume, sendsRoute bool) {
 	for _, old := range v.links {
 		old.peer.digest -= v.digest
 		old.peer.links = slices.DeleteFunc(old.peer.links, func(l *link) bool { return l == old })
@@ -158,24 +157,11 @@ func (m *Member) enterEpoch(v *volume, previous *clustermap.Placement, sendsRout
 			m.peers[id] = &peer{id: id}
 		}
 		l := &link{volume: v, peer: m.peers[id], slot: peerSlot, firstSequence: m.nextSequence, needsRoute: sendsRoute}
-		if keepsSlot(previous, v.Placement, m.id) && keepsSlot(previous, v.Placement, id) {
-			l.previousEpoch = previous.Epoch
-		}
 		v.links = append(v.links, l)
 		l.peer.links = append(l.peer.links, l)
 		l.peer.digest += v.digest
 		m.requestQuery(l)
 	}
-}
-
-// keepsSlot reports whether the epoch counter of next follows that of previous, and both give member the same slot.
-func keepsSlot(previous, next *clustermap.Placement, member clustermap.ServerID) bool {
-	if previous == nil || previous.Epoch.Counter+1 != next.Epoch.Counter {
-		return false
-	}
-	previousSlot, wasMember := previous.FindSlot(member)
-	nextSlot, _ := next.FindSlot(member)
-	return wasMember && previousSlot == nextSlot
 }
 
 // requestQuery makes the next poll of the link's peer due at once, and include the link's volume.

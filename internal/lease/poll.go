@@ -204,7 +204,7 @@ func (m *Member) applySharedGrant(p *peer, received grant, now Instant) {
 func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, received grant, now Instant) {
 	v := l.volume
 	if delta.Epoch != v.Placement.Epoch {
-		if l.recordPreviousEpochGrant(delta, received) && v.hasWaitingReads() {
+		if l.recordOlderEpochGrant(delta, received) && v.hasWaitingReads() {
 			m.updateLease(v, now)
 		}
 		// A peer that was sent the route and could not persist it is not asked again at once.

@@ -85,7 +85,7 @@ func (m *Member) querySpares(v *volume) {
 func (m *Member) CheckRead(read Read) Verdict {
 	v := read.volume
 	canReply := func(l *link) bool {
-		return !l.peer.isFailing || l.peer.failureTime < read.arrivalTime || max(l.grant.sequence, l.previousEpochGrant.sequence) >= read.sequence
+		return !l.peer.isFailing || l.peer.failureTime < read.arrivalTime || max(l.grant.sequence, l.olderEpochGrant.sequence) >= read.sequence
 	}
 	switch {
 	case !v.isMember:

@@ -173,7 +173,7 @@ func TestWidenSyncBypassesASilentPeer(t *testing.T) {
 	require.Equal(t, Allowed, server.CheckRead(read))
 }
 
-func TestGrantsOfThePreviousEpochServeOnlyTheReadsOfMembersOfBoth(t *testing.T) {
+func TestGrantsOfOlderEpochsServeOnlyTheReadsOfMembersOfBoth(t *testing.T) {
 	c := newCluster(t)
 	server, oldEpoch := c.servers[0], c.placement.Epoch
 	storeTombstones(c.servers[1:2], 0, 1)
@@ -189,34 +189,24 @@ func TestGrantsOfThePreviousEpochServeOnlyTheReadsOfMembersOfBoth(t *testing.T) 
 
 	c.commitEpoch(func(*clustermap.Placement) {})
 	c.advanceTime(2 * Duration)
-	require.False(t, c.hasLease(server), "grants from two epochs back must not count")
+	require.True(t, c.hasLease(server), "grants from two epochs back count")
+	require.Equal(t, oldEpoch, server.GetStatus(testVolume).LeaseEpoch)
 }
 
-func TestPreviousEpochGrantNeedsUnchangedSlots(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		swappedSlots  [2]int
-		expectedLease bool
-	}{
-		"other members change slots": {[2]int{11, 12}, true},
-		"holder changes slots":       {[2]int{0, 12}, false},
-		"granters change slots":      {[2]int{1, 2}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newCluster(t)
-			stallDisks(c.servers[1:3])
-			c.commitEpoch(func(p *clustermap.Placement) {
-				first, second := testCase.swappedSlots[0], testCase.swappedSlots[1]
-				p.Members[first], p.Members[second] = p.Members[second], p.Members[first]
-			})
-			c.advanceTime(Duration)
-			c.requireLeasedEpoch(c.servers[:1])
+func TestGrantOfAnOlderEpochNeedsAPollUnderTheCurrentOne(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	c.now += 2 * Duration
+	read, _ := server.StartRead(testVolume, 0, c.now)
+	storeTombstones(c.servers[1:], 0, 1) // The digests differ, so each reply is a delta.
+	earlierPolls := c.sendPolls(server)
 
-			// The holder now reaches 8 peers at its epoch, and 2 at the previous one.
-			setIsolated(c.servers[3:6], true)
-			c.advanceTime(2 * Duration)
-			c.hasLease(c.servers[0]) // A read starts the polls.
-			c.advanceTime(Duration / 2)
-			require.Equal(t, testCase.expectedLease, c.hasLease(c.servers[0]))
-		})
-	}
+	next := *c.placement
+	next.Epoch.Counter++
+	server.persistUpdate(testVolume, buildRoute(&next), nil)
+	stallDisks(c.servers[1:])
+	deliverResults(earlierPolls)
+	require.Equal(t, Waiting, server.CheckRead(read))
+	c.deliverPolls()
+	require.Equal(t, Allowed, server.CheckRead(read))
 }

@@ -72,11 +72,9 @@ type link struct {
 	// isMerged is set once all of the peer's journal is persisted here, and isIntact if it was undamaged.
 	isMerged, isIntact bool
 	grant              grant
-	// previousEpoch has the counter before the current one and gave both servers the same slots, or is zero.
-	previousEpoch clustermap.Epoch
-	// previousEpochGrant lets reads continue while the peer's disk is slow to persist the current epoch.
+	// olderEpochGrant lets reads continue while the peer's disk is slow to persist the current epoch.
 	// It does not count toward leaseEpoch, on which the master and the deletes rely.
-	previousEpochGrant grant
+	olderEpochGrant grant
 }
 
 // grant is a complete reply of a caught-up peer. The zero value is no grant.
@@ -132,17 +130,19 @@ func (l *link) getLatestGrant() grant {
 }
 
 func (l *link) getReadGrant() grant {
-	if latest := l.getLatestGrant(); latest.sequence >= l.previousEpochGrant.sequence {
+	if latest := l.getLatestGrant(); latest.sequence >= l.olderEpochGrant.sequence {
 		return latest
 	}
-	return l.previousEpochGrant
+	return l.olderEpochGrant
 }
 
-// recordPreviousEpochGrant reports whether delta is a new grant under l.previousEpoch.
-func (l *link) recordPreviousEpochGrant(delta *protocol.JournalDelta, received grant) bool {
-	isGrant := delta.Epoch == l.previousEpoch && delta.IsCaughtUp && !delta.IsTruncated && received.sequence > l.previousEpochGrant.sequence
+// recordOlderEpochGrant reports whether delta is a new grant under an older epoch. Its poll must follow the
+// current epoch, because only then had a quorum merged the deletes of the older ones.
+func (l *link) recordOlderEpochGrant(delta *protocol.JournalDelta, received grant) bool {
+	isGrant := l.volume.Placement.Epoch.IsAfter(delta.Epoch) && delta.IsCaughtUp && !delta.IsTruncated &&
+		received.sequence >= l.firstSequence && received.sequence > l.olderEpochGrant.sequence
 	if isGrant {
-		l.previousEpochGrant = received
+		l.olderEpochGrant = received
 	}
 	return isGrant
 }

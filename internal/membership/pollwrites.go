@@ -14,7 +14,16 @@ const (
 	pollWriteTimeout = 25 * time.Millisecond
 	// maxWritesPerVolume limits the writes that polls leave waiting for one journal on a stalled disk.
 	maxWritesPerVolume = 8 * clustermap.ShardCount
+	// writeStallTimeout is the time without a finished write after which a volume's pending writes are stalled.
+	writeStallTimeout = 250 * time.Millisecond
 )
+
+// pendingWrites describes the unfinished journal writes of polls for one volume.
+type pendingWrites struct {
+	count int
+	// progressTime is the start of the first write or the end of the latest.
+	progressTime time.Time
+}
 
 // journalWrite persists what a poll or its response carries for one volume.
 type journalWrite struct {
@@ -48,19 +57,41 @@ func (t *Table) runWrites(writes []journalWrite) {
 }
 
 func (t *Table) runWrite(write journalWrite) error {
-	defer t.addPendingWrites(write.volume, -1)
-	if t.addPendingWrites(write.volume, 1) > maxWritesPerVolume {
+	if !t.startWrite(write.volume) {
 		return nil
 	}
+	defer t.finishWrite(write.volume)
 	return write.persist()
 }
 
-func (t *Table) addPendingWrites(volume clustermap.VolumeID, increment int) (pendingCount int) {
+func (t *Table) startWrite(volume clustermap.VolumeID) (isAdmitted bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.pendingWriteCounts[volume] += increment
-	if t.pendingWriteCounts[volume] == 0 {
-		delete(t.pendingWriteCounts, volume)
+	pending := t.pendingWrites[volume]
+	if pending == nil {
+		pending = &pendingWrites{progressTime: time.Now()}
+		t.pendingWrites[volume] = pending
 	}
-	return t.pendingWriteCounts[volume]
+	if pending.count == maxWritesPerVolume {
+		return false
+	}
+	pending.count++
+	return true
+}
+
+func (t *Table) finishWrite(volume clustermap.VolumeID) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	pending := t.pendingWrites[volume]
+	pending.count, pending.progressTime = pending.count-1, time.Now()
+	if pending.count == 0 {
+		delete(t.pendingWrites, volume)
+	}
+}
+
+func (t *Table) hasStalledWrites(volume clustermap.VolumeID) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	pending := t.pendingWrites[volume]
+	return pending != nil && time.Since(pending.progressTime) >= writeStallTimeout
 }

@@ -36,6 +36,8 @@ func TestBlockedJournalSyncDelaysOnlyItsVolume(t *testing.T) {
 	})
 	require.NoError(t, c.tables[0].persistReceived(testVolume, nil, []tombstone.Tombstone{{Key: testPhoto.Key, Cookie: testPhoto.Cookie}}))
 	require.ErrorIs(t, slow.AcquireLease(t.Context(), testVolume, 0), errcode.NoLease)
+	c.waitUntil(func() bool { return slow.hasStalledWrites(testVolume) })
+	require.False(t, slow.hasStalledWrites(other.Volume))
 	c.commitEpoch(func(*clustermap.Placement) {})
 	c.waitUntil(isBlocked.Load)
 
@@ -45,4 +47,5 @@ func TestBlockedJournalSyncDelaysOnlyItsVolume(t *testing.T) {
 	releaseSyncs()
 	c.waitForLeases(survivors...)
 	require.True(t, c.readIsDeleted(slow, testPhoto))
+	c.waitUntil(func() bool { return !slow.hasStalledWrites(testVolume) })
 }

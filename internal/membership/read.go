@@ -9,8 +9,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/lease"
 )
 
-// syncWaitTimeout leaves a reader time to reconstruct the photo itself within the 2-second bound.
-const syncWaitTimeout = 750 * time.Millisecond
+const (
+	// syncWaitTimeout leaves a reader time to reconstruct the photo itself within the 2-second bound.
+	syncWaitTimeout = 750 * time.Millisecond
+	// stallCheckInterval is the time for which a sync may succeed without the writes that a slow disk delays.
+	stallCheckInterval = 50 * time.Millisecond
+)
 
 // AcquireLease returns nil once the journal is known to hold every delete that was acknowledged
 // before the read started. The caller checks IsDeleted afterwards. senderTime is the wall time of
@@ -45,12 +49,14 @@ func (t *Table) newNotMemberError(volume clustermap.VolumeID) error {
 	return errcode.Moved.Errorf("server %s is not a member of volume %s", t.node.ID, volume)
 }
 
-// waitForSync returns lease.Waiting if it times out.
+// waitForSync returns lease.Waiting if it times out, or if the sync waits for this server's disk. A reader
+// may have to pass several such members before it finds one with a lease.
 func (t *Table) waitForSync(ctx context.Context, volume clustermap.VolumeID, read lease.Read) lease.Verdict {
 	ctx, cancel := context.WithTimeout(ctx, syncWaitTimeout)
 	defer cancel()
 	widenTimer := time.AfterFunc(lease.WidenDelay, func() { t.applyEvent(func() { t.member.WidenSync(read) }) })
 	defer widenTimer.Stop()
+	stallChecks := time.Tick(stallCheckInterval)
 	for {
 		verdict, wakeup := t.checkRead(volume, read)
 		if verdict != lease.Waiting || ctx.Err() != nil {
@@ -59,6 +65,10 @@ func (t *Table) waitForSync(ctx context.Context, volume clustermap.VolumeID, rea
 		select {
 		case <-wakeup:
 		case <-ctx.Done():
+		case <-stallChecks:
+			if t.hasStalledWrites(volume) {
+				cancel()
+			}
 		}
 	}
 }

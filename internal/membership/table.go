@@ -50,11 +50,10 @@ type Table struct {
 	member  *lease.Member
 	pollers map[clustermap.ServerID]wait.Signal
 	// readWakeups holds a channel for each volume with waiting reads. Closing it wakes them all.
-	readWakeups map[clustermap.VolumeID]chan struct{}
-	deletes     map[photoid.ID]*pendingDelete
-	// pendingWriteCounts counts the unfinished journal writes of polls.
-	pendingWriteCounts map[clustermap.VolumeID]int
-	placementWrites    map[clustermap.VolumeID]*placementWrite
+	readWakeups     map[clustermap.VolumeID]chan struct{}
+	deletes         map[photoid.ID]*pendingDelete
+	pendingWrites   map[clustermap.VolumeID]*pendingWrites
+	placementWrites map[clustermap.VolumeID]*placementWrite
 }
 
 // Open loads the journals, merges their placements into n.Map and registers the RPC handlers.
@@ -65,15 +64,15 @@ func Open(n *node.Node) (*Table, error) {
 	}
 	t := &Table{
 		node: n, journals: journals, metrics: newMetrics(n.Metrics), startTime: time.Now(),
-		syncErrorLog:       rate.Sometimes{Interval: time.Minute},
-		started:            make(chan struct{}),
-		member:             lease.NewMember(n.ID, n.BootID, n.Map.BuildRoute),
-		pollers:            map[clustermap.ServerID]wait.Signal{},
-		readWakeups:        map[clustermap.VolumeID]chan struct{}{},
-		deletes:            map[photoid.ID]*pendingDelete{},
-		pendingWriteCounts: map[clustermap.VolumeID]int{},
-		placementWrites:    map[clustermap.VolumeID]*placementWrite{},
-		placementSlots:     semaphore.NewWeighted(int64(placementSlotsPerDirectory * max(1, len(n.Directories.List())))),
+		syncErrorLog:    rate.Sometimes{Interval: time.Minute},
+		started:         make(chan struct{}),
+		member:          lease.NewMember(n.ID, n.BootID, n.Map.BuildRoute),
+		pollers:         map[clustermap.ServerID]wait.Signal{},
+		readWakeups:     map[clustermap.VolumeID]chan struct{}{},
+		deletes:         map[photoid.ID]*pendingDelete{},
+		pendingWrites:   map[clustermap.VolumeID]*pendingWrites{},
+		placementWrites: map[clustermap.VolumeID]*placementWrite{},
+		placementSlots:  semaphore.NewWeighted(int64(placementSlotsPerDirectory * max(1, len(n.Directories.List())))),
 	}
 	t.lifetime, t.cancelTasks = context.WithCancel(context.Background())
 	for _, journal := range journals.List() {

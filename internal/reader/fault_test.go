@@ -140,6 +140,17 @@ func TestLeaseOutageDoesNotMultiplyRequests(t *testing.T) {
 	require.LessOrEqual(t, f.reader.GetCounters().RequestCount-before, uint64(6+12*2))
 }
 
+func TestReadFindsTheLeaseBehindFiveMembersWithoutOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 14, photoSize)
+	updateStates(f.listInAttemptOrder()[:5], func(state *servicetest.State) { state.LeaseErr = errcode.NoLease })
+	placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
+	placement.Epoch.Counter++
+	f.PublishPlacement(placement, f.Servers[7:])
+	f.reader.DrainHedgeBudget()
+	f.requirePhotos(f.photos[0])
+}
+
 func TestOverloadNeverLeadsToClientReconstruction(t *testing.T) {
 	f := newFixture(t, 14, photoSize)
 	f.partitionServers(0)

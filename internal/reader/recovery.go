@@ -131,7 +131,7 @@ func (r *recovery) advanceRound(ctx context.Context) bool {
 	// Most calls start nothing, so the coordinators are ranked only once an attempt is due.
 	next, found := r.chooseAttempt(view, view.ListMembers())
 	if found && r.mayStart(next, isWaiting) {
-		if next, found = r.chooseAttempt(view, r.rankCoordinators(view)); found {
+		if next, found = r.chooseAttempt(view, r.deferPeersWithoutLease(r.rankCoordinators(view))); found {
 			r.startAttempt(ctx, next, view, isWaiting)
 		}
 		return true
@@ -156,6 +156,16 @@ func (r *recovery) advanceRound(ctx context.Context) bool {
 		r.retryInterval = min(2*r.retryInterval, maxRetryInterval)
 	}
 	return true
+}
+
+// deferPeersWithoutLease moves those coordinators to the end, because a round may ask only the first one.
+func (r *recovery) deferPeersWithoutLease(coordinators []transport.Peer) []transport.Peer {
+	for _, peer := range r.peersWithoutLease {
+		if index := slices.Index(coordinators, peer); index >= 0 {
+			coordinators = append(slices.Delete(coordinators, index, index+1), peer)
+		}
+	}
+	return coordinators
 }
 
 // probePending probes the peers of the slow attempts, and reports whether any attempt is in flight at

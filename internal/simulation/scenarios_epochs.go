@@ -64,16 +64,15 @@ func runDeleteAfterStalledEpoch(s *simulation) {
 	s.deleteAndWait(1)
 }
 
-// runPeersTwoEpochsBehind connects a member that has skipped an epoch to 6 peers at its new epoch and 3 at its old one.
+// runPeersTwoEpochsBehind requires a lease, and a missed delete, from 6 peers at a member's new epoch and 3 that are two behind.
 func runPeersTwoEpochsBehind(s *simulation) {
 	s.isolateAddresses(minority, allTraffic&^heartbeatTraffic)
 	s.moveAndWait(3)
+	s.deleteAndWait(1)
 	s.driver.sleep(2 * lease.Duration)
 	s.healNetwork()
 	s.stallPlacementWrites(minority&^staleMember, scenarioStallDuration)
 	s.isolateAddresses(quorumOverlap|minority, syncTraffic)
 	s.readRepeatedly()
-	if member := s.hosts[staleAddress]; member.server.hasLease() {
-		s.reportBrokenInvariant("%s has renewed its lease with grants from two epochs back", member)
-	}
+	s.requireReads(staleMember)
 }

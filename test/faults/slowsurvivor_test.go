@@ -1,19 +1,27 @@
 package faults
 
 import (
+	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
 )
+
+func isSync(operation memfs.Operation) bool {
+	return operation == memfs.Sync || operation == memfs.SyncDirectory
+}
 
 // delaySyncs makes the syncs of fs run one at a time, each for duration.
 func delaySyncs(fs *memfs.FS, duration time.Duration) {
 	var device sync.Mutex
 	fs.SetHook(func(operation memfs.Operation, _ string) error {
-		if operation == memfs.Sync || operation == memfs.SyncDirectory {
+		if isSync(operation) {
 			device.Lock()
 			defer device.Unlock()
 			time.Sleep(duration)
@@ -68,5 +76,41 @@ func TestReadsContinueWhileFiveMembersTakeSecondsToPersistAnEpoch(t *testing.T) 
 		m.findMachine(server).fs.SetHook(nil)
 	}
 	waitForMove()
+	m.verifyRecovery()
+}
+
+// stallSyncs blocks every sync on servers until the result is called.
+func (m *memoryCluster) stallSyncs(servers ...*localcluster.Node) (resumeSyncs func()) {
+	ctx, cancel := context.WithCancel(m.T.Context())
+	for _, server := range servers {
+		m.findMachine(server).fs.SetHook(func(operation memfs.Operation, _ string) error {
+			if isSync(operation) {
+				<-ctx.Done()
+			}
+			return nil
+		})
+	}
+	return cancel
+}
+
+// The 10 remaining members include the move's target and 4 that have persisted neither of its epochs.
+func TestReadsContinueWithFourMembersDownAndFourThatMissedAMove(t *testing.T) {
+	t.Parallel()
+	m := startMemoryCluster(t, 1)
+	v := m.createSealedVolume()
+	groups := slices.Collect(slices.Chunk(v.listMembers(), clustermap.ParityShardCount))
+	stalled, stopped := groups[0], groups[1]
+	resumeSyncs := m.stallSyncs(stalled...)
+	v.moveShard(len(stalled)+len(stopped), v.listNonMembers()[0])
+	stopReads := m.startReads(stalled[0])
+	for _, server := range stopped {
+		stopServers(m.findMachine(server))
+	}
+	time.Sleep(3 * lease.Duration)
+	stopReads()
+	resumeSyncs()
+	for _, server := range stopped {
+		m.startServers(m.findMachine(server))
+	}
 	m.verifyRecovery()
 }

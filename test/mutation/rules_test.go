@@ -3,7 +3,7 @@ package mutation_test
 import "slices"
 
 // promiseRules are the rules without which the simulation breaks a promise.
-var promiseRules = slices.Concat(leaseRules, previousEpochRules, deleteRules, replicaRules, lifecycleRules, moveRules, masterRecoveryRules, salvageRules)
+var promiseRules = slices.Concat(leaseRules, olderEpochRules, deleteRules, replicaRules, lifecycleRules, moveRules, masterRecoveryRules, salvageRules)
 
 // oneTombstonePerResponse makes deltas partial, because a run has few tombstones.
 var oneTombstonePerResponse = replaceValue("lease/answer.go", ":= «maxTombstonesPerResponse»", "1")
@@ -36,12 +36,15 @@ var leaseRules = []rule{
 	{"a reconstruction without a lease uses one epoch", "six-former-members", replaceValue("reconstruct/ranges.go", "epoch == candidate.MemberEpoch", "epoch != clustermap.Epoch{}")},
 }
 
-var previousEpochRules = []rule{
-	{"a delta of the previous epoch is a grant", "deletes-under-the-previous-epoch", assumeFalse("lease/volume.go", "delta.Epoch == l.previousEpoch")},
-	{"a partial delta of the previous epoch is no grant", "deletes-under-the-previous-epoch", slices.Concat(
+const isOlderEpoch = "l.volume.Placement.Epoch.IsAfter(delta.Epoch)"
+
+var olderEpochRules = []rule{
+	{"a delta of the previous epoch is a grant", "deletes-under-the-previous-epoch", assumeFalse("lease/volume.go", isOlderEpoch)},
+	{"a delta from two epochs back is a grant", "peers-two-epochs-behind", replaceValue("lease/volume.go", isOlderEpoch, "l.volume.Placement.Epoch.Counter == delta.Epoch.Counter+1")},
+	{"a partial delta of an older epoch is no grant", "deletes-under-the-previous-epoch", slices.Concat(
 		oneTombstonePerResponse, assumeTrue("lease/volume.go", "!delta.IsTruncated"))},
-	{"a delta of the previous epoch is a grant only after the catch-up", "old-disks-at-the-previous-epoch", assumeTrue("lease/volume.go", "delta.IsCaughtUp")},
-	{"a grant of the previous epoch does not count toward the lease epoch", "delete-after-a-stalled-epoch",
+	{"a delta of an older epoch is a grant only after the catch-up", "old-disks-at-the-previous-epoch", assumeTrue("lease/volume.go", "delta.IsCaughtUp")},
+	{"a grant of an older epoch does not count toward the lease epoch", "delete-after-a-stalled-epoch",
 		replaceValue("lease/volume.go", "(*link).getLatestGrant", "(*link).getReadGrant")},
 }
 
@@ -149,8 +152,6 @@ var salvageRules = []rule{
 // invariantRules are backed by other rules, so the simulation finds only a broken invariant without one.
 var invariantRules = []rule{
 	{"a delta of another epoch is no grant", "epoch-on-one-member", assumeFalse("lease/poll.go", "delta.Epoch != v.Placement.Epoch")},
-	{"only the previous epoch gives other grants", "peers-two-epochs-behind", assumeTrue("lease/volume.go", "delta.Epoch == l.previousEpoch")},
-	{"the previous epoch is adjacent", "peers-two-epochs-behind", assumeFalse("lease/member.go", "previous.Epoch.Counter+1 != next.Epoch.Counter")},
 	{"only members exchange journals", "uninformed-former-member", replaceValue("lease/answer.go", "v.findLink(sender) == nil", "v == nil")},
 	{"a reply carries a newer placement", "uninformed-former-member", replaceValue("lease/answer.go", "m.getNewerRoute(v, query.Epoch)", "nil")},
 	{"the digest covers the epoch", "epoch-on-one-member", replaceValue("lease/volume.go", "placement.Epoch.Counter", "0")},
