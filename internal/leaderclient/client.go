@@ -100,6 +100,9 @@ func Call[Request, Response any](ctx context.Context, c *Client, method transpor
 			lastErr = err
 		}
 	}
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return nil, ctx.Err()
+	}
 	summary := errcode.Unavailable.Errorf("no leading master among %s", strings.Join(c.Addresses(), ", "))
 	return nil, fmt.Errorf("%w: %w", summary, cmp.Or(lastErr, ctx.Err()))
 }

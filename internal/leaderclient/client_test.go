@@ -75,3 +75,13 @@ func TestCallWithoutLeaderEndsWithItsContext(t *testing.T) {
 	require.Equal(t, errcode.Unavailable, errcode.Classify(err))
 	require.ErrorContains(t, err, follower)
 }
+
+func TestCanceledCallDoesNotReportAMissingLeader(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	leader := startMaster(t, func() error {
+		cancel()
+		return errcode.NotLeader
+	})
+	_, err := Call(ctx, newTestClient(t, leader), echoMethod, nil)
+	require.Equal(t, context.Canceled, err)
+}

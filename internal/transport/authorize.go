@@ -2,6 +2,8 @@ package transport
 
 import (
 	"net/http"
+	"net/netip"
+	"net/url"
 	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/auth"
@@ -42,6 +44,9 @@ func (s *Server) AuthorizeHTTP(request *http.Request, scope auth.Scope) error {
 		if crossOriginProtection.Check(request) != nil {
 			return errcode.Unauthorized.Errorf("a node without a cluster key refuses a %s from a web page of another origin", request.Method)
 		}
+		if scope == auth.ScopeWrite && mayUseDNSRebinding(request) {
+			return errcode.Unauthorized.Errorf("a node without a cluster key refuses a %s from a web page on a host name without HTTPS", request.Method)
+		}
 		return nil
 	}
 	var caller identity
@@ -49,4 +54,14 @@ func (s *Server) AuthorizeHTTP(request *http.Request, scope auth.Scope) error {
 		caller = s.verifyToken(strings.TrimSpace(token))
 	}
 	return s.authorizeCaller(caller, scope)
+}
+
+// mayUseDNSRebinding reports whether request is from a web page whose owner can point its host name at
+// loopback, which makes the request same-origin. Browsers send Sec-Fetch-Site to HTTPS and localhost.
+func mayUseDNSRebinding(request *http.Request) bool {
+	if request.Header.Get("Origin") == "" || request.Header.Get("Sec-Fetch-Site") != "" {
+		return false
+	}
+	_, err := netip.ParseAddr((&url.URL{Host: request.Host}).Hostname())
+	return err != nil
 }

@@ -86,6 +86,23 @@ func TestScopesApplyToRPCAndHTTP(t *testing.T) {
 	}
 }
 
+func TestNodeWithoutAKeyRefusesWritesAfterDNSRebinding(t *testing.T) {
+	server := NewServer(ServerConfig{})
+	for _, test := range []struct {
+		host, origin, site string
+		expected           error
+	}{
+		{"page.example:9303", "http://page.example:9303", "", errcode.Unauthorized},
+		{"page.example", "https://page.example", "same-origin", nil},
+		{"localhost:9303", "http://localhost:9303", "same-origin", nil},
+		{"[2001:db8::1]:80", "http://[2001:db8::1]:80", "", nil},
+		{"bellstore_servers", "", "", nil},
+	} {
+		request := &http.Request{Method: http.MethodPost, Host: test.host, Header: http.Header{"Origin": {test.origin}, "Sec-Fetch-Site": {test.site}}}
+		require.ErrorIs(t, server.AuthorizeHTTP(request, auth.ScopeWrite), test.expected, test.host)
+	}
+}
+
 func TestNodeWithoutAKeyRefusesCrossOriginWrites(t *testing.T) {
 	server := NewServer(ServerConfig{})
 	for _, test := range []struct {
