@@ -87,15 +87,28 @@ A freeze that no such quorum has confirmed can still be replaced by a writable e
 The commit no longer compares the incarnation of its job: other masters need an epoch of their own to change or drop anything, so comparing the
 epoch covers it. `epoch-during-an-encode` loses an upload without that comparison. No random seed reached any of these three.
 
+## Finding: sibling epochs that moved different slots
+
+Wrong guess: that any two quorums share 5 servers, because each epoch changes one slot. That holds for a parent and its child, and not for two children.
+A reviewer of the lease rules built `sibling-moves`, which returned a deleted photo in 20 of 20 seeds, within the loss budget:
+
+1. Masters add a move target to slot 3. Only that target learns of the epoch.
+2. The masters return on old disks, and fence the members. Their first epoch adds a target to slot 4, and is delayed.
+3. The first epoch spreads through polls, and a delete is acknowledged under it.
+4. The 4 servers that both quorums share return on old disks, and the second epoch arrives.
+
+An incarnation's first epoch now adds no holder, so it differs from any sibling in at most one slot. That costs one epoch per volume and recovery,
+at its first move. The bug was in every earlier commit. It needs a rollback of the masters and of 4 members, and no random seed reached it.
+
 ## Random faults are not enough
 
 Wrong guess: that random faults would find most removed rules. Each seed enables a subset of the faults, and fires
 some just after a commit, a confirmation or a listing. With 200 seeds each, that found 19 of the first 66 mutations.
 Two quorums share 6 slots and gossip repairs a gap in milliseconds, so most rules matter only when 6 to 10 servers are
-stale in the same way. The 66 directed scenarios build those states.
+stale in the same way. The 67 directed scenarios build those states.
 
-`test/mutation` removes 125 rules, one at a time, and the simulation fails for each. For 105 it must break a promise, with
-the invariants switched off: 42 return a delete, 13 give a false "not found", 22 lose an upload and 28 do not recover.
+`test/mutation` removes 125 rules, one at a time, and the simulation fails for each. For 107 it must break a promise, with
+the invariants switched off: 43 return a delete, 13 give a false "not found", 22 lose an upload and 29 do not recover.
 Ten scenarios lose more disks than the budget allows, and say so. Within the budget, any 10 slots hold the tombstone and
 any 10 shards decode, so the rules that only those scenarios find are slack.
 
@@ -119,7 +132,7 @@ their scenarios now use old logs.
 
 ## Rules that only an invariant shows
 
-No scenario breaks a promise without one of these 20, so the simulation checks the step that the rule secures. The
+No scenario breaks a promise without one of these 18, so the simulation checks the step that the rule secures. The
 first seven invariants are checked in every run, against what the disks have held and the replies contain. The others
 do not hold under every fault, and are checked by the scenario that sets up their precondition.
 
@@ -131,7 +144,7 @@ do not hold under every fault, and are checked by the scenario that sets up thei
 | Ten slots have persisted the predecessor of an epoch | An epoch needs leases under the previous one |
 | Ten slots have persisted the fence before an incarnation's first epoch | A fence needs a quorum |
 | No order from below a server's fence changes its disk | A fenced server refuses older orders |
-| A placement has distinct holders, and has replicas until 14 shards were installed | None of the 20: both rules also break a promise |
+| A placement has distinct holders, and has replicas until 14 shards were installed | None of the 18: both rules also break a promise |
 | Nine slots renew no lease | The two holders of a slot count once |
 | A former member that polls learns of its removal | A reply carries a newer placement |
 | An acknowledged delete had two rounds under one epoch | A round of an older epoch is ignored |

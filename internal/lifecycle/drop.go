@@ -17,7 +17,7 @@ func (p *pass) dropObsoleteFiles() (hasObsoleteFiles bool) {
 			continue
 		}
 		hasObsoleteFiles = true
-		if p.placement.Epoch.Incarnation == p.Incarnation && p.requireLeaseQuorum() {
+		if p.hasOwnEpoch() && p.requireLeaseQuorum() {
 			p.sendOrder(order)
 		}
 	}
@@ -25,7 +25,7 @@ func (p *pass) dropObsoleteFiles() (hasObsoleteFiles bool) {
 }
 
 func (p *pass) waitForDrops() {
-	if p.placement.Epoch.Incarnation != p.Incarnation {
+	if !p.hasOwnEpoch() {
 		p.issueEpoch()
 	}
 	p.waitFor("a live server has not dropped its obsolete files")

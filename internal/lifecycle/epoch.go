@@ -141,9 +141,12 @@ func (p *pass) requireLeaseQuorum() bool {
 	return leaseCount >= clustermap.QuorumSize
 }
 
+// hasOwnEpoch reports whether the current epoch is of this incarnation.
+func (p *pass) hasOwnEpoch() bool { return p.placement.Epoch.Incarnation == p.Incarnation }
+
 // requireFence reports whether no master of an earlier incarnation can have a quorum for a newer placement.
 func (p *pass) requireFence() bool {
-	if p.placement.Epoch.Incarnation == p.Incarnation {
+	if p.hasOwnEpoch() {
 		return true
 	}
 	p.fence.selectRound(p.Incarnation, p.placement.Epoch)
@@ -164,7 +167,7 @@ func (p *pass) requireFence() bool {
 // one if needed. Every higher epoch then descends from it. An epoch of an earlier incarnation gives no such
 // guarantee: other masters may have replaced it, and may still drop files under it.
 func (p *pass) requireOwnEpoch() bool {
-	if p.placement.Epoch.Incarnation != p.Incarnation {
+	if !p.hasOwnEpoch() {
 		p.issueEpoch()
 		return false
 	}

@@ -63,8 +63,10 @@ func (p *pass) isUsefulCopy(target Holder) bool {
 	return p.canJoin(target.Server) && p.hasVerifiedShard(target) && (isMoving || !p.hasIntactShard(p.getMember(target.Slot)))
 }
 
+// addMoveTarget adds no holder in an incarnation's first epoch. That one may have a sibling of other masters, and
+// the quorums of two epochs that differ in two slots share only 4 servers, which may all be on old disks.
 func (p *pass) addMoveTarget(target Holder) {
-	if next := p.issueEpoch(); next != nil {
+	if next := p.issueEpoch(); next != nil && p.hasOwnEpoch() {
 		next.MoveTarget, next.MoveSlot = target.Server, uint8(target.Slot)
 		p.moveTime = time.Time{}
 	}

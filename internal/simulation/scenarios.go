@@ -98,6 +98,7 @@ var Directed = []Scenario{
 	{"undetected-master-rollback", runUndetectedMasterRollback},
 	{"repeated-master-recovery", runRepeatedMasterRecovery},
 	{"superseded-freeze", runSupersededFreeze},
+	{"sibling-moves", runSiblingMoves},
 	{"drop-by-older-masters", runDropByOlderMasters},
 	{"epoch-during-an-encode", runEpochDuringEncode},
 

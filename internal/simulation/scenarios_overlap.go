@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
@@ -84,4 +85,39 @@ func (s *simulation) interruptCompaction(group addressSet) {
 	s.masters, restored.leader.lostAddresses = restored, 0
 	s.dropMessages(group, masterAddresses, heartbeatTraffic)
 	s.driver.sleep(2 * protocol.HeartbeatInterval)
+}
+
+// runSiblingMoves lets two groups of masters add move targets to different slots. If both epochs had one parent, the
+// quorum of a delete under the first would share only 4 servers with one of the second. Those return to old disks.
+func runSiblingMoves(s *simulation) {
+	const firstTarget, secondTarget = targetAddress, targetAddress + 1
+	oldState := s.masters.getState()
+	s.dropMessages(masterAddresses, allAddresses&^(1<<firstTarget), orderTraffic)
+	s.isolateAddresses(1<<firstTarget, syncTraffic)
+	s.startMove(3, firstTarget)
+	s.waitUntil(func() bool { return s.hosts[firstTarget].disk.journal.Placement != nil })
+	s.restoreMasterState(oldState)
+	s.replaceLeader(0, 0)
+	s.healNetwork()
+	s.isolateAddresses(1<<firstTarget, allTraffic)
+	s.startMove(4, secondTarget)
+	s.onBranch = func(branch string, _ *host) {
+		if branch == "epoch committed" && s.masters.getPlacement().MoveTarget == s.hosts[secondTarget].id {
+			s.onBranch = nil
+			s.healNetwork()
+			s.dropMessages(masterAddresses, allAddresses, allTraffic)
+		}
+	}
+	s.waitUntil(func() bool { return s.onBranch == nil })
+	s.readRepeatedly()
+
+	restoreDisks, oldDisks := s.snapshotDisks(), selectAddresses(6, 9)
+	withoutTombstone := minority | 1<<3 | 1<<secondTarget
+	s.isolateAddresses(withoutTombstone, syncTraffic|deleteTraffic)
+	s.deleteAndWait(1)
+	s.healNetwork()
+	s.isolateAddresses(withoutTombstone|oldDisks|masterAddresses, allTraffic)
+	restoreDisks(oldDisks)
+	s.driver.sleep(lease.Duration)
+	s.readRepeatedly()
 }

@@ -129,10 +129,11 @@ var masterRecoveryRules = []rule{
 	{"an epoch needs a fence", "two-master-groups", assumeFalse("lifecycle/epoch.go", "!p.requireFence()")},
 	{"a fence is repeated for an adopted placement", "placement-on-one-member", assumeFalse("lifecycle/epoch.go", "f.epoch != epoch")},
 	{"a lost epoch of the current incarnation starts another", "undetected-master-rollback", assumeFalse("lifecycle/epoch.go", "newest.Epoch.Incarnation >= p.Incarnation")},
-	{"a seal needs a freeze of the current incarnation", "superseded-freeze", assumeFalse("lifecycle/epoch.go", "p.placement.Epoch.Incarnation != p.Incarnation")},
+	{"a seal needs a freeze of the current incarnation", "superseded-freeze", assumeFalse("lifecycle/epoch.go", "!p.hasOwnEpoch()")},
+	{"a move needs an epoch of the current incarnation", "sibling-moves", assumeTrue("lifecycle/move.go", "p.hasOwnEpoch()")},
 	{"a compaction needs an epoch of the current incarnation", "drop-by-older-masters", earlyEncode},
 	{"a generation is committed under the epoch of its job", "epoch-during-an-encode", assumeFalse("lifecycle/seal.go", "job.Placement.Epoch != p.placement.Epoch")},
-	{"a drop needs an epoch of the current incarnation", "placement-on-one-member", assumeTrue("lifecycle/drop.go", "p.placement.Epoch.Incarnation == p.Incarnation")},
+	{"a drop needs an epoch of the current incarnation", "placement-on-one-member", assumeTrue("lifecycle/drop.go", "if «p.hasOwnEpoch()» &&")},
 }
 
 var salvageRules = []rule{
