@@ -38,6 +38,7 @@ func (s *sharedState) waitForSilence(ctx context.Context, peers []transport.Peer
 	for {
 		for _, peer := range peers {
 			// A refused connection is not silence: a server that is shutting down finishes its requests.
+			// If its host has lost the connection of the call, the transport fails the call.
 			receivedBytes := s.config.Transport.GetReceivedBytes(peer.Address)
 			err := s.config.Transport.Probe(ctx, peer.Address, timeout)
 			if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && s.config.Transport.GetReceivedBytes(peer.Address) == receivedBytes {

@@ -1,6 +1,7 @@
 package reader_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/photoservice/servicetest"
+	"github.com/bellhaven-photos/bellstore/internal/reader"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/transport/sockettest"
 )
 
 func (f *fixture) uploadPhoto() servicetest.Photo {
@@ -97,6 +101,24 @@ func TestDeleteWaitsForASlowCoordinator(t *testing.T) {
 	updateStates(ordered[:1], func(state *servicetest.State) { state.DeleteDelay = 4 * time.Second })
 	require.NoError(t, f.reader.Delete(t.Context(), f.photos[0].ID))
 	require.EqualValues(t, 1, ordered[0].Service.TakeTraffic().DeleteCount)
+}
+
+func TestDeletePassesAMemberThatFailsWithoutAReset(t *testing.T) {
+	t.Parallel()
+	f, dialer := newFixture(t, 14, photoSize), new(sockettest.Dialer)
+	connections := transport.NewClient(transport.ClientConfig{DialContext: dialer.DialContext})
+	defer connections.Close()
+	f.reader = reader.New(reader.Config{Transport: connections, Bootstrap: f.ListMasters})
+	owner := f.Servers[0]
+	owner.UpdateState(func(state *servicetest.State) { state.DeleteDelay = time.Minute })
+	f.requirePhotos(f.photos[0])
+	time.AfterFunc(100*time.Millisecond, func() {
+		dialer.DropPackets(t, owner.Proxy.Address)
+		owner.Proxy.RejectConnections()
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	require.NoError(t, f.reader.Delete(ctx, f.photos[0].ID))
 }
 
 func TestPhotoThatWasNeverStored(t *testing.T) {

@@ -43,6 +43,7 @@ type outgoingCall struct {
 type clientConnection struct {
 	connection
 	signingKeyID string
+	liveness     livenessMonitor
 	// isUrgent reserves the connection for urgent methods.
 	isUrgent bool
 	// isBroken means that a request was not sent completely.
@@ -60,7 +61,7 @@ func (c *Client) dialConnection(ctx context.Context, address string, isStream bo
 	if err != nil {
 		return nil, err
 	}
-	dialed := &clientConnection{connection: newConnection(stream, socket), signingKeyID: c.config.getSigningKeyID()}
+	dialed := &clientConnection{connection: newConnection(stream, socket), signingKeyID: c.config.getSigningKeyID(), liveness: newLivenessMonitor(socket)}
 	stopAbort := context.AfterFunc(ctx, dialed.abort)
 	err = dialed.authenticate(ctx, c.config)
 	if err == nil && isStream {

@@ -171,7 +171,9 @@ func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection,
 		call.window, call.sendTime = e.window, time.Now()
 		e.window.recordRequest(call.sendTime)
 	}
+	active.liveness.startCall()
 	err := active.exchangeFrames(ctx, call)
+	active.liveness.finishCall()
 	switch {
 	case stopInterrupt() && err == nil && !active.isBroken:
 		e.returnConnection(active)

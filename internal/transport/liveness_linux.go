@@ -1,0 +1,60 @@
+package transport
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// keepAliveInterval is the age of a call from which its connection sends TCP keep-alives, and their
+	// period. The kernel accepts no shorter one.
+	keepAliveInterval = time.Second
+	// acknowledgementTimeout is the time for which the peer's kernel may leave such a connection unanswered.
+	acknowledgementTimeout = 5 * time.Second
+)
+
+// livenessMonitor fails a slow call whose connection the peer's host has lost, for example in a power loss.
+// A probe on another connection cannot detect that: a graceful shutdown also refuses it, and a restarted
+// server answers it. Idle connections and fast calls cause no packet and no system call.
+type livenessMonitor struct {
+	// socket is nil if the connection is not TCP.
+	socket *tcpSocket
+	timer  *time.Timer
+}
+
+func newLivenessMonitor(socket net.Conn) livenessMonitor {
+	if encrypted, isEncrypted := socket.(*tlsSocket); isEncrypted {
+		socket = encrypted.Conn
+	}
+	plain, _ := socket.(*tcpSocket)
+	return livenessMonitor{socket: plain}
+}
+
+func (m *livenessMonitor) startCall() {
+	if m.timer == nil {
+		m.timer = time.AfterFunc(keepAliveInterval, func() { m.setKeepAlive(true) })
+	} else {
+		m.timer.Reset(keepAliveInterval)
+	}
+}
+
+// finishCall may overtake the timer's function. The idle connection then sends needless keep-alives until it expires.
+func (m *livenessMonitor) finishCall() {
+	if !m.timer.Stop() {
+		m.setKeepAlive(false)
+	}
+}
+
+// setKeepAlive ignores the errors of a closed socket, which the call reports.
+func (m *livenessMonitor) setKeepAlive(isEnabled bool) {
+	if m.socket == nil {
+		return
+	}
+	// Unlike a count of keep-alives, TCP_USER_TIMEOUT also bounds the retransmissions of a request.
+	_ = m.socket.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
+	})
+	_ = m.socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: isEnabled, Idle: keepAliveInterval, Interval: keepAliveInterval})
+}
