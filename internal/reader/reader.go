@@ -70,6 +70,7 @@ type sharedState struct {
 	viralPhotos, cachedPhotos photoSet
 	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
 	excludedVolumes sync.Map
+	uploadFailures  uploadFailures
 	// recoveryCount is the number of recoveries in progress.
 	recoveryCount atomic.Int64
 	// cancellationCount is the number of upload attempts that are being canceled.
@@ -84,12 +85,13 @@ func New(config Config) *Reader {
 	prober := hedge.NewProber(config.Transport)
 	return &Reader{
 		sharedState: &sharedState{
-			config:        config,
-			prober:        prober,
-			hedges:        hedge.NewPolicy(),
-			readWindow:    readWindow,
-			uploadWindow:  uploadWindow,
-			reconstructor: reconstruct.New(reconstruct.Config{Transport: config.Transport, Prober: prober}),
+			config:         config,
+			prober:         prober,
+			hedges:         hedge.NewPolicy(),
+			readWindow:     readWindow,
+			uploadWindow:   uploadWindow,
+			uploadFailures: uploadFailures{counts: map[clustermap.ServerID]int{}},
+			reconstructor:  reconstruct.New(reconstruct.Config{Transport: config.Transport, Prober: prober}),
 		},
 		resolver: resolver.New(resolver.Config{Transport: config.Transport, Prober: prober, Bootstrap: config.Bootstrap, Map: config.Map, GetCluster: config.GetCluster}),
 	}

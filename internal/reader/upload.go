@@ -43,6 +43,8 @@ type upload struct {
 	content     []byte
 	contentType string
 	checksum    uint32
+	// isRetry is set once an attempt has failed.
+	isRetry bool
 	// cancellations holds a channel for each abandoned attempt, which is closed when its cancellation ends.
 	cancellations []chan struct{}
 }
@@ -60,7 +62,7 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 	deadline := time.Now().Add(uploadRetryWindow)
 	var failure error
 	for attemptCount := 0; attemptCount < minUploadAttemptCount || time.Now().Before(deadline); attemptCount++ {
-		view, err := r.admitUpload(ctx, deadline)
+		view, err := current.admitUpload(ctx, deadline)
 		if err != nil {
 			return photoid.ID{}, describeFailure(ctx, "upload", cmp.Or(failure, err))
 		}
@@ -70,7 +72,7 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 		if err == nil || isFinal(err) || errors.Is(err, errcode.TooLarge) {
 			return id, err
 		}
-		failure = err
+		failure, current.isRetry = err, true
 		if failureCounts[errcode.Classify(err)]++; ctx.Err() != nil || failureCounts[errcode.Overloaded] >= maxOverloadCount {
 			break
 		}
@@ -113,6 +115,7 @@ func (u *upload) uploadToVolume(ctx context.Context, view routecache.View, retry
 		}
 		return err
 	})
+	u.uploadFailures.recordAttempt(view.Placement.Replicas, err)
 	u.resolver.ApplyCorrection(view.Placement, replicas[0], err)
 	if err != nil && mayHaveWritten(err) {
 		cancelIfSent()
@@ -122,59 +125,72 @@ func (u *upload) uploadToVolume(ctx context.Context, view routecache.View, retry
 
 // admitUpload returns a volume and acquires a slot of uploadWindow. No slot is held during the wait for
 // a volume, which may outlast the window's timeout.
-func (r *Reader) admitUpload(ctx context.Context, deadline time.Time) (routecache.View, error) {
-	view, err := r.waitForVolume(ctx, deadline)
+func (u *upload) admitUpload(ctx context.Context, deadline time.Time) (routecache.View, error) {
+	view, err := u.waitForVolume(ctx, deadline)
 	if err == nil {
-		err = r.uploadWindow.AcquireSlot(ctx)
+		err = u.uploadWindow.AcquireSlot(ctx)
 	}
 	if err != nil {
 		return routecache.View{}, err
 	}
 	// The volume may have become full or suspect during the wait for the slot.
-	if current, found := r.chooseVolume(); found {
+	if current, found := u.chooseVolume(); found {
 		return current, nil
 	}
 	return view, nil
 }
 
 // waitForVolume returns a usable writable volume, refreshing the pool until it has one or deadline passes.
-func (r *Reader) waitForVolume(ctx context.Context, deadline time.Time) (routecache.View, error) {
+func (u *upload) waitForVolume(ctx context.Context, deadline time.Time) (routecache.View, error) {
 	var refreshErr error
 	startTime := time.Now()
 	for interval := time.Duration(0); ; interval = min(max(2*interval, minRetryInterval), maxRetryInterval) {
-		if view, found := r.chooseVolume(); found {
+		if view, found := u.chooseVolume(); found {
 			return view, nil
 		}
 		isUnreachable := refreshErr != nil && time.Since(startTime) > maxUnreachableWait
 		if isFinal(refreshErr) || isUnreachable || time.Now().After(deadline) || !wait.Sleep(ctx, interval) {
 			return routecache.View{}, cmp.Or(refreshErr, errNoWritableVolume)
 		}
-		refreshErr = r.resolver.RefreshWritable(ctx)
+		refreshErr = u.resolver.RefreshWritable(ctx)
 	}
 }
 
-// chooseVolume returns a random usable volume. A server prefers those of which it is the primary,
-// which saves one transfer between machines.
-func (r *Reader) chooseVolume() (chosen routecache.View, found bool) {
-	isSuspect := func(peer transport.Peer) bool { return r.prober.IsSuspect(peer.Address) }
-	placements := r.resolver.ListWritable()
+// chooseVolume returns a random usable volume of the lowest cost.
+func (u *upload) chooseVolume() (chosen routecache.View, found bool) {
+	isSuspect := func(peer transport.Peer) bool { return u.prober.IsSuspect(peer.Address) }
+	placements := u.resolver.ListWritable()
+	var lowestCost int
 	for _, index := range rand.Perm(len(placements)) {
 		placement := placements[index]
-		isLocal := slices.Index(placement.Replicas, r.config.ServerID) == 0
-		if found && !isLocal {
+		cost := u.computeCost(placement)
+		if found && cost >= lowestCost {
 			continue
 		}
-		view := routecache.View{Placement: placement, Addresses: r.Routes()}
+		view := routecache.View{Placement: placement, Addresses: u.Routes()}
 		replicas := view.ListReplicas()
-		_, isExcluded := r.excludedVolumes.Load(placement.Volume)
+		_, isExcluded := u.excludedVolumes.Load(placement.Volume)
 		if isExcluded || len(replicas) != clustermap.ReplicaCount || slices.ContainsFunc(replicas, isSuspect) {
 			continue
 		}
-		if chosen, found = view, true; isLocal {
+		if chosen, lowestCost, found = view, cost, true; cost == 0 {
 			break
 		}
 	}
 	return chosen, found
+}
+
+// computeCost makes a server prefer the volumes of which it is the primary, which saves one transfer between
+// machines. For a retry each failure outweighs that. First attempts ignore failures, and so find a server that has recovered.
+func (u *upload) computeCost(placement *clustermap.Placement) (cost int) {
+	const remoteCost, failureCost = 1, 2
+	if slices.Index(placement.Replicas, u.config.ServerID) != 0 {
+		cost = remoteCost
+	}
+	if u.isRetry {
+		cost += failureCost * u.uploadFailures.sumCounts(placement.Replicas)
+	}
+	return cost
 }
 
 func (s *sharedState) excludeVolume(volume clustermap.VolumeID, duration time.Duration) {

@@ -57,6 +57,26 @@ func TestUploadWaitsWhileEveryVolumeIsFull(t *testing.T) {
 	require.EqualValues(t, 3, f.uploadPhoto().ID.Volume)
 }
 
+func TestUploadRetryAvoidsTheReplicasOfTheFailedAttempt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 14, photoSize)
+	for volume := range clustermap.VolumeID(40) {
+		f.PublishPlacement(f.NewPlacement(100+volume, int(volume%4), 4, 5), f.Servers)
+	}
+	f.PublishPlacement(f.NewPlacement(3, 6, 7, 8), f.Servers)
+	updateStates(f.Servers[:4], func(state *servicetest.State) { state.UploadErr = errcode.Unavailable })
+	const uploadCount = 5
+	for range uploadCount {
+		f.reader = f.NewReader()
+		require.EqualValues(t, 3, f.uploadPhoto().ID.Volume)
+	}
+	attemptCount := 0
+	for _, server := range f.Servers {
+		attemptCount += server.GetState().UploadCount
+	}
+	require.LessOrEqual(t, attemptCount, 2*uploadCount)
+}
+
 func TestServerPrefersItsOwnVolumeForUploads(t *testing.T) {
 	f := newFixture(t, 14, photoSize)
 	f.PublishPlacement(f.NewPlacement(2, 0, 1, 3), f.Servers)

@@ -96,6 +96,7 @@ func (c *Cluster) startServer() *Server {
 }
 
 func (s *Server) handleUpload(_ context.Context, call *transport.Call, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {
+	s.UpdateState(func(state *State) { state.UploadCount++ })
 	if err := s.GetState().UploadErr; err != nil {
 		return nil, err
 	}

@@ -21,7 +21,9 @@ type State struct {
 	LeaseErr   error
 	LeaseDelay time.Duration
 	// DiskDelay delays every access to the shard.
-	DiskDelay      time.Duration
+	DiskDelay time.Duration
+	// DiskRate, if not zero, limits each read of a shard or a log, in bytes per second.
+	DiskRate       int
 	IsShardCorrupt bool
 	IsIndexCorrupt bool
 	// UploadErr is returned by every upload.
@@ -31,6 +33,8 @@ type State struct {
 
 	// LastSenderTime is the argument of the last lease check.
 	LastSenderTime int64
+	// UploadCount counts the upload requests, failed ones too.
+	UploadCount int
 	// WasCorruptionFound is set when a verification finds the shard corrupt.
 	WasCorruptionFound bool
 
@@ -64,14 +68,18 @@ var errNoFile = errcode.Moved.Errorf("the server has no such file")
 type memoryFile struct {
 	vfs.File
 	contents []byte
+	rate     int
 }
 
 func (f memoryFile) ReadAt(destination []byte, offset int64) (int, error) {
+	if f.rate > 0 {
+		time.Sleep(time.Duration(len(destination)) * time.Second / time.Duration(f.rate))
+	}
 	return bytes.NewReader(f.contents).ReadAt(destination, offset)
 }
 
-func newSection(contents []byte) vfs.Section {
-	return vfs.Section{File: memoryFile{contents: contents}, Length: int64(len(contents))}
+func (s *store) newSection(contents []byte) vfs.Section {
+	return vfs.Section{File: memoryFile{contents: contents, rate: s.GetState().DiskRate}, Length: int64(len(contents))}
 }
 
 type fakeMembership struct{ *Server }
@@ -120,7 +128,7 @@ func (r fakeReplicas) Find(id photoid.ID) (vfs.Section, error) {
 		return vfs.Section{}, errNoFile
 	}
 	if record, found := r.cluster.uploads.Load(id); found {
-		return newSection(record.([]byte)), nil
+		return r.newSection(record.([]byte)), nil
 	}
 	return vfs.Section{}, errcode.NotFound.Errorf("the log lacks the needle")
 }
@@ -161,7 +169,7 @@ func (s fakeShards) GetSection(_ clustermap.VolumeID, shardIndex int, location p
 		contents = bytes.Clone(contents)
 		contents[len(contents)-1-shardIndex]++
 	}
-	return newSection(contents), nil
+	return s.newSection(contents), nil
 }
 
 func (s fakeShards) VerifyRange(clustermap.VolumeID, int, protocol.NeedleLocation) (err error) {
