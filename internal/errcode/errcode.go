@@ -63,6 +63,8 @@ type Error struct {
 	Masters []string `cbor:"4,keyasint,omitempty"`
 	// MayHaveWritten is set if an upload has failed after the primary wrote its needle.
 	MayHaveWritten bool `cbor:"5,keyasint,omitempty"`
+	// RecordSize is set if a hedge is refused as TooLarge.
+	RecordSize int `cbor:"6,keyasint,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -87,7 +89,7 @@ func Classify(err error) Code {
 func Convert(err error) *Error {
 	converted := &Error{Code: Classify(err), Message: err.Error()}
 	if cause, found := errors.AsType[*Error](err); found {
-		converted.Route, converted.Masters, converted.MayHaveWritten = cause.Route, cause.Masters, cause.MayHaveWritten
+		converted.Route, converted.Masters, converted.MayHaveWritten, converted.RecordSize = cause.Route, cause.Masters, cause.MayHaveWritten, cause.RecordSize
 	}
 	return converted
 }

@@ -143,7 +143,9 @@ func (s *Service) findCopy(id photoid.ID, placement *clustermap.Placement) (vfs.
 
 func checkHedgeSize(request *protocol.ReadRequest, recordSize int64) error {
 	if request.IsHedge && recordSize > protocol.MaxHedgedRecordSize {
-		return errcode.TooLarge.Errorf("needle %s has %d bytes, which is too large for a hedge", request.ID.Redacted(), recordSize)
+		refusal := errcode.Convert(errcode.TooLarge.Errorf("needle %s has %d bytes, which is too large for a hedge", request.ID.Redacted(), recordSize))
+		refusal.RecordSize = int(recordSize)
+		return refusal
 	}
 	return nil
 }

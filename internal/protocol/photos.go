@@ -49,8 +49,8 @@ type ReadRequest struct {
 	// KnownSources lists the owners and replicas that the caller has tried or skipped. A coordinator
 	// that knows another one replies errcode.Moved. If it is empty, the coordinator never redirects.
 	KnownSources []transport.Peer `cbor:"4,keyasint,omitempty"`
-	// IsHedge means that a responsive server is working on the same read. A record larger than
-	// MaxHedgedRecordSize is then refused with errcode.TooLarge.
+	// IsHedge means that a responsive server is working on the same read, and that the caller does not know the
+	// record's size. One larger than MaxHedgedRecordSize is then refused with errcode.TooLarge and its size.
 	IsHedge bool `cbor:"5,keyasint,omitempty"`
 	// IsHeaderOnly lets the receiver reply with a prefix of the record that holds the needle header.
 	IsHeaderOnly bool `cbor:"6,keyasint,omitempty"`
@@ -58,7 +58,7 @@ type ReadRequest struct {
 	MayDecline bool `cbor:"7,keyasint,omitempty"`
 }
 
-// MaxHedgedRecordSize is the size in bytes above which a slow read is explained by the transfer itself.
+// MaxHedgedRecordSize is the size in bytes above which the transfer itself may explain a slow read.
 const MaxHedgedRecordSize = 4 << 20
 
 // ReadResponse precedes a needle record.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/hedge"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/routecache"
@@ -26,6 +27,8 @@ const (
 	// maxFaultyMemberCount is the number of members that a read bypasses for being slow, overloaded or
 	// without a lease. More than that share one cause, and further attempts would only add load.
 	maxFaultyMemberCount = clustermap.ParityShardCount
+	// maxLargeHedgeCount bounds the hedges in flight of a photo over protocol.MaxHedgedRecordSize. It reaches every replica.
+	maxLargeHedgeCount = clustermap.ReplicaCount - 1
 	// negligibleDelay is the reply delay up to which a coordinator keeps its rank.
 	negligibleDelay = 2 * time.Millisecond
 	// negligibleRepeatDelay replaces it for a repeated read, which is probably a cache hit.
@@ -165,6 +168,9 @@ func (r *recovery) mayStart(next attempt, isWaiting bool) bool {
 	if !isWaiting && !isOwnerOverloaded || r.isReplacementDue {
 		return true
 	}
+	if r.largeRecordSize > 0 {
+		return isWaiting && r.mayHedgeLargePhoto()
+	}
 	elapsed, minTimeout := time.Since(r.lastStart), stallFactor*r.prober.GetSilenceTimeout()
 	if !isWaiting {
 		elapsed = time.Since(r.startTime)
@@ -176,7 +182,30 @@ func (r *recovery) mayStart(next attempt, isWaiting bool) bool {
 	if r.lastAttempt.kind != directAttempt {
 		delay, stallTimeout = delay*coordinatorDelayFactor, stallTimeout*coordinatorDelayFactor
 	}
-	return !r.isLarge && (elapsed >= max(minTimeout, stallTimeout) || elapsed >= delay && r.spendBudget(next))
+	return elapsed >= max(minTimeout, stallTimeout) || elapsed >= delay && r.spendBudget(next)
+}
+
+// mayHedgeLargePhoto reports whether every attempt at a responsive peer has stalled and is behind schedule.
+// It ignores the budget, which one reconstruction of such a photo would empty.
+func (r *recovery) mayHedgeLargePhoto() bool {
+	hedgeCount := 0
+	for peer, transfer := range r.pending {
+		if r.prober.IsSuspect(peer.Address) {
+			continue
+		}
+		factor := time.Duration(coordinatorDelayFactor)
+		if slices.Contains(r.sources, peer) {
+			factor = 1
+		}
+		stallTimeout := max(stallFactor*r.prober.GetSilenceTimeout(), factor*r.hedges.GetStallTimeout())
+		if time.Since(transfer.StartTime) < stallTimeout || transfer.IsOnSchedule(r.largeRecordSize, float64(factor)) {
+			return false
+		}
+		if transfer.StartTime.After(r.refusalTime) {
+			hedgeCount++
+		}
+	}
+	return hedgeCount < maxLargeHedgeCount
 }
 
 // countResponsivePeers returns the number of servers that are working on the read and are not suspect.
@@ -198,26 +227,27 @@ func (r *recovery) spendBudget(next attempt) bool {
 	return r.hedges.SpendBudget(requestCount, r.hedges.GetMeanSize())
 }
 
-func (r *recovery) recordStart(started attempt, startTime time.Time) {
+func (r *recovery) recordStart(started attempt, transfer *hedge.Transfer) {
 	if len(r.pending) > 0 {
 		r.hedgeCount.Add(1)
 	}
 	r.round.started[started] = true
 	r.round.hasAskedCoordinator = r.round.hasAskedCoordinator || started.kind == coordinatorAttempt
-	r.pending[started.peer] = startTime
-	r.lastAttempt, r.lastStart, r.isReplacementDue = started, startTime, false
+	r.pending[started.peer] = transfer
+	r.lastAttempt, r.lastStart, r.isReplacementDue = started, transfer.StartTime, false
 }
 
 func (r *recovery) startAttempt(ctx context.Context, next attempt, view routecache.View, isHedge bool) {
-	r.recordStart(next, time.Now())
+	transfer := &hedge.Transfer{StartTime: time.Now()}
+	r.recordStart(next, transfer)
 	request := next.newRequest(r.id, r.sources)
-	request.IsHedge, request.MayDecline = isHedge, request.MayDecline && !r.wasDeclined
+	request.IsHedge, request.MayDecline = isHedge && r.largeRecordSize == 0, request.MayDecline && !r.wasDeclined
 	go func() {
 		result := &attemptResult{attempt: next, placement: view.Placement}
 		if next.kind == localAttempt {
 			result.photo, result.err = r.reconstructPhoto(ctx, view)
 		} else {
-			result.photo, result.err = r.requestPhoto(ctx, next.peer, request)
+			result.photo, result.err = r.requestPhoto(ctx, next.peer, request, transfer)
 		}
 		deliverResult(ctx, r.results, result)
 	}()

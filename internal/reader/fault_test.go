@@ -82,9 +82,9 @@ func TestStalledDisksAreHedgedWithNoBudget(t *testing.T) {
 	f.requirePhotos(f.photos[0])
 }
 
-func TestLargePhotoIsHedgedOnlyIfItsOwnerIsSilent(t *testing.T) {
+func TestLargePhotoIsHedgedOnlyIfItsOwnerStallsOrIsSilent(t *testing.T) {
 	f := newFixture(t, 14, protocol.MaxHedgedRecordSize)
-	f.Servers[0].UpdateState(func(state *servicetest.State) { state.DiskDelay = 700 * time.Millisecond })
+	f.Servers[0].UpdateState(func(state *servicetest.State) { state.DiskDelay = 400 * time.Millisecond })
 	require.NoError(t, f.readFirstPhoto())
 	require.EqualValues(t, 2, f.reader.GetCounters().RequestCount, "one hedge is sent and refused")
 	require.Zero(t, f.TakeReconstructionCount())

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/hedge"
 	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
@@ -95,19 +96,22 @@ func (o readOperation) readInline(ctx context.Context, placement *clustermap.Pla
 	results := make(chan *attemptResult)
 	var hedged struct {
 		sync.WaitGroup
-		photo *Photo
-		err   error
+		// transfer is that of first. It shares the allocation.
+		transfer hedge.Transfer
+		photo    *Photo
+		err      error
 	}
+	hedged.transfer.StartTime = o.startTime
 	hedged.Add(1)
 	timer := time.AfterFunc(o.hedges.GetProbeDelay(), func() {
 		defer hedged.Done()
 		defer cancelInline()
 		recovery := newRecovery(o, results)
-		recovery.recordStart(first, o.startTime)
+		recovery.recordStart(first, &hedged.transfer)
 		hedged.photo, hedged.err = recovery.run(ctx)
 	})
 
-	photo, err := o.requestPhoto(inlineCtx, first.peer, request)
+	photo, err := o.requestPhoto(inlineCtx, first.peer, request, &hedged.transfer)
 	if !timer.Stop() {
 		deliverResult(inlineCtx, results, &attemptResult{first, placement, photo, err})
 		hedged.Wait()
@@ -117,7 +121,7 @@ func (o readOperation) readInline(ctx context.Context, placement *clustermap.Pla
 		return photo, err
 	}
 	recovery := newRecovery(o, results)
-	recovery.recordStart(first, o.startTime)
+	recovery.recordStart(first, &hedged.transfer)
 	recovery.recordFailure(&attemptResult{first, placement, nil, err})
 	return recovery.run(ctx)
 }
@@ -131,10 +135,10 @@ func deliverResult(ctx context.Context, results chan<- *attemptResult, result *a
 }
 
 // requestPhoto sends one read request and verifies the reply.
-func (o readOperation) requestPhoto(ctx context.Context, peer transport.Peer, request *protocol.ReadRequest) (photo *Photo, err error) {
+func (o readOperation) requestPhoto(ctx context.Context, peer transport.Peer, request *protocol.ReadRequest, transfer *hedge.Transfer) (photo *Photo, err error) {
 	sendTime := time.Now()
 	request.IsHeaderOnly = o.isHeaderOnly
-	record, err := o.requestRecord(ctx, peer, request, sendTime)
+	record, err := o.requestRecord(ctx, peer, request, sendTime, transfer)
 	if err == nil {
 		photo, err = o.verifyRecord(record)
 	}
@@ -146,7 +150,9 @@ func (o readOperation) requestPhoto(ctx context.Context, peer transport.Peer, re
 	return photo, err
 }
 
-func (o readOperation) requestRecord(ctx context.Context, peer transport.Peer, request *protocol.ReadRequest, sendTime time.Time) (*buffer.Buffer, error) {
+func (o readOperation) requestRecord(
+	ctx context.Context, peer transport.Peer, request *protocol.ReadRequest, sendTime time.Time, transfer *hedge.Transfer,
+) (*buffer.Buffer, error) {
 	if o.config.ReadLocal != nil && peer.ID == o.config.ServerID {
 		// A server's own clock cannot show that the server was frozen.
 		request.SenderTime = o.senderTime
@@ -156,7 +162,7 @@ func (o readOperation) requestRecord(ctx context.Context, peer transport.Peer, r
 	o.requestCount.Add(1)
 	method := protocol.Read
 	method.IsPrompt = !request.Reconstruct
-	response, record, err := method.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{})
+	response, record, err := method.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{ReplyProgress: &transfer.ReceivedBytes})
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/hedge"
+	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/routecache"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
@@ -42,8 +43,8 @@ type recovery struct {
 
 	// sources holds the direct sources of every route that the read has seen, accepted by the cache or not.
 	sources []transport.Peer
-	// pending holds the start time of the attempt in flight at each peer.
-	pending     map[transport.Peer]time.Time
+	// pending holds the attempt in flight at each peer.
+	pending     map[transport.Peer]*hedge.Transfer
 	lastAttempt attempt
 	lastStart   time.Time
 	refresh     *resolver.Task
@@ -52,8 +53,9 @@ type recovery struct {
 	retryInterval           time.Duration
 	coordinatorFailureCount int
 	wasOverloaded           bool
-	// isLarge is set once a server has refused a hedge because of the photo's size.
-	isLarge bool
+	// largeRecordSize and refusalTime are set once a server has refused a hedge because of the photo's size.
+	largeRecordSize int
+	refusalTime     time.Time
 	// One coordinator may decline the read. isReplacementDue is set from then until the next attempt.
 	wasDeclined, isReplacementDue bool
 	// peersWithoutLease holds the distinct members that have replied errcode.NoLease.
@@ -77,7 +79,7 @@ func newRecovery(operation readOperation, results chan *attemptResult) *recovery
 	return &recovery{
 		readOperation: operation,
 		results:       results,
-		pending:       map[transport.Peer]time.Time{},
+		pending:       map[transport.Peer]*hedge.Transfer{},
 		lastStart:     operation.startTime,
 		round:         newRoundState(),
 		retryInterval: minRetryInterval,
@@ -172,12 +174,12 @@ func (r *recovery) deferPeersWithoutLease(coordinators []transport.Peer) []trans
 // a peer that is not suspect.
 func (r *recovery) probePending(view routecache.View) (isWaiting bool) {
 	silentCount := 0
-	for peer, startTime := range r.pending {
+	for peer, transfer := range r.pending {
 		switch {
 		case peer == localPeer:
 		case r.prober.IsSuspect(peer.Address):
 			silentCount++
-		case time.Since(startTime) >= r.hedges.GetProbeDelay():
+		case time.Since(transfer.StartTime) >= r.hedges.GetProbeDelay():
 			r.prober.StartProbe(peer.Address)
 		}
 	}
@@ -220,8 +222,9 @@ func (r *recovery) recordFailure(result *attemptResult) {
 	}
 	switch errcode.Classify(result.err) {
 	case errcode.TooLarge:
-		if !r.isLarge {
-			r.isLarge = true
+		if r.largeRecordSize == 0 {
+			// A server of an earlier release does not send the size.
+			r.largeRecordSize, r.refusalTime = max(errcode.Convert(result.err).RecordSize, protocol.MaxHedgedRecordSize+1), time.Now()
 			delete(r.round.started, result.attempt)
 		}
 	case errcode.Moved, errcode.WrongServer, errcode.Unreachable:

@@ -103,7 +103,7 @@ func (c *collector) requestRanges(ctx context.Context, missingCount int) bool {
 		case sourcePending:
 			pendingCount++
 		case sourceSlow:
-			if time.Since(source.startTime) < suspectTimeout || !c.config.Prober.IsSuspect(source.peer.Address) {
+			if time.Since(source.StartTime) < suspectTimeout || !c.config.Prober.IsSuspect(source.peer.Address) {
 				slowCount++
 			}
 		}
@@ -113,7 +113,7 @@ func (c *collector) requestRanges(ctx context.Context, missingCount int) bool {
 	}
 	windowSize := max(minPendingCount, maxPendingBytes/max(int(c.request.Location.RecordSize), 1))
 	for index := range min(min(missingCount, windowSize)-pendingCount, len(spares)) {
-		spares[index].state, spares[index].startTime = sourcePending, time.Now()
+		spares[index].state, spares[index].StartTime = sourcePending, time.Now()
 		go c.fetchRange(ctx, spares[index])
 	}
 	return true
@@ -125,7 +125,7 @@ func (c *collector) fetchRange(ctx context.Context, source *source) {
 	if source.peer.ID == c.config.ServerID {
 		reply.response, reply.contents, reply.err = c.config.ReadLocalRange(request)
 	} else {
-		reply.response, reply.contents, reply.err = protocol.ReadRange.CallWithBody(ctx, c.config.Transport, source.peer, request, transport.Body{})
+		reply.response, reply.contents, reply.err = protocol.ReadRange.CallWithBody(ctx, c.config.Transport, source.peer, request, transport.Body{ReplyProgress: &source.ReceivedBytes})
 	}
 	select {
 	case c.replies <- reply:
@@ -148,7 +148,7 @@ func (c *collector) recordReply(reply rangeReply) {
 	default:
 		source.contents = reply.contents
 		c.received = append(c.received, Range{source.shardIndex, reply.response.MemberEpoch, reply.contents.Bytes})
-		c.hedges.RecordSuccess(time.Since(source.startTime), size)
+		c.hedges.RecordSuccess(time.Since(source.StartTime), size)
 	}
 }
 
@@ -156,7 +156,7 @@ func (c *collector) recordReply(reply rangeReply) {
 func (c *collector) hedgeSlowSources() {
 	size := int(c.request.Location.RecordSize)
 	for _, source := range c.sources {
-		elapsed := time.Since(source.startTime)
+		elapsed := time.Since(source.StartTime)
 		if source.state != sourcePending && source.state != sourceSlow || elapsed < c.hedges.GetProbeDelay() {
 			continue
 		}
@@ -167,7 +167,7 @@ func (c *collector) hedgeSlowSources() {
 			source.state = sourceSlow
 			// Failures are correlated, and finding each silent spare in turn would take too long.
 			c.probeUnusedSources()
-		case size > protocol.MaxHedgedRecordSize || elapsed < c.hedges.GetHedgeDelay():
+		case source.IsOnSchedule(size, 1) || elapsed < c.hedges.GetHedgeDelay():
 		case elapsed >= max(minStallTimeout, c.hedges.GetStallTimeout()) || c.hedges.SpendBudget(1, size):
 			source.state = sourceSlow
 		}

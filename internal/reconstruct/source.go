@@ -9,6 +9,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/hedge"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
@@ -28,8 +29,8 @@ type source struct {
 	shardIndex int
 	cost       time.Duration
 
-	state     sourceState
-	startTime time.Time
+	state sourceState
+	hedge.Transfer
 	// contents is set once the source has returned its range.
 	contents *buffer.Buffer
 }

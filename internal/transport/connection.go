@@ -33,6 +33,8 @@ type connection struct {
 	receivedBytes int
 	// endpointBytes, if not nil, totals the bytes of all of a client's connections to one address.
 	endpointBytes *atomic.Uint64
+	// replyProgress is the Body.ReplyProgress of a client's current call.
+	replyProgress *atomic.Uint64
 }
 
 // sendError is a failure of the sender's own message or file, not of the connection.
@@ -57,6 +59,9 @@ func (c *connection) Read(destination []byte) (int, error) {
 	c.receivedBytes += count
 	if c.endpointBytes != nil {
 		c.endpointBytes.Add(uint64(count))
+	}
+	if c.replyProgress != nil {
+		c.replyProgress.Add(uint64(count))
 	}
 	return count, err
 }

@@ -166,7 +166,7 @@ func (e *endpoint) returnConnection(used *clientConnection) {
 // exchangeFrames runs call on active, and then returns active to the pool or closes it.
 func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection, call *outgoingCall) error {
 	stopInterrupt := context.AfterFunc(ctx, func() { _ = active.SetDeadline(time.Unix(0, 1)) })
-	active.endpointBytes, active.isUrgent = &e.receivedBytes, call.isUrgent
+	active.endpointBytes, active.replyProgress, active.isUrgent = &e.receivedBytes, call.body.ReplyProgress, call.isUrgent
 	if call.isPrompt {
 		call.window, call.sendTime = e.window, time.Now()
 		e.window.recordRequest(call.sendTime)

@@ -3,6 +3,7 @@ package transport
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/auth"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
@@ -39,6 +40,8 @@ type Body struct {
 	Section vfs.Section
 	// BeforeSend, if set, is called each time a request is about to be written, and may change the request.
 	BeforeSend func()
+	// ReplyProgress, if set, counts the bytes of a request's reply as they arrive.
+	ReplyProgress *atomic.Uint64
 	// Release, if set, is called once when the transport no longer needs the body, sent or not.
 	Release func()
 }
