@@ -22,6 +22,12 @@ func (s *tcpSocket) writeParts(parts net.Buffers) error {
 	return err
 }
 
+func (s *tcpSocket) setKeepAlive(config net.KeepAliveConfig) {
+	if plain, isTCP := s.Conn.(*net.TCPConn); isTCP {
+		_ = plain.SetKeepAliveConfig(config)
+	}
+}
+
 const minSendfileSize = math.MaxInt64
 
 func (*connection) writeWithSendfile(*tcpSocket, [][]byte, syscall.Conn, vfs.Section) error {

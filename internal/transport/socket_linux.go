@@ -37,6 +37,15 @@ func wrapSocket(socket net.Conn) net.Conn {
 	return s
 }
 
+// setKeepAlive ignores the errors of a closed socket, which its next read reports.
+func (s *tcpSocket) setKeepAlive(config net.KeepAliveConfig) {
+	// Unlike config.Count, TCP_USER_TIMEOUT also bounds the retransmissions of a request.
+	_ = s.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
+	})
+	_ = s.SetKeepAliveConfig(config)
+}
+
 // socketReceiver holds the state of a Read. A closure would be allocated for each call.
 type socketReceiver struct {
 	mutex       sync.Mutex

@@ -3,8 +3,6 @@ package transport
 import (
 	"net"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -47,14 +45,10 @@ func (m *livenessMonitor) finishCall() {
 	}
 }
 
-// setKeepAlive ignores the errors of a closed socket, which the call reports.
 func (m *livenessMonitor) setKeepAlive(isEnabled bool) {
-	if m.socket == nil {
-		return
+	if m.socket != nil {
+		m.socket.setKeepAlive(net.KeepAliveConfig{
+			Enable: isEnabled, Idle: keepAliveInterval, Interval: keepAliveInterval, Count: int(acknowledgementTimeout/keepAliveInterval) - 1,
+		})
 	}
-	// Unlike a count of keep-alives, TCP_USER_TIMEOUT also bounds the retransmissions of a request.
-	_ = m.socket.raw.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
-	})
-	_ = m.socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: isEnabled, Idle: keepAliveInterval, Interval: keepAliveInterval})
 }
