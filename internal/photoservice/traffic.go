@@ -34,7 +34,7 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	return &traffic{
-		degradedReads:   newCounter("bellstore_degraded_reads_total", "Reads that asked a coordinator in place of the owner. Hedges are not counted."),
+		degradedReads:   newCounter("bellstore_degraded_reads_total", "Reads that asked a coordinator in place of the owner. Hedges of photos up to 4 MiB are not counted."),
 		reconstructions: newCounter("bellstore_reconstructions_total", "Photos decoded from 10 shards for reads."),
 		cacheHits:       newCounter("bellstore_reconstruction_cache_hits_total", "Reads answered from the reconstruction cache."),
 		shardReadBytes:  newCounter("bellstore_shard_read_bytes_total", "Bytes of shards and logs read for reads and reconstructions."),
