@@ -36,22 +36,19 @@ type Window struct {
 	slots         chan struct{}
 	disabledCount atomic.Int64
 	minSlotCount  int64
-	// sheddingWait is the target wait for sheddingDuration after a refusal.
-	sheddingWait time.Duration
-	queueLength  atomic.Int64
-	// grantCount counts the requests that have left the queue with a slot.
-	grantCount atomic.Int64
+	isAdaptive    bool
+	queueLength   atomic.Int64
 	// queueLimit is the length of a queue that drains in the target wait.
 	queueLimit atomic.Int64
 	// overloadStart is the end of the first long wait since the last short one, or nil.
 	overloadStart atomic.Pointer[time.Time]
-	// lastRefusal is the time at which the window last refused a request on arrival, or nil.
+	// lastRefusal is the time at which an adaptive window last refused a request on arrival, or nil.
 	lastRefusal atomic.Pointer[time.Time]
 }
 
 // NewWindow returns a window with slotCount free slots.
 func NewWindow(slotCount int) *Window {
-	window := &Window{slots: make(chan struct{}, slotCount), minSlotCount: int64(slotCount), sheddingWait: windowTargetWait}
+	window := &Window{slots: make(chan struct{}, slotCount), minSlotCount: int64(slotCount)}
 	window.clearOverload()
 	return window
 }
@@ -60,7 +57,7 @@ func NewWindow(slotCount int) *Window {
 // while it refuses requests. It suits a caller whose requests are slow only because of queueing.
 func NewAdaptiveWindow(minSlotCount, maxSlotCount int) *Window {
 	window := NewWindow(maxSlotCount)
-	window.minSlotCount, window.sheddingWait = int64(minSlotCount), sheddingTargetWait
+	window.minSlotCount, window.isAdaptive = int64(minSlotCount), true
 	for range window.disabledCount.Add(int64(maxSlotCount - minSlotCount)) {
 		window.slots <- struct{}{}
 	}
@@ -79,18 +76,20 @@ func (w *Window) AcquireSlot(ctx context.Context) error {
 	if position == 1 {
 		w.clearOverload()
 	} else if position > w.queueLimit.Load() {
-		w.lastRefusal.Store(new(time.Now()))
+		if w.isAdaptive {
+			w.lastRefusal.Store(new(time.Now()))
+		}
 		return errWindowFull
 	}
-	startTime, startGrantCount := time.Now(), w.grantCount.Load()
+	startTime := time.Now()
 	timer := time.NewTimer(windowTimeout)
 	defer timer.Stop()
 	select {
 	case w.slots <- struct{}{}:
-		w.recordWait(w.grantCount.Add(1)-startGrantCount, time.Since(startTime))
+		w.recordWait(position, time.Since(startTime))
 		return nil
 	case <-timer.C:
-		w.recordWait(w.grantCount.Load()-startGrantCount, windowTimeout)
+		w.recordWait(position, windowTimeout)
 		return errWindowFull
 	case <-ctx.Done():
 		return ctx.Err()
@@ -112,22 +111,22 @@ func (w *Window) ReleaseSlot(holdTime time.Duration) {
 }
 
 // recordWait derives queueLimit from the last wait alone, so no estimate outlasts an overload.
-func (w *Window) recordWait(grantCount int64, wait time.Duration) {
+func (w *Window) recordWait(position int64, wait time.Duration) {
 	switch overloadStart, lastRefusal := w.overloadStart.Load(), w.lastRefusal.Load(); {
 	case lastRefusal != nil && time.Since(*lastRefusal) < sheddingDuration:
-		w.limitQueue(grantCount, wait, w.sheddingWait)
+		w.limitQueue(position, wait, sheddingTargetWait)
 	case wait <= windowTargetWait/2:
 		w.clearOverload()
 	case overloadStart == nil:
 		w.overloadStart.Store(new(time.Now()))
 	case time.Since(*overloadStart) >= minOverloadDuration:
-		w.limitQueue(grantCount, wait, windowTargetWait)
+		w.limitQueue(position, wait, windowTargetWait)
 	}
 }
 
-// limitQueue admits the positions that wait at most targetWait, given that grantCount requests got a slot during wait.
-func (w *Window) limitQueue(grantCount int64, wait, targetWait time.Duration) {
-	w.queueLimit.Store(min(max(grantCount*int64(targetWait)/int64(max(wait, 1)), w.minSlotCount), maxWindowQueueLength))
+// limitQueue admits the positions that wait at most targetWait, given the wait at position.
+func (w *Window) limitQueue(position int64, wait, targetWait time.Duration) {
+	w.queueLimit.Store(min(max(position*int64(targetWait)/int64(max(wait, 1)), w.minSlotCount), maxWindowQueueLength))
 }
 
 func (w *Window) clearOverload() {

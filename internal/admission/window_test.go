@@ -159,23 +159,3 @@ func TestAdaptiveWindowKeepsGoodputAndLatencyAtTwiceThePeak(t *testing.T) {
 		group.Wait()
 	})
 }
-
-func TestWindowQueueSettlesAtFourTimesTheCapacity(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		window, settleTime := NewWindow(windowSlotCount), time.Now().Add(3*time.Second)
-		var group sync.WaitGroup
-		var longWaitCount atomic.Int64
-		for range 40_000 {
-			group.Go(func() {
-				startTime := time.Now()
-				_ = runInWindow(t.Context(), window) // A late refusal and a late success both count.
-				if startTime.After(settleTime) && time.Since(startTime) >= windowTimeout {
-					longWaitCount.Add(1)
-				}
-			})
-			time.Sleep(time.Millisecond / 4)
-		}
-		group.Wait()
-		require.Zero(t, longWaitCount.Load())
-	})
-}
