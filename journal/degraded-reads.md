@@ -84,3 +84,42 @@ viral photo got 90% of 3,000 reads/s, and its owner became slow after about 4 s.
 
 A stall is known only when its reply arrives, and by then hundreds of reads wait at the owner. At the Zipf peak reads
 stall often enough to be spread anyway. The rule saves up to 16% of the CPU with a live owner, but doubles the p99 or worse.
+
+## Large photos beside slow disks
+
+In [the audit](release-audit.md), 4 reads of 4.8 to 6 MB took 2.0 to 2.9 s. Such reads otherwise took about 0.03 s, and one uncached read
+of that size at 2 MiB/s takes 2.3 to 2.9 s. Neither the reader nor the decoder hedged a record over 4 MiB, so one slow owner or source set the
+time. The ranking of sources does not see such a disk, because a reply's header precedes its `sendfile`. The logs do not show which server
+each of the 4 waited for, or whether a faster source existed.
+
+| Option | Assessment |
+| --- | --- |
+| Raise the 4 MiB limit | Not built. It moves the problem, and allows 5 copies in flight |
+| Hedge within the budget | Not built for the reader. One reconstruction of 6 MB takes the whole burst, and 600 MB of reads refill it |
+| A delay that grows with the size | Not enough alone: a client on a 100 Mbit/s link would duplicate every photo over 7 MB |
+| Progress alone | Not enough alone: a coordinator and a local read show none until they finish |
+| Both, after the 600 ms stall timeout, with at most 2 hedges in flight | Chosen. The refusal of the first hedge carries the size |
+
+We limited the reads of one rack's 4 servers, of 20, to 2 MiB/s with the block I/O controller, killed 0, 1 and 4 servers of another rack, and read
+photos of 6 MB one at a time. Each read followed an eviction of the slow servers' files from the page cache. Both versions ran 3 times, side by side,
+each time with a new random placement. These are the reads whose owner was slow or dead:
+
+| Fast members | Before | After |
+| --- | --- | --- |
+| At least 10 | 26 of 28 over 2 s; the slowest 4.15 s | 0 of 63; the slowest 1.67 s, and most 0.6 to 0.9 s |
+| Fewer than 10 | 8 of 9 over 2 s; the slowest 3.04 s | 3 of 14; the slowest 2.87 s |
+
+The second row shows no gain: a slow disk must deliver the whole range, so its fast reads probably found the photo in a cache.
+In an earlier run, beside other clusters on the same cores, one read with no server dead took 2.01 s. We did not trace it. The decoder finds slow
+spares one after another, each in 0.2 to 0.4 s, which leaves little slack.
+
+What it costs, by calculation:
+
+- A reader whose own link gives a transfer under 8 MiB/s cannot tell that from a slow disk. It then receives up to 3 copies, and holds up to 3 buffers,
+  which the HTTP memory budget counts as one.
+- A decoder may request all 14 ranges, and is admitted for 10.
+- A transfer that keeps 8 MiB/s is never hedged, so a photo over 16 MiB can still take more than 2 s.
+
+The HEAD that took 2.01 s was not a slow path of its own. The 43 reads sent to that server in those 2 s had a median of 295 ms, including
+those of deleted photos, against 5 to 58 ms on the other reachable servers. Its backlog cleared at once, with that HEAD. Its log shows only scrubs and
+dropped files. A starved machine fits, but we have no CPU samples of those seconds, and changed nothing.

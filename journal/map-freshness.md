@@ -69,7 +69,7 @@ rejected by reasoning and not built.
 
 So a late reply starts a probe on another connection. Silence costs no budget and marks the address.
 Slowness is hedged within the budget, and never for a record over 4 MiB. The reader does not know the size,
-so the server refuses such a hedge. One silent member starts probes of all 14, so 4 paused members cost
+so the server refuses such a hedge. [Slow disks later changed that](degraded-reads.md#large-photos-beside-slow-disks). One silent member starts probes of all 14, so 4 paused members cost
 two probe timeouts and not four.
 
 Two more departures. A suspect server gets no range requests, so an unreadable volume costs no transfers.

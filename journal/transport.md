@@ -59,3 +59,38 @@ a reconstruction. Probes end 30 to 60 s after the last question about the addres
 
 A fixed attempt timeout cannot serve the leader client, which makes both heartbeats and long polls. It probes the master
 beside a pending call, so it leaves a paused master after 1.5 s and lets a long poll run.
+
+## Half-open connections
+
+In [the audit](release-audit.md), 3 deletes that were in flight when a rack lost power waited for their 20 s deadline. The server had
+acknowledged the request, so the client had nothing to retransmit and never drew a reset. Its probes were refused, which also happens
+during a graceful shutdown. A restarted server that answers the probes hides the loss in the same way.
+
+| Option | Assessment |
+| --- | --- |
+| Treat a refused probe as a failure | Not built. It fails the requests of a graceful shutdown, and misses the restart |
+| A boot ID in probe replies | Not built. It detects only the restart |
+| Heartbeat frames from the server | Not built. A wire change, and a second writer on each connection |
+| Keep-alives every second on every connection | Not built. 50,000 idle readers would send a server 50,000 packets a second |
+| Keep-alives only while a call is older than 1 s | Chosen. The kernel tests the connection that carries the call, for every method |
+
+`TCP_USER_TIMEOUT` of 5 s covers a path that drops the packets with no reset. Its price is that a slow call no longer survives 5 s of a
+partition, or of a closed receive window. A TCP proxy answers keep-alives itself, and so hides the loss.
+
+| Case | Before | After |
+| --- | --- | --- |
+| The host resets the connection; probes are refused, or answered | The deadline | 1.0 s |
+| A pooled connection loses every packet | The deadline | 5.6 s, on a new connection |
+| A 7 s call during a graceful shutdown | Succeeds | Succeeds |
+| Deletes that hung in 2 power losses of a rack, with 20 servers in network namespaces | 13 | 0 |
+
+A fast call pays for one timer reset. Alternating runs on one core of a busy machine, with the [progress counter](degraded-reads.md#large-photos-beside-slow-disks) too, in µs:
+
+| Benchmark | Before | After |
+| --- | --- | --- |
+| `BenchmarkRead`, 27 allocations in both | 28.9, 29.5, 34.2, 44.6, 33.0 | 42.1, 31.9, 33.3, 31.4, 31.7 |
+| Empty call | 23.8, 22.1, 22.2 | 21.9, 21.5, 22.7 |
+| 300 KB, sendfile | 85, 104, 88 | 81, 96, 81 |
+| 300 KB over TLS, medians of 3, 10 and 20 runs | 310, 292, 359 | 391, 320, 358 |
+
+Single TLS runs ranged from 235 to 442 µs, so the first two series probably show noise.

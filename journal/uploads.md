@@ -141,3 +141,23 @@ covers the new boot ID.
   the cookie too, so rejection would only cost a second index and fail a valid upload.
 - **A log is also full at 1,000,000 needles**, which bounds its index and its listing. That seals a 30 GB
   volume early only if its photos average under 30 KB.
+
+## Choosing the volume of a retry
+
+In [the audit](release-audit.md), 99 uploads failed after 8 to 10 s while one rack had slow disks or could not reach the other servers. Those
+servers answer the uploader's probes, so none was suspect. A retry excluded only the failed volume, for at most 2 s, which is also the length of
+the next attempt. With 5 racks, 3 volumes in 5 have a replica in the faulty one, so about 1 upload in 10 fails 4 times.
+
+Avoiding only the replicas of an upload's own attempts gains little, because 2 of the 3 are healthy and the rack has 3 more faulty servers.
+An error that names the replica would mislead, because an isolated primary names a healthy one. Neither was built. Instead a process counts each server's failed
+attempts since its last success, and a retry takes the volume with the lowest sum. First attempts stay random, so the counts need no timer.
+
+| Failed uploads in one episode; 20 servers in network namespaces | Before | After |
+| --- | --- | --- |
+| A rack cannot reach the other servers, and another has disks at 40 operations a second | 93 | 1 |
+| A rack has disks at 20 operations a second, and another is cut off from the client | 80 | 0 |
+
+Each figure is one run, and the two commits differ in other changes too. In the regression test, 5 uploads made 60 attempts before, and at most 10 after.
+
+An upload still waits for a primary whose own sync is slow, for as long as it answers probes. With syncs of 2.5 s on 4 of 16 servers, 1, 0 and 5 of 280 uploads
+failed before and none after, but the p90 stayed at 23 to 26 s. The run with 0 before had no slow upload at all, presumably because no writable volume had a slow replica.
