@@ -58,6 +58,7 @@ func (c *catchUp) pollMasters(ctx context.Context) error {
 		case state.Address != addresses[index]:
 			return fmt.Errorf("the master at %s advertises %s: list each master in --peers by its advertised address", addresses[index], state.Address)
 		case state.IsLeader:
+			c.learnMinLeaderTerm(ctx, state.Masters)
 			c.followLeader(ctx, state)
 			return nil
 		case state.LastIndex > 0:
@@ -76,6 +77,22 @@ func (c *catchUp) pollMasters(ctx context.Context) error {
 	}
 	c.gate.isLeaderless.Store(isLeaderless)
 	return nil
+}
+
+// learnMinLeaderTerm needs the term of a caught-up master of every majority of voters.
+func (c *catchUp) learnMinLeaderTerm(ctx context.Context, voters []string) {
+	if c.gate.minLeaderTerm.Load() != unknownTerm {
+		return
+	}
+	caughtUpCount, term := 0, uint64(firstTerm)
+	for _, state := range c.getMasterStates(ctx, voters) {
+		if state != nil && state.IsCaughtUp {
+			caughtUpCount, term = caughtUpCount+1, max(term, state.Term)
+		}
+	}
+	if caughtUpCount >= len(voters)-len(voters)/2 {
+		c.gate.minLeaderTerm.CompareAndSwap(unknownTerm, term)
+	}
 }
 
 func (c *catchUp) followLeader(ctx context.Context, leader *protocol.MasterState) {
@@ -123,6 +140,7 @@ func (n *Node) handleGetMasterState(context.Context, *transport.Call, *protocol.
 		HasLeader:  n.getLeader() != "",
 		IsCaughtUp: n.gate.isCaughtUp.Load(),
 		LastIndex:  n.raft.LastIndex(),
+		Term:       n.raft.CurrentTerm(),
 		Masters:    n.listVoters(),
 	}, nil
 }

@@ -21,11 +21,13 @@ const (
 	maxRPCsInFlight = 1
 	// caughtUpMark is the Peers field of the vote of a master that has caught up. Raft no longer uses that field.
 	caughtUpMark = "caught up"
+	unknownTerm  = 0
+	firstTerm    = 1
 )
 
-var errNotCaughtUp = errors.New("master does not vote before it has caught up")
+var errNotCaughtUp = errors.New("master has not caught up")
 
-// voteGate is a Raft transport that keeps its master out of elections until its log can be trusted.
+// voteGate is a Raft transport that keeps its master out of elections, and away from deposed leaders, until its log can be trusted.
 type voteGate struct {
 	*raft.NetworkTransport
 	requests chan raft.RPC
@@ -38,6 +40,8 @@ type voteGate struct {
 	isLeaderless atomic.Bool
 	// recoveryTerm is the last term in which this master got the vote of one that had not caught up.
 	recoveryTerm atomic.Uint64
+	// minLeaderTerm is at least every term with a leader that the disk may have forgotten, or unknownTerm.
+	minLeaderTerm atomic.Uint64
 }
 
 var _ raft.WithPreVote = (*voteGate)(nil)
@@ -56,6 +60,33 @@ func newVoteGate(config Config, logger hclog.Logger) *voteGate {
 }
 
 func (g *voteGate) canVote() bool { return g.isCaughtUp.Load() || g.isLeaderless.Load() }
+
+// isLeaderRefused reports whether command may come from a deposed leader. That leader would commit
+// with this master alone, and start no recovery.
+func (g *voteGate) isLeaderRefused(command any) bool {
+	var term uint64
+	switch request := command.(type) {
+	case *raft.AppendEntriesRequest:
+		term = request.Term
+	case *raft.InstallSnapshotRequest:
+		term = request.Term
+	default:
+		return false
+	}
+	minTerm := g.minLeaderTerm.Load()
+	return !g.isCaughtUp.Load() && (minTerm == unknownTerm || term < minTerm)
+}
+
+// SetHeartbeatHandler filters the heartbeats, which bypass Consumer and confirm a leadership.
+func (g *voteGate) SetHeartbeatHandler(handle func(raft.RPC)) {
+	g.NetworkTransport.SetHeartbeatHandler(func(request raft.RPC) {
+		if g.isLeaderRefused(request.Command) {
+			request.Respond(nil, errNotCaughtUp)
+		} else {
+			handle(request)
+		}
+	})
+}
 
 func (g *voteGate) Consumer() <-chan raft.RPC { return g.requests }
 
@@ -76,15 +107,21 @@ func (g *voteGate) filterRequests() {
 }
 
 func (g *voteGate) forwardRequest(request raft.RPC) {
-	_, isVote := request.Command.(*raft.RequestVoteRequest)
+	voteRequest, isVote := request.Command.(*raft.RequestVoteRequest)
 	_, isPreVote := request.Command.(*raft.RequestPreVoteRequest)
 	switch {
-	case (isVote || isPreVote) && !g.canVote():
+	case (isVote || isPreVote) && !g.canVote(), g.isLeaderRefused(request.Command):
 		request.Respond(nil, errNotCaughtUp)
 	case isVote && g.isCaughtUp.Load():
 		response, err := g.callRaft(request.Command)
 		if vote, hasVote := response.(*raft.RequestVoteResponse); hasVote {
 			vote.Peers = []byte(caughtUpMark)
+		}
+		request.Respond(response, err)
+	case isVote:
+		response, err := g.callRaft(request.Command)
+		if vote, hasVote := response.(*raft.RequestVoteResponse); hasVote && vote.Granted {
+			g.minLeaderTerm.Store(voteRequest.Term) // If the candidate wins, this vote makes its term a recovery.
 		}
 		request.Respond(response, err)
 	default:

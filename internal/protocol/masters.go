@@ -23,6 +23,8 @@ type MasterState struct {
 	IsCaughtUp bool
 	// LastIndex is zero for an empty log.
 	LastIndex uint64
+	// Term is the current Raft term.
+	Term uint64
 	// Masters is the Raft configuration.
 	Masters []string
 }

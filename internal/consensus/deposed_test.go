@@ -1,0 +1,68 @@
+package consensus
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hashicorp/raft"
+	"github.com/stretchr/testify/require"
+)
+
+// isolatedMasters holds the IDs of the masters that neither send nor receive appends.
+var isolatedMasters sync.Map
+
+// AppendEntries hides the method of the embedded transport, in tests only.
+func (g *voteGate) AppendEntries(id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+	for _, master := range []string{string(id), string(request.ID)} {
+		if _, isIsolated := isolatedMasters.Load(master); isIsolated {
+			return errors.New("master is isolated")
+		}
+	}
+	return g.NetworkTransport.AppendEntries(id, target, request, response)
+}
+
+// blockMainLoop keeps Raft from checking its leader lease, as frozen clocks or a stalled log write do.
+func (m *testMaster) blockMainLoop(t *testing.T) (resume func()) {
+	blocked, resumed := make(chan struct{}), make(chan struct{})
+	signalBlocked := sync.OnceFunc(func() { close(blocked) })
+	m.node.raft.RegisterObserver(raft.NewObserver(nil, false, func(observation *raft.Observation) bool {
+		if _, isVote := observation.Data.(raft.RequestVoteRequest); isVote {
+			signalBlocked()
+			<-resumed
+		}
+		return false
+	}))
+	go func() { _ = m.node.gate.raiseTerm(0) }()
+	<-blocked
+	resume = sync.OnceFunc(func() { close(resumed) })
+	t.Cleanup(resume)
+	return resume
+}
+
+func TestDeposedLeaderCannotCommitThroughAnEmptyMaster(t *testing.T) {
+	group := startGroup(t, 3)
+	applyCommand(t, group, "first")
+	waitForCommands(t, group, recoveryCommand, "first")
+	resume := group[0].blockMainLoop(t)
+	isolatedMasters.Store(group[0].address, true)
+	applyCommand(t, group[1:], "lost")
+	group[2].stop()
+	require.Eventually(t, func() bool { return !group[1].isLeading.Load() }, testTimeout, pollInterval)
+	group[1].stop()
+	require.NoError(t, os.RemoveAll(group[2].directory))
+	group[2].start(t, group)
+	isolatedMasters.Delete(group[0].address)
+	time.Sleep(2 * electionTimeout)
+	resume()
+
+	_, err := group[0].node.Apply([]byte("stale"))
+	require.Error(t, err, "a deposed leader has committed a command without a recovery")
+	require.Eventually(t, func() bool {
+		commands := group[2].fsm.listCommands()
+		return slices.Contains(commands, "first") && commands[len(commands)-1] == recoveryCommand
+	}, testTimeout, pollInterval)
+}
