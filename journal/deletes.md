@@ -146,3 +146,16 @@ during one poll. `TestGrantOfAnOlderEpochNeedsAPollUnderTheCurrentOne` holds it.
 
 Not built: a member that keeps its lease on tombstones and placements that it has only in memory. Its disk would then never delay its own reads.
 The state machine would need two versions of each journal, and the quick refusal already keeps the bound with one second to spare.
+
+## Members that are still joining
+
+The audit then created volumes just as 4 disks fell to 2 syncs a second, and cut off 4 other servers 5 s later. 137 reads of 2 volumes failed.
+Each had taken uploads as soon as any 10 members had a lease, while the slow ones had not caught up and so gave no grant.
+
+| Option | Result |
+| --- | --- |
+| A member of a first epoch needs no catch-up | Not built. It cannot tell that from a wiped disk |
+| The first upload waits for all responsive members, without a limit | Not built. One hung disk would then block most new volumes of a small cluster |
+| It waits up to 5 s, and first epochs skip the queue of placements (kept) | Uploads retry for 8 s, so the wait alone fails none |
+
+A member that takes longer still counts as one of the 4 failures until it has caught up.

@@ -100,15 +100,26 @@ A reviewer of the lease rules built `sibling-moves`, which returned a deleted ph
 An incarnation's first epoch now adds no holder, so it differs from any sibling in at most one slot. That costs one epoch per volume and recovery,
 at its first move. The bug was in every earlier commit. It needs a rollback of the masters and of 4 members, and no random seed reached it.
 
+## Finding: two holes in the fence
+
+A second review looked for more of that class. It found [a deposed leader that commits](master-recovery.md#wrong-guess-gating-votes-is-enough), and these:
+
+| Scenario | Sequence | Fix |
+| --- | --- | --- |
+| `drop-on-unfenced-members`, `drop-after-an-unfenced-repair` | A transfer carries no epoch, so 4 members hold new shards and are not fenced. A second group of masters drops those as abandoned, and the volume has no redundancy left | Such shards count neither for the commit nor for the removal of logs |
+| `fence-lost-in-two-rollbacks` | Two successive groups of 3 fenced members return on old disks, each within the loss budget. Masters with a wrong clock and a lower incarnation compact, and then a delayed epoch of the higher one arrives: lost uploads | Polls carry the fence, and a member persists it before it catches up |
+
+Only members that are catching up take a peer's fence, so a recovery costs no write on the others.
+
 ## Random faults are not enough
 
 Wrong guess: that random faults would find most removed rules. Each seed enables a subset of the faults, and fires
 some just after a commit, a confirmation or a listing. With 200 seeds each, that found 19 of the first 66 mutations.
 Two quorums share 6 slots and gossip repairs a gap in milliseconds, so most rules matter only when 6 to 10 servers are
-stale in the same way. The 67 directed scenarios build those states.
+stale in the same way. The 70 directed scenarios build those states.
 
-`test/mutation` removes 125 rules, one at a time, and the simulation fails for each. For 107 it must break a promise, with
-the invariants switched off: 43 return a delete, 13 give a false "not found", 22 lose an upload and 29 do not recover.
+`test/mutation` removes 127 rules, one at a time, and the simulation fails for each. For 109 it must break a promise, with
+the invariants switched off: 43 return a delete, 13 give a false "not found", 24 lose an upload and 29 do not recover.
 Ten scenarios lose more disks than the budget allows, and say so. Within the budget, any 10 slots hold the tombstone and
 any 10 shards decode, so the rules that only those scenarios find are slack.
 
@@ -191,7 +202,7 @@ It now requires it, after a delete that the holder and its 3 stalled peers have 
 ## One build for all mutations
 
 Compiling a test binary for each of 53 mutations took most of their 232 s of CPU time. Each mutation now wraps an expression in a test of an
-environment variable, so one binary holds all 125, and they take about 40 s. That binary must first pass with none active.
+environment variable, so one binary holds them all, and they take about 40 s. That binary must first pass with none active.
 
 Without the rule that a journal ignores an older placement, two epochs replaced each other without end, and the run took
 20 GB of memory. A run now fails after 3 million events.

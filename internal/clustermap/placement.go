@@ -97,6 +97,9 @@ type Placement struct {
 	SizeLimit int64 `cbor:"9,keyasint,omitempty"`
 }
 
+// IsInitial reports whether p is the placement with which the volume was created.
+func (p *Placement) IsInitial() bool { return p.Epoch.Counter == 1 }
+
 // IsFenced reports whether the volume has no members any more. Members then lists the last ones.
 func (p *Placement) IsFenced() bool { return p.State >= Salvaging }
 

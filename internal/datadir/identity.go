@@ -53,9 +53,21 @@ func (s *Set) ReplaceCluster(cluster clustermap.ClusterID) error {
 	return s.updateIdentity(func(next *identity) { next.Cluster = cluster })
 }
 
-// RaiseFence durably raises the fence to at least incarnation.
+// RaiseFence durably raises the fence to at least incarnation. No action under a lower one runs after it returns.
 func (s *Set) RaiseFence(incarnation uint64) error {
+	if incarnation <= s.Fence() {
+		return nil
+	}
+	s.fenceMutex.Lock()
+	defer s.fenceMutex.Unlock()
 	return s.updateIdentity(func(next *identity) { next.Fence = max(next.Fence, incarnation) })
+}
+
+// RunUnderFence calls action with the fence, which does not rise until action returns.
+func (s *Set) RunUnderFence(action func(fence uint64) error) error {
+	s.fenceMutex.RLock()
+	defer s.fenceMutex.RUnlock()
+	return action(s.Fence())
 }
 
 func (s *Set) updateIdentity(update func(next *identity)) error {

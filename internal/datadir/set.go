@@ -32,6 +32,8 @@ type Set struct {
 	// identityMutex serializes updates. identity changes only after its file is durable.
 	identityMutex sync.Mutex
 	identity      atomic.Pointer[identity]
+	// fenceMutex is held shared by RunUnderFence and exclusively by RaiseFence.
+	fenceMutex sync.RWMutex
 
 	mutex           sync.Mutex
 	failureHandlers []func(*Directory)

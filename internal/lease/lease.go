@@ -22,6 +22,9 @@ const (
 	WidenDelay = 10 * time.Millisecond
 
 	grantLifetime = Duration - Margin
+	// joinTimeout is the time after its first lease for which a new volume waits for its slow members.
+	// It is shorter than the retries of an upload.
+	joinTimeout = 5 * time.Second
 )
 
 // Instant is a reading of one process's monotonic clock. It is never negative.

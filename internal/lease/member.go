@@ -94,6 +94,19 @@ func (m *Member) IsCaughtUp() bool {
 	return true
 }
 
+// NeedsFence reports whether the server must persist the fence of response before FinishPoll, because an
+// old disk may have lost it.
+func (m *Member) NeedsFence(response *protocol.SyncResponse, ownFence uint64) bool {
+	return response.Fence > ownFence && !m.IsCaughtUp()
+}
+
+// HasJoiningMembers reports whether the epoch is recent, and a member that answers polls has not caught up.
+func (m *Member) HasJoiningMembers(id clustermap.VolumeID, now Instant) bool {
+	v := m.volumes[id]
+	return v != nil && now < v.leaseEpochStart+joinTimeout &&
+		slices.ContainsFunc(v.links, func(l *link) bool { return !l.isPeerCaughtUp && !l.peer.isFailing })
+}
+
 // PlanUpdate returns what the server must persist of a received placement, which may be nil, and tombstones.
 // A replica that has lost its slot and its journal persists it too, because a complete index needs its log.
 func (m *Member) PlanUpdate(id clustermap.VolumeID, placement *clustermap.Placement, tombstones []tombstone.Tombstone) tombstone.Update {

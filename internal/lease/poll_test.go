@@ -192,3 +192,20 @@ func TestPeerThatCatchesUpDuringAPollIsPolledAgain(t *testing.T) {
 	c.deliverPolls()
 	c.requireLeasedEpoch(c.servers[:1])
 }
+
+func TestMemberWithAStalledDiskIsJoiningUntilTheTimeout(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	setIsolated(c.servers[1:2], true)
+	c.commitEpoch(func(*clustermap.Placement) {})
+	c.deliverPolls()
+	require.False(t, server.HasJoiningMembers(testVolume, c.now), "an unreachable member is not waited for")
+
+	stallDisks(c.servers[2:3])
+	c.commitEpoch(func(*clustermap.Placement) {})
+	c.deliverPolls()
+	c.advanceTime(joinTimeout - timeStep)
+	require.True(t, server.HasJoiningMembers(testVolume, c.now))
+	c.advanceTime(timeStep)
+	require.False(t, server.HasJoiningMembers(testVolume, c.now))
+}

@@ -89,6 +89,14 @@ func (v *inventory) hasVerifiedShard(holder Holder) bool {
 	return shard != nil && shard.IsVerified
 }
 
+// countFencedShards counts the intact shards of generation on members whose journal has reached the incarnation
+// of epoch. Any other member still accepts a drop order of earlier masters, to which generation is abandoned.
+func (v *inventory) countFencedShards(generation clustermap.Generation, epoch clustermap.Epoch) int {
+	return v.countSlots(func(holder Holder) bool {
+		return v.findIntactShard(holder, generation) != nil && v.getReport(holder.Server).Epoch.Incarnation >= epoch.Incarnation
+	})
+}
+
 func (v *inventory) hasLease(holder Holder) bool {
 	return v.getReport(holder.Server).LeaseEpoch == v.placement.Epoch
 }

@@ -80,8 +80,8 @@ func (p *pass) retireLogs() bool {
 			return false
 		}
 	}
-	if status.ShardCount < clustermap.ShardCount {
-		p.waitFor("the logs are kept because only %d of %d shards are intact", status.ShardCount, clustermap.ShardCount)
+	if shardCount := p.countFencedShards(p.placement.Generation, p.placement.Epoch); shardCount < clustermap.ShardCount {
+		p.waitFor("the logs are kept because only %d of %d shards are intact", shardCount, clustermap.ShardCount)
 		return false
 	}
 	if len(p.placement.Replicas) == 0 {

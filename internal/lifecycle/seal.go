@@ -174,7 +174,7 @@ func (p *pass) commitGeneration() bool {
 	if job == nil {
 		return false
 	}
-	shardCount := p.countSlots(func(holder Holder) bool { return p.findIntactShard(holder, job.Generation) != nil })
+	shardCount := p.countFencedShards(job.Generation, job.Placement.Epoch)
 	if job.Placement.Epoch != p.placement.Epoch || shardCount < p.getRequiredShardCount(job.Sources) {
 		p.encodeJob = nil
 		p.failures.recordFailure(job.Kind, fmt.Sprintf("generation %s was discarded with %d reported shards", job.Generation, shardCount), p.Now)

@@ -23,10 +23,10 @@ type placementWrite struct {
 	skipQueue   context.CancelFunc
 }
 
-// admitPlacement waits until placement may be written.
+// admitPlacement waits until placement may be written. That of a new volume does not wait, because uploads wait for it.
 func (t *Table) admitPlacement(placement *clustermap.Placement) (release func()) {
 	t.mutex.Lock()
-	if stored := t.member.GetStatus(placement.Volume).Placement; stored != nil && !placement.Epoch.IsAfter(stored.Epoch) {
+	if stored := t.member.GetStatus(placement.Volume).Placement; placement.IsInitial() || stored != nil && !placement.Epoch.IsAfter(stored.Epoch) {
 		t.mutex.Unlock()
 		return func() {}
 	}

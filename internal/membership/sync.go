@@ -46,12 +46,15 @@ func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
 		poll.Request.Sender = t.node.Self()
 		sendTime := time.Now()
 		response, err := t.sendPoll(peer, poll.Request)
+		if err == nil {
+			t.recordPollDelay(time.Since(sendTime))
+			err = t.restoreFence(response)
+		}
 		if err != nil {
 			t.metrics.pollFailures.Inc()
 			t.applyEvent(func() { t.member.FailPoll(poll, t.readClock()) })
 			continue
 		}
-		t.recordPollDelay(time.Since(sendTime))
 		t.finishPoll(poll, response)
 	}
 }
@@ -77,6 +80,16 @@ func (t *Table) sendPoll(id clustermap.ServerID, request *protocol.SyncRequest) 
 			return response, err
 		}
 	}
+}
+
+func (t *Table) restoreFence(response *protocol.SyncResponse) error {
+	t.mutex.RLock()
+	needsFence := t.member.NeedsFence(response, t.node.Directories.Fence())
+	t.mutex.RUnlock()
+	if !needsFence {
+		return nil
+	}
+	return t.node.Directories.RaiseFence(response.Fence)
 }
 
 // finishPoll applies the deltas that are durable within pollWriteTimeout, and each other one when its write ends.
@@ -138,5 +151,6 @@ func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protoc
 	t.runWrites(writes)
 	var response *protocol.SyncResponse
 	t.applyEvent(func() { response = t.member.AnswerPoll(request, time.Now().UnixNano()) })
+	response.Fence = t.node.Directories.Fence()
 	return response, nil
 }

@@ -190,3 +190,16 @@ func TestApplyRoute(t *testing.T) {
 	require.Equal(t, []clustermap.VolumeID{2}, changed)
 	require.Equal(t, tombstone.Damaged, table.journals.Get(2).GetState().Condition)
 }
+
+func TestCatchUpRestoresTheFence(t *testing.T) {
+	const fence = 9
+	c := startParallelTest(t)
+	oldDisk := getFS(c.tables[0]).Crash()
+	for _, table := range c.tables[:clustermap.QuorumSize] {
+		require.NoError(t, table.node.Directories.RaiseFence(fence))
+	}
+	stopServers(c.tables[0])
+	restarted := c.startServer(oldDisk)
+	c.waitForLeases(restarted)
+	require.EqualValues(t, fence, restarted.node.Directories.Fence())
+}

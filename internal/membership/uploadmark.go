@@ -20,3 +20,14 @@ func (t *Table) StoreUploadMark(volume clustermap.VolumeID) {
 		t.StartDelete(getUploadMark(volume), 0) // The next upload repeats a refused attempt.
 	}
 }
+
+// MustDelayFirstUpload reports whether an empty volume waits for members to catch up. They give no grant
+// until then, so the reads of a photo would tolerate fewer than 4 failures.
+func (t *Table) MustDelayFirstUpload(volume clustermap.VolumeID) bool {
+	if t.HasUploadMark(volume) {
+		return false
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.member.HasJoiningMembers(volume, t.readClock())
+}

@@ -54,6 +54,8 @@ type SyncResponse struct {
 	// GrantsAll is set if the digests are equal and the responder has caught up on every shared volume.
 	GrantsAll bool           `cbor:"2,keyasint,omitempty"`
 	Deltas    []JournalDelta `cbor:"3,keyasint,omitempty"`
+	// Fence is the lowest master incarnation whose orders the responder accepts.
+	Fence uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // JournalDelta answers a JournalQuery.

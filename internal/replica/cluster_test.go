@@ -127,6 +127,7 @@ func (c *testCluster) waitUntilCaughtUp() {
 			return report != nil && report.IsCaughtUp && !c.getServer(0).node.Client.IsSuspect(c.getPeer(index).Address)
 		})
 	}
+	c.waitUntil(func() bool { return !c.getServer(0).members.MustDelayFirstUpload(testVolume) })
 }
 
 func (c *testCluster) getPeer(index int) transport.Peer {

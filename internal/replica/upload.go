@@ -143,7 +143,13 @@ func (s *Store) checkPrimary(ctx context.Context, id clustermap.VolumeID) ([]tra
 		return nil, errcode.Moved.Errorf("server %s is not the primary of volume %s", s.node.ID, id)
 	}
 	// The server's own time is enough here: if its clock was frozen, the secondaries still check their freeze marks.
-	return s.listPeers(placement), s.members.AcquireLease(ctx, id, time.Now().UnixNano())
+	if err := s.members.AcquireLease(ctx, id, time.Now().UnixNano()); err != nil {
+		return nil, err
+	}
+	if s.members.MustDelayFirstUpload(id) {
+		return nil, errcode.Unavailable.Errorf("volume %s is new, and a member has not caught up", id)
+	}
+	return s.listPeers(placement), nil
 }
 
 func (s *Store) getWritablePlacement(id clustermap.VolumeID) (*clustermap.Placement, error) {

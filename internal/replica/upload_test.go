@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -221,4 +222,24 @@ func BenchmarkUpload(b *testing.B) {
 			b.ReportMetric((getCPUMicroseconds()-startCPU)/float64(b.N), "cpu-µs/op")
 		})
 	}
+}
+
+func TestFirstUploadWaitsForAMemberWithASlowDisk(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	syncs, resumeSyncs := context.WithCancel(t.Context())
+	c.getServer(clustermap.ShardCount - 1).disk.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.Sync {
+			<-syncs.Done()
+		}
+		return nil
+	})
+	c.issueEpoch(clustermap.Writable, c.placement.Replicas)
+	primary := c.getServer(0).members
+	require.NoError(t, primary.ApplyRoute(c.clusterMap.BuildRoute(c.placement)))
+	c.waitUntil(func() bool { return primary.MustDelayFirstUpload(testVolume) })
+	_, err := c.uploadPhoto("early")
+	require.ErrorContains(t, err, "a member has not caught up")
+	resumeSyncs()
+	c.waitUntilCaughtUp()
+	c.uploadPhotos(1)
 }

@@ -30,7 +30,7 @@ func (s *server) registerOrders() {
 }
 
 func (s *server) handleFence(_ context.Context, _ *transport.Call, request *protocol.FenceRequest) (*protocol.FenceResponse, error) {
-	if err := s.raiseFence(request.Incarnation); err != nil {
+	if err := s.Directories.RaiseFence(request.Incarnation); err != nil {
 		return nil, err
 	}
 	response := &protocol.FenceResponse{Incarnation: s.getHighestIncarnation()}
@@ -55,15 +55,6 @@ func (s *server) handleExportJournal(_ context.Context, call *transport.Call, ro
 	return &protocol.ExportJournalResponse{Report: report, IsIntact: journal.Placement != nil && journal.Condition == tombstone.Intact}, nil
 }
 
-func (s *server) raiseFence(incarnation uint64) error {
-	if incarnation <= s.Directories.Fence() {
-		return nil
-	}
-	s.fenceMutex.Lock()
-	defer s.fenceMutex.Unlock()
-	return s.Directories.RaiseFence(incarnation)
-}
-
 // applyOrder persists the order's placement and then runs action, if any, with no fence in between.
 func (s *server) applyOrder(order *protocol.Order, action func() error) error {
 	if order.Route == nil || order.Route.Placement == nil {
@@ -72,15 +63,15 @@ func (s *server) applyOrder(order *protocol.Order, action func() error) error {
 	if err := s.replicas.LoadLogs(); err != nil {
 		return err
 	}
-	s.fenceMutex.RLock()
-	defer s.fenceMutex.RUnlock()
-	if err := lifecycle.CheckFence(s.ID, order, s.Directories.Fence()); err != nil {
-		return err
-	}
-	if err := s.members.ApplyRoute(order.Route); err != nil || action == nil {
-		return err
-	}
-	return action()
+	return s.Directories.RunUnderFence(func(fence uint64) error {
+		if err := lifecycle.CheckFence(s.ID, order, fence); err != nil {
+			return err
+		}
+		if err := s.members.ApplyRoute(order.Route); err != nil || action == nil {
+			return err
+		}
+		return action()
+	})
 }
 
 func (s *server) dropFiles(order *protocol.DropOrder) error {

@@ -46,9 +46,6 @@ type server struct {
 	photos   *photoservice.Service
 	// closers run in reverse order.
 	closers []func() error
-	// fenceMutex is held shared while an order is applied and exclusively by a fence, so that no order
-	// of a lower incarnation takes effect after a fence has replied.
-	fenceMutex sync.RWMutex
 }
 
 // Run serves until ctx ends, then drains the requests in flight.

@@ -36,6 +36,9 @@ func (p *poller) startPoll() {
 		reply(target.handleSync(poll.Request), nil)
 	}
 	startCall(p.process, p.peer, syncMethod, handle, func(response *protocol.SyncResponse, err error) {
+		if err == nil && p.member.NeedsFence(response, p.disk.fence) {
+			p.handleFence(response.Fence)
+		}
 		if err == nil && p.persistDeltas(response.Deltas) {
 			p.schedule(journalWriteDuration, func() { p.endPoll(poll, response) })
 		} else {
@@ -81,6 +84,7 @@ func (s *server) handleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 	}
 	defer s.performActions()
 	response := s.member.AnswerPoll(request, s.readWallClock())
+	response.Fence = s.disk.fence
 	s.checkGrants(request.Sender.ID, response.Deltas)
 	return response
 }

@@ -99,6 +99,9 @@ var Directed = []Scenario{
 	{"repeated-master-recovery", runRepeatedMasterRecovery},
 	{"superseded-freeze", runSupersededFreeze},
 	{"sibling-moves", runSiblingMoves},
+	{"drop-on-unfenced-members", runDropOnUnfencedMembers},
+	{"drop-after-an-unfenced-repair", runDropAfterUnfencedRepair},
+	{"fence-lost-in-two-rollbacks", runFenceLostInTwoRollbacks},
 	{"drop-by-older-masters", runDropByOlderMasters},
 	{"epoch-during-an-encode", runEpochDuringEncode},
 

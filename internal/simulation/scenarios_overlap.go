@@ -101,14 +101,10 @@ func runSiblingMoves(s *simulation) {
 	s.healNetwork()
 	s.isolateAddresses(1<<firstTarget, allTraffic)
 	s.startMove(4, secondTarget)
-	s.onBranch = func(branch string, _ *host) {
-		if branch == "epoch committed" && s.masters.getPlacement().MoveTarget == s.hosts[secondTarget].id {
-			s.onBranch = nil
-			s.healNetwork()
-			s.dropMessages(masterAddresses, allAddresses, allTraffic)
-		}
-	}
-	s.waitUntil(func() bool { return s.onBranch == nil })
+	s.waitForCommit(func(p *clustermap.Placement) bool { return p.MoveTarget == s.hosts[secondTarget].id }, func() {
+		s.healNetwork()
+		s.dropMessages(masterAddresses, allAddresses, allTraffic)
+	})
 	s.readRepeatedly()
 
 	restoreDisks, oldDisks := s.snapshotDisks(), selectAddresses(6, 9)

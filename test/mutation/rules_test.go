@@ -81,7 +81,7 @@ var replicaRules = []rule{
 
 var (
 	earlyEncode         = assumeFalse("lifecycle/seal.go", "«!p.requireOwnEpoch()» {\n\t\treturn\n")
-	earlyReplicaRemoval = assumeFalse("lifecycle/logs.go", "status.ShardCount < clustermap.ShardCount")
+	earlyReplicaRemoval = assumeFalse("lifecycle/logs.go", "shardCount < clustermap.ShardCount")
 	earlyLogDrop        = assumeTrue("lifecycle/drop.go", "p.decision.Status.ShardCount == clustermap.ShardCount")
 )
 
@@ -133,6 +133,8 @@ var masterRecoveryRules = []rule{
 	{"a move needs an epoch of the current incarnation", "sibling-moves", assumeTrue("lifecycle/move.go", "p.hasOwnEpoch()")},
 	{"a compaction needs an epoch of the current incarnation", "drop-by-older-masters", earlyEncode},
 	{"a generation is committed under the epoch of its job", "epoch-during-an-encode", assumeFalse("lifecycle/seal.go", "job.Placement.Epoch != p.placement.Epoch")},
+	{"a shard counts only on a member that has an epoch of this incarnation", "drop-on-unfenced-members", assumeTrue("lifecycle/inventory.go", "v.getReport(holder.Server).Epoch.Incarnation >= epoch.Incarnation")},
+	{"catch-up restores the fence", "fence-lost-in-two-rollbacks", assumeFalse("lease/member.go", "response.Fence > ownFence")},
 	{"a drop needs an epoch of the current incarnation", "placement-on-one-member", assumeTrue("lifecycle/drop.go", "if «p.hasOwnEpoch()» &&")},
 }
 
