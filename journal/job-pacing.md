@@ -71,4 +71,59 @@ a semicolon had only the overload and the repair. They cover all changes between
 
 Jobs beside reads run at about half the speed, and the p99 is usually 2 to 3 times lower. In the third run of 33b2b21, 181,454 reads failed during the repair,
 and its scrub and overload figures were bad too. A slower machine would explain all three, but that run had no measure of the machine's speed,
-and the later ones, which had, did not repeat it. So a regression that shows in 1 run of 7 is not excluded.
+and the later ones, which had, did not repeat it. The next section tests that explanation.
+
+## Failed reads in a repair: missing CPU, and no lasting collapse
+
+We expected a metastable overload, and took CPU away to provoke one. The code is d29751a to 5c1b073, with 30 servers and the driver on 10 cores,
+uniform reads, and 1 to 3 GB in the page cache. A busy process at a higher priority took a fixed share of each core. Other
+work ran on the machine too, so only adjacent runs compare.
+
+`compare --measures repair_p99 --popularity uniform --dataset-gb 1 --duration 3s`, alternately. The busy process started after the peak was sampled.
+
+| CPU taken | Peak reads/s | Failed reads | p99, ms | Repair, MB/s |
+| --- | --- | --- | --- | --- |
+| None | 23,272, 20,678, 23,961 | 0, 0, 0 | 98, 214, 245 | 5.2, 3.4, 5.2 |
+| 30% | 21,418, 21,946, 23,912 | 78,730, 134,500, 93,133, or 18, 38 and 18% | ∞ | 2.8, 3.3, 2.1 |
+
+That has the symptoms of the bad run: the client's window refuses the reads, and the repair slows down. The measure has little slack, because with 2 servers
+down and no repair the closed loop reached 53 and 64% of the healthy one. The machine's speed varies by more than that: within 10 minutes, the healthy peak
+was 12,877 and 35,240 reads/s, at 641 and 259 µs of CPU per read, with at most 1% of steal time. This makes a slower machine the likely cause, but cannot prove it for that run.
+
+A throwaway driver then printed counters for each second, at half of the healthy peak with the repair running.
+
+| Question | Result |
+| --- | --- |
+| Does it recover after 55% is taken for 4 s? | 18,701, 20,175 and 18,007 reads failed, and none that was scheduled over 1 s after the end. The p99 was under 100 ms again after 2, 2 and 3 s |
+| And with no slack? | In one run with 50% taken, failures ended as soon. But the load was about 95% of the capacity, so the backlog needed 16 s to fall from 0.9 to 0.1 s |
+| And after 93% for 4 s? | Two runs at 80% of the degraded peak: failures ended within 0 and 2 s, and the p99 was normal after 4 s |
+| Is load amplified while 40% is taken? | No: 1.03 requests per success, at most 3 hedges a second, and 1.52 to 1.60 shard bytes per byte served. A closed loop had 1.47 to 1.62 |
+| Are failures proportional? | Somewhat higher. Goodput was 87, 66 and 76% of a closed loop beside the same busy process, or 91, 82 and 88% per core obtained |
+| Does the repair yield? | Yes. At 2 to 5 MB/s it transfers about 1% as many bytes as the reads |
+
+One run stayed at zero reads after the slowdown. That was a bug in the experiment's adjustable window, which disabled all of its slots.
+
+### Goodput at twice the peak
+
+With the servers on 4 cores and the driver on 6 others, goodput was 107, 95 and 106% of the peak. On shared cores, just before, it was 85, 79 and 70%.
+The difference is in the driver: its CPU per success rose from about 270 to 390 µs, and that of the servers from 350 to 385.
+It starts and refuses the excess reads, and holds 25,000 waiting goroutines, whose stacks the collector scans and shrinks.
+None of these changes was kept:
+
+| Change | Result, in adjacent runs |
+| --- | --- |
+| A queue of 1,000 reads instead of 1.5 s | 75, 80 and 82% of the peak. With 40% taken, 1.24, 1.02 and 0.97 times the goodput. It would absorb no burst |
+| 48 slots per core instead of 16 | 38, 57 and 49% of the peak, although a closed loop of that width loses little |
+| The driver reuses its most recent worker, whose stack is still large | 1.00 times the goodput over 4 pairs, and 0.96 with 40% taken. Three earlier pairs in a fixed order had suggested 1.07 to 1.40 |
+| The window predicts waits from the slots that it grants (commit 6e6c102) | 1.00, 1.04 and 0.95 times the goodput. See below |
+
+The last one addresses a real oscillation. From 3 times the capacity, reads that time out inflate the queue positions and shorten the
+next waits, so the window alternates between admitting and refusing everything. In simulated time at 4 times, 7,504 of 28,000 requests
+waited 1.9 s, and none with the change. With 60% taken throughout, 9,898, 4,794 and 4,847 refusals took over 1 s, against 8,218, 25,617 and 16,612.
+But with 60% taken for 4 s, 23,558, 29,056 and 23,864 reads failed, against 18,260, 20,842 and 21,785: an accurate prediction refuses the reads
+that the recovered cluster would serve in time. We chose fewer failures over faster refusals, so the oscillation remains.
+
+## One threshold for urgency
+
+The executor counted a rebuild's intact shards again, with its own copy of the planner's threshold. The order now has `IsUrgent`. An older server
+ignores the field and still counts, and masters are upgraded first. In the opposite order, an urgent rebuild runs at the ordinary pace until the leader is upgraded.
