@@ -19,6 +19,8 @@ const (
 	// maxDialCount bounds the concurrent dials of one address. A dial costs both sides several calls'
 	// work, so without a bound a slow server would attract the dials that keep it slow.
 	maxDialCount = 8
+	// slowDialDuration is the time after which a dial between two nodes has waited for a CPU.
+	slowDialDuration = 50 * time.Millisecond
 	// A connection outlives an abandoned call if the reply arrives within drainTimeout and has at most
 	// maxDrainSize bytes. Otherwise each timeout would cost a server that is already late a handshake.
 	drainTimeout = 5 * time.Second
@@ -35,6 +37,8 @@ type endpoint struct {
 	receivedBytes atomic.Uint64
 	reportedDelay atomic.Int64
 	isSuspect     atomic.Bool
+	// wasDialFast is set if the last dial succeeded within slowDialDuration.
+	wasDialFast atomic.Bool
 	// isInDemand is set if a caller has seen the suspect mark since the last probe started.
 	isInDemand atomic.Bool
 	// failureTime is that of the last mark or failed probe.
@@ -45,9 +49,10 @@ type endpoint struct {
 	drainCount atomic.Int64
 
 	dialSlots chan struct{}
-	// suspectDialSlot replaces dialSlots while the address is suspect. In an overload, every client
-	// suspects most servers at once, and its searches then call all of them.
-	suspectDialSlot chan struct{}
+	// singleDialSlot replaces dialSlots while the address is suspect. In an overload, every client
+	// suspects most servers at once, and its searches then call all of them. A node also uses it unless
+	// wasDialFast. A client does not, because its slow dials may be distance and not queueing.
+	singleDialSlot chan struct{}
 	// priorityDialSlots serves urgent calls and probes. One that waited behind the dials of an outage would
 	// detect its end late.
 	priorityDialSlots chan struct{}
@@ -64,7 +69,7 @@ type endpoint struct {
 func newEndpoint() *endpoint {
 	return &endpoint{
 		window: newCongestionWindow(), connectionReturned: wait.NewSignal(),
-		dialSlots: make(chan struct{}, maxDialCount), suspectDialSlot: make(chan struct{}, 1), priorityDialSlots: make(chan struct{}, maxDialCount),
+		dialSlots: make(chan struct{}, maxDialCount), singleDialSlot: make(chan struct{}, 1), priorityDialSlots: make(chan struct{}, maxDialCount),
 	}
 }
 
@@ -79,7 +84,7 @@ func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *
 		if timeout == nil {
 			timeout = time.After(dialTimeout)
 		}
-		slots, returned := target.selectDialSlots(call)
+		slots, returned := target.selectDialSlots(call, c.config.Keys != nil)
 		select {
 		case slots <- struct{}{}:
 			dialed, err := c.dialInSlot(ctx, target, call, slots)
@@ -94,14 +99,14 @@ func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *
 }
 
 // selectDialSlots also returns the signal of a connection that call can use, or nil.
-func (e *endpoint) selectDialSlots(call *outgoingCall) (slots chan struct{}, returned wait.Signal) {
+func (e *endpoint) selectDialSlots(call *outgoingCall, isNode bool) (slots chan struct{}, returned wait.Signal) {
 	switch {
 	case call.isUrgent:
 		return e.priorityDialSlots, nil
 	case call.methodID == probeMethod.ID:
 		return e.priorityDialSlots, e.connectionReturned
-	case e.isSuspect.Load():
-		return e.suspectDialSlot, e.connectionReturned
+	case e.isSuspect.Load(), isNode && !e.wasDialFast.Load():
+		return e.singleDialSlot, e.connectionReturned
 	}
 	return e.dialSlots, e.connectionReturned
 }
@@ -114,7 +119,9 @@ func (c *Client) dialInSlot(ctx context.Context, target *endpoint, call *outgoin
 	result := make(chan error)
 	go func() {
 		var err error
+		startTime := time.Now()
 		dialed, err = c.dialConnection(context.WithoutCancel(ctx), call.peer.Address, false)
+		target.wasDialFast.Store(err == nil && time.Since(startTime) < slowDialDuration)
 		select {
 		case result <- err:
 		case <-ctx.Done():

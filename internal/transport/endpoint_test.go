@@ -52,14 +52,34 @@ func TestSuspectAddressHasOneDialSlot(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
 	target := client.getOrCreateEndpoint(server.peer.Address)
 	target.isSuspect.Store(true)
-	target.suspectDialSlot <- struct{}{}
+	target.singleDialSlot <- struct{}{}
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	require.ErrorIs(t, server.callEcho(ctx, client), context.DeadlineExceeded)
 	require.Zero(t, server.connections.countConnections())
 
-	<-target.suspectDialSlot
+	<-target.singleDialSlot
 	require.NoError(t, server.callEcho(t.Context(), client))
+}
+
+func TestNodeHasOneDialSlotUnlessItsLastDialWasFast(t *testing.T) {
+	security := Security{Keys: createKeyring(t)}
+	server := startServer(t, ServerConfig{Security: security})
+	client := newTestClient(t, ClientConfig{Security: security, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		time.Sleep(slowDialDuration)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}})
+	target := client.getOrCreateEndpoint(server.peer.Address)
+	countSlots := func(isNode bool) int {
+		slots, _ := target.selectDialSlots(&outgoingCall{methodID: echoMethod.ID}, isNode)
+		return cap(slots)
+	}
+	require.Equal(t, 1, countSlots(true))
+	require.Equal(t, maxDialCount, countSlots(false))
+	target.wasDialFast.Store(true)
+	require.Equal(t, maxDialCount, countSlots(true))
+	require.NoError(t, server.callEcho(t.Context(), client))
+	require.Equal(t, 1, countSlots(true))
 }
 
 func TestLateReplyKeepsItsConnectionAndClearsTheMark(t *testing.T) {
