@@ -46,6 +46,9 @@ A master that has not caught up now refuses appends below a minimum term. It tak
 from a vote that it grants, which makes that term a recovery. `TestDeposedLeaderCannotCommitThroughAnEmptyMaster` failed 5 of 6 runs before.
 The simulation replaces Raft, so it cannot hold this rule, and those two scenarios were not kept.
 
+The first version learned that term once. If the recovery's leader then lost its disk and the others elected a lower term, its voter refused them until the
+next election. It now asks again while the leader is below its minimum.
+
 The cost: if one of 3 masters is down and another restarts, the leader always steps down and a recovery follows.
 
 ## Limit

@@ -109,17 +109,28 @@ A second review looked for more of that class. It found [a deposed leader that c
 | `drop-on-unfenced-members`, `drop-after-an-unfenced-repair` | A transfer carries no epoch, so 4 members hold new shards and are not fenced. A second group of masters drops those as abandoned, and the volume has no redundancy left | Such shards count neither for the commit nor for the removal of logs |
 | `fence-lost-in-two-rollbacks` | Two successive groups of 3 fenced members return on old disks, each within the loss budget. Masters with a wrong clock and a lower incarnation compact, and then a delayed epoch of the higher one arrives: lost uploads | Polls carry the fence, and a member persists it before it catches up |
 
-Only members that are catching up take a peer's fence, so a recovery costs no write on the others.
+Only members that are catching up take a peer's fence, so a recovery costs no write on the others. The first version wrote it inside the
+poller, where a hung directory cost the server all of its leases. The write is now in the background, and suspends only the catch-up.
+
+## Finding: three listings are not a snapshot
+
+A third review examined the replicated phase. An encoder took the union of all 3 logs as complete. In `rollback-between-listings`, two old logs are
+listed and then catch up, and the third is rolled back before it answers. The index was complete without 11 acknowledged photos, in 10 of 10 seeds.
+A replica's recovery already guarded against this. The encoder now does the same: it probes every log first, and compares boot IDs.
+No seed reached it, because the simulation never renews the loss budget during a seal.
+
+Three short reviews found 5 safety bugs that over 400,000 random seeds had missed. All need two or more rollbacks in a particular
+order, or one beside a stalled leader. The third review still found one, so more may remain.
 
 ## Random faults are not enough
 
 Wrong guess: that random faults would find most removed rules. Each seed enables a subset of the faults, and fires
 some just after a commit, a confirmation or a listing. With 200 seeds each, that found 19 of the first 66 mutations.
 Two quorums share 6 slots and gossip repairs a gap in milliseconds, so most rules matter only when 6 to 10 servers are
-stale in the same way. The 70 directed scenarios build those states.
+stale in the same way. The 71 directed scenarios build those states.
 
-`test/mutation` removes 127 rules, one at a time, and the simulation fails for each. For 109 it must break a promise, with
-the invariants switched off: 43 return a delete, 13 give a false "not found", 24 lose an upload and 29 do not recover.
+`test/mutation` removes 128 rules, one at a time, and the simulation fails for each. For 110 it must break a promise, with
+the invariants switched off: 43 return a delete, 14 give a false "not found", 24 lose an upload and 29 do not recover.
 Ten scenarios lose more disks than the budget allows, and say so. Within the budget, any 10 slots hold the tombstone and
 any 10 shards decode, so the rules that only those scenarios find are slack.
 

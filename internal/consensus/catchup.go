@@ -58,7 +58,7 @@ func (c *catchUp) pollMasters(ctx context.Context) error {
 		case state.Address != addresses[index]:
 			return fmt.Errorf("the master at %s advertises %s: list each master in --peers by its advertised address", addresses[index], state.Address)
 		case state.IsLeader:
-			c.learnMinLeaderTerm(ctx, state.Masters)
+			c.learnMinLeaderTerm(ctx, state)
 			c.followLeader(ctx, state)
 			return nil
 		case state.LastIndex > 0:
@@ -79,19 +79,21 @@ func (c *catchUp) pollMasters(ctx context.Context) error {
 	return nil
 }
 
-// learnMinLeaderTerm needs the term of a caught-up master of every majority of voters.
-func (c *catchUp) learnMinLeaderTerm(ctx context.Context, voters []string) {
-	if c.gate.minLeaderTerm.Load() != unknownTerm {
+// learnMinLeaderTerm needs the term of a caught-up master of every majority of voters. It repeats while
+// leader is refused, because the masters that held a higher term may have lost their disks.
+func (c *catchUp) learnMinLeaderTerm(ctx context.Context, leader *protocol.MasterState) {
+	minTerm := c.gate.minLeaderTerm.Load()
+	if minTerm != unknownTerm && leader.Term >= minTerm {
 		return
 	}
-	caughtUpCount, term := 0, uint64(firstTerm)
+	voters, caughtUpCount, term := leader.Masters, 0, uint64(firstTerm)
 	for _, state := range c.getMasterStates(ctx, voters) {
 		if state != nil && state.IsCaughtUp {
 			caughtUpCount, term = caughtUpCount+1, max(term, state.Term)
 		}
 	}
 	if caughtUpCount >= len(voters)-len(voters)/2 {
-		c.gate.minLeaderTerm.CompareAndSwap(unknownTerm, term)
+		c.gate.minLeaderTerm.CompareAndSwap(minTerm, term)
 	}
 }
 

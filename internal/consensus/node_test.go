@@ -84,7 +84,7 @@ func (m *testMaster) start(t *testing.T, group []*testMaster) {
 	m.fsm = &listFSM{}
 	config := Config{
 		Directory: m.directory, Address: m.address, FSM: m.fsm, Logger: logger,
-		Client: transport.NewClient(transport.ClientConfig{}), Server: transport.NewServer(transport.ServerConfig{Logger: logger}),
+		Client: transport.NewClient(transport.ClientConfig{DialContext: m.dialMaster}), Server: transport.NewServer(transport.ServerConfig{Logger: logger}),
 	}
 	for _, peer := range group {
 		config.Peers = append(config.Peers, peer.address)

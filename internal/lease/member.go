@@ -23,6 +23,8 @@ type Member struct {
 	nextSequence uint64
 	readRate     readRate
 	actions      Actions
+	// pendingFence is the fence that must be durable before a volume catches up, or zero.
+	pendingFence uint64
 }
 
 // Actions lists what the caller must do after an event. Entries may repeat.
@@ -94,10 +96,29 @@ func (m *Member) IsCaughtUp() bool {
 	return true
 }
 
-// NeedsFence reports whether the server must persist the fence of response before FinishPoll, because an
-// old disk may have lost it.
+// NeedsFence reports whether the server must persist the fence of response, because an old disk may have
+// lost it. The caller does so, or calls SuspendCatchUp, before FinishPoll.
 func (m *Member) NeedsFence(response *protocol.SyncResponse, ownFence uint64) bool {
 	return response.Fence > ownFence && !m.IsCaughtUp()
+}
+
+// SuspendCatchUp keeps volumes from catching up until fence is durable. It reports whether no write of fence is pending yet.
+func (m *Member) SuspendCatchUp(fence uint64) (isNew bool) {
+	isNew, m.pendingFence = fence > m.pendingFence, max(m.pendingFence, fence)
+	return isNew
+}
+
+// ResumeCatchUp records that fence is durable.
+func (m *Member) ResumeCatchUp(fence uint64) {
+	if fence < m.pendingFence {
+		return
+	}
+	m.pendingFence = 0
+	for _, v := range m.volumes {
+		if v.isMember {
+			m.updateCatchUp(v)
+		}
+	}
 }
 
 // HasJoiningMembers reports whether the epoch is recent, and a member that answers polls has not caught up.

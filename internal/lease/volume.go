@@ -166,7 +166,7 @@ func (v *volume) hasSpareMembers() bool {
 }
 
 func (m *Member) updateCatchUp(v *volume) {
-	if v.isCaughtUp {
+	if v.isCaughtUp || m.pendingFence != 0 {
 		return
 	}
 	merged := v.selectSlots(true, func(l *link) bool { return l.isMerged })

@@ -46,15 +46,13 @@ func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
 		poll.Request.Sender = t.node.Self()
 		sendTime := time.Now()
 		response, err := t.sendPoll(peer, poll.Request)
-		if err == nil {
-			t.recordPollDelay(time.Since(sendTime))
-			err = t.restoreFence(response)
-		}
 		if err != nil {
 			t.metrics.pollFailures.Inc()
 			t.applyEvent(func() { t.member.FailPoll(poll, t.readClock()) })
 			continue
 		}
+		t.recordPollDelay(time.Since(sendTime))
+		t.restoreFence(response)
 		t.finishPoll(poll, response)
 	}
 }
@@ -82,14 +80,22 @@ func (t *Table) sendPoll(id clustermap.ServerID, request *protocol.SyncRequest) 
 	}
 }
 
-func (t *Table) restoreFence(response *protocol.SyncResponse) error {
-	t.mutex.RLock()
-	needsFence := t.member.NeedsFence(response, t.node.Directories.Fence())
-	t.mutex.RUnlock()
-	if !needsFence {
-		return nil
+// restoreFence persists the fence of response in the background, because a hung directory blocks that write.
+func (t *Table) restoreFence(response *protocol.SyncResponse) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	fence := response.Fence
+	if !t.member.NeedsFence(response, t.node.Directories.Fence()) || !t.member.SuspendCatchUp(fence) {
+		return
 	}
-	return t.node.Directories.RaiseFence(response.Fence)
+	t.startTask(func() {
+		for t.node.Directories.RaiseFence(fence) != nil {
+			if !wait.Sleep(t.lifetime, lease.PollTimeout) {
+				return
+			}
+		}
+		t.applyEvent(func() { t.member.ResumeCatchUp(fence) })
+	})
 }
 
 // finishPoll applies the deltas that are durable within pollWriteTimeout, and each other one when its write ends.

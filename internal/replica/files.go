@@ -38,6 +38,18 @@ func (f logFile) reportError(err error) {
 
 func (f logFile) isLost() bool { return f.directory != nil && f.directory.IsFailed() }
 
+// isRemoved reports whether the path is gone, although the open file may still be readable.
+func (f logFile) isRemoved(fs vfs.FS) bool {
+	if f.directory == nil {
+		return false
+	}
+	file, err := fs.Open(f.path)
+	if err == nil {
+		_ = file.Close() // Nothing was written.
+	}
+	return errors.Is(err, os.ErrNotExist)
+}
+
 func (f logFile) remove(fs vfs.FS) error {
 	if f.directory == nil {
 		return nil

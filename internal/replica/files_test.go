@@ -176,6 +176,18 @@ func TestCorruptNeedleIsHealedAfterTheFreeze(t *testing.T) {
 	c.requirePhotos(photos, 0, 1)
 }
 
+func TestScrubRequestsASealIfTheLogWasRemoved(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	photos := c.uploadPhotos(3)
+	require.NoError(t, c.getServer(1).disk.Remove(c.getLogFile(1).path))
+	require.False(t, c.getReport(1).NeedsSeal)
+	corruptFileCount, err := c.getServer(1).Scrub(t.Context(), testVolume, new(progress.Counter))
+	require.NoError(t, err)
+	require.Equal(t, 1, corruptFileCount)
+	require.True(t, c.getReport(1).NeedsSeal)
+	c.requirePhotos(photos, 1)
+}
+
 func TestMergeTakesEachNeedleFromAnIntactPeer(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	oldDisk := c.snapshotDisk(2)

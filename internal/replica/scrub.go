@@ -29,6 +29,13 @@ func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID, counter *prog
 	r.log.DropCache()
 	wasDamaged, err := r.log.RepairHeader()
 	r.file.reportError(err)
+	if r.file.isRemoved(s.node.Directories.FS) && s.isOpen(r) {
+		// The open file is still a source for the seal, and would be lost by a restart.
+		s.node.Logger.Error("log has been removed, so its volume is sealed", "path", r.file.path)
+		wasDamaged = true
+		r.isSealRequested.Store(true)
+		s.node.MarkChanged(id)
+	}
 	entries := r.log.ListNeedles()
 	for _, entry := range entries {
 		counter.TotalBytes.Add(int64(entry.RecordSize))

@@ -23,6 +23,17 @@ func HasCaughtUpLog(listings []*protocol.ListNeedlesResponse) bool {
 	return slices.ContainsFunc(listings, func(listing *protocol.ListNeedlesResponse) bool { return listing.IsCaughtUp })
 }
 
+// CheckBootIDs fails if a log was reopened between its probe and its listing. Every probe precedes every
+// listing. Otherwise a needle could reach one log after its listing, and be lost by another before its own.
+func CheckBootIDs(probes, listings []*protocol.ListNeedlesResponse) error {
+	for index, probe := range probes {
+		if listings[index].BootID != probe.BootID {
+			return errcode.Unavailable.Errorf("boot ID of source %d changed during the listing of the logs", index)
+		}
+	}
+	return nil
+}
+
 // IsUnionComplete reports whether listings, one for each source of job, hold every acknowledged upload.
 func IsUnionComplete(job *protocol.Job, listings []*protocol.ListNeedlesResponse) bool {
 	listedCount := 0

@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/replication"
+	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
 // catalogEntry lists the copies of one needle.
@@ -75,6 +76,18 @@ func (e *execution) listLogs(ctx context.Context) ([]*protocol.ListNeedlesRespon
 	if e.placement.State == clustermap.Writable {
 		return nil, errcode.InvalidArgument.Errorf("job %d needs frozen logs, but volume %s is writable", e.job.ID, e.placement.Volume)
 	}
+	probes, err := e.callLogs(ctx, protocol.ProbeLog)
+	if err != nil {
+		return nil, err
+	}
+	logs, err := e.callLogs(ctx, protocol.ListNeedles)
+	if err != nil {
+		return nil, err
+	}
+	return logs, replication.CheckBootIDs(probes, logs)
+}
+
+func (e *execution) callLogs(ctx context.Context, method transport.Method[protocol.ListNeedlesRequest, protocol.ListNeedlesResponse]) ([]*protocol.ListNeedlesResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	calls, ctx := errgroup.WithContext(ctx)
@@ -82,7 +95,7 @@ func (e *execution) listLogs(ctx context.Context) ([]*protocol.ListNeedlesRespon
 	for index, holder := range e.job.Sources {
 		calls.Go(func() (err error) {
 			request := &protocol.ListNeedlesRequest{Route: e.job.Route}
-			if logs[index], err = protocol.ListNeedles.Call(ctx, e.node.Client, e.node.GetPeer(holder.Server.ID), request); err != nil {
+			if logs[index], err = method.Call(ctx, e.node.Client, e.node.GetPeer(holder.Server.ID), request); err != nil {
 				return fmt.Errorf("list the log on server %s: %w", holder.Server.ID, err)
 			}
 			return nil

@@ -97,11 +97,13 @@ func startClusterOn(t testing.TB, newFS func() vfs.FS) *testCluster {
 			runner.Close()
 			require.NoError(t, shards.Close())
 		})
-		protocol.ListNeedles.Handle(n.Server, func(context.Context, *transport.Call, *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
+		listLog := func(context.Context, *transport.Call, *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
 			log.mutex.Lock()
 			defer log.mutex.Unlock()
 			return new(log.listing), nil
-		})
+		}
+		protocol.ProbeLog.Handle(n.Server, listLog)
+		protocol.ListNeedles.Handle(n.Server, listLog)
 		protocol.FetchNeedle.Handle(n.Server, func(_ context.Context, call *transport.Call, request *protocol.FetchNeedleRequest) (_ *protocol.Empty, err error) {
 			call.Reply.Section, err = request.FindRange(log.Find)
 			return nil, err

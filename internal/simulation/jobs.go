@@ -95,10 +95,22 @@ type catalog struct {
 	tombstones photoSet
 }
 
+func (e *execution) listLogs() ([]*protocol.ListNeedlesResponse, error) {
+	listLog := func(source *server) (*protocol.ListNeedlesResponse, error) { return source.listLog(e.placement) }
+	probes, err := callServers(e.process, listServerIDs(e.job.Sources), listingMethod, listLog)
+	if err != nil {
+		return nil, err
+	}
+	e.markBranch("logs probed", e.host)
+	listings, err := callServers(e.process, listServerIDs(e.job.Sources), listingMethod, listLog)
+	if err != nil {
+		return nil, err
+	}
+	return listings, replication.CheckBootIDs(probes, listings)
+}
+
 func (e *execution) buildCatalog() (result catalog, err error) {
-	listings, err := callServers(e.process, listServerIDs(e.job.Sources), listingMethod, func(source *server) (*protocol.ListNeedlesResponse, error) {
-		return source.listLog(e.placement)
-	})
+	listings, err := e.listLogs()
 	if err != nil {
 		return result, err
 	}

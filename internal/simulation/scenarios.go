@@ -64,6 +64,7 @@ var Directed = []Scenario{
 	{"merge-of-dropped-logs", runMergeOfDroppedLogs},
 	{"three-empty-replicas", runThreeEmptyReplicas},
 	{"rollback-after-a-listing", runRollbackAfterListing},
+	{"rollback-between-listings", runRollbackBetweenListings},
 	{"isolated-primary", runIsolatedPrimary},
 	{"freeze-on-one-replica", runFreezeOnOneReplica},
 	{"reused-replica-address", runReusedReplicaAddress},

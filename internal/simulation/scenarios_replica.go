@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/lease"
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
@@ -168,4 +169,27 @@ func runPowerLossWithTwoOldDisks(s *simulation) {
 	if s.hosts[2].disk.shards[0].isIncomplete {
 		s.reportViolation(NoRecovery, "the index stays incomplete after the return of all replicas")
 	}
+}
+
+// runRollbackBetweenListings moves the only copy of the photos from host 2 to hosts 0 and 1 between
+// their listings by an encoder. Host 2 returns to an old disk only after they have caught up, so at most 2 logs are old at once.
+func runRollbackBetweenListings(s *simulation) {
+	merges := s.dropMessages(selectAddresses(0, 1), 1<<2, transferTraffic)
+	s.rollBackLogs(selectAddresses(0, 1))
+	s.driver.sleep(time.Second)
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationSeal})
+	lastListing := s.bufferMessages(1<<0, 0, listingTraffic)
+	s.waitForBranch("logs probed", s.hosts[0], func() { lastListing.receivers = 1 << 2 })
+	s.driver.sleep(settleDuration)
+	lastListing.receivers = 0
+	s.endPartitions(merges)
+	s.requireProgress("the old logs have not caught up", func() bool { return s.hosts[0].server.isLogCaughtUp && s.hosts[1].server.isLogCaughtUp })
+	s.driver.sleep(2 * lease.Duration)
+	merges = s.dropMessages(1<<2, replicaAddresses, transferTraffic)
+	s.rollBackLogs(1 << 2)
+	s.driver.sleep(settleDuration)
+	s.endPartitions(lastListing)
+	s.driver.sleep(settleDuration)
+	s.endPartitions(merges)
+	s.driver.sleep(taskDuration)
 }

@@ -67,6 +67,7 @@ var replicaRules = []rule{
 	{"a recovery starts after the catch-up of the journal", "three-empty-replicas", assumeFalse("replication/recovery.go", "!r.replica.IsJournalCaughtUp()")},
 	{"a recovery merges both peers", "two-old-logs", replaceValue("replication/recovery.go", "«err != nil» {\n\t\treturn errors.Join(err,", "len(sources) == 0")},
 	{"a recovery copies every needle", "two-old-logs", assumeFalse("replication/recovery.go", "len(missing) > 0")},
+	{"an encode checks the boot IDs", "rollback-between-listings", assumeFalse("replication/replication.go", "listings[index].BootID != probe.BootID")},
 	{"a recovery checks the boot IDs", "peer-restart-during-a-merge", assumeFalse("replication/recovery.go", "listing.BootID != source.bootID")},
 	{"a recovery ends with a sync", "merge-of-dropped-logs", skipCall("replication/recovery.go", "r.replica.SyncJournal(ctx)")},
 	{"a recovery fails if the sync reveals the seal", "merge-of-dropped-logs", assumeFalse("replication/recovery.go", "r.replica.GetListedPlacement() == nil")},

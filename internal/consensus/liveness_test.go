@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// disconnectedMasters holds the addresses of the masters that exchange no bytes with the others.
+var disconnectedMasters sync.Map
+
+var errDisconnected = errors.New("master is disconnected")
+
+type masterConnection struct {
+	net.Conn
+	addresses []string
+}
+
+func (c masterConnection) isDisconnected() bool {
+	return slices.ContainsFunc(c.addresses, func(address string) bool {
+		_, found := disconnectedMasters.Load(address)
+		return found
+	})
+}
+
+func (c masterConnection) Write(data []byte) (int, error) {
+	if c.isDisconnected() {
+		return 0, errors.Join(errDisconnected, c.Close())
+	}
+	return c.Conn.Write(data)
+}
+
+func (m *testMaster) dialMaster(ctx context.Context, network, address string) (_ net.Conn, err error) {
+	connection := masterConnection{addresses: []string{m.address, address}}
+	if connection.isDisconnected() {
+		return nil, errDisconnected
+	}
+	if connection.Conn, err = new(net.Dialer).DialContext(ctx, network, address); err != nil {
+		return nil, err
+	}
+	return connection, nil
+}
+
+// The recovery leader loses its disk before its voter has caught up. The next leader has a lower term.
+func TestVoterOfALostRecoveryFollowsALowerTerm(t *testing.T) {
+	group := startGroup(t, 3)
+	applyCommand(t, group, "first")
+	waitForCommands(t, group, recoveryCommand, "first")
+	survivor, voter, lost := group[0], group[1], group[2]
+	disconnectedMasters.Store(survivor.address, true)
+	voter.stop()
+	lost.stop()
+	require.Eventually(t, func() bool { return uint64(time.Now().Unix()) > survivor.node.raft.CurrentTerm()+5 }, testTimeout, pollInterval)
+	require.NoError(t, os.RemoveAll(voter.directory))
+	voter.start(t, group)
+	lost.start(t, group)
+	require.Eventually(t, func() bool { return voter.node.getLeader() == lost.address }, testTimeout, time.Millisecond)
+	disconnectedMasters.Store(voter.address, true)
+	require.False(t, voter.node.IsCaughtUp())
+	lost.stop()
+	require.NoError(t, os.RemoveAll(lost.directory))
+	disconnectedMasters.Delete(survivor.address)
+	lost.start(t, group)
+	applyCommand(t, []*testMaster{survivor, lost}, "second")
+	disconnectedMasters.Delete(voter.address)
+	require.Eventually(t, func() bool {
+		return voter.node.IsCaughtUp() && slices.Contains(voter.fsm.listCommands(), "second")
+	}, testTimeout/2, pollInterval, "a connected master does not catch up")
+}
