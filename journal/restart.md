@@ -65,3 +65,53 @@ for 5 s after a bootstrap.
 
 Over TLS, the first request follows the token without waiting. Without TLS it still waits: that reply is what holds a dial's slot
 until an overloaded server has accepted the connection.
+
+## A power loss of every machine
+
+The audit's finding 8 is reduced, and is still open.
+
+### Where the time goes
+
+In the 10 restarts of its history, servers began to serve 0.1 to 1.0 s after their start, and half of the waiting reads had ended
+about 1 s after it. The late HTTP reads were concentrated on a few servers, which suggested CPU and not a timeout.
+
+We reproduced that with a CPU quota for each server, `GOMAXPROCS=1`, 250 to 280 shards on each, a cold page cache, a 3.5 s outage and the
+audit's load. The processes were killed, so their connections were reset; half-open connections were not tested.
+A start costs a server about 330 ms of CPU even without load. In a profile, loading journals and shard headers was a quarter, and the
+queries of the catch-up over a third. Each of its three rounds queries every volume on every peer.
+
+Load adds a feedback loop. A connection carries one call, so slow replies make callers dial, and the handshakes slow the replies and the polls.
+20 servers accepted 1,057 connections from nodes in the 4 s after an almost idle start, and 5,600 to 6,500 in a bad one under load. About
+a third of the CPU samples were in system calls, spread over all kinds of requests.
+
+### Options
+
+*Uniform* is 20 servers with 0.17 of a core each at about 450 reads a second. *Uneven* is 11 servers with 0.27 and 3 with 0.125, at about 360; its
+start times resemble the audit's. Each number counts the reads over 2 s in one restart, of about 2,000 that began in its first 4 s.
+Builds in one group ran alternately. The machine was shared and its speed varied widely, so compare only within a group.
+
+| Group | Build | Uniform | Uneven |
+| --- | --- | --- | --- |
+| 1 | Before | 14, 344, 88, 44, 37, 3; 14 failed | 0, 0, 0, 0, 1, 3 |
+| 1 | **One dial at a time to a new or slow node** | 6, 2, 0, 7, 0, 4; none failed | 20, 11, 2, 0, 1, 0 |
+| 2 | Before | 245, 98, 58, 0, 2, 0; 2 failed | 7, 1, 9, 0, 0, 7 |
+| 2 | One dial, and HTTP requests wait up to 1 s for the catch-up | 15, 0, 3, 2, 5, 1; 1 failed | 9, 13, 19, 4, 12, 6 |
+| 2 | The same, and only awaited volumes announce their catch-up | 20, 2, 0, 0, 0, 1 | |
+| 3 | One dial | 5, 1, 22, 41 | 2, 0, 1, 2 |
+| 3 | One dial, and HTTP requests wait for the first grant | 3, 11, 34, 12 | 11, 9, 7, 9 |
+
+We kept the dial limit alone. In group 1 it took the slowest uniform read from 3.85 to 2.47 s. It shows no gain in the uneven case,
+where the slowest went from 2.40 to 2.68 s, and the two bad restarts were also the two with the slowest loading.
+Clients keep 8 dials, because they cannot tell queueing from distance.
+
+Holding HTTP requests looked like the largest gain at first, because it also breaks the loop. Beside the dial limit it adds nothing,
+and on a slow server it delays reads that its peers could answer. Fewer announcements cut the bytes of polls by 15 to 30%, with no gain
+beyond the noise, and delay the first lease of an unread volume. Two more experiments, of two restarts each, gained nothing: a wait for a lease
+that outlasts 750 ms during the start, and coordinators that decline while the owner is not suspect.
+
+### What remains
+
+- HTTP reads through a server with about an eighth of a core take up to 2.7 s. That server is saturated for 3 s or more.
+- Equal digests could stand for all queries of the catch-up. One delete in flight defeats a single digest, so that needs one for each group of volumes.
+- The searches of reads that waited through the outage send 1,500 to 3,400 lookups, which find nothing new.
+- In one restart, 5 reads failed because their logs had not caught up. The scan of a log may be slow on a saturated CPU; we did not trace it.
