@@ -119,8 +119,21 @@ listed and then catch up, and the third is rolled back before it answers. The in
 A replica's recovery already guarded against this. The encoder now does the same: it probes every log first, and compares boot IDs.
 No seed reached it, because the simulation never renews the loss budget during a seal.
 
-Three short reviews found 5 safety bugs that over 400,000 random seeds had missed. All need two or more rollbacks in a particular
-order, or one beside a stalled leader. The third review still found one, so more may remain.
+## Findings outside the simulation
+
+Two more reviews read the code that the simulation does not drive. Each finding has a test that failed before its fix.
+
+| Sequence | Result | Fix |
+| --- | --- | --- |
+| A failed delete leaves a tombstone on 4 members. Its retry reaches a coordinator with no usable index, which asks one of them | A final "not found", and no delete | `Stat` ignores tombstones |
+| A suspend stops a server's monotonic clock, and a reader's wall clock is slow | A lease without an acknowledged tombstone | The check also uses the server's own wall time |
+| An encode that may skip targets commits on 4, and is run again after a restart and a delete | One generation with two layouts, and the logs dropped | A conflict is never skipped, and only a job's first transmission may skip a target |
+| A power loss cuts a log one byte before the end of a frame header, and the next append supplies that byte | The next start skips synced photos in that log | A start zeroes such a tail |
+
+The transport's own repeat of a job's first request has no test.
+
+Five short reviews found 9 safety bugs that over 400,000 random seeds and every fault run had missed. Each needs several faults in a particular order.
+Every review found at least one, so more probably remain. None read `internal/registry` or `internal/datadir`.
 
 ## Random faults are not enough
 

@@ -21,6 +21,10 @@ const (
 // the request in Unix nanoseconds, read by another process; zero forces a sync.
 // The errors are errcode.Moved and errcode.NoLease.
 func (t *Table) AcquireLease(ctx context.Context, volume clustermap.VolumeID, senderTime int64) error {
+	if senderTime > 0 {
+		// A suspend stops only the monotonic clock, and the sender's wall clock may be the wrong one.
+		senderTime = max(senderTime, time.Now().UnixNano())
+	}
 	t.mutex.RLock()
 	isWarm := t.member.HasWarmLease(volume, senderTime, t.readClock())
 	t.mutex.RUnlock()

@@ -55,3 +55,17 @@ func TestSyncWaitEndsEarlyOnlyIfWritesAreStalled(t *testing.T) {
 		})
 	}
 }
+
+// The server's monotonic clock stops during a suspend, and the one wrong wall clock is the sender's.
+func TestSlowSenderClockDoesNotExtendALeaseAcrossASuspend(t *testing.T) {
+	c := startCluster(t, clustermap.ShardCount, newMemoryFS)
+	suspended := c.tables[13]
+	require.False(t, c.readIsDeleted(suspended, testPhoto))
+	suspendTime := time.Now()
+	stopServers(suspended)
+	require.NoError(t, c.tables[0].Delete(t.Context(), testPhoto, 100))
+	suspended.startTime = suspended.startTime.Add(time.Since(suspendTime))
+
+	err := suspended.AcquireLease(t.Context(), testVolume, time.Now().Add(-time.Minute).UnixNano())
+	require.True(t, err != nil || suspended.IsDeleted(testPhoto), "the server has a lease and lacks an acknowledged tombstone")
+}

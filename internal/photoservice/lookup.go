@@ -38,10 +38,8 @@ func (s *Service) findNeedle(ctx context.Context, id photoid.ID, view routecache
 	return s.reconstructor.FindNeedle(ctx, id, view, len(view.Placement.Replicas) == 0)
 }
 
+// statPhoto ignores tombstones. One may be from a failed delete, whose retry must not end as errcode.NotFound.
 func (s *Service) statPhoto(_ context.Context, id photoid.ID) (*protocol.NeedleLocation, error) {
-	if err := s.checkJournal(id); err != nil {
-		return nil, err
-	}
 	location, err := s.findLocalNeedle(id)
 	return &location, err
 }

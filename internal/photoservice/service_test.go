@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/photoservice/servicetest"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/routecache"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
@@ -141,4 +142,20 @@ func TestCoordinatorDeclinesOnlyASecondOptionalReconstruction(t *testing.T) {
 	require.Eventually(t, func() bool { return slices.ContainsFunc(cluster.Servers, isSource) }, 5*time.Second, time.Millisecond)
 	require.ErrorIs(t, requestPhoto(1, true), errcode.Overloaded)
 	require.NoError(t, requestPhoto(1, false))
+}
+
+// A failed delete has left its tombstone on 4 members, none of which the coordinator's lease needs.
+func TestRepeatedDeleteTakesEffectIfOnlyAPeerHasTheTombstone(t *testing.T) {
+	f := newFixture(t)
+	f.coordinator.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })
+	view := routecache.View{Placement: f.coordinator.Node.Map.GetPlacement(f.id.Volume), Addresses: f.coordinator.Node}
+	peers := slices.DeleteFunc(view.RankCoordinators(f.id.Key), func(peer transport.Peer) bool { return peer.ID == f.coordinator.Node.ID })
+	for _, server := range f.Servers {
+		if slices.Contains(peers[:4], f.coordinator.Node.GetPeer(server.Node.ID)) {
+			f.addTombstones(server)
+		}
+	}
+	_, err := protocol.Delete.Call(t.Context(), f.Master.Client, f.Master.GetPeer(f.coordinator.Node.ID), &protocol.PhotoRequest{ID: f.id})
+	assert.NoError(t, err)
+	require.True(t, f.coordinator.GetState().Tombstones[f.id], "the delete has not taken effect")
 }

@@ -24,7 +24,7 @@ var (
 	Upload = transport.Method[UploadRequest, UploadResponse]{ID: 2, Name: "Upload", Scope: auth.ScopeWrite}
 	// Delete makes any member coordinate a delete. A photo that was never stored is errcode.NotFound.
 	Delete = transport.Method[PhotoRequest, Empty]{ID: 3, Name: "Delete", Scope: auth.ScopeWrite}
-	// Stat looks a photo up in the member's own index or log. It checks the journal but needs no
+	// Stat looks a photo up in the member's own index or log. It checks neither the journal nor the
 	// lease, so success does not prove that the photo is undeleted.
 	Stat = transport.Method[PhotoRequest, NeedleLocation]{ID: 4, Name: "Stat", Scope: auth.ScopeShards}
 	// ReportCorruption makes a server verify its own copy of a photo, and request repair if it is damaged.

@@ -186,7 +186,10 @@ func (c *fakeCluster) describeGeneration(placement *clustermap.Placement) protoc
 
 // RunJob holds a request for at most protocol.JobPollTimeout, as the protocol requires.
 func (c *fakeCluster) RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error) {
-	endTime, _ := c.jobEndTimes.LoadOrStore(job.ID, time.Now().Add(c.jobDuration))
+	endTime, isStarted := c.jobEndTimes.LoadOrStore(job.ID, time.Now().Add(c.jobDuration))
+	if isStarted && job.OptionalTargetCount > 0 {
+		c.t.Errorf("repeated request for job %d has OptionalTargetCount %d, expected 0", job.ID, job.OptionalTargetCount)
+	}
 	remaining := time.Until(endTime.(time.Time))
 	if remaining > protocol.JobPollTimeout {
 		return &protocol.JobStatus{}, c.callServer(ctx, peer, nil, protocol.JobPollTimeout, func(*fakeServer) error { return nil })

@@ -25,6 +25,25 @@ func TestFullVolumeIsSealedAndReplaced(t *testing.T) {
 	})
 }
 
+// fakeCluster.RunJob checks each poll.
+func TestOnlyTheFirstRequestOfAnEncodeMaySkipTargets(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		placement := c.listPlacements(clustermap.Writable)[0]
+		c.jobDuration = 2 * protocol.JobPollTimeout
+		setJobError := func(err error) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.servers[placement.Members[0]].jobErr = err
+		}
+		setJobError(errcode.Unreachable)
+		c.editVolume(placement.Replicas[0], placement.Volume, func(volume *fakeVolume) { volume.Replica.NeedsSeal = true })
+		time.Sleep(3 * protocol.JobPollTimeout)
+		setJobError(nil)
+		time.Sleep(3 * protocol.JobPollTimeout)
+		assert.Equal(t, clustermap.Sealed, c.getPlacement(placement.Volume).State)
+	})
+}
+
 func TestRepairWaitsForTheGracePeriod(t *testing.T) {
 	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
 		placement := c.listPlacements(clustermap.Sealed)[0]

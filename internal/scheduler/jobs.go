@@ -84,6 +84,8 @@ func (s *Scheduler) pollJob(ctx context.Context, running *task) (*protocol.JobSt
 		if err != nil || status.IsDone {
 			return status, err
 		}
+		// An executor that has lost the job runs it again, and must not skip a target with a shard of the first run.
+		request.OptionalTargetCount = 0
 		s.mutex.Lock()
 		if status.DoneBytes != running.status.DoneBytes {
 			progressTime = time.Now()

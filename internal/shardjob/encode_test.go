@@ -207,3 +207,19 @@ func TestFailedSealLeavesNoFiles(t *testing.T) {
 		})
 	}
 }
+
+// The first run ends after 4 of its commits, and a delete precedes the second.
+func TestRepeatedEncodeDoesNotSkipShardsOfItsFirstRun(t *testing.T) {
+	c, needles := startCluster(t), makeMixedNeedles()
+	c.writeLog(0, needles, true)
+	job := protocol.Job{Kind: protocol.JobEncode, Generation: 1, Sources: c.listMembers(0, 1), Targets: c.listMembers(0, firstSpare), OptionalTargetCount: 4}
+	_, err := c.runJob(0, job)
+	require.NoError(t, err)
+	for slot := range clustermap.DataShardCount {
+		c.dropShards(slot)
+	}
+	c.journal.deleted = needles[:1]
+	_, err = c.runJob(0, job)
+	require.ErrorIs(t, err, errcode.Conflict)
+	c.requireNoFiles(0)
+}

@@ -54,6 +54,7 @@ func (l *Log) loadFile() (err error) {
 			return err
 		}
 	}
+	l.eraseTruncatedHeader(tail)
 	if l.failure == nil && l.size > firstFrameOffset {
 		l.failure = l.file.Sync()
 	}
@@ -167,4 +168,16 @@ func (l *Log) recoverFrame(frame *frameHeader) error {
 		_, l.failure = l.file.WriteAt(replacement, frame.offset)
 	}
 	return nil
+}
+
+// eraseTruncatedHeader zeroes the end of the file after the last frame. The next append could otherwise
+// complete a truncated header, and the next Open would skip the frames within its size.
+func (l *Log) eraseTruncatedHeader(tail []frameHeader) {
+	offset := max(l.size-maxFrameHeaderSize, firstFrameOffset)
+	if len(tail) > 0 {
+		offset = max(offset, tail[len(tail)-1].endOffset())
+	}
+	if l.failure == nil && offset < l.size {
+		_, l.failure = l.file.WriteAt(make([]byte, l.size-offset), offset)
+	}
 }

@@ -252,3 +252,19 @@ func BenchmarkOpen(b *testing.B) {
 		require.NoError(b, log.Close())
 	}
 }
+
+// The first byte of the next frame can equal the byte that a truncated header lacks.
+func TestAppendDoesNotCompleteATruncatedHeader(t *testing.T) {
+	torn := frameHeader{offset: firstFrameOffset, needle: buildHeader(make([]byte, 1000))}
+	fs, header, lastIndex := memfs.New(), testHeader, len(torn.encode())-1
+	header.Salt[0] = torn.encode()[lastIndex]
+	log, err := createWithHeader(fs, testPath, header)
+	require.NoError(t, err)
+	torn.salt = header.Salt
+	_, err = log.file.WriteAt(torn.encode()[:lastIndex], torn.offset)
+	require.NoError(t, errors.Join(err, log.file.Sync()))
+
+	fs = fs.Crash()
+	expected := uploadPhotos(t, openLog(t, fs), []byte("first"), []byte("second"))
+	require.Equal(t, expected, readPhotos(t, openLog(t, fs.Crash())))
+}
