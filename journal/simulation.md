@@ -121,7 +121,7 @@ No seed reached it, because the simulation never renews the loss budget during a
 
 ## Findings outside the simulation
 
-Two more reviews read the code that the simulation does not drive. Each finding has a test that failed before its fix.
+Five more reviews read the code that the simulation does not drive. Each finding has a test that failed before its fix.
 
 | Sequence | Result | Fix |
 | --- | --- | --- |
@@ -129,11 +129,19 @@ Two more reviews read the code that the simulation does not drive. Each finding 
 | A suspend stops a server's monotonic clock, and a reader's wall clock is slow | A lease without an acknowledged tombstone | The check also uses the server's own wall time |
 | An encode that may skip targets commits on 4, and is run again after a restart and a delete | One generation with two layouts, and the logs dropped | A conflict is never skipped, and only a job's first transmission may skip a target |
 | A power loss cuts a log one byte before the end of a frame header, and the next append supplies that byte | The next start skips synced photos in that log | A start zeroes such a tail |
+| A start lacks descriptors or memory while it lists or reads the journals | An undamaged journal is replaced by an empty one | The start fails |
+| A process is killed before a sync, and the next start finds the disk full | Grants under records that a power loss then removes | The start syncs the file that it cannot rewrite |
+| A goroutine of the scheduler stalls while its master loses the leadership and regains it | Its command commits after another leader's, with a used epoch | A former leader requests no votes until its scheduler has stopped |
 
-The transport's own repeat of a job's first request has no test.
+The last three tests show the lost record or the stale commit, and do not follow it to a client's answer. The transport's own repeat of a job's first request has no test.
 
-Five short reviews found 9 safety bugs that over 400,000 random seeds and every fault run had missed. Each needs several faults in a particular order.
-Every review found at least one, so more probably remain. None read `internal/registry` or `internal/datadir`.
+In all, 8 short reviews found 12 safety bugs that over 400,000 random seeds and every fault run had missed. Most need several faults in a particular order.
+Only the review of the transport and the upload path found none, so more probably remain. The reviewers suspected these, and did not test them:
+
+- A write of the identity file can recreate it on an unmounted mount point, which hides the unmount from the probe.
+- After the loss of all master disks, a new volume's random 32-bit ID can equal that of a volume that no server has reported yet.
+- On an `incomplete` volume, a delete whose ID has only a wrong checksum deletes the photo with that key and cookie.
+- A plain `acknowledge` can extend a pending `acknowledge --drop-files` to a later loss.
 
 ## Random faults are not enough
 

@@ -66,3 +66,27 @@ func TestDeposedLeaderCannotCommitThroughAnEmptyMaster(t *testing.T) {
 		return slices.Contains(commands, "first") && commands[len(commands)-1] == recoveryCommand
 	}, testTimeout, pollInterval)
 }
+
+// The scheduler builds a command, and its goroutine is delayed while another leader commits.
+func TestDelayedCommandCannotCommitInALaterTerm(t *testing.T) {
+	group := startGroup(t, 3)
+	applyCommand(t, group, "first")
+	delayed := group[0]
+	resumed, result := make(chan struct{}), make(chan error, 1)
+	resume := sync.OnceFunc(func() { close(resumed) })
+	defer resume()
+	delayed.afterTerm.Store(new(func() {
+		<-resumed
+		_, err := delayed.node.Apply([]byte("stale"))
+		result <- err
+	}))
+	require.NoError(t, delayed.node.raft.LeadershipTransfer().Error())
+	applyCommand(t, group[1:], "second")
+	_ = group[1].node.raft.LeadershipTransferToServer(raft.ServerID(delayed.address), raft.ServerAddress(delayed.address)).Error()
+	time.Sleep(electionTimeout)
+	resume()
+
+	require.Error(t, <-result, "a command of an earlier term has committed after those of another leader")
+	applyCommand(t, group, "third")
+	waitForCommands(t, group, recoveryCommand, "first", "second", "third")
+}

@@ -32,6 +32,8 @@ func (n *Node) runLeadership(ctx context.Context, lead func(ctx context.Context,
 }
 
 func (n *Node) leadTerm(ctx context.Context, lead func(ctx context.Context, isRecovery bool)) {
+	n.gate.isLeadRunning.Store(true)
+	defer n.gate.isLeadRunning.Store(false)
 	term := n.raft.CurrentTerm()
 	if n.gate.recoveryTerm.Load() == term {
 		n.gate.isCaughtUp.Store(false)

@@ -64,7 +64,9 @@ type testMaster struct {
 	node               *Node
 	fsm                *listFSM
 	isLeading          atomic.Bool
-	stop               func()
+	// afterTerm, if set, runs between the end of a leadership and the return of lead.
+	afterTerm atomic.Pointer[func()]
+	stop      func()
 }
 
 var lastHost atomic.Uint32
@@ -113,6 +115,9 @@ func (m *testMaster) lead(ctx context.Context, isRecovery bool) {
 	m.isLeading.Store(true)
 	<-ctx.Done()
 	m.isLeading.Store(false)
+	if action := m.afterTerm.Swap(nil); action != nil {
+		(*action)()
+	}
 }
 
 func startGroup(t *testing.T, size int) []*testMaster {

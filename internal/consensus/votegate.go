@@ -25,7 +25,10 @@ const (
 	firstTerm    = 1
 )
 
-var errNotCaughtUp = errors.New("master has not caught up")
+var (
+	errNotCaughtUp = errors.New("master has not caught up")
+	errLeadRunning = errors.New("master has not stopped the work of its last leadership")
+)
 
 // voteGate is a Raft transport that keeps its master out of elections, and away from deposed leaders, until its log can be trusted.
 type voteGate struct {
@@ -42,6 +45,9 @@ type voteGate struct {
 	recoveryTerm atomic.Uint64
 	// minLeaderTerm is at least every term with a leader that the disk may have forgotten, or unknownTerm.
 	minLeaderTerm atomic.Uint64
+	// isLeadRunning is set while code of a leadership may still apply a command. Raft would accept that
+	// command in a later term, after those of other leaders, so the master requests no votes until then.
+	isLeadRunning atomic.Bool
 }
 
 var _ raft.WithPreVote = (*voteGate)(nil)
@@ -156,7 +162,7 @@ func (g *voteGate) raiseTerm(term uint64) error {
 }
 
 func (g *voteGate) RequestPreVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
-	if !g.canVote() {
+	if !g.canVote() || g.isLeadRunning.Load() {
 		return nil // The zero response is a refusal.
 	}
 	return g.NetworkTransport.RequestPreVote(id, target, request, response)
@@ -165,6 +171,9 @@ func (g *voteGate) RequestPreVote(id raft.ServerID, target raft.ServerAddress, r
 func (g *voteGate) RequestVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
 	if !g.canVote() {
 		return errNotCaughtUp
+	}
+	if g.isLeadRunning.Load() {
+		return errLeadRunning
 	}
 	if err := g.NetworkTransport.RequestVote(id, target, request, response); err != nil || !response.Granted {
 		return err

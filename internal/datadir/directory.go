@@ -81,8 +81,12 @@ func (d *Directory) startProbe() {
 
 // isDeviceError reports whether err may come from a failed device rather than an exhausted resource.
 func isDeviceError(err error) bool {
-	return err != nil && errcode.Classify(err) == errcode.Internal &&
-		!errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) && !errors.Is(err, syscall.ENOMEM)
+	return err != nil && errcode.Classify(err) == errcode.Internal && !IsResourceError(err)
+}
+
+// IsResourceError reports whether err is a lack of descriptors or memory, which says nothing about a file.
+func IsResourceError(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 func (d *Directory) probe() error {

@@ -26,6 +26,9 @@ func (f *journalFile) getPath(directory *datadir.Directory) string {
 // readCopy decodes the file in directory. The bytes that cannot be read count as damage.
 func (f *journalFile) readCopy(directory *datadir.Directory) (Contents, fileLayout, error) {
 	encoded, err := vfs.ReadFile(f.directories.FS, f.getPath(directory))
+	if datadir.IsResourceError(err) {
+		return Contents{}, fileLayout{}, err
+	}
 	directory.ReportError(err)
 	return f.decodeFile(encoded)
 }
@@ -35,6 +38,17 @@ func (f *journalFile) removeCopy(directory *datadir.Directory) {
 	if directory != nil && directory != f.directory && !directory.IsFailed() {
 		directory.ReportError(f.directories.FS.Remove(f.getPath(directory)))
 	}
+}
+
+func (f *journalFile) syncCopy(directory *datadir.Directory) error {
+	path := f.getPath(directory)
+	return directory.RunEssentialWrite(func() error {
+		file, err := f.directories.FS.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	})
 }
 
 func (f *journalFile) hasState(expected State) bool {

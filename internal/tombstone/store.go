@@ -28,9 +28,13 @@ type Store struct {
 // Open loads every journal in directories. A damaged journal is not an error.
 func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
 	store := &Store{directories: directories, logger: logger, journals: map[clustermap.VolumeID]*Journal{}}
+	files, err := store.findFiles()
+	if err != nil {
+		return nil, err
+	}
 	var loads errgroup.Group
 	loads.SetLimit(maxConcurrentLoads)
-	for volume, locations := range store.findFiles() {
+	for volume, locations := range files {
 		loads.Go(func() error { return store.loadJournal(volume, locations) })
 	}
 	if err := loads.Wait(); err != nil {
@@ -39,11 +43,14 @@ func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
 	return store, nil
 }
 
-func (s *Store) findFiles() map[clustermap.VolumeID][]*datadir.Directory {
+// findFiles fails if a listing does, because a new, intact journal would replace an unlisted one.
+func (s *Store) findFiles() (map[clustermap.VolumeID][]*datadir.Directory, error) {
 	locations := map[clustermap.VolumeID][]*datadir.Directory{}
 	for _, directory := range s.directories.List() {
 		names, err := directory.ListFiles(datadir.Journals)
-		directory.ReportError(err)
+		if err != nil {
+			return nil, fmt.Errorf("list the journals in %s: %w", directory.Path, err)
+		}
 		for _, name := range names {
 			var volume clustermap.VolumeID
 			if volume.UnmarshalText([]byte(strings.TrimSuffix(name, fileSuffix))) == nil && name == volume.String()+fileSuffix {
@@ -51,7 +58,7 @@ func (s *Store) findFiles() map[clustermap.VolumeID][]*datadir.Directory {
 			}
 		}
 	}
-	return locations
+	return locations, nil
 }
 
 // loadJournal merges the copies of a journal. There are several if a failed directory has returned.
@@ -79,6 +86,10 @@ func (s *Store) loadJournal(volume clustermap.VolumeID, locations []*datadir.Dir
 	}
 	if err := journal.Append(Update{}); err != nil {
 		s.logger.Error("cannot rewrite a recovered journal", "error", err)
+		// Grants rely on the loaded records, and a killed process may have left some of them unsynced.
+		for _, directory := range locations {
+			directory.ReportError(journal.file.syncCopy(directory))
+		}
 		return nil
 	}
 	for _, directory := range locations {

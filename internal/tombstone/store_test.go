@@ -190,7 +190,9 @@ func TestJournalLeavesAFailedDirectoryAndMergesItsOldCopy(t *testing.T) {
 
 	merged, store := openJournal(t, fs.Crash(), "/second")
 	require.Equal(t, journal.GetState(), merged.GetState())
-	require.Len(t, store.findFiles()[testVolume], 1)
+	files, err := store.findFiles()
+	require.NoError(t, err)
+	require.Len(t, files[testVolume], 1)
 }
 
 func TestDropKeepsOnlyThePlacement(t *testing.T) {
