@@ -43,3 +43,20 @@ The method is the same, after one unmeasured run of each commit. Every run passe
 
 With faults, the median p99 is 3.9 times lower and the CPU per read 16% lower, and neither pair of ranges overlaps. The healthy
 medians are 9% more reads and 11% less CPU, but those ranges overlap.
+
+## Comparison with 0dd453a
+
+The method is the same. Every run passed with no failed operation.
+
+| Run | Commit | Healthy reads/s | Healthy CPU, µs | Faults CPU, µs | Faults p99, ms | Faults slowest read, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | baseline | 21,757 | 328 | 610 | 12.61 | 55 |
+| 2 | 0dd453a | 24,545 | 273 | 524 | 7.46 | 56 |
+| 3 | baseline | 25,750 | 269 | 552 | 7.90 | 50 |
+| 4 | 0dd453a | 24,809 | 268 | 496 | 3.95 | 42 |
+| 5 | baseline | 23,582 | 296 | 602 | 8.57 | 103 |
+| 6 | 0dd453a | 24,943 | 266 | 498 | 3.50 | 46 |
+
+With faults, the median p99 is 2.2 times lower and the CPU per read 17% lower, and neither pair of ranges overlaps. The ratio is below that of 77c89ba
+mostly because the baseline was faster on this machine. Healthy throughput is inside the baseline's range. In the unmeasured first runs the order was reversed,
+12.73 ms against 23.17; the host withheld 16 and 81 CPU seconds during those, and at most 12 during the others.
