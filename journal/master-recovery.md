@@ -40,7 +40,7 @@ log, it installed the leader's snapshot every 7 ms and never applied a command, 
 
 A follower that has forgotten a term also accepts the appends of the leader before it. A stalled and partitioned leader thus resumed through one
 wiped follower, with no election and so no recovery, and reused the epoch numbers of its successor's commits. In the simulation, two placements with one
-epoch gave a false "not found" with no server disk lost, and a returned delete with 4 old ones. A reviewer found this by reading; no fault run had reached it.
+epoch gave a false "not found" with no server disk lost, and a returned delete with 4 old ones. A review found this by reading; no fault run had reached it.
 
 A master that has not caught up now refuses appends below a minimum term. It takes that from caught-up masters that intersect every majority, or
 from a vote that it grants, which makes that term a recovery. `TestDeposedLeaderCannotCommitThroughAnEmptyMaster` failed 5 of 6 runs before.

@@ -90,7 +90,7 @@ epoch covers it. `epoch-during-an-encode` loses an upload without that compariso
 ## Finding: sibling epochs that moved different slots
 
 Wrong guess: that any two quorums share 5 servers, because each epoch changes one slot. That holds for a parent and its child, and not for two children.
-A reviewer of the lease rules built `sibling-moves`, which returned a deleted photo in 20 of 20 seeds, within the loss budget:
+A review of the lease rules produced `sibling-moves`, which returned a deleted photo in 20 of 20 seeds, within the loss budget:
 
 1. Masters add a move target to slot 3. Only that target learns of the epoch.
 2. The masters return on old disks, and fence the members. Their first epoch adds a target to slot 4, and is delayed.
@@ -136,7 +136,7 @@ Five more reviews read the code that the simulation does not drive. Each finding
 The last three tests show the lost record or the stale commit, and do not follow it to a client's answer. The transport's own repeat of a job's first request has no test.
 
 In all, 8 short reviews found 12 safety bugs that over 400,000 random seeds and every fault run had missed. Most need several faults in a particular order.
-Only the review of the transport and the upload path found none, so more probably remain. The reviewers suspected these, and did not test them:
+Only the review of the transport and the upload path found none, so more probably remain. The reviews raised these suspicions, and did not test them:
 
 - A write of the identity file can recreate it on an unmounted mount point, which hides the unmount from the probe.
 - After the loss of all master disks, a new volume's random 32-bit ID can equal that of a volume that no server has reported yet.

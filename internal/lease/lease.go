@@ -23,8 +23,8 @@ const (
 
 	grantLifetime = Duration - Margin
 	// joinTimeout is the time after its first lease for which a new volume waits for its slow members.
-	// It is shorter than the retries of an upload.
-	joinTimeout = 5 * time.Second
+	// After that long, a data directory counts as hung.
+	joinTimeout = time.Minute
 )
 
 // Instant is a reading of one process's monotonic clock. It is never negative.
