@@ -123,3 +123,17 @@ What it costs, by calculation:
 The HEAD that took 2.01 s was not a slow path of its own. The 43 reads sent to that server in those 2 s had a median of 295 ms, including
 those of deleted photos, against 5 to 58 ms on the other reachable servers. Its backlog cleared at once, with that HEAD. Its log shows only scrubs and
 dropped files. A starved machine fits, but we have no CPU samples of those seconds, and changed nothing.
+
+### The progress counter retained photos
+
+After that change, `TestPhotosReadBackBeforeDuringAndAfterSealing` failed in 2 of 4 suite runs, with a 64 MiB read of 2.2 or 2.3 s. Wrong guesses: a busy machine,
+the new hedges, and the early refusal of a lease. Logging showed no hedge, reconstruction or refusal. A pooled connection kept its last call's
+counter, which shares an allocation with the result of a recovery, so each idle connection could retain a whole photo.
+
+Two copies of the test ran at once, on 4 cores each. The slowest read of each of 4 runs, in ms:
+
+| Build | Runs |
+| --- | --- |
+| Before the hedges | 494, 629, 704, 730 |
+| With the retained counter | 892, 995, 2,306, 2,570 |
+| With it cleared | 496, 526, 567, 577 |

@@ -181,6 +181,7 @@ func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection,
 	active.liveness.startCall()
 	err := active.exchangeFrames(ctx, call)
 	active.liveness.finishCall()
+	active.replyProgress = nil // The counter may share an allocation with the caller's photo, which a pooled connection would retain.
 	switch {
 	case stopInterrupt() && err == nil && !active.isBroken:
 		e.returnConnection(active)

@@ -3,11 +3,13 @@ package transport
 import (
 	"context"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 )
@@ -130,4 +132,19 @@ func TestIdleClientClearsTheMarkOfAResponsiveServer(t *testing.T) {
 	client.MarkSuspect(server.peer.Address)
 	target := client.findEndpoint(server.peer.Address)
 	require.Eventually(t, func() bool { return !target.isSuspect.Load() }, testTimeout, pollInterval)
+}
+
+func TestPooledConnectionDoesNotRetainTheProgressCounter(t *testing.T) {
+	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
+	owner := new(struct {
+		progress atomic.Uint64
+		photo    [1024]byte
+	})
+	_, body, err := echoMethod.CallWithBody(t.Context(), client, server.peer, new("text"), Body{ReplyProgress: &owner.progress})
+	require.NoError(t, err)
+	body.Release()
+	require.NotZero(t, owner.progress.Load())
+	reference := weak.Make(owner)
+	runtime.GC()
+	require.True(t, reference.Value() == nil, "the counter is still reachable")
 }
