@@ -137,6 +137,18 @@ func TestUnknownVolumeIsUnavailableAndRateLimited(t *testing.T) {
 	f.requirePhotos(f.photos[0])
 }
 
+func TestNewVolumeIsFoundWhenAPartitionEndsDuringTheRead(t *testing.T) {
+	f := newFixture(t, 30, photoSize)
+	members := f.Servers[:clustermap.ShardCount]
+	f.PublishPlacement(f.NewPlacement(2, 0, 1, 2), members)
+	for _, server := range members {
+		server.Proxy.RejectConnections()
+		time.AfterFunc(300*time.Millisecond, func() { server.Proxy.ForwardTo(server) })
+	}
+	_, err := f.reader.Read(t.Context(), photoid.ID{Volume: 2}, 0)
+	require.ErrorIs(t, err, errcode.NotFound, "only a replica can answer that")
+}
+
 func TestReaderFollowsTheMapAfterRepeatedMisses(t *testing.T) {
 	f := newFixture(t, 15, photoSize)
 	for volume := range clustermap.VolumeID(20) {

@@ -68,6 +68,9 @@ func (r *Resolver) refreshRoute(volume clustermap.VolumeID, failed *clustermap.P
 		return err
 	case areMapsPartial:
 		return errcode.Unavailable.Errorf("volume %s: no server that answered has received the map since its start", volume)
+	case query.unansweredCount >= clustermap.QuorumSize:
+		// They may be the members of a new volume, behind a partition that is about to end.
+		return errcode.Unavailable.Errorf("volume %s: %d servers did not answer a lookup", volume, query.unansweredCount)
 	case r.Routes.GetPlacement(volume) == nil:
 		return fmt.Errorf("volume %s: %w", volume, ErrUnknownVolume)
 	}

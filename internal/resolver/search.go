@@ -56,6 +56,8 @@ type search struct {
 	// hasAnswer is answerCount > 0, for other goroutines.
 	hasAnswer atomic.Bool
 	isDone    bool
+	// unansweredCount is the number of known servers that did not answer, unless an answer ended the search.
+	unansweredCount int
 	// err is the first failure, or a refusal of the credentials.
 	err error
 }
@@ -77,6 +79,9 @@ func (r *Resolver) runSearch(ctx context.Context, s *search) error {
 		r.orderPeers(peers)(func(peer transport.Peer) bool { return peer == first || yield(peer) })
 	}
 	r.askKnownPeers(ctx, s, knownPeers)
+	if !s.isDone {
+		s.unansweredCount = len(peers) - s.answerCount
+	}
 	var bootstrapErr error
 	if !s.isDone && (2*s.answerCount <= len(peers) || len(peers) < clustermap.ShardCount) {
 		bootstrapErr = r.askSeeds(ctx, s)
