@@ -1,31 +1,34 @@
 # Audit of the release
 
-This repeats the [independent check](promise-check.md) with a new recorder, checker and shard verifier, and new seeds. Their author had
+This repeats the [independent check](promise-check.md) with a new recorder, checker and shard verifier, and new seeds. Their authors had
 not written the store. They use only the public client, HTTP, the command line and the documented file formats.
 
 ## Promises and evidence
 
-All runs together had 136,677 acknowledged uploads, 35,431 deleted photos and 5,555,403 reads. The last run on one machine was on
-`71d166e`. The last on separate machines was on `edbce23`, which lacks one change to a new client's bootstrap (`eeffbf1`).
+The [final run](#the-final-run) was on `66d272b`, with all nodes on one machine. **It gave no wrong answer and lost nothing, but 4 reads failed
+and 370 took over 2 s.** Two later changes of the product, `ebce21d` and `6d1b59d`, were not audited. The last run on separate machines was on `edbce23`.
 
-| Promise | Source | Evidence |
+| Promise | Source | Evidence, from the final run unless stated |
 | --- | --- | --- |
-| An acknowledged upload is saved, also through a power loss | Requirements, `api.md`, `operations.md` | Each was read through the client and HTTP after the faults: 0 failures |
-| No 404 without a delete | `guarantees.md` | 0 |
+| An acknowledged upload is saved, also through a power loss | Requirements, `api.md`, `operations.md` | Each of 27,642 was read through the client and HTTP after the faults: 0 failures |
+| No 404 without a delete | `guarantees.md` | 0 in 1,062,902 reads |
 | A read is exact or an explicit error | Requirements, README | 0 differences in bytes, length, type, status, `Content-Range` or `ETag` |
-| A deleted photo never returns, also for HEAD, 304 and a hot photo | Requirements, `deletes.md` | 0 of 1,536,901 reads after an acknowledged delete |
-| Reads succeed with 4 shards lost, corrupt or unreachable, with or without masters | Requirements, README | **Violated with slow disks**: 38 failed before the fix of finding 7, and 1 after it |
-| With 10 shards reachable, a read takes at most 2 s, whatever is cached | Requirements, `read-path.md` | **Violated**: 101 were slower before that fix, and 12 after it. See findings 7 to 9 |
-| Deletes need no master, and can be repeated | README, `api.md` | No 404. Within the tolerance, 5 attempts failed, and their repeats succeeded: finding 10 |
+| A deleted photo never returns, also for HEAD, 304 and a hot photo | Requirements, `deletes.md` | 0 of 337,603 reads after an acknowledged delete |
+| Reads succeed with 4 shards lost, corrupt or unreachable, with or without masters | Requirements, README | **Violated**: 3 failed after a total restart, and 1 beside slow disks. Findings 8 and 12 |
+| With 10 shards reachable, a read takes at most 2 s, whatever is cached | Requirements, `read-path.md` | **Violated**: 259 were slower after total restarts, and 111 beside slow disks. Findings 8 and 12 |
+| Deletes need no master, and can be repeated | README, `api.md` | No 404. Within the tolerance, 28 attempts failed: finding 10 |
 | Errors have a documented status or class, and each 503 has `Retry-After` | `api.md`, `client.md` | 0 others |
-| Volumes return to 14 shards on 14 servers with no operator, at most 4 in a rack, also after the loss of master disks | `guarantees.md`, `lifecycle.md` | 1,731 of 1,731, by checksums and parity. None that had a photo stayed `incomplete` |
-| A rolling upgrade keeps the data and fails no request through the Go client | `operations.md` | 0 failures in 3 upgrades from `836e3b9`, one with that commit's client |
-| Compaction erases a deleted photo's bytes, and those of its abandoned attempts | `guarantees.md` | 0 copies stayed with the current client. 1 did with the old one, which cancels no attempts |
-| Statuses, headers, size limits, scopes, token expiry, TLS, key rotation, exit codes, metric names, `put` resumption, `move`, `drain`, `check-stop`, salvage, `--max-garbage-age`, and no IDs or tokens in logs | `api.md`, `cli.md`, `security.md`, `operations.md` | 112 checks pass on `edbce23`. See finding 11 |
+| Volumes return to 14 shards on 14 servers with no operator, at most 4 in a rack, also after the loss of master disks | `guarantees.md`, `lifecycle.md` | 918 of 918, by checksums and parity. One empty volume stayed `incomplete` |
+| A rolling upgrade keeps the data and fails no request through the Go client | `operations.md` | 0 failures in 3 upgrades from `836e3b9`, one with that commit's client, and in one from `d29751a` to `0aeda45` |
+| Compaction erases a deleted photo's bytes, and those of its abandoned attempts | `guarantees.md` | 0 of 8,304 stayed. In an earlier run, 1 did with the old client, which cancels no attempts |
+| Statuses, headers, size limits, scopes, token expiry, TLS, key rotation, exit codes, metric names, `put` resumption, `move`, `drain`, `check-stop`, salvage, `--max-garbage-age`, and no IDs or tokens in logs | `api.md`, `cli.md`, `security.md`, `operations.md` | 112 checks without load pass on `66d272b`. See finding 11 |
+| Two directories per server, a replaced disk, a failed directory, disks on a new address, a master on a new address, a new server, an undecodable block and `acknowledge --drop-files` | `operations.md`, `lifecycle.md` | 35 checks without load pass on `66d272b` |
 
-Not checked: overload and the limits on queues, memory and transfer rates; frozen monotonic clocks; several directories per server, and
-failed or hung ones; swapped addresses; a master on a new address; undecodable blocks and `acknowledge`; TLS under random faults; the files in
-`deploy/`; volumes over 16 MiB under faults; and the performance figures. [The runs on 300 machines](real-machines.md) cover overload.
+The 9 runs up to `71d166e` had another 136,677 acknowledged uploads, 35,431 deleted photos and 5,555,403 reads, also with no loss or wrong answer.
+
+Not checked: overload and the limits on queues, memory and transfer rates; frozen monotonic clocks; wrong wall clocks after `edbce23`; a hung
+directory beside a working one; TLS under random faults; the files in `deploy/`; volumes over 16 MiB under faults; job limits and pacing; and
+the performance figures. [The runs on 300 machines](real-machines.md) cover overload.
 
 ## Method
 
@@ -49,7 +52,7 @@ The checks for wrong bytes, false 404s and returned deletes have no exemption. S
   That time ends when the processes are started, with no allowance for their start-up.
 - HTTP to a server that is itself stopped or disconnected, plus 1 s for connection errors.
 
-Reads of a photo whose delete has been invoked are reported apart; none failed or was slow. Photos under 32 bytes have no marker, so the
+Reads of a photo whose delete has been invoked are reported apart; none failed or was slow up to `71d166e`. Photos under 32 bytes have no marker, so the
 search for deleted bytes omits them.
 
 ## Runs on one machine
@@ -97,6 +100,63 @@ list, beside the random faults.
 | Slow disks on a rack; packet loss and delay | 4; 1 | 6; 1 |
 | Power loss of a rack; of all masters and servers | 2; 5 | 3; 5 |
 
+## Runs in network namespaces
+
+The fixes of findings 7 to 10 needed the faults of the separate machines. **In these runs all nodes share one machine**, with one kernel and one clock.
+
+- 3 masters, 20 servers and the client each have a network namespace and a link to a router, which drops packets. For loss and delay,
+  it drops 1% of one rack's packets and holds the others for 20 to 25 ms.
+- The 23 nodes share 13 cores, and each is limited to one. They saturate those cores in a total restart.
+- Each node has ext4 on a loop device, over a FUSE file in memory that limits reads, writes and flushes in arrival order. An append with
+  `fdatasync` takes 2 ms without a limit, and 98, 233 and 458 ms at 100, 40 and 20 operations a second. The last also has a limit of 2 MiB/s.
+- A power loss kills the processes with no FIN or reset, and drops the unsynced writes and the page cache. Until the restart, the host is
+  silent, resets every packet, or refuses only new connections.
+- The load is that of the separate machines, plus a read of a photo over 4 MiB every 2 s, and a second of extra deletes before each
+  cut without slow disks. Extra uploads first create the volumes. The checker is unchanged.
+
+A *slow cut* slows one rack's disks and starts a seal and a 5% rebalance. After 4 to 10 s, another rack is partitioned or loses power for 24 s.
+A *new-volume cut* seals three times in 4 s, so that the leader creates volumes while the slow disks have a backlog, and cuts for 9 s.
+
+### Controls and fixes
+
+| Episodes | Commit | Failed reads | Reads over 2 s | Deletes that hung for 20 s |
+| --- | --- | --- | --- | --- |
+| 3 slow cuts | `d29751a`, the control | 2,538 | 183 | 0 |
+| | `4487632` | 0 | 0 | 0 |
+| 8 other slow cuts | `5cc2c42` | 137 | 7 | 3 |
+| 3 power losses of a rack, with deletes in flight | `d29751a` | 0 | 0 | 13 |
+| 2 of those, 6 slow cuts, packet loss and hung disks | `e545daa` | 0 | 0 | 0 |
+| 6 new-volume cuts, from 150 volumes | `e545daa` | 381 | 54 | 0 |
+| | `34f696b` | 0 | 4 | 0 |
+| 3 total restarts at 250 shards per server, and 6 other episodes, on a busy machine | `d29751a` | 9 | 209 | 0 |
+| 5 such restarts, on a quieter machine | `d29751a` | 0 | 0 | 0 |
+| | `98fa74f` | 0 | 0 | 0 |
+
+Finding 7 and the hung deletes of finding 10 reproduced, and their fixes removed them. Finding 8 depended on the machine's other work, so these controls do not show
+that `98fa74f` helps. Finding 9 did not appear apart from other slow reads. Two runs of 6 minutes with random faults, on `3e14c41` and `16e5f6e`, had no violation.
+
+### The final run
+
+The first attempt failed, and was ended halfway for a fix. It has no final reads or disk check.
+
+| | Seed 9416 | Seed 9517 |
+| --- | --- | --- |
+| Commit | `0dd453a` | `66d272b` |
+| Seconds of faults | 900 | 1,820 |
+| Acknowledged uploads; deleted photos; reads | 14,974; 4,854; 484,659 | 27,642; 8,355; 1,062,902 |
+| Wrong reads, returned deletes | 0 | 0 |
+| False 404s | [6 undecided](#errors-of-the-audit-itself) | 0 |
+| Checked reads that failed; that took over 2 s | 215; 234 | 4; 370 |
+| p50, p99 and p99.9 of the checked reads of undeleted photos, ms | 1.3, 554, 3,289 | 1.2, 493, 1,804 |
+
+In seed 9517, 44,121 reads were exempt from the success and time checks. Of the reads of photos whose delete had been invoked, 1 failed and 67 were slow.
+The servers grew from 210 to 640 shards each, and finished 2,264 encodes, 16,427 rebuilds and 30,145 copies. No process crashed. The faults were:
+
+- 10 slow cuts, 3 new-volume cuts and 6 total restarts.
+- 3 more power losses of a rack, 3 more partitions, 5 more periods of slow disks, 2 of packet loss, 4 disks that hung for 20 s, and 4 servers that swapped addresses.
+- On servers: 23 kills, 5 SIGTERMs, 38 pauses, 18 address changes, 9 wipes, 28 rollbacks, 4 full disks, 21 partitions and 508 corrupted files.
+- On masters: 13 kills, 5 pauses, 8 wipes, 7 rollbacks and 22 partitions.
+
 ## Findings
 
 Numbers 1 to 6 belong to [the previous audit](#findings-of-the-previous-audit).
@@ -109,17 +169,23 @@ with 10 slots", and 71 took up to 6.6 s. Nearly all began once the repairs had s
 
 Run 2 has that fix, and repeated the fault 5 times. In one of them, 1 read still failed with that error, and 6 small reads took 2.3 to 5.0 s.
 They began within 4 s of the partition, in 3 volumes. The failed read's volume had finished a move 0.1 s before, so its slow members may have been
-two epochs behind; we did not confirm that. Besides, one HEAD took 2.01 s, just after a rack's limit of 20 operations a second had ended. **These remain open.**
+two epochs behind; we did not confirm that. Besides, one HEAD took 2.01 s, just after a rack's limit of 20 operations a second had ended.
+
+The slow cuts reproduced the failure, and [grants of any older epoch](deletes.md#grants-of-any-older-epoch) removed it. The final run's 10 slow cuts had
+no failed read, and 1 of 2.8 s. Finding 12 has what remains.
 
 ### 8. Reads are slow just after all servers restart
 
 This is finding 5 again. After 4 of the 10 total power losses, reads that began within 1.4 s of the processes' start took 2.0 to 3.2 s: 29 in run 1, and 2 in
 run 2. None failed. `guarantees.md` now excludes this case; the checker still counts it.
 
+**It remains open.** After 3 of the final run's 6 restarts, 12, 18 and 229 reads took up to 2.9 s. All began within 1 s of the processes' start. After the last,
+at 640 shards per server, 3 also failed with "no server that answered has received the map since its start".
+
 ### 9. Reads of large photos exceed 2 s beside slow disks
 
 4 reads of photos of 4.8 to 6 MB took 2.0 to 2.9 s, 1 in run 1 and 3 in run 2. Each time, one rack was unreachable and another had slow disks.
-`guarantees.md` now excludes the transfer of photos over 4 MiB; the checker still counts them.
+Such reads are now [hedged](degraded-reads.md#large-photos-beside-slow-disks). In seed 9416, 2 took up to 2.6 s under packet loss and random faults.
 
 ### 10. Uploads and deletes can time out although the masters answer
 
@@ -131,12 +197,37 @@ No promise bounds their time, and each error was `unavailable`.
 | One rack's disks are limited to 20 operations and 2 MiB a second, for part of the time with another rack cut off from the client | 0 and 69 uploads, after 8 to 10 s |
 | A rack loses power while deletes are in flight | 0 and 3 deletes, at the caller's deadline of 20 s |
 
-The last 3 took 2 s when repeated, with the rack still off. The likely cause, which we did not reproduce: the client takes a refused probe for
-a server that is finishing its requests, and keeps waiting on a connection that the host has lost without a reset.
+The last 3 took 2 s when repeated, with the rack still off. The client kept waiting on a connection that the host had lost without a reset.
+[Keep-alives](transport.md#half-open-connections) fixed that. In the final run, 28 deletes failed after up to 10 s and 151 uploads after up to 20 s, nearly all beside slow disks.
 
 ### 11. Two texts were imprecise
 
 The manual gave only a part of the `Content-Security-Policy`, and is corrected. A `--wait` that is interrupted prints "no leading master" even if the leader is live.
+
+### 12. Reads fail or are slow when volumes are created on slow disks
+
+A new volume took uploads once any 10 members had a lease. Its slow members were then still joining, so a cut left it below 10. The first upload
+now [waits for them](deletes.md#members-that-are-still-joining). A wait of at most 5 s passed at 150 volumes, but not at about 500: in seed 9416, 207 reads failed in 7 volumes
+whose first upload had come 5.1 to 5.3 s after their creation. `66d272b` waits for up to a minute.
+
+**The rest remains open.** The final run's 3 new-volume cuts had 1 failed read, with "cannot sync volume with 10 slots", and 105 of up to 6.3 s. We did not trace
+those. In the same episode on `34f696b`, 3 slow servers each had about 30 reads blocked on their disks, behind dozens of syncs, and a reconstruction with 4 members cut off needs those disks.
+Another 6 reads took up to 2.8 s during or just after other periods of slow disks.
+
+### 13. The scrub missed a removed log
+
+A log was unlinked under its running server. The scrub read it through the open descriptor and passed, so the volume stayed `healthy` with 2 logs on
+disk until its seal. No photo was lost. `552ba4a` compares the path with the open file. The later disk checks passed, but none targeted this case.
+
+### 14. Reads missed the bound as servers returned
+
+Each of these occurred once in seed 9416, and not in the final run. **The first two have no diagnosis or fix.**
+
+| Time | Reads |
+| --- | --- |
+| The first 2 s of 4 servers after a power loss of 24 s | 29 HTTP reads on those servers took up to 4.1 s |
+| 1 to 7 s after the end of a one-way slow cut | 52 took up to 5.3 s |
+| 0.1 s after the end of a partition into halves | 2 of new photos failed with "no server that answered knows the volume". `6d1b59d` addresses this |
 
 ## Errors of the audit itself
 
@@ -145,6 +236,10 @@ prefix and a serial number, and the parity of 10 equal prefixes is that prefix, 
 compares 16 random bytes of the photo. It found none on the same disks.
 
 A check of an unfinished history reported one false 404. Its delete was still in flight, and so not yet recorded; the whole history has it.
+Seed 9416 was ended with deletes in flight, and has 6 such 404s, for 3 photos in its last 1.5 s. Two of their volumes gained exactly that photo's record as garbage,
+and the third gained more. That fits unrecorded deletes, but the history cannot prove it.
+
+Two runs in namespaces overlapped, starved each other of CPU, and were discarded. In the run on `3e14c41`, all phases drew their faults from one seed.
 
 In run 1, the scrub between the two destructive phases did not finish in 2 minutes under load, so both phases damaged the same 4 servers.
 Run 2 kept one set too. It has fewer servers and more slow-disk faults than run 1, so their latencies are not comparable.
