@@ -177,7 +177,7 @@ no failed read, and 1 of 2.8 s. Finding 12 has what remains.
 ### 8. Reads are slow just after all servers restart
 
 This is finding 5 again. After 4 of the 10 total power losses, reads that began within 1.4 s of the processes' start took 2.0 to 3.2 s: 29 in run 1, and 2 in
-run 2. None failed. `guarantees.md` now excludes this case; the checker still counts it.
+run 2. None failed. `guarantees.md` lists it as a known violation.
 
 **It remains open.** After 3 of the final run's 6 restarts, 12, 18 and 229 reads took up to 2.9 s. All began within 1 s of the processes' start. After the last,
 at 640 shards per server, 3 also failed with "no server that answered has received the map since its start".
@@ -202,7 +202,7 @@ The last 3 took 2 s when repeated, with the rack still off. The client kept wait
 
 ### 11. Two texts were imprecise
 
-The manual gave only a part of the `Content-Security-Policy`, and is corrected. A `--wait` that is interrupted prints "no leading master" even if the leader is live.
+The manual gave only a part of the `Content-Security-Policy`, and is corrected. An interrupted `--wait` printed "no leading master" even if the leader was live, until `4487632`.
 
 ### 12. Reads fail or are slow when volumes are created on slow disks
 
@@ -217,7 +217,7 @@ Another 6 reads took up to 2.8 s during or just after other periods of slow disk
 ### 13. The scrub missed a removed log
 
 A log was unlinked under its running server. The scrub read it through the open descriptor and passed, so the volume stayed `healthy` with 2 logs on
-disk until its seal. No photo was lost. `552ba4a` compares the path with the open file. The later disk checks passed, but none targeted this case.
+disk until its seal. No photo was lost. Since `552ba4a`, the scrub checks that the path exists. The later disk checks passed, but none targeted this case.
 
 ### 14. Reads missed the bound as servers returned
 
