@@ -19,6 +19,16 @@ func (s *simulation) waitForCommit(matches func(*clustermap.Placement) bool, int
 	s.waitUntil(func() bool { return s.onBranch == nil })
 }
 
+// deliverOrdersOfOriginalLeader pauses the current leader, while original reaches only the unfenced members. It then stops original.
+func (s *simulation) deliverOrdersOfOriginalLeader(original *leader, unfenced addressSet, orders *partition) {
+	restored := s.masters.leader
+	restored.pauseProcess(taskDuration, false)
+	restored.lostAddresses, original.lostAddresses = unfenced, ^unfenced
+	s.endPartitions(orders)
+	s.waitUntil(func() bool { return !restored.isPaused() })
+	restored.lostAddresses, original.isStopped = 0, true
+}
+
 // runDropOnUnfencedMembers lets restored masters compact while 4 members receive their shards but no order and no
 // poll. The frozen leader of the original masters then drops those shards as abandoned.
 func runDropOnUnfencedMembers(s *simulation) {
@@ -35,13 +45,7 @@ func runDropOnUnfencedMembers(s *simulation) {
 	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationCompact})
 	s.waitUntil(func() bool { return s.masters.getPlacement().Generation != generation })
 	s.driver.sleep(time.Second)
-
-	restored := s.masters.leader
-	restored.pauseProcess(taskDuration, false)
-	restored.lostAddresses, original.lostAddresses = minority, ^minority
-	s.endPartitions(orders)
-	s.waitUntil(func() bool { return !restored.isPaused() })
-	restored.lostAddresses, original.isStopped = 0, true
+	s.deliverOrdersOfOriginalLeader(original, minority, orders)
 }
 
 // runDropAfterUnfencedRepair is runDropOnUnfencedMembers for shards that a repair adds to a degraded seal.
@@ -69,13 +73,7 @@ func runDropAfterUnfencedRepair(s *simulation) {
 	s.masters.leader.pauseProcess(5*settleDuration, false) // The planner gets the 4 reports together.
 	setFull(minority, false)
 	s.driver.sleep(original.resumeTime - s.now - 2*time.Second)
-
-	restored := s.masters.leader
-	restored.pauseProcess(taskDuration, false)
-	restored.lostAddresses, original.lostAddresses = unfenced, ^unfenced
-	s.endPartitions(orders)
-	s.waitUntil(func() bool { return !restored.isPaused() })
-	restored.lostAddresses, original.isStopped = 0, true
+	s.deliverOrdersOfOriginalLeader(original, unfenced, orders)
 }
 
 // runFenceLostInTwoRollbacks returns 6 of 10 fenced members to older disks, in two groups that the loss budget allows.
