@@ -29,6 +29,15 @@ func (c *Cluster) ListMembers(photo *Photo) []*localcluster.Node {
 	return slices.Concat(members[placement.ShardIndex:], members[:placement.ShardIndex])
 }
 
+// HasAllReplicas reports whether servers hold all replicas of one of the unsealed photos.
+func (c *Cluster) HasAllReplicas(photos []*Photo, servers ...*localcluster.Node) bool {
+	c.T.Helper()
+	isElsewhere := func(address string) bool {
+		return !slices.ContainsFunc(servers, func(server *localcluster.Node) bool { return server.Address == address })
+	}
+	return slices.ContainsFunc(photos, func(photo *Photo) bool { return !slices.ContainsFunc(c.Locate(photo).Replicas, isElsewhere) })
+}
+
 // ListServersExcept returns the servers that are not in excluded.
 func (c *Cluster) ListServersExcept(excluded ...*localcluster.Node) []*localcluster.Node {
 	return slices.DeleteFunc(slices.Clone(c.Servers()), func(node *localcluster.Node) bool { return slices.Contains(excluded, node) })

@@ -16,6 +16,11 @@ func TestDeletedPhotosStayDeletedOnMembersThatMissedTheDelete(t *testing.T) {
 	cluster, sealedPhotos := startSealedCluster(t, localcluster.Config{})
 	writablePhotos := cluster.UploadPhotos(100)
 	members := cluster.ListMembers(sealedPhotos[0])
+	// An unsealed photo tolerates the loss of 2 of its 3 replicas, so the third failed server must leave each photo one.
+	third := 2 + slices.IndexFunc(members[2:], func(candidate *localcluster.Node) bool {
+		return !cluster.HasAllReplicas(writablePhotos, members[0], members[1], candidate)
+	})
+	members[2], members[third] = members[third], members[2]
 	paused, killed, rolledBack := members[:2], members[2], members[3]
 	cluster.Apply(cluster.Kill, cluster.Masters()...)
 	cluster.Apply(cluster.Kill, killed, rolledBack)
