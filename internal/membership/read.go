@@ -21,12 +21,13 @@ const (
 // the request in Unix nanoseconds, read by another process; zero forces a sync.
 // The errors are errcode.Moved and errcode.NoLease.
 func (t *Table) AcquireLease(ctx context.Context, volume clustermap.VolumeID, senderTime int64) error {
+	now := time.Now()
 	if senderTime > 0 {
 		// A suspend stops only the monotonic clock, and the sender's wall clock may be the wrong one.
-		senderTime = max(senderTime, time.Now().UnixNano())
+		senderTime = max(senderTime, now.UnixNano())
 	}
 	t.mutex.RLock()
-	isWarm := t.member.HasWarmLease(volume, senderTime, t.readClock())
+	isWarm := t.member.HasWarmLease(volume, senderTime, now.Sub(t.startTime))
 	t.mutex.RUnlock()
 	if isWarm {
 		return nil

@@ -82,10 +82,13 @@ func (t *Table) sendPoll(id clustermap.ServerID, request *protocol.SyncRequest) 
 
 // restoreFence persists the fence of response in the background, because a hung directory blocks that write.
 func (t *Table) restoreFence(response *protocol.SyncResponse) {
+	fence, ownFence := response.Fence, t.node.Directories.Fence()
+	if fence <= ownFence {
+		return // Almost every poll ends here, without the lock.
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	fence := response.Fence
-	if !t.member.NeedsFence(response, t.node.Directories.Fence()) || !t.member.SuspendCatchUp(fence) {
+	if !t.member.NeedsFence(response, ownFence) || !t.member.SuspendCatchUp(fence) {
 		return
 	}
 	t.startTask(func() {

@@ -36,8 +36,8 @@ func (p *poller) startPoll() {
 		reply(target.handleSync(poll.Request), nil)
 	}
 	startCall(p.process, p.peer, syncMethod, handle, func(response *protocol.SyncResponse, err error) {
-		if err == nil && p.member.NeedsFence(response, p.disk.fence) {
-			p.handleFence(response.Fence)
+		if err == nil {
+			p.restoreFence(response)
 		}
 		if err == nil && p.persistDeltas(response.Deltas) {
 			p.schedule(journalWriteDuration, func() { p.endPoll(poll, response) })
@@ -45,6 +45,16 @@ func (p *poller) startPoll() {
 			p.endPoll(poll, response)
 		}
 	})
+}
+
+func (s *server) restoreFence(response *protocol.SyncResponse) {
+	if s.member.NeedsFence(response, s.disk.fence) && s.member.SuspendCatchUp(response.Fence) {
+		s.schedule(journalWriteDuration, func() {
+			s.handleFence(response.Fence)
+			s.member.ResumeCatchUp(response.Fence)
+			s.performActions()
+		})
+	}
 }
 
 // endPoll takes a nil response for a poll that failed.
