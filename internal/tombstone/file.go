@@ -23,14 +23,23 @@ func (f *journalFile) getPath(directory *datadir.Directory) string {
 	return directory.Join(datadir.Journals, f.volume.String()+fileSuffix)
 }
 
+// decodedCopy is what one file holds.
+type decodedCopy struct {
+	contents Contents
+	layout   fileLayout
+	// tail holds the records that follow the synced size, unless layout is zero.
+	tail []byte
+}
+
 // readCopy decodes the file in directory. The bytes that cannot be read count as damage.
-func (f *journalFile) readCopy(directory *datadir.Directory) (Contents, fileLayout, error) {
+func (f *journalFile) readCopy(directory *datadir.Directory) (decodedCopy, error) {
 	encoded, err := vfs.ReadFile(f.directories.FS, f.getPath(directory))
 	if datadir.IsResourceError(err) {
-		return Contents{}, fileLayout{}, err
+		return decodedCopy{}, err
 	}
 	directory.ReportError(err)
-	return f.decodeFile(encoded)
+	contents, layout, err := f.decodeFile(encoded)
+	return decodedCopy{contents, layout, encoded[layout.fileSize:]}, err
 }
 
 // removeCopy may fail without harm: the next start merges the copies.
@@ -65,8 +74,9 @@ func (f *journalFile) checkState(expected State) error {
 	}
 	defer file.Close()
 	file.DropCache()
-	stored, layout, err := f.readCopy(f.directory)
-	if err == nil && (layout != f.layout || stored.Log.Digest != expected.Log.Digest || stored.Placement.Epoch != expected.Placement.Epoch) {
+	stored, err := f.readCopy(f.directory)
+	if err == nil && (stored.layout != f.layout || len(stored.tail) > 0 ||
+		stored.contents.Log.Digest != expected.Log.Digest || stored.contents.Placement.Epoch != expected.Placement.Epoch) {
 		return errcode.Corrupt.Errorf("journal file of volume %s differs from memory", f.volume)
 	}
 	return err
@@ -77,27 +87,41 @@ func (f *journalFile) appendUpdate(update Update) error {
 	if err != nil {
 		return err
 	}
+	return f.appendRecords(records, 0)
+}
+
+// syncTail makes the records that follow the synced size durable. It writes them again, because
+// Linux marks a page as clean after a failed sync.
+func (f *journalFile) syncTail(tail []byte) error {
+	if len(tail) == 0 {
+		return nil
+	}
+	return f.appendRecords(tail, int64(len(tail)))
+}
+
+// appendRecords writes records at the synced size. The file holds their first storedSize bytes already.
+func (f *journalFile) appendRecords(records []byte, storedSize int64) error {
 	// The write may outlive this call, so it uses a copy of f.
 	file := *f
-	if err := f.directory.RunEssentialWrite(func() error { return file.appendRecords(records) }); err != nil {
+	if err := f.directory.RunEssentialWrite(func() error { return file.writeRecords(records, file.layout.fileSize+storedSize) }); err != nil {
 		return err
 	}
 	f.layout.fileSize += int64(len(records))
 	return nil
 }
 
-// appendRecords fails if the file does not end where the last successful write left it.
-func (f *journalFile) appendRecords(records []byte) (err error) {
+// writeRecords fails if the length of the file is not expectedSize.
+func (f *journalFile) writeRecords(records []byte, expectedSize int64) (err error) {
 	file, err := f.directories.FS.Open(f.getPath(f.directory))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	if size, err := file.Size(); err != nil || size != f.layout.fileSize {
-		return errors.Join(err, errcode.Corrupt.Errorf("journal has %d bytes, expected %d", size, f.layout.fileSize))
+	if size, err := file.Size(); err != nil || size != expectedSize {
+		return errors.Join(err, errcode.Corrupt.Errorf("journal has %d bytes, expected %d", size, expectedSize))
 	}
 	if _, err := file.WriteAt(records, f.layout.fileSize); err != nil {
-		return errors.Join(err, file.Truncate(f.layout.fileSize))
+		return errors.Join(err, file.Truncate(expectedSize))
 	}
 	if err := file.Sync(); err != nil {
 		return err

@@ -76,7 +76,8 @@ func (c codec) encodeFile(cluster clustermap.ClusterID, state State) ([]byte, fi
 	return file, layout, errors.Join(headerErr, recordsErr)
 }
 
-// decodeFile returns every readable record of file. Its only error is fileheader.ErrUnsupportedVersion.
+// decodeFile returns every readable record of file. The layout ends at the synced size, and only valid records
+// follow it. The only error is fileheader.ErrUnsupportedVersion.
 func (c codec) decodeFile(file []byte) (Contents, fileLayout, error) {
 	var header headerFields
 	headerSize, err := journalFormat.Decode(bytes.NewReader(file), &header)
@@ -92,8 +93,8 @@ func (c codec) decodeFile(file []byte) (Contents, fileLayout, error) {
 	isHeaderValid := err == nil && header.Volume == c.volume && header.Condition <= Dropped
 	if !isHeaderValid || validSize < decoder.syncedSize || contents.Placement == nil {
 		contents.Condition = Damaged
-	} else if fileSize == decoder.syncedSize {
-		return contents, fileLayout{headerSize, fileSize}, nil
+	} else if validSize == fileSize && decoder.syncedSize > headerSize {
+		return contents, fileLayout{headerSize, decoder.syncedSize}, nil
 	}
 	return contents, fileLayout{}, nil
 }

@@ -64,15 +64,17 @@ func (s *Store) findFiles() (map[clustermap.VolumeID][]*datadir.Directory, error
 // loadJournal merges the copies of a journal. There are several if a failed directory has returned.
 func (s *Store) loadJournal(volume clustermap.VolumeID, locations []*datadir.Directory) error {
 	journal := s.GetOrCreate(volume, Intact)
+	var tail []byte
 	for index, directory := range locations {
-		contents, layout, err := journal.file.readCopy(directory)
+		stored, err := journal.file.readCopy(directory)
 		if err != nil {
 			return fmt.Errorf("read %s: %w", journal.file.getPath(directory), err)
 		}
 		if index == 0 {
-			journal.contents, journal.file.directory, journal.file.layout = contents, directory, layout
+			journal.contents, journal.file.directory, journal.file.layout, tail = stored.contents, directory, stored.layout, stored.tail
 			continue
 		}
+		contents := stored.contents
 		if contents.Condition != journal.contents.Condition {
 			journal.contents.Condition = Damaged
 		}
@@ -81,7 +83,9 @@ func (s *Store) loadJournal(volume clustermap.VolumeID, locations []*datadir.Dir
 	if journal.contents.Condition == Damaged {
 		s.logger.Warn("journal is damaged and must catch up from the other members", "volume", volume)
 	}
-	if journal.isDurable = len(locations) == 1 && journal.file.layout != (fileLayout{}); journal.isDurable {
+	// After a power loss, each recently appended file has a tail. Rewriting them all would delay the start.
+	journal.isDurable = len(locations) == 1 && journal.file.layout != (fileLayout{}) && journal.file.syncTail(tail) == nil
+	if journal.isDurable {
 		return nil
 	}
 	if err := journal.Append(Update{}); err != nil {
