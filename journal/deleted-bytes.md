@@ -49,6 +49,10 @@ A retained generation was dropped once each omitted photo was recovered or delet
 existence could not be checked, so only recovery could end it. A delete now accepts any ID that an incomplete index lacks. A limit on the
 journal's length replaces the check, as it does for cancellations.
 
+Wrong guess: that an ID which no index lists can delete no other photo. A tombstone holds the key and the cookie, but not the checksum. An ID with an error
+in its last 6 characters got 204, and deleted the intact photo. Such an ID is now "not found" if any index on a reachable member lists that key and cookie.
+A photo that no such index lists can still be deleted that way. Preventing that needs the checksum in the tombstone, which is a format change.
+
 `acknowledge --drop-files` drops the files, and also logs that were kept for a needle that is corrupt in all of them. It does so through an intent, not
 through the stored acknowledged generation. The stored value would apply to acknowledgements that were made when the command promised to change no file,
 and to intact logs that return later. The first version needed no flag, but operators also acknowledge volumes that lack no photo,

@@ -88,6 +88,16 @@ type Reader struct {
 
 // Find returns the entry of id. A damaged page is errcode.Corrupt.
 func (r *Reader) Find(id photoid.ID) (entry Entry, found bool, err error) {
+	return r.searchPages(id, false)
+}
+
+// HasChecksumMismatch reports whether a readable page has the key and the cookie of id with another checksum.
+func (r *Reader) HasChecksumMismatch(id photoid.ID) bool {
+	entry, found, _ := r.searchPages(id, true)
+	return found && entry.ID != id
+}
+
+func (r *Reader) searchPages(id photoid.ID, ignoresChecksum bool) (entry Entry, found bool, err error) {
 	page := buffer.Get(PageSize)
 	defer page.Release()
 	fenceKeys := r.Summary.FenceKeys
@@ -99,7 +109,11 @@ func (r *Reader) Find(id photoid.ID) (entry Entry, found bool, err error) {
 			return Entry{}, false, err
 		}
 		entryIndex, found := sort.Find(entryCount, func(index int) int {
-			return photoid.Compare(id, r.decodeEntry(page.Bytes, index).ID)
+			indexed := r.decodeEntry(page.Bytes, index).ID
+			if ignoresChecksum {
+				indexed.Checksum = id.Checksum
+			}
+			return photoid.Compare(id, indexed)
 		})
 		if found {
 			return r.decodeEntry(page.Bytes, entryIndex), true, nil

@@ -59,6 +59,9 @@ func TestFindMatchesWholeIdentity(t *testing.T) {
 				if entry, found, err := reader.Find(id); err != nil || found != (index == 0) || found && entry != expected {
 					t.Fatalf("variant %d of %+v: entry %+v, found %t, error %v", index, expected, entry, found, err)
 				}
+				if hasMismatch := reader.HasChecksumMismatch(id); hasMismatch != (index == 3) {
+					t.Fatalf("variant %d of %+v: checksum mismatch %t", index, expected, hasMismatch)
+				}
 			}
 		}
 	})

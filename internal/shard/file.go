@@ -80,6 +80,9 @@ func (f *File) FindNeedle(id photoid.ID) (entry needleindex.Entry, found bool, e
 	return f.index.Find(id)
 }
 
+// HasChecksumMismatch reports whether the index has the key and the cookie of id with another checksum.
+func (f *File) HasChecksumMismatch(id photoid.ID) bool { return f.index.HasChecksumMismatch(id) }
+
 // GetSection returns an unverified range of the data, which may extend into the zero padding of a data shard.
 func (f *File) GetSection(offset, length int64) (vfs.Section, error) {
 	start, end, err := f.clipToStoredData(offset, length)

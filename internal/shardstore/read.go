@@ -54,7 +54,7 @@ func (s *Store) readAnyCopy(selected selector, read func(*shard.File) error) (er
 }
 
 // Find looks id up in the index of any local shard of generation, and ignores tombstones. It returns
-// errcode.Moved if there is no such shard, and errcode.NotFound only from a complete index.
+// errcode.Moved if there is no such shard, and errcode.NotFound only if id was never stored or is deleted.
 func (s *Store) Find(id photoid.ID, generation clustermap.Generation) (location protocol.NeedleLocation, err error) {
 	err = s.readAnyCopy(selector{volume: id.Volume, generation: generation, isAnyShard: true}, func(file *shard.File) error {
 		entry, found, err := file.FindNeedle(id)
@@ -64,12 +64,20 @@ func (s *Store) Find(id photoid.ID, generation clustermap.Generation) (location 
 		case found:
 			location = protocol.NeedleLocation{Generation: generation, Offset: entry.Offset, RecordSize: entry.RecordSize}
 			return nil
-		case file.Header.IsIncomplete:
+		case file.Header.IsIncomplete && !s.hasChecksumMismatch(id):
 			return fmt.Errorf("photo %s is %w", id.Redacted(), needleindex.ErrIncomplete)
 		}
 		return errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
 	})
 	return location, err
+}
+
+// hasChecksumMismatch reports whether an index of any generation, a retained one too, proves that id has a wrong
+// checksum. A tombstone has no checksum, so a delete of id would remove the indexed photo.
+func (s *Store) hasChecksumMismatch(id photoid.ID) bool {
+	return slices.ContainsFunc(s.listCopies(id.Volume), func(stored *storedCopy) bool {
+		return stored.file != nil && stored.file.HasChecksumMismatch(id)
+	})
 }
 
 // GetSection returns an unverified range of a shard, or errcode.Moved if the shard is not here.

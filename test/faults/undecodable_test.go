@@ -2,11 +2,13 @@ package faults
 
 import (
 	"bytes"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/client"
@@ -83,6 +85,21 @@ func TestDeleteOfTheUndecodablePhotoReleasesItsGeneration(t *testing.T) {
 	require.Positive(t, v.countStoredPhotos(deletedPhotos))
 	v.DeletePhotos(lostPhoto)
 	v.verifyErasure(deletedPhotos)
+}
+
+// A tombstone has no checksum, and an incomplete volume accepts the delete of an ID that its index lacks.
+func TestDeleteWithAWrongChecksumKeepsThePhotoOfAnIncompleteVolume(t *testing.T) {
+	t.Parallel()
+	v, members, lostPhoto := createUndecodableBlock(t)
+	for _, photo := range []*harness.Photo{v.listLivePhotos(1)[0], lostPhoto} {
+		wrongID := decodeID(photo)
+		wrongID.Checksum++
+		status, _, err := v.SendRequest(members[1], http.MethodDelete, "/v1/photos/"+wrongID.String(), nil)
+		require.NoError(t, err)
+		assert.Equal(t, http.StatusNotFound, status)
+	}
+	v.RestartNodes(members[clustermap.DataShardCount])
+	v.verifyRecovery()
 }
 
 // verifyAcknowledgement requires that status names the command, and that the command erases the deleted
