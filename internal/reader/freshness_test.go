@@ -149,6 +149,19 @@ func TestNewVolumeIsFoundWhenAPartitionEndsDuringTheRead(t *testing.T) {
 	require.ErrorIs(t, err, errcode.NotFound, "only a replica can answer that")
 }
 
+func TestRetriesContinueAfterALateRoute(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 30, photoSize)
+	placement := f.NewPlacement(2, 0, 1, 2)
+	for _, server := range f.Servers[:clustermap.ShardCount] {
+		server.Proxy.RejectConnections()
+		time.AfterFunc(2400*time.Millisecond, func() { server.Proxy.ForwardTo(server) })
+	}
+	time.AfterFunc(1200*time.Millisecond, func() { f.PublishPlacement(placement, f.Servers) })
+	_, err := f.reader.Read(t.Context(), photoid.ID{Volume: 2}, 0)
+	require.ErrorIs(t, err, errcode.NotFound, "only a replica can answer that")
+}
+
 func TestReaderFollowsTheMapAfterRepeatedMisses(t *testing.T) {
 	f := newFixture(t, 15, photoSize)
 	for volume := range clustermap.VolumeID(20) {

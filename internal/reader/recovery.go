@@ -18,7 +18,7 @@ import (
 const (
 	// defaultReadTimeout applies if the context has no deadline. Only a responsive server is waited for that long.
 	defaultReadTimeout = time.Minute
-	// readRetryWindow is the time after which a read starts no new round.
+	// readRetryWindow is the time, from its start or its first new route, after which a read starts no new round.
 	readRetryWindow = 2 * time.Second
 	// maxCoordinatorFailureCount is the number of failed reconstructions after which a read that is past
 	// readRetryWindow does not finish its round.
@@ -49,6 +49,9 @@ type recovery struct {
 	lastStart   time.Time
 	refresh     *resolver.Task
 
+	// routeDelay is the age of the read when a refresh first succeeded, or zero.
+	routeDelay time.Duration
+
 	round                   roundState
 	retryInterval           time.Duration
 	coordinatorFailureCount int
@@ -60,8 +63,8 @@ type recovery struct {
 	wasDeclined, isReplacementDue bool
 	// peersWithoutLease holds the distinct members that have replied errcode.NoLease.
 	peersWithoutLease []transport.Peer
-	// failure is the most relevant error so far.
-	failure error
+	// failure is the most relevant error of an attempt, and refreshErr that of the latest refresh.
+	failure, refreshErr error
 }
 
 type roundState struct {
@@ -113,7 +116,7 @@ func (r *recovery) run(ctx context.Context) (*Photo, error) {
 		case <-ctx.Done():
 		}
 	}
-	return nil, describeFailure(ctx, "read photo "+r.id.Redacted(), cmp.Or(r.failure, ctx.Err(), errNoMember))
+	return nil, describeFailure(ctx, "read photo "+r.id.Redacted(), cmp.Or(r.failure, r.refreshErr, ctx.Err(), errNoMember))
 }
 
 // advanceRound starts the next attempt, refresh or round if it is due. It returns false when the read has failed.
@@ -127,6 +130,7 @@ func (r *recovery) advanceRound(ctx context.Context) bool {
 		// time is not queueing in this process, so it must not shrink the window either.
 		r.releaseSlot(0)
 	}
+	elapsed -= r.routeDelay
 	if elapsed >= readRetryWindow && r.coordinatorFailureCount >= maxCoordinatorFailureCount {
 		return isWaiting
 	}
@@ -209,10 +213,13 @@ func (r *recovery) startRefresh(view routecache.View) {
 // finishRefresh probes all members of a route that has arrived late. That opens their connections and finds
 // the silent ones while the first attempt runs.
 func (r *recovery) finishRefresh() {
-	if r.refresh.Err == nil && time.Since(r.startTime) >= r.prober.GetSilenceTimeout() {
+	if r.refreshErr, r.refresh = r.refresh.Err, nil; r.refreshErr != nil {
+		return
+	}
+	elapsed := time.Since(r.startTime)
+	if r.routeDelay = cmp.Or(r.routeDelay, elapsed); elapsed >= r.prober.GetSilenceTimeout() {
 		r.probeMembers(r.Routes().GetView(r.id.Volume))
 	}
-	r.failure, r.refresh = cmp.Or(r.failure, r.refresh.Err), nil
 }
 
 func (r *recovery) recordFailure(result *attemptResult) {
