@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/masterstate"
@@ -14,7 +16,12 @@ func (s *Scheduler) acknowledgeVolumes(current *batch, operation *masterstate.Op
 	if err != nil {
 		return err
 	}
+	isForcedIntent := func(intent lifecycle.Intent) bool { return intent.Kind == protocol.OperationAcknowledge }
 	for _, record := range records {
+		// The intent drops the files of every loss that AcknowledgedGeneration covers, so only a forced request may raise it.
+		if !request.IsForced && slices.ContainsFunc(record.Intents, isForcedIntent) {
+			return errcode.InvalidArgument.Errorf("acknowledge --drop-files is running on volume %s: repeat the command after it has ended", record.Volume)
+		}
 		if s.getVolume(record.Volume).status.IsIncomplete {
 			next := *record
 			next.AcknowledgedGeneration, current.records[record.Volume] = record.Placement.Generation, &next

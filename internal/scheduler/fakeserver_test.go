@@ -233,6 +233,9 @@ func (c *fakeCluster) installShards(job *protocol.Job, shard protocol.ShardRepor
 		})
 		shard.ShardCopy = protocol.ShardCopy{Generation: job.Generation, ShardIndex: target.ShardIndex, InstallID: clustermap.NewRandomID[clustermap.InstallID]()}
 		shard.IsVerified, shard.IsCorrupt = true, false
+		if c.editShard != nil {
+			c.editShard(job, &shard)
+		}
 		volume.Shards = append(volume.Shards, shard)
 	}
 	return nil
