@@ -17,7 +17,7 @@ type ServerID uint64
 // ClusterID identifies a cluster. Zero means that the node has not joined one.
 type ClusterID uint64
 
-// Generation identifies one encoding run of a volume. Generations are random and have no order.
+// Generation identifies one encoding run of a volume. Those of one volume ascend in random steps.
 type Generation uint64
 
 // InstallID identifies one copy of a shard, so that a delayed drop order cannot remove a later copy.

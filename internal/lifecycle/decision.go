@@ -143,9 +143,9 @@ type Job struct {
 	ShardHolders []Holder
 	// DiscardsOmitted is set for the encode of an acknowledge operation.
 	DiscardsOmitted bool
-	// OptionalTargetCount is nonzero only for the retry of an encode whose result may be degraded.
-	OptionalTargetCount int
-	Priority            Priority
+	// SkippableTargetCount is nonzero only for the retry of an encode whose result may be degraded.
+	SkippableTargetCount int
+	Priority             Priority
 	// FailureTolerance is that of the volume when the job was planned.
 	FailureTolerance int
 	Reason           string

@@ -140,7 +140,7 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 	p.proposeJob(Job{
 		Kind: protocol.JobEncode, Executor: p.chooseExecutor(logs, targets), Sources: logs, Targets: targets, ShardHolders: p.listShardHolders(),
 		Generation: p.placement.Generation + clustermap.Generation(p.Random.Uint64N(maxGenerationIncrement)+1), Priority: priority, Reason: reason,
-		DiscardsOmitted: p.isDiscardingOmitted(), OptionalTargetCount: optionalCount, logVersions: p.listLogVersions(logs),
+		DiscardsOmitted: p.isDiscardingOmitted(), SkippableTargetCount: optionalCount, logVersions: p.listLogVersions(logs),
 	})
 }
 
@@ -200,7 +200,7 @@ func (p *pass) commitGeneration() bool {
 	p.encodeJob, p.prepared, p.failures = nil, nil, failureHistory{}
 	for _, target := range job.Targets {
 		// The repair prefers another server to one that the job has skipped.
-		if job.OptionalTargetCount > 0 && p.findIntactShard(target, job.Generation) == nil {
+		if job.SkippableTargetCount > 0 && p.findIntactShard(target, job.Generation) == nil {
 			p.failures.excludeServer(target.Server)
 		}
 	}

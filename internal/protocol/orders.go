@@ -94,14 +94,18 @@ type Job struct {
 	Kind JobKind
 	// Generation is the generation of the shards that the job writes.
 	Generation clustermap.Generation
-	Sources    []ShardHolder
-	Targets    []ShardHolder
+	// MaxGenerationOffset bounds the random number that each run of JobEncode adds to Generation. A repeated
+	// request starts a second run on an executor that has lost the job, and that run may select other needles.
+	MaxGenerationOffset uint64
+	Sources             []ShardHolder
+	Targets             []ShardHolder
 	// ShardHolders lists the shard files of any generation, for JobEncode and JobCheckRetained.
 	ShardHolders []ShardHolder
 	// DiscardsOmitted makes JobEncode stop retaining the generations whose omitted needles it cannot recover.
 	DiscardsOmitted bool
-	// OptionalTargetCount is the number of Targets that the job may skip if their transfers cannot begin.
-	OptionalTargetCount int
+	// SkippableTargetCount is the number of Targets that the job may skip if their transfers cannot begin.
+	// It is safe only with a nonzero MaxGenerationOffset. A server that ignores one field ignores both.
+	SkippableTargetCount int
 	// IsUrgent gives JobRebuild a larger share of the time beside foreground work.
 	IsUrgent bool
 }
@@ -117,6 +121,8 @@ type JobStatus struct {
 	IsDone     bool
 	DoneBytes  int64
 	TotalBytes int64
+	// GenerationOffset is the result of JobEncode, whose shards have Job.Generation plus this number.
+	GenerationOffset uint64
 	// MissingNeedleCount is the result of JobCheckReplica.
 	MissingNeedleCount int
 	// CorruptFileCount is the result of JobScrub.

@@ -186,10 +186,7 @@ func (c *fakeCluster) describeGeneration(placement *clustermap.Placement) protoc
 
 // RunJob holds a request for at most protocol.JobPollTimeout, as the protocol requires.
 func (c *fakeCluster) RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error) {
-	endTime, isStarted := c.jobEndTimes.LoadOrStore(job.ID, time.Now().Add(c.jobDuration))
-	if isStarted && job.OptionalTargetCount > 0 {
-		c.t.Errorf("repeated request for job %d has OptionalTargetCount %d, expected 0", job.ID, job.OptionalTargetCount)
-	}
+	endTime, _ := c.jobEndTimes.LoadOrStore(job.ID, time.Now().Add(c.jobDuration))
 	remaining := time.Until(endTime.(time.Time))
 	if remaining > protocol.JobPollTimeout {
 		return &protocol.JobStatus{}, c.callServer(ctx, peer, nil, protocol.JobPollTimeout, func(*fakeServer) error { return nil })
@@ -214,11 +211,15 @@ func (c *fakeCluster) RunJob(ctx context.Context, peer transport.Peer, job *prot
 			}
 			shard.ExcludedBytes = executor.volumes[id].DeletedBytes
 		}
-		return c.installShards(job, shard)
+		if job.Kind == protocol.JobEncode {
+			assert.NotZero(c.t, job.MaxGenerationOffset, "two runs of the encode would share a generation")
+			status.GenerationOffset = job.MaxGenerationOffset / 2
+		}
+		return c.installShards(job, job.Generation+clustermap.Generation(status.GenerationOffset), shard)
 	})
 }
 
-func (c *fakeCluster) installShards(job *protocol.Job, shard protocol.ShardReport) error {
+func (c *fakeCluster) installShards(job *protocol.Job, generation clustermap.Generation, shard protocol.ShardReport) error {
 	for _, target := range job.Targets {
 		server := c.servers[target.Server.ID]
 		if !server.isReachable() {
@@ -229,9 +230,9 @@ func (c *fakeCluster) installShards(job *protocol.Job, shard protocol.ShardRepor
 		}
 		volume := server.editVolume(job.Route.Placement.Volume)
 		volume.Shards = slices.DeleteFunc(volume.Shards, func(old protocol.ShardReport) bool {
-			return job.Kind == protocol.JobCopy && old.Generation == job.Generation && old.ShardIndex == target.ShardIndex && !old.IsCorrupt
+			return job.Kind == protocol.JobCopy && old.Generation == generation && old.ShardIndex == target.ShardIndex && !old.IsCorrupt
 		})
-		shard.ShardCopy = protocol.ShardCopy{Generation: job.Generation, ShardIndex: target.ShardIndex, InstallID: clustermap.NewRandomID[clustermap.InstallID]()}
+		shard.ShardCopy = protocol.ShardCopy{Generation: generation, ShardIndex: target.ShardIndex, InstallID: clustermap.NewRandomID[clustermap.InstallID]()}
 		shard.IsVerified, shard.IsCorrupt = true, false
 		if c.editShard != nil {
 			c.editShard(job, &shard)

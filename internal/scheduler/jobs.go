@@ -11,8 +11,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
-// jobStallTimeout ends a job that makes no progress on a live server, as on a hung disk.
-const jobStallTimeout = 5 * time.Minute
+const (
+	// jobStallTimeout ends a job that makes no progress on a live server, as on a hung disk.
+	jobStallTimeout = 5 * time.Minute
+	// maxGenerationOffset gives each run of an encode its own generation.
+	maxGenerationOffset = 1 << 40
+)
 
 var errJobCanceled = errors.New("canceled because a server is down")
 
@@ -75,7 +79,7 @@ func (s *Scheduler) pollJob(ctx context.Context, running *task) (*protocol.JobSt
 		Order: protocol.Order{Incarnation: job.Incarnation, Route: s.state.Map.BuildRoute(job.Placement)},
 		ID:    clustermap.NewRandomID[uint64](), Kind: job.Kind, Generation: job.Generation, DiscardsOmitted: job.DiscardsOmitted,
 		Sources: s.resolveHolders(job.Sources), Targets: s.resolveHolders(job.Targets), ShardHolders: s.resolveHolders(job.ShardHolders),
-		OptionalTargetCount: job.OptionalTargetCount, IsUrgent: job.Priority == lifecycle.PriorityUrgent,
+		MaxGenerationOffset: maxGenerationOffset, SkippableTargetCount: job.SkippableTargetCount, IsUrgent: job.Priority == lifecycle.PriorityUrgent,
 	}
 	for progressTime := time.Now(); time.Since(progressTime) < jobStallTimeout; {
 		pollCtx, cancel := context.WithTimeout(ctx, protocol.JobExpiry)
@@ -84,8 +88,6 @@ func (s *Scheduler) pollJob(ctx context.Context, running *task) (*protocol.JobSt
 		if err != nil || status.IsDone {
 			return status, err
 		}
-		// An executor that has lost the job runs it again, and must not skip a target with a shard of the first run.
-		request.OptionalTargetCount = 0
 		s.mutex.Lock()
 		if status.DoneBytes != running.status.DoneBytes {
 			progressTime = time.Now()

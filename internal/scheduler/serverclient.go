@@ -30,13 +30,8 @@ func (c networkClient) ApplyPlacement(ctx context.Context, peer transport.Peer, 
 	return err
 }
 
-// RunJob allows no skipped target in a transmission that the transport repeats, because it may reach a restarted executor.
 func (c networkClient) RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error) {
-	request, optionalCount := *job, job.OptionalTargetCount
-	beforeSend := func() { request.OptionalTargetCount, optionalCount = optionalCount, 0 }
-	status, body, err := protocol.RunJob.CallWithBody(ctx, c.client, peer, &request, transport.Body{BeforeSend: beforeSend})
-	body.Release()
-	return status, err
+	return protocol.RunJob.Call(ctx, c.client, peer, job)
 }
 
 func (c networkClient) Drop(ctx context.Context, peer transport.Peer, order *protocol.DropOrder) error {

@@ -3,6 +3,7 @@ package shardjob
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,7 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 	if len(e.job.Targets) < clustermap.DataShardCount {
 		return errcode.InvalidArgument.Errorf("encode job %d has %d targets, expected at least %d", e.job.ID, len(e.job.Targets), clustermap.DataShardCount)
 	}
+	e.result.GenerationOffset = rand.Uint64N(max(e.job.MaxGenerationOffset, 1))
 	needles, err := e.buildCatalog(ctx, slices.Concat(e.job.ShardHolders, e.job.Targets))
 	if err != nil {
 		return err
@@ -59,7 +61,7 @@ func (e *execution) encodeCatalog(ctx context.Context, needles *catalog) error {
 	manifest := &shard.Manifest{
 		Cluster:       e.node.Directories.Cluster(),
 		Volume:        e.placement.Volume,
-		Generation:    e.job.Generation,
+		Generation:    e.job.Generation + clustermap.Generation(e.result.GenerationOffset),
 		ExcludedBytes: needles.excludedBytes,
 		IsIncomplete:  !needles.isComplete,
 

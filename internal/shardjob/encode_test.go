@@ -169,12 +169,12 @@ func TestSealSkipsAtMostItsOptionalTargets(t *testing.T) {
 	c.writeLog(0, needles, true)
 	nodetest.Stop(c.servers[8].node)
 	nodetest.Stop(c.servers[9].node)
-	job := protocol.Job{Kind: protocol.JobEncode, Generation: 1, Sources: c.listMembers(0, 1), Targets: c.listMembers(0, firstSpare), OptionalTargetCount: 1}
+	job := protocol.Job{Kind: protocol.JobEncode, Generation: 1, Sources: c.listMembers(0, 1), Targets: c.listMembers(0, firstSpare), SkippableTargetCount: 1}
 	_, err := c.runJob(0, job)
 	require.Equal(t, errcode.Unreachable, errcode.Classify(err))
 	c.requireNoFiles(0)
 
-	job.OptionalTargetCount = 2
+	job.SkippableTargetCount = 2
 	status, err := c.runJob(0, job)
 	require.NoError(t, err)
 	require.Equal(t, status.TotalBytes, status.DoneBytes)
@@ -206,20 +206,4 @@ func TestFailedSealLeavesNoFiles(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The first run ends after 4 of its commits, and a delete precedes the second.
-func TestRepeatedEncodeDoesNotSkipShardsOfItsFirstRun(t *testing.T) {
-	c, needles := startCluster(t), makeMixedNeedles()
-	c.writeLog(0, needles, true)
-	job := protocol.Job{Kind: protocol.JobEncode, Generation: 1, Sources: c.listMembers(0, 1), Targets: c.listMembers(0, firstSpare), OptionalTargetCount: 4}
-	_, err := c.runJob(0, job)
-	require.NoError(t, err)
-	for slot := range clustermap.DataShardCount {
-		c.dropShards(slot)
-	}
-	c.journal.deleted = needles[:1]
-	_, err = c.runJob(0, job)
-	require.ErrorIs(t, err, errcode.Conflict)
-	c.requireNoFiles(0)
 }

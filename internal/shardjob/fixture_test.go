@@ -151,7 +151,7 @@ func (c *testCluster) listMembers(startSlot, endSlot int) (holders []protocol.Sh
 // runJob polls a job until it ends. Its generation defaults to that of the placement.
 func (c *testCluster) runJob(serverIndex int, job protocol.Job) (*protocol.JobStatus, error) {
 	placement := c.placement
-	job.ID, job.Route = clustermap.NewRandomID[uint64](), &clustermap.Route{Placement: &placement}
+	job.ID, job.Route = cmp.Or(job.ID, clustermap.NewRandomID[uint64]()), &clustermap.Route{Placement: &placement}
 	job.Generation = cmp.Or(job.Generation, placement.Generation)
 	for {
 		if status, err := c.servers[serverIndex].RunJob(c.t.Context(), &job); err != nil || status.IsDone {

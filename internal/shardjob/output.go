@@ -3,7 +3,6 @@ package shardjob
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -97,25 +96,22 @@ func (e *execution) installShards(ctx context.Context, out *output) (err error) 
 }
 
 // beginTransfers returns the transfers that have begun, or all of them and an error if more than the job's
-// OptionalTargetCount have not. A conflict is never skipped: that target's shard of an earlier run would count as intact.
+// SkippableTargetCount have not.
 func (e *execution) beginTransfers(ctx context.Context, transfers []*shardstore.Transfer) ([]*shardstore.Transfer, error) {
 	var mutex sync.Mutex
 	var begun []*shardstore.Transfer
-	var conflictErr error
 	err := callEach(ctx, transfers, requestTimeout, func(transfer *shardstore.Transfer, ctx context.Context) error {
 		err := transfer.Begin(ctx)
-		mutex.Lock()
-		defer mutex.Unlock()
 		if err == nil {
+			mutex.Lock()
+			defer mutex.Unlock()
 			begun = append(begun, transfer)
-		} else if errors.Is(err, errcode.Conflict) {
-			conflictErr = err
 		}
 		return err
 	})
 	skippedCount := len(transfers) - len(begun)
-	if skippedCount > e.job.OptionalTargetCount || conflictErr != nil {
-		return transfers, cmp.Or(conflictErr, err)
+	if skippedCount > e.job.SkippableTargetCount {
+		return transfers, err
 	}
 	if err != nil {
 		e.node.Logger.Warn("job skips targets", "volume", e.placement.Volume, "skipped_count", skippedCount, "error", err)
