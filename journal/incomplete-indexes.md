@@ -36,3 +36,12 @@ Both have 2 lost replicas. In the second, only C has the last uploads, and a com
 
 So only an operator can state that a disk is gone. The cost is small: such a volume has 14 shards and serves every photo that it has.
 Only an ID that its index lacks gets 503 instead of 404. The same holds if a replica returns after the repair delay, when the other logs are dropped.
+
+## Empty indexes: not changed
+
+The audit's final run left one empty volume `incomplete`. Its disks were not examined. An empty index does not show that no photo is missing:
+
+| Journals | Why the index cannot be completed |
+| --- | --- |
+| No upload mark | The mark is stored after the first acknowledgement, so a power loss can precede it. History 2 then leaves the first photos only on C. Such a volume already counts as healthy, and keeps its 503 |
+| An upload mark | The volume took an upload, and no journal says how many. "Every photo was deleted" and "the photos are on C" give the same reports |
