@@ -23,6 +23,7 @@ type fixture struct {
 	record      *Record
 	reports     []Report
 	downTimes   map[clustermap.ServerID]time.Time
+	fullServers []clustermap.ServerID
 }
 
 // newFixture returns a healthy volume. Servers 1 to 3 are the replicas of an unsealed one.
@@ -32,7 +33,11 @@ func newFixture(t *testing.T, state clustermap.State) *fixture {
 		Config: Config{LeaseDuration: 2 * time.Second, RepairDelay: time.Minute, GarbageThreshold: 0.3, MaxGarbageAge: time.Hour, ScrubInterval: time.Hour},
 		Now:    time.Unix(1e9, 0), Incarnation: 1, Random: rand.New(rand.NewPCG(1, 2)),
 		GetServer: func(id clustermap.ServerID) ServerState {
-			return ServerState{IsLive: f.downTimes[id].IsZero(), DownTime: f.downTimes[id], FreeBytes: 1 << 30}
+			state := ServerState{IsLive: f.downTimes[id].IsZero(), DownTime: f.downTimes[id], FreeBytes: 1 << 30}
+			if slices.Contains(f.fullServers, id) {
+				state.FreeBytes = 0
+			}
+			return state
 		},
 		ChooseTarget: func(_ *clustermap.Placement, slot int, _ ...clustermap.ServerID) (clustermap.ServerID, error) {
 			return spareServer + clustermap.ServerID(slot), nil

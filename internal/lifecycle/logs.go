@@ -72,8 +72,12 @@ func (p *pass) retireLogs() bool {
 		p.logs = logProgress{generation: p.placement.Generation}
 	}
 	if logs := p.listLogs(); len(logs) > 0 {
-		if p.checkLogs(logs) || p.encodeMissingNeedles(logs) {
+		if p.checkLogs(logs) {
 			return true
+		}
+		if p.encodeMissingNeedles(logs) {
+			// An encode that waits for a full member must not block the move of that member's slot.
+			return p.hasEnoughTargets(logs)
 		}
 		if p.needsLogs() {
 			p.waitFor("the logs are kept for photos that could not be encoded: %s", acknowledgeHint)

@@ -82,8 +82,8 @@ func (p *pass) resolveMoveTarget() bool {
 	case !p.requireLeaseQuorum():
 	case !p.GetServer(target.Server).IsLive:
 		p.abortMove(target, "is down")
-	case p.isSealed() && !p.hasIntactShard(target) && p.GetServer(p.placement.Members[target.Slot]).IsLive:
-		// If the source is down as well, the target keeps the slot in the quorum and is repaired in place.
+	case p.isSealed() && !p.hasIntactShard(target) && p.hasIntactShard(p.getMember(target.Slot)):
+		// If the source is down or has no shard either, the target keeps the slot in the quorum and is repaired in place.
 		p.abortMove(target, "has lost its copy")
 	case p.hasIntactShard(target) && !p.hasVerifiedShard(target) && p.failures.count >= maxInPlaceFailureCount:
 		p.abortMove(target, "cannot verify its copy")
@@ -108,7 +108,9 @@ func (p *pass) completeMove(target Holder) {
 	source := next.Members[target.Slot]
 	next.Members[target.Slot], next.MoveTarget, next.MoveSlot = target.Server, 0, 0
 	kind, reason := "repair", fmt.Sprintf("server %s is down or cannot store the shard", source)
-	if intent, found := p.findMoveIntent(target.Slot); found && (intent.Kind != protocol.OperationMove || intent.Target == target.Server) {
+	// A drain that started during this move has the target as its source, and needs another move.
+	intent, found := p.findMoveIntent(target.Slot)
+	if found && intent.Source != target.Server && (intent.Kind != protocol.OperationMove || intent.Target == target.Server) {
 		kind, reason = "move", describeIntent(intent)
 		p.changeRecord().Intents[slices.Index(p.record.Intents, intent)].IsCommitted = true
 	}

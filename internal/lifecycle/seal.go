@@ -94,9 +94,17 @@ func (p *pass) encodeFrozenLogs() bool {
 		logs = []Holder{only}
 	}
 	if p.requireFreeze() {
-		p.proposeEncode(logs, PriorityRedundancy, "the volume is frozen")
+		p.encodeReplicas(logs, "the volume is frozen")
 	}
 	return true
+}
+
+// encodeReplicas proposes an encode that every repair waits for, so it replaces members itself if too few can be targets.
+func (p *pass) encodeReplicas(logs []Holder, reason string) {
+	p.proposeEncode(logs, PriorityRedundancy, reason)
+	if !p.hasEnoughTargets(logs) {
+		p.replaceUnusableMember()
+	}
 }
 
 // requireFreeze reports whether no upload can be acknowledged any more: every replica has persisted
@@ -115,15 +123,22 @@ func (p *pass) requireFreeze() bool {
 	return true
 }
 
-// proposeEncode proposes a new generation on every member that can store a shard.
-func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
-	var targets []Holder
+func (p *pass) listEncodeTargets() (targets []Holder) {
 	for slot, server := range p.placement.Members {
 		if p.canStoreShard(server) {
 			targets = append(targets, Holder{server, slot})
 		}
 	}
-	requiredCount := p.getRequiredShardCount(logs)
+	return targets
+}
+
+func (p *pass) hasEnoughTargets(logs []Holder) bool {
+	return len(p.listEncodeTargets()) >= p.getRequiredShardCount(logs)
+}
+
+// proposeEncode proposes a new generation on every member that can store a shard.
+func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
+	targets, requiredCount := p.listEncodeTargets(), p.getRequiredShardCount(logs)
 	if len(targets) < requiredCount {
 		p.waitFor("%d members are live with space for a shard, expected %d", len(targets), requiredCount)
 		p.wakeAt(p.Now.Add(targetRetryInterval))
