@@ -29,11 +29,16 @@ type catchUp struct {
 	minTerm uint64
 	// targetIndex is the last index that a leader reported.
 	targetIndex uint64
+	// checkedTerm is the last term whose leader can replace or continue the stored snapshot.
+	checkedTerm uint64
 }
 
 func (n *Node) runCatchUp(ctx context.Context) error {
 	loop := catchUp{Node: n, lastLeaderTime: time.Now(), minTerm: uint64(time.Now().Unix())}
 	for ticks := time.Tick(catchUpInterval); ; {
+		if err := loop.checkSnapshot(ctx); err != nil {
+			return err
+		}
 		if n.IsCaughtUp() {
 			loop.lastLeaderTime, loop.targetIndex = time.Now(), 0
 		} else if err := loop.pollMasters(ctx); err != nil {
@@ -47,8 +52,32 @@ func (n *Node) runCatchUp(ctx context.Context) error {
 	}
 }
 
+// checkSnapshot returns ErrLogDiscarded if the stored snapshot is from a term after the leader's last recovery,
+// and does not descend from that recovery. Raft takes a snapshot as committed, so it would neither
+// apply the leader's entries at lower indexes nor keep the leader's snapshot of a lower term.
+func (c *catchUp) checkSnapshot(ctx context.Context) error {
+	address, term := c.getLeader(), c.raft.CurrentTerm()
+	if address == "" || address == c.config.Address || term == c.checkedTerm {
+		return nil
+	}
+	// The snapshot is listed first, so that one from this leader is not newer than the leader's reply.
+	snapshots, err := c.storage.snapshots.List()
+	leader := getMasterState(ctx, c.config.Client, address)
+	if isListed := err == nil; !isListed || leader == nil || !leader.IsLeader || leader.Term != term {
+		return nil
+	}
+	recoveryTerm := leader.LastIndex >> termIndexBits
+	if len(snapshots) > 0 && snapshots[0].Term > recoveryTerm && snapshots[0].Index>>termIndexBits != recoveryTerm {
+		return fmt.Errorf("%w: leader %s recovered in term %d, and lacks the snapshot with index %d and term %d",
+			ErrLogDiscarded, address, recoveryTerm, snapshots[0].Index, snapshots[0].Term)
+	}
+	c.checkedTerm = term
+	return nil
+}
+
 func (c *catchUp) pollMasters(ctx context.Context) error {
-	addresses := mergeAddresses(c.config.Peers, c.listVoters())
+	voters := c.listVoters()
+	addresses := mergeAddresses(c.config.Peers, voters)
 	states := c.getMasterStates(ctx, addresses)
 	isColdStart, hasAnyLog := true, false
 	for index, state := range states {
@@ -57,6 +86,9 @@ func (c *catchUp) pollMasters(ctx context.Context) error {
 		case state == nil:
 		case state.Address != addresses[index]:
 			return fmt.Errorf("the master at %s advertises %s: list each master in --peers by its advertised address", addresses[index], state.Address)
+		case state.IsLeader && isDisjoint(voters, state.Masters):
+			return fmt.Errorf("the log in %s belongs to masters %v, but leader %s has masters %v: correct --peers or use an empty directory",
+				c.config.Directory, voters, state.Address, state.Masters)
 		case state.IsLeader:
 			c.learnMinLeaderTerm(ctx, state)
 			c.followLeader(ctx, state)

@@ -15,6 +15,11 @@ func mergeAddresses(first, second []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
+// isDisjoint reports whether two configurations have masters, but none in common.
+func isDisjoint(first, second []string) bool {
+	return len(first) > 0 && len(second) > 0 && len(mergeAddresses(first, second)) == len(first)+len(second)
+}
+
 func listAddresses(configuration raft.Configuration) []string {
 	var addresses []string
 	for _, server := range configuration.Servers {
@@ -50,7 +55,7 @@ func (n *Node) readdressMasters(raftConfig raft.Config) error {
 		return err
 	}
 	addresses := listAddresses(stored)
-	if len(addresses) != len(n.config.Peers) || len(mergeAddresses(addresses, n.config.Peers)) < 2*len(addresses) {
+	if len(addresses) != len(n.config.Peers) || !isDisjoint(addresses, n.config.Peers) {
 		return nil
 	}
 	n.config.Logger.Info("every master has a new address", "previous", addresses, "current", n.config.Peers)

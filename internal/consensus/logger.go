@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
 	"golang.org/x/time/rate"
 )
 
@@ -29,7 +30,7 @@ type logSink struct {
 }
 
 func (s *logSink) Accept(_ string, level hclog.Level, message string, arguments ...any) {
-	if level < hclog.Warn || !s.limiter.Allow() {
+	if level < hclog.Warn || isTermRaise(arguments) || !s.limiter.Allow() {
 		return
 	}
 	texts := make([]any, len(arguments))
@@ -37,4 +38,9 @@ func (s *logSink) Accept(_ string, level hclog.Level, message string, arguments 
 		texts[index] = fmt.Sprint(argument)
 	}
 	s.logger.Warn(message, texts...)
+}
+
+// isTermRaise reports whether arguments describe the request of voteGate.raiseTerm, whose refusal is expected.
+func isTermRaise(arguments []any) bool {
+	return len(arguments) >= 2 && arguments[0] == "candidate" && arguments[1] == raft.ServerAddress("")
 }

@@ -27,6 +27,10 @@ const (
 	snapshotEntries = 32768
 )
 
+// ErrLogDiscarded is returned by Run after it has emptied the directory. The caller must open a new
+// node with an empty FSM, which then catches up from the leader.
+var ErrLogDiscarded = errors.New("discarded the Raft log")
+
 // Config configures one master's Raft node.
 type Config struct {
 	Directory string
@@ -96,7 +100,14 @@ func (n *Node) Run(ctx context.Context, lead func(ctx context.Context, isRecover
 		n.runLeadership(ctx, lead)
 		return nil
 	})
-	return errors.Join(group.Wait(), n.raft.Shutdown().Error(), n.storage.database.Close())
+	err := group.Wait()
+	closeErr := errors.Join(n.raft.Shutdown().Error(), n.storage.database.Close())
+	if errors.Is(err, ErrLogDiscarded) {
+		if removeErr := removeStorage(n.config.Directory); removeErr != nil {
+			return errors.Join(removeErr, closeErr)
+		}
+	}
+	return errors.Join(err, closeErr)
 }
 
 // Apply commits a command and returns the FSM's response. After an error the command may still commit.

@@ -67,6 +67,8 @@ type testMaster struct {
 	// afterTerm, if set, runs between the end of a leadership and the return of lead.
 	afterTerm atomic.Pointer[func()]
 	stop      func()
+	// runErr receives the result of Run, which must be nil unless the test takes it.
+	runErr chan error
 }
 
 var lastHost atomic.Uint32
@@ -96,14 +98,26 @@ func (m *testMaster) start(t *testing.T, group []*testMaster) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = config.Server.Serve(listener, http.NotFoundHandler()) })
-	running.Go(func() { assert.NoError(t, m.node.Run(ctx, m.lead)) })
+	m.runErr = make(chan error, 1)
+	running.Go(func() {
+		defer close(m.runErr)
+		m.runErr <- m.node.Run(ctx, m.lead)
+	})
 	m.stop = sync.OnceFunc(func() {
 		cancel()
 		_ = config.Server.Shutdown(ctx)
 		config.Client.Close()
 		running.Wait()
+		assert.NoError(t, <-m.runErr)
 	})
 	t.Cleanup(m.stop)
+}
+
+// waitForExit returns the error with which Run ends.
+func (m *testMaster) waitForExit(t *testing.T) error {
+	require.Eventually(t, func() bool { return len(m.runErr) > 0 }, testTimeout, pollInterval, "Run has not returned")
+	defer m.stop()
+	return <-m.runErr
 }
 
 func (m *testMaster) lead(ctx context.Context, isRecovery bool) {
@@ -226,4 +240,18 @@ func TestReplicationIsNotPipelined(t *testing.T) {
 	master := startGroup(t, 1)[0]
 	_, err := master.node.gate.AppendEntriesPipeline(raft.ServerID(master.address), raft.ServerAddress(master.address))
 	require.ErrorIs(t, err, raft.ErrPipelineReplicationNotSupported)
+}
+
+func TestMasterWithTheLogOfAnotherGroupDoesNotJoin(t *testing.T) {
+	group := startGroup(t, 1)
+	foreign, stopped := &testMaster{directory: t.TempDir(), address: allocateAddress(t)}, &testMaster{directory: t.TempDir(), address: allocateAddress(t)}
+	otherGroup := []*testMaster{foreign, stopped}
+	foreign.start(t, otherGroup)
+	stopped.start(t, otherGroup)
+	waitForCommands(t, otherGroup, recoveryCommand)
+	foreign.stop()
+	stopped.stop()
+	foreign.start(t, group)
+	require.ErrorContains(t, foreign.waitForExit(t), "correct --peers")
+	require.Len(t, group[0].node.ListMasters(), 1)
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -17,8 +18,10 @@ import (
 
 const (
 	databaseFileName = "raft.db"
-	lockTimeout      = time.Second
-	cachedEntryCount = 4096
+	// snapshotDirectoryName is chosen by raft.FileSnapshotStore.
+	snapshotDirectoryName = "snapshots"
+	lockTimeout           = time.Second
+	cachedEntryCount      = 4096
 	// An older snapshot is useless, because a recovery leaves a gap in the log after it.
 	retainedSnapshotCount = 1
 )
@@ -46,4 +49,12 @@ func openStorage(directory string, logger hclog.Logger) (*storage, error) {
 		return nil, errors.Join(err, database.Close())
 	}
 	return &storage{database: database, log: log, snapshots: snapshots}, nil
+}
+
+// removeStorage removes the log first, because Raft starts from a snapshot alone but not from a log that lacks its snapshot.
+func removeStorage(directory string) error {
+	if err := errors.Join(os.Remove(filepath.Join(directory, databaseFileName)), vfs.OS.SyncDirectory(directory)); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(directory, snapshotDirectoryName))
 }

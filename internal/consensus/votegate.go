@@ -3,19 +3,15 @@ package consensus
 import (
 	"context"
 	"errors"
-	"net"
+	"io"
 	"sync/atomic"
-	"time"
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
-
-	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
 
 const (
 	maxIdleStreamCount = 3
-	streamTimeout      = 3 * time.Second
 	// maxRPCsInFlight turns pipelining off. A pipeline can deadlock after a rejected append, which stops
 	// replication to that follower and blocks the shutdown (github.com/hashicorp/raft/issues/612).
 	maxRPCsInFlight = 1
@@ -117,22 +113,33 @@ func (g *voteGate) forwardRequest(request raft.RPC) {
 	_, isPreVote := request.Command.(*raft.RequestPreVoteRequest)
 	switch {
 	case (isVote || isPreVote) && !g.canVote(), g.isLeaderRefused(request.Command):
-		request.Respond(nil, errNotCaughtUp)
-	case isVote && g.isCaughtUp.Load():
-		response, err := g.callRaft(request.Command)
-		if vote, hasVote := response.(*raft.RequestVoteResponse); hasVote {
-			vote.Peers = []byte(caughtUpMark)
-		}
-		request.Respond(response, err)
+		go refuseRequest(request)
 	case isVote:
-		response, err := g.callRaft(request.Command)
-		if vote, hasVote := response.(*raft.RequestVoteResponse); hasVote && vote.Granted {
-			g.minLeaderTerm.Store(voteRequest.Term) // If the candidate wins, this vote makes its term a recovery.
-		}
-		request.Respond(response, err)
+		request.Respond(g.castVote(voteRequest))
 	default:
 		g.deliverRequest(request)
 	}
+}
+
+// refuseRequest first reads the body of a snapshot, which the transport would otherwise decode as the next request.
+func refuseRequest(request raft.RPC) {
+	if request.Reader != nil {
+		_, _ = io.Copy(io.Discard, request.Reader) // An error has closed the stream.
+	}
+	request.Respond(nil, errNotCaughtUp)
+}
+
+func (g *voteGate) castVote(request *raft.RequestVoteRequest) (any, error) {
+	wasCaughtUp := g.isCaughtUp.Load()
+	response, err := g.callRaft(request)
+	if vote, hasVote := response.(*raft.RequestVoteResponse); hasVote && vote.Granted {
+		if wasCaughtUp {
+			vote.Peers = []byte(caughtUpMark)
+		} else {
+			g.minLeaderTerm.Store(request.Term) // If the candidate wins, this vote makes its term a recovery.
+		}
+	}
+	return response, err
 }
 
 func (g *voteGate) deliverRequest(request raft.RPC) {
@@ -183,23 +190,3 @@ func (g *voteGate) RequestVote(id raft.ServerID, target raft.ServerAddress, requ
 	}
 	return nil
 }
-
-// streamLayer carries Raft over authenticated streams on the master's one port.
-type streamLayer struct {
-	net.Listener
-	client  *transport.Client
-	address string
-}
-
-func (l streamLayer) Dial(address raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	return l.client.DialStream(ctx, string(address))
-}
-
-func (l streamLayer) Addr() net.Addr { return advertisedAddress(l.address) }
-
-type advertisedAddress string
-
-func (advertisedAddress) Network() string  { return "tcp" }
-func (a advertisedAddress) String() string { return string(a) }

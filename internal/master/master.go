@@ -43,6 +43,16 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	for {
+		err := runMaster(ctx, config)
+		if !errors.Is(err, consensus.ErrLogDiscarded) {
+			return err
+		}
+		config.Logger.Warn("restarting on an empty directory", "reason", err)
+	}
+}
+
+func runMaster(ctx context.Context, config Config) error {
 	listener, err := transport.Listen(config.Listen, config.Security)
 	if err != nil {
 		return err

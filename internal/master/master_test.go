@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -17,9 +18,13 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/maptransfer"
+	"github.com/bellhaven-photos/bellstore/internal/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
 )
+
+// unfinishedRecoveryIndex is that of a recovery in a later term than any leader's.
+const unfinishedRecoveryIndex = 0xffff_0000 << 32
 
 func newTestConfig(t *testing.T) Config {
 	// Outgoing connections use 127.0.0.1, so none of them takes the port during a restart.
@@ -93,6 +98,40 @@ func TestRegistrationSurvivesARestart(t *testing.T) {
 	require.NoError(t, err)
 	assert.Contains(t, string(body), "\nbellstore_master_lookups_total 1\n")
 	assert.Contains(t, string(body), "\nbellstore_master_volumes_accepting_uploads 0\n")
+}
+
+func TestMasterRestartsAfterDiscardingItsLog(t *testing.T) {
+	configs := []Config{newTestConfig(t), newTestConfig(t), newTestConfig(t)}
+	var stop func()
+	for index := range configs {
+		configs[index].Peers = []string{configs[0].Listen, configs[1].Listen, configs[2].Listen}
+		stop = startMaster(t, configs[index])
+	}
+	client := transport.NewClient(transport.ClientConfig{})
+	defer client.Close()
+	waitForCatchUp := func(config Config) {
+		require.Eventually(t, func() bool {
+			state, err := protocol.GetMasterState.Call(t.Context(), client, transport.Peer{Address: config.Listen}, &protocol.Empty{})
+			return err == nil && state.IsCaughtUp && state.LastIndex < unfinishedRecoveryIndex
+		}, time.Minute, 10*time.Millisecond)
+	}
+	for _, config := range configs {
+		waitForCatchUp(config)
+	}
+	stop()
+
+	snapshots, err := raft.NewFileSnapshotStore(configs[2].Directory, 1, io.Discard)
+	require.NoError(t, err)
+	stored, err := snapshots.List()
+	require.NoError(t, err)
+	_, unconnected := raft.NewInmemTransport("")
+	sink, err := snapshots.Create(raft.SnapshotVersionMax, unfinishedRecoveryIndex, unfinishedRecoveryIndex>>32, stored[0].Configuration, 1, unconnected)
+	require.NoError(t, err)
+	emptyState, err := masterstate.New().Snapshot()
+	require.NoError(t, err)
+	require.NoError(t, emptyState.Persist(sink))
+	startMaster(t, configs[2])
+	waitForCatchUp(configs[2])
 }
 
 func TestInvalidConfigIsRefused(t *testing.T) {
