@@ -49,8 +49,8 @@ type Service struct {
 	// self is the server's true entry, apart from its version.
 	self   clustermap.Server
 	stored storedPeers
-	// hasMoved is set if the server was last known on another address.
-	hasMoved bool
+	// previousAddress is set if the server was last known on another address.
+	previousAddress string
 	// wasCorrected is set when an exchange changes the entry of a third server.
 	wasCorrected atomic.Bool
 	wakeUp       wait.Signal
@@ -64,7 +64,9 @@ func Open(n *node.Node, masters *leaderclient.Client, address, rack string) *Ser
 	}
 	n.Map.MergeServers(service.stored.Servers...)
 	masters.AddAddresses(service.stored.Masters)
-	service.hasMoved = len(service.stored.Servers) > 0 && n.Self().Address != address
+	if previous := n.Self().Address; previous != address {
+		service.previousAddress = previous
+	}
 	service.mergeServers(nil)
 	protocol.ExchangeAddresses.Handle(n.Server, service.handleExchange)
 	return service
@@ -102,7 +104,7 @@ func (s *Service) chooseAddresses(servers []clustermap.Server, isFast bool, anno
 	for rank, index := range rand.Perm(len(servers)) {
 		server := servers[index]
 		// A server that has moved tells everyone, at each address under which it learns of them.
-		needsAnnouncement := s.hasMoved && isFast && !announced[server]
+		needsAnnouncement := s.previousAddress != "" && isFast && !announced[server]
 		if needsAnnouncement {
 			announced[server] = true
 		}

@@ -107,9 +107,9 @@ func Call[Request, Response any](ctx context.Context, c *Client, method transpor
 	return nil, fmt.Errorf("%w: %w", summary, cmp.Or(lastErr, ctx.Err()))
 }
 
-// recordResult makes the next call start elsewhere after errcode.Unavailable, which any node may reply.
+// recordResult makes the next call start elsewhere after any error, which may come from a node of another cluster.
 func (c *Client) recordResult(address string, err error) {
-	if errors.Is(err, errcode.Unavailable) {
+	if err != nil {
 		c.recordFailure(address, err)
 	} else {
 		c.moveAddress(address, 0)

@@ -85,3 +85,13 @@ func TestCanceledCallDoesNotReportAMissingLeader(t *testing.T) {
 	_, err := Call(ctx, newTestClient(t, leader), echoMethod, nil)
 	require.Equal(t, context.Canceled, err)
 }
+
+func TestNodeThatRefusesACallIsNotTakenForTheLeader(t *testing.T) {
+	for _, refusal := range []error{errcode.Conflict, errcode.Unauthorized} {
+		client := newTestClient(t, startMaster(t, func() error { return refusal }), startMaster(t, func() error { return nil }))
+		_, err := Call(t.Context(), client, echoMethod, nil)
+		require.ErrorIs(t, err, refusal)
+		_, err = Call(t.Context(), client, echoMethod, nil)
+		require.NoError(t, err)
+	}
+}

@@ -26,11 +26,12 @@ const watchPeriodPerServer = 400 * time.Microsecond
 func (m *master) registerMethods(processCtx context.Context) {
 	protocol.Lookup.Handle(m.server, m.handleLookup)
 	mapSender := maptransfer.NewSender(m.state.Map)
-	protocol.WatchMap.Handle(m.server, func(ctx context.Context, call *transport.Call, cursor *clustermap.Cursor) (*protocol.Empty, error) {
+	protocol.WatchMap.Handle(m.server, func(ctx context.Context, call *transport.Call, cursor *clustermap.Cursor) (*protocol.MapResponse, error) {
 		if err := m.waitForMapChanges(processCtx, *cursor); err != nil {
 			return nil, err
 		}
-		return mapSender.HandleRequest(ctx, call, cursor)
+		_, err := mapSender.HandleRequest(ctx, call, cursor)
+		return &protocol.MapResponse{Cluster: m.state.Cluster()}, err
 	})
 	protocol.ExchangeAddresses.Handle(m.server, m.rendezvous.HandleExchange)
 	protocol.Heartbeat.Handle(m.server, func(ctx context.Context, _ *transport.Call, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {

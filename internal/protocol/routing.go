@@ -9,7 +9,13 @@ import (
 )
 
 // MapMethod requests the map changes after a cursor. They are the body of the reply; see package maptransfer.
-type MapMethod = transport.Method[clustermap.Cursor, Empty]
+type MapMethod = transport.Method[clustermap.Cursor, MapResponse]
+
+// MapResponse precedes the map changes.
+type MapResponse struct {
+	// Cluster is set by a master that has a cluster ID.
+	Cluster clustermap.ClusterID `cbor:"1,keyasint,omitempty"`
+}
 
 var (
 	// Lookup is answered from the local map by servers and by every master. A master counts it in

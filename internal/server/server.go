@@ -66,6 +66,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := s.openNode(&config); err != nil {
 		return err
 	}
+	if err := s.gossip.CheckDuplicate(ctx); err != nil {
+		return err
+	}
 	if err := s.openServices(&config); err != nil {
 		return err
 	}
@@ -166,7 +169,9 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 		loops.Go(func() { s.replicas.Run(loopCtx) })
 		s.reporter.Run(loopCtx, s)
 	})
-	loops.Go(func() { masterlink.FollowMap(loopCtx, s.Client, s.masters, maptransfer.Receiver{Map: s.Map}) })
+	loops.Go(func() {
+		masterlink.FollowMap(loopCtx, s.Client, s.masters, maptransfer.Receiver{Map: s.Map}, s.Directories.Cluster)
+	})
 
 	s.Logger.Info("server started", "id", s.ID, "address", s.Self().Address, "rack", s.Self().Rack)
 	go func() { failures <- s.Server.Serve(listener, handler) }()

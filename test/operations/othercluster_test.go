@@ -39,3 +39,30 @@ func TestAnotherClusterOnOldAddressesGetsNoUploadAndFailsNoRead(t *testing.T) {
 		})
 	}
 }
+
+// Servers keep the address of a replaced master, and try it when the others fail.
+func TestServersIgnoreAnotherClusterOnTheAddressOfAReplacedMaster(t *testing.T) {
+	cluster, _ := startFilledCluster(t, localcluster.Config{})
+	other := harness.Start(t, localcluster.Config{MasterCount: 1})
+	replaced := cluster.Masters()[0]
+	oldAddress := replaced.Address
+	wipeNodes(cluster, replaced)
+	address, err := cluster.AllocateAddress()
+	require.NoError(t, err)
+	require.NoError(t, cluster.RestartAt(replaced, address))
+	cluster.WaitForNodes(replaced)
+	require.NoError(t, other.RestartAt(other.Masters()[0], oldAddress))
+	other.WaitForNodes(other.Masters()...)
+
+	cluster.Apply(cluster.Kill, cluster.Masters()...)
+	cluster.RestartNodes(cluster.Masters()...)
+	for _, server := range cluster.Servers() {
+		content := harness.GenerateContent(100)
+		id, err := cluster.NewClient(server.Address).Put(t.Context(), content, "image/jpeg")
+		require.NoError(t, err)
+		cluster.RecordPhoto(id, content)
+	}
+	other.Apply(other.Kill, other.Servers()...)
+	cluster.VerifyPhotos(cluster.Servers()...)
+	verifyFullService(cluster)
+}

@@ -102,3 +102,21 @@ func TestSealAllSkipsOnlyEmptyVolumes(t *testing.T) {
 	cluster.RunCommand("seal", status.Volumes[index].Volume.String(), "--wait")
 	assert.Equal(t, sealedCount+2, getStatus(cluster).VolumeCounts.Sealed)
 }
+
+// A delete reaches one of two processes with the same ID, and the other one keeps its lease.
+func TestCopyOfARunningServerDoesNotStart(t *testing.T) {
+	cluster, _ := startFilledCluster(t, localcluster.Config{MasterCount: 1})
+	original, directory := cluster.Servers()[0], t.TempDir()
+	cluster.Apply(cluster.Kill, original)
+	require.NoError(t, os.CopyFS(directory, os.DirFS(original.Directory)))
+	cluster.RestartNodes(original)
+	address, err := cluster.AllocateAddress()
+	require.NoError(t, err)
+
+	// A service manager repeats the start.
+	for range 2 {
+		_, err = cluster.TryCommand("server", "--dir", directory, "--listen", address, "--masters", cluster.Masters()[0].Address)
+		require.ErrorContains(t, err, "is already running on "+original.Address)
+	}
+	verifyFullService(cluster)
+}
