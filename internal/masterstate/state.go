@@ -175,6 +175,13 @@ func (s *State) GetLoad(server clustermap.ServerID) Load {
 	return s.loads[server]
 }
 
+// ListHolders returns the servers that hold a slot, registered or not, in no particular order.
+func (s *State) ListHolders() []clustermap.ServerID {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(s.loads)), func(server clustermap.ServerID) bool { return s.loads[server].SlotCount == 0 })
+}
+
 // GetOperation returns a running or recently finished operation.
 func (s *State) GetOperation(id uint64) (operation Operation, found bool) {
 	s.mutex.RLock()

@@ -27,6 +27,9 @@ func (t *InventoryTotals) addReport(report *protocol.VolumeReport, sign int) {
 	}
 }
 
+// HasReported reports whether the registry has had the server's whole inventory.
+func (s *Server) HasReported() bool { return s.volumes != nil }
+
 // ReportsVolume reports whether the server is live and stores any file of volume.
 func (s *Server) ReportsVolume(volume clustermap.VolumeID) bool {
 	_, found := s.volumes[volume]

@@ -71,7 +71,7 @@ func (s *Scheduler) resolveClusterConflict(request *protocol.HeartbeatRequest, c
 		return &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: true}, nil
 	}
 	_, err := s.commitBatch(func(current *batch) error {
-		if len(s.volumes) > 0 || s.registry.HasReports() {
+		if len(s.volumes) > 0 || s.registry.HasReports() || s.startup.usedClusters[cluster] {
 			return errcode.Conflict.Errorf("server %s belongs to cluster %s, and these masters to cluster %s", request.Server.ID, request.Cluster, cluster)
 		}
 		s.startup.isClusterReplaced = true

@@ -86,7 +86,25 @@ func (s *Scheduler) refillPool(current *batch) {
 	}
 }
 
+// checkVolumesAreKnown fails while a volume that the log has lost may have no reported member. A new volume
+// could get its ID, and its shards would then be dropped as another generation.
+func (s *Scheduler) checkVolumesAreKnown() error {
+	holders, unreportedCount := s.state.ListHolders(), 0
+	for _, id := range holders {
+		if server := s.registry.GetServer(id); server == nil || s.config.IsRecovery && !server.HasReported() {
+			unreportedCount++
+		}
+	}
+	if unreportedCount < clustermap.QuorumSize || 2*unreportedCount < len(holders) {
+		return nil
+	}
+	return fmt.Errorf("%d of the %d servers that hold slots have not reported since the masters' recovery, expected fewer than half", unreportedCount, len(holders))
+}
+
 func (s *Scheduler) createVolume(current *batch, reason string) error {
+	if err := s.checkVolumesAreKnown(); err != nil {
+		return err
+	}
 	members, replicas, err := s.getPolicy(current.now).ChooseMembers()
 	if err != nil {
 		return err

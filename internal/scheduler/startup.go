@@ -22,6 +22,8 @@ type startup struct {
 	// clusterVotes holds the cluster ID of each server, while the masters have none.
 	clusterVotes map[clustermap.ServerID]clustermap.ClusterID
 	lastVoteTime time.Time
+	// usedClusters holds the votes of the servers that have had a volume.
+	usedClusters map[clustermap.ClusterID]bool
 	// isClusterReplaced ends the scheduler, so that the next one waits for the servers' inventories again.
 	isClusterReplaced bool
 	// hasInventories is set once every server has reported or timed out.
@@ -52,7 +54,10 @@ func (s *Scheduler) recordClusterVote(request *protocol.HeartbeatRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.startup.clusterVotes == nil {
-		s.startup.clusterVotes = map[clustermap.ServerID]clustermap.ClusterID{}
+		s.startup.clusterVotes, s.startup.usedClusters = map[clustermap.ServerID]clustermap.ClusterID{}, map[clustermap.ClusterID]bool{}
+	}
+	if request.Incarnation != 0 {
+		s.startup.usedClusters[request.Cluster] = true
 	}
 	if _, hasVoted := s.startup.clusterVotes[request.Server.ID]; !hasVoted {
 		s.startup.lastVoteTime = time.Now()
