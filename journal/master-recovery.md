@@ -51,6 +51,62 @@ next election. It now asks again while the leader is below its minimum.
 
 The cost: if one of 3 masters is down and another restarts, the leader always steps down and a recovery follows.
 
+## Wrong guess: a later leader always has higher indexes
+
+Raft takes every snapshot as committed, and the restore of a recovery is not. Two sequences left a master stuck until the end of a 60 s test:
+
+| Sequence | Cause |
+| --- | --- |
+| The leader of a recovery stops after its local restore. The other two have caught up, and elect a leader without a recovery | Its applied index is above the leader's whole log, so it applies nothing. That index also passes the test for a catch-up |
+| A master with a snapshot is down while the others recover in a lower term, which an empty voter allows | The snapshot store keeps the highest term, and removes the leader's snapshot as soon as it has arrived |
+
+| Option | Outcome |
+| --- | --- |
+| The leader repeats the restore when it sees such a follower | Rejected without building: the restore needs a committed barrier, for which that follower may be the only other vote |
+| Choose the index from the clock | Rejected without building: the store still orders snapshots by term |
+| The follower compares its snapshot with each new leader's index, erases its files and restarts in the same process | Built. An empty disk is a case that the design already handles |
+
+A master that returns with a much higher term than the leader's deposes it until a recovery follows, because the library's leader does not adopt the term of a rejected append.
+
+## Half-read snapshots
+
+The gate refused a snapshot without reading its body, and the transport decoded the body as the next request. That could not run a command, but only
+by accident: the format version, 1, is the type of a vote request, and no CBOR map header is a MessagePack map. The gate now reads the body first.
+
+Raft reads an accepted snapshot in its main loop, with no deadline. A leader that stalled in the transfer thus kept its follower out of the election,
+and one paused master of 3 left no leader. An incoming stream now closes if a request stalls for 3 s. Buffering the snapshot in the gate was
+rejected, because a delayed one could then be installed after its successors.
+
+## Another cluster with the same key
+
+| Sequence | Result | Fix |
+| --- | --- | --- |
+| Its master takes the address of a replaced one, which the servers keep | They merged its map, and acknowledged uploads went to its servers | The map stream carries the cluster ID |
+| The same | Its refusal counted as a leader's reply, so 0 of 16 servers were live for the next 2 minutes | Any error makes the next call start at another address |
+| A master with its log lists this cluster's master in `--peers` | It joined, was elected, and replaced the state | A master exits if its configuration has no address in common with the leader's |
+| Its server calls empty masters between their choice of the cluster ID and the first inventory | One server overturned the vote | A cluster ID stays if a server with volumes voted for it |
+
+Raft's messages carry no cluster ID, so a master of another cluster on an address that is still in the configuration is not refused.
+
+## A volume ID that is chosen twice
+
+A rebuilt leader cannot know a volume whose members are all down. With the ID of a new volume forced to equal such a one, on 28 servers, its 14 shards
+were dropped as another generation when the members returned, and its photos read as not found. The chance is the number of unreported volumes
+times the number of new ones, over 2³². By calculation, that is 3 in 100,000 if 20 of 300 servers report and 10 volumes are created.
+
+| Option | Outcome |
+| --- | --- |
+| Derive the ID from the clock | Rejected: a burst of creations runs ahead of the clock, and a wrong clock then makes a collision likely |
+| Detect the collision when the members return | Rejected: one of the two volumes is lost anyway |
+| Wait until fewer than 10 servers are unreported, which is exact | Rejected: one lost rack would stop the uploads |
+| Wait until fewer than half are unreported | Built. With random placement, fewer than 2 of 30,000 volumes are then unreported, which gives under 1 in 2 billion for each new volume |
+
+## Two servers with one ID
+
+A copy of a server's disk ran beside the original. Each delete reached one of them and was acknowledged at once, and the other returned the photo
+under its lease, in 15 of 16 deletes. The masters cannot prevent that, because neither step involves them. A server that starts on a new address now first calls
+its previous one, and exits if its own ID answers. That misses a copy with the same address, and one that starts while the original is down.
+
 ## Limit
 
 A term can still repeat if the masters that forgot it also have clocks that are behind the previous recovery. The
