@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	Replicas Subdirectory = "replicas"
 	Shards   Subdirectory = "shards"
 )
+
+var subdirectories = []Subdirectory{Journals, Replicas, Shards}
 
 const probeFileName = "probe"
 
@@ -93,6 +96,11 @@ func (d *Directory) probe() error {
 	if err := d.checkPresence(); err != nil {
 		return err
 	}
+	for _, subdirectory := range subdirectories {
+		if _, err := d.ListFiles(subdirectory); err != nil {
+			return err
+		}
+	}
 	path := filepath.Join(d.Path, probeFileName)
 	if err := vfs.ReplaceFile(d.set.FS, path, []byte(probeFileName)); err != nil {
 		return err
@@ -109,10 +117,12 @@ func (d *Directory) updateUsage() error {
 	return err
 }
 
-// checkPresence detects a directory that was emptied or unmounted while its files are still open.
-func (d *Directory) checkPresence() error {
-	_, err := vfs.ReadFile(d.set.FS, filepath.Join(d.Path, identityFile.Name))
-	return err
+// hasVolumeFiles reports whether a subdirectory lists a file.
+func (d *Directory) hasVolumeFiles() bool {
+	return slices.ContainsFunc(subdirectories, func(subdirectory Subdirectory) bool {
+		names, _ := d.ListFiles(subdirectory) // open has just listed it.
+		return len(names) > 0
+	})
 }
 
 func (d *Directory) markFailed(err error) {
@@ -132,7 +142,7 @@ func (d *Directory) markFailed(err error) {
 // prepareSubdirectories creates the subdirectories and removes the files of interrupted installs. It syncs
 // them, because a process that was killed after a rename leaves a name that is visible but not durable.
 func (d *Directory) prepareSubdirectories() error {
-	for _, subdirectory := range []Subdirectory{Journals, Replicas, Shards} {
+	for _, subdirectory := range subdirectories {
 		if err := d.set.FS.CreateDirectory(d.Join(subdirectory, "")); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/fileheader"
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
@@ -85,6 +86,19 @@ func (s *Set) updateIdentity(update func(next *identity)) error {
 	return nil
 }
 
+// checkPresence detects a directory that was emptied, unmounted or replaced while its files are still open.
+func (d *Directory) checkPresence() error {
+	var stored identity
+	switch err := identityFile.read(d.set.FS, d.Path, &stored); {
+	case errors.Is(err, errcode.Corrupt):
+		return nil
+	case err == nil && stored.Server != d.set.ServerID():
+		return fmt.Errorf("data directory %s now belongs to server %s, expected %s", d.Path, stored.Server, d.set.ServerID())
+	default:
+		return err
+	}
+}
+
 // loadIdentity merges the identities of the directories, and copies the result to new ones. Empty
 // directories alone make a new server.
 func (s *Set) loadIdentity() error {
@@ -101,6 +115,10 @@ func (s *Set) loadIdentity() error {
 		case err == nil && merged.Server != 0 && stored.Server != merged.Server:
 			return fmt.Errorf("data directory %s belongs to server %s, but the others belong to %s", directory.Path, stored.Server, merged.Server)
 		}
+		// ReplaceCluster skips a directory that is out of service, and precedes the first file of a volume.
+		if stored.Cluster != 0 && stored.Cluster != merged.Cluster && directory.hasVolumeFiles() {
+			merged.Cluster = stored.Cluster
+		}
 		copies = append(copies, stored)
 		merged = identity{cmp.Or(merged.Server, stored.Server), cmp.Or(merged.Cluster, stored.Cluster), max(merged.Fence, stored.Fence)}
 	}
@@ -112,5 +130,5 @@ func (s *Set) loadIdentity() error {
 	if !slices.ContainsFunc(copies, func(stored identity) bool { return stored != merged }) {
 		return nil
 	}
-	return s.WriteState(identityFile, merged)
+	return s.writeState(identityFile, merged, func(*Directory) error { return nil })
 }

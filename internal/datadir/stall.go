@@ -18,10 +18,19 @@ const (
 // RunOperation returns the result of operation, or an error once the directory is out of service. The
 // kernel cannot cancel disk I/O, so operation may outlive the call: it must share no memory that changes.
 func (d *Directory) RunOperation(operation func() error) error {
+	return d.waitForOperation(d.startOperation, operation)
+}
+
+// RunLongOperation is RunOperation for an operation whose duration does not show that the device hangs.
+func (d *Directory) RunLongOperation(operation func() error) error {
+	return d.waitForOperation(startGoroutine, operation)
+}
+
+func (d *Directory) waitForOperation(start func(func()) <-chan struct{}, operation func() error) error {
 	if !d.IsFailed() {
 		var err error
 		select {
-		case <-d.startOperation(func() { err = operation() }):
+		case <-start(func() { err = operation() }):
 			return err
 		case <-d.failed:
 		}
@@ -41,7 +50,17 @@ func (d *Directory) RunCheck(check func()) {
 
 func (d *Directory) isStalled() bool { return d.stalledCount.Load() > 0 }
 
-// startOperation returns a channel that is closed when operation has returned.
+// startGoroutine returns a channel that is closed when operation has returned.
+func startGoroutine(operation func()) <-chan struct{} {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		operation()
+	}()
+	return done
+}
+
+// startOperation is startGoroutine with a watchdog.
 func (d *Directory) startOperation(operation func()) <-chan struct{} {
 	done := make(chan struct{})
 	watchdog := time.AfterFunc(StallTimeout, func() { d.watchStalledOperation(done) })

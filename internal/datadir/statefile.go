@@ -42,9 +42,13 @@ func (s *Set) ReadState(file StateFile, fields any) error {
 	return err
 }
 
-// WriteState durably replaces file in every directory, and succeeds if at least one has the new
-// copy. Calls for one file must not overlap.
+// WriteState durably replaces file in every directory that is still present, and succeeds if at least
+// one has the new copy. Calls for one file must not overlap.
 func (s *Set) WriteState(file StateFile, fields any) error {
+	return s.writeState(file, fields, (*Directory).checkPresence)
+}
+
+func (s *Set) writeState(file StateFile, fields any, checkDirectory func(*Directory) error) error {
 	contents, err := file.Format.Encode(fields)
 	if err != nil {
 		return err
@@ -55,8 +59,13 @@ func (s *Set) WriteState(file StateFile, fields any) error {
 	}
 	var failures []error
 	for _, directory := range directories {
-		path := filepath.Join(directory.Path, file.Name)
-		if err := directory.RunEssentialWrite(func() error { return vfs.ReplaceFile(s.FS, path, contents) }); err != nil {
+		err := directory.RunEssentialWrite(func() error {
+			if err := checkDirectory(directory); err != nil {
+				return err
+			}
+			return vfs.ReplaceFile(s.FS, filepath.Join(directory.Path, file.Name), contents)
+		})
+		if err != nil {
 			directory.ReportError(err)
 			failures = append(failures, err)
 		}
