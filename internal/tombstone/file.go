@@ -45,7 +45,8 @@ func (f *journalFile) readCopy(directory *datadir.Directory) (decodedCopy, error
 // removeCopy may fail without harm: the next start merges the copies.
 func (f *journalFile) removeCopy(directory *datadir.Directory) {
 	if directory != nil && directory != f.directory && !directory.IsFailed() {
-		directory.ReportError(f.directories.FS.Remove(f.getPath(directory)))
+		path := f.getPath(directory)
+		directory.ReportError(directory.RunOperation(func() error { return f.directories.FS.Remove(path) }))
 	}
 }
 
@@ -158,12 +159,19 @@ func (f *journalFile) writeCopy(directory *datadir.Directory, encoded []byte, la
 	path := f.getPath(directory)
 	err := directory.RunEssentialWrite(func() error {
 		err := vfs.ReplaceFile(f.directories.FS, path, encoded)
+		if errors.Is(err, vfs.ErrUnsyncedRename) {
+			// It must not count as a full disk, which leaves the file as it was.
+			return errcode.Internal.Errorf("%v", err)
+		}
 		if err != nil {
 			_ = f.directories.FS.Remove(path + vfs.TemporarySuffix) // Otherwise the next start removes it.
 		}
 		return err
 	})
 	if err != nil {
+		if directory == f.directory && errcode.Classify(err) != errcode.OutOfSpace {
+			f.layout = fileLayout{}
+		}
 		directory.ReportError(err)
 		return err
 	}

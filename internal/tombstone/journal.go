@@ -102,7 +102,7 @@ func (j *Journal) finishWrite(update Update, err error) error {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	// A full disk loses no earlier record, and must not fail the orders that would free space.
-	j.isDurable = err == nil || j.isDurable && errcode.Classify(err) == errcode.OutOfSpace
+	j.isDurable = err == nil || j.isDurable && errcode.Classify(err) == errcode.OutOfSpace && j.file.layout != fileLayout{}
 	if err != nil {
 		return fmt.Errorf("write the journal of volume %s: %w", j.file.volume, err)
 	}

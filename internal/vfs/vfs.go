@@ -3,6 +3,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 
@@ -129,6 +130,9 @@ func ReplaceFile(fs FS, path string, contents []byte) (err error) {
 	return InstallFile(fs, file, path+TemporarySuffix, path)
 }
 
+// ErrUnsyncedRename means that a path names the new file, and that a power loss may restore the old one.
+var ErrUnsyncedRename = errors.New("rename is not durable")
+
 // InstallFile syncs file, renames it from temporaryPath to path in the same directory, and syncs
 // the directory. The file stays open.
 func InstallFile(fs FS, file File, temporaryPath, path string) error {
@@ -138,5 +142,8 @@ func InstallFile(fs FS, file File, temporaryPath, path string) error {
 	if err := fs.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return fs.SyncDirectory(filepath.Dir(path))
+	if err := fs.SyncDirectory(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnsyncedRename, err)
+	}
+	return nil
 }
