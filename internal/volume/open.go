@@ -56,9 +56,24 @@ func (l *Log) loadFile() (err error) {
 	}
 	l.eraseTruncatedHeader(tail)
 	if l.failure == nil && l.size > firstFrameOffset {
-		l.failure = l.file.Sync()
+		l.failure = l.syncTail(tail)
 	}
 	return nil
+}
+
+// syncTail writes the bytes that no frame proves to be synced again, and syncs them. After a failed sync,
+// the page cache can hold frames and erasures in clean pages that never reached the disk.
+func (l *Log) syncTail(tail []frameHeader) error {
+	offset := int64(firstFrameOffset)
+	if len(tail) > 0 {
+		offset = tail[len(tail)-1].syncedOffset
+	}
+	window := buffer.Get(searchWindowSize)
+	defer window.Release()
+	if _, err := io.CopyBuffer(io.NewOffsetWriter(l.file, offset), io.NewSectionReader(l.file, offset, l.size-offset), window.Bytes); err != nil {
+		return err
+	}
+	return l.file.Sync()
 }
 
 func (l *Log) readSalt() (salt, error) {
@@ -148,10 +163,8 @@ func (l *Log) findSalt(offset, endOffset int64) (int64, error) {
 }
 
 // recoverFrame settles a frame that may not have been synced, before a new frame declares it synced.
-// It erases a torn frame. It writes an intact one again, because after a failed sync the page cache
-// can hold clean pages that never reached the disk.
+// It indexes an intact frame, and erases a torn one.
 func (l *Log) recoverFrame(frame *frameHeader) error {
-	replacement := make([]byte, framePrefixSize)
 	if frame.endOffset() <= l.size {
 		contents, err := vfs.Section{File: l.file, Offset: frame.offset, Length: frame.size()}.Read()
 		if err != nil {
@@ -161,11 +174,11 @@ func (l *Log) recoverFrame(frame *frameHeader) error {
 		if _, _, err := needle.Verify(frame.needle.ID, contents.Bytes[framePrefixSize:]); err == nil {
 			l.countFrame(frame)
 			l.indexFrame(frame)
-			replacement = contents.Bytes
+			return nil
 		}
 	}
 	if l.failure == nil {
-		_, l.failure = l.file.WriteAt(replacement, frame.offset)
+		_, l.failure = l.file.WriteAt(make([]byte, framePrefixSize), frame.offset)
 	}
 	return nil
 }

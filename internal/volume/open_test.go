@@ -143,7 +143,7 @@ func TestContentIsNeverTakenForAFrame(t *testing.T) {
 }
 
 func TestOpenReadsOnlyTheContentOfTheTail(t *testing.T) {
-	const needleCount, fileHeaderReadCount, tailReadCount = 50, 2, 1
+	const needleCount, fileHeaderReadCount, tailReadCount = 50, 2, 2
 	fs, log := createLog(t)
 	uploadPhotos(t, log, slices.Repeat([][]byte{buildContent(0)}, needleCount)...)
 	callCounts := map[memfs.Operation]int{}
