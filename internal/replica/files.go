@@ -54,10 +54,12 @@ func (f logFile) remove(fs vfs.FS) error {
 	if f.directory == nil {
 		return nil
 	}
-	err := fs.Remove(f.path)
-	if err == nil || errors.Is(err, os.ErrNotExist) {
-		err = fs.SyncDirectory(filepath.Dir(f.path))
-	}
+	err := f.directory.RunOperation(func() error {
+		if err := fs.Remove(f.path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		return fs.SyncDirectory(filepath.Dir(f.path))
+	})
 	f.reportError(err)
 	return err
 }
@@ -66,11 +68,14 @@ func (s *Store) getIdentity(id clustermap.VolumeID) volume.Identity {
 	return volume.Identity{Cluster: s.node.Directories.Cluster(), Volume: id}
 }
 
-func (s *Store) listLogFiles() map[clustermap.VolumeID][]logFile {
+// listLogFiles fails if a listing does, because a new, empty log would replace an unlisted one.
+func (s *Store) listLogFiles() (map[clustermap.VolumeID][]logFile, error) {
 	files := map[clustermap.VolumeID][]logFile{}
 	for _, directory := range s.node.Directories.List() {
 		names, err := directory.ListFiles(datadir.Replicas)
-		directory.ReportError(err)
+		if err != nil {
+			return nil, fmt.Errorf("list the logs in %s: %w", directory.Path, err)
+		}
 		for _, name := range names {
 			var id clustermap.VolumeID
 			if prefix, _, _ := strings.Cut(name, "-"); strings.HasSuffix(name, logSuffix) && id.UnmarshalText([]byte(prefix)) == nil {
@@ -78,7 +83,7 @@ func (s *Store) listLogFiles() map[clustermap.VolumeID][]logFile {
 			}
 		}
 	}
-	return files
+	return files, nil
 }
 
 // LoadLogs scans the logs that Open found, which takes one disk read per needle. Meanwhile Find serves those
@@ -112,7 +117,7 @@ func (s *Store) loadLog(id clustermap.VolumeID, file logFile) error {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	switch {
-	case errors.Is(err, fileheader.ErrUnsupportedVersion):
+	case errors.Is(err, fileheader.ErrUnsupportedVersion), datadir.IsResourceError(err):
 		return err
 	case errors.Is(err, errcode.Conflict):
 		s.node.Logger.Error("ignoring a log of another volume or cluster", "error", err)
@@ -216,7 +221,11 @@ func (s *Store) createReplica(id clustermap.VolumeID) (*replica, error) {
 	}
 	// The random part keeps a new log from replacing an unreadable one.
 	file := logFile{directory, directory.Join(datadir.Replicas, fmt.Sprintf("%s-%016x%s", id, rand.Uint64(), logSuffix))}
-	log, err := volume.Create(s.node.Directories.FS, file.path, s.getIdentity(id))
+	var log *volume.Log // It is read only if the operation has returned.
+	err = directory.RunOperation(func() (err error) {
+		log, err = volume.Create(s.node.Directories.FS, file.path, s.getIdentity(id))
+		return err
+	})
 	if err != nil {
 		file.reportError(err)
 		return nil, errors.Join(err, file.remove(s.node.Directories.FS))

@@ -42,7 +42,8 @@ type Store struct {
 	loadLogs   func() error
 	isLoaded   atomic.Bool
 
-	// fileMutex serializes the creation and the removal of log files, and guards isClosed.
+	// fileMutex serializes the creation and the removal of log files, and guards isClosed. Their I/O uses
+	// RunOperation, so a hung directory releases it.
 	fileMutex sync.Mutex
 	isClosed  bool
 
@@ -98,8 +99,13 @@ func Open(n *node.Node, members *membership.Table, maxPhotoSize int64) *Store {
 		scanSignal: wait.NewSignal(), mergeSlots: semaphore.NewWeighted(maxConcurrentMerges),
 		unreadableFiles: map[clustermap.VolumeID][]logFile{}, replicas: map[clustermap.VolumeID]*replica{},
 	}
-	files := s.listLogFiles()
-	s.loadLogs = sync.OnceValue(func() error { return s.loadFiles(files) })
+	files, err := s.listLogFiles()
+	s.loadLogs = sync.OnceValue(func() error {
+		if err != nil {
+			return err
+		}
+		return s.loadFiles(files)
+	})
 	members.ExpectJournals(slices.Collect(maps.Keys(files)))
 	n.Directories.OnFailure(func(*datadir.Directory) { s.scanSignal.Notify() })
 	protocol.Upload.Handle(n.Server, s.handleUpload)

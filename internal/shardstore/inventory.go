@@ -32,7 +32,12 @@ func (s *Store) loadFiles() error {
 	var loads errgroup.Group
 	loads.SetLimit(maxConcurrentLoads)
 	for _, directory := range s.node.Directories.List() {
-		for _, fileName := range s.listFileNames(directory) {
+		fileNames, err := directory.ListFiles(datadir.Shards)
+		if err != nil {
+			directory.ReportError(err)
+			return errors.Join(fmt.Errorf("list the shard files in %s: %w", directory.Path, err), loads.Wait())
+		}
+		for _, fileName := range fileNames {
 			if name, isValid := shard.ParseName(fileName); isValid && !s.isKnown(name) {
 				loads.Go(func() error { return s.loadFile(&storedCopy{name: name, directory: directory}) })
 			}
@@ -43,15 +48,6 @@ func (s *Store) loadFiles() error {
 	}
 	s.loadedCluster = cluster
 	return nil
-}
-
-func (s *Store) listFileNames(directory *datadir.Directory) []string {
-	fileNames, err := directory.ListFiles(datadir.Shards)
-	if err != nil {
-		s.node.Logger.Error("cannot list shard files", "path", directory.Path, "error", err)
-		directory.ReportError(err)
-	}
-	return fileNames
 }
 
 func (s *Store) isKnown(name shard.Name) bool {
@@ -96,23 +92,29 @@ func (s *Store) openFile(fs vfs.FS, stored *storedCopy) (*shard.File, error) {
 }
 
 // detectRemovedFiles marks the copies that only their open descriptor keeps readable.
-func (s *Store) detectRemovedFiles() {
-	fileNames := map[*datadir.Directory][]string{}
-	for _, stored := range s.listAllCopies() {
-		if _, isListed := fileNames[stored.directory]; !isListed {
-			fileNames[stored.directory] = s.listFileNames(stored.directory)
-		}
-		if _, found := slices.BinarySearch(fileNames[stored.directory], stored.name.String()); !found {
-			s.checkPresence(stored)
-		}
+func (s *Store) detectRemovedFiles(directory *datadir.Directory) {
+	copies := s.listDirectoryCopies(directory)
+	if len(copies) == 0 {
+		return
 	}
+	directory.RunCheck(func() {
+		fileNames, err := directory.ListFiles(datadir.Shards)
+		directory.ReportError(err)
+		for _, stored := range copies {
+			if _, found := slices.BinarySearch(fileNames, stored.name.String()); !found {
+				s.checkPresence(stored)
+			}
+		}
+	})
+}
+
+func (s *Store) listDirectoryCopies(directory *datadir.Directory) []*storedCopy {
+	return slices.DeleteFunc(s.listAllCopies(), func(stored *storedCopy) bool { return stored.directory != directory })
 }
 
 func (s *Store) forgetDirectory(directory *datadir.Directory) {
-	for _, stored := range s.listAllCopies() {
-		if stored.directory == directory {
-			s.forgetCopy(stored)
-		}
+	for _, stored := range s.listDirectoryCopies(directory) {
+		s.forgetCopy(stored)
 	}
 }
 
@@ -123,7 +125,8 @@ func (s *Store) Drop(volume clustermap.VolumeID, shardCopy protocol.ShardCopy) e
 	if stored == nil || !stored.isClaimed.CompareAndSwap(false, true) {
 		return nil
 	}
-	if err := s.removeFile(stored); err != nil {
+	// The caller holds the server's fence, which a hung directory must not keep from rising.
+	if err := stored.directory.RunOperation(func() error { return s.removeFile(stored) }); err != nil {
 		stored.isClaimed.Store(false)
 		stored.directory.ReportError(err)
 		return err

@@ -150,18 +150,25 @@ func (s *Store) endTransfer(installID clustermap.InstallID, finish func(*incomin
 }
 
 func (s *Store) expireTransfers(now time.Time) (err error) {
-	var expiredNames []shard.Name
+	var expiredCopies []*storedCopy
 	s.mutex.RLock()
 	for _, transfer := range s.transfers {
 		if !transfer.expiryTime.After(now) {
-			expiredNames = append(expiredNames, transfer.stored.name)
+			expiredCopies = append(expiredCopies, transfer.stored)
 		}
 	}
 	s.mutex.RUnlock()
-	for _, name := range expiredNames {
-		// A commit that outlasts the expiry ends the transfer by itself.
-		if _, abortErr := s.abortTransfer(&protocol.TransferRequest{InstallID: name.InstallID}); !errors.Is(abortErr, errcode.Conflict) {
-			s.node.Logger.Warn("abandoned shard transfer is aborted", "file", name.String())
+	for _, stored := range expiredCopies {
+		abortErr := stored.directory.RunLongOperation(func() error {
+			_, err := s.abortTransfer(&protocol.TransferRequest{InstallID: stored.name.InstallID})
+			return err
+		})
+		switch {
+		case stored.directory.IsFailed():
+			s.unregisterTransfer(stored.name.InstallID) // The next start removes the temporary file.
+		case errors.Is(abortErr, errcode.Conflict): // A commit that outlasts the expiry ends the transfer by itself.
+		default:
+			s.node.Logger.Warn("abandoned shard transfer is aborted", "file", stored.name.String())
 			err = errors.Join(err, abortErr)
 		}
 	}

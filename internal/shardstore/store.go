@@ -61,7 +61,9 @@ func (s *Store) runMaintenance(now time.Time) {
 	if err != nil {
 		s.node.Logger.Warn("shard maintenance failed", "error", err)
 	}
-	s.detectRemovedFiles()
+	for _, directory := range s.node.Directories.List() {
+		s.detectRemovedFiles(directory)
+	}
 }
 
 // Close aborts the transfers and closes the files. No other call may be in progress.

@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/membership"
+	"github.com/bellhaven-photos/bellstore/internal/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
+)
+
+// Two replicas return on old disks, so only the third log holds the later photos.
+func TestLackOfDescriptorsAtStartLosesNoLog(t *testing.T) {
+	for _, failedOperation := range []memfs.Operation{memfs.ListDirectory, memfs.Open} {
+		t.Run(string(failedOperation), func(t *testing.T) {
+			c := startCluster(t, largeSizeLimit)
+			c.uploadPhotos(1)
+			oldDisks := []*memfs.FS{c.snapshotDisk(0), c.snapshotDisk(1)}
+			photos := c.uploadPhotos(3)
+			for index := range clustermap.ReplicaCount {
+				c.getServer(index).stop()
+			}
+			disk := c.snapshotDisk(2)
+			n := nodetest.Start(t, disk, c.clusterMap)
+			members, err := membership.Open(n)
+			require.NoError(t, err)
+			disk.SetHook(func(operation memfs.Operation, path string) error {
+				if operation == failedOperation && strings.Contains(path, string(datadir.Replicas)) {
+					return syscall.EMFILE
+				}
+				return nil
+			})
+			store := Open(n, members, testMaxPhotoSize)
+			require.ErrorIs(t, store.LoadLogs(), syscall.EMFILE)
+			require.Error(t, store.CheckLoaded())
+			require.NoError(t, members.Close())
+			nodetest.Stop(n)
+
+			for index, disk := range append(oldDisks, disk.Crash()) {
+				c.startServer(index, disk)
+			}
+			c.waitUntilCaughtUp()
+			c.requirePhotos(photos, 0, 1, 2)
+		})
+	}
+}
+
+// hangLogOperation blocks each hungOperation on a log of the server. Probes of that directory then fail.
+func (c *testCluster) hangLogOperation(server *testServer, hungOperation memfs.Operation) {
+	directories := server.node.Directories.List()
+	var hungDirectory atomic.Pointer[datadir.Directory]
+	server.disk.SetHook(func(operation memfs.Operation, path string) error {
+		directory := directories[slices.IndexFunc(directories, func(d *datadir.Directory) bool { return strings.HasPrefix(path, d.Path) })]
+		if operation == hungOperation && strings.Contains(path, logSuffix) && hungDirectory.CompareAndSwap(nil, directory) {
+			directory.ReportError(syscall.EIO)
+			<-c.t.Context().Done()
+		}
+		if directory == hungDirectory.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+func (c *testCluster) requireReturn(call func()) {
+	var hasReturned atomic.Bool
+	go func() {
+		call()
+		hasReturned.Store(true)
+	}()
+	c.waitUntil(hasReturned.Load)
+}
+
+// A drop holds the server's fence and the mutex of all log files.
+func TestHungDropEndsWhenItsDirectoryFails(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	c.issueEpoch(clustermap.Sealed, nil)
+	c.publishPlacement()
+	server := c.getServer(1)
+	c.hangLogOperation(server, memfs.Remove)
+	c.requireReturn(func() { _ = server.Drop(testVolume) })
+	c.waitUntil(func() bool { return len(server.ListVolumes()) == 0 })
+}
+
+func TestHungCreationEndsWhenItsDirectoryFails(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	server, placement := c.getServer(1), *c.placement
+	placement.Volume++
+	c.hangLogOperation(server, memfs.Create)
+	require.NoError(t, server.members.ApplyRoute(c.clusterMap.BuildRoute(&placement)))
+	c.requireReturn(func() { _, _ = server.getOrCreateReplica(placement.Volume) })
+}
