@@ -113,7 +113,7 @@ func (l interceptedLog) ListNeedles(ctx context.Context, peer clustermap.ServerI
 func TestMergeFailsIfAPeerRestartsAfterTheProbe(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	log := interceptedLog{c.getRecoveringLog(1), func() { c.restartServer(0, c.snapshotDisk(0)) }}
-	require.ErrorIs(t, replication.NewRecovery(log.node.ID, log).MergePeers(t.Context()), errcode.Conflict)
+	require.ErrorContains(t, replication.NewRecovery(log.node.ID, log).MergePeers(t.Context()), "boot ID changed")
 }
 
 func TestDelayedNeedleOfAnOldPrimarySharesAKey(t *testing.T) {

@@ -54,9 +54,6 @@ func NewRecovery(self clustermap.ServerID, replica Replica) *Recovery {
 
 // MergePeers returns nil if the log holds every acknowledged upload and the journal every freeze mark.
 // The caller repeats it until then.
-//
-// Both boot IDs are learned before either listing. Otherwise an upload in flight could reach one peer
-// after its listing, and be lost by the other, in a restart, before its listing.
 func (r *Recovery) MergePeers(ctx context.Context) error {
 	placement := r.replica.GetListedPlacement()
 	if placement == nil || !r.replica.IsJournalCaughtUp() {
@@ -136,11 +133,11 @@ func (r *Recovery) mergeLogs(ctx context.Context, sources []peerLog, placement *
 
 func (r *Recovery) listPeer(ctx context.Context, source peerLog, placement *clustermap.Placement) (*protocol.ListNeedlesResponse, error) {
 	listing, err := r.replica.ListNeedles(ctx, source.peer, placement)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case listing.BootID != source.bootID:
-		return nil, errcode.Conflict.Errorf("boot ID changed during the merge")
+	}
+	if err := checkBootID(source.bootID, listing); err != nil {
+		return nil, err
 	}
 	return listing, r.replica.ApplyFreezeMark(listing.Route)
 }

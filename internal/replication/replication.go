@@ -3,6 +3,7 @@
 package replication
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -23,12 +24,20 @@ func HasCaughtUpLog(listings []*protocol.ListNeedlesResponse) bool {
 	return slices.ContainsFunc(listings, func(listing *protocol.ListNeedlesResponse) bool { return listing.IsCaughtUp })
 }
 
-// CheckBootIDs fails if a log was reopened between its probe and its listing. Every probe precedes every
+// checkBootID fails if a log was reopened between its probe and its listing. Every probe precedes every
 // listing. Otherwise a needle could reach one log after its listing, and be lost by another before its own.
+func checkBootID(probedID clustermap.BootID, listing *protocol.ListNeedlesResponse) error {
+	if listing.BootID != probedID {
+		return errcode.Unavailable.Errorf("boot ID changed between the probe and the listing of the log")
+	}
+	return nil
+}
+
+// CheckBootIDs applies checkBootID to each source of a job.
 func CheckBootIDs(probes, listings []*protocol.ListNeedlesResponse) error {
 	for index, probe := range probes {
-		if listings[index].BootID != probe.BootID {
-			return errcode.Unavailable.Errorf("boot ID of source %d changed during the listing of the logs", index)
+		if err := checkBootID(probe.BootID, listings[index]); err != nil {
+			return fmt.Errorf("source %d: %w", index, err)
 		}
 	}
 	return nil
