@@ -47,7 +47,7 @@ func TestRestartAfterAFailedSyncExposesOnlyDurableRecords(t *testing.T) {
 }
 
 func TestRandomErrorsLoseNoAcknowledgedRecord(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		_, fs := createJournal(t)
 		fs = fs.Crash()

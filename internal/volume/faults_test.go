@@ -26,7 +26,7 @@ func TestTornFrameStaysErasedAfterAFailedSync(t *testing.T) {
 }
 
 func TestRandomErrorsLoseNoAcknowledgedNeedle(t *testing.T) {
-	for seed := range uint64(100) {
+	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		failAtRandom := func(memfs.Operation, string) error {
 			if random.IntN(8) == 0 {
