@@ -117,11 +117,11 @@ func (d *Directory) updateUsage() error {
 	return err
 }
 
-// hasVolumeFiles reports whether a subdirectory lists a file.
-func (d *Directory) hasVolumeFiles() bool {
+// mayHaveVolumeFiles reports whether a subdirectory has a file or cannot be listed.
+func (d *Directory) mayHaveVolumeFiles() bool {
 	return slices.ContainsFunc(subdirectories, func(subdirectory Subdirectory) bool {
-		names, _ := d.ListFiles(subdirectory) // open has just listed it.
-		return len(names) > 0
+		names, err := d.ListFiles(subdirectory)
+		return err != nil || len(names) > 0
 	})
 }
 

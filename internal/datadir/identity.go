@@ -107,7 +107,7 @@ func (s *Set) loadIdentity() error {
 	for _, directory := range s.List() {
 		var stored identity
 		switch err := identityFile.read(s.FS, directory.Path, &stored); {
-		case errors.Is(err, fileheader.ErrUnsupportedVersion):
+		case errors.Is(err, fileheader.ErrUnsupportedVersion), IsResourceError(err):
 			return err
 		case err != nil && !errors.Is(err, os.ErrNotExist):
 			directory.markFailed(err)
@@ -116,7 +116,7 @@ func (s *Set) loadIdentity() error {
 			return fmt.Errorf("data directory %s belongs to server %s, but the others belong to %s", directory.Path, stored.Server, merged.Server)
 		}
 		// ReplaceCluster skips a directory that is out of service, and precedes the first file of a volume.
-		if stored.Cluster != 0 && stored.Cluster != merged.Cluster && directory.hasVolumeFiles() {
+		if merged.Cluster != 0 && stored.Cluster != 0 && stored.Cluster != merged.Cluster && directory.mayHaveVolumeFiles() {
 			merged.Cluster = stored.Cluster
 		}
 		copies = append(copies, stored)

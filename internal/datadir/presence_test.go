@@ -3,6 +3,7 @@ package datadir
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,5 +71,17 @@ func TestReturningDirectoryDoesNotRestoreAReplacedCluster(t *testing.T) {
 	require.NoError(t, vfs.ReplaceFile(fs, "/used/journals/00000007.journal", nil))
 	for _, paths := range [][]string{{"/returning", "/used"}, {"/used", "/returning"}} {
 		require.EqualValues(t, 6, openSet(t, fs.Crash(), paths...).Cluster(), "paths %v", paths)
+	}
+}
+
+func TestLackOfDescriptorsAtStartHidesNoDirectory(t *testing.T) {
+	original := memfs.New()
+	openSet(t, original, "/a", "/b")
+	for callIndex, hasFailed := 0, func() bool { return true }; hasFailed(); callIndex++ {
+		fs := original.Crash()
+		hasFailed = fs.FailCall(callIndex, syscall.ENFILE)
+		if set, err := Open(fs, []string{"/a", "/b"}, logger); err == nil {
+			require.Len(t, set.List(), 2, "call %d", callIndex)
+		}
 	}
 }

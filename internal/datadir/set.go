@@ -50,7 +50,7 @@ func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 	for _, path := range paths {
 		directory := &Directory{Path: path, set: set, failed: make(chan struct{})}
 		set.directories = append(set.directories, directory)
-		if err := directory.open(); errors.Is(err, syscall.EWOULDBLOCK) {
+		if err := directory.open(); errors.Is(err, syscall.EWOULDBLOCK) || IsResourceError(err) {
 			return nil, errors.Join(err, set.Close())
 		} else if err != nil {
 			directory.markFailed(err)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/bellhaven-photos/bellstore/internal/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -88,5 +87,5 @@ func (s *Store) recordError(stored *storedCopy, err error) error {
 
 // isTransientError reports whether err is a condition of the process rather than of the file.
 func isTransientError(err error) bool {
-	return errors.Is(err, os.ErrClosed) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+	return errors.Is(err, os.ErrClosed) || datadir.IsResourceError(err)
 }
