@@ -109,6 +109,30 @@ and on a slow server it delays reads that its peers could answer. Fewer announce
 beyond the noise, and delay the first lease of an unread volume. Two more experiments, of two restarts each, gained nothing: a wait for a lease
 that outlasts 750 ms during the start, and coordinators that decline while the owner is not suspect.
 
+### Journals were rewritten
+
+The measurements above killed the processes, which hid a cost that only a power loss has. An append updates the journal's synced size
+without a second sync, so after a power loss every recently appended file has valid records beyond that size. The start took them
+for an interrupted append and rewrote the file: a create, two syncs and a rename, before the server answered anything.
+
+We found it with 20 servers of 250 shards on 7 shared cores, each on its own ext4 disk that drops unsynced writes. Loading journals took 0.4 to 1.0 s
+of the 0.9 to 1.6 s until the median server had caught up, and the rewrites were 11% of all CPU samples of the first 2 s.
+
+The start now writes those records again in place and syncs once. `BenchmarkOpenAfterPowerLoss` (470 journals of 10,000 tombstones, cold, 4 threads, 5 alternating runs)
+went from 467 ms (455 to 617) to 295 ms (267 to 316). In the cluster, 2 of 7 restarts had reads over 2 s before and 0 of 4 after, but those runs were not alternated, and the machine's load varied.
+
+| Rejected | Why |
+| --- | --- |
+| No sync at start | A killed process can leave records in the page cache, and grants would rely on them |
+| A sync without the write | After a failed sync Linux marks the pages clean, so the next one proves nothing |
+| Opening shard files on first use | It is a fifth of the CPU before the catch-up ends, but every inventory and drop would have to wait for it. Not built |
+
+### Reads that failed at exactly 2 s
+
+The audit's 3 failed reads were cold. They ended at 2.0 s with the error of their first search, which a later success did not clear, so the message
+hid what had happened since. We infer that the route arrived late and the saturated members were still suspect when the retry window ended.
+The window now starts again at a read's first new route, and the error is that of the latest search. Such a read succeeds, but it is still slow.
+
 ### What remains
 
 - HTTP reads through a server with about an eighth of a core take up to 2.7 s. That server is saturated for 3 s or more.

@@ -1,6 +1,7 @@
 package tombstone
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,27 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/vfs"
 )
+
+// BenchmarkOpen loads the journals of a full server from the page cache.
+func BenchmarkOpen(b *testing.B) {
+	const volumeCount, tombstoneCount = 1400, 10000
+	directories := openDirectories(b, vfs.OS, b.TempDir())
+	for volume := clustermap.VolumeID(1); volume <= volumeCount; volume++ {
+		file := journalFile{codec: codec{volume}, directories: directories}
+		require.NoError(b, file.replaceContents(State{Placement: newPlacement(1), Log: Log{Entries: newTombstones(0, tombstoneCount)}}))
+	}
+	var store *Store
+	for b.Loop() {
+		var err error
+		store, err = Open(directories, testLogger)
+		require.NoError(b, err)
+	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	require.Len(b, store.Get(volumeCount).GetState().Log.Entries, tombstoneCount)
+	b.ReportMetric(float64(memory.HeapAlloc)/(volumeCount*tombstoneCount), "heap-bytes/tombstone")
+}
 
 // BenchmarkOpenAfterPowerLoss loads journals whose last update of the synced size was lost, with a cold page cache.
 func BenchmarkOpenAfterPowerLoss(b *testing.B) {

@@ -2,7 +2,6 @@ package tombstone
 
 import (
 	"log/slog"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/fileheader"
@@ -214,25 +212,4 @@ func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	require.NoError(t, vfs.ReplaceFile(fs, testPath, header))
 	_, err = Open(openDirectories(t, fs.Crash(), "/first"), testLogger)
 	require.ErrorIs(t, err, fileheader.ErrUnsupportedVersion)
-}
-
-// BenchmarkOpen loads the journals of a full server from the page cache.
-func BenchmarkOpen(b *testing.B) {
-	const volumeCount, tombstoneCount = 1400, 10000
-	directories := openDirectories(b, vfs.OS, b.TempDir())
-	for volume := clustermap.VolumeID(1); volume <= volumeCount; volume++ {
-		file := journalFile{codec: codec{volume}, directories: directories}
-		require.NoError(b, file.replaceContents(State{Placement: newPlacement(1), Log: Log{Entries: newTombstones(0, tombstoneCount)}}))
-	}
-	var store *Store
-	for b.Loop() {
-		var err error
-		store, err = Open(directories, testLogger)
-		require.NoError(b, err)
-	}
-	var memory runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&memory)
-	require.Len(b, store.Get(volumeCount).GetState().Log.Entries, tombstoneCount)
-	b.ReportMetric(float64(memory.HeapAlloc)/(volumeCount*tombstoneCount), "heap-bytes/tombstone")
 }
