@@ -132,7 +132,7 @@ func (p *pass) encodeMissingNeedles(logs []Holder) bool {
 	}
 	isUnionComplete := len(logs) >= clustermap.ReplicaCount || p.getReport(logs[0].Server).Replica.IsCaughtUp
 	if p.decision.Status.IsIncomplete && isUnionComplete {
-		p.proposeEncode(logs, PriorityRedundancy, "the index is incomplete and a replica has returned")
+		p.proposeEncode(logs, PriorityRedundancy, "the index is incomplete and the logs can complete it")
 		return true
 	}
 	return false

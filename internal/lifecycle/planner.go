@@ -126,6 +126,10 @@ func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time
 	case protocol.JobCopy, protocol.JobRebuild:
 		state.prepared = append(state.prepared, job.Targets...)
 	case protocol.JobCheckReplica:
+		if state.logs.hasMissingNeedles && status.MissingNeedleCount == 0 {
+			// The omitted needles are deleted, so an encode of the same logs can now complete the index.
+			state.logs.encoded = nil
+		}
 		state.logs.checked, state.logs.checkTime, state.logs.hasMissingNeedles = job.logVersions, now, status.MissingNeedleCount > 0
 	case protocol.JobCheckRetained:
 		if status.IsRecoverable {

@@ -90,3 +90,13 @@ func TestEncodeThatRepairsADegradedSealReplacesMembers(t *testing.T) {
 	assert.Equal(t, protocol.JobEncode, job.Kind)
 	assert.True(t, f.record.Placement.HasMember(4), "a member with an intact shard was replaced")
 }
+
+func TestDeleteOfANeedleThatIsCorruptInEveryLogCompletesTheIndex(t *testing.T) {
+	f := newFixtureWithUnindexedNeedle(t)
+	for index := range f.reports {
+		f.reports[index].Shards[0].IsIncomplete = true
+	}
+	f.environment.Now = f.planAfter(0).WakeTime
+	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{})
+	assert.Len(t, f.runJob(protocol.JobEncode, protocol.JobStatus{}).Sources, clustermap.ReplicaCount)
+}
