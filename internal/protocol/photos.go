@@ -19,8 +19,8 @@ type Empty struct{}
 var (
 	// Read replies with the needle record as its body. The caller verifies it.
 	Read = transport.Method[ReadRequest, ReadResponse]{ID: 1, Name: "Read", Scope: auth.ScopeRead}
-	// Upload takes the content as its body, and is answered by the volume's primary. A full or frozen
-	// volume is errcode.Conflict.
+	// Upload takes the content as its body, and is answered by the volume's primary. A volume that is full,
+	// frozen or waiting for its members is errcode.Conflict.
 	Upload = transport.Method[UploadRequest, UploadResponse]{ID: 2, Name: "Upload", Scope: auth.ScopeWrite}
 	// Delete makes any member coordinate a delete. A photo that was never stored is errcode.NotFound.
 	Delete = transport.Method[PhotoRequest, Empty]{ID: 3, Name: "Delete", Scope: auth.ScopeWrite}

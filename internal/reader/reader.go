@@ -90,7 +90,7 @@ func New(config Config) *Reader {
 			hedges:         hedge.NewPolicy(),
 			readWindow:     readWindow,
 			uploadWindow:   uploadWindow,
-			uploadFailures: uploadFailures{counts: map[clustermap.ServerID]int{}},
+			uploadFailures: uploadFailures{servers: map[clustermap.ServerID]serverFailures{}},
 			reconstructor:  reconstruct.New(reconstruct.Config{Transport: config.Transport, Prober: prober}),
 		},
 		resolver: resolver.New(resolver.Config{Transport: config.Transport, Prober: prober, Bootstrap: config.Bootstrap, Map: config.Map, GetCluster: config.GetCluster}),

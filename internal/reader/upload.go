@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -31,6 +32,8 @@ const (
 	// No upload goes to a volume for as long as its failed attempt took, within these bounds.
 	minExclusionTime = 200 * time.Millisecond
 	maxExclusionTime = 2 * time.Second
+	// firstAttemptAvoidanceTime is the time after a server's last failure for which first attempts avoid it too.
+	firstAttemptAvoidanceTime = 10 * time.Second
 	// maxOverloadCount is the number of errcode.Overloaded replies after which an upload fails.
 	maxOverloadCount = 3
 )
@@ -181,16 +184,17 @@ func (u *upload) chooseVolume() (chosen routecache.View, found bool) {
 }
 
 // computeCost makes a server prefer the volumes of which it is the primary, which saves one transfer between
-// machines. For a retry each failure outweighs that. First attempts ignore failures, and so find a server that has recovered.
+// machines. Each failure outweighs that. First attempts ignore old failures, and so find a server that has recovered.
 func (u *upload) computeCost(placement *clustermap.Placement) (cost int) {
 	const remoteCost, failureCost = 1, 2
 	if slices.Index(placement.Replicas, u.config.ServerID) != 0 {
 		cost = remoteCost
 	}
+	maxAge := firstAttemptAvoidanceTime
 	if u.isRetry {
-		cost += failureCost * u.uploadFailures.sumCounts(placement.Replicas)
+		maxAge = math.MaxInt64
 	}
-	return cost
+	return cost + failureCost*u.uploadFailures.sumCounts(placement.Replicas, maxAge)
 }
 
 func (s *sharedState) excludeVolume(volume clustermap.VolumeID, duration time.Duration) {

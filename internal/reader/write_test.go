@@ -77,6 +77,21 @@ func TestUploadRetryAvoidsTheReplicasOfTheFailedAttempt(t *testing.T) {
 	require.LessOrEqual(t, attemptCount, 2*uploadCount)
 }
 
+func TestFirstAttemptAvoidsTheReplicasOfARecentFailure(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 14, photoSize)
+	f.PublishPlacement(f.NewPlacement(2, 0, 1, 2), f.Servers)
+	f.PublishPlacement(f.NewPlacement(3, 3, 4, 5), f.Servers)
+	f.PublishPlacement(f.NewPlacement(4, 0, 6, 7), f.Servers)
+	f.Servers[0].UpdateState(func(state *servicetest.State) { state.UploadErr = errcode.Unavailable })
+	// This server is the primary of volumes 2 and 4, and a failed attempt excludes only one of them.
+	f.reader = f.Servers[0].Service.Reader()
+	for range 2 {
+		require.EqualValues(t, 3, f.uploadPhoto().ID.Volume)
+	}
+	require.Equal(t, 1, f.Servers[0].GetState().UploadCount)
+}
+
 func TestServerPrefersItsOwnVolumeForUploads(t *testing.T) {
 	f := newFixture(t, 14, photoSize)
 	f.PublishPlacement(f.NewPlacement(2, 0, 1, 3), f.Servers)

@@ -25,6 +25,8 @@ const (
 	// A peer has stalled if a transfer takes longer than baseTransferTimeout plus its bytes at 10 MB/s.
 	baseTransferTimeout    = 2 * time.Second
 	transferTimeoutPerByte = 100 * time.Nanosecond
+	// primaryTimeoutMargin lets the transfer to a stalled secondary time out before the whole upload does.
+	primaryTimeoutMargin = time.Second
 	// minStallDuration is the shortest timed-out replication that marks the secondary as suspect.
 	minStallDuration = 500 * time.Millisecond
 	// catchUpGracePeriod is the age of a replica up to which an upload waits for its recovery. An
@@ -37,8 +39,8 @@ func getTransferTimeout(byteCount int64) time.Duration {
 }
 
 func (s *Store) handleUpload(ctx context.Context, call *transport.Call, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {
-	content := getContent(call)
-	id, err := s.storeUpload(ctx, request, content)
+	size := len(getContent(call))
+	id, err := s.storeUploadWithTimeout(ctx, call, request)
 	if err != nil {
 		s.metrics.uploadErrors.WithLabelValues(string(errcode.Classify(err))).Inc()
 		return nil, s.attachRoute(request.Volume, err)
@@ -46,8 +48,32 @@ func (s *Store) handleUpload(ctx context.Context, call *transport.Call, request 
 	s.members.StoreUploadMark(id.Volume)
 	s.uploadCount.Add(1)
 	s.metrics.uploads.Inc()
-	s.metrics.uploadBytes.Add(float64(len(content)))
+	s.metrics.uploadBytes.Add(float64(size))
 	return &protocol.UploadResponse{ID: id}, nil
+}
+
+// storeUploadWithTimeout lets the caller move on from a primary whose disk is slow, which still answers probes.
+// It uses a goroutine, because a sync cannot be canceled. That goroutine owns the body of call.
+func (s *Store) storeUploadWithTimeout(ctx context.Context, call *transport.Call, request *protocol.UploadRequest) (photoid.ID, error) {
+	body, content := call.Body, getContent(call)
+	call.Body = nil
+	var id photoid.ID
+	result := make(chan error, 1)
+	go func() {
+		defer body.Release()
+		var err error
+		id, err = s.storeUpload(ctx, request, content)
+		result <- err
+	}()
+	timeout := getTransferTimeout(int64(len(content))) + primaryTimeoutMargin
+	select {
+	case err := <-result:
+		return id, err
+	case <-time.After(timeout):
+		failure := errcode.Convert(errcode.Unavailable.Errorf("primary %s of volume %s has not stored the photo within %v", s.node.ID, request.Volume, timeout))
+		failure.MayHaveWritten = true
+		return photoid.ID{}, failure
+	}
 }
 
 func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest, content []byte) (photoid.ID, error) {
@@ -147,7 +173,7 @@ func (s *Store) checkPrimary(ctx context.Context, id clustermap.VolumeID) ([]tra
 		return nil, err
 	}
 	if s.members.MustDelayFirstUpload(id) {
-		return nil, errcode.Unavailable.Errorf("volume %s is new, and a member has not caught up", id)
+		return nil, errcode.Conflict.Errorf("volume %s is new, and a member has not caught up", id)
 	}
 	return s.listPeers(placement), nil
 }

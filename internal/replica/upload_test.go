@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -117,6 +118,31 @@ func TestStalledSecondaryFailsTheUpload(t *testing.T) {
 	unblock()
 	c.waitUntilCaughtUp()
 	c.requirePhotos(c.uploadPhotos(1), 0, 1, 2)
+}
+
+func TestStalledPrimaryFailsTheUpload(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, largeSizeLimit)
+	writes, resumeWrites := context.WithTimeout(t.Context(), time.Minute)
+	defer resumeWrites()
+	c.interceptLog(0, memfs.Write, func() error {
+		<-writes.Done()
+		return nil
+	})
+	_, err := c.uploadPhoto("stalled")
+	require.ErrorIs(t, err, errcode.Unavailable)
+	require.True(t, errcode.Convert(err).MayHaveWritten)
+
+	// These requests would reuse the buffer of the stalled one, if the reply had released it.
+	for range 20 {
+		_, err = c.sendUpload(1, buildUploadRequest("refused"), []byte("refused"))
+		require.ErrorIs(t, err, errcode.Moved)
+	}
+	resumeWrites()
+	c.waitUntil(func() bool { return c.getReport(0).NeedleCount == 1 })
+	listing, err := c.listNeedles(0)
+	require.NoError(t, err)
+	c.requirePhotos(photoSet{listing.Needles[0].ID: "stalled"}, 0)
 }
 
 func TestNeedleOfAFailedUploadIsDeleted(t *testing.T) {
@@ -239,6 +265,7 @@ func TestFirstUploadWaitsForAMemberWithASlowDisk(t *testing.T) {
 	c.waitUntil(func() bool { return primary.MustDelayFirstUpload(testVolume) })
 	_, err := c.uploadPhoto("early")
 	require.ErrorContains(t, err, "a member has not caught up")
+	require.ErrorIs(t, err, errcode.Conflict, "an uploader charges other classes to the replicas")
 	resumeSyncs()
 	c.waitUntilCaughtUp()
 	c.uploadPhotos(1)
