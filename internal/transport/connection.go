@@ -151,7 +151,8 @@ func (c *connection) CloseWrite() error {
 			return err
 		}
 	}
-	c.setReadTimeout(lingerTimeout)
+	// A background read of net/http may still use receivedBytes, which setReadTimeout would write.
+	_ = c.SetReadDeadline(time.Now().Add(lingerTimeout))
 	_, err := io.Copy(io.Discard, c.socket)
 	return err
 }
