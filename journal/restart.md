@@ -38,6 +38,10 @@ its peers, each polls back at once, and the reply clears the mark.
 | The first map pull followed a 2 s timeout for each silent master | Pulls run beside the watch, and one that adds volumes starts the next |
 | "No server knows the volume" was final, even from an empty map | It is retried while only partial maps have answered |
 
+A steady round of gossip asked one random master. With 2 of 3 silent, some of 11 moved servers took several rounds to reach the third, and
+`TestMovedServersFindEachOtherThroughOneLateNode` once exceeded 2 s on a loaded machine. Such a round now asks all masters. That test's first read went from
+1.37 to 1.40 s (8 runs) to 0.73 to 0.79 s (6 runs, not alternated). We had first blamed the bootstrap's wait for silent masters; shortening it gained nothing.
+
 A map on disk would make a restart independent of pulls, but adds a format and does not help a wiped server.
 
 ## Scanning logs

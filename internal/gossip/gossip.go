@@ -113,8 +113,12 @@ func (s *Service) chooseAddresses(servers []clustermap.Server, isFast bool, anno
 		}
 	}
 	// Until the map stream starts, a master without a leader may be the only node on a known address.
+	// A slow round asks every master, because a random one would take seconds to reach it from every server.
 	if masters := s.masters.Addresses(); len(masters) > 0 && s.node.Map.Cursor() == (clustermap.Cursor{}) {
-		addresses = append(addresses, masters[rand.N(len(masters))])
+		if isFast {
+			masters = []string{masters[rand.N(len(masters))]}
+		}
+		addresses = append(addresses, masters...)
 	}
 	return addresses
 }
