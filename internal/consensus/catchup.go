@@ -79,14 +79,15 @@ func (c *catchUp) pollMasters(ctx context.Context) error {
 	voters := c.listVoters()
 	addresses := mergeAddresses(c.config.Peers, voters)
 	states := c.getMasterStates(ctx, addresses)
-	isColdStart, hasAnyLog := true, false
+	isColdStart, hasAnyLog, term := true, false, uint64(0)
 	for index, state := range states {
 		isColdStart = isColdStart && state != nil && !state.IsCaughtUp
 		switch {
 		case state == nil:
 		case state.Address != addresses[index]:
 			return fmt.Errorf("the master at %s advertises %s: list each master in --peers by its advertised address", addresses[index], state.Address)
-		case state.IsLeader && isDisjoint(voters, state.Masters):
+		// A master that the leader has added passes through old configurations while it catches up.
+		case state.IsLeader && !slices.Contains(state.Masters, c.config.Address) && isDisjoint(voters, state.Masters):
 			return fmt.Errorf("the log in %s belongs to masters %v, but leader %s has masters %v: correct --peers or use an empty directory",
 				c.config.Directory, voters, state.Address, state.Masters)
 		case state.IsLeader:
@@ -94,17 +95,21 @@ func (c *catchUp) pollMasters(ctx context.Context) error {
 			c.followLeader(ctx, state)
 			return nil
 		case state.LastIndex > 0:
-			hasAnyLog = true
+			// Raft's leader steps down for a follower's higher term, but does not adopt it, and nor would its successors.
+			hasAnyLog, term = true, max(term, state.Term)
 		}
 	}
 	isLeaderless := isColdStart || time.Since(c.lastLeaderTime) > leaderlessDelay
 	if isLeaderless && !hasAnyLog {
 		c.bootstrap()
 	}
+	if isLeaderless {
+		term = max(term, c.minTerm)
+	}
 	// Only a master with a log can be a candidate. One with a term alone could not bootstrap.
-	if isLeaderless && c.raft.LastIndex() > 0 && c.raft.CurrentTerm() < c.minTerm {
-		if err := c.gate.raiseTerm(c.minTerm); err != nil {
-			return fmt.Errorf("raise the Raft term to %d: %w", c.minTerm, err)
+	if c.raft.LastIndex() > 0 && c.raft.CurrentTerm() < term {
+		if err := c.gate.raiseTerm(term); err != nil {
+			return fmt.Errorf("raise the Raft term to %d: %w", term, err)
 		}
 	}
 	c.gate.isLeaderless.Store(isLeaderless)

@@ -7,9 +7,11 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
 )
 
@@ -73,4 +75,29 @@ func TestVoterOfALostRecoveryFollowsALowerTerm(t *testing.T) {
 	require.Eventually(t, func() bool {
 		return voter.node.IsCaughtUp() && slices.Contains(voter.fsm.listCommands(), "second")
 	}, testTimeout/2, pollInterval, "a connected master does not catch up")
+}
+
+// A master that starts in a partition raises its term to the clock, which is far ahead of an old leader's term.
+func TestMasterWithAHigherTermDeposesOneLeader(t *testing.T) {
+	group := startGroup(t, 3)
+	applyCommand(t, group, "first")
+	waitForCommands(t, group, recoveryCommand, "first")
+	returning, term := group[2], group[0].node.raft.CurrentTerm()
+	disconnectedMasters.Store(returning.address, true)
+	returning.stop()
+	returning.start(t, group)
+	const termGap = 1_000_000
+	require.NoError(t, returning.node.gate.raiseTerm(term+termGap))
+	var staleLeaderCount atomic.Int32
+	for _, master := range group[:2] {
+		master.node.raft.RegisterObserver(raft.NewObserver(nil, false, func(observation *raft.Observation) bool {
+			if observation.Data == raft.Leader && observation.Raft.CurrentTerm() < term+termGap {
+				staleLeaderCount.Add(1)
+			}
+			return false
+		}))
+	}
+	disconnectedMasters.Delete(returning.address)
+	require.Eventually(t, returning.node.IsCaughtUp, testTimeout, pollInterval)
+	require.Zero(t, staleLeaderCount.Load(), "a leader was elected below the term of the returning master")
 }

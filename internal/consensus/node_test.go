@@ -255,3 +255,26 @@ func TestMasterWithTheLogOfAnotherGroupDoesNotJoin(t *testing.T) {
 	require.ErrorContains(t, foreign.waitForExit(t), "correct --peers")
 	require.Len(t, group[0].node.ListMasters(), 1)
 }
+
+// The leader's snapshot has the first configuration, which stays in effect until the new master has read the log.
+func TestMastersAreAllReplacedBetweenTwoSnapshots(t *testing.T) {
+	group := startGroup(t, 3)
+	applyCommand(t, group, "first")
+	var calls sync.WaitGroup
+	for range maxAppendCount {
+		calls.Go(func() {
+			for range snapshotEntries / maxAppendCount / 2 {
+				_, _ = group[0].node.Apply([]byte("first")) // Only the length of the log matters.
+			}
+		})
+	}
+	calls.Wait()
+	for index := range group {
+		group[index].stop()
+		added := &testMaster{directory: t.TempDir(), address: allocateAddress(t)}
+		group[index] = added
+		added.start(t, group)
+		require.Eventually(t, func() bool { return added.node.IsCaughtUp() || len(added.runErr) > 0 }, testTimeout, pollInterval)
+		require.Empty(t, added.runErr, "the new master has exited")
+	}
+}
