@@ -94,6 +94,26 @@ func TestLeaderIsReplacedOnANewAddress(t *testing.T) {
 	verifyFullService(cluster)
 }
 
+func TestTwoMastersAreLostWithTheirAddresses(t *testing.T) {
+	cluster, photos := startFilledCluster(t, localcluster.Config{})
+	sealedCount, masters := getStatus(cluster).VolumeCounts.Sealed, cluster.Masters()
+	runUnderLoad(cluster, func() {
+		wipeNodes(cluster, masters...)
+		for _, lost := range masters[1:] {
+			address, err := cluster.AllocateAddress()
+			require.NoError(t, err)
+			lost.Address = address
+		}
+		cluster.RestartNodes(masters...)
+		assert.Equal(t, sealedCount, getStatus(cluster).VolumeCounts.Sealed)
+		moveOwnShard(cluster, photos[0])
+	})
+
+	// The servers were started with the address of this master only.
+	cluster.Apply(cluster.Kill, masters[0])
+	verifyFullService(cluster)
+}
+
 func TestAllMastersAreRebuiltFromTheServers(t *testing.T) {
 	cluster, photos := startFilledCluster(t, localcluster.Config{})
 	sealedCount := getStatus(cluster).VolumeCounts.Sealed
