@@ -98,7 +98,8 @@ func (s *Scheduler) checkVolumesAreKnown() error {
 	if unreportedCount < clustermap.QuorumSize || 2*unreportedCount < len(holders) {
 		return nil
 	}
-	return fmt.Errorf("%d of the %d servers that hold slots have not reported since the masters' recovery, expected fewer than half", unreportedCount, len(holders))
+	return fmt.Errorf("%d of the %d servers that hold slots have not reported since the masters' recovery, expected fewer than half: "+
+		"start them, or salvage or retire their volumes", unreportedCount, len(holders))
 }
 
 func (s *Scheduler) createVolume(current *batch, reason string) error {

@@ -42,6 +42,28 @@ func TestRecoveryCreatesNoVolumeUntilMostMembersHaveReported(t *testing.T) {
 	}
 }
 
+func TestRetiringTheVolumesOfLostServersResumesUploads(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		entries := c.stopLeader()
+		placements := slices.Concat(c.listPlacements(clustermap.Sealed), c.listPlacements(clustermap.Writable))
+		for id := range clustermap.ServerID(20) {
+			c.killServers(id + 1)
+		}
+		c.startLeader(entries, true)
+		for range clustermap.ShardCount {
+			c.addServer("")
+		}
+		time.Sleep(time.Minute)
+		require.Zero(t, c.getStatus().VolumeCounts.AcceptingUploads)
+		retire := protocol.Operation{Kind: protocol.OperationRetire, IsForced: true}
+		for _, placement := range placements {
+			retire.Volumes = append(retire.Volumes, placement.Volume)
+		}
+		c.requireOperation(retire)
+		c.waitUntil(5*time.Second, "new volume", func() bool { return c.getStatus().VolumeCounts.AcceptingUploads > 0 })
+	})
+}
+
 func TestServerOfAnotherClusterCannotOverturnTheVote(t *testing.T) {
 	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
 		cluster := c.leader.Load().state.Cluster()
