@@ -66,7 +66,15 @@ Raft takes every snapshot as committed, and the restore of a recovery is not. Tw
 | Choose the index from the clock | Rejected without building: the store still orders snapshots by term |
 | The follower compares its snapshot with each new leader's index, erases its files and restarts in the same process | Built. An empty disk is a case that the design already handles |
 
-A master that returns with a much higher term than the leader's deposes it until a recovery follows, because the library's leader does not adopt the term of a rejected append.
+## A master that returns with a higher term
+
+A master that starts in a partition raises its term to the clock, far above that of a leader whose last recovery is old. The library's leader steps down for that term but does not
+adopt it, and the returning master refuses votes while it sees leaders, so it deposed one after another. A master without a leader now takes the highest term of the others.
+
+| 12 runs each | Time without a leader | Runs with a recovery |
+| --- | --- | --- |
+| Before | 4.0 to 5.8 s | 6 |
+| After | 0.7 to 1.2 s | 0 |
 
 ## Half-read snapshots
 
@@ -85,6 +93,9 @@ rejected, because a delayed one could then be installed after its successors.
 | The same | Its refusal counted as a leader's reply, so 0 of 16 servers were live for the next 2 minutes | Any error makes the next call start at another address |
 | A master with its log lists this cluster's master in `--peers` | It joined, was elected, and replaced the state | A master exits if its configuration has no address in common with the leader's |
 | Its server calls empty masters between their choice of the cluster ID and the first inventory | One server overturned the vote | A cluster ID stays if a server with volumes voted for it |
+
+The third rule first applied to masters that the leader had added too. After all three masters were replaced between two snapshots, the last one got the original
+configuration with the snapshot, and exited in 12 of 12 runs (`TestMastersAreAllReplacedBetweenTwoSnapshots`).
 
 Raft's messages carry no cluster ID, so a master of another cluster on an address that is still in the configuration is not refused.
 
