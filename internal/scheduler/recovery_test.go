@@ -79,6 +79,7 @@ func TestServerOfAnotherClusterCannotOverturnTheVote(t *testing.T) {
 			return err
 		}
 		require.NoError(t, sendEmptyDelta(1, cluster))
+		c.waitUntil(5*time.Second, "the choice of the cluster ID", func() bool { return c.leader.Load().state.Cluster() == cluster })
 		require.ErrorIs(t, sendEmptyDelta(99, ^cluster), errcode.Conflict)
 	})
 }
