@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -9,11 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/membership"
 	"github.com/bellhaven-photos/bellstore/internal/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
+	"github.com/bellhaven-photos/bellstore/internal/volume"
 )
 
 // Two replicas return on old disks, so only the third log holds the later photos.
@@ -96,4 +100,37 @@ func TestHungCreationEndsWhenItsDirectoryFails(t *testing.T) {
 	c.hangLogOperation(server, memfs.Create)
 	require.NoError(t, server.members.ApplyRoute(c.clusterMap.BuildRoute(&placement)))
 	c.requireReturn(func() { _, _ = server.getOrCreateReplica(placement.Volume) })
+}
+
+// Server 2 has two logs and no space to merge them. Its peers return on old disks, so the smaller log has
+// the only copy of a photo.
+func TestFullDiskHidesNoPhotoOfAnUnmergedLog(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	photos := c.uploadPhotos(2)
+	oldDisks := []*memfs.FS{c.snapshotDisk(0), c.snapshotDisk(1)}
+	maps.Copy(photos, c.uploadPhotos(1))
+	for index := range clustermap.ReplicaCount {
+		c.getServer(index).stop()
+	}
+	disk := c.snapshotDisk(2)
+	largerLog, err := volume.Create(disk, "/data/replicas/"+testVolume.String()+"-0"+logSuffix, c.getServer(2).getIdentity(testVolume))
+	require.NoError(t, err)
+	for cookie := range uint64(len(photos) + 1) {
+		content := []byte("unacknowledged")
+		header, err := buildHeader(photoid.ID{Volume: testVolume, Cookie: cookie, Checksum: checksum.Compute(content)}, "image/jpeg", content)
+		require.NoError(t, err)
+		require.NoError(t, largerLog.Append(header, content))
+	}
+	disk.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Write && strings.HasSuffix(path, logSuffix) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	for index, disk := range append(oldDisks, disk) {
+		c.startServer(index, disk)
+	}
+	c.waitUntil(func() bool { return c.getReport(0).IsCaughtUp && c.getReport(1).IsCaughtUp })
+	c.requirePhotos(photos, 0, 1, 2)
+	require.True(t, c.getReport(2).NeedsSeal)
 }

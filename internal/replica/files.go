@@ -30,6 +30,19 @@ type logFile struct {
 	path      string
 }
 
+// unreadableFile is a log that could not be opened, or could not be merged into the volume's other log.
+type unreadableFile struct {
+	logFile
+	// unmergedLog is nil if the file could not be opened. It serves reads and listings, and takes no appends.
+	unmergedLog *volume.Log
+}
+
+func (f unreadableFile) close() {
+	if f.unmergedLog != nil {
+		_ = f.unmergedLog.Close() // Nothing was appended.
+	}
+}
+
 func (f logFile) reportError(err error) {
 	if f.directory != nil {
 		f.directory.ReportError(err)
@@ -122,7 +135,7 @@ func (s *Store) loadLog(id clustermap.VolumeID, file logFile) error {
 	case errors.Is(err, errcode.Conflict):
 		s.node.Logger.Error("ignoring a log of another volume or cluster", "error", err)
 	case err != nil:
-		s.keepUnreadableFile(id, file, err)
+		s.keepUnreadableFile(id, unreadableFile{logFile: file}, err)
 	case s.getReplica(id) != nil:
 		s.addReplica(s.combineLogs(s.getReplica(id), newReplica(id, log, file)))
 	default:
@@ -137,18 +150,21 @@ func (s *Store) combineLogs(target, source *replica) *replica {
 	if target.log.GetStatus(0).NeedleCount < source.log.GetStatus(0).NeedleCount {
 		target, source = source, target
 	}
-	err := errors.Join(target.log.MergeLog(source.log), source.log.Close())
+	file := unreadableFile{source.file, source.log}
+	err := target.log.MergeLog(source.log)
 	if err == nil {
-		err = source.file.remove(s.node.Directories.FS)
+		err = file.remove(s.node.Directories.FS)
 	}
 	if err != nil {
-		s.keepUnreadableFile(source.volume, source.file, err)
+		s.keepUnreadableFile(source.volume, file, err)
+	} else {
+		file.close()
 	}
 	return target
 }
 
-func (s *Store) keepUnreadableFile(id clustermap.VolumeID, file logFile, err error) {
-	s.node.Logger.Error("log is unreadable, and is kept until its photos are known to be stored elsewhere", "path", file.path, "error", err)
+func (s *Store) keepUnreadableFile(id clustermap.VolumeID, file unreadableFile, err error) {
+	s.node.Logger.Error("log cannot be opened or merged, and is kept until its photos are known to be stored elsewhere", "path", file.path, "error", err)
 	file.reportError(err)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -159,6 +175,18 @@ func (s *Store) hasUnreadableFile(id clustermap.VolumeID) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return len(s.unreadableFiles[id]) > 0
+}
+
+// listUnmergedLogs returns the other logs of the volume of r, which may hold needles that r lacks.
+func (s *Store) listUnmergedLogs(r *replica) (logs []*volume.Log) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, file := range s.unreadableFiles[r.volume] {
+		if file.unmergedLog != nil && !file.isLost() {
+			logs = append(logs, file.unmergedLog)
+		}
+	}
+	return logs
 }
 
 // hasLostNeedles reports whether r replaces a log that may have held needles which r lacks.
@@ -179,10 +207,18 @@ func (s *Store) DropUnreadableFiles(id clustermap.VolumeID) error {
 			return err
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.unreadableFiles, id)
+	s.closeUnreadableFiles(id)
 	return nil
+}
+
+func (s *Store) closeUnreadableFiles(id clustermap.VolumeID) {
+	s.mutex.Lock()
+	files := s.unreadableFiles[id]
+	delete(s.unreadableFiles, id)
+	s.mutex.Unlock()
+	for _, file := range files {
+		file.close()
+	}
 }
 
 // getOrCreateReplica creates a missing log if the journal lists the server as a replica.

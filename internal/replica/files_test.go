@@ -87,7 +87,7 @@ func TestUnreadableLogInAFailedDirectoryCountsAsDropped(t *testing.T) {
 	c.startServer(1, c.snapshotDisk(1), "/data", "/spare")
 	server := c.getServer(1)
 	require.True(t, server.hasUnreadableFile(testVolume))
-	c.failDirectory(1, server.unreadableFiles[testVolume][0])
+	c.failDirectory(1, server.unreadableFiles[testVolume][0].logFile)
 	require.NoError(t, server.DropUnreadableFiles(testVolume))
 	require.Empty(t, server.ListVolumes())
 

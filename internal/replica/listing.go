@@ -2,10 +2,13 @@ package replica
 
 import (
 	"context"
+	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/volume"
 )
 
 func (s *Store) handleProbeLog(_ context.Context, _ *transport.Call, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
@@ -21,14 +24,32 @@ func (s *Store) handleListNeedles(_ context.Context, _ *transport.Call, request 
 	}
 	response.MayLackUploadMark = !s.members.IsCaughtUp(r.volume) // The catch-up may add the mark, so it is read first.
 	response.HasLostNeedles = s.hasLostNeedles(r)
-	r.barrier.Lock()
-	entries := r.log.ListNeedles()
-	r.barrier.Unlock()
+	entries := s.listNeedles(r)
 	response.Needles = make([]protocol.NeedleSummary, len(entries))
 	for index, entry := range entries {
 		response.Needles[index] = protocol.NeedleSummary{ID: entry.ID, RecordSize: entry.RecordSize}
 	}
 	return response, nil
+}
+
+// listNeedles returns each needle of r and of the unmerged logs once.
+func (s *Store) listNeedles(r *replica) []volume.Entry {
+	// The unmerged logs are selected first, because r may catch up and drop them after its own listing.
+	unmergedLogs := s.listUnmergedLogs(r)
+	r.barrier.Lock()
+	entries := r.log.ListNeedles()
+	r.barrier.Unlock()
+	if len(unmergedLogs) == 0 {
+		return entries
+	}
+	for _, log := range unmergedLogs {
+		entries = append(entries, log.ListNeedles()...)
+	}
+	isListed := map[photoid.ID]bool{}
+	return slices.DeleteFunc(entries, func(entry volume.Entry) (isDuplicate bool) {
+		isDuplicate, isListed[entry.ID] = isListed[entry.ID], true
+		return isDuplicate
+	})
 }
 
 // describeLog persists route, and returns the volume's replica and a response with no needles.

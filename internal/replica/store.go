@@ -52,7 +52,7 @@ type Store struct {
 	replicas map[clustermap.VolumeID]*replica
 	// unreadableFiles may hold the only copy of a needle, so they stay until the replica has caught up or
 	// the leader drops them.
-	unreadableFiles map[clustermap.VolumeID][]logFile
+	unreadableFiles map[clustermap.VolumeID][]unreadableFile
 }
 
 // replica is one open log.
@@ -97,7 +97,7 @@ func Open(n *node.Node, members *membership.Table, maxPhotoSize int64) *Store {
 	s := &Store{
 		node: n, members: members, maxPhotoSize: maxPhotoSize, metrics: newMetrics(n.Metrics),
 		scanSignal: wait.NewSignal(), mergeSlots: semaphore.NewWeighted(maxConcurrentMerges),
-		unreadableFiles: map[clustermap.VolumeID][]logFile{}, replicas: map[clustermap.VolumeID]*replica{},
+		unreadableFiles: map[clustermap.VolumeID][]unreadableFile{}, replicas: map[clustermap.VolumeID]*replica{},
 	}
 	files, err := s.listLogFiles()
 	s.loadLogs = sync.OnceValue(func() error {
@@ -124,6 +124,9 @@ func (s *Store) Close() (err error) {
 	for _, r := range s.listReplicas() {
 		err = errors.Join(err, s.closeReplica(r))
 	}
+	for id := range s.unreadableFiles {
+		s.closeUnreadableFiles(id)
+	}
 	return err
 }
 
@@ -135,6 +138,11 @@ func (s *Store) Find(id photoid.ID) (vfs.Section, error) {
 		isCaughtUp := r.isCaughtUp()
 		if record, found := r.log.Find(id); found {
 			return record, nil
+		}
+		for _, log := range s.listUnmergedLogs(r) {
+			if record, found := log.Find(id); found {
+				return record, nil
+			}
 		}
 		if isCaughtUp && s.isOpen(r) {
 			return vfs.Section{}, errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
