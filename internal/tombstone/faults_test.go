@@ -2,13 +2,16 @@ package tombstone
 
 import (
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
 )
 
@@ -89,4 +92,20 @@ func TestRandomErrorsLoseNoAcknowledgedRecord(t *testing.T) {
 			require.False(t, acknowledged.Placement.Epoch.IsAfter(recovered.Placement.Epoch), "seed %d, step %d", seed, step)
 		}
 	}
+}
+
+func TestReserveIsUsedIfADirectorySyncLacksSpace(t *testing.T) {
+	journal, fs := createJournal(t)
+	require.NoError(t, vfs.ReplaceFile(fs, filepath.Join(journal.file.directory.Path, "reserve"), []byte("reserved")))
+	var hasReleasedSpace atomic.Bool
+	fs.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Truncate && strings.HasSuffix(path, "reserve") {
+			hasReleasedSpace.Store(true)
+		}
+		if operation == memfs.SyncDirectory && !hasReleasedSpace.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	require.NoError(t, journal.restoreFile())
 }

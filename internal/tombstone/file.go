@@ -2,6 +2,7 @@ package tombstone
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -157,11 +158,11 @@ func (f *journalFile) replaceContents(state State) error {
 
 func (f *journalFile) writeCopy(directory *datadir.Directory, encoded []byte, layout fileLayout) error {
 	path := f.getPath(directory)
+	var hasUnsyncedRename atomic.Bool // The write may be repeated, and may outlive this call.
 	err := directory.RunEssentialWrite(func() error {
 		err := vfs.ReplaceFile(f.directories.FS, path, encoded)
 		if errors.Is(err, vfs.ErrUnsyncedRename) {
-			// It must not count as a full disk, which leaves the file as it was.
-			return errcode.Internal.Errorf("%v", err)
+			hasUnsyncedRename.Store(true)
 		}
 		if err != nil {
 			_ = f.directories.FS.Remove(path + vfs.TemporarySuffix) // Otherwise the next start removes it.
@@ -169,7 +170,8 @@ func (f *journalFile) writeCopy(directory *datadir.Directory, encoded []byte, la
 		return err
 	})
 	if err != nil {
-		if directory == f.directory && errcode.Classify(err) != errcode.OutOfSpace {
+		// Only a full disk before the rename leaves the file as it was.
+		if directory == f.directory && (hasUnsyncedRename.Load() || errcode.Classify(err) != errcode.OutOfSpace) {
 			f.layout = fileLayout{}
 		}
 		directory.ReportError(err)
