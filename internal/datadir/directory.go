@@ -76,10 +76,14 @@ func (d *Directory) startProbe() {
 	}
 	d.set.probes.Go(func() {
 		defer d.isProbing.Store(false)
-		if err := d.RunOperation(d.probe); isDeviceError(err) {
-			d.markFailed(err)
-		}
+		d.runProbe()
 	})
+}
+
+func (d *Directory) runProbe() {
+	if err := d.RunOperation(d.probe); isDeviceError(err) {
+		d.markFailed(err)
+	}
 }
 
 // isDeviceError reports whether err may come from a failed device rather than an exhausted resource.

@@ -4,6 +4,7 @@ package datadir
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -89,6 +90,25 @@ func (s *Set) Close() error {
 // List returns the directories in service.
 func (s *Set) List() []*Directory {
 	return slices.DeleteFunc(slices.Clone(s.directories), (*Directory).IsFailed)
+}
+
+// WalkFiles calls visit for each file in subdirectory of the directories in service. A failed listing is an error
+// unless a probe then takes its directory out of service and another remains: new, empty files must not replace
+// unlisted ones.
+func (s *Set) WalkFiles(subdirectory Subdirectory, visit func(directory *Directory, name string)) error {
+	for _, directory := range s.List() {
+		names, err := directory.ListFiles(subdirectory)
+		if err != nil {
+			if directory.runProbe(); directory.IsFailed() && len(s.List()) > 0 {
+				continue
+			}
+			return fmt.Errorf("list %s: %w", directory.Join(subdirectory, ""), err)
+		}
+		for _, name := range names {
+			visit(directory, name)
+		}
+	}
+	return nil
 }
 
 // OnFailure registers a function that is called, on its own goroutine, when a directory goes out of service.

@@ -134,3 +134,27 @@ func TestFullDiskHidesNoPhotoOfAnUnmergedLog(t *testing.T) {
 	c.requirePhotos(photos, 0, 1, 2)
 	require.True(t, c.getReport(2).NeedsSeal)
 }
+
+func TestDirectoryThatFailsDuringTheStartCostsOnlyItself(t *testing.T) {
+	disk := memfs.New()
+	n := nodetest.Start(t, disk, clustermap.NewMap(), "/failing", "/intact")
+	members, err := membership.Open(n)
+	require.NoError(t, err)
+	defer members.Close()
+	failPaths := func(prefix string) {
+		disk.SetHook(func(_ memfs.Operation, path string) error {
+			if strings.HasPrefix(path, prefix) {
+				return syscall.EIO
+			}
+			return nil
+		})
+	}
+	failPaths("/failing")
+	store := Open(n, members, testMaxPhotoSize)
+	require.NoError(t, store.LoadLogs())
+	require.Len(t, n.Directories.List(), 1)
+
+	failPaths("/")
+	_, err = store.listLogFiles()
+	require.ErrorIs(t, err, syscall.EIO, "the last directory fails the start")
+}

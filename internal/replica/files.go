@@ -81,22 +81,15 @@ func (s *Store) getIdentity(id clustermap.VolumeID) volume.Identity {
 	return volume.Identity{Cluster: s.node.Directories.Cluster(), Volume: id}
 }
 
-// listLogFiles fails if a listing does, because a new, empty log would replace an unlisted one.
 func (s *Store) listLogFiles() (map[clustermap.VolumeID][]logFile, error) {
 	files := map[clustermap.VolumeID][]logFile{}
-	for _, directory := range s.node.Directories.List() {
-		names, err := directory.ListFiles(datadir.Replicas)
-		if err != nil {
-			return nil, fmt.Errorf("list the logs in %s: %w", directory.Path, err)
+	err := s.node.Directories.WalkFiles(datadir.Replicas, func(directory *datadir.Directory, name string) {
+		var id clustermap.VolumeID
+		if prefix, _, _ := strings.Cut(name, "-"); strings.HasSuffix(name, logSuffix) && id.UnmarshalText([]byte(prefix)) == nil {
+			files[id] = append(files[id], logFile{directory, directory.Join(datadir.Replicas, name)})
 		}
-		for _, name := range names {
-			var id clustermap.VolumeID
-			if prefix, _, _ := strings.Cut(name, "-"); strings.HasSuffix(name, logSuffix) && id.UnmarshalText([]byte(prefix)) == nil {
-				files[id] = append(files[id], logFile{directory, directory.Join(datadir.Replicas, name)})
-			}
-		}
-	}
-	return files, nil
+	})
+	return files, err
 }
 
 // LoadLogs scans the logs that Open found, which takes one disk read per needle. Meanwhile Find serves those

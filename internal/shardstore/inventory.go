@@ -31,19 +31,12 @@ func (s *Store) loadFiles() error {
 	cluster := s.node.Directories.Cluster()
 	var loads errgroup.Group
 	loads.SetLimit(maxConcurrentLoads)
-	for _, directory := range s.node.Directories.List() {
-		fileNames, err := directory.ListFiles(datadir.Shards)
-		if err != nil {
-			directory.ReportError(err)
-			return errors.Join(fmt.Errorf("list the shard files in %s: %w", directory.Path, err), loads.Wait())
+	err := s.node.Directories.WalkFiles(datadir.Shards, func(directory *datadir.Directory, fileName string) {
+		if name, isValid := shard.ParseName(fileName); isValid && !s.isKnown(name) {
+			loads.Go(func() error { return s.loadFile(&storedCopy{name: name, directory: directory}) })
 		}
-		for _, fileName := range fileNames {
-			if name, isValid := shard.ParseName(fileName); isValid && !s.isKnown(name) {
-				loads.Go(func() error { return s.loadFile(&storedCopy{name: name, directory: directory}) })
-			}
-		}
-	}
-	if err := loads.Wait(); err != nil {
+	})
+	if err := errors.Join(err, loads.Wait()); err != nil {
 		return err
 	}
 	s.loadedCluster = cluster

@@ -43,22 +43,15 @@ func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
 	return store, nil
 }
 
-// findFiles fails if a listing does, because a new, intact journal would replace an unlisted one.
 func (s *Store) findFiles() (map[clustermap.VolumeID][]*datadir.Directory, error) {
 	locations := map[clustermap.VolumeID][]*datadir.Directory{}
-	for _, directory := range s.directories.List() {
-		names, err := directory.ListFiles(datadir.Journals)
-		if err != nil {
-			return nil, fmt.Errorf("list the journals in %s: %w", directory.Path, err)
+	err := s.directories.WalkFiles(datadir.Journals, func(directory *datadir.Directory, name string) {
+		var volume clustermap.VolumeID
+		if volume.UnmarshalText([]byte(strings.TrimSuffix(name, fileSuffix))) == nil && name == volume.String()+fileSuffix {
+			locations[volume] = append(locations[volume], directory)
 		}
-		for _, name := range names {
-			var volume clustermap.VolumeID
-			if volume.UnmarshalText([]byte(strings.TrimSuffix(name, fileSuffix))) == nil && name == volume.String()+fileSuffix {
-				locations[volume] = append(locations[volume], directory)
-			}
-		}
-	}
-	return locations, nil
+	})
+	return locations, err
 }
 
 // loadJournal merges the copies of a journal. There are several if a failed directory has returned.
