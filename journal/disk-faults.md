@@ -39,6 +39,17 @@ longer than that without having failed. So others stop waiting after 0.5 s, and 
 A wrapper around every file call was rejected: it costs a goroutine per read, and an abandoned read could later write
 into a reused buffer. Reads of the hung disk therefore still block, and readers hedge around them.
 
+Appends to a hung log still kept their admission slots, so about 600 of them stopped the uploads of every directory.
+Releasing the slots when the directory leaves service would take up to 2 minutes, and never happen if one file hangs.
+A limit per directory would change how a healthy server handles overload. So an append gives up its slot at its
+transfer timeout, and its log refuses uploads until it ends, which bounds the memory outside admission.
+
+## A full disk hid the smaller of two logs
+
+A start that could not merge two logs of a volume closed the smaller one, which can hold the newer photos. Peers on old
+disks then caught up from the larger one and answered 404. Making peers distrust such a listing would only turn that
+into 503 for photos that are readable. The smaller log now stays open, and serves reads and listings.
+
 ## Smaller findings
 
 - The corruption flag was only in memory, so a restart before the repair hid the damage until the next scrub. The file

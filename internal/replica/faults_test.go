@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/datadir"
@@ -157,4 +159,69 @@ func TestDirectoryThatFailsDuringTheStartCostsOnlyItself(t *testing.T) {
 	failPaths("/")
 	_, err = store.listLogFiles()
 	require.ErrorIs(t, err, syscall.EIO, "the last directory fails the start")
+}
+
+// occupyUploadSlots leaves room for freeCount small appends in the upload class of a server.
+func (c *testCluster) occupyUploadSlots(index, freeCount int) {
+	var releases []func()
+	for {
+		release, err := c.getServer(index).node.Admission.Admit(c.t.Context(), admission.Upload, 0)
+		if err != nil {
+			break
+		}
+		releases = append(releases, release)
+	}
+	for _, release := range releases[:freeCount] {
+		release()
+	}
+}
+
+// The upload class admits two appends, and both hang in the log of one volume.
+func TestHungLogDoesNotStopTheUploadsOfOtherVolumes(t *testing.T) {
+	for name, hungIndex := range map[string]int{"primary": 0, "secondary": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, largeSizeLimit)
+			c.occupyUploadSlots(hungIndex, 2)
+			other := *c.placement
+			other.Volume++
+			for index := range c.servers {
+				require.NoError(t, c.getServer(index).members.ApplyRoute(c.clusterMap.BuildRoute(&other)))
+			}
+			request := buildUploadRequest("photo")
+			request.Volume = other.Volume
+			canUploadToOtherVolume := func() bool {
+				_, err := c.sendUpload(0, request, []byte("photo"))
+				return err == nil
+			}
+			c.waitUntil(canUploadToOtherVolume)
+
+			server, hungPath := c.getServer(hungIndex), c.getLogFile(hungIndex).path
+			hang, endHang := context.WithCancel(t.Context())
+			defer endHang()
+			server.disk.SetHook(func(operation memfs.Operation, path string) error {
+				if operation == memfs.Sync && path == hungPath {
+					<-hang.Done()
+				}
+				return nil
+			})
+			uploadToHungLog := func() (photoid.ID, error) { return c.uploadPhoto("photo") }
+			for _, getResult := range []func() (photoid.ID, error){startCall(uploadToHungLog), startCall(uploadToHungLog)} {
+				_, err := getResult()
+				require.Error(t, err)
+			}
+			c.waitUntil(canUploadToOtherVolume)
+
+			hungLog := server.getReplica(testVolume).log
+			fileBytes := hungLog.GetStatus(0).FileBytes
+			_, err := uploadToHungLog()
+			require.Error(t, err)
+			require.Equal(t, fileBytes, hungLog.GetStatus(0).FileBytes, "the hung log queues no further append")
+			endHang()
+			c.waitUntil(func() bool {
+				_, err := uploadToHungLog()
+				return err == nil
+			})
+		})
+	}
 }

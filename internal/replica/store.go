@@ -74,6 +74,9 @@ type replica struct {
 	verifications       singleflight.Group
 	// activeUploadCount is the number of needles that the primary has started to append, and is replicating.
 	activeUploadCount atomic.Int64
+	// stalledAppendCount is the number of appends that have outlasted their timeout. They hold no share of
+	// admission.Upload, so the log refuses further uploads, which bounds their memory.
+	stalledAppendCount atomic.Int64
 }
 
 func newReplica(id clustermap.VolumeID, log *volume.Log, file logFile) *replica {

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -25,8 +24,6 @@ const (
 	// A peer has stalled if a transfer takes longer than baseTransferTimeout plus its bytes at 10 MB/s.
 	baseTransferTimeout    = 2 * time.Second
 	transferTimeoutPerByte = 100 * time.Nanosecond
-	// primaryTimeoutMargin lets the transfer to a stalled secondary time out before the whole upload does.
-	primaryTimeoutMargin = time.Second
 	// minStallDuration is the shortest timed-out replication that marks the secondary as suspect.
 	minStallDuration = 500 * time.Millisecond
 	// catchUpGracePeriod is the age of a replica up to which an upload waits for its recovery. An
@@ -40,7 +37,7 @@ func getTransferTimeout(byteCount int64) time.Duration {
 
 func (s *Store) handleUpload(ctx context.Context, call *transport.Call, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {
 	size := len(getContent(call))
-	id, err := s.storeUploadWithTimeout(ctx, call, request)
+	id, err := s.storeWithTimeout(call, func(content []byte) (photoid.ID, error) { return s.storeUpload(ctx, request, content) })
 	if err != nil {
 		s.metrics.uploadErrors.WithLabelValues(string(errcode.Classify(err))).Inc()
 		return nil, s.attachRoute(request.Volume, err)
@@ -52,30 +49,6 @@ func (s *Store) handleUpload(ctx context.Context, call *transport.Call, request 
 	return &protocol.UploadResponse{ID: id}, nil
 }
 
-// storeUploadWithTimeout lets the caller move on from a primary whose disk is slow, which still answers probes.
-// It uses a goroutine, because a sync cannot be canceled. That goroutine owns the body of call.
-func (s *Store) storeUploadWithTimeout(ctx context.Context, call *transport.Call, request *protocol.UploadRequest) (photoid.ID, error) {
-	body, content := call.Body, getContent(call)
-	call.Body = nil
-	var id photoid.ID
-	result := make(chan error, 1)
-	go func() {
-		defer body.Release()
-		var err error
-		id, err = s.storeUpload(ctx, request, content)
-		result <- err
-	}()
-	timeout := getTransferTimeout(int64(len(content))) + primaryTimeoutMargin
-	select {
-	case err := <-result:
-		return id, err
-	case <-time.After(timeout):
-		failure := errcode.Convert(errcode.Unavailable.Errorf("primary %s of volume %s has not stored the photo within %v", s.node.ID, request.Volume, timeout))
-		failure.MayHaveWritten = true
-		return photoid.ID{}, failure
-	}
-}
-
 func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest, content []byte) (photoid.ID, error) {
 	if int64(len(content)) > s.maxPhotoSize {
 		return photoid.ID{}, errcode.TooLarge.Errorf("photo has %d bytes, limit is %d", len(content), s.maxPhotoSize)
@@ -83,14 +56,14 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 	if err := s.probeSuspectReplicas(ctx, request.Volume); err != nil {
 		return photoid.ID{}, err
 	}
-	release, err := s.node.Admission.Admit(ctx, admission.Upload, int64(len(content)))
+	slot, err := s.admitAppend(ctx, content)
 	if err != nil {
 		return photoid.ID{}, err
 	}
 	var replications errgroup.Group
-	r, header, err := s.appendAsPrimary(ctx, request, content, &replications)
+	r, header, err := s.appendAsPrimary(ctx, slot, request, content, &replications)
 	// Secondaries need the same class. Primaries that held it while they wait would starve each other.
-	release()
+	slot.release()
 	if err = cmp.Or(err, replications.Wait()); r == nil {
 		return photoid.ID{}, err
 	}
@@ -128,7 +101,9 @@ func (s *Store) probeSuspectReplicas(ctx context.Context, id clustermap.VolumeID
 // appendAsPrimary returns once the needle is synced here. The caller waits for replications, which
 // use content, even after an error. The replica is nil if nothing was written. Otherwise the caller
 // decrements its activeUploadCount.
-func (s *Store) appendAsPrimary(ctx context.Context, request *protocol.UploadRequest, content []byte, replications *errgroup.Group) (*replica, needle.Header, error) {
+func (s *Store) appendAsPrimary(
+	ctx context.Context, slot appendSlot, request *protocol.UploadRequest, content []byte, replications *errgroup.Group,
+) (*replica, needle.Header, error) {
 	id := photoid.ID{Volume: request.Volume, Cookie: cmp.Or(request.Cookie, photoid.NewCookie()), Checksum: request.Checksum}
 	header, err := buildHeader(id, request.ContentType, content)
 	if err != nil {
@@ -139,7 +114,7 @@ func (s *Store) appendAsPrimary(ctx context.Context, request *protocol.UploadReq
 		return nil, needle.Header{}, err
 	}
 	var primary *replica
-	err = s.appendIfWritable(ctx, request.Volume, func(r *replica, sizeLimit int64) error {
+	err = s.appendIfWritable(ctx, slot, request.Volume, func(r *replica, sizeLimit int64) error {
 		r.activeUploadCount.Add(1)
 		// The needle is written inside the barrier before it is sent. A secondary that confirms it and
 		// then loses it therefore finds it in this log's next listing.
@@ -189,8 +164,8 @@ func (s *Store) getWritablePlacement(id clustermap.VolumeID) (*clustermap.Placem
 	return placement, nil
 }
 
-// appendIfWritable calls appendNeedle inside the barrier, if the replica is caught up and not frozen.
-func (s *Store) appendIfWritable(ctx context.Context, id clustermap.VolumeID, appendNeedle func(r *replica, sizeLimit int64) error) error {
+// appendIfWritable calls appendNeedle inside the barrier, if the replica is caught up, and neither stalled nor frozen.
+func (s *Store) appendIfWritable(ctx context.Context, slot appendSlot, id clustermap.VolumeID, appendNeedle func(r *replica, sizeLimit int64) error) error {
 	r, err := s.getOrCreateReplica(id)
 	if err != nil {
 		return err
@@ -198,6 +173,11 @@ func (s *Store) appendIfWritable(ctx context.Context, id clustermap.VolumeID, ap
 	if !r.waitUntilCaughtUp(ctx) {
 		return s.newRecoveringError(id)
 	}
+	if r.stalledAppendCount.Load() > 0 {
+		return errcode.Unavailable.Errorf("log of volume %s on server %s has a stalled append", id, s.node.ID)
+	}
+	stopWatchdog := slot.startWatchdog(r)
+	defer stopWatchdog()
 	r.barrier.RLock()
 	defer r.barrier.RUnlock()
 	placement, err := s.getWritablePlacement(id)
@@ -240,7 +220,10 @@ func (s *Store) replicateNeedle(ctx context.Context, secondary transport.Peer, h
 }
 
 func (s *Store) handleReplicate(ctx context.Context, call *transport.Call, request *protocol.ReplicateRequest) (*protocol.Empty, error) {
-	if err := s.appendAsSecondary(ctx, request, getContent(call)); err != nil {
+	_, err := s.storeWithTimeout(call, func(content []byte) (photoid.ID, error) {
+		return request.ID, s.appendAsSecondary(ctx, request, content)
+	})
+	if err != nil {
 		failure := errcode.Convert(err)
 		failure.Route = s.getCommittedRoute(request.ID.Volume)
 		return nil, failure
@@ -249,16 +232,16 @@ func (s *Store) handleReplicate(ctx context.Context, call *transport.Call, reque
 }
 
 func (s *Store) appendAsSecondary(ctx context.Context, request *protocol.ReplicateRequest, content []byte) error {
-	release, err := s.node.Admission.Admit(ctx, admission.Upload, int64(len(content)))
+	slot, err := s.admitAppend(ctx, content)
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer slot.release()
 	header, err := buildHeader(request.ID, request.ContentType, content)
 	if err != nil {
 		return err
 	}
-	return s.appendIfWritable(ctx, request.ID.Volume, func(r *replica, _ int64) error {
+	return s.appendIfWritable(ctx, slot, request.ID.Volume, func(r *replica, _ int64) error {
 		if _, found := r.log.Find(request.ID); found {
 			return nil
 		}
