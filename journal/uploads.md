@@ -150,7 +150,7 @@ the next attempt. With 5 racks, 3 volumes in 5 have a replica in the faulty one,
 
 Avoiding only the replicas of an upload's own attempts gains little, because 2 of the 3 are healthy and the rack has 3 more faulty servers.
 An error that names the replica would mislead, because an isolated primary names a healthy one. Neither was built. Instead a process counts each server's failed
-attempts since its last success, and a retry takes the volume with the lowest sum. First attempts stay random, so the counts need no timer.
+attempts since its last success, and a retry takes the volume with the lowest sum. First attempts stayed random, so the counts needed no timer.
 
 | Failed uploads in one episode; 20 servers in network namespaces | Before | After |
 | --- | --- | --- |
@@ -159,5 +159,31 @@ attempts since its last success, and a retry takes the volume with the lowest su
 
 Each figure is one run, and the two commits differ in other changes too. In the regression test, 5 uploads made 60 attempts before, and at most 10 after.
 
-An upload still waits for a primary whose own sync is slow, for as long as it answers probes. With syncs of 2.5 s on 4 of 16 servers, 1, 0 and 5 of 280 uploads
+An upload still waited for a primary whose own sync was slow, for as long as it answered probes. With syncs of 2.5 s on 4 of 16 servers, 1, 0 and 5 of 280 uploads
 failed before and none after, but the p90 stayed at 23 to 26 s. The run with 0 before had no slow upload at all, presumably because no writable volume had a slow replica.
+
+## A primary with a slow disk
+
+In the audit's final run, 151 uploads failed. 59 of them ran until their deadline of 20 s. Another 45 ended on a log that had not caught up,
+and 18 on a new volume that waited for a member. The history is gone, so we do not know whether those had a usable volume.
+
+The experiment ran 16 servers on in-memory disks, with 28 uploads a second for 25 s, half of them over HTTP, and a deadline of 20 s. One rack's syncs ran one at a time, and took 1 s or 2.5 s.
+Of 8 writable volumes, 1 to 3 had no replica in that rack. At 1 s, half of the others were sealed after 3 s. A batch is 6 concurrent runs at each speed: 8,400 uploads.
+Batches alternated, on 10 shared cores at a load average of 70 to 210.
+
+| Changes, cumulative | Failed uploads in each batch | p99 of a run |
+| --- | --- | --- |
+| None | 906, 850, 762 | 6 to 20 s; 20 s in most |
+| A volume that waits for a member replies `conflict`, which is charged to no replica | 517*, 614 | 4 to 20 s; 20 s in most |
+| The primary fails an attempt 1 s after a secondary's timeout | 262*, 1, 5 | 4 to 7 s; up to 15 s* |
+| First attempts avoid the replicas that failed in the last 10 s | 25, 11, 1, 1 | 4 to 10 s |
+
+\* Starved of CPU: healthy servers missed probes and leases.
+
+**Wrong guess: that a better choice of volumes would do.** Nearly all failures were uploads in one primary's queue, which no choice can take back. The timeout
+is on the primary, because only it can tell a slow disk from a slow link of the client. It cannot cancel its sync, so the uploader cancels the attempt.
+The first change's gain is within the noise. The last did not measurably reduce failures. It kept the median under 0.05 s in the last 12 runs
+at 2.5 s; without it, the median was 2 s in 3 of 12. It also sends fewer attempts, and so fewer cancellations, to the slow disks.
+
+The cost: if every volume has a slow replica, an upload that a slow primary would have finished now fails, after about 10 s. In earlier batches, which sealed
+volumes at random and did not count the usable ones, the worst runs failed 542 of 700 uploads before, and 678 after.
