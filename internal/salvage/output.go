@@ -36,12 +36,12 @@ func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, e
 	var mutex sync.Mutex
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(maxConcurrentPhotoCount)
-	for index, id := range ids {
+	for _, id := range ids {
 		workers.Go(func() error {
 			isDeleted := tombstones.IsGarbage(id)
 			err := context.Cause(ctx)
 			if err == nil && !isDeleted {
-				err = savePhoto(ctx, export, index, id, directory)
+				err = savePhoto(ctx, export, id, directory)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -67,8 +67,8 @@ func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, e
 	return result, err
 }
 
-func savePhoto(ctx context.Context, export *shardjob.Export, index int, id photoid.ID, directory string) error {
-	record, err := export.ReadRecord(ctx, index)
+func savePhoto(ctx context.Context, export *shardjob.Export, id photoid.ID, directory string) error {
+	record, err := export.ReadRecord(ctx, id)
 	if err != nil {
 		return err
 	}

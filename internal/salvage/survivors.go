@@ -19,9 +19,10 @@ const maxConcurrentExportCount = 32
 
 // Survivors is the union of what the live servers store of a fenced volume.
 type Survivors struct {
-	Placement                *clustermap.Placement
-	Tombstones               tombstone.Contents
-	logHolders, shardHolders []protocol.ShardHolder
+	Placement    *clustermap.Placement
+	Tombstones   tombstone.Contents
+	logHolders   []protocol.ShardHolder
+	shardHolders map[clustermap.Generation][]protocol.ShardHolder
 	// intactJournalCount counts the last members that have persisted the fence in an intact journal.
 	intactJournalCount int
 }
@@ -80,10 +81,11 @@ func (s *Survivors) AddServer(server clustermap.Server, response *protocol.Expor
 	if report.Replica != nil {
 		s.logHolders = append(s.logHolders, protocol.ShardHolder{Server: server})
 	}
+	if s.shardHolders == nil {
+		s.shardHolders = map[clustermap.Generation][]protocol.ShardHolder{}
+	}
 	for _, shard := range report.Shards {
-		if shard.Generation == s.Placement.Generation {
-			s.shardHolders = append(s.shardHolders, protocol.ShardHolder{Server: server, ShardIndex: shard.ShardIndex})
-		}
+		s.shardHolders[shard.Generation] = append(s.shardHolders[shard.Generation], protocol.ShardHolder{Server: server, ShardIndex: shard.ShardIndex})
 	}
 	// A journal that was lost on one disk with the shard starts again as intact, and is complete only after a lease.
 	mayBeRecreated := s.Placement.Generation != 0 && len(report.Shards) == 0 && report.LeaseEpoch == clustermap.Epoch{}

@@ -3,6 +3,7 @@ package shardjob
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -21,13 +22,16 @@ var ErrNeedleLost = errors.New("no surviving file has the needle")
 // Export reads the needles of a fenced volume from other servers. It needs no lease and ignores
 // tombstones. It is safe for concurrent use.
 type Export struct {
-	catalog
-	logs *logReader
+	// copies holds the entries of each needle: one for the logs, and one for each generation that lists it.
+	copies     map[photoid.ID][]*catalogEntry
+	logs       *logReader
+	isComplete bool
 }
 
-// OpenExport lists the needles in the logs on logHolders, and in the placement's generation on shardHolders.
+// OpenExport lists the needles in the logs on logHolders, and in every generation of shardHolders. Another
+// generation than the placement's may hold an omitted needle, or a data shard that is otherwise lost.
 // It uses only the Map and the Client of n.
-func OpenExport(ctx context.Context, n *node.Node, placement *clustermap.Placement, logHolders, shardHolders []protocol.ShardHolder) (*Export, error) {
+func OpenExport(ctx context.Context, n *node.Node, placement *clustermap.Placement, logHolders []protocol.ShardHolder, shardHolders map[clustermap.Generation][]protocol.ShardHolder) (*Export, error) {
 	e := &execution{
 		Runner:    &Runner{node: n, shards: shardstore.NewRemote(n)},
 		job:       &protocol.Job{Order: protocol.Order{Route: n.Map.BuildRoute(placement)}, Sources: logHolders},
@@ -37,18 +41,34 @@ func OpenExport(ctx context.Context, n *node.Node, placement *clustermap.Placeme
 	if err != nil {
 		return nil, err
 	}
-	export := &Export{catalog: catalog{isComplete: replication.HasCaughtUpLog(logs)}, logs: e.newLogReader()}
-	if len(shardHolders) == 0 {
-		export.entries = e.mergeListings(nil, nil, logs)
-		return export, nil
+	export := &Export{copies: map[photoid.ID][]*catalogEntry{}, logs: e.newLogReader(), isComplete: replication.HasCaughtUpLog(logs)}
+	for _, entry := range e.mergeListings(nil, nil, logs) {
+		export.copies[entry.ID] = []*catalogEntry{entry}
 	}
-	generation, indexed, err := e.listGeneration(ctx, placement.Generation, shardHolders)
-	if err != nil {
-		return nil, err
+	// Only a committed generation proves completeness. The generations that it retains are lower.
+	committed := []clustermap.Generation{placement.Generation}
+	for _, generation := range slices.Backward(slices.Sorted(maps.Keys(shardHolders))) {
+		reader, indexed, err := e.listGeneration(ctx, generation, shardHolders[generation])
+		if generation != placement.Generation && isFinalReadError(err) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range indexed {
+			export.copies[entry.ID] = append(export.copies[entry.ID], &catalogEntry{Entry: entry, generation: reader})
+		}
+		if slices.Contains(committed, generation) {
+			committed = append(committed, reader.manifest.RetainedGenerations...)
+			export.isComplete = export.isComplete || !reader.manifest.IsIncomplete
+		}
 	}
-	export.generation, export.entries = generation, e.mergeListings(generation, indexed, logs)
-	export.isComplete = export.isComplete || !generation.manifest.IsIncomplete
 	return export, nil
+}
+
+// isFinalReadError reports whether err is set, and every source has replied to the read.
+func isFinalReadError(err error) bool {
+	return err != nil && !isTransient(err) && !errors.Is(err, errcode.Moved)
 }
 
 // IsComplete reports whether ListIDs is known to hold every acknowledged, undeleted needle.
@@ -56,41 +76,46 @@ func (x *Export) IsComplete() bool { return x.isComplete }
 
 // ListIDs returns the needles in the order of photoid.Compare.
 func (x *Export) ListIDs() []photoid.ID {
-	ids := make([]photoid.ID, len(x.entries))
-	for index, entry := range x.entries {
-		ids[index] = entry.ID
-	}
-	return ids
+	return slices.SortedFunc(maps.Keys(x.copies), photoid.Compare)
 }
 
-// ReadRecord returns the record of the needle at index in ListIDs. The caller verifies it.
-func (x *Export) ReadRecord(ctx context.Context, index int) ([]byte, error) {
-	entry := x.entries[index]
-	record := make([]byte, entry.RecordSize)
-	if _, err := x.logs.openRecord(ctx, entry, record); !errors.Is(err, errNoIntactLog) {
-		return record, err
+// ReadRecord returns the record of a needle from the first file that supplies it. The caller verifies it.
+func (x *Export) ReadRecord(ctx context.Context, id photoid.ID) ([]byte, error) {
+	for _, entry := range x.copies[id] {
+		record := make([]byte, entry.RecordSize)
+		if err := x.readCopy(ctx, entry, record); !errors.Is(err, ErrNeedleLost) {
+			return record, err
+		}
 	}
+	return nil, ErrNeedleLost
+}
+
+func (x *Export) readCopy(ctx context.Context, entry *catalogEntry, record []byte) error {
 	if entry.generation == nil {
-		return nil, ErrNeedleLost
+		_, err := x.logs.openRecord(ctx, entry, record)
+		if errors.Is(err, errNoIntactLog) {
+			return ErrNeedleLost
+		}
+		return err
 	}
 	shardIndex := entry.ID.Key.ShardIndex()
-	err := x.readFromShards(ctx, shardIndex, entry.Offset, record)
-	hasSource := slices.ContainsFunc(x.generation.sources, func(from *source) bool { return from.shardIndex == shardIndex })
-	if err != nil && !isTransient(err) && !errors.Is(err, errcode.Moved) && (!hasSource || errors.Is(err, errcode.Corrupt)) {
-		return nil, ErrNeedleLost
+	err := entry.generation.readRecord(ctx, shardIndex, entry.Offset, record)
+	hasSource := slices.ContainsFunc(entry.generation.sources, func(from *source) bool { return from.shardIndex == shardIndex })
+	if isFinalReadError(err) && (!hasSource || errors.Is(err, errcode.Corrupt)) {
+		return ErrNeedleLost
 	}
-	return record, err
+	return err
 }
 
-// readFromShards fills record with the bytes at offset in a data shard. It decodes them if 10 shards survive.
-func (x *Export) readFromShards(ctx context.Context, shardIndex int, offset int64, record []byte) error {
+// readRecord fills record with the bytes at offset in a data shard. It decodes them if 10 shards survive.
+func (g *generationReader) readRecord(ctx context.Context, shardIndex int, offset int64, record []byte) error {
 	prefixSize := offset % shard.BlockSize
 	blockCount := (prefixSize + int64(len(record)) + shard.BlockSize - 1) / shard.BlockSize
 	blocks, chunkOffset := make([]byte, blockCount*shard.BlockSize), offset-prefixSize
 	for chunk := range slices.Chunk(blocks, shard.ChunkSize) {
 		var outputs shardSlices
 		outputs[shardIndex] = chunk
-		if err := x.generation.readShards(ctx, chunkOffset, int64(len(chunk)), &outputs); err != nil {
+		if err := g.readShards(ctx, chunkOffset, int64(len(chunk)), &outputs); err != nil {
 			return err
 		}
 		chunkOffset += int64(len(chunk))
