@@ -30,10 +30,12 @@ func (p *pass) encodeDecodableNeedles() bool {
 	if p.damage.undecodableGeneration != p.placement.Generation || p.decision.Status.Health != protocol.Unreadable {
 		return false
 	}
-	slot := slices.IndexFunc(p.placement.Members[:], func(member clustermap.ServerID) bool { return !p.canStoreShard(member) })
+	slot := slices.IndexFunc(p.placement.Members[:], func(member clustermap.ServerID) bool { return !p.GetServer(member).IsLive })
 	if slot < 0 {
-		p.proposeEncode(p.listLogs(), PriorityRedundancy, "a block has too few intact shards for a rebuild")
-		return true
+		logs := p.listLogs()
+		p.proposeEncode(logs, PriorityRedundancy, "a block has too few intact shards for a rebuild")
+		// A failed copy and a failed rebuild must not alternate without a delay.
+		return p.hasEnoughTargets(logs) || p.hasAction() || !p.hasReached(p.failures.retryTime)
 	}
 	if !p.needsReplacement(slot) {
 		return false
@@ -65,7 +67,7 @@ func (p *pass) recoverOmittedNeedles() bool {
 		})
 	}
 	p.waitFor("damaged shards are kept for undecodable photos: %s", acknowledgeHint)
-	return p.decision.Change != nil || p.decision.Job != nil
+	return p.hasAction()
 }
 
 // isLossAcknowledged holds across compactions. A later loss retains the acknowledged generation or a newer one.

@@ -2,10 +2,15 @@ package lifecycle
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
+
+// dropTimeout is how long automatic compactions and periodic scrubs wait for drops. A server may send
+// heartbeats but accept no order.
+const dropTimeout = time.Minute
 
 // dropObsoleteFiles reports whether a live server has obsolete files. It orders their removal once a
 // quorum has had a lease under an epoch of this incarnation. Under an older incarnation, a placement

@@ -12,6 +12,9 @@ import (
 // executor may have lacked. It exceeds intentTimeout, so that a stalled operation still fails.
 const logCheckInterval = 5 * time.Minute
 
+// logSkipDuration is how long logs are skipped after a failed check. It exceeds the longest retry delay.
+const logSkipDuration = time.Minute
+
 // logVersion identifies the content of a needle log, so that a log that changes is checked again.
 type logVersion struct {
 	server      clustermap.ServerID
@@ -29,6 +32,9 @@ type logProgress struct {
 	checked           []logVersion
 	checkTime         time.Time
 	hasMissingNeedles bool
+	// failureCount counts the failed checks, of which the last ended at failureTime.
+	failureCount int
+	failureTime  time.Time
 	// missingLogTime is when a live replica was first seen without a log, or zero.
 	missingLogTime time.Time
 }
@@ -71,13 +77,13 @@ func (p *pass) retireLogs() bool {
 	if p.logs.generation != p.placement.Generation {
 		p.logs = logProgress{generation: p.placement.Generation}
 	}
-	if logs := p.listLogs(); len(logs) > 0 {
+	if logs := p.selectLogsToCheck(); len(logs) > 0 {
 		if p.checkLogs(logs) {
 			return true
 		}
 		if p.encodeMissingNeedles(logs) {
 			// An encode that waits for a full member must not block the move of that member's slot.
-			return p.hasEnoughTargets(logs)
+			return p.hasEnoughTargets(logs) || p.hasAction()
 		}
 		if p.needsLogs() {
 			p.waitFor("the logs are kept for photos that could not be encoded: %s", acknowledgeHint)
@@ -98,6 +104,24 @@ func (p *pass) retireLogs() bool {
 		next.Replicas = nil
 	}
 	return true
+}
+
+// selectLogsToCheck skips another subset of the logs after each repeated failure, because a check needs all of
+// its sources, and one may send heartbeats but accept no request. A skipped log is kept, like that of a server
+// that is down. An incomplete index may need any log, so none is skipped for it.
+func (p *pass) selectLogsToCheck() (selected []Holder) {
+	logs := p.listLogs()
+	if p.logs.failureCount < maxIntentFailureCount || p.decision.Status.IsIncomplete || p.hasReached(p.logs.failureTime.Add(logSkipDuration)) {
+		return logs
+	}
+	for index, log := range logs {
+		if isSkipped := p.logs.failureCount>>index&1 == 1; isSkipped {
+			p.waitFor("the log on server %s is kept, because %d checks have failed", log.Server, p.logs.failureCount)
+		} else {
+			selected = append(selected, log)
+		}
+	}
+	return selected
 }
 
 // waitForReplicas reports whether a listed replica may still supply a log that completes the index.

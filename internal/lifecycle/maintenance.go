@@ -20,6 +20,18 @@ type scrubProgress struct {
 	operation        uint64
 	servers          []clustermap.ServerID
 	corruptFileCount int
+	// failureCounts counts the failed jobs by server.
+	failureCounts map[clustermap.ServerID]int
+}
+
+// recordFailure makes a periodic scrub skip a server that keeps failing, so that the next one can start.
+func (s *scrubProgress) recordFailure(server clustermap.ServerID) {
+	if s.failureCounts == nil {
+		s.failureCounts = map[clustermap.ServerID]int{}
+	}
+	if s.failureCounts[server]++; s.operation == 0 && s.failureCounts[server] >= maxIntentFailureCount {
+		s.servers = append(s.servers, server)
+	}
 }
 
 func (p *pass) isGarbageExpired() bool {
@@ -56,7 +68,7 @@ func (p *pass) compactVolume() bool {
 	case p.isGarbageExpired():
 		p.proposeEncode(nil, PriorityBackground, expiredGarbageReason)
 	}
-	return p.decision.Change != nil || p.decision.Job != nil
+	return p.hasAction()
 }
 
 // scrubVolume verifies the files of each live member in turn. Repairs run between its jobs.

@@ -60,7 +60,8 @@ func (p *pass) proposeCopy(target Holder, priority Priority, reason string) {
 // isUsefulCopy reports whether the prepared copy on target can and should still take its slot.
 func (p *pass) isUsefulCopy(target Holder) bool {
 	_, isMoving := p.findMoveIntent(target.Slot)
-	return p.canJoin(target.Server) && p.hasVerifiedShard(target) && (isMoving || !p.hasIntactShard(p.getMember(target.Slot)))
+	member := p.getMember(target.Slot)
+	return p.canJoin(target.Server) && p.hasVerifiedShard(target) && (isMoving || !p.hasIntactShard(member) || !p.hasSpaceForEncode(member.Server, 1))
 }
 
 // addMoveTarget adds no holder in an incarnation's first epoch. That one may have a sibling of other masters, and

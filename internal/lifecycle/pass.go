@@ -52,14 +52,18 @@ func (p *pass) runSteps() {
 	}
 	p.prepared = slices.DeleteFunc(p.prepared, func(target Holder) bool { return !p.isUsefulCopy(target) })
 	hasObsoleteFiles := p.dropObsoleteFiles()
+	isDropOverdue := p.hasLasted(hasObsoleteFiles, &p.dropTime, dropTimeout)
 	if p.commitGeneration() || p.resolveMoveTarget() || p.sealVolume() || p.repairVolume() || p.retireLogs() || p.verifyBeforeDrop() {
 		return
 	}
 	if hasObsoleteFiles {
-		p.waitForDrops()
+		if p.waitForDrops(); !isDropOverdue || p.hasAction() || len(p.record.Intents) > 0 {
+			return
+		}
+	} else if p.finishIntents() || p.startMove() {
 		return
 	}
-	if p.finishIntents() || p.startMove() || p.compactVolume() || p.recoverOmittedNeedles() {
+	if p.compactVolume() || p.recoverOmittedNeedles() {
 		return
 	}
 	p.scrubVolume()
@@ -71,6 +75,9 @@ func (p *pass) isIdle() bool {
 	return decision.Change == nil && decision.Job == nil && decision.WaitReason == "" && !decision.IsAdopting &&
 		p.runningJob == nil && !p.hasRecentOrders() && p.thresholdTime.IsZero() && p.laggingLogTime.IsZero()
 }
+
+// hasAction reports whether the decision has a change or a job.
+func (p *pass) hasAction() bool { return p.decision.Change != nil || p.decision.Job != nil }
 
 // waitFor records why work is unfinished. The first reason of a pass is kept.
 func (p *pass) waitFor(format string, arguments ...any) {

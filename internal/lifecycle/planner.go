@@ -49,7 +49,7 @@ type progress struct {
 	damage   damageProgress
 	failures failureHistory
 	// Each of these is when a condition was first seen, and is zero while the condition is false.
-	freezeTime, moveTime, laggingLogTime, thresholdTime, noGarbageTime, waitTime time.Time
+	freezeTime, moveTime, laggingLogTime, thresholdTime, noGarbageTime, dropTime, waitTime time.Time
 }
 
 // failureHistory describes the failures since the volume last made progress.
@@ -58,6 +58,8 @@ type failureHistory struct {
 	kind      protocol.JobKind
 	message   string
 	retryTime time.Time
+	// outOfSpaceCount counts the encodes that failed on a full target.
+	outOfSpaceCount int
 	// excluded lists the servers that are avoided as targets.
 	excluded []clustermap.ServerID
 }
@@ -147,7 +149,15 @@ func (p *progress) recordJobFailure(job *Job, err error, now time.Time) {
 	if job.Kind == protocol.JobRebuild && job.FailureTolerance < 0 && errors.Is(err, errcode.Unavailable) {
 		p.damage.undecodableGeneration = job.Generation
 	}
-	if job.Kind == protocol.JobEncode {
+	switch job.Kind {
+	case protocol.JobScrub:
+		p.scrub.recordFailure(job.Executor)
+	case protocol.JobCheckReplica:
+		p.logs.failureCount, p.logs.failureTime = p.logs.failureCount+1, now
+	case protocol.JobEncode:
+		if errors.Is(err, errcode.OutOfSpace) {
+			p.failures.outOfSpaceCount++
+		}
 		return
 	}
 	excludesMembers := errors.Is(err, errcode.OutOfSpace) || p.failures.count >= maxInPlaceFailureCount

@@ -70,21 +70,6 @@ func (p *pass) repairVolume() bool {
 	return false
 }
 
-// replaceUnusableMember moves one slot without an intact shard from a lost or full member to a server with space.
-// A replica keeps its slot, because only a member serves reads from its log.
-func (p *pass) replaceUnusableMember() {
-	for slot, member := range p.placement.Members {
-		isUseful := p.canStoreShard(member) || p.hasIntactShard(Holder{member, slot}) || p.placement.HasReplica(member)
-		if isUseful || !p.GetServer(member).IsLive && !p.needsReplacement(slot) {
-			continue
-		}
-		if target, found := p.findRepairTarget(slot, nil); found && p.canStoreShard(target.Server) {
-			p.addMoveTarget(target)
-			return
-		}
-	}
-}
-
 func (p *pass) restoreShards() bool {
 	var targets []Holder
 	for slot, member := range p.placement.Members {
@@ -110,7 +95,7 @@ func (p *pass) rebuildShards(targets []Holder) bool {
 	if countDistinctSlots(sources) < clustermap.DataShardCount {
 		// The logs come first, because a rebuild from corrupt files may fail on every attempt.
 		if logs := p.listLogs(); len(logs) > 0 && len(p.placement.Replicas) > 0 {
-			p.encodeReplicas(logs, reason)
+			p.proposeEncode(logs, PriorityRedundancy, reason)
 			return true
 		}
 		// A corrupt file still serves its intact blocks.

@@ -94,17 +94,9 @@ func (p *pass) encodeFrozenLogs() bool {
 		logs = []Holder{only}
 	}
 	if p.requireFreeze() {
-		p.encodeReplicas(logs, "the volume is frozen")
+		p.proposeEncode(logs, PriorityRedundancy, "the volume is frozen")
 	}
 	return true
-}
-
-// encodeReplicas proposes an encode that every repair waits for, so it replaces members itself if too few can be targets.
-func (p *pass) encodeReplicas(logs []Holder, reason string) {
-	p.proposeEncode(logs, PriorityRedundancy, reason)
-	if !p.hasEnoughTargets(logs) {
-		p.replaceUnusableMember()
-	}
 }
 
 // requireFreeze reports whether no upload can be acknowledged any more: every replica has persisted
@@ -136,12 +128,18 @@ func (p *pass) hasEnoughTargets(logs []Holder) bool {
 	return len(p.listEncodeTargets()) >= p.getRequiredShardCount(logs)
 }
 
-// proposeEncode proposes a new generation on every member that can store a shard.
+// proposeEncode proposes a new generation on every member that can store a shard. It first replaces
+// members if too few can, or if the encode keeps failing.
 func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 	targets, requiredCount := p.listEncodeTargets(), p.getRequiredShardCount(logs)
 	if len(targets) < requiredCount {
 		p.waitFor("%d members are live with space for a shard, expected %d", len(targets), requiredCount)
 		p.wakeAt(p.Now.Add(targetRetryInterval))
+		p.replaceUnusableMember(requiredCount, priority)
+		return
+	}
+	keepsFailing := p.failures.kind == protocol.JobEncode && p.failures.count >= maxInPlaceFailureCount
+	if keepsFailing && p.hasReached(p.failures.retryTime) && p.replaceUnusableMember(requiredCount, priority) {
 		return
 	}
 	if !p.requireOwnEpoch() {
@@ -153,7 +151,7 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 		optionalCount = len(targets) - requiredCount
 	}
 	p.proposeJob(Job{
-		Kind: protocol.JobEncode, Executor: p.chooseExecutor(logs, targets), Sources: logs, Targets: targets, ShardHolders: p.listShardHolders(),
+		Kind: protocol.JobEncode, Executor: p.chooseEncoder(logs, targets), Sources: logs, Targets: targets, ShardHolders: p.listShardHolders(),
 		Generation: p.placement.Generation + clustermap.Generation(p.Random.Uint64N(maxGenerationIncrement)+1), Priority: priority, Reason: reason,
 		DiscardsOmitted: p.isDiscardingOmitted(), SkippableTargetCount: optionalCount, logVersions: p.listLogVersions(logs),
 	})
@@ -166,6 +164,19 @@ func (p *pass) getRequiredShardCount(logs []Holder) int {
 		return clustermap.ShardCount
 	}
 	return clustermap.DataShardCount
+}
+
+// chooseEncoder first tries a compaction on a member with the most deleted bytes. Journals can hold different
+// sizes for one needle, and after an encode by another member the difference would still count as garbage.
+func (p *pass) chooseEncoder(logs, targets []Holder) clustermap.ServerID {
+	if len(logs) == 0 && p.failures.count == 0 {
+		var maxDeletedBytes int64
+		for _, target := range targets {
+			maxDeletedBytes = max(maxDeletedBytes, p.getReport(target.Server).DeletedBytes)
+		}
+		targets = slices.DeleteFunc(slices.Clone(targets), func(target Holder) bool { return p.getReport(target.Server).DeletedBytes < maxDeletedBytes })
+	}
+	return p.chooseExecutor(logs, targets)
 }
 
 // chooseExecutor returns one of candidates: one with a log if possible, and another after each failure.

@@ -7,11 +7,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/protocol"
 )
 
-func (p *pass) canStoreShard(server clustermap.ServerID) bool {
-	state := p.GetServer(server)
-	return state.IsLive && state.FreeBytes > p.decision.Status.NeedleBytes/clustermap.DataShardCount
-}
-
 func (p *pass) canJoin(server clustermap.ServerID) bool {
 	state := p.GetServer(server)
 	return state.IsLive && !state.IsDraining && !p.placement.HasMember(server)
