@@ -30,6 +30,7 @@ type ServerState struct {
 	DownTime time.Time
 	// FreeBytes is the size of the largest file that the server can store.
 	FreeBytes int64
+	Rack      string
 }
 
 // Environment is everything outside the volume that a decision depends on.

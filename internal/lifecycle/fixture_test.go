@@ -24,6 +24,7 @@ type fixture struct {
 	reports     []Report
 	downTimes   map[clustermap.ServerID]time.Time
 	fullServers []clustermap.ServerID
+	racks       map[clustermap.ServerID]string
 }
 
 // newFixture returns a healthy volume. Servers 1 to 3 are the replicas of an unsealed one.
@@ -33,7 +34,7 @@ func newFixture(t *testing.T, state clustermap.State) *fixture {
 		Config: Config{LeaseDuration: 2 * time.Second, RepairDelay: time.Minute, GarbageThreshold: 0.3, MaxGarbageAge: time.Hour, ScrubInterval: time.Hour},
 		Now:    time.Unix(1e9, 0), Incarnation: 1, Random: rand.New(rand.NewPCG(1, 2)),
 		GetServer: func(id clustermap.ServerID) ServerState {
-			state := ServerState{IsLive: f.downTimes[id].IsZero(), DownTime: f.downTimes[id], FreeBytes: 1 << 30}
+			state := ServerState{IsLive: f.downTimes[id].IsZero(), DownTime: f.downTimes[id], FreeBytes: 1 << 30, Rack: f.racks[id]}
 			if slices.Contains(f.fullServers, id) {
 				state.FreeBytes = 0
 			}

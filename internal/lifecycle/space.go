@@ -48,11 +48,19 @@ func (p *pass) replaceUnusableMember(requiredCount int, priority Priority) bool 
 		case !hasShard && p.hasSpaceForEncode(target.Server, 1):
 			p.addMoveTarget(target)
 			return true
-		case hasShard && p.hasSpaceForEncode(target.Server, 2):
+		case hasShard && p.hasSpaceForEncode(target.Server, 2) && p.keepsRackTolerance(target):
 			// The target needs space for the copy, and then for the new shard.
 			p.proposeCopy(target, priority, fmt.Sprintf("server %s has no space for a new generation", member))
 			return true
 		}
 	}
 	return false
+}
+
+// keepsRackTolerance reports whether a move to target stays in its rack, or leaves the new rack with
+// no more shards than the volume can lose.
+func (p *pass) keepsRackTolerance(target Holder) bool {
+	rack := p.GetServer(target.Server).Rack
+	isInRack := func(holder Holder) bool { return p.GetServer(holder.Server).Rack == rack }
+	return isInRack(p.getMember(target.Slot)) || p.countSlots(isInRack) < clustermap.ParityShardCount
 }

@@ -150,6 +150,15 @@ func TestCompactionMovesNoShardToAServerWithSpaceForOnlyOne(t *testing.T) {
 	assert.Empty(t, f.runFor(5*time.Minute, 0, f.limitSpace(2*testShardSize, spareServer+4)))
 }
 
+func TestCompactionMovesNoFifthShardIntoARack(t *testing.T) {
+	f := newFixtureWithGarbage(t)
+	f.fullServers = []clustermap.ServerID{5}
+	f.racks = map[clustermap.ServerID]string{1: "a", 2: "a", 3: "a", 4: "a", spareServer + 4: "a"}
+	assert.Empty(t, f.runFor(5*time.Minute, 0, returnNoError))
+	delete(f.racks, 1)
+	assert.Equal(t, 1, countJobs(f.runFor(time.Minute, 0, returnNoError), protocol.JobEncode))
+}
+
 func TestRecoveryOfAnUndecodableBlockReplacesFullMembers(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
 	for index := range clustermap.ParityShardCount + 1 {

@@ -98,6 +98,7 @@ func (r *Registry) GetServerState(id clustermap.ServerID) lifecycle.ServerState 
 		return lifecycle.ServerState{DownTime: r.RegistrationTime}
 	}
 	state := lifecycle.ServerState{IsLive: server.IsLive, IsDraining: server.IsDraining, IsReplaced: server.IsReplaced, DownTime: server.DownTime, FreeBytes: server.maxFileBytes}
+	state.Rack = server.Entry.Rack
 	if state.DownTime.IsZero() {
 		state.DownTime = server.heartbeatTime
 	}

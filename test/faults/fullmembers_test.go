@@ -3,6 +3,8 @@ package faults
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 )
 
@@ -18,4 +20,15 @@ func TestVolumeWithFiveFullMembersIsSealed(t *testing.T) {
 	v.RunCommand("seal", v.id.String())
 	v.waitForCondition("the volume is sealed", func() bool { return v.getPlacement().State == clustermap.Sealed })
 	m.verifyRestartOnFullDisks(fullMembers...)
+}
+
+func TestVolumeWithAFullMemberIsCompacted(t *testing.T) {
+	t.Parallel()
+	m := startMemoryCluster(t, 1)
+	v := m.createSealedVolume()
+	fullMember := v.listMembers()[0]
+	m.fillDisk(fullMember, 0)
+	v.runOperation("compact")
+	require.NotContains(t, v.listMembers(), fullMember)
+	m.verifyRestartOnFullDisks(fullMember)
 }
