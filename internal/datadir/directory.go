@@ -31,6 +31,8 @@ const probeFileName = "probe"
 // Directory is one data directory, usually a disk.
 type Directory struct {
 	Path string
+	// Throttle is set if the directory was ever in service.
+	Throttle *vfs.Throttle
 
 	set  *Set
 	lock io.Closer
@@ -167,6 +169,7 @@ func (d *Directory) open() (err error) {
 	if err := d.set.FS.CreateDirectory(d.Path); err != nil {
 		return err
 	}
+	d.Throttle = d.set.FS.GetThrottle(d.Path)
 	if d.lock, err = d.set.FS.LockDirectory(d.Path); err != nil {
 		return err
 	}

@@ -1,9 +1,11 @@
 package shardstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -27,7 +29,7 @@ func (s selector) matchCopy(stored *storedCopy) bool {
 }
 
 // readAnyCopy calls read on the selected copies, intact ones first, until the result is not errcode.Corrupt.
-func (s *Store) readAnyCopy(selected selector, read func(*shard.File) error) (err error) {
+func (s *Store) readAnyCopy(selected selector, read func(*storedCopy) error) (err error) {
 	candidates := make([]*storedCopy, 0, 4) // A constant capacity keeps the slice on the stack.
 	intactCount := 0
 	for _, stored := range s.listCopies(selected.volume) {
@@ -43,7 +45,7 @@ func (s *Store) readAnyCopy(selected selector, read func(*shard.File) error) (er
 		}
 	}
 	for _, stored := range candidates {
-		if err = s.recordError(stored, read(stored.file)); !errors.Is(err, errcode.Corrupt) {
+		if err = s.recordError(stored, read(stored)); !errors.Is(err, errcode.Corrupt) {
 			return err
 		}
 	}
@@ -56,15 +58,16 @@ func (s *Store) readAnyCopy(selected selector, read func(*shard.File) error) (er
 // Find looks id up in the index of any local shard of generation, and ignores tombstones. It returns
 // errcode.Moved if there is no such shard, and errcode.NotFound only if id was never stored or is deleted.
 func (s *Store) Find(id photoid.ID, generation clustermap.Generation) (location protocol.NeedleLocation, err error) {
-	err = s.readAnyCopy(selector{volume: id.Volume, generation: generation, isAnyShard: true}, func(file *shard.File) error {
-		entry, found, err := file.FindNeedle(id)
+	err = s.readAnyCopy(selector{volume: id.Volume, generation: generation, isAnyShard: true}, func(stored *storedCopy) error {
+		defer stored.directory.Throttle.RecordRead(time.Now())
+		entry, found, err := stored.file.FindNeedle(id)
 		switch {
 		case err != nil:
 			return err
 		case found:
 			location = protocol.NeedleLocation{Generation: generation, Offset: entry.Offset, RecordSize: entry.RecordSize}
 			return nil
-		case file.Header.IsIncomplete && !s.hasChecksumMismatch(id):
+		case stored.file.Header.IsIncomplete && !s.hasChecksumMismatch(id):
 			return fmt.Errorf("photo %s is %w", id.Redacted(), needleindex.ErrIncomplete)
 		}
 		return errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
@@ -82,8 +85,9 @@ func (s *Store) hasChecksumMismatch(id photoid.ID) bool {
 
 // GetSection returns an unverified range of a shard, or errcode.Moved if the shard is not here.
 func (s *Store) GetSection(volume clustermap.VolumeID, shardIndex int, location protocol.NeedleLocation) (section vfs.Section, err error) {
-	err = s.readAnyCopy(selector{volume: volume, generation: location.Generation, shardIndex: shardIndex}, func(file *shard.File) (err error) {
-		section, err = file.GetSection(location.Offset, int64(location.RecordSize))
+	err = s.readAnyCopy(selector{volume: volume, generation: location.Generation, shardIndex: shardIndex}, func(stored *storedCopy) (err error) {
+		section, err = stored.file.GetSection(location.Offset, int64(location.RecordSize))
+		section.Throttle = stored.directory.Throttle
 		return err
 	})
 	return section, err
@@ -91,8 +95,8 @@ func (s *Store) GetSection(volume clustermap.VolumeID, shardIndex int, location 
 
 // VerifyRange checks the block checksums of a range of a shard. A mismatch marks the copy as corrupt.
 func (s *Store) VerifyRange(volume clustermap.VolumeID, shardIndex int, location protocol.NeedleLocation) error {
-	return s.readAnyCopy(selector{volume: volume, generation: location.Generation, shardIndex: shardIndex}, func(file *shard.File) error {
-		return file.VerifyRange(location.Offset, int64(location.RecordSize))
+	return s.readAnyCopy(selector{volume: volume, generation: location.Generation, shardIndex: shardIndex}, func(stored *storedCopy) error {
+		return stored.file.VerifyRange(location.Offset, int64(location.RecordSize))
 	})
 }
 
@@ -105,22 +109,25 @@ func (s *Store) HasShard(volume clustermap.VolumeID, generation clustermap.Gener
 }
 
 func (s *Store) getManifest(request *protocol.GetManifestRequest) (manifest *shard.Manifest, err error) {
-	err = s.readAnyCopy(selector{volume: request.Volume, generation: request.Generation, isAnyShard: true}, func(file *shard.File) error {
-		manifest = &file.Header.Manifest
+	err = s.readAnyCopy(selector{volume: request.Volume, generation: request.Generation, isAnyShard: true}, func(stored *storedCopy) error {
+		manifest = &stored.file.Header.Manifest
 		return nil
 	})
 	return manifest, err
 }
 
-func (s *Store) getBlocks(request *protocol.ReadBlocksRequest) (blocks vfs.Section, checksums []byte, err error) {
+func (s *Store) getBlocks(ctx context.Context, request *protocol.ReadBlocksRequest) (blocks vfs.Section, checksums []byte, err error) {
 	selected := selector{volume: request.Volume, generation: request.Generation, shardIndex: request.ShardIndex}
-	err = s.readAnyCopy(selected, func(file *shard.File) (err error) {
+	err = s.readAnyCopy(selected, func(stored *storedCopy) (err error) {
+		if err := stored.directory.Throttle.WaitForStep(ctx); err != nil {
+			return err
+		}
 		if request.Verify {
-			if err := file.VerifyBlocks(request.Offset, request.Length); err != nil {
+			if err := stored.file.VerifyBlocks(request.Offset, request.Length); err != nil {
 				return err
 			}
 		}
-		blocks, checksums, err = file.GetBlocks(request.Offset, request.Length)
+		blocks, checksums, err = stored.file.GetBlocks(request.Offset, request.Length)
 		return err
 	})
 	return blocks, checksums, err

@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -104,8 +105,13 @@ func newEndedTransferError(installID clustermap.InstallID) error {
 	return errcode.Conflict.Errorf("shard transfer %s has ended or expired", installID)
 }
 
-func (s *Store) writeBlocks(request *protocol.WriteBlocksRequest, blocks []byte) error {
+func (s *Store) writeBlocks(ctx context.Context, request *protocol.WriteBlocksRequest, blocks []byte) error {
 	transfer := s.renewTransfer(request.InstallID)
+	if transfer.stored != nil && len(blocks) > 0 {
+		if err := transfer.stored.directory.Throttle.WaitForStep(ctx); err != nil {
+			return err
+		}
+	}
 	transfer.mutex.RLock()
 	defer transfer.mutex.RUnlock()
 	if transfer.writer == nil {

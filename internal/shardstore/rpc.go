@@ -19,16 +19,16 @@ func (s *Store) registerHandlers() {
 	handleMethod(server, protocol.BeginTransfer, s.beginTransfer)
 	handleMethod(server, protocol.CommitTransfer, s.commitTransfer)
 	handleMethod(server, protocol.AbortTransfer, s.abortTransfer)
-	protocol.ReadBlocks.Handle(server, func(_ context.Context, call *transport.Call, request *protocol.ReadBlocksRequest) (*protocol.ReadBlocksResponse, error) {
-		blocks, checksums, err := s.getBlocks(request)
+	protocol.ReadBlocks.Handle(server, func(ctx context.Context, call *transport.Call, request *protocol.ReadBlocksRequest) (*protocol.ReadBlocksResponse, error) {
+		blocks, checksums, err := s.getBlocks(ctx, request)
 		call.Reply.Section = blocks
 		return &protocol.ReadBlocksResponse{Checksums: checksums}, err
 	})
-	protocol.WriteBlocks.Handle(server, func(_ context.Context, call *transport.Call, request *protocol.WriteBlocksRequest) (*protocol.Empty, error) {
+	protocol.WriteBlocks.Handle(server, func(ctx context.Context, call *transport.Call, request *protocol.WriteBlocksRequest) (*protocol.Empty, error) {
 		if call.Body == nil {
-			return nil, s.writeBlocks(request, nil)
+			return nil, s.writeBlocks(ctx, request, nil)
 		}
-		return nil, s.writeBlocks(request, call.Body.Bytes)
+		return nil, s.writeBlocks(ctx, request, call.Body.Bytes)
 	})
 }
 
@@ -79,7 +79,7 @@ func (s *Store) FetchBlocks(ctx context.Context, server clustermap.ServerID, hea
 
 func (s *Store) readBlocks(ctx context.Context, server clustermap.ServerID, request *protocol.ReadBlocksRequest) (*buffer.Buffer, []byte, error) {
 	if server == s.node.ID {
-		section, checksums, err := s.getBlocks(request)
+		section, checksums, err := s.getBlocks(ctx, request)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -120,7 +120,7 @@ func (t *Transfer) WriteBlocks(ctx context.Context, offset int64, blocks []byte)
 	n := t.store.node
 	request := &protocol.WriteBlocksRequest{InstallID: t.installID, Offset: offset, Checksums: t.Header.ComputeChecksums(offset, blocks)}
 	if t.server == n.ID {
-		return t.annotateError(t.store.writeBlocks(request, blocks))
+		return t.annotateError(t.store.writeBlocks(ctx, request, blocks))
 	}
 	_, reply, err := protocol.WriteBlocks.CallWithBody(ctx, n.Client, n.GetPeer(t.server), request, transport.Body{Parts: [][]byte{blocks}})
 	reply.Release()

@@ -70,6 +70,9 @@ func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admiss
 	counter.TotalBytes.Add(bodySize)
 	for offset, length := int64(0), int64(0); offset < bodySize; offset += length {
 		length = min(s.node.Admission.GetStepSize(class, shard.ChunkSize), bodySize-offset)
+		if err := stored.directory.Throttle.WaitForStep(ctx); err != nil {
+			return err
+		}
 		finishStep, err := s.node.Admission.PaceStep(ctx, class)
 		if err != nil {
 			return err

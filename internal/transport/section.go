@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -26,10 +27,11 @@ func newSectionError(section vfs.Section, cause error, isPartial bool) error {
 	return &sendError{code.Errorf("read %d bytes at file offset %d: %v", section.Length, section.Offset, cause), isPartial}
 }
 
-func readFileAt(file vfs.File, destination []byte, offset int64) error {
+func readFileAt(section vfs.Section, destination []byte, offset int64) error {
 	fileReadCount.Add(1)
 	defer fileReadCount.Add(-1)
-	_, err := file.ReadAt(destination, offset)
+	defer section.Throttle.RecordRead(time.Now())
+	_, err := section.File.ReadAt(destination, offset)
 	return err
 }
 
@@ -40,13 +42,13 @@ func (c *connection) writeWithCopy(encoder *frameEncoder, section vfs.Section) e
 	end := section.Offset + section.Length
 	if section.Length > progressSize {
 		// A short file must be detected before the header is sent.
-		if err := readFileAt(section.File, scratch.Bytes[:1], end-1); err != nil {
+		if err := readFileAt(section, scratch.Bytes[:1], end-1); err != nil {
 			return newSectionError(section, err, false)
 		}
 	}
 	for offset := section.Offset; offset < end; offset += progressSize {
 		chunk := scratch.Bytes[:min(end-offset, progressSize)]
-		if err := readFileAt(section.File, chunk, offset); err != nil {
+		if err := readFileAt(section, chunk, offset); err != nil {
 			return newSectionError(section, err, offset > section.Offset)
 		}
 		encoder.parts = append(encoder.parts, chunk)

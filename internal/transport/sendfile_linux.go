@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -80,6 +81,7 @@ func (t *fileTransfer) fillSocket(socketDescriptor uintptr) (isDone bool) {
 func (t *fileTransfer) sendSection(socketDescriptor int) error {
 	fileReadCount.Add(1)
 	defer fileReadCount.Add(-1)
+	defer t.section.Throttle.RecordRead(time.Now())
 	count, err := unix.Sendfile(socketDescriptor, t.fileDescriptor, &t.section.Offset, int(t.section.Length))
 	if errors.Is(err, unix.EIO) || err == nil && count == 0 {
 		return newSectionError(t.section, cmp.Or(err, io.EOF), true)

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -91,6 +93,20 @@ func (osFS) GetUsage(path string) (Usage, error) {
 	return Usage{CapacityBytes: int64(stat.Blocks) * stat.Frsize, FreeBytes: int64(stat.Bavail) * stat.Frsize}, nil
 }
 
+// throttles maps the number of a device to its *Throttle.
+var throttles sync.Map
+
+func (osFS) GetThrottle(path string) *Throttle { return getThrottle(os.Stat(path)) }
+
+// getThrottle returns an unshared throttle after statErr, which the next use of the file reports.
+func getThrottle(info os.FileInfo, statErr error) *Throttle {
+	if statErr != nil {
+		return NewThrottle()
+	}
+	throttle, _ := throttles.LoadOrStore(info.Sys().(*syscall.Stat_t).Dev, NewThrottle())
+	return throttle.(*Throttle)
+}
+
 type osFile struct{ *os.File }
 
 // callDirect opens a second descriptor, because O_DIRECT on the first would apply to concurrent reads.
@@ -131,7 +147,23 @@ func (f osFile) WriteDirectAt(data []byte, offset int64) error {
 	return err
 }
 
-func (f osFile) Sync() error { return f.callWithDescriptor("fdatasync", unix.Fdatasync) }
+func (f osFile) Sync() error {
+	if err := getThrottle(f.Stat()).runWriteback(f.writeBack); err != nil {
+		return err
+	}
+	return f.callWithDescriptor("fdatasync", unix.Fdatasync)
+}
+
+// writeBack waits until the dirty pages have reached the device. A later fdatasync does not repeat its error.
+func (f osFile) writeBack() error {
+	err := f.callWithDescriptor("sync_file_range", func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	})
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
 
 func (f osFile) Preallocate(offset, length int64) {
 	// The writes that follow report a full disk.

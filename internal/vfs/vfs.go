@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 )
@@ -35,6 +36,8 @@ type FS interface {
 	// LockDirectory takes an exclusive lock, and fails at once if another owner holds it.
 	LockDirectory(path string) (io.Closer, error)
 	GetUsage(path string) (Usage, error)
+	// GetThrottle returns the throttle of the disk that holds path. The Sync of its files obeys it.
+	GetThrottle(path string) *Throttle
 }
 
 // File is an open file, safe for concurrent use. A file of the operating system is also a syscall.Conn.
@@ -89,10 +92,13 @@ type Section struct {
 	File   File
 	Offset int64
 	Length int64
+	// Throttle is set if a client waits for the section. Each read of File is recorded in it.
+	Throttle *Throttle
 }
 
 // Read returns the bytes of s in a pooled buffer.
 func (s Section) Read() (*buffer.Buffer, error) {
+	defer s.Throttle.RecordRead(time.Now())
 	contents := buffer.Get(int(s.Length))
 	if _, err := s.File.ReadAt(contents.Bytes, s.Offset); err != nil {
 		contents.Release()

@@ -202,3 +202,6 @@ func (f *FS) countFreeBytes() int64 {
 	}
 	return max(freeBytes, 0)
 }
+
+// GetThrottle implements vfs.FS. Each call returns a new throttle, which Sync ignores.
+func (*FS) GetThrottle(string) *vfs.Throttle { return vfs.NewThrottle() }
