@@ -127,21 +127,45 @@ Five more reviews read the code that the simulation does not drive. Each finding
 | --- | --- | --- |
 | A failed delete leaves a tombstone on 4 members. Its retry reaches a coordinator with no usable index, which asks one of them | A final "not found", and no delete | `Stat` ignores tombstones |
 | A suspend stops a server's monotonic clock, and a reader's wall clock is slow | A lease without an acknowledged tombstone | The check also uses the server's own wall time |
-| An encode that may skip targets commits on 4, and is run again after a restart and a delete | One generation with two layouts, and the logs dropped | A conflict is never skipped, and only a job's first transmission may skip a target |
+| An encode that may skip targets commits on 4, and is run again after a restart and a delete | One generation with two layouts, and the logs dropped | [Each run draws its own generation](encode-runs.md) |
 | A power loss cuts a log one byte before the end of a frame header, and the next append supplies that byte | The next start skips synced photos in that log | A start zeroes such a tail |
 | A start lacks descriptors or memory while it lists or reads the journals | An undamaged journal is replaced by an empty one | The start fails |
 | A process is killed before a sync, and the next start finds the disk full | Grants under records that a power loss then removes | The start syncs the file that it cannot rewrite |
 | A goroutine of the scheduler stalls while its master loses the leadership and regains it | Its command commits after another leader's, with a used epoch | A former leader requests no votes until its scheduler has stopped |
 
-The last three tests show the lost record or the stale commit, and do not follow it to a client's answer. The transport's own repeat of a job's first request has no test.
+The last three tests show the lost record or the stale commit, and do not follow it to a client's answer.
 
 In all, 8 short reviews found 12 safety bugs that over 400,000 random seeds and every fault run had missed. Most need several faults in a particular order.
-Only the review of the transport and the upload path found none, so more probably remain. The reviews raised these suspicions, and did not test them:
+Only the review of the transport and the upload path found none.
 
-- A write of the identity file can recreate it on an unmounted mount point, which hides the unmount from the probe.
-- After the loss of all master disks, a new volume's random 32-bit ID can equal that of a volume that no server has reported yet.
-- On an `incomplete` volume, a delete whose ID has only a wrong checksum deletes the photo with that key and cookie.
-- A plain `acknowledge` can extend a pending `acknowledge --drop-files` to a later loss.
+## A second series of reviews
+
+Four more reviews started from the untested suspicions of the first eight, two then read the new fixes, and one followed the planner's liveness.
+All four suspicions were real. These findings could lose data or give a wrong answer, and each has a test that failed before its fix:
+
+| Sequence | Result | Fix |
+| --- | --- | --- |
+| A start lacks a descriptor for a log, and two replicas are on old disks | False "not found", and the last copy removed | The start fails |
+| The directory sync of a journal's rewrite gets ENOSPC | An acknowledged tombstone is lost in a power loss | The next write is a rewrite again |
+| A sync fails while a log opens, then a restart and a power loss | A torn header hides acknowledged photos | A start writes the whole unsynced tail again |
+| ENOSPC while two logs of a volume are combined, and two replicas are on old disks | False "not found" | The unmerged log stays readable |
+| A disk is unmounted or replaced under a running server | A fence is confirmed on the wrong disk | State files check the identity first |
+| A delete has a wrong checksum, on an incomplete volume | The real photo is deleted | Any reachable index refutes the ID |
+| A plain `acknowledge` follows a pending `--drop-files` | The files of a later loss are dropped | It is refused |
+| A volume is created with the ID of one that is unreported after a rebuild (collision forced) | 14 shards dropped | No volume is created while half of the holders are unreported |
+| Another cluster's master takes a replaced master's address | It receives acknowledged uploads | The map stream names its cluster |
+| A master with another group's log joins | The state is replaced | It refuses to start, unless its address is still in the configuration |
+| A cloned server runs beside its original | 15 of 16 deleted photos are returned | The clone refuses to start if the original answers |
+| Salvage reads only the current generation | A recoverable photo is omitted | It reads every generation |
+
+The reviews also found stalls: of seals and compactions beside full members, of masters after a bad snapshot, and of uploads beside a hung log.
+The two reviews of the new fixes found 3 regressions in them, none of which lost data. The rate of findings has not fallen, so more probably remain. Untested suspicions:
+
+- A running server does not detect that a directory was replaced by an older copy of itself.
+- A read that stalls between its lease and journal checks may miss a tombstone, if the journal is dropped and the map is rolled back meanwhile.
+- A delayed drop of a log names no version of that log.
+- A lagging master may erase its log needlessly during a recovery, and counts as caught up for about 100 ms before an erase.
+- The journals of a directory that fails during the start move only at their next write or verification.
 
 ## Random faults are not enough
 
