@@ -1,7 +1,7 @@
-# Lost logs, full disks and hung disks
+# Lost logs, and full, hung or congested disks
 
 A review raised the first four problems. The tests in `test/faults` found the rest. These decisions rest on
-reasoning and on tests, not on measurements.
+reasoning and on tests. Only the section on congested disks has measurements.
 
 ## Three lost logs gave 404
 
@@ -49,6 +49,53 @@ transfer timeout, and its log refuses uploads until it ends, which bounds the me
 A start that could not merge two logs of a volume closed the smaller one, which can hold the newer photos. Peers on old
 disks then caught up from the larger one and answered 404. Making peers distrust such a listing would only turn that
 into 503 for photos that are readable. The smaller log now stays open, and serves reads and listings.
+
+## Reads missed their bound on congested disks
+
+This is [finding 12](release-audit.md#12-reads-fail-or-are-slow-when-volumes-are-created-on-slow-disks) of the audit: 4 servers
+are cut off, and 4 more have disks at 20 operations and 2 MiB a second. **`vfs.Throttle` removed about 4 in 5 of the slow reads. The rest remain.**
+
+We blamed the 40 concurrent syncs in the goroutine dumps. That was only a part of the cause:
+
+- The violation needs a cold page cache. With a warm one, 3 episodes had no slow read, although writes waited for up to 2.2 s.
+  The audit's worst episode had followed a power loss of all servers.
+- During a cut with a cold cache, about 4 in 5 of a slow disk's requests were reads. Most of the syncs were waiting for one shared commit of ext4's journal.
+- Jobs are paced by the server that runs them, so those of many servers met on one disk. Dumps had up to 15 of their reads on it.
+
+Each run below has 300 sealed volumes and two new-volume cuts, each after a total restart, and about 20,000 reads. A seed fixes the racks
+and the times. The machine had other work. The control is `8d3efe3`, or for seed 71003 also `ce46795`, on which the options were built.
+
+| Option | Seed | Reads over 2 s | Slowest, s | Failed uploads | Failed deletes |
+| --- | --- | --- | --- | --- | --- |
+| Control | 71003, twice | 32 and 1 failed; 33 | 4.0; 5.7 | 122; 82 | 68; 7 |
+| | 71004; 71005 | 46; 77 | 5.8; 6.5 | 150; 81 | 6; 7 |
+| One job step a second on a congested disk | 71003, twice | 5; 26 | 5.5; 3.9 | 89; 47 | 1; 6 |
+| At most 2 writebacks on a congested disk | 71003 | 28 | 5.5 | 0 | 7 |
+| Both, with no timeout for a writeback's wait | 71003 | 1 | 2.6 | 6 | 4 |
+| That, and no spare for a slow range before 1.2 s | 71003 | 8 | 4.9 | 181 | 12 |
+| **Both, with steps one slow read apart and a timeout of 3 s (chosen)** | 71003; 71004; 71005 | 15; 11; 2 | 2.6; 2.9; 2.1 | 105; 17; 140 | 10; 5; 7 |
+| That, and `FADV_RANDOM` on shards, since readahead splits some reads in two | 71004; 71005 | 11; 8 | 7.1; 4.6 | 83; 16 | 20; 5 |
+
+The last three controls alternated with the chosen option: 156 slow reads against 28, 313 failed uploads against 262, and 20 failed deletes
+against 22. One pair of slow cuts after a restart had 24 against 2, 279 against 0, and 60 against 16. Single runs differ by more than
+the options do, so the table does not rank them. We chose the one that gives jobs and syncs the higher minimum rate: on a disk that clients
+saturate for hours, a repair must still finish. It then gets only 1 to 4 steps a second, shared with the other jobs.
+
+The limit applies to `sync_file_range`, not to the `fdatasync` after it. A sync costs about 9 operations if it shares no commit, so
+a limit on whole syncs would allow about 2 a second, fewer than the deletes need. We did not run that variant.
+
+Without slow reads the throttle costs one `fstat` per sync. Three alternating runs on the machine's shared disk, before and after:
+
+| Benchmark | Before | After |
+| --- | --- | --- |
+| `BenchmarkUpload`, 16 clients, MB/s | 471, 403, 377 | 413, 402, 457 |
+| `BenchmarkDeletes`, 128 at once, per second | 1,103, 1,117, 1,261 | 940, 1,229, 1,181 |
+| The same, one at a time | 203, 296, 369 | 257, 301, 294 |
+
+What remains is the clients' own demand. In 8 s of one cut, the 4 disks could serve 640 operations, and served about 400 reads. We traced 288 distinct
+slow ones: 162 ranges that a reconstruction needed, 69 ranges for hedges, 41 index pages, 10 direct reads and 6 for jobs. We estimate that a wholly cold
+cache would need about 60 reads a second of each disk, three times its rate, so no scheduling can keep the bound for every load.
+A congested server could still serve hedges only from its page cache. We did not try that.
 
 ## Smaller findings
 
