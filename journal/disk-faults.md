@@ -81,6 +81,10 @@ against 22. One pair of slow cuts after a restart had 24 against 2, 279 against 
 the options do, so the table does not rank them. We chose the one that gives jobs and syncs the higher minimum rate: on a disk that clients
 saturate for hours, a repair must still finish. It then gets only 1 to 4 steps a second, shared with the other jobs.
 
+Wrong guess: that this minimum rate lets a repair finish. The queue of steps had no bound, and a request that waited for 20 s restarted its job.
+We ran 16 rebuilds of 12 MiB shards from exactly 10 sources in one process, with one source marked as congested by reads of 1 s. None finished in 150 s,
+and 90 attempts failed. A step now starts after 10 s in the queue, and all 16 finished in 44 s. The episodes above were not repeated with that timeout.
+
 The limit applies to `sync_file_range`, not to the `fdatasync` after it. A sync costs about 9 operations if it shares no commit, so
 a limit on whole syncs would allow about 2 a second, fewer than the deletes need. We did not run that variant.
 

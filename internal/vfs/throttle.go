@@ -16,6 +16,9 @@ const (
 	congestionDuration = 2 * time.Second
 	// maxStepInterval gives jobs a minimum rate on a disk that stays congested.
 	maxStepInterval = time.Second
+	// stepQueueTimeout is half of the timeout of a job's request: a step that has waited for it starts anyway.
+	// Nothing limits the jobs that read one disk, and a request that times out restarts its job.
+	stepQueueTimeout = 10 * time.Second
 	// maxWritebackCount is the number of syncs that write file contents to a congested disk at once.
 	maxWritebackCount = 2
 	// writebackQueueTimeout keeps deletes and uploads from starving: a sync that has waited for it starts anyway.
@@ -64,8 +67,10 @@ func (t *Throttle) WaitForStep(ctx context.Context) error {
 	if t.getRemainingCongestion() <= 0 {
 		return nil
 	}
-	if err := t.nextStep.Acquire(ctx, 1); err != nil {
-		return err
+	queueCtx, cancel := context.WithTimeout(ctx, stepQueueTimeout)
+	defer cancel()
+	if t.nextStep.Acquire(queueCtx, 1) != nil {
+		return ctx.Err()
 	}
 	defer t.nextStep.Release(1)
 	if !wait.Sleep(ctx, min(time.Until(t.nextStepTime), t.getRemainingCongestion())) {

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"context"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -40,6 +41,27 @@ func TestStepsAreOneSlowReadApart(t *testing.T) {
 			require.Equal(t, expected, measureConcurrentCalls(func() error { return throttle.WaitForStep(t.Context()) }))
 		})
 	}
+}
+
+func TestStepsOfCongestedDiskDoNotStarve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requestTimeout, stepCount = 20 * time.Second, 50
+		throttle := NewThrottle()
+		throttle.RecordRead(time.Now().Add(-maxStepInterval))
+		ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
+		defer cancel()
+		results := make(chan error, stepCount)
+		for range stepCount {
+			go func() { results <- throttle.WaitForStep(ctx) }()
+		}
+		for range requestTimeout / time.Second {
+			time.Sleep(time.Second)
+			throttle.RecordRead(time.Now().Add(-maxStepInterval))
+		}
+		for range stepCount {
+			require.NoError(t, <-results)
+		}
+	})
 }
 
 func TestWritebacksOfCongestedDiskAreLimitedButDoNotStarve(t *testing.T) {
