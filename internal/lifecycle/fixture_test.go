@@ -22,6 +22,7 @@ type fixture struct {
 	environment Environment
 	record      *Record
 	reports     []Report
+	outcomes    []Outcome
 	downTimes   map[clustermap.ServerID]time.Time
 	fullServers []clustermap.ServerID
 	racks       map[clustermap.ServerID]string
@@ -93,7 +94,7 @@ func (f *fixture) planAfter(delay time.Duration) Decision {
 	f.environment.Now = f.environment.Now.Add(delay)
 	decision := f.planner.Plan(&f.environment, f.record, f.reports)
 	if decision.Change != nil {
-		f.record = decision.Change.Record
+		f.record, f.outcomes = decision.Change.Record, append(f.outcomes, decision.Change.Outcomes...)
 	}
 	return decision
 }

@@ -108,10 +108,13 @@ func (p *pass) retireLogs() bool {
 
 // selectLogsToCheck skips another subset of the logs after each repeated failure, because a check needs all of
 // its sources, and one may send heartbeats but accept no request. A skipped log is kept, like that of a server
-// that is down. An incomplete index may need any log, so none is skipped for it.
+// that is down. None is skipped for an incomplete index, which may need any log, or for a requested compaction,
+// which must not succeed while an unchecked log holds deleted photos.
 func (p *pass) selectLogsToCheck() (selected []Holder) {
 	logs := p.listLogs()
-	if p.logs.failureCount < maxIntentFailureCount || p.decision.Status.IsIncomplete || p.hasReached(p.logs.failureTime.Add(logSkipDuration)) {
+	needsEveryLog := p.decision.Status.IsIncomplete ||
+		slices.ContainsFunc(p.record.Intents, func(intent Intent) bool { return intent.Kind == protocol.OperationCompact })
+	if p.logs.failureCount < maxIntentFailureCount || needsEveryLog || p.hasReached(p.logs.failureTime.Add(logSkipDuration)) {
 		return logs
 	}
 	for index, log := range logs {

@@ -135,6 +135,22 @@ func TestUnreachableLogDoesNotBlockTheChecksOfOthers(t *testing.T) {
 	}
 }
 
+func TestRequestedCompactionFailsWhileALogCannotBeChecked(t *testing.T) {
+	f := newFixtureWithGarbage(t)
+	f.grantLeases(spareServer)
+	for _, server := range []clustermap.ServerID{1, spareServer} {
+		f.editReport(server).Replica = &protocol.ReplicaReport{NeedleCount: 1}
+	}
+	f.record.Intents = []Intent{{Operation: 1, Kind: protocol.OperationCompact, IsCommitted: true}}
+	f.runFor(time.Minute, spareServer, returnNoError)
+	require.True(t, f.editReport(1).hasLog())
+	require.Len(t, f.outcomes, 1)
+	assert.NotEmpty(t, f.outcomes[0].Failure, "the logs still hold the deleted photos")
+
+	f.runFor(15*time.Minute, spareServer, returnNoError)
+	assert.False(t, f.editReport(1).hasLog())
+}
+
 func TestCompactionMovesTheShardOfAFullMember(t *testing.T) {
 	for _, freeBytes := range []int64{0, testShardSize + 1} {
 		f := newFixtureWithGarbage(t)
