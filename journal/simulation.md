@@ -140,7 +140,7 @@ Only the review of the transport and the upload path found none.
 
 ## A second series of reviews
 
-Four more reviews started from the untested suspicions of the first eight, two then read the new fixes, and one followed the planner's liveness.
+Four more reviews started from the untested suspicions of the first eight, one followed the planner's liveness, and three read the new fixes.
 All four suspicions were real. These findings could lose data or give a wrong answer, and each has a test that failed before its fix:
 
 | Sequence | Result | Fix |
@@ -159,9 +159,9 @@ All four suspicions were real. These findings could lose data or give a wrong an
 | Salvage reads only the current generation | A recoverable photo is omitted | It reads every generation |
 
 The reviews also found stalls: of seals and compactions beside full members, of masters after a bad snapshot, and of uploads beside a hung log.
-The two reviews of the new fixes found 3 regressions in them, none of which lost data. The rate of findings has not fallen, so more probably remain. Untested suspicions:
+The three reviews of the new fixes found 5 regressions in them, none of which lost data. The rate of findings has not fallen, so more probably remain. Open findings and suspicions:
 
-- A running server does not detect that a directory was replaced by an older copy of itself.
+- Reproduced: a scrub does not detect a log that was replaced by an older copy under a running server. That counts as one old disk.
 - A read that stalls between its lease and journal checks may miss a tombstone, if the journal is dropped and the map is rolled back meanwhile.
 - A delayed drop of a log names no version of that log.
 - A lagging master may erase its log needlessly during a recovery, and counts as caught up for about 100 ms before an erase.

@@ -99,6 +99,5 @@ func TestHigherTermOfAReturningMasterIsAdopted(t *testing.T) {
 	}
 	disconnectedMasters.Delete(returning.address)
 	require.Eventually(t, returning.node.IsCaughtUp, testTimeout, pollInterval)
-	// One election may precede the poll of the terms on a loaded machine.
-	require.LessOrEqual(t, staleLeaderCount.Load(), int32(1), "leaders elected below the term of the returning master")
+	require.Zero(t, staleLeaderCount.Load(), "a leader was elected below the term of the returning master")
 }
