@@ -5,8 +5,9 @@ not written the store. They use only the public client, HTTP, the command line a
 
 ## Promises and evidence
 
-The [final run](#the-final-run) was on `66d272b`, with all nodes on one machine. **It gave no wrong answer and lost nothing, but 4 reads failed
-and 370 took over 2 s.** Two later changes of the product, `ebce21d` and `6d1b59d`, were not audited. The last run on separate machines was on `edbce23`.
+The [latest run](#a-core-for-each-node) was on `0a18dcf`. **It gave no wrong answer, lost nothing and failed no read within the tolerance, but 95 reads took over 2 s.**
+The rest of this page is about earlier commits. The [final run](#the-final-run) of that series was on `66d272b`, on shared cores: 4 reads failed
+and 370 took over 2 s. The last run on separate machines was on `edbce23`.
 
 | Promise | Source | Evidence, from the final run unless stated |
 | --- | --- | --- |
@@ -156,6 +157,44 @@ The servers grew from 210 to 640 shards each, and finished 2,264 encodes, 16,427
 - 3 more power losses of a rack, 3 more partitions, 5 more periods of slow disks, 2 of packet loss, 4 disks that hung for 20 s, and 4 servers that swapped addresses.
 - On servers: 23 kills, 5 SIGTERMs, 38 pauses, 18 address changes, 9 wipes, 28 rollbacks, 4 full disks, 21 partitions and 508 corrupted files.
 - On masters: 13 kills, 5 pauses, 8 wipes, 7 rollbacks and 22 partitions.
+
+## A core for each node
+
+Seed 26512 repeats the plan of seed 9517 on `0a18dcf`, for 1,820 s of faults. Later commits were not audited. A first start, seed 26411, was ended after
+a minute with no violation, because it had 150 volumes in place of 300. The method differs in these ways:
+
+- Each of the 23 nodes has its own core, the disk emulator and the injectors have 5, and the recorder 4. In every second, at least 8.8 cores were idle, and no node's
+  core was saturated. Steal time was 0.1 cores at the median and 6.5 at most, or 0.31 of one core. The recorder's cores saturated only while all nodes were off.
+- A build overlay of the Go runtime gives each process its own clocks. One wall clock at a time jumped by 1.5 s to 1 day (57 times), or both clocks of a paused process stopped (12 times).
+- A delete is recorded before it is sent. A failed upload or delete is a violation unless `guarantees.md` names a fault that it overlaps. The checker reports each of 18 planted violations.
+- A client read that has taken 2.05 s triggers a dump of the servers' stacks, at most every 3 s. That adds a little load to a slow period.
+
+The episodes were those of seed 9517. Servers also had 21 kills, 34 pauses, 20 address changes, 14 wipes, 35 rollbacks, 7 full disks, 19 partitions and 406 corrupted files.
+Masters had 16 kills, 9 pauses, 6 wipes, 14 rollbacks and 20 partitions. The servers finished 2,437 encodes, 15,497 rebuilds and 27,913 copies. No process crashed.
+
+| Promise | Result |
+| --- | --- |
+| An acknowledged upload is saved | 0 of 27,028 lost |
+| Exact bytes or an explicit error, and no false 404 | 0 violations in 1,049,959 reads |
+| A deleted photo never returns | 0 of 323,949 reads after the deletes of 7,933 photos |
+| Reads succeed within the tolerance | 0 of 593,793 reads of undeleted photos failed; 305,811 had 4 servers impaired, and 25,504 no master. 42,981 other reads were exempt |
+| Reads take at most 2 s | **Violated by 95.** p50, p99 and p99.9 were 1.3, 178 and 807 ms |
+| Healing with no operator | 942 of 942 sealed volumes had 14 valid shards. 4 empty ones have an incomplete index |
+| Compaction erases deleted bytes | 0 of 7,880 photos stayed |
+| The manual's statements | 147 checks without load pass. The run's logs have no ID or token |
+
+| Violation | Cause |
+| --- | --- |
+| 94 reads of up to 4.0 s, in one new-volume cut with 4 servers off and 4 at 20 operations a second | Finding 12. Measured: each slow server had 84 to 159 file reads blocked, while 23 cores were idle. Inferred: the page cache was still cold from a total power loss 18 s earlier, and each reconstruction needed those disks. The other 12 cuts beside slow disks had only the read below |
+| 1 HTTP read of 2.09 s, on a server that had started 0.2 s before, after a power loss of 24 s beside slow disks | Finding 14. Measured: other reads there took up to 1.6 s, and the volume was between epochs. Inferred: the server's map was stale. No stack was saved |
+
+Finding 8 did not recur: in the 4 s after each of 6 total restarts, the slowest read took 0.55 to 1.11 s. Both the code and the cores differ from seed 9517, so the run does not show which helped.
+
+**More writes failed than in seed 9517**: 731 uploads and 69 deletes, against 151 and 28. All overlapped slow or hung disks, which `guarantees.md` allows.
+582 of the uploads were in two slow cuts with master faults, where nearly every upload failed for 16 and 27 s. In the first, `status` still counted 10 volumes that accept uploads.
+The seeds differ, so this does not establish a regression.
+
+Not checked: rolling upgrades, overload, TLS under faults, volumes over 16 MiB, a client's wrong clock, and separate machines.
 
 ## Findings
 
