@@ -160,7 +160,7 @@ The servers grew from 210 to 640 shards each, and finished 2,264 encodes, 16,427
 
 ## A core for each node
 
-Seed 26512 repeats the plan of seed 9517 on `0a18dcf`, for 1,820 s of faults. Later commits were not audited. A first start, seed 26411, was ended after
+Seed 26512 repeats the plan of seed 9517 on `0a18dcf`, for 1,820 s of faults. The two later fixes had only the [shorter runs](#shorter-runs-on-the-last-code) below. A first start, seed 26411, was ended after
 a minute with no violation, because it had 150 volumes in place of 300. The method differs in these ways:
 
 - Each of the 23 nodes has its own core, the disk emulator and the injectors have 5, and the recorder 4. In every second, at least 8.8 cores were idle, and no node's
@@ -195,6 +195,24 @@ Finding 8 did not recur: in the 4 s after each of 6 total restarts, the slowest 
 The seeds differ, so this does not establish a regression.
 
 Not checked: rolling upgrades, overload, TLS under faults, volumes over 16 MiB, a client's wrong clock, and separate machines.
+
+### Shorter runs on the last code
+
+The store's author ran the same recorder and checker on `6258002`. Neither run lost an upload, gave a wrong answer or failed a read within the tolerance.
+
+| Seed | Faults | Checked reads | Over 2 s | Failed uploads; deletes | Disks |
+| --- | --- | --- | --- | --- | --- |
+| 27613 | 359 s of the mixed and destructive phases, with 3 total restarts | 138,604 | 0 | 0; 3 | 385 of 385 sealed volumes healed; 1 stayed `incomplete` |
+| 27714 | The 15 fixed episodes | 147,078 | 83, all in the new-volume cut after a total restart. 2 photos over 4 MiB took up to 8.8 s, the others up to 5.2 s | 367; 36 | Not scanned |
+
+That episode had 96 slow reads and 1 failure in seed 9517, so these runs do not show the gain that the disk throttle had in [its own experiment](disk-faults.md#reads-missed-their-bound-on-congested-disks).
+
+To test the rise in failed uploads, `8d3efe3` and `6258002` ran the two slow cuts side by side, on 16 cores each, with three seeds and no master faults.
+The old code failed 227, 38 and 65 uploads, and the new one 147, 93 and 18, so no regression shows. Before the faults of the third seed, while `seal --all` ran twice a second,
+the new code also had 5 reads of up to 2.9 s and 92 failed uploads. Both preloads were slow then, but the logs were not kept, and the cause is unknown.
+
+The suite passed 9 of 10 runs on `6258002`. In the other, one read of `TestPhotosReadBackBeforeDuringAndAfterSealing` took 2.2 s, just after its volume was sealed. Ten suites then shared
+32 cores and one disk, and the test has photos of 64 MiB. That probably explains it, but the read was not traced.
 
 ## Findings
 

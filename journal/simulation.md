@@ -292,3 +292,4 @@ Seed 8,051,357 then failed, on that commit too, through another error in the sim
 and was wiped again, so 5 members were lost on 4 hosts. With each counted, seeds 8,000,001 to 8,100,000 passed at commit edbce23.
 With stalled placement writes among the random faults, seeds 0 to 9,999 passed.
 Seeds 10,000,001 to 10,100,000 passed at commit 0dd453a.
+Seeds 11,000,001 to 11,100,000 passed on the code of commit 6258002.
