@@ -103,7 +103,11 @@ func getThrottle(info os.FileInfo, statErr error) *Throttle {
 	if statErr != nil {
 		return NewThrottle()
 	}
-	throttle, _ := throttles.LoadOrStore(info.Sys().(*syscall.Stat_t).Dev, NewThrottle())
+	device := info.Sys().(*syscall.Stat_t).Dev
+	throttle, found := throttles.Load(device)
+	if !found {
+		throttle, _ = throttles.LoadOrStore(device, NewThrottle())
+	}
 	return throttle.(*Throttle)
 }
 
