@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/reader"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 // Config configures a Client.
@@ -28,18 +28,18 @@ type Config struct {
 type (
 	// Photo is a verified photo, with the fields Content []byte and ContentType string. Its optional
 	// method Release makes the memory of Content available to later reads.
-	Photo = reader.Photo
+	Photo = router.Photo
 	// Placement describes where a photo is stored, with the fields Volume, State, ShardIndex, Members and Replicas.
-	Placement = reader.Placement
+	Placement = router.Placement
 	// Member is the holder of one shard, with the fields ShardIndex, Server and Address.
-	Member = reader.Member
+	Member = router.Member
 	// Counters totals the requests, hedges, redirects, lookups and map bytes of a client and its clones.
-	Counters = reader.Counters
+	Counters = router.Counters
 )
 
 // Client is safe for concurrent use. Share one in a process: it pools connections and caches placements.
 type Client struct {
-	reader    *reader.Reader
+	reader    *router.Reader
 	transport *transport.Client
 	// original is the client that New returned, which owns transport.
 	original *Client
@@ -54,7 +54,7 @@ func New(config Config) (*Client, error) {
 	}
 	connections := transport.NewClient(transport.ClientConfig{Security: transport.Security{TLS: config.TLS}, Token: config.Token})
 	client := &Client{
-		reader:    reader.New(reader.Config{Transport: connections, Bootstrap: func() []string { return endpoints }}),
+		reader:    router.New(router.Config{Transport: connections, Bootstrap: func() []string { return endpoints }}),
 		transport: connections,
 	}
 	client.original = client

@@ -10,7 +10,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/photoservice/servicetest"
+	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 )
 
 var pngContent = []byte("\x89PNG\r\n\x1a\ncontent")

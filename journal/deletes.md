@@ -74,7 +74,7 @@ a power loss it may lag by one append, and damage to that last append then looks
   a new volume could never catch up.
 
 The randomized model of the starting design does not cover these changes. Scripted tests cover each rule. Of 11
-single-line mutations of `internal/lease`, they caught 10; `TestDeltaOfAnOlderEpochIsNoGrant` was added for the other.
+single-line mutations of `internal/rules/lease`, they caught 10; `TestDeltaOfAnOlderEpochIsNoGrant` was added for the other.
 
 ## Slow deletes multiplied their own load
 

@@ -1,7 +1,7 @@
 # Audit of what the code relies on
 
 The production code was read against the source of the pinned library versions and of Go 1.26. `fsync`, `sendfile`,
-`O_DIRECT`, `flock`, `fallocate`, `sync_file_range`, `posix_fadvise` and `statfs` were compared with their manual pages. `internal/lease` and `internal/placement`
+`O_DIRECT`, `flock`, `fallocate`, `sync_file_range`, `posix_fadvise` and `statfs` were compared with their manual pages. `internal/rules/lease` and `internal/master/placement`
 use no library and were not read.
 
 ## Mismatches, all fixed

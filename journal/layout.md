@@ -41,12 +41,12 @@ The rejected options in this table were calculated, not built, except for stripi
 | Index | Pages on disk, fence keys in the header | On the heap: 3.9 GB per server. Binary search on disk: 10 page reads. `mmap`: a bad sector becomes SIGBUS |
 | Install ID | In the file name, so adoption is a rename | In the header: adoption would overwrite a block of a good file |
 
-Measured from the page cache (`go test -bench . ./internal/shardstore`, one run): 1,400 full-size sparse shards
+Measured from the page cache (`go test -bench . ./internal/server/shardstore`, one run): 1,400 full-size sparse shards
 open in 59 ms and take 3.7 KB of heap each. A lookup and its section take 1.9 µs with no allocation.
 
 ## Throughput
 
-`go test -bench . ./internal/shardjob` runs a 1 GB volume on 18 in-process servers that share one ext4 disk,
+`go test -bench . ./internal/server/shardjob` runs a 1 GB volume on 18 in-process servers that share one ext4 disk,
 with sources in the page cache and synced output. The variants ran alternately for 3 rounds. The 32-core
 machine had a load average of 128 to 282 from other work, so only large, repeated differences mean anything.
 Figures are MB/s: needle bytes for a seal, bytes of new shards otherwise.

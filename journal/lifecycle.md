@@ -37,7 +37,7 @@ corrupt in every log, so it would loop. The planner now remembers the log versio
 
 One run each, on a shared 32-core AMD EPYC virtual machine.
 
-`go test -run '^$' -bench FullScale ./internal/scheduler`: 100,000 volumes, 1,000 in-process fake servers,
+`go test -run '^$' -bench FullScale ./internal/master/scheduler`: 100,000 volumes, 1,000 in-process fake servers,
 21,000 moves and then the repair of 20 servers. Each job takes 1 s, which gives 400 to 700 slot changes per
 second. There is no network and no Raft. CPU times are from the profile of the whole run.
 

@@ -12,8 +12,8 @@ Counts and bytes are meaningful; times are only indications.
 
 ## On demand, or the whole map
 
-`go test -run xxx -bench MapTraffic -benchtime 1x ./internal/reader`: one cold reader, 30,000 volumes,
-uniform reads, no moves. The first two rows change the constants in `internal/resolver/follower.go`.
+`go test -run xxx -bench MapTraffic -benchtime 1x ./internal/router`: one cold reader, 30,000 volumes,
+uniform reads, no moves. The first two rows change the constants in `internal/router/resolver/follower.go`.
 
 | Policy | 5,000 reads | 60,000 reads |
 | --- | --- | --- |

@@ -8,10 +8,10 @@ probability. A policy only chooses between a few volumes in every outage and man
 
 ## Options
 
-Both were built in `internal/placement`. The copyset policy is commit e1ca837, reverted by the next one. It
+Both were built in `internal/master/placement`. The copyset policy is commit e1ca837, reverted by the next one. It
 reuses 215 member sets, 10 per server, and gives all volumes of a set the same repair target.
 
-`go test -run '^$' -bench Outage -benchtime 1x ./internal/placement` places 30,000 volumes on 300 servers in
+`go test -run '^$' -bench Outage -benchtime 1x ./internal/master/placement` places 30,000 volumes on 300 servers in
 15 racks with the real policy, and evaluates 500 random outages of 20 servers. *Reshaped* is the same after
 20 servers were lost, repaired, replaced by empty ones, and rebalanced. Loads are modelled: uniform reads, no cache.
 

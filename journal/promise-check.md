@@ -1,6 +1,6 @@
 # Independent check of the promises
 
-The check was written independently of the store. It shares no code with `internal/history` or
+The check was written independently of the store. It shares no code with `internal/bench/history` or
 `internal/bench`, and uses only the public client, HTTP, the command line and the documented file format.
 
 ## Promises

@@ -3,7 +3,7 @@
 A miss costs one more round trip and a route of 600 bytes. The packed map of 30,000 volumes is 1.8 MB, or 6 photos.
 
 `go test ./test/scale -run '^$' -benchtime 1x -bench ReaderMap`: one cold reader, 300 in-process servers, and
-5% of the shards move halfway. The policies are constants in `internal/resolver/follower.go`. Each cell is
+5% of the shards move halfway. The policies are constants in `internal/router/resolver/follower.go`. Each cell is
 misses; map MB, from one run. An average reader (2.4 reads/s) needs 70 minutes for 10,000 reads.
 
 | Policy | Uniform, 200 reads | 10,000 | 100,000 | Zipf, 200 | 10,000 | 100,000 |

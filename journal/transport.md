@@ -19,7 +19,7 @@ as an RPC (OpenStream) and not with their own first byte, so they share the auth
 
 ## Measurements
 
-`go test -bench 'Call|TCP' -cpu 1 ./internal/transport`: loopback, page cache, client and server in one process, on an
+`go test -bench 'Call|TCP' -cpu 1 ./internal/rpc/transport`: loopback, page cache, client and server in one process, on an
 AMD EPYC virtual machine that was running other work. Three runs each, in µs per call.
 
 | Call | Runs | Allocations, both sides |

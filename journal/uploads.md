@@ -93,7 +93,7 @@ Not adopted at that stage:
 The roofline for buffered writes is three loopback transfers, estimated at 220 µs each (twice the 110 µs
 that sendfile takes to send one), and three appends at 400 to 500 µs: about 2,000 µs with the client.
 
-`go test -run '^$' -bench Upload -benchtime 600x ./internal/replica` measures the same thing. It ran at
+`go test -run '^$' -bench Upload -benchtime 600x ./internal/server/replica` measures the same thing. It ran at
 a load average of about 140, so the figures are upper bounds:
 
 | Clients | Before the mutex, µs | With it, µs |

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/bench/traffic"
 	"github.com/bellhaven-photos/bellstore/internal/bench/workload"
-	"github.com/bellhaven-photos/bellstore/internal/history"
 )
 
 // The phases of a run.

@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/bench/workload"
-	"github.com/bellhaven-photos/bellstore/internal/history"
 )
 
 // Report is the result of a run, or of merged histories.

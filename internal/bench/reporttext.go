@@ -8,7 +8,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/bellhaven-photos/bellstore/internal/history"
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 )
 
 // WriteText writes the report for a terminal, without the per-second figures.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/bench/fault"
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/bench/traffic"
-	"github.com/bellhaven-photos/bellstore/internal/history"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-photos/bellstore/internal/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
 const defaultTokenLifetime = 30 * 24 * time.Hour

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"text/template"
 
-	"github.com/bellhaven-photos/bellstore/internal/dashboard"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/master/dashboard"
 )
 
 // bannerTemplate holds commands that run as printed. It prints no token, because the output of

@@ -16,7 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 // truncatedIDPattern matches a blank line, or one that a crash cut off within its ID.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/operation"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 // operationParser fills request from the positional arguments and flags of its command.
@@ -134,7 +134,7 @@ func attachOperation(command *cobra.Command, output *printer, parse operationPar
 		}
 		defer closeLeader()
 		status, err := runRequest(command.Context(), connection, func(ctx context.Context) (*protocol.OperationStatus, error) {
-			return operation.Start(ctx, leader, request)
+			return leaderclient.StartOperation(ctx, leader, request)
 		})
 		if err == nil && *shouldWait && !status.IsDone {
 			progress := output.startProgress(command.Name())
@@ -142,7 +142,7 @@ func attachOperation(command *cobra.Command, output *printer, parse operationPar
 				progress.setProgress(int64(status.DoneCount), int64(status.TotalCount))
 			}
 			showProgress(status)
-			status, err = operation.Wait(command.Context(), leader, request, showProgress)
+			status, err = leaderclient.WaitForOperation(command.Context(), leader, request, showProgress)
 			progress.removeBar()
 		}
 		if err != nil {

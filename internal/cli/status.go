@@ -9,8 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 const serverStateUp = "up"
@@ -112,7 +113,7 @@ func describeServerState(server protocol.ServerStatus) string {
 	switch {
 	case !server.IsLive:
 		return "down"
-	case slices.ContainsFunc(server.Directories, func(directory protocol.DirectoryReport) bool { return directory.Failure != "" }):
+	case slices.ContainsFunc(server.Directories, func(directory clustermap.DirectoryReport) bool { return directory.Failure != "" }):
 		return "failed disk"
 	case server.IsDraining:
 		return "draining"

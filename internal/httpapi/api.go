@@ -12,11 +12,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
-	"github.com/bellhaven-photos/bellstore/internal/auth"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/reader"
+	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
 const (
@@ -32,11 +32,11 @@ type Store interface {
 	// Upload must not use content after it returns.
 	Upload(ctx context.Context, content []byte, contentType string) (photoid.ID, error)
 	// Read takes the caller's wall time in Unix nanoseconds, or zero.
-	Read(ctx context.Context, id photoid.ID, senderTime int64) (*reader.Photo, error)
+	Read(ctx context.Context, id photoid.ID, senderTime int64) (*router.Photo, error)
 	// ReadHeader is Read without the content.
 	ReadHeader(ctx context.Context, id photoid.ID, senderTime int64) (needle.Header, error)
 	Delete(ctx context.Context, id photoid.ID) error
-	Locate(ctx context.Context, id photoid.ID) (*reader.Placement, error)
+	Locate(ctx context.Context, id photoid.ID) (*router.Placement, error)
 }
 
 // Config configures the photo API.
@@ -144,7 +144,7 @@ func (a *photoAPI) handleDelete(writer http.ResponseWriter, request *http.Reques
 }
 
 func (a *photoAPI) handleLocate(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
-	var placement *reader.Placement
+	var placement *router.Placement
 	err := a.callStore(request.Context(), admission.HTTPRead, func(ctx context.Context) (err error) {
 		placement, err = a.Store.Locate(ctx, id)
 		return err

@@ -15,19 +15,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
-	"github.com/bellhaven-photos/bellstore/internal/auth"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/reader"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
 const testMaxPhotoSize = 2 << 20
 
 type memoryStore struct {
 	mutex            sync.Mutex
-	photos           map[photoid.ID]reader.Photo
+	photos           map[photoid.ID]router.Photo
 	lastSenderTime   int64
 	contentReadCount atomic.Int64
 }
@@ -36,11 +36,11 @@ func (s *memoryStore) Upload(_ context.Context, content []byte, contentType stri
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	id := photoid.ID{Volume: 1, Cookie: photoid.NewCookie()}
-	s.photos[id] = reader.Photo{Content: bytes.Clone(content), ContentType: contentType}
+	s.photos[id] = router.Photo{Content: bytes.Clone(content), ContentType: contentType}
 	return id, nil
 }
 
-func (s *memoryStore) Read(_ context.Context, id photoid.ID, senderTime int64) (*reader.Photo, error) {
+func (s *memoryStore) Read(_ context.Context, id photoid.ID, senderTime int64) (*router.Photo, error) {
 	s.contentReadCount.Add(1)
 	return s.findPhoto(id, senderTime)
 }
@@ -53,7 +53,7 @@ func (s *memoryStore) ReadHeader(_ context.Context, id photoid.ID, senderTime in
 	return needle.Header{ID: id, ContentSize: uint32(len(photo.Content)), ContentType: photo.ContentType}, nil
 }
 
-func (s *memoryStore) findPhoto(id photoid.ID, senderTime int64) (*reader.Photo, error) {
+func (s *memoryStore) findPhoto(id photoid.ID, senderTime int64) (*router.Photo, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastSenderTime = senderTime
@@ -70,8 +70,8 @@ func (s *memoryStore) Delete(_ context.Context, id photoid.ID) error {
 	return nil
 }
 
-func (s *memoryStore) Locate(context.Context, photoid.ID) (*reader.Placement, error) {
-	return &reader.Placement{State: "sealed"}, nil
+func (s *memoryStore) Locate(context.Context, photoid.ID) (*router.Placement, error) {
+	return &router.Placement{State: "sealed"}, nil
 }
 
 type fixture struct {
@@ -82,7 +82,7 @@ type fixture struct {
 }
 
 func startAPI(t testing.TB, config Config) *fixture {
-	store, registry := &memoryStore{photos: map[photoid.ID]reader.Photo{}}, prometheus.NewRegistry()
+	store, registry := &memoryStore{photos: map[photoid.ID]router.Photo{}}, prometheus.NewRegistry()
 	config.Store, config.Metrics, config.MaxPhotoSize = store, registry, testMaxPhotoSize
 	config.Admission, config.Logger = admission.New(admission.Config{}), slog.New(slog.DiscardHandler)
 	if config.Authorize == nil {

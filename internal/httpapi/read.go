@@ -14,12 +14,12 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
-	"github.com/bellhaven-photos/bellstore/internal/auth"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/reader"
+	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
 const (
@@ -94,7 +94,7 @@ func isCachedByCaller(request *http.Request, photo needle.Header) bool {
 func (a *photoAPI) servePhoto(writer http.ResponseWriter, request *http.Request, id photoid.ID, senderTime int64) error {
 	reservation := a.downloadBudget.NewReservation()
 	defer reservation.Release()
-	var photo *reader.Photo
+	var photo *router.Photo
 	err := a.callStore(admission.WithReservation(request.Context(), reservation), admission.HTTPRead, func(ctx context.Context) (err error) {
 		photo, err = a.Store.Read(ctx, id, senderTime)
 		return err

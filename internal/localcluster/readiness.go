@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 // The recommended values of the Config fields of the same names.

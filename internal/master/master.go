@@ -9,13 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bellhaven-photos/bellstore/internal/consensus"
-	"github.com/bellhaven-photos/bellstore/internal/gossip"
-	"github.com/bellhaven-photos/bellstore/internal/lease"
-	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
-	"github.com/bellhaven-photos/bellstore/internal/masterstate"
-	"github.com/bellhaven-photos/bellstore/internal/scheduler"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/master/consensus"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/server/gossip"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 

@@ -8,13 +8,12 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
-	"github.com/bellhaven-photos/bellstore/internal/lease"
-	"github.com/bellhaven-photos/bellstore/internal/node"
-	"github.com/bellhaven-photos/bellstore/internal/operation"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/shardjob"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/server/shardjob"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -75,7 +74,7 @@ func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID
 func (s *Salvager) commitOperation(ctx context.Context, kind protocol.OperationKind, volume clustermap.VolumeID) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	_, err := operation.Start(ctx, s.Leader, &protocol.Operation{Kind: kind, Volumes: []clustermap.VolumeID{volume}})
+	_, err := leaderclient.StartOperation(ctx, s.Leader, &protocol.Operation{Kind: kind, Volumes: []clustermap.VolumeID{volume}})
 	return err
 }
 

@@ -14,20 +14,20 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/datadir"
-	"github.com/bellhaven-photos/bellstore/internal/gossip"
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
-	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
-	"github.com/bellhaven-photos/bellstore/internal/maptransfer"
-	"github.com/bellhaven-photos/bellstore/internal/masterlink"
-	"github.com/bellhaven-photos/bellstore/internal/membership"
-	"github.com/bellhaven-photos/bellstore/internal/needle"
-	"github.com/bellhaven-photos/bellstore/internal/node"
-	"github.com/bellhaven-photos/bellstore/internal/photoservice"
-	"github.com/bellhaven-photos/bellstore/internal/replica"
-	"github.com/bellhaven-photos/bellstore/internal/shardjob"
-	"github.com/bellhaven-photos/bellstore/internal/shardstore"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/gossip"
+	"github.com/bellhaven-photos/bellstore/internal/server/journalsync"
+	"github.com/bellhaven-photos/bellstore/internal/server/masterlink"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
+	"github.com/bellhaven-photos/bellstore/internal/server/replica"
+	"github.com/bellhaven-photos/bellstore/internal/server/shardjob"
+	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
 // drainTimeout bounds the wait for requests in flight at shutdown.
@@ -39,7 +39,7 @@ type server struct {
 	masters  *leaderclient.Client
 	reporter *masterlink.Reporter
 	gossip   *gossip.Service
-	members  *membership.Table
+	members  *journalsync.Table
 	replicas *replica.Store
 	shards   *shardstore.Store
 	jobs     *shardjob.Runner
@@ -109,7 +109,7 @@ func (s *server) openNode(config *Config) error {
 }
 
 func (s *server) openServices(config *Config) (err error) {
-	if s.members, err = membership.Open(s.Node); err != nil {
+	if s.members, err = journalsync.Open(s.Node); err != nil {
 		return err
 	}
 	s.closers = append(s.closers, s.members.Close)

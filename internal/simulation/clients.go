@@ -1,8 +1,8 @@
 package simulation
 
 import (
-	"github.com/bellhaven-photos/bellstore/internal/lease"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 )
 
 // Clients reach every running server at once. An acknowledgement counts from the server's decision.

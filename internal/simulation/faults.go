@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
 // clockCorrectionDelay is the time after a frozen pause at which the wall clock is set again.

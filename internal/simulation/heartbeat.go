@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 const (
@@ -16,8 +16,8 @@ const (
 
 var (
 	heartbeatMethod = method{heartbeatTraffic, protocol.HeartbeatInterval}
-	directories     = []protocol.DirectoryReport{{CapacityBytes: 1 << 40, FreeBytes: 1 << 40}}
-	fullDirectories = []protocol.DirectoryReport{{CapacityBytes: 1 << 40}}
+	directories     = []clustermap.DirectoryReport{{CapacityBytes: 1 << 40, FreeBytes: 1 << 40}}
+	fullDirectories = []clustermap.DirectoryReport{{CapacityBytes: 1 << 40}}
 )
 
 func (s *server) markReportChanged() {

@@ -4,7 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 // An invariant is a step in the argument for a promise. The ones in this file hold under every fault.

@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/lease"
-	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
-	"github.com/bellhaven-photos/bellstore/internal/masterstate"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
 // masterState is the result of a prefix of the replicated log.

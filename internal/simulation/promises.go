@@ -6,7 +6,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/reconstruct"
+	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
 )
 
 // rangeBytes stands for the content of every range.

@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 )
 
 const coordinatorAddresses addressSet = 1

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/lease"
-	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
 // scenarioStallDuration outlasts the faults of each scenario in this file.

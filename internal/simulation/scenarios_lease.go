@@ -3,8 +3,8 @@ package simulation
 import (
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/lease"
-	"github.com/bellhaven-photos/bellstore/internal/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
 const (

@@ -3,8 +3,8 @@ package simulation
 import (
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
 // disconnectMembers isolates group, and every server that could replace one of its members.

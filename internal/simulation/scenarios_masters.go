@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
 // runPlacementOnOneMember loses the commit of a compaction everywhere but on one member, which returns later.

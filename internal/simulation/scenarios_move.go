@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/lifecycle"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
 // runCorruptMoveTarget exceeds the loss budget. The source of a finished move holds one of the last 10 intact shards.

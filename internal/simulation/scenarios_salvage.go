@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 // runSalvageWithLostJournals leaves 6 members. Four have missed a delete, and two have lost it since.

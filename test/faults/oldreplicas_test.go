@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/internal/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
 
 func TestReplicasOnDisksOlderThanTheVolumeCompleteItsIndex(t *testing.T) {

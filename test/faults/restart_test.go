@@ -12,8 +12,8 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
 // startFilledCluster starts 3 masters and stores sealed, unsealed and deleted photos.

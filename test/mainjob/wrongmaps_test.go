@@ -9,11 +9,11 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
-	"github.com/bellhaven-photos/bellstore/internal/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/reader"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
@@ -87,7 +87,7 @@ func TestCacheWithWrongEntriesAtAHigherEpoch(t *testing.T) {
 		wrongServers[index].Address = snapshot.Servers[(index+1)%len(wrongServers)].Address
 		wrongServers[index].Version++
 	}
-	misledReader := reader.New(reader.Config{Transport: connections, Bootstrap: cluster.Endpoints})
+	misledReader := router.New(router.Config{Transport: connections, Bootstrap: cluster.Endpoints})
 	for _, placement := range snapshot.Placements {
 		slices.Reverse(placement.Members[:])
 		placement.Epoch.Incarnation++

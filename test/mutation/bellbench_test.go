@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/internal/history"
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 )
 
 // plantedBug breaks one promise under the workload testdata/NAME.json.
@@ -22,21 +22,21 @@ type plantedBug struct {
 var plantedBugs = []plantedBug{
 	{
 		"no-lease-check",
-		skipCall("photoservice/read.go", "s.members.AcquireLease(ctx, request.ID.Volume, request.SenderTime)"),
+		skipCall("server/photoservice/read.go", "s.members.AcquireLease(ctx, request.ID.Volume, request.SenderTime)"),
 		func(verdict *history.Verdict) history.Violations { return verdict.ReturnedDeletes },
 	},
 	{
 		// The workload uses HTTP, because the Go client in bellbench would verify the content itself.
 		"no-content-check",
-		assumeFalse("needle/needle.go", "checksum.Compute(content) != id.Checksum"),
+		assumeFalse("storage/needle/needle.go", "checksum.Compute(content) != id.Checksum"),
 		func(verdict *history.Verdict) history.Violations { return verdict.WrongReads },
 	},
 	{
 		// The logs are dropped once 10 shards exist, and the other 4 are never written.
 		"replica-dropped-early",
 		slices.Concat(
-			replaceValue("lifecycle/seal.go", "p.canStoreShard(server)", "p.canStoreShard(server) && slot < clustermap.DataShardCount"),
-			assumeFalse("lifecycle/repair.go", "p.restoreShards()"), earlyReplicaRemoval, earlyLogDrop),
+			replaceValue("rules/lifecycle/seal.go", "p.canStoreShard(server)", "p.canStoreShard(server) && slot < clustermap.DataShardCount"),
+			assumeFalse("rules/lifecycle/repair.go", "p.restoreShards()"), earlyReplicaRemoval, earlyLogDrop),
 		func(verdict *history.Verdict) history.Violations { return verdict.LostUploads },
 	},
 }

@@ -14,9 +14,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/autotune"
 	"github.com/bellhaven-photos/bellstore/internal/bench/fault"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
-	"github.com/bellhaven-photos/bellstore/internal/transport/tlstest"
-	"github.com/bellhaven-photos/bellstore/internal/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/tlstest"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 

@@ -10,15 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/membership"
-	"github.com/bellhaven-photos/bellstore/internal/node"
-	"github.com/bellhaven-photos/bellstore/internal/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/photoservice"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/reader"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
-	"github.com/bellhaven-photos/bellstore/internal/vfs/memfs"
+	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/journalsync"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
 const (
@@ -38,7 +38,7 @@ type cluster struct {
 	random  *rand.Rand
 	network network
 	servers []*server
-	readers []*reader.Reader
+	readers []*router.Reader
 	volumes map[clustermap.VolumeID]*volume
 	photos  []photoid.ID
 }
@@ -46,7 +46,7 @@ type cluster struct {
 type server struct {
 	machine *machine
 	node    *node.Node
-	members *membership.Table
+	members *journalsync.Table
 	service *photoservice.Service
 }
 
@@ -61,7 +61,7 @@ func startCluster(t *testing.T, serverCount int, seed uint64, config photoservic
 	for index := range serverCount / serversPerReader {
 		client := transport.NewClient(transport.ClientConfig{DialContext: c.network.addMachine(fmt.Sprint("reader", index), 2*serverBytesPerSecond).dial})
 		t.Cleanup(client.Close)
-		c.readers = append(c.readers, reader.New(reader.Config{Transport: client, Map: clusterMap, Bootstrap: func() []string { return nil }}))
+		c.readers = append(c.readers, router.New(router.Config{Transport: client, Map: clusterMap, Bootstrap: func() []string { return nil }}))
 	}
 	for index := range serverCount {
 		c.createVolume(clustermap.VolumeID(index + 1))
@@ -78,7 +78,7 @@ func (c *cluster) startServer(index int, clusterMap *clustermap.Map, config phot
 	s := &server{machine: c.network.addMachine(fmt.Sprintf("server%d:1", index), bytesPerSecond)}
 	s.node = nodetest.StartOnNetwork(c.t, s.machine, transport.ClientConfig{DialContext: s.machine.dial}, memfs.New(), clusterMap)
 	var err error
-	s.members, err = membership.Open(s.node)
+	s.members, err = journalsync.Open(s.node)
 	require.NoError(c.t, err)
 	go s.members.Run(c.t.Context())
 	s.service, err = photoservice.New(s.node, s.members, emptyReplicaStore{}, shardStore{s.node.ID, c.volumes}, config)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/reader"
+	"github.com/bellhaven-photos/bellstore/internal/router"
 )
 
 const (
@@ -53,7 +53,7 @@ func (c *cluster) choosePhoto(p *phase) photoid.ID {
 	return c.photos[c.random.IntN(len(c.photos))]
 }
 
-func (c *cluster) readPhoto(p *phase, source *reader.Reader, id photoid.ID) {
+func (c *cluster) readPhoto(p *phase, source *router.Reader, id photoid.ID) {
 	startTime := time.Now()
 	photo, err := source.Read(c.t.Context(), id, 0)
 	photo.Release()

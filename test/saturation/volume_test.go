@@ -7,12 +7,12 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/erasure"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/needle"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/erasure"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 // photoKilobytes lists the photos of each data shard. Their mean is 300 KB.

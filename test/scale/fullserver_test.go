@@ -11,16 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
-	"github.com/bellhaven-photos/bellstore/internal/needleindex"
-	"github.com/bellhaven-photos/bellstore/internal/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/shard"
-	"github.com/bellhaven-photos/bellstore/internal/tombstone"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
-	"github.com/bellhaven-photos/bellstore/internal/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 const needlesPerTombstone = 10
@@ -65,12 +64,12 @@ func BenchmarkFullServer(b *testing.B) {
 
 // writeServerFiles writes the shards and journals of servers[0], and returns a photo of each data shard.
 func (c *lightCluster) writeServerFiles() (photoIDs []photoid.ID) {
-	entries := make([]needleindex.Entry, needlesPerVolume)
+	entries := make([]shard.IndexEntry, needlesPerVolume)
 	var tombstones []tombstone.Tombstone
 	const needlesPerShard = needlesPerVolume / clustermap.DataShardCount
 	for index := range entries {
 		id := photoid.ID{Key: photoid.NewKey(index/needlesPerShard, uint32(index)), Cookie: photoid.NewCookie()}
-		entries[index] = needleindex.Entry{ID: id, RecordSize: needleBytes}
+		entries[index] = shard.IndexEntry{ID: id, RecordSize: needleBytes}
 		if index%needlesPerTombstone == 1 {
 			tombstones = append(tombstones, tombstone.New(id, needleBytes))
 		}

@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
-	"github.com/bellhaven-photos/bellstore/internal/masterlink"
-	"github.com/bellhaven-photos/bellstore/internal/node/nodetest"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/masterlink"
+	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -179,7 +179,7 @@ func (s *lightServer) DescribeServer() *protocol.HeartbeatRequest {
 	defer s.mutex.Unlock()
 	return &protocol.HeartbeatRequest{
 		Server: s.entry, Cluster: nodetest.Cluster, BootID: s.bootID, Incarnation: s.incarnation, IsReady: true,
-		Directories: []protocol.DirectoryReport{{Path: "/data", CapacityBytes: 8e12, FreeBytes: 3e12}},
+		Directories: []clustermap.DirectoryReport{{Path: "/data", CapacityBytes: 8e12, FreeBytes: 3e12}},
 	}
 }
 

@@ -8,10 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
-	"github.com/bellhaven-photos/bellstore/internal/operation"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 const (
@@ -93,10 +92,10 @@ func (m *mastersBenchmark) measureJobs(name string, start, waitUntilDone func())
 func (m *mastersBenchmark) measureMoves() {
 	rebalance := &protocol.Operation{Kind: protocol.OperationRebalance, Fraction: moveCount / float64(m.volumeCount*clustermap.ShardCount)}
 	m.measureJobs("move", func() {
-		_, err := operation.Start(m.b.Context(), m.leader, rebalance)
+		_, err := leaderclient.StartOperation(m.b.Context(), m.leader, rebalance)
 		require.NoError(m.b, err)
 	}, func() {
-		status, err := operation.Wait(m.b.Context(), m.leader, rebalance, nil)
+		status, err := leaderclient.WaitForOperation(m.b.Context(), m.leader, rebalance, nil)
 		require.NoError(m.b, err)
 		require.Equal(m.b, moveCount, status.DoneCount)
 	})

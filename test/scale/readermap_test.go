@@ -12,7 +12,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/photoservice/servicetest"
+	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 )
 
 // BenchmarkReaderMap measures what one reader pays for routes among 30,000 volumes on 300 servers. It

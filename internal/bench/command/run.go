@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-photos/bellstore/internal/bench"
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/bench/workload"
-	"github.com/bellhaven-photos/bellstore/internal/history"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 func newRunCommand(logger *slog.Logger) *cobra.Command {

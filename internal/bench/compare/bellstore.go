@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/bench/fault"
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/bench/poll"
 	"github.com/bellhaven-photos/bellstore/internal/bench/target"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/history"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 // cacheFraction is the share of the dataset that all reconstruction caches hold under faults. With the

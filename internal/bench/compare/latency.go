@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-photos/bellstore/internal/bench/fault"
-	"github.com/bellhaven-photos/bellstore/internal/history"
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 

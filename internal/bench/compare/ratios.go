@@ -4,7 +4,7 @@ import (
 	"path"
 	"slices"
 
-	"github.com/bellhaven-photos/bellstore/internal/history"
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 )
 
 type direction string

@@ -4,11 +4,11 @@ import (
 	"context"
 	"runtime"
 
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/bench/nginx"
 	"github.com/bellhaven-photos/bellstore/internal/bench/seaweed"
 	"github.com/bellhaven-photos/bellstore/internal/bench/traffic"
 	"github.com/bellhaven-photos/bellstore/internal/bench/workload"
-	"github.com/bellhaven-photos/bellstore/internal/history"
 )
 
 // system is a set of processes that serves photos.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/bench/workload"
-	"github.com/bellhaven-photos/bellstore/internal/history"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 )
 

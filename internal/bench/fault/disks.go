@@ -11,9 +11,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/bellhaven-photos/bellstore/internal/datadir"
-	"github.com/bellhaven-photos/bellstore/internal/history"
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
 
 // corruptionStride is the distance between the flipped bytes of a corrupted shard. It is shorter than

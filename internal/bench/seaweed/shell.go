@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/history"
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 

@@ -9,11 +9,10 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/bench/httpstore"
-	"github.com/bellhaven-photos/bellstore/internal/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
-	"github.com/bellhaven-photos/bellstore/internal/operation"
-	"github.com/bellhaven-photos/bellstore/internal/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 const (
@@ -112,6 +111,6 @@ func (c *Connection) MoveShards(ctx context.Context, fraction float64) error {
 }
 
 func (c *Connection) runOperation(ctx context.Context, request protocol.Operation) error {
-	_, err := operation.Run(ctx, c.leader, &request, nil)
+	_, err := leaderclient.RunOperation(ctx, c.leader, &request, nil)
 	return err
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/bench/httpstore"
-	"github.com/bellhaven-photos/bellstore/internal/history"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/bench/workload"
-	"github.com/bellhaven-photos/bellstore/internal/history"
 )
 
 // Partition identifies one of Count drivers. It owns the photos whose index is Index modulo Count:

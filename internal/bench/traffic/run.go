@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/autotune"
+	"github.com/bellhaven-photos/bellstore/internal/bench/history"
 	"github.com/bellhaven-photos/bellstore/internal/bench/workload"
-	"github.com/bellhaven-photos/bellstore/internal/history"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 

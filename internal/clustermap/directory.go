@@ -1,0 +1,10 @@
+package clustermap
+
+// DirectoryReport describes one data directory.
+type DirectoryReport struct {
+	Path          string `cbor:"1,keyasint" json:"path"`
+	CapacityBytes int64  `cbor:"2,keyasint" json:"capacity_bytes"`
+	FreeBytes     int64  `cbor:"3,keyasint" json:"free_bytes"`
+	// Failure is the error that took the directory out of service, or empty.
+	Failure string `cbor:"4,keyasint,omitempty" json:"failure,omitempty"`
+}

@@ -1,0 +1,185 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+const (
+	catchUpInterval = 100 * time.Millisecond
+	stateTimeout    = 500 * time.Millisecond
+	// leaderlessDelay gives the masters that have caught up time to elect a leader among themselves.
+	leaderlessDelay = 4 * electionTimeout
+)
+
+// catchUp is the state of the loop that decides when the master may vote.
+type catchUp struct {
+	*Node
+	lastLeaderTime time.Time
+	// minTerm is the Unix time of the start in seconds. It exceeds every term that the disk may have
+	// forgotten, because on average terms rise more slowly than the clock.
+	minTerm uint64
+	// targetIndex is the last index that a leader reported.
+	targetIndex uint64
+	// checkedTerm is the last term whose leader can replace or continue the stored snapshot.
+	checkedTerm uint64
+}
+
+func (n *Node) runCatchUp(ctx context.Context) error {
+	loop := catchUp{Node: n, lastLeaderTime: time.Now(), minTerm: uint64(time.Now().Unix())}
+	for ticks := time.Tick(catchUpInterval); ; {
+		if err := loop.checkSnapshot(ctx); err != nil {
+			return err
+		}
+		if n.IsCaughtUp() {
+			loop.lastLeaderTime, loop.targetIndex = time.Now(), 0
+		} else if err := loop.pollMasters(ctx); err != nil {
+			return err
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// checkSnapshot returns ErrLogDiscarded if the stored snapshot is from a term after the leader's last recovery,
+// and does not descend from that recovery. Raft takes a snapshot as committed, so it would neither
+// apply the leader's entries at lower indexes nor keep the leader's snapshot of a lower term.
+func (c *catchUp) checkSnapshot(ctx context.Context) error {
+	address, term := c.getLeader(), c.raft.CurrentTerm()
+	if address == "" || address == c.config.Address || term == c.checkedTerm {
+		return nil
+	}
+	// The snapshot is listed first, so that one from this leader is not newer than the leader's reply.
+	snapshots, err := c.storage.snapshots.List()
+	leader := getMasterState(ctx, c.config.Client, address)
+	if isListed := err == nil; !isListed || leader == nil || !leader.IsLeader || leader.Term != term {
+		return nil
+	}
+	recoveryTerm := leader.LastIndex >> termIndexBits
+	if len(snapshots) > 0 && snapshots[0].Term > recoveryTerm && snapshots[0].Index>>termIndexBits != recoveryTerm {
+		return fmt.Errorf("%w: leader %s recovered in term %d, and lacks the snapshot with index %d and term %d",
+			ErrLogDiscarded, address, recoveryTerm, snapshots[0].Index, snapshots[0].Term)
+	}
+	c.checkedTerm = term
+	return nil
+}
+
+func (c *catchUp) pollMasters(ctx context.Context) error {
+	voters := c.listVoters()
+	addresses := mergeAddresses(c.config.Peers, voters)
+	states := c.getMasterStates(ctx, addresses)
+	isColdStart, hasAnyLog, term := true, false, uint64(0)
+	for index, state := range states {
+		isColdStart = isColdStart && state != nil && !state.IsCaughtUp
+		switch {
+		case state == nil:
+		case state.Address != addresses[index]:
+			return fmt.Errorf("the master at %s advertises %s: list each master in --peers by its advertised address", addresses[index], state.Address)
+		// A master that the leader has added passes through old configurations while it catches up.
+		case state.IsLeader && !slices.Contains(state.Masters, c.config.Address) && isDisjoint(voters, state.Masters):
+			return fmt.Errorf("the log in %s belongs to masters %v, but leader %s has masters %v: correct --peers or use an empty directory",
+				c.config.Directory, voters, state.Address, state.Masters)
+		case state.IsLeader:
+			c.learnMinLeaderTerm(ctx, state)
+			c.followLeader(ctx, state)
+			return nil
+		case state.LastIndex > 0:
+			// Raft's leader steps down for a follower's higher term, but does not adopt it, and nor would its successors.
+			hasAnyLog, term = true, max(term, state.Term)
+		}
+	}
+	isLeaderless := isColdStart || time.Since(c.lastLeaderTime) > leaderlessDelay
+	if isLeaderless && !hasAnyLog {
+		c.bootstrap()
+	}
+	if isLeaderless {
+		term = max(term, c.minTerm)
+	}
+	// Only a master with a log can be a candidate. One with a term alone could not bootstrap.
+	if c.raft.LastIndex() > 0 && c.raft.CurrentTerm() < term {
+		if err := c.gate.raiseTerm(term); err != nil {
+			return fmt.Errorf("raise the Raft term to %d: %w", term, err)
+		}
+	}
+	c.gate.isLeaderless.Store(isLeaderless)
+	return nil
+}
+
+// learnMinLeaderTerm needs the term of a caught-up master of every majority of voters. It repeats while
+// leader is refused, because the masters that held a higher term may have lost their disks.
+func (c *catchUp) learnMinLeaderTerm(ctx context.Context, leader *protocol.MasterState) {
+	minTerm := c.gate.minLeaderTerm.Load()
+	if minTerm != unknownTerm && leader.Term >= minTerm {
+		return
+	}
+	voters, caughtUpCount, term := leader.Masters, 0, uint64(firstTerm)
+	for _, state := range c.getMasterStates(ctx, voters) {
+		if state != nil && state.IsCaughtUp {
+			caughtUpCount, term = caughtUpCount+1, max(term, state.Term)
+		}
+	}
+	if caughtUpCount >= len(voters)-len(voters)/2 {
+		c.gate.minLeaderTerm.CompareAndSwap(minTerm, term)
+	}
+}
+
+func (c *catchUp) followLeader(ctx context.Context, leader *protocol.MasterState) {
+	c.lastLeaderTime = time.Now()
+	c.gate.isLeaderless.Store(false)
+	switch {
+	case !leader.IsCaughtUp:
+		// The leader has not committed its recovery yet.
+	case !slices.Contains(leader.Masters, c.config.Address):
+		c.requestJoin(ctx, leader.Address)
+	default:
+		// The target trails the leader by one poll, so that a busy log can be caught.
+		if c.targetIndex != 0 && c.getLeader() == leader.Address && c.raft.AppliedIndex() >= c.targetIndex {
+			c.gate.isCaughtUp.Store(true)
+		}
+		c.targetIndex = leader.LastIndex
+	}
+}
+
+// getMasterStates returns nil for each master that does not answer.
+func (n *Node) getMasterStates(ctx context.Context, addresses []string) []*protocol.MasterState {
+	states := make([]*protocol.MasterState, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() { states[index] = getMasterState(ctx, n.config.Client, address) })
+	}
+	calls.Wait()
+	return states
+}
+
+func getMasterState(ctx context.Context, client *transport.Client, address string) *protocol.MasterState {
+	ctx, cancel := context.WithTimeout(ctx, stateTimeout)
+	defer cancel()
+	state, err := protocol.GetMasterState.Call(ctx, client, transport.Peer{Address: address}, &protocol.Empty{})
+	if err != nil {
+		return nil
+	}
+	return state
+}
+
+func (n *Node) handleGetMasterState(context.Context, *transport.Call, *protocol.Empty) (*protocol.MasterState, error) {
+	return &protocol.MasterState{
+		Address:    n.config.Address,
+		IsLeader:   n.raft.State() == raft.Leader,
+		HasLeader:  n.getLeader() != "",
+		IsCaughtUp: n.gate.isCaughtUp.Load(),
+		LastIndex:  n.raft.LastIndex(),
+		Term:       n.raft.CurrentTerm(),
+		Masters:    n.listVoters(),
+	}, nil
+}

@@ -1,0 +1,153 @@
+// Package consensus runs the masters' Raft group. It adds what Raft assumes away: a master may return
+// with an old or empty disk, so it catches up before it votes.
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/raft"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+const (
+	electionTimeout = 750 * time.Millisecond
+	// commitTimeout bounds how long a follower's map lags an idle leader's.
+	commitTimeout   = 20 * time.Millisecond
+	maxAppendCount  = 512
+	enqueueTimeout  = 5 * time.Second
+	snapshotEntries = 32768
+)
+
+// ErrLogDiscarded is returned by Run after it has emptied the directory. The caller must open a new
+// node with an empty FSM, which then catches up from the leader.
+var ErrLogDiscarded = errors.New("discarded the Raft log")
+
+// Config configures one master's Raft node.
+type Config struct {
+	Directory string
+	// Address is the master's advertised address, which is also its Raft ID.
+	Address string
+	// Peers lists the addresses of the masters. It may omit Address.
+	Peers  []string
+	FSM    raft.FSM
+	Client *transport.Client
+	Server *transport.Server
+	Logger *slog.Logger
+}
+
+// Node is one master's member of the Raft group.
+type Node struct {
+	config  Config
+	raft    *raft.Raft
+	storage *storage
+	gate    *voteGate
+	// isRecovering is set from winning a recovery election until the first command is committed.
+	isRecovering atomic.Bool
+}
+
+// Open restores the FSM from config.Directory and starts Raft. The caller must then call Run.
+func Open(config Config) (*Node, error) {
+	config.Peers = mergeAddresses(config.Peers, []string{config.Address})
+	raftConfig := newRaftConfig(config)
+	storage, err := openStorage(config.Directory, raftConfig.Logger)
+	if err != nil {
+		return nil, err
+	}
+	node := &Node{config: config, storage: storage, gate: newVoteGate(config, raftConfig.Logger)}
+	if err = node.readdressMasters(*raftConfig); err == nil {
+		node.raft, err = raft.NewRaft(raftConfig, config.FSM, storage.log, storage.database, storage.snapshots, node.gate)
+	}
+	if err != nil {
+		return nil, errors.Join(err, node.gate.Close(), storage.database.Close())
+	}
+	protocol.GetMasterState.Handle(config.Server, node.handleGetMasterState)
+	protocol.JoinMasters.Handle(config.Server, node.handleJoinMasters)
+	return node, nil
+}
+
+func newRaftConfig(config Config) *raft.Config {
+	raftConfig := raft.DefaultConfig()
+	raftConfig.LocalID = raft.ServerID(config.Address)
+	raftConfig.HeartbeatTimeout = electionTimeout
+	raftConfig.ElectionTimeout = electionTimeout
+	raftConfig.LeaderLeaseTimeout = electionTimeout
+	raftConfig.CommitTimeout = commitTimeout
+	raftConfig.MaxAppendEntries = maxAppendCount
+	raftConfig.BatchApplyCh = true
+	raftConfig.SnapshotThreshold = snapshotEntries
+	raftConfig.ShutdownOnRemove = false
+	raftConfig.Logger = newRaftLogger(config.Logger)
+	return raftConfig
+}
+
+// Run takes part in the consensus until ctx ends, then closes the node. Each time the master becomes
+// the leader, Run calls lead with an FSM that has applied the whole log, and cancels its context when
+// the leadership ends. If isRecovery is set, the log may have lost committed commands, and the first
+// command that lead applies must start a higher incarnation.
+func (n *Node) Run(ctx context.Context, lead func(ctx context.Context, isRecovery bool)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.runCatchUp(ctx) })
+	group.Go(func() error {
+		n.runLeadership(ctx, lead)
+		return nil
+	})
+	err := group.Wait()
+	closeErr := errors.Join(n.raft.Shutdown().Error(), n.storage.database.Close())
+	if errors.Is(err, ErrLogDiscarded) {
+		if removeErr := removeStorage(n.config.Directory); removeErr != nil {
+			return errors.Join(removeErr, closeErr)
+		}
+	}
+	return errors.Join(err, closeErr)
+}
+
+// Apply commits a command and returns the FSM's response. After an error the command may still commit.
+func (n *Node) Apply(command []byte) (any, error) {
+	future := n.raft.Apply(command, enqueueTimeout)
+	if err := future.Error(); err != nil {
+		return nil, n.convertError(err)
+	}
+	if n.isRecovering.CompareAndSwap(true, false) {
+		n.gate.isCaughtUp.Store(true)
+	}
+	return future.Response(), nil
+}
+
+// VerifyLeader confirms with a majority that the master is still the leader.
+func (n *Node) VerifyLeader() error { return n.convertError(n.raft.VerifyLeader().Error()) }
+
+// IsCaughtUp reports whether the master has caught up since it started, and follows a leader or is one.
+func (n *Node) IsCaughtUp() bool { return n.gate.isCaughtUp.Load() && n.getLeader() != "" }
+
+// ListMasters returns the addresses of the masters, the leader first if it is known.
+func (n *Node) ListMasters() []string {
+	addresses := n.listVoters()
+	if len(addresses) == 0 {
+		return slices.Clone(n.config.Peers)
+	}
+	if index := slices.Index(addresses, n.getLeader()); index > 0 {
+		addresses[0], addresses[index] = addresses[index], addresses[0]
+	}
+	return addresses
+}
+
+func (n *Node) getLeader() string {
+	address, _ := n.raft.LeaderWithID()
+	return string(address)
+}
+
+func (n *Node) convertError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &errcode.Error{Code: errcode.NotLeader, Message: "master " + n.config.Address + ": " + err.Error(), Masters: n.ListMasters()}
+}

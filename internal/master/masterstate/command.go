@@ -1,0 +1,105 @@
+// Package masterstate is the state machine that the masters replicate: volume records, the address
+// book, operations and events.
+package masterstate
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+)
+
+// formatVersion is the first byte of a log entry and of a snapshot.
+const formatVersion = 1
+
+// Command replaces the entries that it holds, and leaves the others. A snapshot is a Command that
+// holds every entry. The leader builds one command at a time, from the state after the previous one.
+type Command struct {
+	Cluster     clustermap.ClusterID `cbor:"1,keyasint,omitempty"`
+	Incarnation uint64               `cbor:"2,keyasint,omitempty"`
+	Servers     []Server             `cbor:"3,keyasint,omitempty"`
+	// Volumes may hold records without a placement. Those keep the current one.
+	Volumes    []*lifecycle.Record `cbor:"4,keyasint,omitempty"`
+	Operations []Operation         `cbor:"5,keyasint,omitempty"`
+	Events     []protocol.Event    `cbor:"6,keyasint,omitempty"`
+	// Revision is set only in a snapshot, to the revision of the map.
+	Revision uint64 `cbor:"7,keyasint,omitempty"`
+}
+
+// IsEmpty reports whether c changes nothing.
+func (c *Command) IsEmpty() bool {
+	return c.Cluster == 0 && c.Incarnation == 0 && len(c.Servers)+len(c.Volumes)+len(c.Operations)+len(c.Events) == 0
+}
+
+// Server is the committed state of a server.
+type Server struct {
+	Entry clustermap.Server `cbor:"1,keyasint"`
+	// DownTime is when the server stopped being live, or zero. It carries a grace period to the next leader.
+	DownTime   time.Time `cbor:"2,keyasint,omitzero"`
+	IsDraining bool      `cbor:"3,keyasint,omitempty"`
+	// IsReplaced is set if a new, empty server has taken the address.
+	IsReplaced bool `cbor:"4,keyasint,omitempty"`
+}
+
+// Operation is the progress of a protocol.Operation. Its work is stored as intents in the volume records.
+type Operation struct {
+	ID   uint64                 `cbor:"1,keyasint"`
+	Kind protocol.OperationKind `cbor:"2,keyasint"`
+	// Server is the server that a drain empties.
+	Server clustermap.ServerID `cbor:"3,keyasint,omitempty"`
+	// MoveCount is the number of moves of a rebalance with a fraction.
+	MoveCount   int  `cbor:"4,keyasint,omitempty"`
+	IsAutomatic bool `cbor:"5,keyasint,omitempty"`
+	// PendingCount is the number of intents without an outcome.
+	PendingCount     int `cbor:"6,keyasint,omitempty"`
+	DoneCount        int `cbor:"7,keyasint,omitempty"`
+	CorruptFileCount int `cbor:"8,keyasint,omitempty"`
+	// FailedCount and Failure describe the failed intents of the current round.
+	FailedCount      int    `cbor:"9,keyasint,omitempty"`
+	Failure          string `cbor:"10,keyasint,omitempty"`
+	RoundCount       int    `cbor:"11,keyasint,omitempty"`
+	FailedRoundCount int    `cbor:"12,keyasint,omitempty"`
+	// EndTime is zero while the operation runs.
+	EndTime time.Time `cbor:"13,keyasint,omitzero"`
+}
+
+// GetStatus returns the progress of o as operators see it.
+func (o *Operation) GetStatus() *protocol.OperationStatus {
+	status := &protocol.OperationStatus{
+		IsDone: !o.EndTime.IsZero(), DoneCount: o.DoneCount, CorruptFileCount: o.CorruptFileCount,
+		TotalCount: max(o.MoveCount, o.DoneCount+o.FailedCount+o.PendingCount),
+	}
+	if status.IsDone {
+		status.Failure = o.Failure
+	}
+	return status
+}
+
+// Encode returns the stored form of c.
+func (c *Command) Encode() ([]byte, error) {
+	mode, err := cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode()
+	if err != nil {
+		return nil, err
+	}
+	body, err := mode.Marshal(c)
+	return append([]byte{formatVersion}, body...), err
+}
+
+func decodeCommand(data []byte) (*Command, error) {
+	if len(data) == 0 || data[0] != formatVersion {
+		return nil, fmt.Errorf("master state has format version %v, expected %d", data[:min(len(data), 1)], formatVersion)
+	}
+	// The default limit on arrays is near the volume count of a large cluster, and a reason may quote
+	// a path that is not UTF-8.
+	mode, err := cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	if err != nil {
+		return nil, err
+	}
+	command := &Command{}
+	return command, mode.Unmarshal(data[1:], command)
+}

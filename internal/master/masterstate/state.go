@@ -1,0 +1,207 @@
+package masterstate
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+)
+
+const (
+	// MaxEventCount bounds the event log.
+	MaxEventCount = 4096
+	// maxFinishedOperationCount bounds the finished operations whose result can still be queried.
+	maxFinishedOperationCount = 1024
+)
+
+// Load counts what the placements assign to one server.
+type Load struct {
+	SlotCount     int
+	DataSlotCount int
+	// ReplicaCount covers only writable volumes.
+	ReplicaCount int
+}
+
+// State is the replicated state. It is safe for concurrent use.
+type State struct {
+	// Map holds the placements and the address book. Its revision is a Raft index.
+	Map *clustermap.Map
+
+	mutex sync.RWMutex
+	contents
+}
+
+type contents struct {
+	cluster     clustermap.ClusterID
+	incarnation uint64
+	revision    uint64
+	servers     map[clustermap.ServerID]Server
+	volumes     map[clustermap.VolumeID]*lifecycle.Record
+	operations  map[uint64]Operation
+	// events is sorted oldest first.
+	events []protocol.Event
+	loads  map[clustermap.ServerID]Load
+}
+
+func newContents() contents {
+	return contents{
+		servers:    map[clustermap.ServerID]Server{},
+		volumes:    map[clustermap.VolumeID]*lifecycle.Record{},
+		operations: map[uint64]Operation{},
+		loads:      map[clustermap.ServerID]Load{},
+	}
+}
+
+// New returns an empty state.
+func New() *State { return &State{Map: clustermap.NewMap(), contents: newContents()} }
+
+// applyCommand returns the change to the map.
+func (c *contents) applyCommand(command *Command, revision uint64) *clustermap.Delta {
+	if command.Cluster != 0 && len(c.volumes) == 0 {
+		c.cluster = command.Cluster
+	}
+	c.incarnation = max(c.incarnation, command.Incarnation)
+	delta := &clustermap.Delta{}
+	for _, server := range command.Servers {
+		if c.servers[server.Entry.ID].Entry != server.Entry {
+			delta.Servers = append(delta.Servers, server.Entry)
+		}
+		c.servers[server.Entry.ID] = server
+	}
+	for _, record := range command.Volumes {
+		if record.Placement != nil {
+			delta.Placements = append(delta.Placements, record.Placement)
+		}
+		c.replaceRecord(record)
+	}
+	for _, operation := range command.Operations {
+		c.operations[operation.ID] = operation
+	}
+	c.trimOperations()
+	c.events = append(c.events, command.Events...)
+	c.events = c.events[max(len(c.events)-MaxEventCount, 0):]
+	// A command that leaves the map unchanged must not wake every server's WatchMap.
+	if len(delta.Servers)+len(delta.Placements) > 0 || command.Incarnation != 0 {
+		c.revision = revision
+	}
+	delta.Cursor = clustermap.Cursor{Incarnation: c.incarnation, Revision: c.revision}
+	return delta
+}
+
+func (c *contents) replaceRecord(record *lifecycle.Record) {
+	current := c.volumes[record.Volume]
+	c.volumes[record.Volume] = record
+	if record.Placement == nil {
+		record.Placement = current.Placement
+		return
+	}
+	if current != nil {
+		c.addLoad(current.Placement, -1)
+	}
+	c.addLoad(record.Placement, 1)
+}
+
+func (c *contents) addLoad(placement *clustermap.Placement, increment int) {
+	for slot, server := range placement.Holders() {
+		load := c.loads[server]
+		load.SlotCount += increment
+		if slot < clustermap.DataShardCount {
+			load.DataSlotCount += increment
+		}
+		if placement.State == clustermap.Writable && placement.HasReplica(server) {
+			load.ReplicaCount += increment
+		}
+		c.loads[server] = load
+	}
+}
+
+// trimOperations removes the oldest finished operations, in batches so that the sort is rare.
+func (c *contents) trimOperations() {
+	if len(c.operations) <= 2*maxFinishedOperationCount {
+		return
+	}
+	finished := slices.DeleteFunc(slices.Collect(maps.Values(c.operations)), func(operation Operation) bool { return operation.EndTime.IsZero() })
+	slices.SortFunc(finished, func(a, b Operation) int { return b.EndTime.Compare(a.EndTime) })
+	if len(finished) > maxFinishedOperationCount {
+		cutoffTime := finished[maxFinishedOperationCount].EndTime
+		maps.DeleteFunc(c.operations, func(_ uint64, operation Operation) bool {
+			return !operation.EndTime.IsZero() && operation.EndTime.Before(cutoffTime)
+		})
+	}
+}
+
+// Cluster returns the cluster ID, or zero if none is chosen yet.
+func (s *State) Cluster() clustermap.ClusterID {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.cluster
+}
+
+// Incarnation returns the committed incarnation.
+func (s *State) Incarnation() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.incarnation
+}
+
+// GetRecord returns the record of volume, or nil.
+func (s *State) GetRecord(volume clustermap.VolumeID) *lifecycle.Record {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.volumes[volume]
+}
+
+// ListRecords returns every record in no particular order.
+func (s *State) ListRecords() []*lifecycle.Record {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Values(s.volumes))
+}
+
+// ListServers returns every server in no particular order.
+func (s *State) ListServers() []Server {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Values(s.servers))
+}
+
+// GetLoad returns what the placements assign to server.
+func (s *State) GetLoad(server clustermap.ServerID) Load {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.loads[server]
+}
+
+// ListHolders returns the servers that hold a slot, registered or not, in no particular order.
+func (s *State) ListHolders() []clustermap.ServerID {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Collect(maps.Keys(s.loads)), func(server clustermap.ServerID) bool { return s.loads[server].SlotCount == 0 })
+}
+
+// GetOperation returns a running or recently finished operation.
+func (s *State) GetOperation(id uint64) (operation Operation, found bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	operation, found = s.operations[id]
+	return operation, found
+}
+
+// ListOperations returns the running and recently finished operations that match, in no particular order.
+func (s *State) ListOperations(matches func(*Operation) bool) []Operation {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.operations)), func(operation Operation) bool { return !matches(&operation) })
+}
+
+// ListEvents returns up to maxCount events, newest first.
+func (s *State) ListEvents(maxCount int) []protocol.Event {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	events := slices.Clone(s.events[len(s.events)-min(max(maxCount, 0), len(s.events)):])
+	slices.Reverse(events)
+	return events
+}

@@ -1,0 +1,131 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+const (
+	// HeartbeatTimeout is the time without a heartbeat after which a server is down.
+	HeartbeatTimeout = 3 * protocol.HeartbeatInterval
+	// leaderDiscoveryDelay is the extra time that servers get to find a new leader.
+	leaderDiscoveryDelay = protocol.HeartbeatInterval
+	// If more than one in massOutageDivisor servers was down when one returns, the others are probably
+	// about to return too, as after a partition of the leader.
+	massOutageDivisor = 4
+)
+
+// ApplyHeartbeat records a heartbeat of this cluster or of a server that has not joined one.
+func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.Time) (needsInventory bool) {
+	server := r.servers[request.Server.ID]
+	if server == nil {
+		server = r.registerServer(request, now)
+	}
+	isSameBoot := server.bootID == request.BootID
+	if isSameBoot && request.Sequence <= server.sequence {
+		return false
+	}
+	server.heartbeatTime = now
+	if request.Server.Version > server.Entry.Version {
+		r.markChanged(server, true)
+		server.Entry = request.Server
+	}
+	isDelta := request.BaseSequence != 0
+	if request.Cluster == 0 || isDelta && (!isSameBoot || server.sequence < request.BaseSequence) {
+		return true
+	}
+	server.bootID, server.sequence, server.IsReady = request.BootID, request.Sequence, request.IsReady
+	r.applyDirectories(server, request.Directories, now)
+	r.applyReports(server, request.Volumes, isDelta)
+	r.Traffic.addReport(&request.Traffic)
+	if !server.IsLive {
+		r.markLive(server, now)
+	}
+	return false
+}
+
+func (r *Registry) registerServer(request *protocol.HeartbeatRequest, now time.Time) *Server {
+	server := &Server{Server: masterstate.Server{Entry: request.Server}}
+	// Only a server that has never joined a cluster is known to be empty.
+	if request.Cluster == 0 {
+		for _, other := range r.servers {
+			if other.Entry.Address == request.Server.Address && !other.IsReplaced {
+				other.IsReplaced = true
+				r.markDown(other, now, fmt.Sprintf("the new server %s has taken its address", request.Server.ID))
+			}
+		}
+	}
+	r.servers[request.Server.ID], r.RegistrationTime = server, now
+	r.recordEvent(server, now, "has registered", "first heartbeat")
+	return server
+}
+
+func (r *Registry) applyDirectories(server *Server, directories []clustermap.DirectoryReport, now time.Time) {
+	server.maxFileBytes = 0
+	for _, directory := range directories {
+		if directory.Failure == "" {
+			server.maxFileBytes = max(server.maxFileBytes, directory.FreeBytes)
+		}
+		wasInService := func(old clustermap.DirectoryReport) bool { return old.Path == directory.Path && old.Failure == "" }
+		if directory.Failure != "" && slices.ContainsFunc(server.Directories, wasInService) {
+			r.recordEvent(server, now, fmt.Sprintf("has lost directory %q", directory.Path), directory.Failure)
+		}
+	}
+	server.Directories = directories
+}
+
+func (r *Registry) markLive(server *Server, now time.Time) {
+	r.markChanged(server, false)
+	if !server.DownTime.IsZero() {
+		r.recordEvent(server, now, "is live", fmt.Sprintf("heartbeat after %s down", now.Sub(server.DownTime).Round(time.Second)))
+		liveCount, _ := r.CountServers()
+		if holdTime := now.Add(HeartbeatTimeout); (len(r.servers)-liveCount)*massOutageDivisor > len(r.servers) && holdTime.After(r.RepairHoldTime) {
+			r.RepairHoldTime = holdTime
+		}
+	}
+	server.IsLive, server.IsReplaced, server.DownTime = true, false, time.Time{}
+}
+
+func (r *Registry) markDown(server *Server, now time.Time, reason string) {
+	server.IsLive, server.IsReady, server.DownTime = false, false, now
+	r.recordEvent(server, now, "is down", reason)
+}
+
+// ExpireServers marks the silent servers as down. Call it several times per heartbeat interval: a
+// longer gap means that the leader itself was paused, which does not count against the servers.
+func (r *Registry) ExpireServers(now time.Time) {
+	if now.Sub(r.expiryTime) > protocol.HeartbeatInterval {
+		r.ExtendTimeouts(now)
+	}
+	r.expiryTime = now
+	for _, server := range r.servers {
+		if server.DownTime.IsZero() && now.Sub(server.heartbeatTime) > HeartbeatTimeout {
+			r.markDown(server, now, fmt.Sprintf("no heartbeat for %s", HeartbeatTimeout))
+		}
+	}
+}
+
+// ExtendTimeouts keeps the time since the last call of ExpireServers from counting against the servers.
+func (r *Registry) ExtendTimeouts(now time.Time) {
+	for _, server := range r.servers {
+		server.heartbeatTime = server.heartbeatTime.Add(max(min(now.Sub(r.expiryTime), now.Sub(server.heartbeatTime)), 0))
+	}
+	r.expiryTime = now
+}
+
+// CountServers returns the numbers of servers that are live, and that are neither live nor down yet.
+func (r *Registry) CountServers() (liveCount, awaitedCount int) {
+	for _, server := range r.servers {
+		if server.IsLive {
+			liveCount++
+		} else if server.DownTime.IsZero() {
+			awaitedCount++
+		}
+	}
+	return liveCount, awaitedCount
+}

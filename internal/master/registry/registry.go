@@ -1,0 +1,133 @@
+// Package registry holds what the leader learns from heartbeats: the liveness, inventory and traffic
+// of the servers. It uses no I/O and no clock.
+package registry
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+)
+
+// Server is the leader's view of one server. Its embedded state may be ahead of the committed one.
+type Server struct {
+	masterstate.Server
+	// IsLive is set while the server sends heartbeats and the registry has its whole inventory.
+	IsLive      bool
+	IsReady     bool
+	Directories []clustermap.DirectoryReport
+	Inventory   InventoryTotals
+
+	// maxFileBytes is the free space of the emptiest directory that is in service.
+	maxFileBytes  int64
+	heartbeatTime time.Time
+	bootID        clustermap.BootID
+	sequence      uint64
+	volumes       map[clustermap.VolumeID]struct{}
+}
+
+// GetCapacity returns the totals of the directories that are in service.
+func (s *Server) GetCapacity() (freeBytes, capacityBytes int64) {
+	for _, directory := range s.Directories {
+		if directory.Failure == "" {
+			freeBytes += directory.FreeBytes
+			capacityBytes += directory.CapacityBytes
+		}
+	}
+	return freeBytes, capacityBytes
+}
+
+// Changes is what happened to the servers since the last call of Registry.TakeChanges.
+type Changes struct {
+	// Servers holds the servers whose state changed, with true if the change must be committed.
+	Servers map[clustermap.ServerID]bool
+	Events  []protocol.Event
+}
+
+// Registry is not safe for concurrent use.
+type Registry struct {
+	Traffic Traffic
+	// RegistrationTime is when a server last registered for the first time.
+	RegistrationTime time.Time
+	// RepairHoldTime is the value for lifecycle.Environment.
+	RepairHoldTime time.Time
+
+	servers        map[clustermap.ServerID]*Server
+	reports        reportTable
+	changes        Changes
+	expiryTime     time.Time
+	onReportChange func(clustermap.VolumeID)
+}
+
+// New returns a registry that expects a heartbeat from each committed server that is not known to be
+// down. It calls onReportChange for each volume whose reports change.
+func New(committed []masterstate.Server, now time.Time, onReportChange func(clustermap.VolumeID)) *Registry {
+	r := &Registry{
+		Traffic:        Traffic{startTime: now},
+		servers:        map[clustermap.ServerID]*Server{},
+		reports:        newReportTable(),
+		expiryTime:     now,
+		onReportChange: onReportChange,
+	}
+	for _, state := range committed {
+		r.servers[state.Entry.ID] = &Server{Server: state, heartbeatTime: now.Add(leaderDiscoveryDelay)}
+	}
+	return r
+}
+
+// GetServer returns the server with id, or nil.
+func (r *Registry) GetServer(id clustermap.ServerID) *Server { return r.servers[id] }
+
+// ListServers returns every server, sorted by rack and address.
+func (r *Registry) ListServers() []*Server {
+	return slices.SortedFunc(maps.Values(r.servers), func(a, b *Server) int {
+		return cmp.Or(cmp.Compare(a.Entry.Rack, b.Entry.Rack), cmp.Compare(a.Entry.Address, b.Entry.Address), cmp.Compare(a.Entry.ID, b.Entry.ID))
+	})
+}
+
+// GetServerState returns the planner's view of a server. A placement that was adopted from the
+// servers can name one that never registered; it counts as down since the registry's last registration.
+func (r *Registry) GetServerState(id clustermap.ServerID) lifecycle.ServerState {
+	server := r.servers[id]
+	if server == nil {
+		return lifecycle.ServerState{DownTime: r.RegistrationTime}
+	}
+	state := lifecycle.ServerState{IsLive: server.IsLive, IsDraining: server.IsDraining, IsReplaced: server.IsReplaced, DownTime: server.DownTime, FreeBytes: server.maxFileBytes}
+	state.Rack = server.Entry.Rack
+	if state.DownTime.IsZero() {
+		state.DownTime = server.heartbeatTime
+	}
+	return state
+}
+
+// SetDraining changes whether a registered server is excluded from new placements.
+func (r *Registry) SetDraining(id clustermap.ServerID, isDraining bool) {
+	r.servers[id].IsDraining = isDraining
+	r.markChanged(r.servers[id], true)
+}
+
+// TakeChanges returns and clears the accumulated changes.
+func (r *Registry) TakeChanges() Changes {
+	changes := r.changes
+	r.changes = Changes{}
+	return changes
+}
+
+func (r *Registry) markChanged(server *Server, needsCommit bool) {
+	if r.changes.Servers == nil {
+		r.changes.Servers = map[clustermap.ServerID]bool{}
+	}
+	r.changes.Servers[server.Entry.ID] = r.changes.Servers[server.Entry.ID] || needsCommit
+}
+
+// recordEvent marks server for a commit, with an event that starts with the server's name.
+func (r *Registry) recordEvent(server *Server, now time.Time, message, reason string) {
+	r.markChanged(server, true)
+	message = "server " + server.Entry.ID.String() + " at " + server.Entry.Address + " " + message
+	r.changes.Events = append(r.changes.Events, protocol.Event{Time: now, Kind: "server", Message: message, Reason: reason})
+}

@@ -1,0 +1,71 @@
+package registry
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+var startTime = time.Unix(1e9, 0)
+
+func newHeartbeat(sequence, baseSequence uint64, volume clustermap.VolumeID) *protocol.HeartbeatRequest {
+	return &protocol.HeartbeatRequest{
+		Server: clustermap.Server{ID: 1, Address: "a:1"}, Cluster: 1, BootID: 1, Sequence: sequence, BaseSequence: baseSequence,
+		Volumes: []protocol.VolumeReport{{Volume: volume, Shards: []protocol.ShardReport{{FileBytes: 10}}}},
+	}
+}
+
+// newLiveRegistry returns a registry in which server 1 has reported volume 1 under sequence 1.
+func newLiveRegistry() *Registry {
+	registry := New(nil, startTime, func(clustermap.VolumeID) {})
+	registry.ApplyHeartbeat(newHeartbeat(1, 0, 1), startTime)
+	return registry
+}
+
+func TestHeartbeatOrdering(t *testing.T) {
+	registry := newLiveRegistry()
+	assert.False(t, registry.ApplyHeartbeat(newHeartbeat(3, 1, 2), startTime))
+	assert.False(t, registry.ApplyHeartbeat(newHeartbeat(2, 1, 3), startTime))
+	assert.Empty(t, registry.GetReports(3), "a delayed heartbeat is discarded")
+	assert.Equal(t, InventoryTotals{ShardCount: 2, StoredBytes: 20}, registry.GetServer(1).Inventory)
+	assert.True(t, registry.ApplyHeartbeat(newHeartbeat(5, 4, 3), startTime), "another leader acknowledged sequence 4")
+	assert.False(t, registry.ApplyHeartbeat(newHeartbeat(6, 0, 3), startTime))
+	assert.Empty(t, registry.GetReports(1))
+	assert.Equal(t, InventoryTotals{ShardCount: 1, StoredBytes: 10}, registry.GetServer(1).Inventory)
+}
+
+func TestPauseOfTheLeaderExpiresNoServer(t *testing.T) {
+	registry, resumeTime := newLiveRegistry(), startTime.Add(time.Minute)
+	for elapsed := time.Duration(0); elapsed < 2*HeartbeatTimeout; elapsed += 500 * time.Millisecond {
+		registry.ExpireServers(resumeTime.Add(elapsed))
+		assert.Equal(t, elapsed <= HeartbeatTimeout, registry.GetServerState(1).IsLive)
+	}
+}
+
+func TestOnlyAnEmptyServerReplacesAnother(t *testing.T) {
+	for _, cluster := range []clustermap.ClusterID{0, 1} {
+		registry, request := newLiveRegistry(), newHeartbeat(1, 0, 1)
+		request.Server.ID, request.Cluster = 2, cluster
+		registry.ApplyHeartbeat(request, startTime)
+		assert.Equal(t, cluster == 0, registry.GetServerState(1).IsReplaced)
+		registry.ApplyHeartbeat(newHeartbeat(2, 1, 1), startTime)
+		assert.False(t, registry.GetServerState(1).IsReplaced)
+	}
+}
+
+func TestTrafficSample(t *testing.T) {
+	registry, request := newLiveRegistry(), newHeartbeat(2, 1, 1)
+	request.Traffic = protocol.TrafficReport{ReadCount: 100, ReadLatencyCounts: []uint64{10: 98, 15: 2}}
+	registry.ApplyHeartbeat(request, startTime)
+	registry.Traffic.RecordSample(startTime.Add(10 * time.Second))
+	samples := registry.Traffic.ListSamples(5)
+	require.Len(t, samples, 1)
+	assert.InDelta(t, 10, samples[0].ReadsPerSecond, 0.01)
+	assert.InDelta(t, 0.77, samples[0].ReadP50Milliseconds, 0.01)
+	assert.InDelta(t, 24.58, samples[0].ReadP99Milliseconds, 0.01)
+}

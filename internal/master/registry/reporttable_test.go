@@ -1,0 +1,50 @@
+package registry
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// drawReport fills every field by reflection, so a field that packedReport lacks fails the test.
+func drawReport(t *rapid.T, volume clustermap.VolumeID) protocol.VolumeReport {
+	report := rapid.Make[protocol.VolumeReport]().Draw(t, "report")
+	report.Volume = volume
+	if rapid.Bool().Draw(t, "hasOnlyOneShard") {
+		shard := rapid.Make[protocol.ShardReport]().Draw(t, "shard")
+		shard.ShardIndex = rapid.IntRange(-1, clustermap.ShardCount).Draw(t, "shardIndex")
+		report.Shards, report.Replica = []protocol.ShardReport{shard}, nil
+	}
+	for index, shard := range report.Shards {
+		if len(shard.RetainedGenerations) != 1 {
+			report.Shards[index].RetainedGenerations = nil
+		}
+	}
+	return report
+}
+
+func TestReportTableReturnsEveryReportUnchanged(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const volume = 7
+		table, expected := newReportTable(), map[clustermap.ServerID]protocol.VolumeReport{}
+		for range 50 {
+			server := clustermap.ServerID(rapid.IntRange(1, 3*clustermap.ShardCount).Draw(t, "server"))
+			if report, found := expected[server]; found {
+				require.Equal(t, report, table.removeReport(server, volume, make([]protocol.ShardReport, 1)))
+				delete(expected, server)
+			} else {
+				expected[server] = drawReport(t, volume)
+				table.addReport(server, new(expected[server]))
+			}
+			reports := table.listReports(volume)
+			require.Len(t, reports, len(expected))
+			for _, report := range reports {
+				require.Equal(t, expected[report.Server], report.VolumeReport)
+			}
+		}
+	})
+}

@@ -1,0 +1,39 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+)
+
+// acknowledgeVolumes makes incomplete volumes count as healthy. A forced request also adds intents, which
+// drop the files that are kept for their omitted photos.
+func (s *Scheduler) acknowledgeVolumes(current *batch, operation *masterstate.Operation, request *protocol.Operation) error {
+	records, err := s.selectRecords(request)
+	if err != nil {
+		return err
+	}
+	isForcedIntent := func(intent lifecycle.Intent) bool { return intent.Kind == protocol.OperationAcknowledge }
+	for _, record := range records {
+		// The intent drops the files of every loss that AcknowledgedGeneration covers, so only a forced request may raise it.
+		if !request.IsForced && slices.ContainsFunc(record.Intents, isForcedIntent) {
+			return errcode.InvalidArgument.Errorf("acknowledge --drop-files is running on volume %s: repeat the command after it has ended", record.Volume)
+		}
+		if s.getVolume(record.Volume).status.IsIncomplete {
+			next := *record
+			next.AcknowledgedGeneration, current.records[record.Volume] = record.Placement.Generation, &next
+			if request.IsForced {
+				current.addIntent(operation, record.Volume, lifecycle.Intent{})
+			} else {
+				operation.DoneCount++
+			}
+			current.addEvent(string(request.Kind), record.Volume, "the incomplete index counts as healthy", "operator request")
+		} else if !request.All {
+			return errcode.InvalidArgument.Errorf("volume %s is not incomplete", record.Volume)
+		}
+	}
+	return nil
+}

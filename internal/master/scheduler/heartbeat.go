@@ -1,0 +1,86 @@
+package scheduler
+
+import (
+	"context"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// heartbeatGapPerServer caps the leader at 2,000 heartbeats per second, however often the reports change.
+const heartbeatGapPerServer = time.Second / 2000
+
+// HandleHeartbeat implements protocol.Heartbeat, except for HeartbeatResponse.Masters.
+func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
+	if request.Server.ID == 0 || request.Server.Address == "" {
+		return nil, errcode.InvalidArgument.Errorf("heartbeat has server ID %s and address %q, expected both", request.Server.ID, request.Server.Address)
+	}
+	if s.state.Cluster() == 0 {
+		s.recordClusterVote(request)
+		if err := s.waitForCommit(ctx, func() bool { return s.state.Cluster() != 0 }); err != nil {
+			return nil, err
+		}
+	}
+	cluster := s.state.Cluster()
+	if cluster == 0 {
+		// The sender of a delta is asked for its inventory later, when the registry can apply it.
+		return &protocol.HeartbeatResponse{NeedsInventory: request.BaseSequence == 0}, nil
+	}
+	if request.Cluster != 0 && request.Cluster != cluster {
+		return s.resolveClusterConflict(request, cluster)
+	}
+	response := s.applyHeartbeat(request, cluster)
+	s.inventories.releaseSlot(request.Server.ID)
+	if response.NeedsInventory && request.BaseSequence != 0 {
+		if err := s.inventories.acquireSlot(ctx, request.Server.ID); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest, cluster clustermap.ClusterID) *protocol.HeartbeatResponse {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.observeIncarnation(request.Incarnation)
+	server := s.registry.GetServer(request.Server.ID)
+	if server == nil || !server.IsLive || server.Entry != request.Server {
+		s.wake.Notify()
+	}
+	needsInventory := s.registry.ApplyHeartbeat(request, time.Now())
+	for id, count := range request.Traffic.ReconstructionCounts {
+		if entry := s.volumes[id]; entry != nil && entry.status.Health != protocol.Healthy {
+			entry.reconstructionCount += count
+			s.jobs.updatePriority(entry.task)
+		}
+	}
+	response := &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: needsInventory}
+	// A new leader waits for the inventories.
+	if !needsInventory {
+		response.MinGap = time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
+	}
+	return response
+}
+
+// resolveClusterConflict lets a side that has never had a volume take the cluster ID of the other. Masters
+// on empty disks choose a new ID if only new servers have reported, and must then yield to the old servers.
+func (s *Scheduler) resolveClusterConflict(request *protocol.HeartbeatRequest, cluster clustermap.ClusterID) (*protocol.HeartbeatResponse, error) {
+	if request.Incarnation == 0 && len(request.Volumes) == 0 {
+		return &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: true}, nil
+	}
+	_, err := s.commitBatch(func(current *batch) error {
+		if len(s.volumes) > 0 || s.registry.HasReports() || s.startup.usedClusters[cluster] {
+			return errcode.Conflict.Errorf("server %s belongs to cluster %s, and these masters to cluster %s", request.Server.ID, request.Cluster, cluster)
+		}
+		s.startup.isClusterReplaced = true
+		current.command.Cluster = request.Cluster
+		current.addEvent("recover", 0, "adopted cluster ID "+request.Cluster.String(), "the masters have no volumes, and a server has")
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.HeartbeatResponse{NeedsInventory: true}, nil
+}

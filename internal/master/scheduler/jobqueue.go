@@ -1,0 +1,149 @@
+package scheduler
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"slices"
+
+	"golang.org/x/time/rate"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+)
+
+// A job starts only while the running jobs of all priorities are below the limits of its own. The
+// lower limits keep capacity free for the higher priorities.
+var (
+	maxJobCounts       = [...]int{lifecycle.PriorityUrgent: 2048, lifecycle.PriorityRedundancy: 1024, lifecycle.PriorityRequested: 512, lifecycle.PriorityBackground: 256}
+	maxServerJobCounts = [...]int{lifecycle.PriorityUrgent: 8, lifecycle.PriorityRedundancy: 4, lifecycle.PriorityRequested: 2, lifecycle.PriorityBackground: 1}
+)
+
+// maxJobStartRate, per second, bounds the leader's CPU use however short the jobs are. Jobs on shards
+// of 3 GB reach a tenth of it. See journal/scaling.md.
+const maxJobStartRate = 400
+
+// task is a queued or running job.
+type task struct {
+	volume *volume
+	job    *lifecycle.Job
+	// servers are those whose job limit the task counts against.
+	servers []clustermap.ServerID
+	// heapIndex is the position in jobQueue.ready, or -1.
+	heapIndex int
+	// blockingServer is the key in jobQueue.blocked, or zero.
+	blockingServer clustermap.ServerID
+	// cancel and status are set once the task runs.
+	cancel context.CancelCauseFunc
+	status protocol.TaskStatus
+}
+
+func newTask(entry *volume, job *lifecycle.Job) *task {
+	servers := []clustermap.ServerID{job.Executor}
+	switch {
+	case job.Kind == protocol.JobCopy && len(job.Sources) > 0:
+		servers = append(servers, job.Sources[0].Server)
+	case job.Kind == protocol.JobRebuild:
+		for _, target := range job.Targets {
+			if target.Server != job.Executor {
+				servers = append(servers, target.Server)
+			}
+		}
+	}
+	return &task{volume: entry, job: job, servers: servers}
+}
+
+// isBefore puts the most endangered volume first, and then the hottest.
+func (t *task) isBefore(other *task) bool {
+	return cmp.Or(
+		cmp.Compare(t.job.Priority, other.job.Priority),
+		cmp.Compare(t.job.FailureTolerance, other.job.FailureTolerance),
+		cmp.Compare(other.volume.reconstructionCount, t.volume.reconstructionCount),
+		// A stable order finishes the jobs of one volume before it starts those of the next.
+		cmp.Compare(t.volume.id, other.volume.id),
+	) < 0
+}
+
+func (t *task) setHeapIndex(index int) { t.heapIndex = index }
+
+// jobQueue orders tasks and enforces the job limits. A task that meets a busy server waits in that
+// server's set, so it is not examined again until the server finishes a job.
+type jobQueue struct {
+	ready           indexedHeap[*task]
+	blocked         map[clustermap.ServerID]map[*task]struct{}
+	running         map[*task]struct{}
+	serverJobCounts map[clustermap.ServerID]int
+	startLimiter    *rate.Limiter
+	// taskCount counts queued and running tasks.
+	taskCount int
+}
+
+func newJobQueue() jobQueue {
+	return jobQueue{
+		blocked:         map[clustermap.ServerID]map[*task]struct{}{},
+		running:         map[*task]struct{}{},
+		serverJobCounts: map[clustermap.ServerID]int{},
+		startLimiter:    rate.NewLimiter(maxJobStartRate, maxJobCounts[lifecycle.PriorityRedundancy]),
+	}
+}
+
+func (q *jobQueue) addTask(queued *task) {
+	q.taskCount++
+	heap.Push(&q.ready, queued)
+}
+
+// removeTask removes a queued task.
+func (q *jobQueue) removeTask(queued *task) {
+	q.taskCount--
+	delete(q.blocked[queued.blockingServer], queued)
+	if queued.heapIndex >= 0 {
+		heap.Remove(&q.ready, queued.heapIndex)
+	}
+}
+
+func (q *jobQueue) updatePriority(changed *task) {
+	if changed != nil && changed.heapIndex >= 0 {
+		heap.Fix(&q.ready, changed.heapIndex)
+	}
+}
+
+// takeRunnableTask returns the first task within the limits, or nil. Pass it to startTask or removeTask.
+func (q *jobQueue) takeRunnableTask() *task {
+	for len(q.ready) > 0 && len(q.running) < maxJobCounts[q.ready[0].job.Priority] && q.startLimiter.Tokens() >= 1 {
+		next := heap.Pop(&q.ready).(*task)
+		index := slices.IndexFunc(next.servers, func(server clustermap.ServerID) bool {
+			return q.serverJobCounts[server] >= maxServerJobCounts[next.job.Priority]
+		})
+		if index < 0 {
+			return next
+		}
+		next.blockingServer = next.servers[index]
+		if q.blocked[next.blockingServer] == nil {
+			q.blocked[next.blockingServer] = map[*task]struct{}{}
+		}
+		q.blocked[next.blockingServer][next] = struct{}{}
+	}
+	return nil
+}
+
+func (q *jobQueue) startTask(started *task) {
+	q.startLimiter.Reserve()
+	q.running[started] = struct{}{}
+	for _, server := range started.servers {
+		q.serverJobCounts[server]++
+	}
+}
+
+func (q *jobQueue) finishTask(finished *task) {
+	q.taskCount--
+	delete(q.running, finished)
+	for _, server := range finished.servers {
+		q.serverJobCounts[server]--
+		for waiting := range q.blocked[server] {
+			waiting.blockingServer = 0
+			heap.Push(&q.ready, waiting)
+		}
+		delete(q.blocked, server)
+	}
+}

@@ -1,0 +1,60 @@
+package scheduler
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+)
+
+func TestJobQueueOrdersByRiskThenTrafficWithinServerLimits(t *testing.T) {
+	queue := newJobQueue()
+	tasks := []*task{
+		newTask(&volume{id: 0}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityRedundancy, FailureTolerance: 3}),
+		newTask(&volume{id: 1, reconstructionCount: 9}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityRedundancy, FailureTolerance: 3}),
+		newTask(&volume{id: 2}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityRedundancy, FailureTolerance: 2}),
+		newTask(&volume{id: 3}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityRedundancy, FailureTolerance: 1}),
+		newTask(&volume{id: 4}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityRedundancy}),
+		newTask(&volume{id: 5}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityRequested}),
+		newTask(&volume{id: 6}, &lifecycle.Job{Executor: 2, Priority: lifecycle.PriorityBackground}),
+	}
+	for _, queued := range tasks {
+		queue.addTask(queued)
+	}
+	startRunnable := func() (started []clustermap.VolumeID) {
+		for next := queue.takeRunnableTask(); next != nil; next = queue.takeRunnableTask() {
+			queue.startTask(next)
+			started = append(started, next.volume.id)
+		}
+		return started
+	}
+	assert.Equal(t, []clustermap.VolumeID{4, 3, 2, 1, 6}, startRunnable())
+	queue.finishTask(tasks[4])
+	assert.Equal(t, []clustermap.VolumeID{0}, startRunnable())
+	queue.addTask(newTask(&volume{id: 7}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityUrgent}))
+	assert.Equal(t, []clustermap.VolumeID{7}, startRunnable(), "an urgent rebuild does not wait for paced jobs")
+}
+
+func TestJobQueueLimitsTheStartRateOfShortJobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := newJobQueue()
+		for range 2000 {
+			queue.addTask(newTask(&volume{}, &lifecycle.Job{}))
+		}
+		runJobs := func() (count int) {
+			for next := queue.takeRunnableTask(); next != nil; next = queue.takeRunnableTask() {
+				queue.startTask(next)
+				queue.finishTask(next)
+				count++
+			}
+			return count
+		}
+		assert.Equal(t, maxJobCounts[lifecycle.PriorityRedundancy], runJobs())
+		time.Sleep(time.Second)
+		assert.Equal(t, maxJobStartRate, runJobs())
+	})
+}

@@ -1,0 +1,124 @@
+package scheduler
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/master/placement"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+)
+
+const (
+	minPoolSize          = 4
+	serversPerPoolVolume = 2
+	// poolRetryInterval is the delay after the policy found no members for a new volume.
+	poolRetryInterval = time.Second
+	// emptySealDelay slows creation while new volumes are sealed before their first upload.
+	emptySealDelay = 5 * time.Second
+	// policyLifetime bounds the age of the free space and slot counts that placement uses.
+	policyLifetime = time.Second
+)
+
+// pool tracks the volumes that accept uploads.
+type pool struct {
+	volumeCount                         int
+	liveServerCount, awaitedServerCount int
+	retryTime                           time.Time
+	// failure is why the last attempt created no volume, or empty.
+	failure string
+}
+
+func (p *pool) updateVolume(entry *volume, acceptsUploads bool) {
+	if entry.acceptsUploads {
+		p.volumeCount--
+	}
+	if entry.acceptsUploads = acceptsUploads; acceptsUploads {
+		p.volumeCount++
+	}
+}
+
+// throttleAfterEmptySeal keeps a replica that takes no appends from causing a stream of empty volumes.
+func (p *pool) throttleAfterEmptySeal(record, next *lifecycle.Record, entry *volume, now time.Time) {
+	isFreeze := record.Placement != nil && record.Placement.State == clustermap.Writable && next.Placement.State == clustermap.Sealing
+	if isFreeze && len(record.Intents) == 0 && entry.status.NeedleCount == 0 && entry.status.Health == protocol.Healthy {
+		p.retryTime = now.Add(emptySealDelay)
+	}
+}
+
+func (s *Scheduler) getPolicy(now time.Time) *placement.Policy {
+	if s.policy != nil && now.Before(s.policyExpiryTime) {
+		return s.policy
+	}
+	var candidates []placement.Candidate
+	for _, server := range s.registry.ListServers() {
+		if server.IsDraining || server.IsReplaced {
+			continue
+		}
+		load := s.state.GetLoad(server.Entry.ID)
+		freeBytes, capacityBytes := server.GetCapacity()
+		candidates = append(candidates, placement.Candidate{
+			ID: server.Entry.ID, Rack: server.Entry.Rack, FreeBytes: freeBytes, CapacityBytes: capacityBytes,
+			SlotCount: load.SlotCount, DataSlotCount: load.DataSlotCount, ReplicaCount: load.ReplicaCount, IsLive: server.IsLive,
+		})
+	}
+	s.policy, s.policyExpiryTime = placement.NewPolicy(candidates, s.random), now.Add(policyLifetime)
+	return s.policy
+}
+
+func (s *Scheduler) refillPool(current *batch) {
+	targetCount := max(minPoolSize, s.pool.liveServerCount/serversPerPoolVolume)
+	if s.pool.volumeCount >= targetCount || current.now.Before(s.pool.retryTime) {
+		return
+	}
+	// The first volumes wait for all servers, or they would use only the racks that started first.
+	isRegistering := s.pool.awaitedServerCount > 0 || current.now.Sub(s.registry.RegistrationTime) < registrationQuietPeriod/2
+	if len(s.volumes) == 0 && isRegistering {
+		return
+	}
+	reason := fmt.Sprintf("%d volumes accept uploads, expected %d", s.pool.volumeCount, targetCount)
+	for s.pool.failure = ""; s.pool.volumeCount < targetCount; {
+		if err := s.createVolume(current, reason); err != nil {
+			s.pool.failure, s.pool.retryTime = err.Error(), current.now.Add(poolRetryInterval)
+			return
+		}
+	}
+}
+
+// checkVolumesAreKnown fails while a volume that the log has lost may have no reported member. A new volume
+// could get its ID, and its shards would then be dropped as another generation.
+func (s *Scheduler) checkVolumesAreKnown() error {
+	holders, unreportedCount := s.state.ListHolders(), 0
+	for _, id := range holders {
+		if server := s.registry.GetServer(id); server == nil || s.config.IsRecovery && !server.HasReported() {
+			unreportedCount++
+		}
+	}
+	if unreportedCount < clustermap.QuorumSize || 2*unreportedCount < len(holders) {
+		return nil
+	}
+	return fmt.Errorf("%d of the %d servers that hold slots have not reported since the masters' recovery, expected fewer than half: "+
+		"start them, or salvage or retire their volumes", unreportedCount, len(holders))
+}
+
+func (s *Scheduler) createVolume(current *batch, reason string) error {
+	if err := s.checkVolumesAreKnown(); err != nil {
+		return err
+	}
+	members, replicas, err := s.getPolicy(current.now).ChooseMembers()
+	if err != nil {
+		return err
+	}
+	id := clustermap.NewRandomID[clustermap.VolumeID]()
+	for s.volumes[id] != nil {
+		id = clustermap.NewRandomID[clustermap.VolumeID]()
+	}
+	current.records[id] = &lifecycle.Record{Volume: id, ScrubTime: current.now, Placement: &clustermap.Placement{
+		Volume: id, Epoch: clustermap.Epoch{Incarnation: s.state.Incarnation(), Counter: 1},
+		Members: members, Replicas: replicas, SizeLimit: s.config.VolumeSize,
+	}}
+	current.addEvent("create", id, "created a writable volume", reason)
+	s.pool.updateVolume(s.getVolume(id), true)
+	return nil
+}

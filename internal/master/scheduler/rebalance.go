@@ -1,0 +1,156 @@
+package scheduler
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+)
+
+const (
+	// A round plans moves from the state that the last round left, which replaces the moves that failed.
+	maxRoundCount       = 1000
+	maxFailedRoundCount = 3
+	// movesPerServerAndRound bounds the time that planning a round holds the scheduler's mutex.
+	movesPerServerAndRound = 2
+	// serversPerAutomaticMove keeps an automatic rebalance to a small share of the servers at a time.
+	serversPerAutomaticMove = 8
+	// rebalanceInterval is the time between checks of the balance, and after a change of any server.
+	rebalanceInterval = 30 * time.Second
+	// operatorHoldDuration keeps automatic rebalancing from undoing an operator's move or drill.
+	operatorHoldDuration = time.Hour
+)
+
+func (s *Scheduler) prepareDrain(operation *masterstate.Operation, request *protocol.Operation) error {
+	drained, err := s.findServer(request.Server)
+	if err != nil {
+		return err
+	}
+	remainingCount := 0
+	for _, server := range s.registry.ListServers() {
+		if server != drained && server.IsLive && !server.IsDraining {
+			remainingCount++
+		}
+	}
+	if remainingCount < clustermap.ShardCount {
+		return errcode.InvalidArgument.Errorf("draining server %s leaves %d live servers, and a volume needs %d", drained.Entry.ID, remainingCount, clustermap.ShardCount)
+	}
+	operation.Server = drained.Entry.ID
+	s.registry.SetDraining(operation.Server, true)
+	return nil
+}
+
+func (s *Scheduler) prepareRebalance(operation *masterstate.Operation, request *protocol.Operation) error {
+	if isValid := request.Fraction >= 0 && request.Fraction <= 1; !isValid {
+		return errcode.InvalidArgument.Errorf("fraction is %v, expected 0 to 1", request.Fraction)
+	}
+	shardCount := len(s.listSealedPlacements(protocol.Unreadable)) * clustermap.ShardCount
+	if request.Fraction > 0 && shardCount > 0 {
+		operation.MoveCount = max(1, int(math.Round(request.Fraction*float64(shardCount))))
+	}
+	return nil
+}
+
+// listSealedPlacements returns the placements of the sealed volumes that are no worse than worstHealth.
+func (s *Scheduler) listSealedPlacements(worstHealth protocol.Health) []*clustermap.Placement {
+	var placements []*clustermap.Placement
+	for _, entry := range s.volumes {
+		if entry.status.State == clustermap.Sealed && getSeverity(entry.status.Health) <= getSeverity(worstHealth) {
+			placements = append(placements, entry.placement)
+		}
+	}
+	return placements
+}
+
+// startRound adds the next intents of a drain or a rebalance, if it needs any.
+func (s *Scheduler) startRound(current *batch, operation *masterstate.Operation) {
+	if operation.Kind != protocol.OperationDrain && operation.Kind != protocol.OperationRebalance {
+		return
+	}
+	if operation.FailedCount > 0 {
+		operation.FailedRoundCount++
+	}
+	if operation.FailedRoundCount >= maxFailedRoundCount {
+		return
+	}
+	if operation.RoundCount++; operation.RoundCount > maxRoundCount {
+		operation.Failure = fmt.Sprintf("moves are still needed after %d rounds", maxRoundCount)
+		return
+	}
+	switch {
+	case operation.Kind == protocol.OperationDrain:
+		s.addDrainIntents(current, operation)
+	case operation.MoveCount > 0:
+		s.addRandomIntents(current, operation)
+	case !operation.IsAutomatic:
+		s.addBalancingIntents(current, operation, s.pool.liveServerCount*movesPerServerAndRound)
+	case !s.isRebalanceOnHold(current.now):
+		s.addBalancingIntents(current, operation, s.pool.liveServerCount/serversPerAutomaticMove)
+	}
+	if operation.PendingCount > 0 {
+		operation.FailedCount, operation.Failure = 0, ""
+	}
+}
+
+func (s *Scheduler) addDrainIntents(current *batch, operation *masterstate.Operation) {
+	for _, record := range s.state.ListRecords() {
+		// A former member may still hold files. Its intent has nothing to commit, and waits for their drop.
+		slot, isMember := record.Placement.FindSlot(operation.Server)
+		if isMember || s.registry.GetServer(operation.Server).ReportsVolume(record.Volume) {
+			current.addIntent(operation, record.Volume, lifecycle.Intent{Slot: slot, Source: operation.Server, IsCommitted: !isMember})
+		}
+	}
+}
+
+// addRandomIntents moves distinct random shards. The planner chooses each target when the move starts.
+func (s *Scheduler) addRandomIntents(current *batch, operation *masterstate.Operation) {
+	remainingCount := operation.MoveCount - operation.DoneCount
+	if remainingCount == 0 {
+		return
+	}
+	placements := s.listSealedPlacements(protocol.Degraded)
+	if len(placements) == 0 {
+		operation.Failure = "no sealed volume is readable"
+	}
+	shards := s.random.Perm(len(placements) * clustermap.ShardCount)
+	for _, shard := range shards[:min(remainingCount, len(shards))] {
+		placement, slot := placements[shard/clustermap.ShardCount], shard%clustermap.ShardCount
+		current.addIntent(operation, placement.Volume, lifecycle.Intent{Slot: slot, Source: placement.Members[slot]})
+	}
+}
+
+// addBalancingIntents leaves unsealed volumes alone, because moving a replica would seal its volume.
+func (s *Scheduler) addBalancingIntents(current *batch, operation *masterstate.Operation, maxMoveCount int) {
+	s.policy = nil
+	for _, move := range s.getPolicy(current.now).PlanRebalance(s.listSealedPlacements(protocol.Incomplete), maxMoveCount) {
+		source := s.volumes[move.Volume].placement.Members[move.Slot]
+		current.addIntent(operation, move.Volume, lifecycle.Intent{Slot: move.Slot, Source: source, Target: move.Target})
+	}
+}
+
+func (s *Scheduler) isRebalanceOnHold(now time.Time) bool {
+	return len(s.state.ListOperations(func(operation *masterstate.Operation) bool {
+		isDeliberateMove := operation.Kind == protocol.OperationMove || operation.MoveCount > 0
+		return !operation.IsAutomatic && (operation.EndTime.IsZero() || isDeliberateMove && now.Sub(operation.EndTime) < operatorHoldDuration)
+	})) > 0
+}
+
+func (s *Scheduler) startAutomaticRebalance(current *batch) {
+	if current.now.Before(s.rebalanceTime) {
+		return
+	}
+	s.rebalanceTime = current.now.Add(rebalanceInterval)
+	if len(s.listRunningOperations()) > 0 {
+		return
+	}
+	operation := &masterstate.Operation{ID: clustermap.NewRandomID[uint64](), Kind: protocol.OperationRebalance, IsAutomatic: true}
+	if s.startRound(current, operation); operation.PendingCount > 0 {
+		current.operations[operation.ID] = operation
+		current.addEvent(string(operation.Kind), 0, "started a rebalance operation", "the slots are spread unevenly over servers or racks")
+	}
+}

@@ -1,0 +1,43 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+)
+
+// fenceVolumes commits the state of request's kind.
+func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operation, request *protocol.Operation) error {
+	records, err := s.selectRecords(request)
+	if err != nil {
+		return err
+	}
+	for _, record := range records {
+		placement, err := lifecycle.FencePlacement(record.Placement, request, s.state.Incarnation(), s.registry.GetServerState)
+		if err != nil {
+			return err
+		}
+		if placement != record.Placement {
+			if s.getVolume(record.Volume).isAdopting {
+				return errcode.Unavailable.Errorf("a server has a newer placement of volume %s than the masters", record.Volume)
+			}
+			next := *record
+			next.Placement, current.records[record.Volume] = placement, &next
+			current.addEvent(string(request.Kind), record.Volume, "the volume is "+placement.State.String(), "operator request")
+		}
+		if placement.State == clustermap.Retired {
+			current.addIntent(operation, record.Volume, lifecycle.Intent{})
+		} else {
+			operation.DoneCount++
+		}
+	}
+	return nil
+}
+
+func (s *Scheduler) listUnfencedRecords() []*lifecycle.Record {
+	return slices.DeleteFunc(s.state.ListRecords(), func(record *lifecycle.Record) bool { return record.Placement.IsFenced() })
+}

@@ -1,4 +1,0 @@
-package reader
-
-// DrainHedgeBudget empties the budget for the rest of a test.
-func (r *Reader) DrainHedgeBudget() { r.hedges.SpendBudget(1, 1<<40) }

@@ -1,0 +1,176 @@
+// Package router routes reads, uploads and deletes to the right servers while every cached route may
+// be wrong. The Go client and the servers' HTTP API share it. See docs/read-path.md.
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
+	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// The number of reads, outliers excluded, and of uploads that a reader and its clones run at once.
+const (
+	minWindowSize     = 128
+	windowSizePerCore = 16
+	// minServerWindowSize is the size to which a server's window shrinks while most requests are slow.
+	minServerWindowSize = 16
+	// clientUploadWindowSize admits the highest --concurrency of "bellstore put".
+	clientUploadWindowSize = 1024
+)
+
+// Config configures a Reader. A client sets only Transport and Bootstrap.
+type Config struct {
+	// Transport stays owned by the caller.
+	Transport *transport.Client
+	// Bootstrap returns the addresses, of masters or servers, to ask when the known servers do not answer.
+	Bootstrap func() []string
+
+	// ServerID is the server that the reader runs in.
+	ServerID clustermap.ServerID
+	// Map is the map of that server.
+	Map *clustermap.Map
+	// GetCluster returns the cluster of that server.
+	GetCluster func() clustermap.ClusterID
+	// ReadLocal replaces protocol.Read for requests to ServerID.
+	ReadLocal func(context.Context, *protocol.ReadRequest) (*buffer.Buffer, error)
+}
+
+// Reader is one logical reader with its own route cache. It is safe for concurrent use, and has no
+// goroutine while idle.
+type Reader struct {
+	*sharedState
+	resolver *resolver.Resolver
+}
+
+// sharedState is common to a reader and its clones.
+type sharedState struct {
+	config        Config
+	prober        *peerhealth.Prober
+	hedges        *peerhealth.Policy
+	readWindow    *admission.Window
+	uploadWindow  *admission.Window
+	reconstructor *reconstruct.Reconstructor
+	// viralPhotos were reported as viral by a server, and cachedPhotos as cacheable by a coordinator.
+	viralPhotos, cachedPhotos photoSet
+	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
+	excludedVolumes sync.Map
+	uploadFailures  uploadFailures
+	// recoveryCount is the number of recoveries in progress.
+	recoveryCount atomic.Int64
+	// cancellationCount is the number of upload attempts that are being canceled.
+	cancellationCount atomic.Int64
+
+	requestCount, hedgeCount, reconstructionCount atomic.Uint64
+}
+
+// New returns a reader with an empty cache. It does not use the network.
+func New(config Config) *Reader {
+	readWindow, uploadWindow := newWindows(config)
+	prober := peerhealth.NewProber(config.Transport)
+	return &Reader{
+		sharedState: &sharedState{
+			config:         config,
+			prober:         prober,
+			hedges:         peerhealth.NewPolicy(),
+			readWindow:     readWindow,
+			uploadWindow:   uploadWindow,
+			uploadFailures: uploadFailures{servers: map[clustermap.ServerID]serverFailures{}},
+			reconstructor:  reconstruct.New(reconstruct.Config{Transport: config.Transport, Prober: prober}),
+		},
+		resolver: resolver.New(resolver.Config{Transport: config.Transport, Prober: prober, Bootstrap: config.Bootstrap, Map: config.Map, GetCluster: config.GetCluster}),
+	}
+}
+
+// Clone returns a reader with an empty cache. It shares the connections, suspect marks, budgets and counters.
+func (r *Reader) Clone() *Reader {
+	return &Reader{sharedState: r.sharedState, resolver: r.resolver.Clone()}
+}
+
+// Routes returns the reader's cache.
+func (r *Reader) Routes() *resolver.Cache { return r.resolver.Routes }
+
+// Counters totals the traffic of a reader and its clones.
+type Counters struct {
+	// RequestCount counts the read requests to owners, replicas and coordinators.
+	RequestCount uint64 `json:"request_count"`
+	// HedgeCount counts the attempts that started while another attempt of the same read was in flight.
+	HedgeCount uint64 `json:"hedge_count"`
+	// ReconstructionCount counts the photos that the reader decoded by itself.
+	ReconstructionCount uint64 `json:"reconstruction_count"`
+	resolver.Counters
+}
+
+// GetCounters returns the totals since New.
+func (r *Reader) GetCounters() Counters {
+	return Counters{
+		RequestCount:        r.requestCount.Load(),
+		HedgeCount:          r.hedgeCount.Load(),
+		ReconstructionCount: r.reconstructionCount.Load(),
+		Counters:            r.resolver.GetCounters(),
+	}
+}
+
+// validateID rejects an ID that no upload can have returned.
+func validateID(id photoid.ID) error {
+	if id.Key.ShardIndex() >= clustermap.DataShardCount {
+		return errcode.InvalidArgument.Errorf("photo ID names shard %d, which is not a data shard", id.Key.ShardIndex())
+	}
+	if id.Volume == 0 {
+		return errcode.NotFound.Errorf("photo %s was never stored: no volume has ID zero", id.Redacted())
+	}
+	return nil
+}
+
+// isFinal reports whether no other server would answer differently than err.
+func isFinal(err error) bool {
+	return errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Unauthorized) || errors.Is(err, admission.ErrBudgetExhausted) ||
+		errors.Is(err, errcode.InvalidArgument) || errors.Is(err, resolver.ErrUnknownVolume) || errors.Is(err, resolver.ErrFencedVolume)
+}
+
+// describeFailure returns the error of an operation that has stopped retrying. Classes that only guide
+// routing become errcode.Unavailable. The result wraps the error of ctx, if ctx has ended.
+func describeFailure(ctx context.Context, operation string, cause error) error {
+	code := errcode.Unavailable
+	if errors.Is(cause, errcode.Overloaded) || errors.Is(cause, errcode.OutOfSpace) || isFinal(cause) {
+		code = errcode.Classify(cause)
+	}
+	switch {
+	case ctx.Err() == nil:
+		return code.Errorf("%s: %v", operation, cause)
+	case cause == nil || errors.Is(cause, ctx.Err()):
+		return fmt.Errorf("%w: %w", code.Errorf("%s", operation), ctx.Err())
+	}
+	return fmt.Errorf("%w: %w", code.Errorf("%s: %v", operation, cause), ctx.Err())
+}
+
+// applyDefaultTimeout limits ctx to timeout unless it has a deadline.
+func applyDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
+// newWindows gives a client fixed windows, because its latency may be distance and not queueing.
+func newWindows(config Config) (reads, uploads *admission.Window) {
+	size := max(minWindowSize, windowSizePerCore*runtime.GOMAXPROCS(0))
+	if config.ReadLocal == nil {
+		return admission.NewWindow(size), admission.NewWindow(clientUploadWindowSize)
+	}
+	return admission.NewAdaptiveWindow(minServerWindowSize, size), admission.NewAdaptiveWindow(minServerWindowSize, size)
+}

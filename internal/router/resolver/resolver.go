@@ -1,0 +1,115 @@
+// Package resolver keeps a reader's route cache fresh: it applies the corrections in error replies,
+// searches the servers for routes, and follows the whole map once that is cheaper.
+package resolver
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// Config configures a Resolver.
+type Config struct {
+	Transport *transport.Client
+	Prober    *peerhealth.Prober
+	// Bootstrap returns the addresses, of masters or servers, to ask when the known servers do not answer.
+	Bootstrap func() []string
+	// Map is the map of the server that the resolver runs in, or nil in a client.
+	Map *clustermap.Map
+	// GetCluster returns the cluster of that server. It is nil in a client.
+	GetCluster func() clustermap.ClusterID
+}
+
+// Resolver owns one route cache. It is safe for concurrent use, and has no goroutine while idle.
+type Resolver struct {
+	*sharedState
+	// Routes is the cache that the resolver fills.
+	Routes *Cache
+
+	refreshes taskGroup[clustermap.VolumeID]
+	follower  mapFollower
+	writable  atomic.Pointer[writablePool]
+}
+
+// sharedState is common to a resolver and its clones.
+type sharedState struct {
+	config   Config
+	counters counters
+	// Searches for unknown volumes have their own limiter, so that invented IDs cannot delay recovery.
+	unknownVolumeLimiter, knownVolumeLimiter *rate.Limiter
+	lookupBudget                             *peerhealth.FailureBudget
+
+	bootstraps taskGroup[struct{}]
+	seeds      atomic.Pointer[seedList]
+	// pinnedCluster is the cluster of the first answer with a placement. One without volumes may still change its ID.
+	pinnedCluster atomic.Uint64
+}
+
+// New returns a resolver with an empty cache.
+func New(config Config) *Resolver {
+	shared := &sharedState{
+		config:               config,
+		unknownVolumeLimiter: rate.NewLimiter(searchAnswerRate, searchAnswerBurst),
+		knownVolumeLimiter:   rate.NewLimiter(searchAnswerRate, searchAnswerBurst),
+		lookupBudget:         peerhealth.NewFailureBudget(maxUnansweredCount, unansweredPerSecond),
+	}
+	return shared.Clone()
+}
+
+// Clone returns a resolver with an empty cache. It shares the counters, the rate limits and the
+// result of the bootstrap.
+func (s *sharedState) Clone() *Resolver {
+	return &Resolver{sharedState: s, Routes: NewCache(s.config.Map, s.config.Prober.IsSuspect)}
+}
+
+// getExpectedCluster returns zero while the cluster is unknown.
+func (s *sharedState) getExpectedCluster() clustermap.ClusterID {
+	if s.config.GetCluster != nil {
+		return s.config.GetCluster()
+	}
+	return clustermap.ClusterID(s.pinnedCluster.Load())
+}
+
+// checkCluster rejects the answer of a node of another cluster, which has taken an address of this one.
+// Uploads to its volumes would be acknowledged, but no other reader would find them.
+func (s *sharedState) checkCluster(address string, response *protocol.LookupResponse) error {
+	if len(response.Placements) > 0 {
+		s.pinnedCluster.CompareAndSwap(0, uint64(response.Cluster))
+	}
+	if expected := s.getExpectedCluster(); expected != 0 && response.Cluster != 0 && response.Cluster != expected {
+		return errcode.Unavailable.Errorf("the node on %s belongs to cluster %s, expected %s", address, response.Cluster, expected)
+	}
+	return nil
+}
+
+// ApplyCorrection updates the cache from the error of a call to peer, which was chosen from placement.
+// It returns the route that err carries, or nil.
+func (r *Resolver) ApplyCorrection(placement *clustermap.Placement, peer transport.Peer, err error) *clustermap.Route {
+	reply, found := errors.AsType[*errcode.Error](err)
+	if !found {
+		return nil
+	}
+	if reply.Code == errcode.WrongServer {
+		r.Routes.DisproveAddress(peer)
+	}
+	route := reply.Route
+	if route == nil || route.Placement == nil {
+		return nil
+	}
+	r.counters.addMapBytes(route)
+	if reply.Code == errcode.Moved {
+		r.counters.redirectCount.Add(1)
+		r.follower.missCount.Add(1)
+		r.Routes.CorrectRoute(placement, route)
+	} else {
+		r.Routes.MergeEntries(route.Servers, route.Placement)
+	}
+	return route
+}

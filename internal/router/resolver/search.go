@@ -1,0 +1,257 @@
+package resolver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+const (
+	// knownServerTimeout is the time after which a search turns from the known servers to the bootstrap addresses.
+	knownServerTimeout = 500 * time.Millisecond
+	// bootstrapTimeout bounds the bootstrap, and also the fan-out that follows it.
+	bootstrapTimeout = time.Second
+	// minBootstrapInterval bounds the rate at which one process asks the masters.
+	minBootstrapInterval = 500 * time.Millisecond
+	// minEarlyBootstrapInterval replaces it before knownServerTimeout: servers that were just listed and
+	// are all silent are more likely distant or busy than gone.
+	minEarlyBootstrapInterval = 5 * time.Second
+
+	// A fan-out may always send freeLookupCount lookups. Further ones that get no reply are limited per
+	// process: each costs a new connection, and under overload every search would reach every server.
+	freeLookupCount     = 5
+	maxUnansweredCount  = 1000
+	unansweredPerSecond = 20
+)
+
+// seedList is the immutable result of a bootstrap.
+type seedList struct {
+	// response holds the address book, and the placement of the volume whose search started the bootstrap.
+	response  *protocol.LookupResponse
+	fetchTime time.Time
+}
+
+// search sends one lookup to more and more servers.
+type search struct {
+	request protocol.LookupRequest
+	// preferred are asked first, in order. Other servers are asked in random order.
+	preferred []transport.Peer
+	// acceptsBootstrapRoute lets the bootstrap's response count as an answer, which saves a new connection.
+	acceptsBootstrapRoute bool
+	// handleAnswer is called for one answer at a time.
+	handleAnswer func(*protocol.LookupResponse) (isDone bool)
+
+	answerCount int
+	// hasAnswer is answerCount > 0, for other goroutines.
+	hasAnswer atomic.Bool
+	isDone    bool
+	// unansweredCount is the number of known servers that did not answer, unless an answer ended the search.
+	unansweredCount int
+	// err is the first failure, or a refusal of the credentials.
+	err error
+}
+
+// runSearch asks the known servers. If that does not finish s and most of them failed, or they
+// are too few to be a cluster, the address book itself is in doubt, so it asks the servers that the
+// bootstrap addresses list. It returns an error if no server answered.
+func (r *Resolver) runSearch(ctx context.Context, s *search) error {
+	var peers []transport.Peer
+	// One answer ends most searches, and listing 300 servers costs more than that call.
+	knownPeers := func(yield func(transport.Peer) bool) {
+		var first transport.Peer
+		if len(s.preferred) == 0 {
+			if first = r.chooseSeed(); first.Address != "" && !yield(first) {
+				return
+			}
+		}
+		peers = listPeers(s.preferred, append(r.Routes.ListServers(), r.getSeeds()...))
+		r.orderPeers(peers)(func(peer transport.Peer) bool { return peer == first || yield(peer) })
+	}
+	r.askKnownPeers(ctx, s, knownPeers)
+	if !s.isDone {
+		s.unansweredCount = len(peers) - s.answerCount
+	}
+	var bootstrapErr error
+	if !s.isDone && (2*s.answerCount <= len(peers) || len(peers) < clustermap.ShardCount) {
+		bootstrapErr = r.askSeeds(ctx, s)
+	}
+	if s.answerCount > 0 {
+		return nil
+	}
+	return cmp.Or(bootstrapErr, s.describeFailure("no server answered"))
+}
+
+// askKnownPeers starts the bootstrap beside its fan-out if all peers are silent, and ends if that answers first.
+func (r *Resolver) askKnownPeers(ctx context.Context, s *search, peers iter.Seq[transport.Peer]) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	silenceTimer := time.AfterFunc(r.config.Prober.GetSilenceTimeout(), func() {
+		if s.hasAnswer.Load() || r.hasBootstrappedWithin(minEarlyBootstrapInterval) {
+			return
+		}
+		if r.startBootstrap(s.request.Volume).Wait(ctx) == nil && !s.hasAnswer.Load() {
+			cancel()
+		}
+	})
+	defer silenceTimer.Stop()
+	r.askPeers(ctx, s, peers, knownServerTimeout, &r.counters.lookupCount)
+}
+
+func (s *sharedState) startBootstrap(volume clustermap.VolumeID) *Task {
+	return s.bootstraps.startOrJoin(struct{}{}, func() error { return s.fetchSeeds(volume) })
+}
+
+// askSeeds continues s with the result of a bootstrap. It returns the error of the bootstrap.
+func (r *Resolver) askSeeds(ctx context.Context, s *search) error {
+	err := r.startBootstrap(s.request.Volume).Wait(ctx)
+	if err == nil && s.acceptsBootstrapRoute {
+		if response := r.seeds.Load().response; extractRoute(s.request.Volume, response) != nil {
+			s.recordAnswer(response)
+		}
+	}
+	if !s.isDone {
+		peers := listPeers(listPeers(nil, r.getSeeds()), r.Routes.ListServers())
+		r.askPeers(ctx, s, r.orderPeers(peers), bootstrapTimeout, &r.counters.lookupCount)
+	}
+	return err
+}
+
+// fetchSeeds asks the bootstrap addresses for the address book and for one volume, so that a cold process
+// costs the masters one request whatever the number of its readers and volumes.
+func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
+	if s.hasBootstrappedWithin(minBootstrapInterval) {
+		return nil
+	}
+	addresses := s.config.Bootstrap()
+	servers := make([]clustermap.Server, len(addresses))
+	for index, address := range addresses {
+		servers[index].Address = address
+	}
+	longest := new(protocol.LookupResponse)
+	bootstrap := &search{request: protocol.LookupRequest{Volume: volume, AllServers: true}}
+	// Until a node has known a volume, any answer may be from another cluster on an old address.
+	needsRoute := volume != 0 && s.getExpectedCluster() == 0
+	bootstrap.handleAnswer = func(response *protocol.LookupResponse) bool {
+		hasRoute := len(response.Placements) > 0
+		if len(response.Servers) > len(longest.Servers) || needsRoute && hasRoute {
+			longest = response
+		}
+		needsRoute = needsRoute && !hasRoute
+		// A node that has started on an empty disk knows too few servers to end the search.
+		return len(longest.Servers) >= clustermap.ShardCount && !needsRoute
+	}
+	s.askPeers(context.Background(), bootstrap, s.orderPeers(listPeers(nil, servers)), bootstrapTimeout, &s.counters.bootstrapCount)
+	if len(longest.Servers) == 0 {
+		return bootstrap.describeFailure("no endpoint returned a server list")
+	}
+	s.seeds.Store(&seedList{response: longest, fetchTime: time.Now()})
+	return nil
+}
+
+func (s *sharedState) hasBootstrappedWithin(interval time.Duration) bool {
+	last := s.seeds.Load()
+	return last != nil && time.Since(last.fetchTime) < interval
+}
+
+func (s *sharedState) getSeeds() []clustermap.Server {
+	if last := s.seeds.Load(); last != nil {
+		return last.response.Servers
+	}
+	return nil
+}
+
+// chooseSeed returns a random server of the bootstrap, or the zero value if that one is suspect.
+func (s *sharedState) chooseSeed() (peer transport.Peer) {
+	if seeds := s.getSeeds(); len(seeds) > 0 {
+		if address := seeds[rand.N(len(seeds))].Address; !s.config.Prober.IsSuspect(address) {
+			peer.Address = address
+		}
+	}
+	return peer
+}
+
+func (s *sharedState) orderPeers(peers []transport.Peer) iter.Seq[transport.Peer] {
+	return slices.Values(s.config.Prober.SortSuspectsLast(peers))
+}
+
+func (s *sharedState) askPeers(ctx context.Context, query *search, peers iter.Seq[transport.Peer], timeout time.Duration, requestCount *atomic.Uint64) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var lookupCount atomic.Int64
+	sendLookup := func(ctx context.Context, peer transport.Peer) (*protocol.LookupResponse, error) {
+		isCharged := lookupCount.Add(1) > freeLookupCount
+		if isCharged && !s.lookupBudget.StartAttempt() {
+			return nil, errcode.Unavailable.Errorf("%d recent lookups got no reply", maxUnansweredCount)
+		}
+		requestCount.Add(1)
+		response, err := protocol.Lookup.Call(ctx, s.config.Transport, peer, &query.request)
+		if isCharged && ctx.Err() == nil && !errors.Is(err, errcode.Unauthorized) {
+			s.lookupBudget.RefundAttempt()
+		}
+		if err != nil {
+			return nil, err
+		}
+		return response, s.checkCluster(peer.Address, response)
+	}
+	for response, err := range peerhealth.FanOutLazily(ctx, s.config.Prober, peers, sendLookup) {
+		switch {
+		case err == nil:
+			s.counters.addMapBytes(response)
+			query.recordAnswer(response)
+		case errors.Is(err, errcode.Unauthorized):
+			query.err = err // The search continues, because the node may have another cluster's key.
+		default:
+			query.err = cmp.Or(query.err, err)
+		}
+		if query.isDone {
+			return
+		}
+	}
+}
+
+func (s *search) recordAnswer(response *protocol.LookupResponse) {
+	s.answerCount++
+	s.hasAnswer.Store(true)
+	s.isDone = s.handleAnswer(response)
+}
+
+func (s *search) describeFailure(summary string) error {
+	switch {
+	case s.err == nil:
+		return errcode.Unavailable.Errorf("%s", summary)
+	case errors.Is(s.err, errcode.Unauthorized):
+		return s.err
+	}
+	return errcode.Unavailable.Errorf("%s: %v", summary, s.err)
+}
+
+// listPeers returns the distinct addresses of preferred in order, then those of others in random
+// order. The peers have no IDs, because any server on an address can answer a lookup.
+func listPeers(preferred []transport.Peer, others []clustermap.Server) []transport.Peer {
+	peers := make([]transport.Peer, 0, len(preferred)+len(others))
+	isListed := make(map[string]bool, cap(peers))
+	addAddress := func(address string) {
+		if !isListed[address] {
+			isListed[address] = true
+			peers = append(peers, transport.Peer{Address: address})
+		}
+	}
+	for _, peer := range preferred {
+		addAddress(peer.Address)
+	}
+	for _, index := range rand.Perm(len(others)) {
+		addAddress(others[index].Address)
+	}
+	return peers
+}

@@ -1,0 +1,63 @@
+package resolver
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+const (
+	// maxPoolAge is the age at which use of the writable pool refreshes it in the background. A volume
+	// takes uploads for minutes, and a refused upload refreshes the pool at once.
+	maxPoolAge = 30 * time.Second
+	// minPoolAge bounds the rate of refreshes.
+	minPoolAge = 20 * time.Millisecond
+	// poolTaskKey is the key of the pool's refresh among those of volumes. No volume has ID zero.
+	poolTaskKey clustermap.VolumeID = 0
+)
+
+type writablePool struct {
+	placements []*clustermap.Placement
+	fetchTime  time.Time
+}
+
+// ListWritable returns the volumes that are believed to take uploads, in a new slice.
+func (r *Resolver) ListWritable() []*clustermap.Placement {
+	var listed []*clustermap.Placement
+	if r.config.Map != nil {
+		listed = r.config.Map.ListWritable()
+	} else if pool := r.writable.Load(); pool != nil {
+		if listed = slices.Clone(pool.placements); time.Since(pool.fetchTime) > maxPoolAge {
+			r.refreshes.startOrJoin(poolTaskKey, r.fetchWritable)
+		}
+	}
+	for index, placement := range listed {
+		listed[index] = r.Routes.GetPlacement(placement.Volume)
+	}
+	return slices.DeleteFunc(listed, func(placement *clustermap.Placement) bool { return placement.State != clustermap.Writable })
+}
+
+// RefreshWritable updates the result of ListWritable. A server has the map stream instead.
+func (r *Resolver) RefreshWritable(ctx context.Context) error {
+	if pool := r.writable.Load(); r.config.Map != nil || pool != nil && time.Since(pool.fetchTime) < minPoolAge {
+		return nil
+	}
+	return r.refreshes.startOrJoin(poolTaskKey, r.fetchWritable).Wait(ctx)
+}
+
+func (r *Resolver) fetchWritable() error {
+	query := &search{request: protocol.LookupRequest{Writable: true}}
+	query.handleAnswer = func(response *protocol.LookupResponse) bool {
+		placements := slices.DeleteFunc(response.Placements, func(placement *clustermap.Placement) bool { return placement == nil })
+		if len(placements) == 0 && query.answerCount < sampleSize {
+			return false
+		}
+		r.Routes.MergeEntries(response.Servers, placements...)
+		r.writable.Store(&writablePool{placements: placements, fetchTime: time.Now()})
+		return true
+	}
+	return r.runSearch(context.Background(), query)
+}

@@ -1,0 +1,204 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// defaultUploadTimeout applies if the context has no deadline.
+	defaultUploadTimeout = 2 * time.Minute
+	// uploadRetryWindow is the time after which an upload stops waiting for a usable volume, and stops
+	// retrying once it has made minUploadAttemptCount attempts. It covers a master failover.
+	uploadRetryWindow     = 8 * time.Second
+	minUploadAttemptCount = 4
+	// maxUnreachableWait ends the wait for a volume sooner while no server answers at all.
+	maxUnreachableWait = 2 * time.Second
+	// No upload goes to a volume for as long as its failed attempt took, within these bounds.
+	minExclusionTime = 200 * time.Millisecond
+	maxExclusionTime = 2 * time.Second
+	// firstAttemptAvoidanceTime is the time after a server's last failure for which first attempts avoid it too.
+	firstAttemptAvoidanceTime = 10 * time.Second
+	// maxOverloadCount is the number of errcode.Overloaded replies after which an upload fails.
+	maxOverloadCount = 3
+)
+
+var errNoWritableVolume = errors.New("no writable volume has 3 reachable replicas")
+
+// upload is one call of Upload.
+type upload struct {
+	*Reader
+	content     []byte
+	contentType string
+	checksum    uint32
+	// isRetry is set once an attempt has failed.
+	isRetry bool
+	// cancellations holds a channel for each abandoned attempt, which is closed when its cancellation ends.
+	cancellations []chan struct{}
+}
+
+// Upload stores content and returns its ID. It cancels each other attempt that may have left a copy.
+func (r *Reader) Upload(ctx context.Context, content []byte, contentType string) (photoid.ID, error) {
+	if err := validateUpload(content, contentType); err != nil {
+		return photoid.ID{}, err
+	}
+	ctx, cancel := applyDefaultTimeout(ctx, defaultUploadTimeout)
+	defer cancel()
+	current := &upload{Reader: r, content: content, contentType: contentType, checksum: checksum.Compute(content)}
+	defer current.waitForCancellations(ctx)
+	failureCounts := map[errcode.Code]int{}
+	deadline := time.Now().Add(uploadRetryWindow)
+	var failure error
+	for attemptCount := 0; attemptCount < minUploadAttemptCount || time.Now().Before(deadline); attemptCount++ {
+		view, err := current.admitUpload(ctx, deadline)
+		if err != nil {
+			return photoid.ID{}, describeFailure(ctx, "upload", cmp.Or(failure, err))
+		}
+		startTime := time.Now()
+		id, err := current.uploadToVolume(ctx, view, failureCounts[errcode.Unreachable])
+		r.uploadWindow.ReleaseSlot(time.Since(startTime))
+		if err == nil || isFinal(err) || errors.Is(err, errcode.TooLarge) {
+			return id, err
+		}
+		failure, current.isRetry = err, true
+		if failureCounts[errcode.Classify(err)]++; ctx.Err() != nil || failureCounts[errcode.Overloaded] >= maxOverloadCount {
+			break
+		}
+		r.excludeVolume(view.Placement.Volume, min(max(time.Since(startTime), minExclusionTime), maxExclusionTime))
+		_ = r.resolver.RefreshWritable(ctx) // The cached pool may still have a usable volume.
+	}
+	return photoid.ID{}, describeFailure(ctx, "upload", failure)
+}
+
+func validateUpload(content []byte, contentType string) error {
+	switch {
+	case len(content) == 0:
+		return errcode.InvalidArgument.Errorf("photo content is empty")
+	case len(content) > needle.MaxContentSize:
+		return errcode.TooLarge.Errorf("photo has %d bytes, and no server accepts more than %d", len(content), needle.MaxContentSize)
+	}
+	return needle.ValidateContentType(contentType)
+}
+
+func (u *upload) uploadToVolume(ctx context.Context, view resolver.View, retryCount int) (photoid.ID, error) {
+	request := protocol.UploadRequest{Volume: view.Placement.Volume, ContentType: u.contentType, Checksum: u.checksum}
+	cancelIfSent := func() {
+		if request.Cookie != 0 {
+			u.startCancellation(view, request.Cookie)
+		}
+	}
+	// The transport repeats a request whose connection breaks. No two transmissions share a cookie, so a
+	// cancellation never matches the acknowledged one.
+	renewCookie := func() {
+		cancelIfSent()
+		request.Cookie = photoid.NewCookie()
+	}
+	replicas := view.ListReplicas()
+	var id photoid.ID
+	err := u.callWatched(ctx, replicas, retryCount, func(ctx context.Context) error {
+		response, body, err := protocol.Upload.CallWithBody(ctx, u.config.Transport, replicas[0], &request, transport.Body{Parts: [][]byte{u.content}, BeforeSend: renewCookie})
+		if err == nil {
+			id = response.ID
+			body.Release()
+		}
+		return err
+	})
+	u.uploadFailures.recordAttempt(view.Placement.Replicas, err)
+	u.resolver.ApplyCorrection(view.Placement, replicas[0], err)
+	if err != nil && mayHaveWritten(err) {
+		cancelIfSent()
+	}
+	return id, err
+}
+
+// admitUpload returns a volume and acquires a slot of uploadWindow. No slot is held during the wait for
+// a volume, which may outlast the window's timeout.
+func (u *upload) admitUpload(ctx context.Context, deadline time.Time) (resolver.View, error) {
+	view, err := u.waitForVolume(ctx, deadline)
+	if err == nil {
+		err = u.uploadWindow.AcquireSlot(ctx)
+	}
+	if err != nil {
+		return resolver.View{}, err
+	}
+	// The volume may have become full or suspect during the wait for the slot.
+	if current, found := u.chooseVolume(); found {
+		return current, nil
+	}
+	return view, nil
+}
+
+// waitForVolume returns a usable writable volume, refreshing the pool until it has one or deadline passes.
+func (u *upload) waitForVolume(ctx context.Context, deadline time.Time) (resolver.View, error) {
+	var refreshErr error
+	startTime := time.Now()
+	for interval := time.Duration(0); ; interval = min(max(2*interval, minRetryInterval), maxRetryInterval) {
+		if view, found := u.chooseVolume(); found {
+			return view, nil
+		}
+		isUnreachable := refreshErr != nil && time.Since(startTime) > maxUnreachableWait
+		if isFinal(refreshErr) || isUnreachable || time.Now().After(deadline) || !wait.Sleep(ctx, interval) {
+			return resolver.View{}, cmp.Or(refreshErr, errNoWritableVolume)
+		}
+		refreshErr = u.resolver.RefreshWritable(ctx)
+	}
+}
+
+// chooseVolume returns a random usable volume of the lowest cost.
+func (u *upload) chooseVolume() (chosen resolver.View, found bool) {
+	isSuspect := func(peer transport.Peer) bool { return u.prober.IsSuspect(peer.Address) }
+	placements := u.resolver.ListWritable()
+	var lowestCost int
+	for _, index := range rand.Perm(len(placements)) {
+		placement := placements[index]
+		cost := u.computeCost(placement)
+		if found && cost >= lowestCost {
+			continue
+		}
+		view := resolver.View{Placement: placement, Addresses: u.Routes()}
+		replicas := view.ListReplicas()
+		_, isExcluded := u.excludedVolumes.Load(placement.Volume)
+		if isExcluded || len(replicas) != clustermap.ReplicaCount || slices.ContainsFunc(replicas, isSuspect) {
+			continue
+		}
+		if chosen, lowestCost, found = view, cost, true; cost == 0 {
+			break
+		}
+	}
+	return chosen, found
+}
+
+// computeCost makes a server prefer the volumes of which it is the primary, which saves one transfer between
+// machines. Each failure outweighs that. First attempts ignore old failures, and so find a server that has recovered.
+func (u *upload) computeCost(placement *clustermap.Placement) (cost int) {
+	const remoteCost, failureCost = 1, 2
+	if slices.Index(placement.Replicas, u.config.ServerID) != 0 {
+		cost = remoteCost
+	}
+	maxAge := firstAttemptAvoidanceTime
+	if u.isRetry {
+		maxAge = math.MaxInt64
+	}
+	return cost + failureCost*u.uploadFailures.sumCounts(placement.Replicas, maxAge)
+}
+
+func (s *sharedState) excludeVolume(volume clustermap.VolumeID, duration time.Duration) {
+	if _, isExcluded := s.excludedVolumes.LoadOrStore(volume, nil); !isExcluded {
+		time.AfterFunc(duration, func() { s.excludedVolumes.Delete(volume) })
+	}
+}

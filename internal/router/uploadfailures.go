@@ -1,0 +1,48 @@
+package router
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+// uploadFailures counts, for each server, the failed attempts on its volumes since the last success on
+// one. An error does not prove which replica caused it, so each is charged, and only the cause keeps its count.
+type uploadFailures struct {
+	mutex   sync.Mutex
+	servers map[clustermap.ServerID]serverFailures
+}
+
+type serverFailures struct {
+	count    int
+	lastTime time.Time
+}
+
+// recordAttempt ignores the errors that concern the request or the volume, such as a full log or a joining member.
+func (f *uploadFailures) recordAttempt(replicas []clustermap.ServerID, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, server := range replicas {
+		switch {
+		case err == nil:
+			delete(f.servers, server)
+		case !isFinal(err) && !errors.Is(err, errcode.TooLarge) && !errors.Is(err, errcode.Conflict) && !errors.Is(err, errcode.Moved):
+			f.servers[server] = serverFailures{f.servers[server].count + 1, time.Now()}
+		}
+	}
+}
+
+// sumCounts omits the servers whose last failure is older than maxAge.
+func (f *uploadFailures) sumCounts(replicas []clustermap.ServerID, maxAge time.Duration) (sum int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, server := range replicas {
+		if failures, found := f.servers[server]; found && time.Since(failures.lastTime) < maxAge {
+			sum += failures.count
+		}
+	}
+	return sum
+}

@@ -1,0 +1,142 @@
+// Package leaderclient sends calls to whichever master is the leader.
+package leaderclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	maxAddressCount = 32
+	// retryDelay separates two passes over the addresses.
+	retryDelay = 100 * time.Millisecond
+	// A pending attempt probes its master every probeInterval and ends if a probe takes probeTimeout.
+	// That tells a paused master from a long poll, which may last until attemptTimeout.
+	probeInterval  = 500 * time.Millisecond
+	probeTimeout   = time.Second
+	attemptTimeout = time.Minute
+)
+
+// Client remembers the addresses of the masters. It is safe for concurrent use.
+type Client struct {
+	transport *transport.Client
+
+	mutex     sync.Mutex
+	addresses []string
+}
+
+// New returns a client that starts from addresses, which may name masters or servers.
+func New(client *transport.Client, addresses []string) *Client {
+	c := &Client{transport: client}
+	c.AddAddresses(addresses)
+	return c
+}
+
+// Addresses returns the known addresses, the presumed leader first.
+func (c *Client) Addresses() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.addresses)
+}
+
+// AddAddresses appends the addresses that c does not know. In a full list, they replace the last entry.
+func (c *Client) AddAddresses(addresses []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, address := range addresses {
+		if address != "" && !slices.Contains(c.addresses, address) {
+			c.addresses = append(c.addresses[:min(len(c.addresses), maxAddressCount-1)], address)
+		}
+	}
+}
+
+// moveAddress moves a known address to targetIndex, or to the end of a shorter list.
+func (c *Client) moveAddress(address string, targetIndex int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index := slices.Index(c.addresses, address); index >= 0 {
+		others := slices.Delete(c.addresses, index, index+1)
+		c.addresses = slices.Insert(others, min(targetIndex, len(others)), address)
+	}
+}
+
+// Call sends request to the leader, and retries until a leader replies or ctx ends. The request may be
+// executed more than once.
+func Call[Request, Response any](ctx context.Context, c *Client, method transport.Method[Request, Response], request *Request) (*Response, error) {
+	if len(c.Addresses()) == 0 {
+		return nil, errcode.InvalidArgument.Errorf("call %s: no master address is configured", method.Name)
+	}
+	var attempted []string
+	var lastErr error
+	for ctx.Err() == nil {
+		candidates := slices.DeleteFunc(c.Addresses(), func(address string) bool { return slices.Contains(attempted, address) })
+		if len(candidates) == 0 {
+			attempted = nil
+			wait.Sleep(ctx, retryDelay)
+			continue
+		}
+		address := candidates[0]
+		attempted = append(attempted, address)
+		attemptCtx, cancel := c.startAttempt(ctx, address)
+		response, err := method.Call(attemptCtx, c.transport, transport.Peer{Address: address}, request)
+		wasAborted := err != nil && attemptCtx.Err() != nil
+		cancel()
+		if !wasAborted && !errors.Is(err, errcode.NotLeader) && !errors.Is(err, errcode.Unreachable) {
+			c.recordResult(address, err)
+			return response, err
+		}
+		c.recordFailure(address, err)
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+	}
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return nil, ctx.Err()
+	}
+	summary := errcode.Unavailable.Errorf("no leading master among %s", strings.Join(c.Addresses(), ", "))
+	return nil, fmt.Errorf("%w: %w", summary, cmp.Or(lastErr, ctx.Err()))
+}
+
+// recordResult makes the next call start elsewhere after any error, which may come from a node of another cluster.
+func (c *Client) recordResult(address string, err error) {
+	if err != nil {
+		c.recordFailure(address, err)
+	} else {
+		c.moveAddress(address, 0)
+	}
+}
+
+func (c *Client) recordFailure(address string, err error) {
+	hints := errcode.Convert(err).Masters
+	c.AddAddresses(hints)
+	if len(hints) > 0 {
+		// In a full list, a later hint has replaced the first.
+		c.AddAddresses(hints[:1])
+		c.moveAddress(hints[0], 0)
+	}
+	c.moveAddress(address, maxAddressCount)
+}
+
+// startAttempt returns a context that ends when the node on address stops answering probes.
+func (c *Client) startAttempt(ctx context.Context, address string) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	go func() {
+		defer cancel()
+		for wait.Sleep(ctx, probeInterval) {
+			if c.transport.Probe(ctx, address, probeTimeout) != nil {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}

@@ -1,0 +1,211 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// The operator methods of the leader. Other masters, and servers, reply errcode.NotLeader.
+var (
+	// GetStatus summarizes the cluster.
+	GetStatus = transport.Method[StatusRequest, ClusterStatus]{ID: 60, Name: "GetStatus", Scope: auth.ScopeAdmin}
+	// StartOperation commits an operation. Repeating it with the same ID starts nothing new.
+	StartOperation = transport.Method[Operation, OperationStatus]{ID: 61, Name: "StartOperation", Scope: auth.ScopeAdmin}
+	// WaitForOperation replies when the operation with the given ID ends, or with its progress after JobPollTimeout.
+	WaitForOperation = transport.Method[uint64, OperationStatus]{ID: 62, Name: "WaitForOperation", Scope: auth.ScopeAdmin}
+	// CheckStop tells whether every volume stays readable if the given servers stop now.
+	CheckStop = transport.Method[CheckStopRequest, CheckStopResponse]{ID: 63, Name: "CheckStop", Scope: auth.ScopeAdmin}
+)
+
+// OperationKind selects what an Operation does.
+type OperationKind string
+
+// Each operation kind is the command of the same name.
+const (
+	OperationSeal        OperationKind = "seal"
+	OperationMove        OperationKind = "move"
+	OperationRebalance   OperationKind = "rebalance"
+	OperationDrain       OperationKind = "drain"
+	OperationScrub       OperationKind = "scrub"
+	OperationCompact     OperationKind = "compact"
+	OperationSalvage     OperationKind = "salvage"
+	OperationRetire      OperationKind = "retire"
+	OperationAcknowledge OperationKind = "acknowledge"
+)
+
+const (
+	// OperationCancelDrain ends the drains of a server, and lets it take slots again.
+	OperationCancelDrain OperationKind = "cancel-drain"
+	// OperationFinishSalvage records that the surviving photos are saved, which allows OperationRetire.
+	OperationFinishSalvage OperationKind = "finish-salvage"
+)
+
+// Operation is an operator's request. It survives a leader change.
+type Operation struct {
+	// ID is random and chosen by the caller.
+	ID   uint64
+	Kind OperationKind
+	// All selects every volume that the kind applies to, in place of Volumes.
+	All        bool
+	Volumes    []clustermap.VolumeID
+	ShardIndex int
+	// Server is the ID or address of the target of a move, or of the server to drain.
+	Server string
+	// Fraction is the share of all shards that a rebalance moves. Zero moves as many as balance needs.
+	Fraction float64
+	// IsForced allows the retirement of a volume without a quorum that is not salvaged, and lets an
+	// acknowledgement drop damaged files.
+	IsForced bool
+}
+
+// OperationStatus is the progress of an operation, counted in volumes or shard moves.
+type OperationStatus struct {
+	IsDone     bool `json:"done"`
+	DoneCount  int  `json:"done_count"`
+	TotalCount int  `json:"total_count"`
+	// CorruptFileCount is the number of damaged files that a scrub found.
+	CorruptFileCount int `json:"corrupt_file_count,omitempty"`
+	// Failure is the reason why the operation ended unfinished, or empty.
+	Failure string `json:"failure,omitempty"`
+}
+
+// CheckStopRequest selects servers by ID or address, and by rack.
+type CheckStopRequest struct {
+	Servers []string
+	Racks   []string
+}
+
+// CheckStopResponse lists the volumes that the stop would make unreadable.
+type CheckStopResponse struct {
+	ServerCount       int                   `json:"server_count"`
+	UnreadableVolumes []clustermap.VolumeID `json:"unreadable_volumes"`
+	// FailureTolerance is the number of further server failures that every volume would survive.
+	FailureTolerance int `json:"failure_tolerance"`
+}
+
+// StatusRequest bounds the lists of a ClusterStatus.
+type StatusRequest struct {
+	MaxVolumeCount int
+	MaxTaskCount   int
+	MaxEventCount  int
+	MaxSampleCount int
+}
+
+// Health answers whether the stored photos are safe.
+type Health string
+
+const (
+	// Healthy means that the volume has all of its members, and all of its shards or replicas.
+	Healthy Health = "healthy"
+	// Incomplete means that the volume has all of its shards, but its index may lack acknowledged photos.
+	Incomplete Health = "incomplete"
+	// Degraded means that the volume is readable with reduced redundancy.
+	Degraded Health = "degraded"
+	// Unreadable means that the volume has too few reachable members, shards or replicas.
+	Unreadable Health = "unreadable"
+)
+
+// ClusterStatus is the leader's view of the cluster.
+type ClusterStatus struct {
+	// Health is that of the worst volume.
+	Health Health `json:"health"`
+	// FailureTolerance is the lowest of any volume.
+	FailureTolerance int            `json:"failure_tolerance"`
+	Leader           string         `json:"leader"`
+	Masters          []string       `json:"masters"`
+	Servers          []ServerStatus `json:"servers"`
+	VolumeCounts     VolumeCounts   `json:"volume_counts"`
+	// PoolFailure is the reason why no further writable volume can be created, or empty.
+	PoolFailure string `json:"pool_failure,omitempty"`
+	// NeedleCount and NeedleBytes include deleted photos until compaction. GarbageBytes is their part.
+	NeedleCount  int64 `json:"needle_count"`
+	NeedleBytes  int64 `json:"needle_bytes"`
+	GarbageBytes int64 `json:"garbage_bytes"`
+	// Volumes is sorted worst first.
+	Volumes []VolumeStatus `json:"volumes"`
+	// TaskCount counts running and queued tasks. Tasks lists running ones.
+	TaskCount int          `json:"task_count"`
+	Tasks     []TaskStatus `json:"tasks"`
+	// Events is sorted newest first, and Samples oldest first.
+	Events  []Event         `json:"events,omitempty"`
+	Samples []TrafficSample `json:"samples,omitempty"`
+}
+
+// VolumeCounts counts volumes by state and by health.
+type VolumeCounts struct {
+	Writable   int `json:"writable"`
+	Sealing    int `json:"sealing"`
+	Sealed     int `json:"sealed"`
+	Incomplete int `json:"incomplete"`
+	Degraded   int `json:"degraded"`
+	Unreadable int `json:"unreadable"`
+	// AcceptingUploads counts the writable volumes with a quorum, three live replicas and space.
+	AcceptingUploads int `json:"accepting_uploads"`
+	// BySurvivingShards[i] counts the sealed volumes with i intact shards on live servers.
+	BySurvivingShards [clustermap.ShardCount + 1]int `json:"by_surviving_shards"`
+}
+
+// ServerStatus describes one registered server.
+type ServerStatus struct {
+	clustermap.Server
+	IsLive       bool                         `json:"live"`
+	IsReady      bool                         `json:"ready"`
+	IsDraining   bool                         `json:"draining"`
+	ShardCount   int                          `json:"shard_count"`
+	ReplicaCount int                          `json:"replica_count"`
+	StoredBytes  int64                        `json:"stored_bytes"`
+	Directories  []clustermap.DirectoryReport `json:"directories"`
+}
+
+// VolumeStatus describes one volume. Its counts include only intact files on live servers.
+type VolumeStatus struct {
+	Volume clustermap.VolumeID `json:"volume"`
+	State  clustermap.State    `json:"state"`
+	Health Health              `json:"health"`
+	// FailureTolerance is the number of further server failures that leave the volume readable. It is
+	// negative for an unreadable volume.
+	FailureTolerance int   `json:"failure_tolerance"`
+	MemberCount      int   `json:"member_count"`
+	ShardCount       int   `json:"shard_count"`
+	ReplicaCount     int   `json:"replica_count"`
+	NeedleCount      int64 `json:"needle_count"`
+	NeedleBytes      int64 `json:"needle_bytes"`
+	GarbageBytes     int64 `json:"garbage_bytes"`
+	// IsIncomplete is set if the sealed index may lack acknowledged photos.
+	IsIncomplete bool `json:"incomplete,omitempty"`
+	// WaitReason is the condition that unfinished work on the volume waits for, or empty.
+	WaitReason string `json:"wait_reason,omitempty"`
+}
+
+// TaskStatus describes the work in progress on one volume.
+type TaskStatus struct {
+	Volume     clustermap.VolumeID `json:"volume"`
+	Kind       string              `json:"kind"`
+	Reason     string              `json:"reason"`
+	StartTime  time.Time           `json:"start_time"`
+	DoneBytes  int64               `json:"done_bytes"`
+	TotalBytes int64               `json:"total_bytes"`
+}
+
+// Event records something that the master changed, and why.
+type Event struct {
+	Time    time.Time           `json:"time"`
+	Kind    string              `json:"kind"`
+	Volume  clustermap.VolumeID `json:"volume,omitempty"`
+	Message string              `json:"message"`
+	Reason  string              `json:"reason"`
+}
+
+// TrafficSample is the traffic of all servers in one sampling interval.
+type TrafficSample struct {
+	Time                     time.Time `json:"time"`
+	ReadsPerSecond           float64   `json:"reads_per_second"`
+	UploadsPerSecond         float64   `json:"uploads_per_second"`
+	DeletesPerSecond         float64   `json:"deletes_per_second"`
+	ReconstructionsPerSecond float64   `json:"reconstructions_per_second"`
+	ReadP50Milliseconds      float64   `json:"read_p50_ms"`
+	ReadP99Milliseconds      float64   `json:"read_p99_ms"`
+}

@@ -1,0 +1,118 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// HeartbeatInterval is the longest time between heartbeats. A server also sends one when a report changes.
+const HeartbeatInterval = time.Second
+
+// Heartbeat registers a server with the leader and reports its inventory. Other masters reply errcode.NotLeader.
+var Heartbeat = transport.Method[HeartbeatRequest, HeartbeatResponse]{ID: 50, Name: "Heartbeat", Scope: auth.ScopeNode}
+
+// HeartbeatRequest carries the reports that changed since the last acknowledged heartbeat.
+type HeartbeatRequest struct {
+	Server clustermap.Server `cbor:"1,keyasint"`
+	// Cluster is zero until the server has persisted the cluster ID of a response. Such a server gets no volumes.
+	Cluster clustermap.ClusterID `cbor:"2,keyasint,omitempty"`
+	BootID  clustermap.BootID    `cbor:"3,keyasint"`
+	// Sequence rises with every attempt under BootID, so the leader can discard a delayed heartbeat.
+	Sequence uint64 `cbor:"4,keyasint"`
+	// BaseSequence is the last acknowledged Sequence. Zero means that Volumes is the whole inventory.
+	BaseSequence uint64                       `cbor:"5,keyasint,omitempty"`
+	Volumes      []VolumeReport               `cbor:"6,keyasint,omitempty"`
+	Directories  []clustermap.DirectoryReport `cbor:"7,keyasint"`
+	Traffic      TrafficReport                `cbor:"8,keyasint"`
+	// Incarnation is the highest master incarnation that the server has persisted, in a fence or a placement.
+	Incarnation uint64 `cbor:"9,keyasint,omitempty"`
+	// IsReady is set once the server has finished its catch-up after a start.
+	IsReady bool `cbor:"10,keyasint,omitempty"`
+}
+
+// HeartbeatResponse acknowledges a heartbeat.
+type HeartbeatResponse struct {
+	// Cluster is zero while the leader has not chosen or recovered the cluster ID.
+	Cluster clustermap.ClusterID `cbor:"1,keyasint,omitempty"`
+	// NeedsInventory is set if the leader lacks the reports up to BaseSequence.
+	NeedsInventory bool `cbor:"2,keyasint,omitempty"`
+	// Masters lists the addresses of the current masters, the leader first.
+	Masters []string `cbor:"3,keyasint,omitempty"`
+	// MinGap is the least time until the server's next heartbeat. It bounds the leader's total heartbeat rate.
+	MinGap time.Duration `cbor:"4,keyasint,omitempty"`
+	// MayHaveVolumes is set unless the leader has merged the servers' reports and found no volume.
+	MayHaveVolumes bool `cbor:"5,keyasint,omitempty"`
+}
+
+// VolumeReport is everything that one server stores of one volume. It replaces the previous report.
+type VolumeReport struct {
+	Volume clustermap.VolumeID `cbor:"1,keyasint"`
+	// Epoch is that of the placement in the server's journal, or zero if it has no journal.
+	Epoch clustermap.Epoch `cbor:"2,keyasint,omitzero"`
+	// LeaseEpoch is the highest epoch under which the server has had a lease since it started.
+	LeaseEpoch clustermap.Epoch `cbor:"3,keyasint,omitzero"`
+	// DeletedBytes is the sum of the record sizes of all tombstones.
+	DeletedBytes int64          `cbor:"4,keyasint,omitempty"`
+	Shards       []ShardReport  `cbor:"5,keyasint,omitempty"`
+	Replica      *ReplicaReport `cbor:"6,keyasint,omitempty"`
+	// HasUploadMark is set if the volume is known to have acknowledged an upload.
+	HasUploadMark bool `cbor:"7,keyasint,omitempty"`
+	// HasUnreadableLog is set if the server keeps a log file that it could not open or merge.
+	HasUnreadableLog bool `cbor:"8,keyasint,omitempty"`
+}
+
+// IsEmpty reports whether the server stores nothing of the volume.
+func (r *VolumeReport) IsEmpty() bool {
+	return r.Epoch == clustermap.Epoch{} && len(r.Shards) == 0 && r.Replica == nil && !r.HasUnreadableLog
+}
+
+// ShardCopy names one shard file of a volume.
+type ShardCopy struct {
+	Generation clustermap.Generation `cbor:"1,keyasint"`
+	ShardIndex int                   `cbor:"2,keyasint"`
+	InstallID  clustermap.InstallID  `cbor:"3,keyasint"`
+}
+
+// ShardReport describes a shard file that was completely written, verified and synced.
+type ShardReport struct {
+	ShardCopy
+	FileBytes int64 `cbor:"4,keyasint,omitempty"`
+	// NeedleCount and NeedleBytes total the needles of the generation, in all data shards.
+	NeedleCount int64 `cbor:"5,keyasint,omitempty"`
+	NeedleBytes int64 `cbor:"6,keyasint,omitempty"`
+	// ExcludedBytes is the sum of the record sizes of the tombstones that the encoder applied.
+	// VolumeReport.DeletedBytes minus ExcludedBytes is the garbage that a compaction removes.
+	ExcludedBytes int64 `cbor:"7,keyasint,omitempty"`
+	// IsCorrupt is set once the file has failed a check. Its intact blocks are still served.
+	IsCorrupt bool `cbor:"8,keyasint,omitempty"`
+	// IsIncomplete is set if the index may lack acknowledged needles.
+	IsIncomplete bool `cbor:"9,keyasint,omitempty"`
+	// IsVerified is set if the file was written or fully read back under the server's current boot ID.
+	IsVerified bool `cbor:"10,keyasint,omitempty"`
+	// RetainedGenerations is that of the shard's manifest. Their files must be kept.
+	RetainedGenerations []clustermap.Generation `cbor:"11,keyasint,omitempty"`
+}
+
+// ReplicaReport describes a needle log.
+type ReplicaReport struct {
+	FileBytes   int64 `cbor:"1,keyasint,omitempty"`
+	NeedleCount int64 `cbor:"2,keyasint,omitempty"`
+	// IsCaughtUp is set if the log is known to hold every acknowledged upload.
+	IsCaughtUp bool `cbor:"3,keyasint,omitempty"`
+	// NeedsSeal is set if the log is full or can take no more appends.
+	NeedsSeal bool `cbor:"4,keyasint,omitempty"`
+}
+
+// TrafficReport counts the requests that a server has answered since its previous heartbeat.
+type TrafficReport struct {
+	ReadCount   uint64 `cbor:"1,keyasint,omitempty"`
+	UploadCount uint64 `cbor:"2,keyasint,omitempty"`
+	DeleteCount uint64 `cbor:"3,keyasint,omitempty"`
+	// ReconstructionCounts is keyed by volume, so that the hottest degraded volumes are repaired first.
+	ReconstructionCounts map[clustermap.VolumeID]uint64 `cbor:"4,keyasint,omitempty"`
+	// ReadLatencyCounts[i] counts the reads whose duration in microseconds has bit length i.
+	ReadLatencyCounts []uint64 `cbor:"5,keyasint,omitempty"`
+}

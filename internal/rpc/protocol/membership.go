@@ -1,0 +1,94 @@
+package protocol
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// The methods between the members of a volume. The receiver first persists the routes of the request.
+var (
+	// Sync returns the placements and tombstones that the sender lacks.
+	Sync = transport.Method[SyncRequest, SyncResponse]{ID: 40, Name: "Sync", Scope: auth.ScopeNode, IsUrgent: true, IsPrompt: true}
+	// StoreTombstone is one round of a delete.
+	StoreTombstone = transport.Method[TombstoneRequest, TombstoneResponse]{ID: 41, Name: "StoreTombstone", Scope: auth.ScopeNode}
+)
+
+// SyncRequest polls a peer for all the volumes that the two share.
+type SyncRequest struct {
+	Sender clustermap.Server `cbor:"1,keyasint"`
+	BootID clustermap.BootID `cbor:"2,keyasint"`
+	// Digest covers the ID, epoch and tombstones of every shared volume.
+	Digest uint64 `cbor:"3,keyasint"`
+	// Queries are answered only if Digest differs from the receiver's.
+	Queries []JournalQuery `cbor:"4,keyasint,omitempty"`
+}
+
+// JournalQuery describes the sender's journal of one volume.
+type JournalQuery struct {
+	Volume clustermap.VolumeID `cbor:"1,keyasint"`
+	Epoch  clustermap.Epoch    `cbor:"2,keyasint"`
+	// Route is set if the receiver may lack Epoch.
+	Route          *clustermap.Route `cbor:"3,keyasint,omitempty"`
+	IsCaughtUp     bool              `cbor:"4,keyasint,omitempty"`
+	TombstoneCount uint32            `cbor:"5,keyasint,omitempty"`
+	// PrefixDigests are the digests of some prefixes of the sender's tombstone log, longest first.
+	PrefixDigests []uint64 `cbor:"6,keyasint,omitempty"`
+	// Cursor is that of the last delta from the receiver under Epoch.
+	Cursor JournalCursor `cbor:"7,keyasint,omitzero"`
+	// IsAwaited is set if a read waits for the grant. The receiver then catches up or persists Route first.
+	IsAwaited bool `cbor:"8,keyasint,omitempty"`
+}
+
+// JournalCursor is an index in the tombstone log of one process.
+type JournalCursor struct {
+	BootID clustermap.BootID `cbor:"1,keyasint"`
+	Index  uint32            `cbor:"2,keyasint"`
+}
+
+// SyncResponse answers a poll.
+type SyncResponse struct {
+	// WallTime, in Unix nanoseconds, was read before the journals.
+	WallTime int64 `cbor:"1,keyasint"`
+	// GrantsAll is set if the digests are equal and the responder has caught up on every shared volume.
+	GrantsAll bool           `cbor:"2,keyasint,omitempty"`
+	Deltas    []JournalDelta `cbor:"3,keyasint,omitempty"`
+	// Fence is the lowest master incarnation whose orders the responder accepts.
+	Fence uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// JournalDelta answers a JournalQuery.
+type JournalDelta struct {
+	Volume clustermap.VolumeID `cbor:"1,keyasint"`
+	// Epoch is zero unless both servers are members of the responder's placement.
+	Epoch clustermap.Epoch `cbor:"2,keyasint,omitzero"`
+	// Route is set if the responder's placement is newer than the query's.
+	Route *clustermap.Route `cbor:"3,keyasint,omitempty"`
+	// Tombstones holds the encoded log entries that end at Cursor.
+	Tombstones []byte        `cbor:"4,keyasint,omitempty"`
+	Cursor     JournalCursor `cbor:"5,keyasint,omitzero"`
+	// IsTruncated is set if the log continues after Cursor.
+	IsTruncated bool `cbor:"6,keyasint,omitempty"`
+	IsCaughtUp  bool `cbor:"7,keyasint,omitempty"`
+	// IsDamaged is set if the journal may lack tombstones that it once confirmed.
+	IsDamaged bool `cbor:"8,keyasint,omitempty"`
+}
+
+// TombstoneRequest asks a member to persist the tombstone of ID.
+type TombstoneRequest struct {
+	Route      *clustermap.Route `cbor:"1,keyasint"`
+	ID         photoid.ID        `cbor:"2,keyasint"`
+	RecordSize uint32            `cbor:"3,keyasint"`
+}
+
+// TombstoneResponse is read after the tombstone is durable.
+type TombstoneResponse struct {
+	BootID clustermap.BootID `cbor:"1,keyasint"`
+	// Epoch is the epoch under which the responder confirms. It is zero unless it is a member that has caught up.
+	Epoch clustermap.Epoch `cbor:"2,keyasint,omitzero"`
+	// Route is set if the responder's placement is newer than the request's.
+	Route *clustermap.Route `cbor:"3,keyasint,omitempty"`
+	// HaveOlderLeasesExpired is set if the responder first had a lease under Epoch at least one lease duration ago.
+	HaveOlderLeasesExpired bool `cbor:"4,keyasint,omitempty"`
+}

@@ -1,0 +1,132 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+const (
+	// JobPollTimeout is the longest time that a server holds a RunJob request.
+	JobPollTimeout = time.Second
+	// JobExpiry is the time without a RunJob request after which a server cancels and forgets a job.
+	JobExpiry = 10 * time.Second
+)
+
+// The orders of the leader to a server.
+var (
+	// Fence persists an incarnation, after which the server rejects the orders of lower ones. It never
+	// fails for a low incarnation, so zero only queries.
+	Fence = transport.Method[FenceRequest, FenceResponse]{ID: 51, Name: "Fence", Scope: auth.ScopeNode}
+	// ApplyPlacement does nothing beyond what every Order does.
+	ApplyPlacement = transport.Method[Order, Empty]{ID: 52, Name: "ApplyPlacement", Scope: auth.ScopeNode}
+	// RunJob starts a job unless its ID is known, and waits up to JobPollTimeout for it to end. The
+	// error of a failed job is the error of the call.
+	RunJob = transport.Method[Job, JobStatus]{ID: 53, Name: "RunJob", Scope: auth.ScopeNode}
+	// Drop removes files. It is errcode.Conflict if the server has a newer placement than the order's.
+	Drop = transport.Method[DropOrder, Empty]{ID: 54, Name: "Drop", Scope: auth.ScopeNode}
+)
+
+// FenceRequest fences a server for all of its volumes.
+type FenceRequest struct {
+	Incarnation uint64
+	// Volumes selects the placements of the response.
+	Volumes []clustermap.VolumeID
+}
+
+// FenceResponse is read after the fence is durable.
+type FenceResponse struct {
+	// Incarnation is the highest that the server has persisted, in a fence or a placement.
+	Incarnation uint64
+	// Placements holds the journal's placement of each requested volume that has a journal.
+	Placements []*clustermap.Placement
+}
+
+// Order is the common part of every order. The server rejects an incarnation below its fence with
+// errcode.Conflict. Otherwise it persists the placement, if it is a member or has a journal.
+type Order struct {
+	Incarnation uint64
+	// Route holds a committed placement.
+	Route *clustermap.Route
+}
+
+// DropOrder names obsolete files. Files that do not exist are ignored.
+type DropOrder struct {
+	Order
+	Shards []ShardCopy
+	// Replica removes the needle log of a sealed volume, after a JobCheckReplica found nothing missing.
+	Replica bool
+	// UnreadableLog removes the log files that the server could not open or merge.
+	UnreadableLog bool
+	// Journal removes the journal of a former member that has no other file of the volume.
+	Journal bool
+}
+
+// JobKind selects what a Job does.
+type JobKind string
+
+const (
+	// JobEncode runs on a member. It encodes the union of the placement's generation, if any, and the
+	// logs on Sources, less the tombstones, as Generation, and installs it on every one of Targets.
+	// It is both the seal and the compaction.
+	JobEncode JobKind = "encode"
+	// JobCopy runs on its only target. If a local copy of the shard passes verification, it is adopted
+	// under a new install ID. Otherwise the shard is copied from one of Sources.
+	JobCopy JobKind = "copy"
+	// JobRebuild decodes the shards of all Targets in one pass over Sources. It runs on one of Targets.
+	JobRebuild JobKind = "rebuild"
+	// JobScrub verifies every local file of the volume. Findings appear in the volume's report.
+	JobScrub JobKind = "scrub"
+	// JobCheckReplica runs on a member with a shard. It counts the needles of the logs on Sources that
+	// are neither indexed nor tombstoned.
+	JobCheckReplica JobKind = "check_replica"
+	// JobCheckRetained runs on a member. It tests whether JobEncode would recover a needle from the retained
+	// generations, or make them obsolete.
+	JobCheckRetained JobKind = "check_retained"
+)
+
+// Job is a long-running order.
+type Job struct {
+	Order
+	ID   uint64
+	Kind JobKind
+	// Generation is the generation of the shards that the job writes.
+	Generation clustermap.Generation
+	// MaxGenerationOffset bounds the random number that each run of JobEncode adds to Generation. A repeated
+	// request starts a second run on an executor that has lost the job, and that run may select other needles.
+	MaxGenerationOffset uint64
+	Sources             []ShardHolder
+	Targets             []ShardHolder
+	// ShardHolders lists the shard files of any generation, for JobEncode and JobCheckRetained.
+	ShardHolders []ShardHolder
+	// DiscardsOmitted makes JobEncode stop retaining the generations whose omitted needles it cannot recover.
+	DiscardsOmitted bool
+	// SkippableTargetCount is the number of Targets that the job may skip if their transfers cannot begin.
+	// It is safe only with a nonzero MaxGenerationOffset. A server that ignores one field ignores both.
+	SkippableTargetCount int
+	// IsUrgent gives JobRebuild a larger share of the time beside foreground work.
+	IsUrgent bool
+}
+
+// ShardHolder pairs a server with a shard. ShardIndex is unused where the source is a log.
+type ShardHolder struct {
+	Server     clustermap.Server
+	ShardIndex int
+}
+
+// JobStatus is the progress or the result of a job.
+type JobStatus struct {
+	IsDone     bool
+	DoneBytes  int64
+	TotalBytes int64
+	// GenerationOffset is the result of JobEncode, whose shards have Job.Generation plus this number.
+	GenerationOffset uint64
+	// MissingNeedleCount is the result of JobCheckReplica.
+	MissingNeedleCount int
+	// CorruptFileCount is the result of JobScrub.
+	CorruptFileCount int
+	// IsRecoverable is the result of JobCheckRetained.
+	IsRecoverable bool
+}

@@ -1,0 +1,109 @@
+// Package protocol declares every RPC between clients, servers and masters.
+// Method IDs, CBOR keys and the names of untagged fields are part of the wire format.
+package protocol
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// Empty is a message with no fields.
+type Empty struct{}
+
+// The photo methods of a server. Errors other than NotFound and Overloaded carry the server's route
+// for the volume, if it has one.
+var (
+	// Read replies with the needle record as its body. The caller verifies it.
+	Read = transport.Method[ReadRequest, ReadResponse]{ID: 1, Name: "Read", Scope: auth.ScopeRead}
+	// Upload takes the content as its body, and is answered by the volume's primary. A volume that is full,
+	// frozen or waiting for its members is errcode.Conflict.
+	Upload = transport.Method[UploadRequest, UploadResponse]{ID: 2, Name: "Upload", Scope: auth.ScopeWrite}
+	// Delete makes any member coordinate a delete. A photo that was never stored is errcode.NotFound.
+	Delete = transport.Method[PhotoRequest, Empty]{ID: 3, Name: "Delete", Scope: auth.ScopeWrite}
+	// Stat looks a photo up in the member's own index or log. It checks neither the journal nor the
+	// lease, so success does not prove that the photo is undeleted.
+	Stat = transport.Method[PhotoRequest, NeedleLocation]{ID: 4, Name: "Stat", Scope: auth.ScopeShards}
+	// ReportCorruption makes a server verify its own copy of a photo, and request repair if it is damaged.
+	ReportCorruption = transport.Method[PhotoRequest, Empty]{ID: 5, Name: "ReportCorruption", Scope: auth.ScopeRead}
+	// CancelUpload makes one member persist a cancellation. A server that is no member replies errcode.Moved.
+	CancelUpload = transport.Method[CancelUploadRequest, Empty]{ID: 6, Name: "CancelUpload", Scope: auth.ScopeWrite}
+)
+
+// PhotoRequest names one photo.
+type PhotoRequest struct {
+	ID photoid.ID `cbor:"1,keyasint"`
+}
+
+// ReadRequest asks for one photo.
+type ReadRequest struct {
+	ID photoid.ID `cbor:"1,keyasint"`
+	// SenderTime is a wall time in Unix nanoseconds, read by another process than the receiver after
+	// the read started. Zero makes the receiver wait for a sync.
+	SenderTime int64 `cbor:"2,keyasint,omitempty"`
+	// Reconstruct asks a member that lacks the photo to act as its reconstruction coordinator.
+	Reconstruct bool `cbor:"3,keyasint,omitempty"`
+	// KnownSources lists the owners and replicas that the caller has tried or skipped. A coordinator
+	// that knows another one replies errcode.Moved. If it is empty, the coordinator never redirects.
+	KnownSources []transport.Peer `cbor:"4,keyasint,omitempty"`
+	// IsHedge means that a responsive server is working on the same read, and that the caller does not know the
+	// record's size. One larger than MaxHedgedRecordSize is then refused with errcode.TooLarge and its size.
+	IsHedge bool `cbor:"5,keyasint,omitempty"`
+	// IsHeaderOnly lets the receiver reply with a prefix of the record that holds the needle header.
+	IsHeaderOnly bool `cbor:"6,keyasint,omitempty"`
+	// MayDecline lets a coordinator that is reconstructing another photo reply errcode.Overloaded at once.
+	MayDecline bool `cbor:"7,keyasint,omitempty"`
+}
+
+// MaxHedgedRecordSize is the size in bytes above which the transfer itself may explain a slow read.
+const MaxHedgedRecordSize = 4 << 20
+
+// ReadResponse precedes a needle record.
+type ReadResponse struct {
+	// MapCursor is the position of the server's map.
+	MapCursor clustermap.Cursor `cbor:"1,keyasint"`
+	// VolumeCount is the size of the server's map, from which a reader estimates the cost of fetching it.
+	VolumeCount int `cbor:"2,keyasint,omitempty"`
+	// IsViral means that the photo gets most of the server's reads and fits a coordinator's cache, so
+	// the caller may spread its reads over the members.
+	IsViral bool `cbor:"3,keyasint,omitempty"`
+	// LatePeers lists servers that have yet to answer a poll. The caller may probe them before it needs them.
+	LatePeers []clustermap.ServerID `cbor:"4,keyasint,omitempty"`
+	// PollDelay is the mean round trip of the server's polls, by which the caller ranks coordinators.
+	PollDelay time.Duration `cbor:"5,keyasint,omitempty"`
+	// IsCacheable is set by a coordinator whose cache can keep the record.
+	IsCacheable bool `cbor:"6,keyasint,omitempty"`
+}
+
+// UploadRequest precedes the content of a photo.
+type UploadRequest struct {
+	Volume      clustermap.VolumeID `cbor:"1,keyasint"`
+	ContentType string              `cbor:"2,keyasint"`
+	// Checksum is the CRC-32C of the content.
+	Checksum uint32 `cbor:"3,keyasint"`
+	// Cookie is that of the new ID, and is random for each transmission. Zero makes the primary choose it.
+	Cookie uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// CancelUploadRequest names an UploadRequest whose ID the caller has not received and will never use.
+type CancelUploadRequest struct {
+	// ID has no key.
+	ID         photoid.ID `cbor:"1,keyasint"`
+	RecordSize uint32     `cbor:"2,keyasint"`
+}
+
+// UploadResponse acknowledges that all replicas have synced the photo.
+type UploadResponse struct {
+	ID photoid.ID `cbor:"1,keyasint"`
+}
+
+// NeedleLocation is the range of a needle record in its data shard.
+type NeedleLocation struct {
+	// Generation and Offset are zero if the needle was found in a log.
+	Generation clustermap.Generation `cbor:"1,keyasint,omitempty"`
+	Offset     int64                 `cbor:"2,keyasint,omitempty"`
+	RecordSize uint32                `cbor:"3,keyasint"`
+}

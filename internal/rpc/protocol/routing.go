@@ -1,0 +1,80 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// MapMethod requests the map changes after a cursor. They are the body of the reply; see package maptransfer.
+type MapMethod = transport.Method[clustermap.Cursor, MapResponse]
+
+// MapResponse precedes the map changes.
+type MapResponse struct {
+	// Cluster is set by a master that has a cluster ID.
+	Cluster clustermap.ClusterID `cbor:"1,keyasint,omitempty"`
+}
+
+var (
+	// Lookup is answered from the local map by servers and by every master. A master counts it in
+	// bellstore_master_lookups_total.
+	Lookup = transport.Method[LookupRequest, LookupResponse]{ID: 10, Name: "Lookup", Scope: auth.ScopeRead}
+	// GetMap returns a server's map changes after a cursor, without waiting.
+	GetMap = MapMethod{ID: 11, Name: "GetMap", Scope: auth.ScopeRead}
+	// WatchMap is the map stream: a master that follows a leader, or is one, replies when it has changes
+	// after the cursor, or with an empty delta after WatchMapTimeout.
+	WatchMap = MapMethod{ID: 12, Name: "WatchMap", Scope: auth.ScopeNode}
+	// ExchangeAddresses merges address book entries between a server and another node.
+	ExchangeAddresses = transport.Method[AddressExchange, AddressExchange]{ID: 13, Name: "ExchangeAddresses", Scope: auth.ScopeNode, SkipsSuspectMark: true}
+)
+
+// WatchMapTimeout is the longest time that a master holds a WatchMap request.
+const WatchMapTimeout = 5 * time.Second
+
+// LookupRequest selects map entries.
+type LookupRequest struct {
+	// Volume, if nonzero, selects the placement of that volume.
+	Volume clustermap.VolumeID `cbor:"1,keyasint,omitempty"`
+	// Writable selects the placements of the writable volumes.
+	Writable bool `cbor:"2,keyasint,omitempty"`
+	// AllServers selects the whole address book, also if Volume is known.
+	AllServers bool `cbor:"3,keyasint,omitempty"`
+}
+
+// LookupResponse holds the selected placements that the node knows. Servers holds the entries that
+// the placement names if the request named a known volume, and otherwise the whole address book.
+type LookupResponse struct {
+	Placements []*clustermap.Placement `cbor:"1,keyasint,omitempty"`
+	Servers    []clustermap.Server     `cbor:"2,keyasint,omitempty"`
+	// IsMapPartial is set if the node lacks the volume, and has received no map with volumes since its start.
+	IsMapPartial bool `cbor:"3,keyasint,omitempty"`
+	// Cluster is that of the node, or zero if it has joined none.
+	Cluster clustermap.ClusterID `cbor:"4,keyasint,omitempty"`
+}
+
+// Select answers r from clusterMap.
+func (r *LookupRequest) Select(clusterMap *clustermap.Map) *LookupResponse {
+	if r.Writable {
+		return &LookupResponse{Placements: clusterMap.ListWritable(), Servers: clusterMap.ListServers()}
+	}
+	if route := clusterMap.GetRoute(r.Volume); route != nil {
+		if r.AllServers {
+			route.Servers = clusterMap.ListServers()
+		}
+		return &LookupResponse{Placements: []*clustermap.Placement{route.Placement}, Servers: route.Servers}
+	}
+	isMapPartial := clusterMap.Cursor() == clustermap.Cursor{} || clusterMap.CountVolumes() == 0
+	return &LookupResponse{Servers: clusterMap.ListServers(), IsMapPartial: isMapPartial}
+}
+
+// AddressExchange carries address book entries. The reply holds the whole address book if the
+// request's Digest differs from the receiver's.
+type AddressExchange struct {
+	Cluster clustermap.ClusterID `cbor:"1,keyasint"`
+	Digest  uint64               `cbor:"2,keyasint,omitempty"`
+	Servers []clustermap.Server  `cbor:"3,keyasint,omitempty"`
+	// Masters, in a request, identifies the cluster to a receiver that has no cluster ID.
+	Masters []string `cbor:"4,keyasint,omitempty"`
+}

@@ -1,0 +1,94 @@
+package protocol
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+)
+
+// ReadRange replies with exactly the requested bytes of a shard as its body, for a reconstruction.
+// A tombstone is errcode.NotFound. A server that lacks the shard replies errcode.Moved with its route.
+var ReadRange = transport.Method[ReadRangeRequest, ReadRangeResponse]{ID: 20, Name: "ReadRange", Scope: auth.ScopeShards, IsPrompt: true}
+
+// ReadRangeRequest asks one source for the range of a needle.
+type ReadRangeRequest struct {
+	// ID is the needle that is being reconstructed. A tombstone for it vetoes the reconstruction.
+	ID         photoid.ID     `cbor:"1,keyasint"`
+	ShardIndex int            `cbor:"2,keyasint"`
+	Location   NeedleLocation `cbor:"3,keyasint"`
+	// Verify makes the source check its block checksums first. On a mismatch it replies errcode.Corrupt
+	// and requests repair. The caller sets it after a decoded photo has failed verification.
+	Verify bool `cbor:"4,keyasint,omitempty"`
+}
+
+// ReadRangeResponse precedes the bytes of a range.
+type ReadRangeResponse struct {
+	// MemberEpoch is the source's committed epoch if the source holds the slot of the shard under it and
+	// its journal is intact. Otherwise it is zero, and only a lease holder may use the bytes.
+	MemberEpoch clustermap.Epoch `cbor:"1,keyasint"`
+}
+
+// The methods with which a job reads shard files. A server that lacks the file replies errcode.Moved.
+var (
+	// GetManifest returns the manifest of any local shard of a generation.
+	GetManifest = transport.Method[GetManifestRequest, shard.Manifest]{ID: 21, Name: "GetManifest", Scope: auth.ScopeNode}
+	// ReadBlocks replies with blocks of a shard file's body as its body. It ignores tombstones.
+	ReadBlocks = transport.Method[ReadBlocksRequest, ReadBlocksResponse]{ID: 22, Name: "ReadBlocks", Scope: auth.ScopeNode}
+)
+
+// The methods with which a job writes a shard file. A transfer that has ended or expired is errcode.Conflict.
+var (
+	// BeginTransfer creates a temporary file. It is errcode.Conflict if the server has the generation
+	// with another manifest.
+	BeginTransfer = transport.Method[BeginTransferRequest, Empty]{ID: 23, Name: "BeginTransfer", Scope: auth.ScopeNode}
+	// WriteBlocks takes blocks as its body. An empty body only postpones the expiry of the transfer.
+	WriteBlocks = transport.Method[WriteBlocksRequest, Empty]{ID: 24, Name: "WriteBlocks", Scope: auth.ScopeNode}
+	// CommitTransfer durably installs the file if it has every block, and ends the transfer in any case.
+	CommitTransfer = transport.Method[TransferRequest, Empty]{ID: 25, Name: "CommitTransfer", Scope: auth.ScopeNode}
+	// AbortTransfer removes the temporary file.
+	AbortTransfer = transport.Method[TransferRequest, Empty]{ID: 26, Name: "AbortTransfer", Scope: auth.ScopeNode}
+)
+
+// GetManifestRequest names a generation.
+type GetManifestRequest struct {
+	Volume     clustermap.VolumeID   `cbor:"1,keyasint"`
+	Generation clustermap.Generation `cbor:"2,keyasint"`
+}
+
+// ReadBlocksRequest names at most shard.ChunkSize bytes of whole blocks.
+type ReadBlocksRequest struct {
+	Volume     clustermap.VolumeID   `cbor:"1,keyasint"`
+	Generation clustermap.Generation `cbor:"2,keyasint"`
+	ShardIndex int                   `cbor:"3,keyasint"`
+	Offset     int64                 `cbor:"4,keyasint"`
+	Length     int64                 `cbor:"5,keyasint"`
+	// Verify has the same meaning as in ReadRangeRequest.
+	Verify bool `cbor:"6,keyasint,omitempty"`
+}
+
+// ReadBlocksResponse precedes the blocks.
+type ReadBlocksResponse struct {
+	// Checksums are those stored in the file. The caller verifies the blocks against them.
+	Checksums []byte `cbor:"1,keyasint"`
+}
+
+// BeginTransferRequest describes a new shard file.
+type BeginTransferRequest struct {
+	// InstallID is chosen by the sender, and also identifies the transfer.
+	InstallID clustermap.InstallID `cbor:"1,keyasint"`
+	Header    shard.Header         `cbor:"2,keyasint"`
+}
+
+// WriteBlocksRequest precedes at most shard.ChunkSize bytes of whole blocks.
+type WriteBlocksRequest struct {
+	InstallID clustermap.InstallID `cbor:"1,keyasint"`
+	Offset    int64                `cbor:"2,keyasint"`
+	Checksums []byte               `cbor:"3,keyasint"`
+}
+
+// TransferRequest names a transfer.
+type TransferRequest struct {
+	InstallID clustermap.InstallID `cbor:"1,keyasint"`
+}

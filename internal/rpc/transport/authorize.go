@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+)
+
+var crossOriginProtection http.CrossOriginProtection
+
+func (s *Server) verifyToken(token string) (caller identity) {
+	if s.config.Keys != nil && token != "" {
+		caller.credential, caller.err = s.config.Keys.VerifyToken(token)
+	}
+	return caller
+}
+
+func (s *Server) allowsAnonymous(scope auth.Scope) bool {
+	return s.config.Keys == nil || scope == auth.ScopePublic || scope == auth.ScopeRead && !s.config.RequireReadToken
+}
+
+func (s *Server) authorizeCaller(caller identity, scope auth.Scope) error {
+	switch {
+	case s.allowsAnonymous(scope):
+		return nil
+	case caller.err != nil:
+		return caller.err
+	case caller.credential != auth.Credential{}:
+		return s.config.Keys.Authorize(caller.credential, scope)
+	case scope == auth.ScopeNode:
+		return errcode.Unauthorized.Errorf("the operation needs the cluster key; check --key-file")
+	}
+	return errcode.Unauthorized.Errorf("the operation needs a bearer token with scope %q", scope)
+}
+
+// AuthorizeHTTP returns errcode.Unauthorized unless request may perform an operation that needs scope.
+func (s *Server) AuthorizeHTTP(request *http.Request, scope auth.Scope) error {
+	if s.allowsAnonymous(scope) {
+		// A browser lets any web page send a POST to loopback, where a node without a key listens.
+		if crossOriginProtection.Check(request) != nil {
+			return errcode.Unauthorized.Errorf("a node without a cluster key refuses a %s from a web page of another origin", request.Method)
+		}
+		if scope == auth.ScopeWrite && mayUseDNSRebinding(request) {
+			return errcode.Unauthorized.Errorf("a node without a cluster key refuses a %s from a web page on a host name without HTTPS", request.Method)
+		}
+		return nil
+	}
+	var caller identity
+	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		caller = s.verifyToken(strings.TrimSpace(token))
+	}
+	return s.authorizeCaller(caller, scope)
+}
+
+// mayUseDNSRebinding reports whether request is from a web page whose owner can point its host name at
+// loopback, which makes the request same-origin. Browsers send Sec-Fetch-Site to HTTPS and localhost.
+func mayUseDNSRebinding(request *http.Request) bool {
+	if request.Header.Get("Origin") == "" || request.Header.Get("Sec-Fetch-Site") != "" {
+		return false
+	}
+	_, err := netip.ParseAddr((&url.URL{Host: request.Host}).Hostname())
+	return err != nil
+}

@@ -1,0 +1,99 @@
+// Package transport implements the binary RPC protocol and shares one port between it, HTTP and Raft.
+package transport
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// Method declares one RPC. Request and Response travel as CBOR, each followed by an optional raw body.
+type Method[Request, Response any] struct {
+	// ID is the method's number on the wire. The transport reserves 0 and 252 to 255.
+	ID    uint8
+	Name  string
+	Scope auth.Scope
+	// IsUrgent gives the method connections and dial slots that no other method can occupy.
+	IsUrgent bool
+	// IsPrompt means that an idle server replies at once, so that the delay of a reply measures its load.
+	// That delay limits the calls in flight, unless the method is urgent.
+	IsPrompt bool
+	// SkipsSuspectMark is for calls to arbitrary peers: an unreachable one is not marked, and so not probed.
+	SkipsSuspectMark bool
+}
+
+// Peer is the destination of a call.
+type Peer struct {
+	Address string
+	// ID, if nonzero, makes any other server on Address reply errcode.WrongServer.
+	ID clustermap.ServerID
+}
+
+// Body is the raw payload of an outgoing message: Parts in order, then Section.
+type Body struct {
+	Parts [][]byte
+	// Section is sent with sendfile on a plain TCP connection.
+	Section vfs.Section
+	// BeforeSend, if set, is called each time a request is about to be written, and may change the request.
+	BeforeSend func()
+	// ReplyProgress, if set, counts the bytes of a request's reply as they arrive.
+	ReplyProgress *atomic.Uint64
+	// Release, if set, is called once when the transport no longer needs the body, sent or not.
+	Release func()
+}
+
+func (b Body) release() {
+	if b.Release != nil {
+		b.Release()
+	}
+}
+
+// Call holds the raw payloads of a call on the server.
+type Call struct {
+	// Body is the request's body, or nil if it is empty. It is released after the reply is sent, unless
+	// the handler takes ownership by setting the field to nil.
+	Body *buffer.Buffer
+	// Reply is set by the handler. If the handler fails, it is released and not sent.
+	Reply Body
+
+	connection *serverConnection
+}
+
+// Handle registers handler for m, also while server is serving. The handler's context has the
+// caller's deadline and ends when the handler returns. A nil response is sent as the zero value.
+func (m Method[Request, Response]) Handle(server *Server, handler func(ctx context.Context, call *Call, request *Request) (*Response, error)) {
+	invoke := func(ctx context.Context, call *Call, message []byte) (any, error) {
+		request := new(Request)
+		if err := decodeMessage(message, request); err != nil {
+			return nil, err
+		}
+		return handler(ctx, call, request)
+	}
+	server.handlers[m.ID].Store(&methodHandler{name: m.Name, scope: m.Scope, invoke: invoke})
+}
+
+// Call sends request to peer and returns the response.
+func (m Method[Request, Response]) Call(ctx context.Context, client *Client, peer Peer, request *Request) (*Response, error) {
+	response, replyBody, err := m.CallWithBody(ctx, client, peer, request, Body{})
+	replyBody.Release()
+	return response, err
+}
+
+// CallWithBody sends request and body to peer. On success, the caller must release the reply's body,
+// which is not nil. If a pooled connection fails before the reply starts, the request is sent once more.
+func (m Method[Request, Response]) CallWithBody(ctx context.Context, client *Client, peer Peer, request *Request, body Body) (*Response, *buffer.Buffer, error) {
+	defer body.release()
+	response := new(Response)
+	call := outgoingCall{
+		methodID: m.ID, methodName: m.Name, isUrgent: m.IsUrgent, isPrompt: m.IsPrompt, skipsSuspectMark: m.SkipsSuspectMark,
+		peer: peer, request: request, body: body, response: response,
+	}
+	if err := client.executeCall(ctx, &call); err != nil {
+		return nil, nil, err
+	}
+	return response, call.replyBody, nil
+}

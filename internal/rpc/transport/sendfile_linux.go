@@ -1,0 +1,98 @@
+package transport
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// minSendfileSize is the section length below which pread and sendmsg cost less than sendfile.
+const minSendfileSize = 16 << 10
+
+// writeWithSendfile sends parts and then section. Control keeps the descriptor open without
+// serializing readers, so a concurrent Close either fails the frame before its first byte or is deferred.
+func (c *connection) writeWithSendfile(socket *tcpSocket, parts [][]byte, file syscall.Conn, section vfs.Section) error {
+	transfer := &fileTransfer{connection: c, socket: socket, parts: parts, section: section}
+	rawFile, err := file.SyscallConn()
+	if err == nil {
+		err = rawFile.Control(transfer.sendFrame)
+	}
+	if err != nil {
+		return newSectionError(section, err, false)
+	}
+	return transfer.err
+}
+
+// fileTransfer holds the unsent remainder of a frame.
+type fileTransfer struct {
+	connection     *connection
+	socket         *tcpSocket
+	parts          [][]byte
+	section        vfs.Section
+	fileDescriptor int
+	// sentBytes counts the bytes since the write deadline was set.
+	sentBytes int
+	err       error
+}
+
+func (t *fileTransfer) sendFrame(fileDescriptor uintptr) {
+	t.fileDescriptor = int(fileDescriptor)
+	// After the header is sent, a short file could only be reported by closing the connection.
+	var status unix.Stat_t
+	if err := unix.Fstat(t.fileDescriptor, &status); err != nil || status.Size < t.section.Offset+t.section.Length {
+		t.err = newSectionError(t.section, cmp.Or(err, io.EOF), false)
+		return
+	}
+	// sendfile reads in steps of 64 KiB, which the kernel takes for a sequential scan and follows with
+	// readahead far past the section. This hint makes one read of exactly the section instead.
+	_ = unix.Fadvise(t.fileDescriptor, t.section.Offset, t.section.Length, unix.FADV_WILLNEED)
+	t.connection.extendWriteDeadline()
+	// With MSG_MORE, the header shares a packet with the section.
+	if _, t.err = t.socket.sendAll(nil, t.parts, unix.MSG_MORE); t.err != nil {
+		return
+	}
+	if err := t.socket.raw.Write(t.fillSocket); err != nil {
+		t.err = err
+	}
+}
+
+// fillSocket writes until the frame is complete or has failed. It returns false if the socket is full.
+func (t *fileTransfer) fillSocket(socketDescriptor uintptr) (isDone bool) {
+	for t.section.Length > 0 {
+		err := t.sendSection(int(socketDescriptor))
+		if errors.Is(err, unix.EAGAIN) {
+			return false
+		}
+		if err != nil && !errors.Is(err, unix.EINTR) {
+			t.err = err
+			break
+		}
+	}
+	return true
+}
+
+// sendSection passes an explicit offset, so the file position that all readers share is not used.
+func (t *fileTransfer) sendSection(socketDescriptor int) error {
+	fileReadCount.Add(1)
+	defer fileReadCount.Add(-1)
+	defer t.section.Throttle.RecordRead(time.Now())
+	count, err := unix.Sendfile(socketDescriptor, t.fileDescriptor, &t.section.Offset, int(t.section.Length))
+	if errors.Is(err, unix.EIO) || err == nil && count == 0 {
+		return newSectionError(t.section, cmp.Or(err, io.EOF), true)
+	}
+	if err != nil {
+		return err
+	}
+	t.section.Length -= int64(count)
+	if t.sentBytes += count; t.sentBytes >= progressSize {
+		t.sentBytes = 0
+		t.connection.extendWriteDeadline()
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// encodeRequest returns a header and a CBOR null message, without the body that it declares.
+func encodeRequest(methodID uint8, bodySize int64) []byte {
+	return append(frameHeader{methodID: methodID, messageSize: 1, bodySize: bodySize}.appendTo(nil), 0xf6)
+}
+
+func TestOversizedRequestGetsItsError(t *testing.T) {
+	server, client := startServer(t, ServerConfig{MaxBodySize: 1000}), newTestClient(t, ClientConfig{})
+	file := createFile(t, nil)
+	require.NoError(t, file.Truncate(maxPayloadSize))
+	for _, size := range []int64{1001, 8 << 20, maxPayloadSize, maxPayloadSize + 1} {
+		_, _, err := echoMethod.CallWithBody(t.Context(), client, server.peer, nil, Body{Section: vfs.Section{File: file, Length: size}})
+		require.ErrorIs(t, err, errcode.TooLarge)
+		require.NoError(t, server.callEcho(t.Context(), client))
+	}
+	_, err := echoMethod.Call(t.Context(), client, server.peer, new(string(make([]byte, maxClientMessageSize))))
+	require.ErrorIs(t, err, errcode.TooLarge)
+	_, _, err = readMethod.CallWithBody(t.Context(), client, server.peer, nil, Body{Parts: [][]byte{{1}}})
+	require.ErrorIs(t, err, errcode.TooLarge)
+}
+
+func TestFullUploadBudgetDoesNotBlockNodes(t *testing.T) {
+	configured := newEchoServer(ServerConfig{})
+	configured.clientBodies = admission.NewBudget(2 << 20)
+	server, client := startServerAt(t, configured, ":0"), newTestClient(t, ClientConfig{})
+	body := Body{Parts: [][]byte{make([]byte, 1<<20)}}
+	unblock, result := server.startBlockedCall(t.Context(), client, body)
+	_, _, err := echoMethod.CallWithBody(t.Context(), client, server.peer, nil, body)
+	require.ErrorIs(t, err, errcode.Overloaded)
+	_, _, err = nodeMethod.CallWithBody(t.Context(), client, server.peer, nil, body)
+	require.NoError(t, err)
+	close(unblock)
+	require.NoError(t, <-result)
+	_, _, err = echoMethod.CallWithBody(t.Context(), client, server.peer, nil, body)
+	require.NoError(t, err)
+}
+
+func TestUnreadRepliesAreBounded(t *testing.T) {
+	configured := newEchoServer(ServerConfig{})
+	configured.replyBodies = admission.NewBudget(128 << 20)
+	server, client := startServerAt(t, configured, ":0"), newTestClient(t, ClientConfig{})
+	server.setReadReply(Body{Parts: [][]byte{make([]byte, 64<<20)}}, nil)
+	_, err := server.dialRaw(t, encodeRequest(readMethod.ID, 0)).Read(make([]byte, 1))
+	require.NoError(t, err)
+	_, err = readMethod.Call(t.Context(), client, server.peer, nil)
+	require.ErrorIs(t, err, errcode.Overloaded)
+	_, _, err = echoMethod.CallWithBody(t.Context(), client, server.peer, nil, Body{Parts: [][]byte{make([]byte, 1<<20)}})
+	require.NoError(t, err)
+}
+
+type stalledFile struct {
+	vfs.File
+	resumed chan struct{}
+}
+
+func (f stalledFile) ReadAt(destination []byte, _ int64) (int, error) {
+	<-f.resumed
+	return len(destination), nil
+}
+
+func TestStalledDiskRefusesFurtherReads(t *testing.T) {
+	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
+	file := stalledFile{resumed: make(chan struct{})}
+	server.setReadReply(Body{Section: vfs.Section{File: file, Length: 1}}, nil)
+	callRead := func() error {
+		_, err := readMethod.Call(t.Context(), client, server.peer, nil)
+		return err
+	}
+	var group errgroup.Group
+	for range maxFileReadCount {
+		group.Go(callRead)
+	}
+	require.Eventually(t, func() bool { return fileReadCount.Load() == maxFileReadCount }, testTimeout, pollInterval)
+	require.ErrorIs(t, callRead(), errcode.Overloaded)
+	require.NoError(t, server.callEcho(t.Context(), client))
+	close(file.resumed)
+	require.NoError(t, group.Wait())
+}
+
+func TestStalledClientsAreDisconnected(t *testing.T) {
+	configured := newEchoServer(ServerConfig{})
+	configured.progressTimeout = 500 * time.Millisecond
+	server := startServerAt(t, configured, ":0")
+	for name, prefix := range map[string][]byte{
+		"no bytes":    nil,
+		"RPC header":  {frameMarker},
+		"RPC body":    encodeRequest(echoMethod.ID, 1000),
+		"node body":   encodeRequest(nodeMethod.ID, 1000),
+		"HTTP header": []byte("GET / HTTP/1.1\r\n"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, err := io.ReadAll(server.dialRaw(t, prefix))
+			require.NoError(t, err)
+		})
+	}
+	released := make(chan struct{})
+	server.setReadReply(Body{Parts: [][]byte{make([]byte, 64<<20)}, Release: func() { close(released) }}, nil)
+	server.dialRaw(t, encodeRequest(readMethod.ID, 0))
+	select {
+	case <-released:
+	case <-time.After(testTimeout):
+		t.Fatal("the reply to a client that does not read was not released")
+	}
+}
+
+func TestConnectionLimitEvictsStalledClients(t *testing.T) {
+	configured := newEchoServer(ServerConfig{})
+	configured.connections.limit = 8
+	server, client := startServerAt(t, configured, ":0"), newTestClient(t, ClientConfig{})
+	unblock, result := server.startBlockedCall(t.Context(), client, Body{})
+	for range 20 {
+		server.dialRaw(t, nil)
+		server.dialRaw(t, []byte("GET /"))
+	}
+	require.NoError(t, server.callEcho(t.Context(), client))
+	close(unblock)
+	require.NoError(t, <-result, "idle connections are evicted before a call in flight")
+	for range 20 {
+		server.dialRaw(t, encodeRequest(echoMethod.ID, 64<<20))
+	}
+	require.NoError(t, server.callEcho(t.Context(), newTestClient(t, ClientConfig{})))
+	require.LessOrEqual(t, server.connections.countConnections(), 8)
+}
+
+func TestShutdownDrainsCalls(t *testing.T) {
+	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
+	unblock, result := server.startBlockedCall(t.Context(), client, Body{})
+	shutdownResult := make(chan error, 1)
+	go func() { shutdownResult <- server.Shutdown(t.Context()) }()
+	require.Eventually(t, func() bool { return server.callEcho(t.Context(), client) != nil }, testTimeout, pollInterval)
+	require.Empty(t, shutdownResult)
+	close(unblock)
+	require.NoError(t, <-result)
+	require.NoError(t, <-shutdownResult)
+}
+
+func TestShutdownAbortsCallsAtItsDeadline(t *testing.T) {
+	server := startServer(t, ServerConfig{})
+	_, result := server.startBlockedCall(t.Context(), newTestClient(t, ClientConfig{}), Body{})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, server.Shutdown(ctx), context.DeadlineExceeded)
+	require.ErrorIs(t, <-result, errcode.Unreachable)
+}
+
+func TestRefusalReachesHTTPClientThatWritesBeforeReading(t *testing.T) {
+	server := startServer(t, ServerConfig{Security: Security{Keys: createKeyring(t)}})
+	request := append([]byte("POST / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 16000000\r\n\r\n"), make([]byte, 16_000_000)...)
+	response, err := http.ReadResponse(bufio.NewReader(server.dialRaw(t, request)), nil)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusUnauthorized, response.StatusCode)
+}

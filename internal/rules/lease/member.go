@@ -1,0 +1,228 @@
+package lease
+
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+)
+
+// Member is the protocol state of one server process, for all of its volumes.
+//
+// The routes and tombstones of every received message are handled first, in three steps: PlanUpdate,
+// a durable write of its result, and ObserveJournal. Member therefore only sees durable state.
+type Member struct {
+	id         clustermap.ServerID
+	bootID     clustermap.BootID
+	buildRoute func(*clustermap.Placement) *clustermap.Route
+
+	volumes map[clustermap.VolumeID]*volume
+	peers   map[clustermap.ServerID]*peer
+	// nextSequence numbers the polls to all peers. It orders polls and reads without a clock.
+	nextSequence uint64
+	readRate     readRate
+	actions      Actions
+	// pendingFence is the fence that must be durable before a volume catches up, or zero.
+	pendingFence uint64
+}
+
+// Actions lists what the caller must do after an event. Entries may repeat.
+type Actions struct {
+	// PollPeers may have a poll due earlier than StartPoll last said.
+	PollPeers []clustermap.ServerID
+	// WakeReads names the volumes for which the result of CheckRead may have changed.
+	WakeReads []clustermap.VolumeID
+	// ReportVolumes have a new epoch, lease epoch or tombstone.
+	ReportVolumes []clustermap.VolumeID
+	// ExpediteWrites names the volumes whose new placement a read on a peer waits for.
+	ExpediteWrites []clustermap.VolumeID
+	// MarkIntact names the damaged journals that have caught up.
+	MarkIntact []clustermap.VolumeID
+}
+
+// Status describes a server's membership of one volume.
+type Status struct {
+	// Placement is nil if the server has no journal. It may have other members only.
+	Placement  *clustermap.Placement
+	IsCaughtUp bool
+	// LeaseEpoch is the highest epoch under which the process has had a lease.
+	LeaseEpoch   clustermap.Epoch
+	DeletedBytes int64
+}
+
+// GetMemberEpoch returns the epoch under which server self holds slot, or zero if it does not or has not caught up.
+func (s Status) GetMemberEpoch(self clustermap.ServerID, slot int) clustermap.Epoch {
+	if s.IsCaughtUp {
+		if heldSlot, _ := s.Placement.FindSlot(self); heldSlot == slot {
+			return s.Placement.Epoch
+		}
+	}
+	return clustermap.Epoch{}
+}
+
+// NewMember returns a member with no volumes. buildRoute adds addresses to an outgoing placement.
+func NewMember(id clustermap.ServerID, bootID clustermap.BootID, buildRoute func(*clustermap.Placement) *clustermap.Route) *Member {
+	return &Member{
+		id: id, bootID: bootID, buildRoute: buildRoute, nextSequence: 1,
+		volumes: map[clustermap.VolumeID]*volume{},
+		peers:   map[clustermap.ServerID]*peer{},
+	}
+}
+
+// TakeActions returns and clears the actions of the preceding events.
+func (m *Member) TakeActions() Actions {
+	actions := m.actions
+	m.actions = Actions{}
+	return actions
+}
+
+// GetStatus returns the status of a volume.
+func (m *Member) GetStatus(id clustermap.VolumeID) Status {
+	v := m.volumes[id]
+	if v == nil || v.Condition == tombstone.Dropped {
+		return Status{}
+	}
+	return Status{Placement: v.Placement, IsCaughtUp: v.isCaughtUp, LeaseEpoch: v.leaseEpoch, DeletedBytes: v.Log.DeletedBytes}
+}
+
+// IsCaughtUp reports whether the server has caught up on every volume of which it is a member.
+func (m *Member) IsCaughtUp() bool {
+	for _, v := range m.volumes {
+		if v.isMember && !v.isCaughtUp {
+			return false
+		}
+	}
+	return true
+}
+
+// NeedsFence reports whether the server must persist the fence of response, because an old disk may have
+// lost it. The caller does so, or calls SuspendCatchUp, before FinishPoll.
+func (m *Member) NeedsFence(response *protocol.SyncResponse, ownFence uint64) bool {
+	return response.Fence > ownFence && !m.IsCaughtUp()
+}
+
+// SuspendCatchUp keeps volumes from catching up until fence is durable. It reports whether no write of fence is pending yet.
+func (m *Member) SuspendCatchUp(fence uint64) (isNew bool) {
+	isNew, m.pendingFence = fence > m.pendingFence, max(m.pendingFence, fence)
+	return isNew
+}
+
+// ResumeCatchUp records that fence is durable.
+func (m *Member) ResumeCatchUp(fence uint64) {
+	if fence < m.pendingFence {
+		return
+	}
+	m.pendingFence = 0
+	for _, v := range m.volumes {
+		if v.isMember {
+			m.updateCatchUp(v)
+		}
+	}
+}
+
+// HasJoiningMembers reports whether the epoch is recent, and a member that answers polls has not caught up.
+func (m *Member) HasJoiningMembers(id clustermap.VolumeID, now Instant) bool {
+	v := m.volumes[id]
+	return v != nil && now < v.leaseEpochStart+joinTimeout &&
+		slices.ContainsFunc(v.links, func(l *link) bool { return !l.isPeerCaughtUp && !l.peer.isFailing })
+}
+
+// PlanUpdate returns what the server must persist of a received placement, which may be nil, and tombstones.
+// A replica that has lost its slot and its journal persists it too, because a complete index needs its log.
+func (m *Member) PlanUpdate(id clustermap.VolumeID, placement *clustermap.Placement, tombstones []tombstone.Tombstone) tombstone.Update {
+	if m.GetStatus(id).Placement == nil && (placement == nil || !placement.HasMember(m.id) && !placement.HasReplica(m.id)) {
+		return tombstone.Update{}
+	}
+	return tombstone.Update{Placement: placement, Tombstones: tombstones}
+}
+
+// LoadJournal adds a journal that was read at start. Its placement is not sent until a peer lacks it.
+func (m *Member) LoadJournal(state tombstone.State) { m.updateVolume(state, false) }
+
+// ObserveJournal records the state of a journal after a write. States must be passed in order.
+func (m *Member) ObserveJournal(state tombstone.State) { m.updateVolume(state, true) }
+
+func (m *Member) updateVolume(state tombstone.State, sendsRoute bool) {
+	if state.Placement == nil {
+		return
+	}
+	id := state.Placement.Volume
+	v := m.volumes[id]
+	if v == nil {
+		v = &volume{id: id}
+		m.volumes[id] = v
+	}
+	previous := v.Placement
+	digest := computeDigest(state)
+	if digest != v.digest || state.Condition != v.Condition {
+		m.actions.ReportVolumes = append(m.actions.ReportVolumes, id)
+	}
+	for _, l := range v.links {
+		l.peer.digest += digest - v.digest
+	}
+	v.State, v.digest = state, digest
+	if previous == nil || previous.Epoch != state.Placement.Epoch {
+		m.enterEpoch(v, sendsRoute)
+	}
+}
+
+// enterEpoch replaces the links of v, and with them its grants. The current lease stays valid until it expires.
+func (m *Member) enterEpoch(v *volume, sendsRoute bool) {
+	for _, old := range v.links {
+		old.peer.digest -= v.digest
+		old.peer.links = slices.DeleteFunc(old.peer.links, func(l *link) bool { return l == old })
+	}
+	v.links = nil
+	slot, isMember := v.Placement.FindSlot(m.id)
+	if isMember != v.isMember || slot != v.slot {
+		v.slot, v.isMember, v.isCaughtUp, v.leaseExpiry = slot, isMember, false, 0
+		v.joinSequence = m.nextSequence
+		m.wakeReads(v)
+	}
+	if !isMember {
+		return
+	}
+	for peerSlot, id := range v.Placement.Holders() {
+		if id == m.id {
+			continue
+		}
+		if m.peers[id] == nil {
+			m.peers[id] = &peer{id: id}
+		}
+		l := &link{volume: v, peer: m.peers[id], slot: peerSlot, firstSequence: m.nextSequence, needsRoute: sendsRoute}
+		v.links = append(v.links, l)
+		l.peer.links = append(l.peer.links, l)
+		l.peer.digest += v.digest
+		m.requestQuery(l)
+	}
+}
+
+// requestQuery makes the next poll of the link's peer due at once, and include the link's volume.
+func (m *Member) requestQuery(l *link) { m.raiseQueryPriority(l, urgentQuery) }
+
+func (m *Member) raiseQueryPriority(l *link, priority queryPriority) {
+	if l.priority < priority {
+		l.priority, l.peer.isSettled = priority, false
+		m.actions.PollPeers = append(m.actions.PollPeers, l.peer.id)
+	}
+}
+
+// getNewerRoute returns the route of v if it is newer than epoch. v may be nil.
+func (m *Member) getNewerRoute(v *volume, epoch clustermap.Epoch) *clustermap.Route {
+	if v == nil || !v.Placement.Epoch.IsAfter(epoch) {
+		return nil
+	}
+	return m.buildRoute(v.Placement)
+}
+
+// ConfirmTombstone answers one round of a delete, after the request's route and tombstone are persisted.
+func (m *Member) ConfirmTombstone(request *protocol.TombstoneRequest, now Instant) *protocol.TombstoneResponse {
+	v := m.volumes[request.ID.Volume]
+	response := &protocol.TombstoneResponse{BootID: m.bootID, Route: m.getNewerRoute(v, request.Route.Placement.Epoch)}
+	if v != nil && v.isCaughtUp {
+		response.Epoch = v.Placement.Epoch
+		response.HaveOlderLeasesExpired = v.hasLeasedEpoch() && now >= v.leaseEpochStart+Duration
+	}
+	return response
+}

@@ -1,0 +1,234 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+const (
+	// Renewals cost CPU in proportion to the number of peers, so their interval grows with it. The
+	// longest interval leaves 350 ms of a grant for the round trip and for clock skew.
+	renewalIntervalPerPeer = 10 * time.Millisecond
+	minRenewalInterval     = Duration / 3
+	maxRenewalInterval     = grantLifetime * 4 / 5
+	// renewalsPerInterval is the number of times per interval at which renewals start, so that one
+	// wake-up of the process serves many peers.
+	renewalsPerInterval = 8
+
+	activeRetryInterval = 200 * time.Millisecond
+	idlePollInterval    = 30 * time.Second
+	maxQueriesPerPoll   = 256
+)
+
+// peer is another server that shares, or once shared, a volume with this one.
+type peer struct {
+	id     clustermap.ServerID
+	bootID clustermap.BootID
+	links  []*link
+	// digest is the sum of the digests of the volumes of links.
+	digest uint64
+	// sharedGrant is the last grant for all volumes. It covers the links that existed at its poll.
+	sharedGrant grant
+	// isSettled implies that no link needs a query, a first lease or a sync for a waiting read. It
+	// makes a poll with equal digests cost constant time on both sides.
+	isSettled bool
+	// refreshTime is the start of the last poll that renewed, or led to a query of, every link.
+	refreshTime    Instant
+	activityExpiry Instant
+	isPolling      bool
+	// isFailing is set if the last poll failed, at failureTime, and the peer has been silent since.
+	isFailing   bool
+	failureTime Instant
+}
+
+// Poll is a poll in flight. It ends with one call of FinishPoll or FailPoll.
+type Poll struct {
+	// Request lacks the address of Sender, which the caller adds.
+	Request *protocol.SyncRequest
+
+	peer      *peer
+	sequence  uint64
+	startTime Instant
+	queried   []*link
+	// received is the grant of the response, once FinishPoll has run.
+	received grant
+}
+
+// hasUnsettledLink reports whether a link matches a condition that isSettled excludes.
+func (p *peer) hasUnsettledLink(matches func(*link) bool) bool {
+	return !p.isSettled && slices.ContainsFunc(p.links, matches)
+}
+
+// selectInterval returns activeInterval if a shared volume was read lately or awaits its epoch's first lease.
+func (p *peer) selectInterval(activeInterval time.Duration, now Instant) time.Duration {
+	if now < p.activityExpiry || p.hasUnsettledLink(func(l *link) bool { return !l.volume.hasLeasedEpoch() }) {
+		return activeInterval
+	}
+	return idlePollInterval
+}
+
+func (m *Member) getRenewalInterval() time.Duration {
+	return min(max(time.Duration(len(m.peers))*renewalIntervalPerPeer, minRenewalInterval), maxRenewalInterval)
+}
+
+func (m *Member) getRefreshDueTime(p *peer, now Instant) Instant {
+	interval := m.getRenewalInterval()
+	return p.refreshTime.Truncate(interval/renewalsPerInterval) + p.selectInterval(interval, now)
+}
+
+func (m *Member) getDueTime(p *peer, now Instant) Instant {
+	switch {
+	case p.isPolling || len(p.links) == 0:
+		return now + idlePollInterval
+	case p.isFailing && p.hasUnsettledLink(func(l *link) bool { return l.volume.awaitsGrants() }):
+		return p.failureTime + p.selectInterval(activeRetryInterval, now)
+	case p.isFailing:
+		return p.failureTime + p.selectInterval(m.getRenewalInterval(), now)
+	case p.hasUnsettledLink(func(l *link) bool { return l.priority != noQuery }):
+		return now
+	}
+	return m.getRefreshDueTime(p, now)
+}
+
+// StartPoll returns the poll to send to a peer that Actions.PollPeers has named. If none is due, it
+// returns nil and the time of the next one. The caller calls it again after each poll has ended.
+func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant) {
+	p := m.peers[id]
+	if dueTime := m.getDueTime(p, now); dueTime > now {
+		return nil, dueTime
+	}
+	request := &protocol.SyncRequest{Sender: clustermap.Server{ID: m.id}, BootID: m.bootID, Digest: p.digest}
+	poll := &Poll{Request: request, peer: p, sequence: m.nextSequence, startTime: now}
+	m.nextSequence++
+	p.isPolling = true
+	if p.isSettled {
+		return poll, now
+	}
+	for _, priority := range [...]queryPriority{awaitedQuery, urgentQuery, firstGrantQuery, backgroundQuery} {
+		for _, l := range p.links {
+			if l.getPriority() == priority && len(poll.queried) < maxQueriesPerPoll {
+				l.priority = noQuery
+				poll.queried = append(poll.queried, l)
+				request.Queries = append(request.Queries, m.buildQuery(l))
+			}
+		}
+	}
+	return poll, now
+}
+
+func (m *Member) buildQuery(l *link) protocol.JournalQuery {
+	v := l.volume
+	query := protocol.JournalQuery{
+		Volume: v.id, Epoch: v.Placement.Epoch, IsCaughtUp: v.isCaughtUp,
+		TombstoneCount: uint32(len(v.Log.Entries)), PrefixDigests: v.Log.ListPrefixDigests(), Cursor: l.cursor,
+	}
+	// A write that the quorum can do without must not pass the others in the queue of a slow disk.
+	query.IsAwaited = v.hasWaitingReads() && (!l.needsRoute || !v.hasSpareMembers())
+	if l.needsRoute {
+		query.Route = m.buildRoute(v.Placement)
+	}
+	return query
+}
+
+// FailPoll ends a poll that got an error or no reply.
+func (m *Member) FailPoll(poll *Poll, now Instant) {
+	p := poll.peer
+	p.isPolling, p.isFailing, p.failureTime = false, true, now
+	for _, l := range poll.queried {
+		l.queueQuery()
+	}
+	for _, l := range p.links {
+		m.wakeReads(l.volume)
+		if !l.isSpare {
+			m.querySpares(l.volume)
+		}
+	}
+}
+
+func (l *link) queueQuery() { l.priority, l.peer.isSettled = max(l.priority, backgroundQuery), false }
+
+// FinishPoll ends a poll with its response. The caller has persisted each delta or removed it.
+func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Instant) {
+	p := poll.peer
+	p.isPolling, p.isFailing = false, false
+	received := grant{sequence: poll.sequence, expiry: poll.startTime + grantLifetime, wallTime: response.WallTime}
+	poll.received = received
+	if response.GrantsAll {
+		p.refreshTime = poll.startTime
+		m.applySharedGrant(p, received, now)
+		return
+	}
+	for index := range response.Deltas {
+		m.applyPolledDelta(poll, &response.Deltas[index], now)
+	}
+	// The digest does not say which volume differs, so all are queried, but only once per interval.
+	if poll.startTime >= m.getRefreshDueTime(p, poll.startTime) {
+		p.refreshTime = poll.startTime
+		for _, l := range p.links {
+			if l.grant.sequence != poll.sequence {
+				l.queueQuery()
+			}
+		}
+	}
+}
+
+// ApplyLateDelta applies a delta that the caller removed from the response of FinishPoll, and has persisted since.
+func (m *Member) ApplyLateDelta(poll *Poll, delta *protocol.JournalDelta, now Instant) {
+	m.applyPolledDelta(poll, delta, now)
+	m.actions.PollPeers = append(m.actions.PollPeers, poll.peer.id)
+}
+
+func (m *Member) applyPolledDelta(poll *Poll, delta *protocol.JournalDelta, now Instant) {
+	l := m.volumes[delta.Volume].findLink(poll.peer.id)
+	if l != nil && l.volume.joinSequence <= poll.sequence && l.grant.sequence <= poll.sequence {
+		m.applyDelta(l, delta, poll.received, now)
+	}
+}
+
+func (m *Member) applySharedGrant(p *peer, received grant, now Instant) {
+	p.sharedGrant = received
+	if p.isSettled {
+		return
+	}
+	for _, l := range p.links {
+		if l.firstSequence <= received.sequence {
+			m.applyDelta(l, &protocol.JournalDelta{Epoch: l.volume.Placement.Epoch, Cursor: l.cursor, IsCaughtUp: true}, received, now)
+		}
+	}
+	p.isSettled = !p.hasUnsettledLink(func(l *link) bool { return l.priority != noQuery || l.volume.awaitsGrants() })
+}
+
+func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, received grant, now Instant) {
+	v := l.volume
+	if delta.Epoch != v.Placement.Epoch {
+		if l.recordOlderEpochGrant(delta, received) && v.hasWaitingReads() {
+			m.updateLease(v, now)
+		}
+		// A peer that was sent the route and could not persist it is not asked again at once.
+		if !l.needsRoute {
+			l.needsRoute = true
+			m.requestQuery(l)
+		}
+		return
+	}
+	l.needsRoute, l.cursor, l.isPeerCaughtUp = false, delta.Cursor, delta.IsCaughtUp
+	if delta.IsTruncated {
+		l.queueQuery()
+		return
+	}
+	l.isMerged, l.isIntact = true, l.isIntact || !delta.IsDamaged
+	m.updateCatchUp(v)
+	if delta.IsCaughtUp {
+		l.grant = received
+		if l.priority == firstGrantQuery {
+			l.priority = noQuery
+		}
+	}
+	// Otherwise the next read that outlives the current lease computes the new one.
+	if v.awaitsGrants() {
+		m.updateLease(v, now)
+	}
+}

@@ -1,0 +1,233 @@
+package lease
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+)
+
+type volume struct {
+	tombstone.State
+	id       clustermap.VolumeID
+	digest   uint64
+	isMember bool
+	slot     int
+	// links has an entry for each other member of the current epoch, and none unless isMember.
+	links []*link
+	// joinSequence is that of the first poll since the server got its slot. An earlier poll may
+	// describe tombstones that were dropped since.
+	joinSequence uint64
+	// isCaughtUp implies isMember.
+	isCaughtUp bool
+
+	// The lease covers a read that arrives before leaseExpiry with a sender time below senderTimeLimit.
+	leaseExpiry     Instant
+	senderTimeLimit int64
+	// leaseEpochStart is the time of the first lease whose grants were all of leaseEpoch.
+	leaseEpoch      clustermap.Epoch
+	leaseEpochStart Instant
+
+	// A quorum has granted polls numbered syncedSequence or higher.
+	syncedSequence uint64
+	// awaitedSequence is the syncedSequence that the latest waiting read needs.
+	awaitedSequence uint64
+	// isAwaitedByPeer is set if a peer with a waiting read has got no grant since the last new lease epoch.
+	isAwaitedByPeer bool
+	// activityRenewal is the time after which a read must extend the activity of the peers.
+	activityRenewal Instant
+}
+
+type queryPriority uint8
+
+const (
+	noQuery queryPriority = iota
+	backgroundQuery
+	// firstGrantQuery follows a peer's announcement that it gives grants. The poll in flight may have
+	// crossed that announcement, and its grant then cancels the query.
+	firstGrantQuery
+	urgentQuery
+	// awaitedQuery is never stored in a link: getPriority derives it.
+	awaitedQuery
+)
+
+// link is what a member knows of one peer's journal of one volume, under one epoch.
+type link struct {
+	volume *volume
+	peer   *peer
+	slot   int
+	// firstSequence is that of the first poll whose digest covers the link.
+	firstSequence  uint64
+	priority       queryPriority
+	needsRoute     bool
+	cursor         protocol.JournalCursor
+	isPeerCaughtUp bool
+	// isSpare is set if the latest waiting read has not queried the peer.
+	isSpare bool
+	// isMerged is set once all of the peer's journal is persisted here, and isIntact if it was undamaged.
+	isMerged, isIntact bool
+	grant              grant
+	// olderEpochGrant lets reads continue while the peer's disk is slow to persist the current epoch.
+	// It does not count toward leaseEpoch, on which the master and the deletes rely.
+	olderEpochGrant grant
+}
+
+// grant is a complete reply of a caught-up peer. The zero value is no grant.
+type grant struct {
+	sequence uint64
+	expiry   Instant
+	wallTime int64
+}
+
+func computeDigest(state tombstone.State) uint64 {
+	placement := state.Placement
+	encoded := make([]byte, 0, 32)
+	for _, field := range [...]uint64{uint64(placement.Volume), placement.Epoch.Incarnation, placement.Epoch.Counter, state.Log.Digest} {
+		encoded = binary.BigEndian.AppendUint64(encoded, field)
+	}
+	return xxhash.Sum64(encoded)
+}
+
+// findLink returns nil unless both this server and id are members. v may be nil.
+func (v *volume) findLink(id clustermap.ServerID) *link {
+	if v == nil {
+		return nil
+	}
+	for _, l := range v.links {
+		if l.peer.id == id {
+			return l
+		}
+	}
+	return nil
+}
+
+func (v *volume) hasLeasedEpoch() bool { return v.leaseEpoch == v.Placement.Epoch }
+
+func (v *volume) hasWaitingReads() bool { return v.awaitedSequence > v.syncedSequence }
+
+func (v *volume) isAwaited() bool { return v.hasWaitingReads() || v.isAwaitedByPeer }
+
+func (v *volume) awaitsGrants() bool { return v.hasWaitingReads() || !v.hasLeasedEpoch() }
+
+// getPriority raises a queued query if a read waits for it, here or on a peer that needs this member's grant.
+func (l *link) getPriority() queryPriority {
+	if l.priority != noQuery && l.volume.isAwaited() {
+		return awaitedQuery
+	}
+	return l.priority
+}
+
+func (l *link) getLatestGrant() grant {
+	if shared := l.peer.sharedGrant; shared.sequence >= max(l.firstSequence, l.grant.sequence) {
+		return shared
+	}
+	return l.grant
+}
+
+func (l *link) getReadGrant() grant {
+	if latest := l.getLatestGrant(); latest.sequence >= l.olderEpochGrant.sequence {
+		return latest
+	}
+	return l.olderEpochGrant
+}
+
+// recordOlderEpochGrant reports whether delta is a new grant under an older epoch. Its poll must follow the
+// current epoch, because only then had a quorum merged the deletes of the older ones.
+func (l *link) recordOlderEpochGrant(delta *protocol.JournalDelta, received grant) bool {
+	isGrant := l.volume.Placement.Epoch.IsAfter(delta.Epoch) && delta.IsCaughtUp && !delta.IsTruncated &&
+		received.sequence >= l.firstSequence && received.sequence > l.olderEpochGrant.sequence
+	if isGrant {
+		l.olderEpochGrant = received
+	}
+	return isGrant
+}
+
+// selectSlots returns the slots of the links that match, and the server's own if includesSelf.
+func (v *volume) selectSlots(includesSelf bool, matches func(*link) bool) (slots slotSet) {
+	if includesSelf {
+		slots.addSlot(v.slot)
+	}
+	for _, l := range v.links {
+		if matches(l) {
+			slots.addSlot(l.slot)
+		}
+	}
+	return slots
+}
+
+// hasSpareMembers reports whether a quorum of the members that answer polls remains without two slow ones.
+func (v *volume) hasSpareMembers() bool {
+	return v.selectSlots(true, func(l *link) bool { return !l.peer.isFailing }).countSlots() >= clustermap.QuorumSize+2
+}
+
+func (m *Member) updateCatchUp(v *volume) {
+	if v.isCaughtUp || m.pendingFence != 0 {
+		return
+	}
+	merged := v.selectSlots(true, func(l *link) bool { return l.isMerged })
+	intact := v.selectSlots(v.Condition == tombstone.Intact, func(l *link) bool { return l.isIntact })
+	if !merged.isQuorum() || intact.countSlots() < clustermap.MinIntactJournalCount {
+		return
+	}
+	v.isCaughtUp = true
+	if v.Condition == tombstone.Damaged {
+		m.actions.MarkIntact = append(m.actions.MarkIntact, v.id)
+	}
+	// The queries tell the peers that this member gives grants now.
+	for _, l := range v.links {
+		m.requestQuery(l)
+	}
+}
+
+// sortGrants returns the latest grant of each other slot, the newest first, and the oldest one that a quorum needs.
+func (v *volume) sortGrants(getGrant func(*link) grant) (grants [clustermap.ShardCount]grant, oldest grant) {
+	for _, l := range v.links {
+		if latest := getGrant(l); l.slot != v.slot && latest.sequence > grants[l.slot].sequence {
+			grants[l.slot] = latest
+		}
+	}
+	// A later poll expires no earlier, so this order is by expiry too.
+	slices.SortFunc(grants[:], func(a, b grant) int { return cmp.Compare(b.sequence, a.sequence) })
+	const peerGrantCount = clustermap.QuorumSize - 1
+	return grants, grants[peerGrantCount-1]
+}
+
+func (m *Member) updateLease(v *volume, now Instant) {
+	if !v.isCaughtUp {
+		return
+	}
+	grants, oldest := v.sortGrants((*link).getReadGrant)
+	if oldest.sequence > v.syncedSequence {
+		m.wakeReads(v)
+		v.syncedSequence = oldest.sequence
+	}
+	if oldest.expiry <= now {
+		return
+	}
+	v.leaseExpiry = oldest.expiry
+	v.senderTimeLimit = computeMedianWallTime(grants[:], now) + grantLifetime.Nanoseconds()
+	if v.hasLeasedEpoch() {
+		return
+	}
+	if _, oldest = v.sortGrants((*link).getLatestGrant); oldest.expiry > now {
+		v.leaseEpoch, v.leaseEpochStart, v.isAwaitedByPeer = v.Placement.Epoch, now, false
+		m.actions.ReportVolumes = append(m.actions.ReportVolumes, v.id)
+	}
+}
+
+// computeMedianWallTime returns the lower median over the unexpired grants.
+func computeMedianWallTime(grants []grant, now Instant) int64 {
+	wallTimes := make([]int64, 0, clustermap.ShardCount)
+	for _, g := range grants {
+		if g.expiry > now {
+			wallTimes = append(wallTimes, g.wallTime)
+		}
+	}
+	slices.Sort(wallTimes)
+	return wallTimes[(len(wallTimes)-1)/2]
+}

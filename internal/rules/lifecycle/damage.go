@@ -1,0 +1,105 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// retainedCheckInterval is the time between attempts to decode omitted needles. No report announces
+// that a disk reads a block again.
+const retainedCheckInterval = 15 * time.Second
+
+// acknowledgeHint ends the reason of each wait that only a returning server or an operator can end.
+const acknowledgeHint = "bring servers back, or 'bellstore acknowledge --drop-files' drops the files and those photos"
+
+// damageProgress holds what jobs have found out about blocks with fewer than 10 intact shards.
+type damageProgress struct {
+	// undecodableGeneration has failed a rebuild on such a block.
+	undecodableGeneration clustermap.Generation
+	// recoverableGeneration omits a needle that can be decoded now, or no longer needs its retained generations.
+	recoverableGeneration clustermap.Generation
+	checkTime             time.Time
+}
+
+// encodeDecodableNeedles replaces a generation that cannot be rebuilt. The new one needs 14 live
+// members, so lost ones are first replaced by servers without a shard.
+func (p *pass) encodeDecodableNeedles() bool {
+	if p.damage.undecodableGeneration != p.placement.Generation || p.decision.Status.Health != protocol.Unreadable {
+		return false
+	}
+	slot := slices.IndexFunc(p.placement.Members[:], func(member clustermap.ServerID) bool { return !p.GetServer(member).IsLive })
+	if slot < 0 {
+		logs := p.listLogs()
+		p.proposeEncode(logs, PriorityRedundancy, "a block has too few intact shards for a rebuild")
+		// A failed copy and a failed rebuild must not alternate without a delay.
+		return p.hasEnoughTargets(logs) || p.hasAction() || !p.hasReached(p.failures.retryTime)
+	}
+	if !p.needsReplacement(slot) {
+		return false
+	}
+	target, found := p.findRepairTarget(slot, nil)
+	if found {
+		p.addMoveTarget(target)
+	}
+	return found
+}
+
+// recoverOmittedNeedles encodes the volume again once a retained generation can supply a needle, or is
+// no longer needed.
+func (p *pass) recoverOmittedNeedles() bool {
+	if len(p.describeGeneration().RetainedGenerations) == 0 {
+		return false
+	}
+	switch {
+	case p.isDiscardingOmitted():
+		p.proposeEncode(nil, PriorityRequested, "the loss of the omitted photos is acknowledged")
+	case p.damage.recoverableGeneration == p.placement.Generation:
+		p.proposeEncode(nil, PriorityRedundancy, "omitted photos are decodable or deleted")
+	case p.hasReached(p.damage.checkTime.Add(retainedCheckInterval)):
+		holders := p.listShardHolders()
+		members := slices.DeleteFunc(slices.Clone(holders), func(holder Holder) bool { return !p.placement.HasMember(holder.Server) })
+		p.proposeJob(Job{
+			Kind: protocol.JobCheckRetained, Executor: p.chooseExecutor(nil, members), ShardHolders: holders,
+			Priority: PriorityRequested, Reason: "the index omits undecodable photos",
+		})
+	}
+	p.waitFor("damaged shards are kept for undecodable photos: %s", acknowledgeHint)
+	return p.hasAction()
+}
+
+// isLossAcknowledged holds across compactions. A later loss retains the acknowledged generation or a newer one.
+func (p *pass) isLossAcknowledged() bool {
+	acknowledged := p.record.AcknowledgedGeneration
+	isLaterLoss := func(retained clustermap.Generation) bool { return retained >= acknowledged }
+	return acknowledged != 0 && !slices.ContainsFunc(p.describeGeneration().RetainedGenerations, isLaterLoss)
+}
+
+// isDiscardingOmitted depends on the intent, which ends, so that an acknowledgement drops no file that turns up later.
+func (p *pass) isDiscardingOmitted() bool {
+	return p.hasIntent(protocol.OperationAcknowledge) && p.isLossAcknowledged()
+}
+
+// keepsDamagedFiles reports whether files are kept because they may hold needles that the index omits.
+func (p *pass) keepsDamagedFiles() bool {
+	return len(p.describeGeneration().RetainedGenerations) > 0 || p.logs.hasMissingNeedles && p.decision.Status.ReplicaCount > 0 ||
+		p.decision.Status.IsIncomplete && slices.ContainsFunc(p.reports, func(report *Report) bool { return report.HasUnreadableLog })
+}
+
+// needsUnreadableLogs reports whether the volume may depend on a log that a later start can open.
+func (p *pass) needsUnreadableLogs() bool {
+	status := &p.decision.Status
+	return len(p.placement.Replicas) > 0 || status.ShardCount < clustermap.ShardCount || status.IsIncomplete && !p.isDiscardingOmitted()
+}
+
+// listShardHolders returns the shards of every generation, on members or elsewhere.
+func (v *inventory) listShardHolders() (holders []Holder) {
+	for _, report := range v.reports {
+		for _, shard := range report.Shards {
+			holders = append(holders, Holder{report.Server, shard.ShardIndex})
+		}
+	}
+	return holders
+}

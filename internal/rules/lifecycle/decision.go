@@ -1,0 +1,157 @@
+package lifecycle
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// Config holds the policies of the planner. Only RepairDelay may be zero.
+type Config struct {
+	LeaseDuration time.Duration
+	// RepairDelay is how long a member may be down before it is replaced.
+	RepairDelay time.Duration
+	// GarbageThreshold is the share of deleted bytes from which a sealed volume is compacted.
+	GarbageThreshold float64
+	// MaxGarbageAge is the age of a deleted photo at which its volume is sealed or compacted.
+	MaxGarbageAge time.Duration
+	ScrubInterval time.Duration
+}
+
+// ServerState is the leader's view of a server.
+type ServerState struct {
+	IsLive     bool
+	IsDraining bool
+	// IsReplaced is set if the server is down and a new, empty server has taken its address.
+	IsReplaced bool
+	// DownTime is when the server stopped being live.
+	DownTime time.Time
+	// FreeBytes is the size of the largest file that the server can store.
+	FreeBytes int64
+	Rack      string
+}
+
+// Environment is everything outside the volume that a decision depends on.
+type Environment struct {
+	Config
+	Now time.Time
+	// Incarnation is the committed incarnation of the masters.
+	Incarnation uint64
+	// RepairHoldTime is the earliest time at which a server counts as lost. It covers a mass restart.
+	RepairHoldTime time.Time
+	Random         *rand.Rand
+	GetServer      func(clustermap.ServerID) ServerState
+	// EpochBacklogs counts, for each server, the volumes whose last Decision lists it in LaggingServers.
+	EpochBacklogs map[clustermap.ServerID]int
+	// ChooseTarget returns a live non-member for slot.
+	ChooseTarget func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error)
+}
+
+// Decision is the result of Planner.Plan. At most one of Change and Job is set.
+type Decision struct {
+	// NeedsIncarnation is set if a server holds an epoch of the current incarnation that the log lacks.
+	// The caller must commit a higher incarnation.
+	NeedsIncarnation bool
+	// Change must be committed before the next Plan.
+	Change *Change
+	// Orders may be lost, delayed or reordered. The planner repeats them until the reports change.
+	Orders []Order
+	// Job may be queued. It is valid until the next Plan, unless Planner.StartJob is called first.
+	Job *Job
+	// CancelsJob asks the caller to cancel the running job and then call Planner.FinishJob.
+	CancelsJob bool
+	// WakeTime, if nonzero, is when Plan must run again although no input has changed.
+	WakeTime time.Time
+	// WaitReason names the condition that unfinished work waits for, or is empty.
+	WaitReason string
+	// IsAdopting is set while a live server holds a newer placement than the record.
+	IsAdopting bool
+	// AcceptsUploads is set if the volume counts toward the pool of writable volumes.
+	AcceptsUploads bool
+	// LaggingServers lists the live members that lack the newest epoch, until a quorum has persisted it.
+	LaggingServers []clustermap.ServerID
+	Status         protocol.VolumeStatus
+}
+
+// Change replaces the record of a volume.
+type Change struct {
+	Record   *Record
+	Outcomes []Outcome
+	// Event is nil for a change that is of no interest to an operator.
+	Event *protocol.Event
+}
+
+// OrderKind selects the RPC of an Order.
+type OrderKind uint8
+
+const (
+	// OrderFence is protocol.Fence for this volume. Pass its response to Planner.RecordFence.
+	OrderFence OrderKind = iota
+	// OrderPush is protocol.ApplyPlacement.
+	OrderPush
+	// OrderDrop is protocol.Drop. The caller must verify its leadership between Plan and sending it:
+	// otherwise the reports may describe files that a newer leader is installing.
+	OrderDrop
+)
+
+// Order is a short request to one server.
+type Order struct {
+	Kind        OrderKind
+	Server      clustermap.ServerID
+	Volume      clustermap.VolumeID
+	Incarnation uint64
+	// Placement is the committed placement, or nil for a volume without a record.
+	Placement *clustermap.Placement
+	// Shards and the fields after it are the fields of a protocol.DropOrder.
+	Shards        []protocol.ShardCopy
+	Replica       bool
+	UnreadableLog bool
+	Journal       bool
+}
+
+// Priority ranks jobs. A lower value runs first.
+type Priority uint8
+
+const (
+	// PriorityUrgent is for the rebuild of a volume that survives at most one more failure.
+	PriorityUrgent Priority = iota
+	// PriorityRedundancy is for other repairs and for seals.
+	PriorityRedundancy
+	// PriorityRequested is for the work of an operation.
+	PriorityRequested
+	// PriorityBackground is for periodic scrubs and automatic compactions.
+	PriorityBackground
+)
+
+// Holder pairs a server with a slot. Slot is unused for a log.
+type Holder struct {
+	Server clustermap.ServerID
+	Slot   int
+}
+
+// Job describes a protocol.Job, without its ID and addresses.
+type Job struct {
+	Kind        protocol.JobKind
+	Executor    clustermap.ServerID
+	Incarnation uint64
+	Placement   *clustermap.Placement
+	Generation  clustermap.Generation
+	Sources     []Holder
+	Targets     []Holder
+	// ShardHolders lists the shard files of any generation on live servers.
+	ShardHolders []Holder
+	// DiscardsOmitted is set for the encode of an acknowledge operation.
+	DiscardsOmitted bool
+	// SkippableTargetCount is nonzero only for the retry of an encode whose result may be degraded.
+	SkippableTargetCount int
+	Priority             Priority
+	// FailureTolerance is that of the volume when the job was planned.
+	FailureTolerance int
+	Reason           string
+	// intents are those that were committed before the job started.
+	intents []Intent
+	// logVersions describes the logs among Sources.
+	logVersions []logVersion
+}

@@ -1,0 +1,93 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// dropTimeout is how long automatic compactions and periodic scrubs wait for drops. A server may send
+// heartbeats but accept no order.
+const dropTimeout = time.Minute
+
+// dropObsoleteFiles reports whether a live server has obsolete files. It orders their removal once a
+// quorum has had a lease under an epoch of this incarnation. Under an older incarnation, a placement
+// that needs the files may still exist on an unreachable member.
+func (p *pass) dropObsoleteFiles() (hasObsoleteFiles bool) {
+	for _, report := range p.reports {
+		order := p.buildDropOrder(report)
+		if len(order.Shards) == 0 && !order.Replica && !order.UnreadableLog && !order.Journal {
+			continue
+		}
+		hasObsoleteFiles = true
+		if p.hasOwnEpoch() && p.requireLeaseQuorum() {
+			p.sendOrder(order)
+		}
+	}
+	return hasObsoleteFiles
+}
+
+func (p *pass) waitForDrops() {
+	if !p.hasOwnEpoch() {
+		p.issueEpoch()
+	}
+	p.waitFor("a live server has not dropped its obsolete files")
+}
+
+func (p *pass) buildDropOrder(report *Report) Order {
+	order := Order{Kind: OrderDrop, Server: report.Server}
+	for _, shard := range report.Shards {
+		if p.isShardObsolete(report.Server, shard.ShardCopy) {
+			order.Shards = append(order.Shards, shard.ShardCopy)
+		}
+	}
+	order.Replica = report.hasLog() && len(p.placement.Replicas) == 0 &&
+		p.decision.Status.ShardCount == clustermap.ShardCount && p.isLogRedundant(report.Server)
+	order.UnreadableLog = report.HasUnreadableLog && !p.needsUnreadableLogs()
+	keepsFiles := len(order.Shards) < len(report.Shards) || report.Replica != nil && !order.Replica || report.HasUnreadableLog && !order.UnreadableLog
+	order.Journal = !keepsFiles && report.Epoch != (clustermap.Epoch{}) && !p.placement.HasMember(report.Server)
+	return order
+}
+
+func (p *pass) isShardObsolete(server clustermap.ServerID, shard protocol.ShardCopy) bool {
+	if shard.Generation == p.placement.Generation {
+		member := p.getMember(shard.ShardIndex)
+		kept := p.findIntactShard(member, shard.Generation)
+		if kept == nil || !kept.IsVerified {
+			return false
+		}
+		return p.isSurplusCopy(Holder{server, shard.ShardIndex}) || server == member.Server && shard != kept.ShardCopy
+	}
+	if p.encodeJob != nil && p.encodeJob.Generation == shard.Generation {
+		return false
+	}
+	if slices.Contains(p.describeGeneration().RetainedGenerations, shard.Generation) {
+		return false
+	}
+	// While the current files are unreadable, another generation may be the last copy of the photos.
+	return p.decision.Status.Health != protocol.Unreadable
+}
+
+// isSurplusCopy reports whether holder neither holds its slot nor is about to.
+func (p *pass) isSurplusCopy(holder Holder) bool {
+	moveTarget := Holder{p.placement.MoveTarget, int(p.placement.MoveSlot)}
+	return holder != p.getMember(holder.Slot) && holder != moveTarget && !slices.Contains(p.prepared, holder)
+}
+
+// verifyBeforeDrop reads back a member's shard before another copy of it is dropped.
+func (p *pass) verifyBeforeDrop() bool {
+	for _, report := range p.reports {
+		for _, shard := range report.Shards {
+			if shard.Generation != p.placement.Generation || !p.isSurplusCopy(Holder{report.Server, shard.ShardIndex}) {
+				continue
+			}
+			if member := p.getMember(shard.ShardIndex); p.hasIntactShard(member) && !p.hasVerifiedShard(member) {
+				p.proposeCopy(member, PriorityRequested, "a shard is verified before its surplus copy is dropped")
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,86 @@
+package lifecycle
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+const (
+	// intentTimeout is how long a volume may wait without any action before its intents fail.
+	intentTimeout = 30 * time.Second
+	// maxIntentFailureCount is the number of failures without progress at which the intents fail.
+	maxIntentFailureCount = 7
+)
+
+func describeIntent(intent Intent) string { return fmt.Sprintf("%s operation", intent.Kind) }
+
+func (p *pass) findIntent(kind protocol.OperationKind) (intent Intent, found bool) {
+	for _, intent := range p.record.Intents {
+		if intent.Kind == kind && !intent.IsCommitted {
+			return intent, true
+		}
+	}
+	return Intent{}, false
+}
+
+func (p *pass) hasIntent(kind protocol.OperationKind) bool {
+	_, found := p.findIntent(kind)
+	return found
+}
+
+func (p *pass) endIntent(intent Intent, outcome Outcome) {
+	record := p.changeRecord()
+	index := slices.Index(record.Intents, intent)
+	record.Intents = slices.Delete(record.Intents, index, index+1)
+	outcome.Operation = intent.Operation
+	p.decision.Change.Outcomes = append(p.decision.Change.Outcomes, outcome)
+	p.failures.count, p.waitTime, p.noGarbageTime = 0, time.Time{}, time.Time{}
+}
+
+func (p *pass) failIntent(intent Intent, reason string) {
+	p.endIntent(intent, Outcome{Failure: fmt.Sprintf("volume %s: %s", p.record.Volume, reason)})
+	p.describeChange(string(intent.Kind), describeIntent(intent)+" failed", reason)
+}
+
+// finishIntents ends the intents whose work is committed. The caller has found no obsolete file.
+func (p *pass) finishIntents() bool {
+	for _, intent := range p.record.Intents {
+		isDone := intent.IsCommitted
+		switch {
+		case intent.Kind == protocol.OperationSeal:
+			isDone = p.isSealed() && len(p.placement.Replicas) == 0 && p.decision.Status.ReplicaCount == 0
+		case intent.Kind == protocol.OperationAcknowledge && !p.isLossAcknowledged():
+			p.failIntent(intent, "more photos became undecodable after the acknowledgement")
+		case intent.Kind == protocol.OperationAcknowledge:
+			isDone = p.decision.Status.Health != protocol.Unreadable && !p.keepsDamagedFiles()
+		case intent.Kind == protocol.OperationDrain && isDone && !p.getReport(intent.Source).IsEmpty():
+			if p.keepsDamagedFiles() {
+				p.waitFor("server %s keeps files for photos that the index omits: %s", intent.Source, acknowledgeHint)
+			}
+			p.waitFor("server %s still holds files that the volume needs", intent.Source)
+			isDone = false
+		}
+		if isDone && p.requireLeaseQuorum() {
+			p.endIntent(intent, Outcome{})
+		}
+	}
+	return p.decision.Change != nil
+}
+
+// failStalledIntents gives the operator the reason why the volume makes no progress. Seals and
+// repairs continue without an intent.
+func (p *pass) failStalledIntents() {
+	isWaiting := len(p.record.Intents) > 0 && p.decision.Change == nil && p.decision.Job == nil
+	if p.hasLasted(isWaiting, &p.waitTime, intentTimeout) || isWaiting && p.failures.count >= maxIntentFailureCount {
+		reason := p.decision.WaitReason
+		if p.failures.count >= maxIntentFailureCount {
+			reason = p.failures.message
+		}
+		for _, intent := range p.record.Intents {
+			p.failIntent(intent, reason)
+		}
+	}
+}

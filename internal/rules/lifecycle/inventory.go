@@ -1,0 +1,193 @@
+package lifecycle
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// inventory answers queries about what the live servers store of a volume.
+type inventory struct {
+	placement *clustermap.Placement
+	// reports holds only the reports of live servers.
+	reports          []*Report
+	liveSlotCount    int
+	liveReplicaCount int
+}
+
+func newInventory(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) inventory {
+	view := inventory{placement: placement, reports: make([]*Report, 0, len(reports))}
+	for index := range reports {
+		if getServer(reports[index].Server).IsLive {
+			view.reports = append(view.reports, &reports[index])
+		}
+	}
+	if placement != nil {
+		view.liveSlotCount = view.countSlots(func(holder Holder) bool { return getServer(holder.Server).IsLive })
+		for _, replica := range placement.Replicas {
+			if getServer(replica).IsLive {
+				view.liveReplicaCount++
+			}
+		}
+	}
+	return view
+}
+
+// AssessVolume returns the health of a volume, given the liveness that getServer reports.
+func AssessVolume(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) protocol.VolumeStatus {
+	view := newInventory(placement, reports, getServer)
+	return view.getStatus()
+}
+
+var emptyReport Report
+
+// getReport returns the report of server, which is empty if the server is down or stores nothing.
+func (v *inventory) getReport(server clustermap.ServerID) *Report {
+	for _, report := range v.reports {
+		if report.Server == server {
+			return report
+		}
+	}
+	return &emptyReport
+}
+
+// countSlots returns the number of distinct slots with a holder that matches.
+func (v *inventory) countSlots(matches func(Holder) bool) int {
+	var slots uint16
+	for slot, server := range v.placement.Holders() {
+		if matches(Holder{server, slot}) {
+			slots |= 1 << slot
+		}
+	}
+	return bits.OnesCount16(slots)
+}
+
+// findIntactShard returns the holder's uncorrupted shard of generation, or nil. Of several copies it
+// returns a verified one, and the same one whatever their order.
+func (v *inventory) findIntactShard(holder Holder, generation clustermap.Generation) (best *protocol.ShardReport) {
+	shards := v.getReport(holder.Server).Shards
+	for index := range shards {
+		shard := &shards[index]
+		if shard.Generation != generation || shard.ShardIndex != holder.Slot || shard.IsCorrupt {
+			continue
+		}
+		if best == nil || shard.IsVerified && (!best.IsVerified || shard.InstallID > best.InstallID) {
+			best = shard
+		}
+	}
+	return best
+}
+
+func (v *inventory) hasIntactShard(holder Holder) bool {
+	return v.findIntactShard(holder, v.placement.Generation) != nil
+}
+
+func (v *inventory) hasVerifiedShard(holder Holder) bool {
+	shard := v.findIntactShard(holder, v.placement.Generation)
+	return shard != nil && shard.IsVerified
+}
+
+// countFencedShards counts the intact shards of generation on members whose journal has reached the incarnation
+// of epoch. Any other member still accepts a drop order of earlier masters, to which generation is abandoned.
+func (v *inventory) countFencedShards(generation clustermap.Generation, epoch clustermap.Epoch) int {
+	return v.countSlots(func(holder Holder) bool {
+		return v.findIntactShard(holder, generation) != nil && v.getReport(holder.Server).Epoch.Incarnation >= epoch.Incarnation
+	})
+}
+
+func (v *inventory) hasLease(holder Holder) bool {
+	return v.getReport(holder.Server).LeaseEpoch == v.placement.Epoch
+}
+
+func (v *inventory) getMember(slot int) Holder { return Holder{v.placement.Members[slot], slot} }
+
+func (v *inventory) isSealed() bool { return v.placement.State == clustermap.Sealed }
+
+func (v *inventory) hasUploadMark() bool {
+	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasUploadMark })
+}
+
+// listCopies returns the shards of the current generation that match, on members or elsewhere.
+func (v *inventory) listCopies(matches func(*protocol.ShardReport) bool) []Holder {
+	var copies []Holder
+	for _, report := range v.reports {
+		for index := range report.Shards {
+			if shard := &report.Shards[index]; shard.Generation == v.placement.Generation && matches(shard) {
+				copies = append(copies, Holder{report.Server, shard.ShardIndex})
+			}
+		}
+	}
+	return copies
+}
+
+func (v *inventory) listIntactCopies(slot int) []Holder {
+	return v.listCopies(func(shard *protocol.ShardReport) bool { return shard.ShardIndex == slot && !shard.IsCorrupt })
+}
+
+// listLogs returns the servers that have a needle log, the caught-up ones first.
+func (v *inventory) listLogs() []Holder {
+	var caughtUp, others []Holder
+	for _, report := range v.reports {
+		switch {
+		case !report.hasLog():
+		case report.Replica.IsCaughtUp:
+			caughtUp = append(caughtUp, Holder{Server: report.Server})
+		default:
+			others = append(others, Holder{Server: report.Server})
+		}
+	}
+	return slices.Concat(caughtUp, others)
+}
+
+// describeGeneration returns the report of any intact shard of the current generation, or a zero one.
+func (v *inventory) describeGeneration() protocol.ShardReport {
+	for slot, server := range v.placement.Holders() {
+		if shard := v.findIntactShard(Holder{server, slot}, v.placement.Generation); shard != nil {
+			return *shard
+		}
+	}
+	return protocol.ShardReport{}
+}
+
+func (v *inventory) getStatus() protocol.VolumeStatus {
+	generation := v.describeGeneration()
+	status := protocol.VolumeStatus{
+		Volume: v.placement.Volume, State: v.placement.State, Health: protocol.Healthy,
+		MemberCount: v.liveSlotCount, ShardCount: v.countSlots(v.hasIntactShard),
+		NeedleCount: generation.NeedleCount, NeedleBytes: generation.NeedleBytes, IsIncomplete: generation.IsIncomplete,
+	}
+	for _, report := range v.reports {
+		status.GarbageBytes = max(status.GarbageBytes, report.DeletedBytes-generation.ExcludedBytes)
+		if !report.hasLog() {
+			continue
+		}
+		status.ReplicaCount++
+		if !v.isSealed() {
+			status.NeedleCount = max(status.NeedleCount, report.Replica.NeedleCount)
+			status.NeedleBytes = max(status.NeedleBytes, report.Replica.FileBytes)
+		}
+	}
+	// With an incomplete index, some photos may exist only in the logs.
+	isFullyRedundant := status.ShardCount == clustermap.ShardCount && (!generation.IsIncomplete || len(v.placement.Replicas) == 0)
+	status.FailureTolerance = status.ShardCount - clustermap.DataShardCount
+	if !v.isSealed() {
+		replicaCount := status.ReplicaCount
+		if status.NeedleCount == 0 && !v.hasUploadMark() {
+			// The replicas of a new volume report their logs a moment later, and have no photo to lack.
+			replicaCount = v.liveReplicaCount
+		}
+		isFullyRedundant = status.MemberCount == clustermap.ShardCount && replicaCount >= clustermap.ReplicaCount
+		status.FailureTolerance = min(status.MemberCount-clustermap.QuorumSize, replicaCount-1)
+	}
+	if status.FailureTolerance < 0 {
+		status.Health = protocol.Unreadable
+	} else if !isFullyRedundant {
+		status.Health = protocol.Degraded
+	} else if status.IsIncomplete && v.hasUploadMark() {
+		// A volume whose replica died at its creation has an incomplete index too, but no photo to lack.
+		status.Health = protocol.Incomplete
+	}
+	return status
+}

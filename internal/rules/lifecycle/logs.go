@@ -1,0 +1,185 @@
+package lifecycle
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// logCheckInterval is the time between checks of logs with unindexed needles, whose tombstones the last
+// executor may have lacked. It exceeds intentTimeout, so that a stalled operation still fails.
+const logCheckInterval = 5 * time.Minute
+
+// logSkipDuration is how long logs are skipped after a failed check. It exceeds the longest retry delay.
+const logSkipDuration = time.Minute
+
+// logVersion identifies the content of a needle log, so that a log that changes is checked again.
+type logVersion struct {
+	server      clustermap.ServerID
+	fileBytes   int64
+	needleCount int64
+	isCaughtUp  bool
+}
+
+// logProgress holds the results of comparing the logs of a sealed volume with one generation.
+type logProgress struct {
+	generation clustermap.Generation
+	// encoded lists the logs that this leader encoded the generation from.
+	encoded []logVersion
+	// checked lists the logs of the last check, which ended at checkTime. hasMissingNeedles is its result.
+	checked           []logVersion
+	checkTime         time.Time
+	hasMissingNeedles bool
+	// failureCount counts the failed checks, of which the last ended at failureTime.
+	failureCount int
+	failureTime  time.Time
+	// missingLogTime is when a live replica was first seen without a log, or zero.
+	missingLogTime time.Time
+}
+
+func (p *pass) getLogVersion(server clustermap.ServerID) logVersion {
+	log := p.getReport(server).Replica
+	return logVersion{server, log.FileBytes, log.NeedleCount, log.IsCaughtUp}
+}
+
+func (p *pass) listLogVersions(logs []Holder) []logVersion {
+	var versions []logVersion
+	for _, log := range logs {
+		versions = append(versions, p.getLogVersion(log.Server))
+	}
+	return versions
+}
+
+func containsAll(versions, subset []logVersion) bool {
+	return !slices.ContainsFunc(subset, func(version logVersion) bool { return !slices.Contains(versions, version) })
+}
+
+// isLogRedundant reports whether each needle of the log on server is indexed, tombstoned or discarded.
+func (p *pass) isLogRedundant(server clustermap.ServerID) bool {
+	return p.logs.generation == p.placement.Generation && !p.needsLogs() && slices.Contains(p.logs.checked, p.getLogVersion(server))
+}
+
+// needsLogs reports whether the checked logs hold needles that the index lacks. An operator can discard
+// only those that an encode of the same logs has found corrupt.
+func (p *pass) needsLogs() bool {
+	areDiscarded := p.isDiscardingOmitted() && containsAll(p.logs.encoded, p.logs.checked)
+	return p.logs.hasMissingNeedles && !areDiscarded
+}
+
+// retireLogs makes the logs of a sealed volume obsolete, once the shards hold all of their needles.
+func (p *pass) retireLogs() bool {
+	status := &p.decision.Status
+	if !p.isSealed() || status.ReplicaCount == 0 && len(p.placement.Replicas) == 0 || status.ShardCount == 0 {
+		return false
+	}
+	if p.logs.generation != p.placement.Generation {
+		p.logs = logProgress{generation: p.placement.Generation}
+	}
+	if logs := p.selectLogsToCheck(); len(logs) > 0 {
+		if p.checkLogs(logs) {
+			return true
+		}
+		if p.encodeMissingNeedles(logs) {
+			// An encode that waits for a full member must not block the move of that member's slot.
+			return p.hasEnoughTargets(logs) || p.hasAction()
+		}
+		if p.needsLogs() {
+			p.waitFor("the logs are kept for photos that could not be encoded: %s", acknowledgeHint)
+			return false
+		}
+	}
+	if shardCount := p.countFencedShards(p.placement.Generation, p.placement.Epoch); shardCount < clustermap.ShardCount {
+		p.waitFor("the logs are kept because only %d of %d shards are intact", shardCount, clustermap.ShardCount)
+		return false
+	}
+	if len(p.placement.Replicas) == 0 {
+		return false
+	}
+	if status.IsIncomplete && p.waitForReplicas() {
+		return false
+	}
+	if next := p.issueEpoch(); next != nil {
+		next.Replicas = nil
+	}
+	return true
+}
+
+// selectLogsToCheck skips another subset of the logs after each repeated failure, because a check needs all of
+// its sources, and one may send heartbeats but accept no request. A skipped log is kept, like that of a server
+// that is down. None is skipped for an incomplete index, which may need any log, or for a requested compaction,
+// which must not succeed while an unchecked log holds deleted photos.
+func (p *pass) selectLogsToCheck() (selected []Holder) {
+	logs := p.listLogs()
+	needsEveryLog := p.decision.Status.IsIncomplete ||
+		slices.ContainsFunc(p.record.Intents, func(intent Intent) bool { return intent.Kind == protocol.OperationCompact })
+	if p.logs.failureCount < maxIntentFailureCount || needsEveryLog || p.hasReached(p.logs.failureTime.Add(logSkipDuration)) {
+		return logs
+	}
+	for index, log := range logs {
+		if isSkipped := p.logs.failureCount>>index&1 == 1; isSkipped {
+			p.waitFor("the log on server %s is kept, because %d checks have failed", log.Server, p.logs.failureCount)
+		} else {
+			selected = append(selected, log)
+		}
+	}
+	return selected
+}
+
+// waitForReplicas reports whether a listed replica may still supply a log that completes the index.
+func (p *pass) waitForReplicas() bool {
+	lacksLog := func(server clustermap.ServerID) bool {
+		return p.GetServer(server).IsLive && !p.getReport(server).hasLog()
+	}
+	mayReturn := func(server clustermap.ServerID) bool {
+		return !p.GetServer(server).IsLive && !p.isLost(server, p.RepairDelay)
+	}
+	isLogMissing := slices.ContainsFunc(p.placement.Replicas, lacksLog)
+	switch hasTimedOut := p.hasLasted(isLogMissing, &p.logs.missingLogTime, catchUpTimeout); {
+	case isLogMissing && !hasTimedOut:
+		p.waitFor("the index is incomplete and a replica has not created its log")
+	case slices.ContainsFunc(p.placement.Replicas, mayReturn):
+		p.waitFor("the index is incomplete and a replica is down")
+	default:
+		return false
+	}
+	return true
+}
+
+// encodeMissingNeedles encodes the volume again if logs can add needles or complete its index.
+func (p *pass) encodeMissingNeedles(logs []Holder) bool {
+	// The encoder omits a needle that is corrupt in every log, and would do so again.
+	if containsAll(p.logs.encoded, p.listLogVersions(logs)) {
+		return false
+	}
+	if p.logs.hasMissingNeedles {
+		p.proposeEncode(logs, PriorityRedundancy, "a log holds needles that the shards lack")
+		return true
+	}
+	isUnionComplete := len(logs) >= clustermap.ReplicaCount || p.getReport(logs[0].Server).Replica.IsCaughtUp
+	if p.decision.Status.IsIncomplete && isUnionComplete {
+		p.proposeEncode(logs, PriorityRedundancy, "the index is incomplete and the logs can complete it")
+		return true
+	}
+	return false
+}
+
+func (p *pass) checkLogs(logs []Holder) bool {
+	versions := p.listLogVersions(logs)
+	isOutdated := p.logs.hasMissingNeedles && (len(versions) != len(p.logs.checked) || p.hasReached(p.logs.checkTime.Add(logCheckInterval)))
+	if containsAll(p.logs.checked, versions) && !isOutdated {
+		return false
+	}
+	var indexHolders []Holder
+	for slot, server := range p.placement.Holders() {
+		if holder := (Holder{server, slot}); p.hasIntactShard(holder) {
+			indexHolders = append(indexHolders, holder)
+		}
+	}
+	p.proposeJob(Job{
+		Kind: protocol.JobCheckReplica, Executor: p.chooseExecutor(logs, indexHolders), Sources: logs,
+		Priority: PriorityRedundancy, Reason: "a sealed volume still has logs", logVersions: versions,
+	})
+	return true
+}

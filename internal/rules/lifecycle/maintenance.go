@@ -1,0 +1,105 @@
+package lifecycle
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+const (
+	// compactionDelay lets a burst of deletes end, so that one compaction covers all of it.
+	compactionDelay      = 2 * time.Minute
+	expiredGarbageReason = "deleted photos have reached the maximum garbage age"
+)
+
+// scrubProgress describes the scrub that runs for operation, which is zero for a periodic one.
+type scrubProgress struct {
+	operation        uint64
+	servers          []clustermap.ServerID
+	corruptFileCount int
+	// failureCounts counts the failed jobs by server.
+	failureCounts map[clustermap.ServerID]int
+}
+
+// recordFailure makes a periodic scrub skip a server that keeps failing, so that the next one can start.
+func (s *scrubProgress) recordFailure(server clustermap.ServerID) {
+	if s.failureCounts == nil {
+		s.failureCounts = map[clustermap.ServerID]int{}
+	}
+	if s.failureCounts[server]++; s.operation == 0 && s.failureCounts[server] >= maxIntentFailureCount {
+		s.servers = append(s.servers, server)
+	}
+}
+
+func (p *pass) isGarbageExpired() bool {
+	return !p.record.GarbageTime.IsZero() && p.decision.Status.GarbageBytes > 0 && p.hasReached(p.record.GarbageTime.Add(p.MaxGarbageAge))
+}
+
+// compactVolume tracks the age of the garbage, and encodes a generation without it.
+func (p *pass) compactVolume() bool {
+	status := &p.decision.Status
+	if status.Health == protocol.Unreadable {
+		p.waitFor("the volume is unreadable")
+		return false
+	}
+	hasGarbage := status.GarbageBytes > 0
+	if hasGarbage && p.record.GarbageTime.IsZero() {
+		p.changeRecord().GarbageTime = p.Now
+		return true
+	}
+	if !p.isSealed() {
+		return false
+	}
+	exceedsThreshold := hasGarbage && float64(status.GarbageBytes) >= p.GarbageThreshold*float64(status.NeedleBytes)
+	isThresholdDue := p.hasLasted(exceedsThreshold, &p.thresholdTime, compactionDelay)
+	intent, isRequested := p.findIntent(protocol.OperationCompact)
+	switch {
+	case p.hasLasted(isRequested && !hasGarbage, &p.noGarbageTime, reportDelay):
+		p.endIntent(intent, Outcome{})
+	case isRequested && !hasGarbage:
+		p.waitFor("recent deletes may not be reported yet")
+	case isRequested:
+		p.proposeEncode(nil, PriorityRequested, describeIntent(intent))
+	case isThresholdDue:
+		p.proposeEncode(nil, PriorityBackground, fmt.Sprintf("%d of %d bytes are deleted photos", status.GarbageBytes, status.NeedleBytes))
+	case p.isGarbageExpired():
+		p.proposeEncode(nil, PriorityBackground, expiredGarbageReason)
+	}
+	return p.hasAction()
+}
+
+// scrubVolume verifies the files of each live member in turn. Repairs run between its jobs.
+func (p *pass) scrubVolume() {
+	intent, isRequested := p.findIntent(protocol.OperationScrub)
+	job := Job{Kind: protocol.JobScrub, Priority: PriorityBackground, Reason: "periodic scrub"}
+	if isRequested {
+		job.Priority, job.Reason = PriorityRequested, describeIntent(intent)
+	} else if !p.hasReached(p.record.ScrubTime.Add(p.ScrubInterval)) {
+		return
+	}
+	if p.scrub.operation != intent.Operation {
+		p.scrub = scrubProgress{operation: intent.Operation}
+	}
+	var remaining []Holder
+	for _, report := range p.reports {
+		if !slices.Contains(p.scrub.servers, report.Server) {
+			remaining = append(remaining, Holder{Server: report.Server})
+		}
+	}
+	if len(remaining) > 0 {
+		job.Executor = p.chooseExecutor(nil, remaining)
+		p.proposeJob(job)
+		return
+	}
+	p.changeRecord().ScrubTime = p.Now
+	if isRequested {
+		p.endIntent(intent, Outcome{CorruptFileCount: p.scrub.corruptFileCount})
+	}
+	if p.scrub.corruptFileCount > 0 {
+		p.describeChange("scrub", fmt.Sprintf("found %d corrupt files", p.scrub.corruptFileCount), job.Reason)
+	}
+	p.scrub = scrubProgress{}
+}

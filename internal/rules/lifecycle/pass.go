@@ -1,0 +1,181 @@
+package lifecycle
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// pass is one call of Planner.Plan. A step is a method that returns true if it ends the pass.
+type pass struct {
+	*Environment
+	*progress
+	inventory
+	record   *Record
+	decision Decision
+}
+
+func (p *pass) planVolume() {
+	if p.placement != nil {
+		p.decision.Status = p.getStatus()
+		if p.decision.Status.Health == protocol.Incomplete && p.isLossAcknowledged() {
+			p.decision.Status.Health = protocol.Healthy
+		}
+		p.decision.AcceptsUploads = p.canAcceptUploads()
+	}
+	if p.adoptPlacement() || p.placement == nil {
+		return
+	}
+	p.pushPlacement()
+	if p.runningJob != nil {
+		p.decision.CancelsJob = p.shouldCancelJob()
+		return
+	}
+	if p.placement.IsFenced() {
+		p.planFencedVolume()
+	} else {
+		p.runSteps()
+	}
+	p.failStalledIntents()
+}
+
+func (p *pass) runSteps() {
+	if p.liveSlotCount < clustermap.QuorumSize {
+		p.waitFor("only %d of %d members are live, expected at least %d", p.liveSlotCount, clustermap.ShardCount, clustermap.QuorumSize)
+		return
+	}
+	if p.waitForJobReports() {
+		return
+	}
+	p.prepared = slices.DeleteFunc(p.prepared, func(target Holder) bool { return !p.isUsefulCopy(target) })
+	hasObsoleteFiles := p.dropObsoleteFiles()
+	isDropOverdue := p.hasLasted(hasObsoleteFiles, &p.dropTime, dropTimeout)
+	if p.commitGeneration() || p.resolveMoveTarget() || p.sealVolume() || p.repairVolume() || p.retireLogs() || p.verifyBeforeDrop() {
+		return
+	}
+	if hasObsoleteFiles {
+		if p.waitForDrops(); !isDropOverdue || p.hasAction() || len(p.record.Intents) > 0 {
+			return
+		}
+	} else if p.finishIntents() || p.startMove() {
+		return
+	}
+	if p.compactVolume() || p.recoverOmittedNeedles() {
+		return
+	}
+	p.scrubVolume()
+}
+
+// isIdle reports whether the progress holds nothing that a later pass needs.
+func (p *pass) isIdle() bool {
+	decision := &p.decision
+	return decision.Change == nil && decision.Job == nil && decision.WaitReason == "" && !decision.IsAdopting &&
+		p.runningJob == nil && !p.hasRecentOrders() && p.thresholdTime.IsZero() && p.laggingLogTime.IsZero()
+}
+
+// hasAction reports whether the decision has a change or a job.
+func (p *pass) hasAction() bool { return p.decision.Change != nil || p.decision.Job != nil }
+
+// waitFor records why work is unfinished. The first reason of a pass is kept.
+func (p *pass) waitFor(format string, arguments ...any) {
+	if p.decision.WaitReason == "" {
+		p.decision.WaitReason = fmt.Sprintf(format, arguments...)
+	}
+}
+
+func (p *pass) wakeAt(wakeTime time.Time) {
+	if p.decision.WakeTime.IsZero() || wakeTime.Before(p.decision.WakeTime) {
+		p.decision.WakeTime = wakeTime
+	}
+}
+
+// hasReached reports whether deadline has passed, and otherwise schedules a pass for it.
+func (p *pass) hasReached(deadline time.Time) bool {
+	if p.Now.Before(deadline) {
+		p.wakeAt(deadline)
+		return false
+	}
+	return true
+}
+
+// hasLasted reports whether condition has been true for duration. It keeps the start in startTime.
+func (p *pass) hasLasted(condition bool, startTime *time.Time, duration time.Duration) bool {
+	if !condition {
+		*startTime = time.Time{}
+		return false
+	}
+	if startTime.IsZero() {
+		*startTime = p.Now
+	}
+	return p.hasReached(startTime.Add(duration))
+}
+
+// changeRecord returns the copy of the record that the decision commits.
+func (p *pass) changeRecord() *Record {
+	if p.decision.Change == nil {
+		record := *p.record
+		record.Intents = slices.Clone(record.Intents)
+		p.decision.Change = &Change{Record: &record}
+	}
+	return p.decision.Change.Record
+}
+
+// describeChange attaches an event to the decision's change.
+func (p *pass) describeChange(kind, message, reason string) {
+	p.decision.Change.Event = &protocol.Event{Time: p.Now, Kind: kind, Volume: p.record.Volume, Message: message, Reason: reason}
+}
+
+// proposeJob puts job into the decision, unless a job of its kind has failed recently.
+func (p *pass) proposeJob(job Job) {
+	if job.Kind == p.failures.kind && !p.hasReached(p.failures.retryTime) {
+		p.decision.WaitReason = p.failures.message
+		return
+	}
+	job.Incarnation, job.Placement, job.intents = p.Incarnation, p.placement, p.record.Intents
+	job.FailureTolerance = p.decision.Status.FailureTolerance
+	if job.Generation == 0 {
+		job.Generation = p.placement.Generation
+	}
+	p.decision.Job = &job
+}
+
+// shouldCancelJob reports whether the running job depends on a dead server or delays an urgent repair.
+func (p *pass) shouldCancelJob() bool {
+	job, status := p.runningJob, &p.decision.Status
+	isDown := func(holder Holder) bool { return !p.GetServer(holder.Server).IsLive }
+	if isDown(Holder{Server: job.Executor}) || slices.ContainsFunc(job.Targets, isDown) {
+		return true
+	}
+	if job.Kind != protocol.JobRebuild && slices.ContainsFunc(job.Sources, isDown) {
+		return true
+	}
+	// A rebuild that started before the volume became urgent is paced to last much longer than its replacement.
+	isPreemptible := job.Priority > PriorityRedundancy || job.Priority == PriorityRedundancy && job.Kind == protocol.JobRebuild
+	return isPreemptible && p.isUrgent() && status.FailureTolerance < job.FailureTolerance
+}
+
+// waitForJobReports keeps the reports from before a job from being mistaken for its result.
+func (p *pass) waitForJobReports() bool {
+	job := p.unreportedJob
+	if job == nil {
+		return false
+	}
+	timeout := shardReportTimeout
+	isUnreported := slices.ContainsFunc(job.Targets, func(target Holder) bool {
+		return p.GetServer(target.Server).IsLive && !slices.ContainsFunc(p.getReport(target.Server).Shards, func(shard protocol.ShardReport) bool {
+			return shard.Generation == job.Generation && shard.ShardIndex == target.Slot && !slices.Contains(p.installIDs, shard.InstallID)
+		})
+	})
+	if job.Kind == protocol.JobScrub {
+		isUnreported, timeout = true, reportDelay
+	}
+	if isUnreported && !p.hasReached(p.jobEndTime.Add(timeout)) {
+		p.waitFor("the result of the %s job is not reported yet", job.Kind)
+		return true
+	}
+	p.unreportedJob = nil
+	return false
+}

@@ -1,0 +1,169 @@
+package lifecycle
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+const (
+	// reportDelay is the longest time that a change on a live server takes to appear in its report.
+	reportDelay = protocol.HeartbeatInterval * 3 / 2
+	// shardReportTimeout bounds the wait for the reports of the shards that a job has installed.
+	shardReportTimeout = 5 * time.Second
+	// minRetryDelay doubles with each failure, up to maxRetryDoublingCount times.
+	minRetryDelay         = 250 * time.Millisecond
+	maxRetryDoublingCount = 7
+	// maxInPlaceFailureCount is the number of failures after which a shard is rebuilt on another server.
+	maxInPlaceFailureCount = 4
+)
+
+// Planner holds the leader's volatile knowledge of one volume: the results of its jobs and orders.
+// The zero value is ready for use. Losing it costs only repeated work. It is not safe for concurrent use.
+type Planner struct {
+	// progress is nil for an idle volume, which keeps 100,000 planners small.
+	progress *progress
+}
+
+type progress struct {
+	sentOrders []sentOrder
+	fence      fenceProgress
+	runningJob *Job
+	// installIDs are the shard copies that were reported when the last job started.
+	installIDs []clustermap.InstallID
+	// unreportedJob succeeded at jobEndTime, and its results may not be reported yet.
+	unreportedJob *Job
+	jobEndTime    time.Time
+	// encodeJob succeeded, and its generation is not committed yet.
+	encodeJob *Job
+	// prepared lists the copies that this leader installed for a slot change. No earlier drop order
+	// can name their install IDs.
+	prepared []Holder
+	logs     logProgress
+	scrub    scrubProgress
+	damage   damageProgress
+	failures failureHistory
+	// Each of these is when a condition was first seen, and is zero while the condition is false.
+	freezeTime, moveTime, laggingLogTime, thresholdTime, noGarbageTime, dropTime, waitTime time.Time
+}
+
+// failureHistory describes the failures since the volume last made progress.
+type failureHistory struct {
+	count     int
+	kind      protocol.JobKind
+	message   string
+	retryTime time.Time
+	// outOfSpaceCount counts the encodes that failed on a full target.
+	outOfSpaceCount int
+	// excluded lists the servers that are avoided as targets.
+	excluded []clustermap.ServerID
+}
+
+func (h *failureHistory) recordFailure(kind protocol.JobKind, message string, now time.Time) {
+	h.kind, h.message = kind, message
+	h.retryTime = now.Add(minRetryDelay << min(h.count, maxRetryDoublingCount))
+	h.count++
+}
+
+func (h *failureHistory) excludeServer(server clustermap.ServerID) {
+	if !slices.Contains(h.excluded, server) {
+		h.excluded = append(h.excluded, server)
+	}
+}
+
+// Plan returns what to do next. record must be the latest committed one; its Placement is nil for a
+// volume that only the servers know. Call Plan again after a change to record, reports, a server's
+// state or the incarnation, after FinishJob and RecordFence, and at Decision.WakeTime.
+func (p *Planner) Plan(environment *Environment, record *Record, reports []Report) Decision {
+	if p.progress == nil {
+		p.progress = &progress{}
+	}
+	current := pass{
+		Environment: environment,
+		progress:    p.progress,
+		inventory:   newInventory(record.Placement, reports, environment.GetServer),
+		record:      record,
+	}
+	current.planVolume()
+	current.decision.LaggingServers = current.listLaggingServers()
+	if current.isIdle() {
+		p.progress = nil
+	}
+	return current.decision
+}
+
+// StartJob records that job, from the latest decision, is running. reports are those of that decision.
+func (p *Planner) StartJob(job *Job, reports []Report) {
+	p.progress.runningJob, p.progress.installIDs = job, nil
+	for _, report := range reports {
+		for _, shard := range report.Shards {
+			p.progress.installIDs = append(p.progress.installIDs, shard.InstallID)
+		}
+	}
+}
+
+// FinishJob records the result of the running job: status if it succeeded, and otherwise err.
+func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time) {
+	state, job := p.progress, p.progress.runningJob
+	state.runningJob, state.jobEndTime = nil, now
+	if job.Kind == protocol.JobCheckRetained {
+		state.damage.checkTime = now
+	}
+	if err != nil {
+		state.recordJobFailure(job, err, now)
+		return
+	}
+	if len(job.Targets) > 0 || status.CorruptFileCount > 0 {
+		state.unreportedJob = job
+	}
+	switch job.Kind {
+	case protocol.JobEncode:
+		job.Generation += clustermap.Generation(status.GenerationOffset)
+		state.encodeJob = job
+	case protocol.JobCopy, protocol.JobRebuild:
+		state.prepared = append(state.prepared, job.Targets...)
+	case protocol.JobCheckReplica:
+		if state.logs.hasMissingNeedles && status.MissingNeedleCount == 0 {
+			// The omitted needles are deleted, so an encode of the same logs can now complete the index.
+			state.logs.encoded = nil
+		}
+		state.logs.checked, state.logs.checkTime, state.logs.hasMissingNeedles = job.logVersions, now, status.MissingNeedleCount > 0
+	case protocol.JobCheckRetained:
+		if status.IsRecoverable {
+			state.damage.recoverableGeneration = job.Generation
+		}
+	case protocol.JobScrub:
+		state.scrub.servers = append(state.scrub.servers, job.Executor)
+		state.scrub.corruptFileCount += status.CorruptFileCount
+	}
+}
+
+func (p *progress) recordJobFailure(job *Job, err error, now time.Time) {
+	p.failures.recordFailure(job.Kind, fmt.Sprintf("%s job on server %s failed: %v", job.Kind, job.Executor, err), now)
+	// A rebuild with fewer than 10 intact shards depends on the blocks of corrupt ones.
+	if job.Kind == protocol.JobRebuild && job.FailureTolerance < 0 && errors.Is(err, errcode.Unavailable) {
+		p.damage.undecodableGeneration = job.Generation
+	}
+	switch job.Kind {
+	case protocol.JobScrub:
+		p.scrub.recordFailure(job.Executor)
+	case protocol.JobCheckReplica:
+		p.logs.failureCount, p.logs.failureTime = p.logs.failureCount+1, now
+	case protocol.JobEncode:
+		if errors.Is(err, errcode.OutOfSpace) {
+			p.failures.outOfSpaceCount++
+		}
+		return
+	}
+	excludesMembers := errors.Is(err, errcode.OutOfSpace) || p.failures.count >= maxInPlaceFailureCount
+	for _, target := range job.Targets {
+		if excludesMembers || !job.Placement.HasMember(target.Server) {
+			p.failures.excludeServer(target.Server)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package lifecycle
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+const (
+	// urgentSurvivorCount is the number of surviving slots at or below which repair has no grace period.
+	urgentSurvivorCount = 11
+	// targetRetryInterval is the time between searches for a server with free space.
+	targetRetryInterval = 10 * time.Second
+)
+
+func (p *pass) isUrgent() bool {
+	if p.isSealed() {
+		return p.decision.Status.ShardCount <= urgentSurvivorCount
+	}
+	return p.liveSlotCount <= urgentSurvivorCount || p.decision.Status.ReplicaCount == 1
+}
+
+// isLost reports whether server is down and is no longer given time to return.
+func (p *pass) isLost(server clustermap.ServerID, gracePeriod time.Duration) bool {
+	state := p.GetServer(server)
+	if state.IsLive {
+		return false
+	}
+	return state.IsReplaced || p.hasReached(p.RepairHoldTime) && (p.isUrgent() || p.hasReached(state.DownTime.Add(gracePeriod)))
+}
+
+// needsReplacement reports whether the member of slot is down and must be replaced now.
+func (p *pass) needsReplacement(slot int) bool {
+	member := p.placement.Members[slot]
+	if p.GetServer(member).IsLive {
+		return false
+	}
+	// An operation that needs the slot does not wait for the grace period, and neither does an adoption.
+	_, isMoving := p.findMoveIntent(slot)
+	isAwaited := isMoving || p.hasIntent(protocol.OperationSeal) || p.hasIntent(protocol.OperationCompact)
+	if isAwaited || p.isLost(member, p.RepairDelay) || len(p.listIntactCopies(slot)) > 0 {
+		return true
+	}
+	p.waitFor("server %s is down, and the repair delay has not passed", member)
+	return false
+}
+
+// repairVolume restores the members and shards that are lost.
+func (p *pass) repairVolume() bool {
+	if len(p.prepared) > 0 {
+		p.addMoveTarget(p.prepared[0])
+		return true
+	}
+	if p.isSealed() {
+		return p.decision.Status.ShardCount < clustermap.ShardCount && (p.encodeDecodableNeedles() || p.restoreShards())
+	}
+	for slot, member := range p.placement.Members {
+		// A replica stays a member until the freeze.
+		isActiveReplica := p.placement.State == clustermap.Writable && p.placement.HasReplica(member)
+		if !p.needsReplacement(slot) || isActiveReplica {
+			continue
+		}
+		if target, found := p.findRepairTarget(slot, nil); found {
+			p.addMoveTarget(target)
+			return true
+		}
+	}
+	return false
+}
+
+func (p *pass) restoreShards() bool {
+	var targets []Holder
+	for slot, member := range p.placement.Members {
+		if p.hasIntactShard(Holder{member, slot}) || !p.GetServer(member).IsLive && !p.needsReplacement(slot) {
+			continue
+		}
+		target, found := p.findRepairTarget(slot, targets)
+		if !found {
+			continue
+		}
+		if len(p.listIntactCopies(slot)) > 0 && p.failures.count < maxInPlaceFailureCount {
+			p.proposeCopy(target, PriorityRedundancy, fmt.Sprintf("shard %d was found outside its slot", slot))
+			return true
+		}
+		targets = append(targets, target)
+	}
+	return len(targets) > 0 && p.rebuildShards(targets)
+}
+
+func (p *pass) rebuildShards(targets []Holder) bool {
+	sources := p.listCopies(func(shard *protocol.ShardReport) bool { return !shard.IsCorrupt })
+	reason := fmt.Sprintf("%d of %d shards are intact", p.decision.Status.ShardCount, clustermap.ShardCount)
+	if countDistinctSlots(sources) < clustermap.DataShardCount {
+		// The logs come first, because a rebuild from corrupt files may fail on every attempt.
+		if logs := p.listLogs(); len(logs) > 0 && len(p.placement.Replicas) > 0 {
+			p.proposeEncode(logs, PriorityRedundancy, reason)
+			return true
+		}
+		// A corrupt file still serves its intact blocks.
+		sources = append(sources, p.listCopies(func(shard *protocol.ShardReport) bool { return shard.IsCorrupt })...)
+	}
+	if countDistinctSlots(sources) >= clustermap.DataShardCount {
+		priority := PriorityRedundancy
+		if p.isUrgent() {
+			priority = PriorityUrgent
+		}
+		p.proposeJob(Job{
+			Kind: protocol.JobRebuild, Executor: p.chooseExecutor(nil, targets), Sources: sources, Targets: targets,
+			Priority: priority, Reason: reason,
+		})
+		return true
+	}
+	p.waitFor("%s, and a rebuild needs %d", reason, clustermap.DataShardCount)
+	return false
+}
+
+func countDistinctSlots(holders []Holder) int {
+	slots := make(map[int]bool, clustermap.ShardCount)
+	for _, holder := range holders {
+		slots[holder.Slot] = true
+	}
+	return len(slots)
+}
+
+// findRepairTarget prefers the member itself. chosen holds the targets of the other slots.
+func (p *pass) findRepairTarget(slot int, chosen []Holder) (target Holder, found bool) {
+	member := p.getMember(slot)
+	if p.isPreferredTarget(member.Server) {
+		return member, true
+	}
+	target, err := p.chooseNewMember(slot, chosen)
+	if err == nil {
+		return target, true
+	}
+	if p.canStoreShard(member.Server) {
+		return member, true
+	}
+	p.waitFor("no server can replace %s in slot %d: %v", member.Server, slot, err)
+	p.wakeAt(p.Now.Add(targetRetryInterval))
+	return Holder{}, false
+}

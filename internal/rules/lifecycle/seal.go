@@ -1,0 +1,235 @@
+package lifecycle
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+const (
+	// maxReplicaDelay caps the grace period of a replica, because a log has less redundancy than shards.
+	maxReplicaDelay = 30 * time.Second
+	// catchUpTimeout is how long a volume counts toward the pool while one of its logs has not caught up.
+	catchUpTimeout = 10 * time.Second
+	// maxGenerationIncrement bounds the random step between the ascending generations of a volume.
+	maxGenerationIncrement = 1 << 44
+)
+
+func (p *pass) canAcceptUploads() bool {
+	if p.placement.State != clustermap.Writable || p.hasLaggingLog(catchUpTimeout) ||
+		p.liveSlotCount < clustermap.QuorumSize || p.hasIntent(protocol.OperationSeal) {
+		return false
+	}
+	return !slices.ContainsFunc(p.placement.Replicas, func(server clustermap.ServerID) bool {
+		log := p.getReport(server).Replica
+		return !p.GetServer(server).IsLive || log != nil && log.NeedsSeal
+	})
+}
+
+// hasLaggingLog reports whether, for duration, a live replica has had no log or one that has not caught
+// up. Such a replica refuses uploads. Without a quorum no log can catch up, so that time does not count.
+func (p *pass) hasLaggingLog(duration time.Duration) bool {
+	isLagging := p.liveSlotCount >= clustermap.QuorumSize && slices.ContainsFunc(p.placement.Replicas, func(server clustermap.ServerID) bool {
+		log := p.getReport(server).Replica
+		return p.GetServer(server).IsLive && (log == nil || !log.IsCaughtUp)
+	})
+	return p.hasLasted(isLagging, &p.laggingLogTime, duration)
+}
+
+// sealVolume freezes a writable volume that needs it, and encodes a frozen one.
+func (p *pass) sealVolume() bool {
+	if p.placement.State != clustermap.Writable {
+		return !p.isSealed() && p.encodeFrozenLogs()
+	}
+	reason := p.findSealReason()
+	if reason == "" {
+		return false
+	}
+	p.decision.AcceptsUploads = false
+	if next := p.issueEpoch(); next != nil {
+		next.State, p.laggingLogTime = clustermap.Sealing, time.Time{}
+		p.describeChange("seal", "stopped uploads", reason)
+	}
+	return true
+}
+
+func (p *pass) findSealReason() string {
+	for _, intent := range p.record.Intents {
+		if intent.Kind == protocol.OperationSeal {
+			return describeIntent(intent)
+		}
+		if intent.isPendingMove() && p.placement.HasReplica(p.placement.Members[intent.Slot]) {
+			return describeIntent(intent) + " moves a replica"
+		}
+	}
+	for _, server := range p.placement.Replicas {
+		log := p.getReport(server).Replica
+		if log != nil && log.NeedsSeal {
+			return fmt.Sprintf("the log on server %s is full or takes no appends", server)
+		}
+		if p.isLost(server, min(p.RepairDelay, maxReplicaDelay)) {
+			return fmt.Sprintf("replica server %s is down", server)
+		}
+	}
+	if p.hasLaggingLog(maxReplicaDelay) {
+		return "a replica has lost its log or cannot catch up"
+	}
+	if p.isGarbageExpired() {
+		return expiredGarbageReason
+	}
+	return ""
+}
+
+func (p *pass) encodeFrozenLogs() bool {
+	logs := p.listLogs()
+	if len(logs) == 0 {
+		p.waitFor("no replica is live")
+		return false
+	}
+	// An encode needs all of its sources. One caught-up log is enough, so a faulty one cannot block it.
+	if only := logs[p.failures.count%len(logs)]; p.failures.count >= len(logs) && p.getReport(only.Server).Replica.IsCaughtUp {
+		logs = []Holder{only}
+	}
+	if p.requireFreeze() {
+		p.proposeEncode(logs, PriorityRedundancy, "the volume is frozen")
+	}
+	return true
+}
+
+// requireFreeze reports whether no upload can be acknowledged any more: every replica has persisted
+// the freeze, or every lease from before it has expired.
+func (p *pass) requireFreeze() bool {
+	if !p.requireOwnEpoch() {
+		return false
+	}
+	isUnconfirmed := slices.ContainsFunc(p.placement.Replicas, func(server clustermap.ServerID) bool {
+		return p.getReport(server).Epoch != p.placement.Epoch
+	})
+	if !p.hasLasted(true, &p.freezeTime, p.LeaseDuration) && isUnconfirmed {
+		p.waitFor("a replica has not confirmed the freeze, and its lease has not expired")
+		return false
+	}
+	return true
+}
+
+func (p *pass) listEncodeTargets() (targets []Holder) {
+	for slot, server := range p.placement.Members {
+		if p.canStoreShard(server) {
+			targets = append(targets, Holder{server, slot})
+		}
+	}
+	return targets
+}
+
+func (p *pass) hasEnoughTargets(logs []Holder) bool {
+	return len(p.listEncodeTargets()) >= p.getRequiredShardCount(logs)
+}
+
+// proposeEncode proposes a new generation on every member that can store a shard. It first replaces
+// members if too few can, or if the encode keeps failing.
+func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
+	targets, requiredCount := p.listEncodeTargets(), p.getRequiredShardCount(logs)
+	if len(targets) < requiredCount {
+		p.waitFor("%d members are live with space for a shard, expected %d", len(targets), requiredCount)
+		p.wakeAt(p.Now.Add(targetRetryInterval))
+		p.replaceUnusableMember(requiredCount, priority)
+		return
+	}
+	keepsFailing := p.failures.kind == protocol.JobEncode && p.failures.count >= maxInPlaceFailureCount
+	if keepsFailing && p.hasReached(p.failures.retryTime) && p.replaceUnusableMember(requiredCount, priority) {
+		return
+	}
+	if !p.requireOwnEpoch() {
+		return
+	}
+	optionalCount := 0
+	if p.failures.count > 0 {
+		// A member may send heartbeats although the executor cannot reach it.
+		optionalCount = len(targets) - requiredCount
+	}
+	p.proposeJob(Job{
+		Kind: protocol.JobEncode, Executor: p.chooseEncoder(logs, targets), Sources: logs, Targets: targets, ShardHolders: p.listShardHolders(),
+		Generation: p.placement.Generation + clustermap.Generation(p.Random.Uint64N(maxGenerationIncrement)+1), Priority: priority, Reason: reason,
+		DiscardsOmitted: p.isDiscardingOmitted(), SkippableTargetCount: optionalCount, logVersions: p.listLogVersions(logs),
+	})
+}
+
+// getRequiredShardCount returns the number of shards that a new generation needs. It replaces the old
+// one, so it may be degraded only while the listed replicas still hold every photo.
+func (p *pass) getRequiredShardCount(logs []Holder) int {
+	if len(logs) == 0 || len(p.placement.Replicas) == 0 {
+		return clustermap.ShardCount
+	}
+	return clustermap.DataShardCount
+}
+
+// chooseEncoder first tries a compaction on a member with the most deleted bytes. Journals can hold different
+// sizes for one needle, and after an encode by another member the difference would still count as garbage.
+func (p *pass) chooseEncoder(logs, targets []Holder) clustermap.ServerID {
+	if len(logs) == 0 && p.failures.count == 0 {
+		var maxDeletedBytes int64
+		for _, target := range targets {
+			maxDeletedBytes = max(maxDeletedBytes, p.getReport(target.Server).DeletedBytes)
+		}
+		targets = slices.DeleteFunc(slices.Clone(targets), func(target Holder) bool { return p.getReport(target.Server).DeletedBytes < maxDeletedBytes })
+	}
+	return p.chooseExecutor(logs, targets)
+}
+
+// chooseExecutor returns one of candidates: one with a log if possible, and another after each failure.
+func (p *pass) chooseExecutor(logs, candidates []Holder) clustermap.ServerID {
+	local := slices.DeleteFunc(slices.Clone(logs), func(log Holder) bool { return !containsServer(candidates, log.Server) })
+	if len(local) > 0 {
+		// Only the primary has the log in its page cache.
+		primaryIndex := slices.IndexFunc(local, func(log Holder) bool { return slices.Index(p.placement.Replicas, log.Server) == 0 })
+		return local[(max(primaryIndex, 0)+p.failures.count)%len(local)].Server
+	}
+	return candidates[(int(p.record.Volume)+p.failures.count)%len(candidates)].Server
+}
+
+func containsServer(holders []Holder, server clustermap.ServerID) bool {
+	return slices.ContainsFunc(holders, func(holder Holder) bool { return holder.Server == server })
+}
+
+// commitGeneration makes the result of an encode job the current generation.
+func (p *pass) commitGeneration() bool {
+	job := p.encodeJob
+	if job == nil {
+		return false
+	}
+	shardCount := p.countFencedShards(job.Generation, job.Placement.Epoch)
+	if job.Placement.Epoch != p.placement.Epoch || shardCount < p.getRequiredShardCount(job.Sources) {
+		p.encodeJob = nil
+		p.failures.recordFailure(job.Kind, fmt.Sprintf("generation %s was discarded with %d reported shards", job.Generation, shardCount), p.Now)
+		return false
+	}
+	next := p.issueEpoch()
+	if next == nil {
+		return true
+	}
+	next.State, next.Generation, next.SizeLimit = clustermap.Sealed, job.Generation, 0
+	record := p.changeRecord()
+	record.GarbageTime = time.Time{}
+	for index, intent := range record.Intents {
+		if intent.Kind == protocol.OperationCompact && slices.Contains(job.intents, intent) {
+			record.Intents[index].IsCommitted = true
+		}
+	}
+	kind := protocol.OperationSeal
+	if len(job.Sources) == 0 {
+		kind = protocol.OperationCompact
+	}
+	p.describeChange(string(kind), fmt.Sprintf("encoded generation %s on %d members", job.Generation, shardCount), job.Reason)
+	p.encodeJob, p.prepared, p.failures = nil, nil, failureHistory{}
+	for _, target := range job.Targets {
+		// The repair prefers another server to one that the job has skipped.
+		if job.SkippableTargetCount > 0 && p.findIntactShard(target, job.Generation) == nil {
+			p.failures.excludeServer(target.Server)
+		}
+	}
+	p.logs = logProgress{generation: job.Generation, encoded: job.logVersions}
+	return true
+}

@@ -1,0 +1,91 @@
+package lifecycle
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func TestLogThatCannotCatchUpLeavesThePoolAndIsSealed(t *testing.T) {
+	f := newFixture(t, clustermap.Writable)
+	f.editReport(2).Replica = &protocol.ReplicaReport{NeedleCount: 1}
+	assert.True(t, f.planAfter(0).AcceptsUploads)
+	assert.False(t, f.planAfter(catchUpTimeout).AcceptsUploads)
+
+	f.editReport(2).Replica.IsCaughtUp = true
+	assert.True(t, f.planAfter(0).AcceptsUploads)
+
+	f.editReport(2).Replica.IsCaughtUp = false
+	assert.Nil(t, f.planAfter(0).Change)
+	assert.Nil(t, f.planAfter(maxReplicaDelay-time.Second).Change)
+	f.planAfter(time.Second)
+	assert.Equal(t, clustermap.Sealing, f.record.Placement.State)
+}
+
+func TestAcknowledgementDoesNotCoverALaterLoss(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.record.AcknowledgedGeneration = 20
+	for retained, expected := range map[clustermap.Generation]protocol.Health{19: protocol.Healthy, 20: protocol.Incomplete, 21: protocol.Incomplete} {
+		for index := range f.reports {
+			report := &f.reports[index]
+			report.HasUploadMark, report.Shards[0].IsIncomplete = true, true
+			report.Shards[0].RetainedGenerations = []clustermap.Generation{retained}
+		}
+		assert.Equal(t, expected, f.planAfter(0).Status.Health, "retained generation %s", retained)
+	}
+}
+
+func TestOnlyAnAcknowledgeOperationDiscardsOmittedNeedles(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	const retained = 5
+	for index := range f.reports {
+		f.reports[index].DeletedBytes, f.reports[index].Shards[0].RetainedGenerations = 1, []clustermap.Generation{retained}
+	}
+	f.record.AcknowledgedGeneration, f.record.GarbageTime = f.record.Placement.Generation, f.environment.Now
+	f.record.Intents = []Intent{{Operation: 1, Kind: protocol.OperationCompact}}
+	assert.False(t, f.planAfter(0).Job.DiscardsOmitted)
+
+	f.record.Intents[0].Kind = protocol.OperationAcknowledge
+	assert.True(t, f.planAfter(0).Job.DiscardsOmitted)
+
+	f.record.AcknowledgedGeneration = retained
+	assert.Contains(t, f.planAfter(0).Change.Outcomes[0].Failure, "after the acknowledgement")
+}
+
+func TestIncompleteIndexIsNotHealthy(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	for index := range f.reports {
+		f.reports[index].Shards[0].IsIncomplete = true
+	}
+	assert.Equal(t, protocol.Healthy, f.planAfter(0).Status.Health, "the volume never had a photo")
+	f.reports[3].HasUploadMark = true
+	assert.Equal(t, protocol.Incomplete, f.planAfter(0).Status.Health)
+	f.stopServers(1)
+	assert.Equal(t, protocol.Degraded, f.planAfter(0).Status.Health)
+}
+
+// An executor that lacks a cancellation, or whose version ignores it, counts the omitted needle as missing.
+func TestLogsWithUnindexedNeedlesAreCheckedAgain(t *testing.T) {
+	f := newFixtureWithUnindexedNeedle(t)
+	decision := f.planAfter(0)
+	assert.Contains(t, decision.WaitReason, "the logs are kept")
+	assert.Equal(t, f.environment.Now.Add(logCheckInterval), decision.WakeTime)
+
+	f.environment.Now = decision.WakeTime
+	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{})
+	f.planAfter(0)
+	assert.Empty(t, f.record.Placement.Replicas)
+}
+
+func TestIncompleteIndexWaitsForAMissingLogUntilATimeout(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.record.Placement.Replicas = f.record.Placement.Members[:clustermap.ReplicaCount]
+	f.reports[0].Shards[0].IsIncomplete = true
+	assert.Contains(t, f.planAfter(0).WaitReason, "has not created its log")
+	f.planAfter(catchUpTimeout)
+	assert.Empty(t, f.record.Placement.Replicas)
+}

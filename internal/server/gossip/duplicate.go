@@ -1,0 +1,29 @@
+package gossip
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// duplicateTimeout is short, because a silent previous address delays the start by that much.
+const duplicateTimeout = 250 * time.Millisecond
+
+// CheckDuplicate fails if a server with this ID answers on its previous address, as after a copy of its disks.
+// A delete would reach one of the two, and the other would keep its lease. It must be called before Run,
+// which persists the new address, and before the server accepts calls.
+func (s *Service) CheckDuplicate(ctx context.Context) error {
+	if s.previousAddress == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, duplicateTimeout)
+	defer cancel()
+	peer, request := transport.Peer{Address: s.previousAddress, ID: s.node.ID}, &protocol.AddressExchange{Cluster: s.node.Directories.Cluster()}
+	if _, err := protocol.ExchangeAddresses.Call(ctx, s.node.Client, peer, request); err == nil {
+		return fmt.Errorf("server %s is already running on %s: stop it, or start this server on empty directories", peer.ID, peer.Address)
+	}
+	return nil
+}

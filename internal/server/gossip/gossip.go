@@ -1,0 +1,220 @@
+// Package gossip spreads the address book between servers, so that one that restarts on a new address
+// is found without a master.
+package gossip
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// A server exchanges often and with many after its start, and after an exchange has corrected its
+	// entries of other servers: its address book, or those of its peers, may then be old.
+	fastRoundCount = 20
+	fastInterval   = 100 * time.Millisecond
+	fastFanOut     = 3
+	steadyInterval = 500 * time.Millisecond
+
+	exchangeTimeout = time.Second
+	// maxConcurrentExchanges keeps announcements to silent addresses from delaying the next round.
+	maxConcurrentExchanges = 2048
+)
+
+var peersFile = datadir.StateFile{Name: "peers", Format: fileheader.Format{Magic: "BELLPEER", Version: 1}}
+
+type storedPeers struct {
+	Servers []clustermap.Server `cbor:"1,keyasint"`
+	Masters []string            `cbor:"2,keyasint"`
+}
+
+// Service keeps a server's address book current and persisted.
+type Service struct {
+	node    *node.Node
+	masters *leaderclient.Client
+	// self is the server's true entry, apart from its version.
+	self   clustermap.Server
+	stored storedPeers
+	// previousAddress is set if the server was last known on another address.
+	previousAddress string
+	// wasCorrected is set when an exchange changes the entry of a third server.
+	wasCorrected atomic.Bool
+	wakeUp       wait.Signal
+}
+
+// Open loads the persisted peers and enters the server into n.Map with address and rack.
+func Open(n *node.Node, masters *leaderclient.Client, address, rack string) *Service {
+	service := &Service{node: n, masters: masters, self: clustermap.Server{ID: n.ID, Address: address, Rack: rack}, wakeUp: wait.NewSignal()}
+	if err := n.Directories.ReadState(peersFile, &service.stored); err != nil {
+		n.Logger.Debug("starting without persisted peers", "error", err)
+	}
+	n.Map.MergeServers(service.stored.Servers...)
+	masters.AddAddresses(service.stored.Masters)
+	if previous := n.Self().Address; previous != address {
+		service.previousAddress = previous
+	}
+	service.mergeServers(nil)
+	protocol.ExchangeAddresses.Handle(n.Server, service.handleExchange)
+	return service
+}
+
+// Run exchanges addresses with other servers until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var exchanges errgroup.Group
+	exchanges.SetLimit(maxConcurrentExchanges)
+	announced := map[clustermap.Server]bool{}
+	for round := 0; ctx.Err() == nil; round++ {
+		if s.wasCorrected.Swap(false) {
+			round = 0
+		}
+		isFast := round < fastRoundCount
+		s.mergeServers(nil)
+		servers := s.node.Map.ListServers()
+		digest := computeDigest(servers)
+		for _, address := range s.chooseAddresses(servers, isFast, announced) {
+			exchanges.Go(func() error { return s.exchangeWith(ctx, address, digest) })
+		}
+		s.persistPeers(servers)
+		if wait.Sleep(ctx, fastInterval) && !isFast {
+			s.wakeUp.Wait(ctx, steadyInterval-fastInterval)
+		}
+	}
+	_ = exchanges.Wait() // A later round repeats a failed exchange.
+}
+
+// chooseAddresses returns the peers of one round, and adds the announcements among them to announced.
+func (s *Service) chooseAddresses(servers []clustermap.Server, isFast bool, announced map[clustermap.Server]bool) (addresses []string) {
+	if s.node.Directories.Cluster() == 0 {
+		return nil
+	}
+	for rank, index := range rand.Perm(len(servers)) {
+		server := servers[index]
+		// A server that has moved tells everyone, at each address under which it learns of them.
+		needsAnnouncement := s.previousAddress != "" && isFast && !announced[server]
+		if needsAnnouncement {
+			announced[server] = true
+		}
+		if (rank == 0 || isFast && rank < fastFanOut || needsAnnouncement) && server.ID != s.node.ID {
+			addresses = append(addresses, server.Address)
+		}
+	}
+	// Until the map stream starts, a master without a leader may be the only node on a known address.
+	// A slow round asks every master, because a random one would take seconds to reach it from every server.
+	if masters := s.masters.Addresses(); len(masters) > 0 && s.node.Map.Cursor() == (clustermap.Cursor{}) {
+		if isFast {
+			masters = []string{masters[rand.N(len(masters))]}
+		}
+		addresses = append(addresses, masters...)
+	}
+	return addresses
+}
+
+// exchangeWith pulls the address book on address, and pushes the server's own if the other lacks an entry.
+func (s *Service) exchangeWith(ctx context.Context, address string, digest uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	received, err := s.sendEntries(ctx, address, digest, s.node.Self())
+	if err != nil || len(received) == 0 {
+		return err
+	}
+	servers := s.node.Map.ListServers()
+	if digest = computeDigest(servers); digest != computeDigest(received) {
+		_, err = s.sendEntries(ctx, address, digest, servers...)
+	}
+	return err
+}
+
+func (s *Service) sendEntries(ctx context.Context, address string, digest uint64, servers ...clustermap.Server) (received []clustermap.Server, err error) {
+	request := &protocol.AddressExchange{Cluster: s.node.Directories.Cluster(), Digest: digest, Servers: servers, Masters: s.masters.Addresses()}
+	// Any node of the cluster will do, so that servers that swapped addresses still find each other.
+	response, err := protocol.ExchangeAddresses.Call(ctx, s.node.Client, transport.Peer{Address: address}, request)
+	if err != nil {
+		return nil, err
+	}
+	s.mergeReceived(response.Servers)
+	return response.Servers, nil
+}
+
+func (s *Service) handleExchange(_ context.Context, _ *transport.Call, request *protocol.AddressExchange) (*protocol.AddressExchange, error) {
+	if !s.isSameCluster(request) {
+		return nil, errcode.Conflict.Errorf("server is in cluster %s, not %s", s.node.Directories.Cluster(), request.Cluster)
+	}
+	s.mergeReceived(request.Servers)
+	return buildResponse(request, s.node.Map.ListServers()), nil
+}
+
+// isSameCluster compares the masters if the server has no cluster ID yet, so that a server on an empty disk
+// can route reads before any master answers.
+func (s *Service) isSameCluster(request *protocol.AddressExchange) bool {
+	if cluster := s.node.Directories.Cluster(); cluster != 0 {
+		return request.Cluster == cluster
+	}
+	return slices.ContainsFunc(s.masters.Addresses(), func(address string) bool { return slices.Contains(request.Masters, address) })
+}
+
+func buildResponse(request *protocol.AddressExchange, servers []clustermap.Server) *protocol.AddressExchange {
+	response := &protocol.AddressExchange{Cluster: request.Cluster}
+	if request.Digest != computeDigest(servers) {
+		response.Servers = servers
+	}
+	return response
+}
+
+// mergeReceived merges the entries of a message. A single one is the sender's, which announces it itself.
+func (s *Service) mergeReceived(servers []clustermap.Server) {
+	isCorrection := len(servers) > 1 && slices.ContainsFunc(servers, func(server clustermap.Server) bool {
+		known, _ := s.node.Map.GetServer(server.ID)
+		return server.Version > known.Version
+	})
+	s.mergeServers(servers)
+	if isCorrection {
+		s.wasCorrected.Store(true)
+		s.wakeUp.Notify()
+	}
+}
+
+// mergeServers merges entries, then raises the server's own above any that contradicts it. The wall
+// clock makes it unlikely that a server with an old disk uses a version twice.
+func (s *Service) mergeServers(servers []clustermap.Server) {
+	s.node.Map.MergeServers(servers...)
+	if known := s.node.Self(); known.Address != s.self.Address || known.Rack != s.self.Rack {
+		corrected := s.self
+		corrected.Version = max(known.Version+1, uint64(time.Now().UnixMicro()))
+		s.node.Map.MergeServers(corrected)
+	}
+}
+
+func (s *Service) persistPeers(servers []clustermap.Server) {
+	current := storedPeers{Servers: servers, Masters: slices.Sorted(slices.Values(s.masters.Addresses()))}
+	if computeDigest(current.Servers) == computeDigest(s.stored.Servers) && slices.Equal(current.Masters, s.stored.Masters) {
+		return
+	}
+	if err := s.node.Directories.WriteState(peersFile, current); err != nil {
+		s.node.Logger.Debug("cannot persist peers", "error", err)
+		return
+	}
+	s.stored = current
+}
+
+// computeDigest is independent of the order of servers. Their IDs are random, so no hash is needed.
+func computeDigest(servers []clustermap.Server) uint64 {
+	var digest uint64
+	for _, server := range servers {
+		digest += (uint64(server.ID) | 1) * server.Version
+	}
+	return digest
+}

@@ -1,0 +1,66 @@
+package gossip
+
+import (
+	"context"
+	"sync"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// Rendezvous holds, in a master's memory, the addresses of the servers that have called it. Through it,
+// servers and readers find each other while the masters have no leader or no state. It is safe for concurrent use.
+type Rendezvous struct {
+	mutex sync.Mutex
+	// addressBooks is by cluster, because a master without state cannot tell which servers are its own.
+	addressBooks map[clustermap.ClusterID]*clustermap.Map
+}
+
+// NewRendezvous returns a rendezvous that knows no server.
+func NewRendezvous() *Rendezvous {
+	return &Rendezvous{addressBooks: map[clustermap.ClusterID]*clustermap.Map{}}
+}
+
+// RecordServer merges the entry of server, unless it has joined no cluster.
+func (r *Rendezvous) RecordServer(cluster clustermap.ClusterID, server clustermap.Server) {
+	if cluster != 0 {
+		r.getAddressBook(cluster).MergeServers(server)
+	}
+}
+
+// CompleteServers returns committed with the newer and the further entries of cluster. If cluster is zero,
+// it uses the cluster with the most servers.
+func (r *Rendezvous) CompleteServers(cluster clustermap.ClusterID, committed []clustermap.Server) []clustermap.Server {
+	addressBook := r.getAddressBook(cluster)
+	addressBook.MergeServers(committed...)
+	return addressBook.ListServers()
+}
+
+// HandleExchange implements protocol.ExchangeAddresses.
+func (r *Rendezvous) HandleExchange(_ context.Context, _ *transport.Call, request *protocol.AddressExchange) (*protocol.AddressExchange, error) {
+	if request.Cluster == 0 {
+		return nil, errcode.InvalidArgument.Errorf("address exchange has no cluster ID")
+	}
+	return buildResponse(request, r.CompleteServers(request.Cluster, request.Servers)), nil
+}
+
+func (r *Rendezvous) getAddressBook(cluster clustermap.ClusterID) *clustermap.Map {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if addressBook := r.addressBooks[cluster]; addressBook != nil {
+		return addressBook
+	}
+	selected := clustermap.NewMap()
+	if cluster != 0 {
+		r.addressBooks[cluster] = selected
+		return selected
+	}
+	for _, addressBook := range r.addressBooks {
+		if addressBook.CountServers() > selected.CountServers() {
+			selected = addressBook
+		}
+	}
+	return selected
+}

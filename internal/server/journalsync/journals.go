@@ -1,0 +1,127 @@
+package journalsync
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+)
+
+// ApplyRoute merges a committed route into the map. It persists the placement if that is newer than
+// the journal's, and the server is a member or a replica, or has a journal.
+func (t *Table) ApplyRoute(route *clustermap.Route) error {
+	if err := validateRoute(route); err != nil {
+		return err
+	}
+	return t.persistReceived(route.Placement.Volume, route, nil)
+}
+
+func validateRoute(route *clustermap.Route) error {
+	if route == nil || route.Placement == nil {
+		return errcode.InvalidArgument.Errorf("route has no placement")
+	}
+	if p := route.Placement; p.Volume == 0 || p.Epoch == (clustermap.Epoch{}) || p.MoveSlot >= clustermap.ShardCount {
+		return errcode.InvalidArgument.Errorf("invalid placement: volume %s, epoch %s, move slot %d", p.Volume, p.Epoch, p.MoveSlot)
+	}
+	return nil
+}
+
+// persistReceived persists the route, which may be nil, and the tombstones of a message.
+func (t *Table) persistReceived(volume clustermap.VolumeID, route *clustermap.Route, tombstones []tombstone.Tombstone) error {
+	var placement *clustermap.Placement
+	if route != nil {
+		if err := validateRoute(route); err != nil {
+			return err
+		}
+		if placement = route.Placement; placement.Volume != volume {
+			return errcode.InvalidArgument.Errorf("route is for volume %s, expected %s", placement.Volume, volume)
+		}
+		t.node.Map.MergeRoute(route)
+	}
+	t.mutex.RLock()
+	update := t.member.PlanUpdate(volume, placement, tombstones)
+	t.mutex.RUnlock()
+	if update.IsEmpty() {
+		return nil
+	}
+	if len(update.Tombstones) == 0 {
+		defer t.admitPlacement(update.Placement)()
+	}
+	return t.appendUpdate(volume, update)
+}
+
+func (t *Table) appendUpdate(volume clustermap.VolumeID, update tombstone.Update) error {
+	journal := t.journals.GetOrCreate(volume, tombstone.Intact)
+	if err := journal.Append(update); err != nil {
+		t.metrics.journalErrors.Inc()
+		return err
+	}
+	t.observeJournal(journal)
+	return nil
+}
+
+// observeJournal reads the state with mutex held, so that member sees the states in order.
+func (t *Table) observeJournal(journal *tombstone.Journal) {
+	t.applyEvent(func() { t.member.ObserveJournal(journal.GetState()) })
+}
+
+func (t *Table) markIntact(volume clustermap.VolumeID) {
+	if err := t.appendUpdate(volume, tombstone.Update{IsCaughtUp: true}); err != nil {
+		t.node.Logger.Warn("journal has caught up but stays marked as damaged", "error", err)
+	}
+}
+
+// ExpectJournals names the volumes of which the server has other files. A missing journal of one of
+// them counts as damaged rather than new. It must be called before the server answers requests.
+func (t *Table) ExpectJournals(volumes []clustermap.VolumeID) {
+	for _, volume := range volumes {
+		t.journals.GetOrCreate(volume, tombstone.Damaged)
+	}
+}
+
+// IsDeleted reports whether the journal has a tombstone for id.
+func (t *Table) IsDeleted(id photoid.ID) bool {
+	_, found := t.findTombstone(id)
+	return found
+}
+
+func (t *Table) findTombstone(id photoid.ID) (entry tombstone.Tombstone, found bool) {
+	if journal := t.journals.Get(id.Volume); journal != nil {
+		entry, found = journal.Find(id)
+	}
+	return entry, found
+}
+
+// GetJournalState returns what the journal has persisted, which is zero if the server has none.
+func (t *Table) GetJournalState(volume clustermap.VolumeID) (state tombstone.State) {
+	if journal := t.journals.Get(volume); journal != nil {
+		state = journal.GetState()
+	}
+	return state
+}
+
+// SnapshotTombstones returns a test for the current tombstones and cancellations, which later deletes do
+// not affect, and the sum of their record sizes.
+func (t *Table) SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, deletedBytes int64) {
+	var snapshot tombstone.Contents
+	snapshot.Apply(tombstone.Update{Tombstones: t.GetJournalState(volume).Log.Entries})
+	return snapshot.IsGarbage, snapshot.Log.DeletedBytes
+}
+
+// VerifyJournal reads the journal back, and rewrites it from memory if it is damaged or missing.
+func (t *Table) VerifyJournal(volume clustermap.VolumeID) (wasCorrupt bool, err error) {
+	if journal := t.journals.Get(volume); journal != nil {
+		return journal.Verify()
+	}
+	return false, nil
+}
+
+// DropJournal discards the tombstones of a former member. It is errcode.Conflict for a member.
+func (t *Table) DropJournal(volume clustermap.VolumeID) error {
+	journal := t.journals.Get(volume)
+	if journal == nil {
+		return nil
+	}
+	defer t.observeJournal(journal)
+	return journal.Drop(t.node.ID)
+}

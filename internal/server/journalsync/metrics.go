@@ -1,0 +1,39 @@
+package journalsync
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+)
+
+type metrics struct {
+	polls, pollFailures       prometheus.Counter
+	receivedTombstones        prometheus.Counter
+	leaseWaits, leaseFailures prometheus.Counter
+	journalErrors             prometheus.Counter
+	deletes                   map[lease.Outcome]prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	deletes := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "bellstore_coordinated_deletes_total", Help: "Deletes that this server coordinated.",
+	}, []string{"outcome"})
+	return metrics{
+		polls:              newCounter("bellstore_sync_polls_total", "Polls sent to peers."),
+		pollFailures:       newCounter("bellstore_sync_poll_failures_total", "Polls that failed or timed out."),
+		receivedTombstones: newCounter("bellstore_sync_tombstones_total", "Tombstones received in replies to polls."),
+		leaseWaits:         newCounter("bellstore_lease_waits_total", "Lease checks that waited for a sync."),
+		leaseFailures:      newCounter("bellstore_lease_failures_total", "Lease checks that ended without a lease."),
+		journalErrors:      newCounter("bellstore_journal_write_errors_total", "Journal updates that could not be persisted."),
+		deletes: map[lease.Outcome]prometheus.Counter{
+			lease.ConfirmedByAll: deletes.WithLabelValues("confirmed_by_all"),
+			lease.LeasesExpired:  deletes.WithLabelValues("leases_expired"),
+			lease.TimedOut:       deletes.WithLabelValues("timed_out"),
+		},
+	}
+}

@@ -1,0 +1,90 @@
+package journalsync
+
+import (
+	"context"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+)
+
+const (
+	// syncWaitTimeout leaves a reader time to reconstruct the photo itself within the 2-second bound.
+	syncWaitTimeout = 750 * time.Millisecond
+	// stallCheckInterval is the time for which a sync may succeed without the writes that a slow disk delays.
+	stallCheckInterval = 50 * time.Millisecond
+)
+
+// AcquireLease returns nil once the journal is known to hold every delete that was acknowledged
+// before the read started. The caller checks IsDeleted afterwards. senderTime is the wall time of
+// the request in Unix nanoseconds, read by another process; zero forces a sync.
+// The errors are errcode.Moved and errcode.NoLease.
+func (t *Table) AcquireLease(ctx context.Context, volume clustermap.VolumeID, senderTime int64) error {
+	now := time.Now()
+	if senderTime > 0 {
+		// A suspend stops only the monotonic clock, and the sender's wall clock may be the wrong one.
+		senderTime = max(senderTime, now.UnixNano())
+	}
+	t.mutex.RLock()
+	isWarm := t.member.HasWarmLease(volume, senderTime, now.Sub(t.startTime))
+	t.mutex.RUnlock()
+	if isWarm {
+		return nil
+	}
+	var read lease.Read
+	var verdict lease.Verdict
+	t.applyEvent(func() { read, verdict = t.member.StartRead(volume, senderTime, t.readClock()) })
+	if verdict == lease.Waiting {
+		t.metrics.leaseWaits.Inc()
+		verdict = t.waitForSync(ctx, volume, read)
+	}
+	switch verdict {
+	case lease.Allowed:
+		return nil
+	case lease.NotMember:
+		return t.newNotMemberError(volume)
+	default:
+		t.metrics.leaseFailures.Inc()
+		return errcode.NoLease.Errorf("server %s cannot sync volume %s with %d slots", t.node.ID, volume, clustermap.QuorumSize)
+	}
+}
+
+func (t *Table) newNotMemberError(volume clustermap.VolumeID) error {
+	return errcode.Moved.Errorf("server %s is not a member of volume %s", t.node.ID, volume)
+}
+
+// waitForSync returns lease.Waiting if it times out, or if the sync waits for this server's disk. A reader
+// may have to pass several such members before it finds one with a lease.
+func (t *Table) waitForSync(ctx context.Context, volume clustermap.VolumeID, read lease.Read) lease.Verdict {
+	ctx, cancel := context.WithTimeout(ctx, syncWaitTimeout)
+	defer cancel()
+	widenTimer := time.AfterFunc(lease.WidenDelay, func() { t.applyEvent(func() { t.member.WidenSync(read) }) })
+	defer widenTimer.Stop()
+	stallChecks := time.Tick(stallCheckInterval)
+	for {
+		verdict, wakeup := t.checkRead(volume, read)
+		if verdict != lease.Waiting || ctx.Err() != nil {
+			return verdict
+		}
+		select {
+		case <-wakeup:
+		case <-ctx.Done():
+		case <-stallChecks:
+			if t.hasStalledWrites(volume) {
+				cancel()
+			}
+		}
+	}
+}
+
+// checkRead returns the verdict on read and, for lease.Waiting, a channel that is closed when it may have changed.
+func (t *Table) checkRead(volume clustermap.VolumeID, read lease.Read) (lease.Verdict, <-chan struct{}) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	verdict := t.member.CheckRead(read)
+	if verdict == lease.Waiting && t.readWakeups[volume] == nil {
+		t.readWakeups[volume] = make(chan struct{})
+	}
+	return verdict, t.readWakeups[volume]
+}

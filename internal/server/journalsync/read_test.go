@@ -1,0 +1,71 @@
+package journalsync
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+)
+
+// startUnansweredRead returns a table without pollers, and a read that waits for its sync.
+func startUnansweredRead() (*Table, lease.Read) {
+	placement := &clustermap.Placement{Volume: testVolume}
+	for slot := range placement.Members {
+		placement.Members[slot] = clustermap.ServerID(slot + 1)
+	}
+	member := lease.NewMember(placement.Members[0], 1, nil)
+	member.LoadJournal(tombstone.State{Placement: placement})
+	read, _ := member.StartRead(testVolume, 0, 0)
+	member.TakeActions()
+	return &Table{
+		member:        member,
+		readWakeups:   map[clustermap.VolumeID]chan struct{}{},
+		pendingWrites: map[clustermap.VolumeID]*pendingWrites{},
+	}, read
+}
+
+func TestSyncWaitEndsEarlyOnlyIfWritesAreStalled(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		writeDurations []time.Duration
+		readDelay      time.Duration
+		expectedWait   time.Duration
+	}{
+		"no write":                   {nil, 0, syncWaitTimeout},
+		"writes make progress":       {[]time.Duration{200 * time.Millisecond, 400 * time.Millisecond, 600 * time.Millisecond}, 0, syncWaitTimeout},
+		"write stalls during a read": {[]time.Duration{time.Minute}, 0, writeStallTimeout},
+		"write stalls before a read": {[]time.Duration{time.Minute}, writeStallTimeout, stallCheckInterval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				table, read := startUnansweredRead()
+				for _, duration := range testCase.writeDurations {
+					table.startWrite(testVolume)
+					defer time.AfterFunc(duration, func() { table.finishWrite(testVolume) }).Stop()
+				}
+				time.Sleep(testCase.readDelay)
+				startTime := time.Now()
+				require.Equal(t, lease.Waiting, table.waitForSync(t.Context(), testVolume, read))
+				require.Equal(t, testCase.expectedWait, time.Since(startTime))
+			})
+		})
+	}
+}
+
+// The server's monotonic clock stops during a suspend, and the one wrong wall clock is the sender's.
+func TestSlowSenderClockDoesNotExtendALeaseAcrossASuspend(t *testing.T) {
+	c := startCluster(t, clustermap.ShardCount, newMemoryFS)
+	suspended := c.tables[13]
+	require.False(t, c.readIsDeleted(suspended, testPhoto))
+	suspendTime := time.Now()
+	stopServers(suspended)
+	require.NoError(t, c.tables[0].Delete(t.Context(), testPhoto, 100))
+	suspended.startTime = suspended.startTime.Add(time.Since(suspendTime))
+
+	err := suspended.AcquireLease(t.Context(), testVolume, time.Now().Add(-time.Minute).UnixNano())
+	require.True(t, err != nil || suspended.IsDeleted(testPhoto), "the server has a lease and lacks an acknowledged tombstone")
+}

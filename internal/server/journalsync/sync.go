@@ -1,0 +1,165 @@
+package journalsync
+
+import (
+	"context"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// addressCheckInterval is how often an unanswered poll looks for a new address of its peer.
+	addressCheckInterval = 100 * time.Millisecond
+)
+
+// wakePoller starts the goroutine of peer on first use. Each peer has its own, so a silent one
+// delays no other. The caller holds mutex.
+func (t *Table) wakePoller(peer clustermap.ServerID) {
+	if signal := t.pollers[peer]; signal != nil {
+		signal.Notify()
+		return
+	}
+	signal := wait.NewSignal()
+	t.pollers[peer] = signal
+	t.startTask(func() { t.runPoller(peer, signal) })
+}
+
+func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
+	select {
+	case <-t.started:
+	case <-t.lifetime.Done():
+	}
+	for t.lifetime.Err() == nil {
+		var poll *lease.Poll
+		var dueTime lease.Instant
+		t.applyEvent(func() { poll, dueTime = t.member.StartPoll(peer, t.readClock()) })
+		if poll == nil {
+			signal.Wait(t.lifetime, dueTime-t.readClock())
+			continue
+		}
+		t.metrics.polls.Inc()
+		poll.Request.Sender = t.node.Self()
+		sendTime := time.Now()
+		response, err := t.sendPoll(peer, poll.Request)
+		if err != nil {
+			t.metrics.pollFailures.Inc()
+			t.applyEvent(func() { t.member.FailPoll(poll, t.readClock()) })
+			continue
+		}
+		t.recordPollDelay(time.Since(sendTime))
+		t.restoreFence(response)
+		t.finishPoll(poll, response)
+	}
+}
+
+// sendPoll abandons the call and repeats it whenever the address of the peer changes.
+func (t *Table) sendPoll(id clustermap.ServerID, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
+	deadline := time.Now().Add(lease.PollTimeout)
+	for {
+		peer := t.node.GetPeer(id)
+		ctx, cancel := context.WithDeadline(t.lifetime, deadline)
+		addressWatcher := time.AfterFunc(addressCheckInterval, func() {
+			defer cancel()
+			t.setPeerLate(id, true)
+			defer t.setPeerLate(id, false)
+			for ctx.Err() == nil && t.node.GetPeer(id) == peer {
+				wait.Sleep(ctx, addressCheckInterval)
+			}
+		})
+		response, err := protocol.Sync.Call(ctx, t.node.Client, peer, request)
+		addressWatcher.Stop()
+		cancel()
+		if err == nil || t.node.GetPeer(id) == peer {
+			return response, err
+		}
+	}
+}
+
+// restoreFence persists the fence of response in the background, because a hung directory blocks that write.
+func (t *Table) restoreFence(response *protocol.SyncResponse) {
+	fence, ownFence := response.Fence, t.node.Directories.Fence()
+	if fence <= ownFence {
+		return // Almost every poll ends here, without the lock.
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.member.NeedsFence(response, ownFence) || !t.member.SuspendCatchUp(fence) {
+		return
+	}
+	t.startTask(func() {
+		for t.node.Directories.RaiseFence(fence) != nil {
+			if !wait.Sleep(t.lifetime, lease.PollTimeout) {
+				return
+			}
+		}
+		t.applyEvent(func() { t.member.ResumeCatchUp(fence) })
+	})
+}
+
+// finishPoll applies the deltas that are durable within pollWriteTimeout, and each other one when its write ends.
+func (t *Table) finishPoll(poll *lease.Poll, response *protocol.SyncResponse) {
+	var durable []protocol.JournalDelta
+	var writes []journalWrite
+	isFinished := false
+	for _, delta := range response.Deltas {
+		if delta.Route == nil && len(delta.Tombstones) == 0 {
+			durable = append(durable, delta)
+			continue
+		}
+		writes = append(writes, t.newDeltaWrite(delta, func(persisted *protocol.JournalDelta) {
+			if isFinished {
+				t.member.ApplyLateDelta(poll, persisted, t.readClock())
+			} else {
+				durable = append(durable, *persisted)
+			}
+		}))
+	}
+	t.runWrites(writes)
+	t.applyEvent(func() {
+		response.Deltas, isFinished = durable, true
+		t.member.FinishPoll(poll, response, t.readClock())
+	})
+}
+
+// newDeltaWrite returns a write that calls onDurable with mutex held.
+func (t *Table) newDeltaWrite(delta protocol.JournalDelta, onDurable func(*protocol.JournalDelta)) journalWrite {
+	return journalWrite{delta.Volume, func() error {
+		err := t.persistDelta(&delta)
+		if err == nil {
+			t.applyEvent(func() { onDurable(&delta) })
+		}
+		return err
+	}}
+}
+
+func (t *Table) persistDelta(delta *protocol.JournalDelta) error {
+	tombstones, err := tombstone.DecodeList(delta.Tombstones)
+	if err != nil {
+		return err
+	}
+	t.metrics.receivedTombstones.Add(float64(len(tombstones)))
+	return t.persistReceived(delta.Volume, delta.Route, tombstones)
+}
+
+// handleSync bypasses admission, because every read depends on it.
+func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
+	t.node.Map.MergeServers(request.Sender)
+	var writes []journalWrite
+	for index := range request.Queries {
+		if query := &request.Queries[index]; query.Route != nil {
+			writes = append(writes, journalWrite{query.Volume, func() error { return t.persistReceived(query.Volume, query.Route, nil) }})
+		}
+	}
+	// A volume whose route was not persisted is answered under its old epoch, which is no grant. Once it
+	// is, this server polls the sender, which then polls back.
+	t.runWrites(writes)
+	var response *protocol.SyncResponse
+	t.applyEvent(func() { response = t.member.AnswerPoll(request, time.Now().UnixNano()) })
+	response.Fence = t.node.Directories.Fence()
+	return response, nil
+}

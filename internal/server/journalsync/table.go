@@ -1,0 +1,209 @@
+// Package journalsync runs the state machines of package lease on a server: it adds the journals,
+// the RPCs, the timers and the locking.
+package journalsync
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+// readinessTimeout is the time after a start for which a volume that cannot catch up delays IsReady.
+const readinessTimeout = 5 * time.Second
+
+// Table holds a server's membership of all its volumes. It is safe for concurrent use.
+type Table struct {
+	node      *node.Node
+	journals  *tombstone.Store
+	metrics   metrics
+	startTime time.Time
+	isReady   atomic.Bool
+	pollDelay atomic.Int64
+	// latePeers is replaced with mutex held.
+	latePeers atomic.Pointer[[]clustermap.ServerID]
+	// syncErrorLog limits the messages about a full disk, which every poll would repeat.
+	syncErrorLog   rate.Sometimes
+	placementSlots *semaphore.Weighted
+
+	// lifetime ends with Close. It is the context of tasks, which outlive the requests that start them.
+	lifetime    context.Context
+	cancelTasks context.CancelFunc
+	tasks       sync.WaitGroup
+	// started is closed by Run. No poll is sent before.
+	started chan struct{}
+
+	// mutex guards the fields below, and is never held during I/O.
+	mutex   sync.RWMutex
+	member  *lease.Member
+	pollers map[clustermap.ServerID]wait.Signal
+	// readWakeups holds a channel for each volume with waiting reads. Closing it wakes them all.
+	readWakeups     map[clustermap.VolumeID]chan struct{}
+	deletes         map[photoid.ID]*pendingDelete
+	pendingWrites   map[clustermap.VolumeID]*pendingWrites
+	placementWrites map[clustermap.VolumeID]*placementWrite
+}
+
+// Open loads the journals, merges their placements into n.Map and registers the RPC handlers.
+func Open(n *node.Node) (*Table, error) {
+	journals, err := tombstone.Open(n.Directories, n.Logger)
+	if err != nil {
+		return nil, err
+	}
+	t := &Table{
+		node: n, journals: journals, metrics: newMetrics(n.Metrics), startTime: time.Now(),
+		syncErrorLog:    rate.Sometimes{Interval: time.Minute},
+		started:         make(chan struct{}),
+		member:          lease.NewMember(n.ID, n.BootID, n.Map.BuildRoute),
+		pollers:         map[clustermap.ServerID]wait.Signal{},
+		readWakeups:     map[clustermap.VolumeID]chan struct{}{},
+		deletes:         map[photoid.ID]*pendingDelete{},
+		pendingWrites:   map[clustermap.VolumeID]*pendingWrites{},
+		placementWrites: map[clustermap.VolumeID]*placementWrite{},
+		placementSlots:  semaphore.NewWeighted(int64(placementSlotsPerDirectory * max(1, len(n.Directories.List())))),
+	}
+	t.lifetime, t.cancelTasks = context.WithCancel(context.Background())
+	for _, journal := range journals.List() {
+		state := journal.GetState()
+		n.Map.MergeRoute(&clustermap.Route{Placement: state.Placement})
+		t.member.LoadJournal(state)
+	}
+	n.Directories.OnFailure(func(*datadir.Directory) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.startTask(journals.LeaveFailedDirectories)
+	})
+	protocol.Sync.Handle(n.Server, t.handleSync)
+	protocol.StoreTombstone.Handle(n.Server, t.handleStoreTombstone)
+	protocol.CancelUpload.Handle(n.Server, t.handleCancelUpload)
+	return t, nil
+}
+
+// Run polls the peers until ctx ends, and then closes the table.
+func (t *Table) Run(ctx context.Context) {
+	t.applyEvent(func() { close(t.started) })
+	select {
+	case <-ctx.Done():
+	case <-t.lifetime.Done():
+	}
+	_ = t.Close()
+}
+
+// Close stops the polls and fails the deletes in progress. It never returns an error.
+func (t *Table) Close() error {
+	t.mutex.Lock()
+	t.cancelTasks()
+	t.mutex.Unlock()
+	t.tasks.Wait()
+	return nil
+}
+
+// readClock uses the runtime's monotonic clock, which needs no system call. It stops during a
+// suspend, which the protocol treats like any other frozen clock.
+func (t *Table) readClock() lease.Instant { return time.Since(t.startTime) }
+
+// startTask runs task in the background unless the table is closed. The caller holds mutex.
+func (t *Table) startTask(task func()) {
+	if t.lifetime.Err() == nil {
+		t.tasks.Go(task)
+	}
+}
+
+// applyEvent calls event with mutex held, and performs the actions that member returns.
+func (t *Table) applyEvent(event func()) {
+	t.mutex.Lock()
+	event()
+	actions := t.member.TakeActions()
+	for _, peer := range actions.PollPeers {
+		t.wakePoller(peer)
+	}
+	for _, volume := range actions.WakeReads {
+		if wakeup := t.readWakeups[volume]; wakeup != nil {
+			close(wakeup)
+			delete(t.readWakeups, volume)
+		}
+	}
+	for _, volume := range actions.ExpediteWrites {
+		if write := t.placementWrites[volume]; write != nil {
+			write.skipQueue()
+		}
+	}
+	for _, volume := range actions.MarkIntact {
+		t.startTask(func() { t.markIntact(volume) })
+	}
+	t.mutex.Unlock()
+	for _, volume := range actions.ReportVolumes {
+		t.node.MarkChanged(volume)
+	}
+}
+
+func (t *Table) getStatus(volume clustermap.VolumeID) lease.Status {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.member.GetStatus(volume)
+}
+
+// GetPlacement returns the committed placement in the journal, or nil. The server may be a former member.
+func (t *Table) GetPlacement(volume clustermap.VolumeID) *clustermap.Placement {
+	return t.getStatus(volume).Placement
+}
+
+// IsCaughtUp reports whether the server is a member that has merged a quorum's journals since it started or joined.
+func (t *Table) IsCaughtUp(volume clustermap.VolumeID) bool { return t.getStatus(volume).IsCaughtUp }
+
+// GetMemberEpoch returns the epoch under which the server holds slot, or zero if it does not or has
+// not caught up. The caller checks IsDeleted afterwards.
+func (t *Table) GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch {
+	return t.getStatus(volume).GetMemberEpoch(t.node.ID, slot)
+}
+
+// IsReady reports whether the catch-up after the start has finished or timed out. It never reverts.
+func (t *Table) IsReady() bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if t.readClock() >= readinessTimeout || t.member.IsCaughtUp() {
+		t.isReady.Store(true)
+	}
+	return t.isReady.Load()
+}
+
+// ListVolumes returns the volumes that have a journal.
+func (t *Table) ListVolumes() []clustermap.VolumeID {
+	var volumes []clustermap.VolumeID
+	for _, journal := range t.journals.List() {
+		if state := journal.GetState(); state.Placement != nil && state.Condition != tombstone.Dropped {
+			volumes = append(volumes, state.Placement.Volume)
+		}
+	}
+	return volumes
+}
+
+// HighestIncarnation returns the highest master incarnation in a persisted placement.
+func (t *Table) HighestIncarnation() (incarnation uint64) {
+	for _, journal := range t.journals.List() {
+		if placement := journal.GetState().Placement; placement != nil {
+			incarnation = max(incarnation, placement.Epoch.Incarnation)
+		}
+	}
+	return incarnation
+}
+
+// FillReport sets the journal's fields of report.
+func (t *Table) FillReport(report *protocol.VolumeReport) {
+	if status := t.getStatus(report.Volume); status.Placement != nil {
+		report.Epoch, report.LeaseEpoch, report.DeletedBytes = status.Placement.Epoch, status.LeaseEpoch, status.DeletedBytes
+		report.HasUploadMark = t.HasUploadMark(report.Volume)
+	}
+}

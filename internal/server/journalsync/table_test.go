@@ -1,0 +1,205 @@
+package journalsync
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+)
+
+func startParallelTest(t *testing.T) *testCluster {
+	t.Parallel()
+	return startCluster(t, clustermap.ShardCount+1, newMemoryFS)
+}
+
+func TestDeleteSurvivesAPowerLossWithFourOldDisks(t *testing.T) {
+	c := startParallelTest(t)
+	var disks []*memfs.FS
+	for _, table := range c.tables[:4] {
+		disks = append(disks, getFS(table).Crash())
+	}
+	wasDeleted, _ := c.tables[5].SnapshotTombstones(testVolume)
+	require.NoError(t, c.tables[5].Delete(t.Context(), testPhoto, 100))
+	require.False(t, wasDeleted(testPhoto))
+	for _, table := range c.tables[4:14] {
+		disks = append(disks, getFS(table).Crash())
+	}
+	stopServers(c.tables...)
+	for index, disk := range disks {
+		c.tables[index] = c.startServer(disk)
+	}
+
+	for slot, table := range c.tables[:14] {
+		require.True(t, c.readIsDeleted(table, testPhoto))
+		require.False(t, table.IsDeleted(photoid.ID{Volume: testVolume, Key: testPhoto.Key}))
+		require.True(t, table.IsReady())
+		require.Equal(t, c.placement.Epoch, table.GetMemberEpoch(testVolume, slot))
+		require.Zero(t, table.GetMemberEpoch(testVolume, slot+1))
+		report := protocol.VolumeReport{Volume: testVolume}
+		table.FillReport(&report)
+		require.Equal(t, protocol.VolumeReport{Volume: testVolume, Epoch: c.placement.Epoch, LeaseEpoch: c.placement.Epoch, DeletedBytes: 100}, report)
+		isDeleted, deletedBytes := table.SnapshotTombstones(testVolume)
+		require.True(t, isDeleted(testPhoto))
+		require.EqualValues(t, 100, deletedBytes)
+	}
+}
+
+func TestRetryJoinsTheDeleteInProgress(t *testing.T) {
+	c := startParallelTest(t)
+	stopServers(c.tables[10:]...)
+	table, startTime := c.tables[0], time.Now()
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, table.Delete(canceled, testPhoto, 100), errcode.Unavailable)
+	c.waitUntil(func() bool { return table.IsDeleted(testPhoto) })
+	require.NoError(t, table.Delete(t.Context(), testPhoto, 0))
+	require.GreaterOrEqual(t, time.Since(startTime), lease.Duration)
+	require.EqualValues(t, 1, testutil.ToFloat64(table.metrics.deletes[lease.LeasesExpired]))
+}
+
+func TestNineMembersAnswerNoReadAndNoDeleteButBecomeReady(t *testing.T) {
+	c := startParallelTest(t)
+	stopServers(c.tables[8:]...)
+	table := c.startServer(getFS(c.tables[8]).Crash())
+	require.False(t, table.IsReady())
+	require.ErrorIs(t, table.AcquireLease(t.Context(), testVolume, time.Now().UnixNano()), errcode.NoLease)
+	require.ErrorIs(t, c.tables[0].AcquireLease(t.Context(), testVolume, 0), errcode.NoLease)
+	require.ErrorIs(t, c.tables[0].Delete(t.Context(), testPhoto, 100), errcode.Unavailable)
+	c.waitUntil(table.IsReady)
+	require.False(t, table.IsCaughtUp(testVolume))
+}
+
+func TestConcurrentDeletesStayDeletedAcrossEpochsAndAFullDisk(t *testing.T) {
+	c := startParallelTest(t)
+	full := c.tables[13]
+	require.False(t, c.readIsDeleted(full, testPhoto))
+	getFS(full).SetCapacity(1)
+	var deletes sync.WaitGroup
+	for index := range 26 {
+		deletes.Go(func() {
+			id := photoid.ID{Volume: testVolume, Key: photoid.Key(index), Cookie: testPhoto.Cookie}
+			assert.NoError(t, c.tables[index%13].Delete(t.Context(), id, 1))
+			for _, table := range c.tables {
+				if table.AcquireLease(t.Context(), testVolume, time.Now().UnixNano()) == nil {
+					assert.True(t, table.IsDeleted(id))
+				}
+			}
+		})
+		if index%5 == 0 {
+			c.commitEpoch(func(*clustermap.Placement) {})
+			c.waitForLeases(c.tables[:10]...)
+		}
+	}
+	deletes.Wait()
+	require.ErrorIs(t, full.AcquireLease(t.Context(), testVolume, 0), errcode.NoLease)
+	getFS(full).SetCapacity(memfs.DefaultCapacity)
+	require.True(t, c.readIsDeleted(full, testPhoto))
+}
+
+func TestDamagedJournalCatchesUpFromPeers(t *testing.T) {
+	c := startParallelTest(t)
+	require.NoError(t, c.tables[0].Delete(t.Context(), testPhoto, 100))
+	stopServers(c.tables[0])
+	disk := getFS(c.tables[0]).Crash()
+	require.NoError(t, vfs.ReplaceFile(disk, "/data/journals/00000001.journal", []byte("not a journal")))
+	table := c.startServer(disk)
+	require.Empty(t, table.ListVolumes())
+	require.NoError(t, table.ApplyRoute(&clustermap.Route{Placement: c.placement}))
+	require.True(t, c.readIsDeleted(table, testPhoto))
+	c.waitUntil(func() bool { return table.journals.Get(testVolume).GetState().Condition == tombstone.Intact })
+	wasCorrupt, err := table.VerifyJournal(testVolume)
+	require.NoError(t, err)
+	require.False(t, wasCorrupt)
+}
+
+func TestOldRouteDoesNotRestoreADroppedJournal(t *testing.T) {
+	c := startParallelTest(t)
+	source, oldPlacement := c.tables[0], c.placement
+	require.ErrorIs(t, source.DropJournal(testVolume), errcode.Conflict)
+	c.commitEpoch(func(p *clustermap.Placement) { p.Members[0] = c.tables[14].node.ID })
+	require.NoError(t, c.tables[14].ApplyRoute(&clustermap.Route{Placement: c.placement}))
+	c.waitForLeases(c.tables[1:]...)
+	require.Equal(t, c.placement, source.GetPlacement(testVolume))
+	require.NoError(t, source.DropJournal(testVolume))
+
+	stopServers(source)
+	source = c.startServer(getFS(source).Crash())
+	require.NoError(t, source.ApplyRoute(&clustermap.Route{Placement: oldPlacement}))
+	require.Nil(t, source.GetPlacement(testVolume))
+	require.Empty(t, source.ListVolumes())
+	require.EqualValues(t, 3, source.HighestIncarnation())
+	require.ErrorIs(t, source.AcquireLease(t.Context(), testVolume, 0), errcode.Moved)
+	require.ErrorIs(t, source.Delete(t.Context(), testPhoto, 1), errcode.Moved)
+}
+
+func TestPollFollowsAnAddressChangeAwayFromASilentAddress(t *testing.T) {
+	c := startParallelTest(t)
+	sender, receiver := c.tables[14], c.tables[0].node.Self()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	sender.node.Map.MergeServers(clustermap.Server{ID: receiver.ID, Address: silent.Addr().String(), Version: receiver.Version + 1})
+	result := make(chan error)
+	go func() {
+		_, err := sender.sendPoll(receiver.ID, &protocol.SyncRequest{Sender: sender.node.Self()})
+		result <- err
+	}()
+	connection, err := silent.Accept()
+	require.NoError(t, err)
+	defer connection.Close()
+	receiver.Version += 2
+	sender.node.Map.MergeServers(receiver)
+	require.NoError(t, <-result)
+}
+
+func TestApplyRoute(t *testing.T) {
+	n := nodetest.Start(t, memfs.New(), clustermap.NewMap())
+	var changed []clustermap.VolumeID
+	n.MarkChanged = func(volume clustermap.VolumeID) { changed = append(changed, volume) }
+	table, err := Open(n)
+	require.NoError(t, err)
+	defer table.Close()
+	table.ExpectJournals([]clustermap.VolumeID{2})
+
+	epoch := clustermap.Epoch{Counter: 1}
+	for _, invalid := range []*clustermap.Placement{nil, {Epoch: epoch}, {Volume: 1}, {Volume: 1, Epoch: epoch, MoveSlot: 14}} {
+		require.ErrorIs(t, table.ApplyRoute(&clustermap.Route{Placement: invalid}), errcode.InvalidArgument)
+	}
+	foreign := &clustermap.Placement{Volume: 1, Epoch: epoch}
+	own := &clustermap.Placement{Volume: 2, Epoch: epoch, MoveTarget: n.ID}
+	for _, placement := range []*clustermap.Placement{foreign, own, own} {
+		require.NoError(t, table.ApplyRoute(&clustermap.Route{Placement: placement}))
+		require.Equal(t, placement, n.Map.GetPlacement(placement.Volume))
+	}
+	require.Equal(t, []clustermap.VolumeID{2}, table.ListVolumes())
+	require.Equal(t, []clustermap.VolumeID{2}, changed)
+	require.Equal(t, tombstone.Damaged, table.journals.Get(2).GetState().Condition)
+}
+
+func TestCatchUpRestoresTheFence(t *testing.T) {
+	const fence = 9
+	c := startParallelTest(t)
+	oldDisk := getFS(c.tables[0]).Crash()
+	for _, table := range c.tables[:clustermap.QuorumSize] {
+		require.NoError(t, table.node.Directories.RaiseFence(fence))
+	}
+	stopServers(c.tables[0])
+	restarted := c.startServer(oldDisk)
+	c.waitForLeases(restarted)
+	require.EqualValues(t, fence, restarted.node.Directories.Fence())
+}

@@ -1,0 +1,153 @@
+// Package masterlink is a server's side of the control plane: it sends heartbeats to the leader and
+// follows the map stream. Reads and deletes depend on neither.
+package masterlink
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// minHeartbeatGap merges a burst of changes into few heartbeats. A single change is sent at once.
+	minHeartbeatGap  = 20 * time.Millisecond
+	heartbeatTimeout = 10 * time.Second
+	// joinInterval is the heartbeat interval until the server has joined a cluster and is ready.
+	joinInterval = 100 * time.Millisecond
+	// initialSequence is never sent, so the first heartbeats are empty deltas that no leader can apply. The
+	// inventory then goes once to a leader that asks for it, and not to every master during an election.
+	initialSequence = 1
+)
+
+// Inventory is the server as its heartbeats describe it.
+type Inventory interface {
+	// DescribeServer returns a heartbeat without its sequence numbers and volume reports.
+	DescribeServer() *protocol.HeartbeatRequest
+	// ListVolumes returns every volume of which the server stores anything. It may repeat a volume.
+	ListVolumes() []clustermap.VolumeID
+	BuildReport(clustermap.VolumeID) protocol.VolumeReport
+	// JoinCluster persists the leader's cluster ID, or fails if the server belongs to another cluster.
+	JoinCluster(clustermap.ClusterID) error
+}
+
+// Reporter sends the heartbeats of one server.
+type Reporter struct {
+	masters        *leaderclient.Client
+	logger         *slog.Logger
+	wakeUp         wait.Signal
+	isClusterEmpty atomic.Bool
+
+	mutex sync.Mutex
+	// changed holds every volume whose report may differ from the last one that was sent.
+	changed map[clustermap.VolumeID]struct{}
+
+	sequence             uint64
+	acknowledgedSequence uint64
+	// requestedGap is the MinGap of the last response.
+	requestedGap time.Duration
+}
+
+// NewReporter returns a reporter that sends nothing before Run.
+func NewReporter(masters *leaderclient.Client, logger *slog.Logger) *Reporter {
+	return &Reporter{
+		masters: masters, logger: logger, wakeUp: wait.NewSignal(), changed: map[clustermap.VolumeID]struct{}{},
+		sequence: initialSequence, acknowledgedSequence: initialSequence,
+	}
+}
+
+// MarkChanged schedules a heartbeat with the report of volume. It never blocks.
+func (r *Reporter) MarkChanged(volume clustermap.VolumeID) {
+	r.mutex.Lock()
+	r.changed[volume] = struct{}{}
+	r.mutex.Unlock()
+	r.wakeUp.Notify()
+}
+
+// IsClusterEmpty reports whether the last response of the leader showed that no volume exists.
+func (r *Reporter) IsClusterEmpty() bool { return r.isClusterEmpty.Load() }
+
+// Run sends heartbeats until ctx ends.
+func (r *Reporter) Run(ctx context.Context, inventory Inventory) {
+	for wasFailing := false; ctx.Err() == nil; {
+		request := r.buildRequest(inventory)
+		startTime := time.Now()
+		err := r.sendRequest(ctx, inventory, request)
+		if isFailing := err != nil && ctx.Err() == nil; isFailing != wasFailing {
+			r.logTransition(err)
+			wasFailing = isFailing
+		}
+		if isInventoryRequested := request.BaseSequence != 0 && r.acknowledgedSequence == 0; isInventoryRequested {
+			continue
+		}
+		if err != nil || request.Cluster == 0 || !request.IsReady {
+			wait.Sleep(ctx, joinInterval)
+			continue
+		}
+		// A busy leader answers slowly, and so gets fewer and larger heartbeats.
+		gap := min(max(minHeartbeatGap, r.requestedGap, time.Since(startTime)), protocol.HeartbeatInterval)
+		wait.Sleep(ctx, gap)
+		r.wakeUp.Wait(ctx, protocol.HeartbeatInterval-gap)
+	}
+}
+
+func (r *Reporter) logTransition(err error) {
+	if err != nil {
+		r.logger.Warn("heartbeats fail; reads and deletes continue", "error", err)
+	} else {
+		r.logger.Info("heartbeats succeed again")
+	}
+}
+
+func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest {
+	r.mutex.Lock()
+	volumes := r.changed
+	r.changed = map[clustermap.VolumeID]struct{}{}
+	r.mutex.Unlock()
+	switch r.acknowledgedSequence {
+	case initialSequence:
+		volumes = nil
+	case 0:
+		for _, volume := range inventory.ListVolumes() {
+			volumes[volume] = struct{}{}
+		}
+	}
+	var reports []protocol.VolumeReport
+	for volume := range volumes {
+		reports = append(reports, inventory.BuildReport(volume))
+	}
+	// The incarnation is read last, so that the leader learns of every fence that precedes a reported lease.
+	request := inventory.DescribeServer()
+	r.sequence++
+	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports
+	return request
+}
+
+func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request *protocol.HeartbeatRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	response, err := leaderclient.Call(ctx, r.masters, protocol.Heartbeat, request)
+	if err != nil {
+		for _, report := range request.Volumes {
+			r.MarkChanged(report.Volume)
+		}
+		return err
+	}
+	r.masters.AddAddresses(response.Masters)
+	r.acknowledgedSequence, r.requestedGap = request.Sequence, response.MinGap
+	r.isClusterEmpty.Store(response.Cluster != 0 && !response.MayHaveVolumes)
+	if response.NeedsInventory {
+		r.acknowledgedSequence = 0
+		r.wakeUp.Notify()
+	}
+	if response.Cluster == 0 {
+		return nil
+	}
+	return inventory.JoinCluster(response.Cluster)
+}

@@ -1,0 +1,126 @@
+package masterlink
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// mapTransferTimeout allows for a snapshot of the whole map.
+	mapTransferTimeout = 10 * time.Second
+	watchRetryInterval = 200 * time.Millisecond
+	// Placements do not change without a master, so pulls from other servers become rare.
+	maxPullInterval = 30 * time.Second
+)
+
+// FollowedMap is the part of a maptransfer.Receiver that FollowMap uses.
+type FollowedMap interface {
+	Cursor() clustermap.Cursor
+	ApplyEncodedDelta(encoded []byte) error
+	ListServers() []clustermap.Server
+	CountServers() int
+	CountVolumes() int
+}
+
+// FollowMap keeps clusterMap current until ctx ends. It follows any master, and pulls the map from
+// other servers while the masters are down or busy, so that a restarted server can route without them.
+// getCluster returns the server's cluster ID, or zero.
+func FollowMap(ctx context.Context, client *transport.Client, masters *leaderclient.Client, clusterMap FollowedMap, getCluster func() clustermap.ClusterID) {
+	var isFollowing atomic.Bool
+	var puller sync.WaitGroup
+	defer puller.Wait()
+	// Each silent master takes seconds to detect, so the pulls after a start do not wait for the watches.
+	puller.Go(func() { runPulls(ctx, client, clusterMap, &isFollowing) })
+	for ctx.Err() == nil {
+		addresses := masters.Addresses()
+		for _, index := range rand.Perm(len(addresses)) {
+			for watchMaster(ctx, client, addresses[index], clusterMap, getCluster()) == nil {
+				isFollowing.Store(true)
+			}
+		}
+		isFollowing.Store(false)
+		wait.Sleep(ctx, watchRetryInterval)
+	}
+}
+
+// runPulls pulls the map from random servers unless isFollowing is set. When all have restarted, each knows
+// only its own volumes and a pull about doubles them, so one that adds volumes starts the next at once.
+func runPulls(ctx context.Context, client *transport.Client, clusterMap FollowedMap, isFollowing *atomic.Bool) {
+	volumesAdded := wait.NewSignal()
+	var dueTime time.Time
+	pullInterval, volumeCount := watchRetryInterval, 0
+	for volumesAdded.Wait(ctx, watchRetryInterval) {
+		// A server that knows only itself has nobody to ask yet.
+		needsPull := !isFollowing.Load() && clusterMap.CountServers() > 1
+		if !needsPull || clusterMap.CountVolumes() > volumeCount {
+			dueTime, pullInterval, volumeCount = time.Time{}, watchRetryInterval, clusterMap.CountVolumes()
+		}
+		if !needsPull || time.Now().Before(dueTime) {
+			continue
+		}
+		dueTime, pullInterval = time.Now().Add(pullInterval), min(pullInterval*5/4, maxPullInterval)
+		go func(previousCount int) {
+			if pullFromServer(ctx, client, clusterMap); clusterMap.CountVolumes() > previousCount {
+				volumesAdded.Notify()
+			}
+		}(volumeCount)
+	}
+}
+
+func watchMaster(ctx context.Context, client *transport.Client, address string, clusterMap FollowedMap, cluster clustermap.ClusterID) error {
+	ctx, cancel := context.WithTimeout(ctx, protocol.WatchMapTimeout+mapTransferTimeout)
+	defer cancel()
+	go cancelWhenIsolated(ctx, cancel, client, address)
+	return applyChanges(ctx, client, protocol.WatchMap, transport.Peer{Address: address}, clusterMap, cluster)
+}
+
+// applyChanges fetches the changes after the cursor of clusterMap from peer. Unless cluster is zero, it refuses
+// those of another cluster, whose master may have taken an old address and would attract uploads.
+func applyChanges(
+	ctx context.Context, client *transport.Client, method protocol.MapMethod, peer transport.Peer, clusterMap FollowedMap, cluster clustermap.ClusterID,
+) error {
+	response, body, err := method.CallWithBody(ctx, client, peer, new(clusterMap.Cursor()), transport.Body{})
+	if err != nil {
+		return err
+	}
+	defer body.Release()
+	if cluster != 0 && response.Cluster != 0 && response.Cluster != cluster {
+		return errcode.Conflict.Errorf("master %s belongs to cluster %s, expected %s", peer.Address, response.Cluster, cluster)
+	}
+	return clusterMap.ApplyEncodedDelta(body.Bytes)
+}
+
+// cancelWhenIsolated ends a watch on a silent or leaderless master, which looks like one that has no changes.
+func cancelWhenIsolated(ctx context.Context, cancel context.CancelFunc, client *transport.Client, address string) {
+	defer cancel()
+	for wait.Sleep(ctx, protocol.HeartbeatInterval) {
+		probeCtx, cancelProbe := context.WithTimeout(ctx, protocol.HeartbeatInterval)
+		state, err := protocol.GetMasterState.Call(probeCtx, client, transport.Peer{Address: address}, &protocol.Empty{})
+		cancelProbe()
+		if err != nil || !state.IsCaughtUp || !state.HasLeader {
+			return
+		}
+	}
+}
+
+func pullFromServer(ctx context.Context, client *transport.Client, clusterMap FollowedMap) {
+	servers := clusterMap.ListServers()
+	if len(servers) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, mapTransferTimeout)
+	defer cancel()
+	server := servers[rand.N(len(servers))]
+	// After a failure, the next pull asks another server.
+	_ = applyChanges(ctx, client, protocol.GetMap, transport.Peer{Address: server.Address, ID: server.ID}, clusterMap, 0)
+}

@@ -1,0 +1,41 @@
+// Package node holds the resources that all services of one storage server share.
+package node
+
+import (
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+)
+
+// Node is one running storage server. Its fields do not change.
+type Node struct {
+	ID          clustermap.ServerID
+	BootID      clustermap.BootID
+	Directories *datadir.Set
+	// Map is the routing cache. Membership never follows from it.
+	Map       *clustermap.Map
+	Client    *transport.Client
+	Server    *transport.Server
+	Admission *admission.Controller
+	Logger    *slog.Logger
+	Metrics   prometheus.Registerer
+	// MarkChanged schedules a heartbeat with the volume's report. It never blocks or calls back.
+	MarkChanged func(clustermap.VolumeID)
+}
+
+// GetPeer returns the current address of a server. The address is empty if the server is unknown.
+func (n *Node) GetPeer(id clustermap.ServerID) transport.Peer {
+	server, _ := n.Map.GetServer(id)
+	return transport.Peer{Address: server.Address, ID: id}
+}
+
+// Self returns the node's own address book entry.
+func (n *Node) Self() clustermap.Server {
+	server, _ := n.Map.GetServer(n.ID)
+	return server
+}

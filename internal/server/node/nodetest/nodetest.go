@@ -1,0 +1,73 @@
+// Package nodetest starts in-process nodes for the tests of server services.
+package nodetest
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// Cluster is the cluster that every test node joins.
+const Cluster clustermap.ClusterID = 1
+
+// Start returns a node that listens on a new loopback port until the test ends, and adds it to
+// clusterMap. The default path is a temporary directory on vfs.OS and "/data" on any other file
+// system, where a second Start therefore restarts the same server.
+func Start(t testing.TB, fs vfs.FS, clusterMap *clustermap.Map, paths ...string) *node.Node {
+	t.Helper()
+	listener, err := transport.Listen("127.0.0.1:0", transport.Security{})
+	require.NoError(t, err)
+	return StartOnNetwork(t, listener, transport.ClientConfig{}, fs, clusterMap, paths...)
+}
+
+// StartOnNetwork is Start for a node that serves listener and makes its calls with clientConfig.
+func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.ClientConfig, fs vfs.FS, clusterMap *clustermap.Map, paths ...string) *node.Node {
+	t.Helper()
+	if len(paths) == 0 {
+		paths = []string{"/data"}
+		if fs == vfs.OS {
+			paths[0] = t.TempDir()
+		}
+	}
+	logger := slog.New(slog.DiscardHandler)
+	directories, err := datadir.Open(fs, paths, logger)
+	require.NoError(t, err)
+	require.NoError(t, directories.JoinCluster(Cluster))
+	started := &node.Node{
+		ID:          directories.ServerID(),
+		BootID:      clustermap.NewRandomID[clustermap.BootID](),
+		Directories: directories,
+		Map:         clusterMap,
+		Client:      transport.NewClient(clientConfig),
+		Server:      transport.NewServer(transport.ServerConfig{ID: directories.ServerID(), MaxBodySize: 65 << 20, Logger: logger}),
+		Admission:   admission.New(admission.Config{}),
+		Logger:      logger,
+		Metrics:     prometheus.NewRegistry(),
+		MarkChanged: func(clustermap.VolumeID) {},
+	}
+	clusterMap.MergeServers(clustermap.Server{ID: started.ID, Address: listener.Addr().String(), Version: started.Self().Version + 1})
+	go func() { _ = started.Server.Serve(listener, http.NotFoundHandler()) }()
+	t.Cleanup(func() { Stop(started) })
+	return started
+}
+
+// Stop closes the node's port and connections without draining, and unlocks its directories.
+func Stop(stopped *node.Node) {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = stopped.Server.Shutdown(ctx)
+	stopped.Client.Close()
+	_ = stopped.Directories.Close()
+}

@@ -1,0 +1,168 @@
+package photoservice
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
+	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+)
+
+const (
+	// The timeout of a transfer between servers is minTransferTimeout plus its time at minTransferRate
+	// bytes per second.
+	minTransferTimeout = 2 * time.Second
+	minTransferRate    = 1 << 20
+)
+
+var errDeclined = errcode.Overloaded.Errorf("the coordinator is reconstructing another photo")
+
+// coordinateRead returns the verified record of a photo whose direct sources have failed the caller.
+// leaseErr is nil or errcode.NoLease.
+func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequest, view resolver.View, leaseErr error) (*buffer.Buffer, error) {
+	id := request.ID
+	isUnknown := func(source transport.Peer) bool { return !slices.Contains(request.KnownSources, source) }
+	if len(request.KnownSources) > 0 && slices.ContainsFunc(view.AppendSources(nil, id.Key), isUnknown) {
+		return nil, errcode.Moved.Errorf("needle %s has a source that the caller has not tried", id.Redacted())
+	}
+	if leaseErr != nil {
+		return s.readWithoutLease(ctx, request, view, leaseErr)
+	}
+	if contents := s.cache.findRecord(id); contents != nil {
+		if err := checkHedgeSize(request, int64(len(contents.Bytes))); err != nil {
+			contents.Release()
+			return nil, err
+		}
+		return contents, nil
+	}
+	if contents, err := s.readVerifiedCopy(ctx, request, view.Placement); err == nil {
+		return contents, nil
+	}
+	location, err := s.findNeedle(ctx, id, view)
+	if err == nil {
+		err = checkHedgeSize(request, int64(location.RecordSize))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.cache.loadRecord(ctx, id, func() (*buffer.Buffer, error) {
+		defer s.fetchCount.Add(-1)
+		if s.fetchCount.Add(1) > 1 && request.MayDecline {
+			return nil, errDeclined
+		}
+		return s.fetchRecord(reconstruct.Request{ID: id, View: view, Location: location, HasLease: true})
+	})
+}
+
+// readWithoutLease uses neither the cache nor another read's reconstruction: the journals of 10 members
+// must be checked after this request has arrived.
+func (s *Service) readWithoutLease(ctx context.Context, request *protocol.ReadRequest, view resolver.View, leaseErr error) (*buffer.Buffer, error) {
+	location, err := s.shards.Find(request.ID, view.Placement.Generation)
+	if err != nil {
+		return nil, leaseErr
+	}
+	if err := checkHedgeSize(request, int64(location.RecordSize)); err != nil {
+		return nil, err
+	}
+	contents, err := s.reconstructRecord(ctx, reconstruct.Request{ID: request.ID, View: view, Location: location})
+	if errors.Is(err, errcode.Unavailable) {
+		return nil, leaseErr
+	}
+	return contents, err
+}
+
+// readVerifiedCopy verifies the server's own copy, because the caller may have rejected it already.
+func (s *Service) readVerifiedCopy(ctx context.Context, request *protocol.ReadRequest, placement *clustermap.Placement) (*buffer.Buffer, error) {
+	section, release, err := s.admitDirectRead(ctx, request, placement)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	contents, err := section.Read()
+	if err != nil {
+		return nil, err
+	}
+	return verifyContents(request.ID, contents)
+}
+
+// fetchRecord gets a record from the other servers. It belongs to no single request.
+func (s *Service) fetchRecord(request reconstruct.Request) (contents *buffer.Buffer, err error) {
+	if request.Location.Generation != 0 {
+		contents, err = s.reconstructRecord(s.ctx, request)
+	}
+	if request.Location.Generation == 0 || errors.Is(err, errcode.Unavailable) && len(request.View.Placement.Replicas) > 0 {
+		contents, err = s.fetchFromReplicas(request)
+	}
+	return contents, err
+}
+
+// admitTransfer bounds the memory and the time of receiving copyCount ranges of location.
+func (s *Service) admitTransfer(ctx context.Context, location protocol.NeedleLocation, copyCount int64) (_ context.Context, finish func(), err error) {
+	size := int64(location.RecordSize) * copyCount
+	release, err := s.node.Admission.Admit(ctx, admission.Reconstruction, size)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, minTransferTimeout+time.Duration(size/minTransferRate)*time.Second)
+	return ctx, func() { cancel(); release() }, nil
+}
+
+func (s *Service) reconstructRecord(ctx context.Context, request reconstruct.Request) (*buffer.Buffer, error) {
+	ctx, finish, err := s.admitTransfer(ctx, request.Location, clustermap.DataShardCount)
+	if err != nil {
+		return nil, err
+	}
+	defer finish()
+	contents, err := s.reconstructor.ReconstructRecord(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	s.traffic.recordReconstruction(request.ID.Volume)
+	return contents, nil
+}
+
+// fetchFromReplicas serves the bytes of a replica that cannot answer reads itself, because it has no
+// lease or is no longer a member, or that the caller cannot reach.
+func (s *Service) fetchFromReplicas(request reconstruct.Request) (*buffer.Buffer, error) {
+	ctx, finish, err := s.admitTransfer(s.ctx, request.Location, clustermap.ReplicaCount)
+	if err != nil {
+		return nil, err
+	}
+	defer finish()
+	replicas := slices.DeleteFunc(request.View.ListReplicas(), func(peer transport.Peer) bool {
+		return peer.ID == s.node.ID || s.prober.IsSuspect(peer.Address)
+	})
+	fetchNeedle := func(ctx context.Context, peer transport.Peer) (*buffer.Buffer, error) {
+		_, contents, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, &protocol.FetchNeedleRequest{ID: request.ID}, transport.Body{})
+		if err != nil {
+			return nil, err
+		}
+		s.traffic.shardReadBytes.Add(float64(len(contents.Bytes)))
+		return verifyContents(request.ID, contents)
+	}
+	for contents, err := range peerhealth.FanOut(ctx, s.prober, replicas, fetchNeedle) {
+		if err == nil {
+			return contents, nil
+		}
+	}
+	return nil, errcode.Unavailable.Errorf("no reachable replica has an intact copy of needle %s", request.ID.Redacted())
+}
+
+func verifyContents(id photoid.ID, contents *buffer.Buffer) (*buffer.Buffer, error) {
+	if _, _, err := needle.Verify(id, contents.Bytes); err != nil {
+		contents.Release()
+		return nil, err
+	}
+	return contents, nil
+}

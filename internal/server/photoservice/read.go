@@ -1,0 +1,151 @@
+package photoservice
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// record is a needle record, either unverified in a file or verified in memory.
+type record struct {
+	section vfs.Section
+	// contents may be shared with the cache, and must not be modified.
+	contents *buffer.Buffer
+}
+
+func (r record) getSize() int64 {
+	if r.contents != nil {
+		return int64(len(r.contents.Bytes))
+	}
+	return r.section.Length
+}
+
+func (s *Service) handleRead(ctx context.Context, call *transport.Call, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
+	found, err := s.serveRead(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if call.Reply.Section = found.section; found.contents != nil {
+		call.Reply.Parts, call.Reply.Release = [][]byte{found.contents.Bytes}, found.contents.Release
+	}
+	canRetain := s.cache.canRetain(found.getSize())
+	isViral := !request.IsHeaderOnly && s.popularity.recordRead(request.ID) && canRetain
+	return &protocol.ReadResponse{
+		MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes(), IsViral: isViral,
+		LatePeers: s.members.ListLatePeers(), PollDelay: s.members.GetPollDelay(), IsCacheable: request.Reconstruct && canRetain,
+	}, nil
+}
+
+// readLocal is handleRead for the server's own reader.
+func (s *Service) readLocal(ctx context.Context, request *protocol.ReadRequest) (*buffer.Buffer, error) {
+	found, err := s.serveRead(ctx, request)
+	if err == nil {
+		err = admission.ReserveBuffer(ctx, found.getSize())
+	}
+	if err != nil {
+		found.contents.Release()
+		return nil, err
+	}
+	if found.contents != nil {
+		return found.contents, nil
+	}
+	contents, err := found.section.Read()
+	if err != nil {
+		// This class makes the reader request a check of the file.
+		return nil, errcode.Corrupt.Errorf("read needle %s: %v", request.ID.Redacted(), err)
+	}
+	return contents, nil
+}
+
+func (s *Service) serveRead(ctx context.Context, request *protocol.ReadRequest) (record, error) {
+	startTime := time.Now()
+	found, err := s.findRecord(ctx, request)
+	if request.Reconstruct && !request.IsHedge && !errors.Is(err, errDeclined) {
+		s.traffic.degradedReads.Inc()
+	}
+	if err != nil {
+		return record{}, s.attachRoute(request.ID.Volume, err)
+	}
+	s.traffic.recordRead(time.Since(startTime), found.getSize())
+	return found, nil
+}
+
+// findRecord is the one entry to every path that returns a photo. It checks the lease and then the
+// journal, both after the request has arrived.
+func (s *Service) findRecord(ctx context.Context, request *protocol.ReadRequest) (record, error) {
+	leaseErr := s.members.AcquireLease(ctx, request.ID.Volume, request.SenderTime)
+	if err := s.checkJournal(request.ID); err != nil {
+		return record{}, err
+	}
+	// Membership is checked after the journal, because a former member may have dropped its journal.
+	view, err := s.getMemberView(request.ID.Volume)
+	switch {
+	case err != nil:
+		return record{}, err
+	case request.Reconstruct && (leaseErr == nil || errors.Is(leaseErr, errcode.NoLease)):
+		contents, err := s.coordinateRead(ctx, request, view, leaseErr)
+		return record{contents: contents}, err
+	case leaseErr != nil:
+		return record{}, leaseErr
+	}
+	section, release, err := s.admitDirectRead(ctx, request, view.Placement)
+	if err != nil {
+		return record{}, err
+	}
+	// The share is not held while the reply is sent, so that a slow client cannot occupy it.
+	release()
+	return record{section: section}, nil
+}
+
+// admitDirectRead returns the server's own copy of the photo and a share of admission.DirectRead.
+func (s *Service) admitDirectRead(
+	ctx context.Context, request *protocol.ReadRequest, placement *clustermap.Placement,
+) (section vfs.Section, release func(), err error) {
+	if section, err = s.findCopy(request.ID, placement); err != nil {
+		return section, nil, err
+	}
+	if request.IsHeaderOnly && !request.Reconstruct {
+		section.Length = min(section.Length, needle.MaxHeaderSize)
+	}
+	if err := checkHedgeSize(request, section.Length); err != nil {
+		return section, nil, err
+	}
+	if release, err = s.node.Admission.Admit(ctx, admission.DirectRead, section.Length); err == nil {
+		s.traffic.shardReadBytes.Add(float64(section.Length))
+	}
+	return section, release, err
+}
+
+// findCopy looks for the record in the photo's data shard, and then in the log.
+func (s *Service) findCopy(id photoid.ID, placement *clustermap.Placement) (vfs.Section, error) {
+	if !s.shards.HasShard(id.Volume, placement.Generation, id.Key.ShardIndex()) {
+		return s.replicas.Find(id)
+	}
+	location, err := s.shards.Find(id, placement.Generation)
+	if err == nil {
+		return s.shards.GetSection(id.Volume, id.Key.ShardIndex(), location)
+	}
+	if section, logErr := s.replicas.Find(id); logErr == nil {
+		return section, nil
+	}
+	return vfs.Section{}, err
+}
+
+func checkHedgeSize(request *protocol.ReadRequest, recordSize int64) error {
+	if request.IsHedge && recordSize > protocol.MaxHedgedRecordSize {
+		refusal := errcode.Convert(errcode.TooLarge.Errorf("needle %s has %d bytes, which is too large for a hedge", request.ID.Redacted(), recordSize))
+		refusal.RecordSize = int(recordSize)
+		return refusal
+	}
+	return nil
+}

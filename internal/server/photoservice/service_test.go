@@ -1,0 +1,161 @@
+package photoservice_test
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+)
+
+// fixture is a sealed volume, its first photo, and a member that holds parity.
+type fixture struct {
+	*servicetest.Cluster
+	id          photoid.ID
+	coordinator *servicetest.Server
+}
+
+func newFixture(t *testing.T) *fixture {
+	cluster := servicetest.Start(t, 14)
+	return &fixture{Cluster: cluster, id: cluster.CreateSealedVolume(3000)[0].ID, coordinator: cluster.Servers[13]}
+}
+
+func (f *fixture) requestReconstruction(ctx context.Context) error {
+	request := &protocol.ReadRequest{ID: f.id, Reconstruct: true}
+	_, record, err := protocol.Read.CallWithBody(ctx, f.Master.Client, f.Master.GetPeer(f.coordinator.Node.ID), request, transport.Body{})
+	if err == nil {
+		_, _, err = needle.Verify(f.id, record.Bytes)
+	}
+	return err
+}
+
+func (f *fixture) addTombstones(servers ...*servicetest.Server) {
+	for _, server := range servers {
+		server.UpdateState(func(state *servicetest.State) { state.Tombstones[f.id] = true })
+	}
+}
+
+func TestSharedReconstructionOutlivesItsFirstCaller(t *testing.T) {
+	f := newFixture(t)
+	for _, server := range f.Servers {
+		server.UpdateState(func(state *servicetest.State) { state.DiskDelay = 300 * time.Millisecond })
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, f.requestReconstruction(ctx), errcode.Unavailable)
+	var group sync.WaitGroup
+	for range 20 {
+		group.Go(func() { assert.NoError(t, f.requestReconstruction(t.Context())) })
+	}
+	group.Wait()
+	require.NoError(t, f.requestReconstruction(t.Context()))
+	require.Equal(t, 1, f.TakeReconstructionCount())
+}
+
+func TestCachedPhotoNeedsLeaseAndJournal(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.requestReconstruction(t.Context()))
+
+	f.addTombstones(f.Servers[:10]...)
+	f.coordinator.UpdateState(func(state *servicetest.State) { state.LeaseErr = errcode.NoLease })
+	require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound, "the coordinator missed the delete")
+
+	f.addTombstones(f.coordinator)
+	f.coordinator.UpdateState(func(state *servicetest.State) { state.LeaseErr = nil })
+	require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound, "the coordinator has caught up")
+}
+
+func TestTombstoneOnOneSourceVetoes(t *testing.T) {
+	f := newFixture(t)
+	for _, server := range f.Servers[:4] {
+		server.Proxy.RejectConnections()
+	}
+	f.addTombstones(f.Servers[7])
+	require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound)
+}
+
+func TestCoordinatorWithCorruptIndexAsksOtherMembers(t *testing.T) {
+	f := newFixture(t)
+	f.coordinator.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })
+	require.NoError(t, f.requestReconstruction(t.Context()))
+	_, err := protocol.Delete.Call(t.Context(), f.Master.Client, f.Master.GetPeer(f.coordinator.Node.ID), &protocol.PhotoRequest{ID: f.id})
+	require.NoError(t, err)
+
+	f.id.Cookie++
+	require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound)
+	for _, server := range f.Servers {
+		server.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })
+	}
+	require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.Unavailable, "no index proves absence")
+}
+
+func TestLocalTombstoneDoesNotAnswerADelete(t *testing.T) {
+	f := newFixture(t)
+	f.addTombstones(f.Servers[0])
+	require.NoError(t, f.NewReader().Delete(t.Context(), f.id))
+	require.True(t, f.coordinator.GetState().Tombstones[f.id])
+}
+
+func TestServerNeverSuppliesItsOwnTimeToItself(t *testing.T) {
+	f := newFixture(t)
+	owner := f.Servers[0]
+	for _, callerTime := range []int64{12345, 0} {
+		_, err := owner.Service.Reader().Read(t.Context(), f.id, callerTime)
+		require.NoError(t, err)
+		require.Equal(t, callerTime, owner.GetState().LastSenderTime)
+	}
+	require.EqualValues(t, 2, owner.Service.TakeTraffic().ReadCount)
+	require.Zero(t, owner.Service.TakeTraffic().ReadCount)
+
+	startTime := time.Now().UnixNano()
+	_, err := f.coordinator.Service.Reader().Read(t.Context(), f.id, 0)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, owner.GetState().LastSenderTime, startTime)
+}
+
+func TestCoordinatorDeclinesOnlyASecondOptionalReconstruction(t *testing.T) {
+	cluster := servicetest.Start(t, 14)
+	photos, coordinator := cluster.CreateSealedVolume(3000), cluster.Servers[13].Node
+	for _, server := range cluster.Servers {
+		server.UpdateState(func(state *servicetest.State) { state.DiskDelay = time.Second })
+	}
+	requestPhoto := func(index int, mayDecline bool) error {
+		request := &protocol.ReadRequest{ID: photos[index].ID, Reconstruct: true, MayDecline: mayDecline}
+		_, err := protocol.Read.Call(t.Context(), cluster.Master.Client, cluster.Master.GetPeer(coordinator.ID), request)
+		return err
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { assert.NoError(t, requestPhoto(0, true)) })
+	isSource := func(server *servicetest.Server) bool { return coordinator.Client.GetLoad(server.Proxy.Address) > 0 }
+	require.Eventually(t, func() bool { return slices.ContainsFunc(cluster.Servers, isSource) }, 5*time.Second, time.Millisecond)
+	require.ErrorIs(t, requestPhoto(1, true), errcode.Overloaded)
+	require.NoError(t, requestPhoto(1, false))
+}
+
+// A failed delete has left its tombstone on 4 members, none of which the coordinator's lease needs.
+func TestRepeatedDeleteTakesEffectIfOnlyAPeerHasTheTombstone(t *testing.T) {
+	f := newFixture(t)
+	f.coordinator.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })
+	view := resolver.View{Placement: f.coordinator.Node.Map.GetPlacement(f.id.Volume), Addresses: f.coordinator.Node}
+	peers := slices.DeleteFunc(view.RankCoordinators(f.id.Key), func(peer transport.Peer) bool { return peer.ID == f.coordinator.Node.ID })
+	for _, server := range f.Servers {
+		if slices.Contains(peers[:4], f.coordinator.Node.GetPeer(server.Node.ID)) {
+			f.addTombstones(server)
+		}
+	}
+	_, err := protocol.Delete.Call(t.Context(), f.Master.Client, f.Master.GetPeer(f.coordinator.Node.ID), &protocol.PhotoRequest{ID: f.id})
+	assert.NoError(t, err)
+	require.True(t, f.coordinator.GetState().Tombstones[f.id], "the delete has not taken effect")
+}

@@ -1,0 +1,152 @@
+// Package servicetest runs real photo services over real connections, on fake stores and leases, so that
+// tests of the read path control every map, address and fault.
+package servicetest
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+)
+
+const cacheSize = 1 << 20
+
+// Cluster is a set of servers, each with its own map, and a master that only answers lookups.
+type Cluster struct {
+	Servers []*Server
+	// Master holds the true map.
+	Master *node.Node
+	// MasterLookupCount counts the lookups that Master has answered.
+	MasterLookupCount atomic.Int64
+
+	t             testing.TB
+	masterAddress string
+	// uploads maps a photo ID to its record. It stands for the logs of all replicas.
+	uploads sync.Map
+}
+
+// Server is one photo service.
+type Server struct {
+	store
+	Node    *node.Node
+	Service *photoservice.Service
+	// Proxy is the server's first advertised address, and DirectAddress bypasses it.
+	Proxy         *Proxy
+	DirectAddress string
+
+	cluster *Cluster
+}
+
+// Start returns a cluster that runs until the test ends.
+func Start(t testing.TB, serverCount int) *Cluster {
+	c := &Cluster{t: t, Master: nodetest.Start(t, memfs.New(), clustermap.NewMap())}
+	// A master is not in the address book.
+	c.masterAddress, c.Master.Map = c.Master.Self().Address, clustermap.NewMap()
+	protocol.Lookup.Handle(c.Master.Server, func(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+		c.MasterLookupCount.Add(1)
+		return request.Select(c.Master.Map), nil
+	})
+	for range serverCount {
+		c.Servers = append(c.Servers, c.startServer())
+	}
+	for _, server := range c.Servers {
+		server.Proxy.ForwardTo(server)
+		c.AnnounceAddress(server, server.Proxy.Address)
+	}
+	return c
+}
+
+func (c *Cluster) startServer() *Server {
+	started := nodetest.Start(c.t, memfs.New(), clustermap.NewMap())
+	server := &Server{Node: started, Proxy: StartProxy(c.t), DirectAddress: started.Self().Address, cluster: c}
+	server.state.Tombstones = map[photoid.ID]bool{}
+	var err error
+	server.Service, err = photoservice.New(started, fakeMembership{server}, fakeReplicas{server}, fakeShards{server},
+		photoservice.Config{ReconstructionCacheSize: cacheSize, GetMasters: c.ListMasters})
+	require.NoError(c.t, err)
+	c.t.Cleanup(server.Service.Close)
+	protocol.Lookup.Handle(started.Server, func(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+		return request.Select(started.Map), nil
+	})
+	protocol.GetMap.Handle(started.Server, maptransfer.NewSender(started.Map).HandleRequest)
+	protocol.Upload.Handle(started.Server, server.handleUpload)
+	protocol.CancelUpload.Handle(started.Server, func(context.Context, *transport.Call, *protocol.CancelUploadRequest) (*protocol.Empty, error) {
+		return &protocol.Empty{}, nil
+	})
+	protocol.FetchNeedle.Handle(started.Server, func(_ context.Context, call *transport.Call, request *protocol.FetchNeedleRequest) (_ *protocol.Empty, err error) {
+		call.Reply.Section, err = fakeReplicas{server}.Find(request.ID)
+		return nil, err
+	})
+	return server
+}
+
+func (s *Server) handleUpload(_ context.Context, call *transport.Call, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {
+	s.UpdateState(func(state *State) { state.UploadCount++ })
+	if err := s.GetState().UploadErr; err != nil {
+		return nil, err
+	}
+	return &protocol.UploadResponse{ID: s.cluster.StoreUpload(request.Volume, request.ContentType, call.Body.Bytes)}, nil
+}
+
+// StoreUpload adds a photo to the logs of volume.
+func (c *Cluster) StoreUpload(volume clustermap.VolumeID, contentType string, content []byte) photoid.ID {
+	id := photoid.ID{Volume: volume, Cookie: photoid.NewCookie(), Checksum: checksum.Compute(content)}
+	c.uploads.Store(id, encodeRecord(id, contentType, content))
+	return id
+}
+
+func encodeRecord(id photoid.ID, contentType string, content []byte) []byte {
+	return append(needle.Header{ID: id, ContentSize: uint32(len(content)), ContentType: contentType}.Append(nil), content...)
+}
+
+// ListMasters returns the address of Master.
+func (c *Cluster) ListMasters() []string { return []string{c.masterAddress} }
+
+// NewReader returns a cold reader with its own connections, which bootstraps from Master.
+func (c *Cluster) NewReader() *router.Reader {
+	connections := transport.NewClient(transport.ClientConfig{})
+	c.t.Cleanup(connections.Close)
+	return router.New(router.Config{Transport: connections, Bootstrap: c.ListMasters})
+}
+
+// AnnounceAddress gives moved a new address in every map.
+func (c *Cluster) AnnounceAddress(moved *Server, address string) {
+	entry := clustermap.Server{ID: moved.Node.ID, Address: address, Version: moved.Node.Self().Version + 1}
+	c.publishDelta(&clustermap.Delta{Servers: []clustermap.Server{entry}}, c.Servers)
+}
+
+// PublishPlacement adds placement to the maps of Master and informed.
+func (c *Cluster) PublishPlacement(placement clustermap.Placement, informed []*Server) {
+	c.publishDelta(&clustermap.Delta{Placements: []*clustermap.Placement{&placement}}, informed)
+}
+
+func (c *Cluster) publishDelta(delta *clustermap.Delta, informed []*Server) {
+	delta.Cursor = clustermap.Cursor{Incarnation: 1, Revision: c.Master.Map.Cursor().Revision + 1}
+	c.Master.Map.ApplyDelta(delta)
+	for _, server := range informed {
+		server.Node.Map.ApplyDelta(delta)
+	}
+}
+
+// TakeReconstructionCount returns the number of reconstructions on all servers since its last call.
+func (c *Cluster) TakeReconstructionCount() (count int) {
+	for _, server := range c.Servers {
+		count += int(server.Service.TakeTraffic().ReconstructionCounts[SealedVolume])
+	}
+	return count
+}

@@ -1,0 +1,182 @@
+package servicetest
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+// State is what the fake stores of one server hold, and the faults that they inject.
+type State struct {
+	Tombstones map[photoid.ID]bool
+	// LeaseErr is returned by every lease check, after LeaseDelay.
+	LeaseErr   error
+	LeaseDelay time.Duration
+	// DiskDelay delays every access to the shard.
+	DiskDelay time.Duration
+	// DiskRate, if not zero, limits each read of a shard or a log, in bytes per second.
+	DiskRate       int
+	IsShardCorrupt bool
+	IsIndexCorrupt bool
+	// UploadErr is returned by every upload.
+	UploadErr error
+	// DeleteDelay delays every delete that the server coordinates.
+	DeleteDelay time.Duration
+
+	// LastSenderTime is the argument of the last lease check.
+	LastSenderTime int64
+	// UploadCount counts the upload requests, failed ones too.
+	UploadCount int
+	// WasCorruptionFound is set when a verification finds the shard corrupt.
+	WasCorruptionFound bool
+
+	shardIndex int
+	shard      []byte
+	index      map[photoid.ID]protocol.NeedleLocation
+}
+
+// store guards a State.
+type store struct {
+	mutex sync.Mutex
+	state State
+}
+
+// UpdateState calls update with exclusive access to the state.
+func (s *store) UpdateState(update func(*State)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.state)
+}
+
+// GetState returns a shallow copy of the state.
+func (s *store) GetState() (copied State) {
+	s.UpdateState(func(state *State) { copied = *state })
+	return copied
+}
+
+var errNoFile = errcode.Moved.Errorf("the server has no such file")
+
+// memoryFile is the part of a file that a section needs.
+type memoryFile struct {
+	vfs.File
+	contents []byte
+	rate     int
+}
+
+func (f memoryFile) ReadAt(destination []byte, offset int64) (int, error) {
+	if f.rate > 0 {
+		time.Sleep(time.Duration(len(destination)) * time.Second / time.Duration(f.rate))
+	}
+	return bytes.NewReader(f.contents).ReadAt(destination, offset)
+}
+
+func (s *store) newSection(contents []byte) vfs.Section {
+	return vfs.Section{File: memoryFile{contents: contents, rate: s.GetState().DiskRate}, Length: int64(len(contents))}
+}
+
+type fakeMembership struct{ *Server }
+
+func (m fakeMembership) AcquireLease(ctx context.Context, _ clustermap.VolumeID, senderTime int64) error {
+	m.UpdateState(func(state *State) { state.LastSenderTime = senderTime })
+	state := m.GetState()
+	if state.LeaseDelay > 0 {
+		wait.Sleep(ctx, state.LeaseDelay)
+	}
+	return state.LeaseErr
+}
+
+func (m fakeMembership) IsDeleted(id photoid.ID) (isDeleted bool) {
+	m.UpdateState(func(state *State) { isDeleted = state.Tombstones[id] })
+	return isDeleted
+}
+
+func (m fakeMembership) GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch {
+	if placement := m.Node.Map.GetPlacement(volume); placement != nil && placement.Members[slot] == m.Node.ID {
+		return placement.Epoch
+	}
+	return clustermap.Epoch{}
+}
+
+func (m fakeMembership) Delete(ctx context.Context, id photoid.ID, _ uint32) error {
+	if !wait.Sleep(ctx, m.GetState().DeleteDelay) {
+		return ctx.Err()
+	}
+	for _, server := range m.cluster.Servers {
+		server.UpdateState(func(state *State) { state.Tombstones[id] = true })
+	}
+	return nil
+}
+
+func (fakeMembership) CheckJournalCapacity(clustermap.VolumeID) error { return nil }
+
+func (fakeMembership) GetPollDelay() time.Duration { return 0 }
+
+func (fakeMembership) ListLatePeers() []clustermap.ServerID { return nil }
+
+type fakeReplicas struct{ *Server }
+
+func (r fakeReplicas) Find(id photoid.ID) (vfs.Section, error) {
+	if placement := r.Node.Map.GetPlacement(id.Volume); placement == nil || !placement.HasReplica(r.Node.ID) {
+		return vfs.Section{}, errNoFile
+	}
+	if record, found := r.cluster.uploads.Load(id); found {
+		return r.newSection(record.([]byte)), nil
+	}
+	return vfs.Section{}, errcode.NotFound.Errorf("the log lacks the needle")
+}
+
+func (fakeReplicas) VerifyNeedle(photoid.ID) {}
+
+type fakeShards struct{ *Server }
+
+func (s fakeShards) HasShard(volume clustermap.VolumeID, _ clustermap.Generation, shardIndex int) bool {
+	state := s.GetState()
+	return volume == SealedVolume && state.shard != nil && state.shardIndex == shardIndex
+}
+
+func (s fakeShards) Find(id photoid.ID, _ clustermap.Generation) (protocol.NeedleLocation, error) {
+	state := s.GetState()
+	location, found := state.index[id]
+	switch {
+	case id.Volume != SealedVolume || state.shard == nil:
+		return protocol.NeedleLocation{}, errNoFile
+	case state.IsIndexCorrupt:
+		return protocol.NeedleLocation{}, errcode.Corrupt.Errorf("the index is corrupt")
+	case !found:
+		return location, errcode.NotFound.Errorf("the index lacks the needle")
+	}
+	return location, nil
+}
+
+func (s fakeShards) GetSection(_ clustermap.VolumeID, shardIndex int, location protocol.NeedleLocation) (vfs.Section, error) {
+	state := s.GetState()
+	if state.shard == nil || state.shardIndex != shardIndex {
+		return vfs.Section{}, errNoFile
+	}
+	if state.DiskDelay > 0 {
+		wait.Sleep(s.cluster.t.Context(), state.DiskDelay)
+	}
+	contents := state.shard[location.Offset:][:location.RecordSize]
+	if state.IsShardCorrupt {
+		contents = bytes.Clone(contents)
+		contents[len(contents)-1-shardIndex]++
+	}
+	return s.newSection(contents), nil
+}
+
+func (s fakeShards) VerifyRange(clustermap.VolumeID, int, protocol.NeedleLocation) (err error) {
+	s.UpdateState(func(state *State) {
+		if state.WasCorruptionFound = state.IsShardCorrupt; state.IsShardCorrupt {
+			err = errcode.Corrupt.Errorf("the shard is corrupt")
+		}
+	})
+	return err
+}

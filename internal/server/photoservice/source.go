@@ -1,0 +1,52 @@
+package photoservice
+
+import (
+	"context"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+func (s *Service) handleReadRange(ctx context.Context, call *transport.Call, request *protocol.ReadRangeRequest) (response *protocol.ReadRangeResponse, err error) {
+	// In class Reconstruction, coordinators that wait for each other's ranges could deadlock.
+	release, err := s.node.Admission.Admit(ctx, admission.DirectRead, int64(request.Location.RecordSize))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	response, call.Reply.Section, err = s.findRange(request)
+	return response, s.attachRoute(request.ID.Volume, err)
+}
+
+// readLocalRange is handleReadRange for the server's own reconstructions, which are already admitted.
+func (s *Service) readLocalRange(request *protocol.ReadRangeRequest) (*protocol.ReadRangeResponse, *buffer.Buffer, error) {
+	response, section, err := s.findRange(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	contents, err := section.Read()
+	return response, contents, err
+}
+
+func (s *Service) findRange(request *protocol.ReadRangeRequest) (*protocol.ReadRangeResponse, vfs.Section, error) {
+	volume := request.ID.Volume
+	// The epoch vouches for the journal only if it is the same before and after the check.
+	epoch := s.members.GetMemberEpoch(volume, request.ShardIndex)
+	err := s.checkJournal(request.ID)
+	response := new(protocol.ReadRangeResponse)
+	if s.members.GetMemberEpoch(volume, request.ShardIndex) == epoch {
+		response.MemberEpoch = epoch
+	}
+	if err == nil && request.Verify {
+		err = s.shards.VerifyRange(volume, request.ShardIndex, request.Location)
+	}
+	if err != nil {
+		return nil, vfs.Section{}, err
+	}
+	section, err := s.shards.GetSection(volume, request.ShardIndex, request.Location)
+	s.traffic.shardReadBytes.Add(float64(section.Length))
+	return response, section, err
+}

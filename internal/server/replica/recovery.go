@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/replication"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// scanInterval bounds the delay for a new volume that no report and no request has named.
+	scanInterval = 10 * time.Second
+
+	minRetryDelay  = 10 * time.Millisecond
+	maxRetryDelay  = 500 * time.Millisecond
+	listingTimeout = 30 * time.Second
+
+	// maxConcurrentMerges is the number of logs that a server copies needles from at once.
+	maxConcurrentMerges = 4
+	// maxConcurrentFetches is the number of needles in flight in one merge. They share their syncs.
+	maxConcurrentFetches = 4
+)
+
+// Run creates missing logs and recovers each log once, until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	var recoveries sync.WaitGroup
+	defer recoveries.Wait()
+	for isRunning := true; isRunning; isRunning = s.scanSignal.Wait(ctx, scanInterval) {
+		s.closeLostReplicas()
+		for _, id := range s.members.ListVolumes() {
+			if s.getListedPlacement(id) != nil {
+				_, _ = s.getOrCreateReplica(id) // It fails only if the log is no longer needed.
+			}
+		}
+		for _, r := range s.listReplicas() {
+			if r.isRecoveryStarted.CompareAndSwap(false, true) {
+				recoveries.Go(func() { s.recoverReplica(ctx, r) })
+			}
+		}
+	}
+}
+
+func (s *Store) recoverReplica(ctx context.Context, r *replica) {
+	recovery := replication.NewRecovery(s.node.ID, &recoveringLog{s, r})
+	warnings := rate.Sometimes{Interval: time.Minute}
+	for delay := minRetryDelay; s.isOpen(r); delay = min(2*delay, maxRetryDelay) {
+		err := recovery.MergePeers(ctx)
+		if err == nil {
+			if err := s.DropUnreadableFiles(r.volume); err != nil {
+				s.node.Logger.Warn("cannot remove a replaced log", "error", err)
+			}
+			close(r.caughtUp)
+			s.node.MarkChanged(r.volume)
+			return
+		}
+		if !wait.Sleep(ctx, delay) {
+			return
+		}
+		if delay == maxRetryDelay {
+			warnings.Do(func() { s.node.Logger.Warn("replica has not caught up", "volume", r.volume, "error", err) })
+		}
+	}
+}
+
+// recoveringLog implements replication.Replica.
+type recoveringLog struct {
+	*Store
+	replica *replica
+}
+
+func (c *recoveringLog) GetListedPlacement() *clustermap.Placement {
+	return c.getListedPlacement(c.replica.volume)
+}
+
+func (c *recoveringLog) IsJournalCaughtUp() bool { return c.members.IsCaughtUp(c.replica.volume) }
+
+func (c *recoveringLog) SyncJournal(ctx context.Context) error {
+	return c.members.AcquireLease(ctx, c.replica.volume, 0)
+}
+
+func (c *recoveringLog) ApplyFreezeMark(route *clustermap.Route) error {
+	return c.applyFreezeMark(route)
+}
+
+func (c *recoveringLog) HasLostNeedles() bool { return c.hasLostNeedles(c.replica) }
+
+func (c *recoveringLog) HasNeedle(id photoid.ID) bool {
+	_, found := c.replica.log.Find(id)
+	return found
+}
+
+func (c *recoveringLog) ProbeLog(ctx context.Context, peer clustermap.ServerID, placement *clustermap.Placement) (*protocol.ListNeedlesResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, baseTransferTimeout)
+	defer cancel()
+	return protocol.ProbeLog.Call(ctx, c.node.Client, c.node.GetPeer(peer), &protocol.ListNeedlesRequest{Route: c.node.Map.BuildRoute(placement)})
+}
+
+func (c *recoveringLog) ListNeedles(ctx context.Context, peer clustermap.ServerID, placement *clustermap.Placement) (*protocol.ListNeedlesResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
+	defer cancel()
+	return protocol.ListNeedles.Call(ctx, c.node.Client, c.node.GetPeer(peer), &protocol.ListNeedlesRequest{Route: c.node.Map.BuildRoute(placement)})
+}
+
+func (c *recoveringLog) CopyNeedles(ctx context.Context, peer clustermap.ServerID, needles []protocol.NeedleSummary) error {
+	if len(needles) == 0 {
+		return nil
+	}
+	if err := c.replica.log.GetStatus(0).Failure; err != nil {
+		return err
+	}
+	if err := c.mergeSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer c.mergeSlots.Release(1)
+	fetches, fetchCtx := errgroup.WithContext(ctx)
+	fetches.SetLimit(maxConcurrentFetches)
+	for _, summary := range needles {
+		finishStep, err := c.node.Admission.PaceStep(fetchCtx, admission.UrgentRepair)
+		if err != nil {
+			break
+		}
+		fetches.Go(func() error {
+			defer finishStep()
+			switch err := c.copyNeedle(fetchCtx, c.replica, c.node.GetPeer(peer), summary.ID, int64(summary.RecordSize)); {
+			case err == nil:
+				c.metrics.mergedNeedles.Inc()
+			case !errors.Is(err, errcode.Corrupt):
+				return err
+			}
+			return nil
+		})
+	}
+	return cmp.Or(fetches.Wait(), ctx.Err())
+}

@@ -1,0 +1,271 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/replication"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// A peer has stalled if a transfer takes longer than baseTransferTimeout plus its bytes at 10 MB/s.
+	baseTransferTimeout    = 2 * time.Second
+	transferTimeoutPerByte = 100 * time.Nanosecond
+	// minStallDuration is the shortest timed-out replication that marks the secondary as suspect.
+	minStallDuration = 500 * time.Millisecond
+	// catchUpGracePeriod is the age of a replica up to which an upload waits for its recovery. An
+	// older one probably lacks a peer, so the upload fails at once.
+	catchUpGracePeriod = time.Second
+)
+
+func getTransferTimeout(byteCount int64) time.Duration {
+	return baseTransferTimeout + time.Duration(byteCount)*transferTimeoutPerByte
+}
+
+func (s *Store) handleUpload(ctx context.Context, call *transport.Call, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {
+	size := len(getContent(call))
+	id, err := s.storeWithTimeout(call, func(content []byte) (photoid.ID, error) { return s.storeUpload(ctx, request, content) })
+	if err != nil {
+		s.metrics.uploadErrors.WithLabelValues(string(errcode.Classify(err))).Inc()
+		return nil, s.attachRoute(request.Volume, err)
+	}
+	s.members.StoreUploadMark(id.Volume)
+	s.uploadCount.Add(1)
+	s.metrics.uploads.Inc()
+	s.metrics.uploadBytes.Add(float64(size))
+	return &protocol.UploadResponse{ID: id}, nil
+}
+
+func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest, content []byte) (photoid.ID, error) {
+	if int64(len(content)) > s.maxPhotoSize {
+		return photoid.ID{}, errcode.TooLarge.Errorf("photo has %d bytes, limit is %d", len(content), s.maxPhotoSize)
+	}
+	if err := s.probeSuspectReplicas(ctx, request.Volume); err != nil {
+		return photoid.ID{}, err
+	}
+	slot, err := s.admitAppend(ctx, content)
+	if err != nil {
+		return photoid.ID{}, err
+	}
+	var replications errgroup.Group
+	r, header, err := s.appendAsPrimary(ctx, slot, request, content, &replications)
+	// Secondaries need the same class. Primaries that held it while they wait would starve each other.
+	slot.release()
+	if err = cmp.Or(err, replications.Wait()); r == nil {
+		return photoid.ID{}, err
+	}
+	r.activeUploadCount.Add(-1)
+	s.scheduleReport(r, false)
+	if err == nil && !s.isOpen(r) {
+		// A peer may have merged the log that replaces r, which lacks the needle.
+		err = s.newRecoveringError(r.volume)
+	}
+	if err == nil {
+		return header.ID, nil
+	}
+	// The caller cancels the attempt too, so that the needle is erased if either process survives.
+	s.members.StartDelete(header.ID, uint32(header.RecordSize()))
+	failure := errcode.Convert(err)
+	failure.MayHaveWritten = true
+	return photoid.ID{}, failure
+}
+
+// probeSuspectReplicas fails an upload before any write if another replica does not reply. A suspect mark
+// alone is not enough, because a server that is only slow gets one too.
+func (s *Store) probeSuspectReplicas(ctx context.Context, id clustermap.VolumeID) error {
+	placement, err := s.getWritablePlacement(id)
+	if err != nil {
+		return err
+	}
+	for _, peer := range s.listPeers(placement) {
+		if s.node.Client.IsSuspect(peer.Address) && s.node.Client.Probe(ctx, peer.Address, baseTransferTimeout) != nil {
+			return errcode.Unavailable.Errorf("replica %s of volume %s is not responding", peer.ID, id)
+		}
+	}
+	return nil
+}
+
+// appendAsPrimary returns once the needle is synced here. The caller waits for replications, which
+// use content, even after an error. The replica is nil if nothing was written. Otherwise the caller
+// decrements its activeUploadCount.
+func (s *Store) appendAsPrimary(
+	ctx context.Context, slot appendSlot, request *protocol.UploadRequest, content []byte, replications *errgroup.Group,
+) (*replica, needle.Header, error) {
+	id := photoid.ID{Volume: request.Volume, Cookie: cmp.Or(request.Cookie, photoid.NewCookie()), Checksum: request.Checksum}
+	header, err := buildHeader(id, request.ContentType, content)
+	if err != nil {
+		return nil, needle.Header{}, err
+	}
+	secondaries, err := s.checkPrimary(ctx, request.Volume)
+	if err != nil {
+		return nil, needle.Header{}, err
+	}
+	var primary *replica
+	err = s.appendIfWritable(ctx, slot, request.Volume, func(r *replica, sizeLimit int64) error {
+		r.activeUploadCount.Add(1)
+		// The needle is written inside the barrier before it is sent. A secondary that confirms it and
+		// then loses it therefore finds it in this log's next listing.
+		pending, err := r.log.StartAppendWithNewKey(header, content, sizeLimit)
+		if pending == nil {
+			r.activeUploadCount.Add(-1)
+			return err
+		}
+		if primary, header.ID = r, pending.ID(); err != nil {
+			return err
+		}
+		for _, secondary := range secondaries {
+			replications.Go(func() error { return s.replicateNeedle(ctx, secondary, header, content) })
+		}
+		return pending.Commit()
+	})
+	return primary, header, err
+}
+
+// checkPrimary returns the secondaries if the server is the primary and has a lease.
+func (s *Store) checkPrimary(ctx context.Context, id clustermap.VolumeID) ([]transport.Peer, error) {
+	placement, err := s.getWritablePlacement(id)
+	if err != nil {
+		return nil, err
+	}
+	if placement.Replicas[0] != s.node.ID {
+		return nil, errcode.Moved.Errorf("server %s is not the primary of volume %s", s.node.ID, id)
+	}
+	// The server's own time is enough here: if its clock was frozen, the secondaries still check their freeze marks.
+	if err := s.members.AcquireLease(ctx, id, time.Now().UnixNano()); err != nil {
+		return nil, err
+	}
+	if s.members.MustDelayFirstUpload(id) {
+		return nil, errcode.Conflict.Errorf("volume %s is new, and a member has not caught up", id)
+	}
+	return s.listPeers(placement), nil
+}
+
+func (s *Store) getWritablePlacement(id clustermap.VolumeID) (*clustermap.Placement, error) {
+	placement := s.members.GetPlacement(id)
+	if err := replication.CheckFreezeMark(placement); err != nil {
+		return nil, err
+	}
+	if placement == nil || !placement.HasReplica(s.node.ID) {
+		return nil, s.newNoLogError(id)
+	}
+	return placement, nil
+}
+
+// appendIfWritable calls appendNeedle inside the barrier, if the replica is caught up, and neither stalled nor frozen.
+func (s *Store) appendIfWritable(ctx context.Context, slot appendSlot, id clustermap.VolumeID, appendNeedle func(r *replica, sizeLimit int64) error) error {
+	r, err := s.getOrCreateReplica(id)
+	if err != nil {
+		return err
+	}
+	if !r.waitUntilCaughtUp(ctx) {
+		return s.newRecoveringError(id)
+	}
+	if r.stalledAppendCount.Load() > 0 {
+		return errcode.Unavailable.Errorf("log of volume %s on server %s has a stalled append", id, s.node.ID)
+	}
+	stopWatchdog := slot.startWatchdog(r)
+	defer stopWatchdog()
+	r.barrier.RLock()
+	defer r.barrier.RUnlock()
+	placement, err := s.getWritablePlacement(id)
+	if err != nil {
+		return err
+	}
+	return s.reportAppend(r, appendNeedle(r, placement.SizeLimit))
+}
+
+func (r *replica) waitUntilCaughtUp(ctx context.Context) bool {
+	if !r.isCaughtUp() {
+		wait.Signal(r.caughtUp).Wait(ctx, catchUpGracePeriod-time.Since(r.openTime))
+	}
+	return r.isCaughtUp()
+}
+
+func (s *Store) replicateNeedle(ctx context.Context, secondary transport.Peer, header needle.Header, content []byte) error {
+	callCtx, cancel := context.WithTimeout(ctx, getTransferTimeout(int64(len(content))))
+	defer cancel()
+	request := &protocol.ReplicateRequest{ID: header.ID, ContentType: header.ContentType}
+	startTime := time.Now()
+	_, reply, err := protocol.Replicate.CallWithBody(callCtx, s.node.Client, secondary, request, transport.Body{Parts: [][]byte{content}})
+	if err == nil {
+		reply.Release()
+		return nil
+	}
+	// The caller's deadline may come first. A very short one says nothing about the secondary.
+	if errors.Is(err, context.DeadlineExceeded) && time.Since(startTime) >= minStallDuration {
+		s.node.Client.MarkSuspect(secondary.Address)
+	}
+	switch failure := errcode.Convert(err); failure.Code {
+	case errcode.Conflict:
+		return errors.Join(err, s.applyFreezeMark(failure.Route))
+	case errcode.Overloaded, errcode.OutOfSpace:
+		return fmt.Errorf("replica %s: %w", secondary.ID, err)
+	default:
+		// Other codes would make the caller blame the primary or its own request.
+		return errcode.Unavailable.Errorf("replica %s: %v", secondary.ID, err)
+	}
+}
+
+func (s *Store) handleReplicate(ctx context.Context, call *transport.Call, request *protocol.ReplicateRequest) (*protocol.Empty, error) {
+	_, err := s.storeWithTimeout(call, func(content []byte) (photoid.ID, error) {
+		return request.ID, s.appendAsSecondary(ctx, request, content)
+	})
+	if err != nil {
+		failure := errcode.Convert(err)
+		failure.Route = s.getCommittedRoute(request.ID.Volume)
+		return nil, failure
+	}
+	return nil, nil
+}
+
+func (s *Store) appendAsSecondary(ctx context.Context, request *protocol.ReplicateRequest, content []byte) error {
+	slot, err := s.admitAppend(ctx, content)
+	if err != nil {
+		return err
+	}
+	defer slot.release()
+	header, err := buildHeader(request.ID, request.ContentType, content)
+	if err != nil {
+		return err
+	}
+	return s.appendIfWritable(ctx, slot, request.ID.Volume, func(r *replica, _ int64) error {
+		if _, found := r.log.Find(request.ID); found {
+			return nil
+		}
+		return r.log.Append(header, content)
+	})
+}
+
+func getContent(call *transport.Call) []byte {
+	if call.Body == nil {
+		return nil
+	}
+	return call.Body.Bytes
+}
+
+// buildHeader validates a photo. It makes the server's only pass over content.
+func buildHeader(id photoid.ID, contentType string, content []byte) (needle.Header, error) {
+	if err := needle.ValidateContentType(contentType); err != nil {
+		return needle.Header{}, err
+	}
+	switch {
+	case len(content) == 0:
+		return needle.Header{}, errcode.InvalidArgument.Errorf("photo is empty")
+	case checksum.Compute(content) != id.Checksum:
+		return needle.Header{}, errcode.Corrupt.Errorf("received content of %d bytes fails its checksum", len(content))
+	}
+	return needle.Header{ID: id, ContentSize: uint32(len(content)), ContentType: contentType}, nil
+}

@@ -1,0 +1,142 @@
+package shardjob
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/replication"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+)
+
+// catalogEntry lists the copies of one needle.
+type catalogEntry struct {
+	// Entry.Offset is valid only if generation is set.
+	shard.IndexEntry
+	// generation holds the needle, and is nil if only logs do.
+	generation *generationReader
+	// logServers hold the needle in their logs. The local server is first.
+	logServers []clustermap.ServerID
+	// isLost is set once every copy has failed verification.
+	isLost bool
+}
+
+// catalog is the union of a volume's generation and its logs, less the tombstones.
+type catalog struct {
+	// entries is sorted by photoid.Compare.
+	entries []*catalogEntry
+	// generation is nil before the first seal, or if indexErr is set.
+	generation *generationReader
+	// indexErr is set if the generation is unreadable, and a caught-up log replaces it.
+	indexErr      error
+	excludedBytes int64
+	isDeleted     func(photoid.ID) bool
+	// retainedGenerations may hold undeleted needles that entries lacks.
+	retainedGenerations []clustermap.Generation
+	// isComplete is set if entries is known to hold every acknowledged, undeleted needle.
+	isComplete bool
+}
+
+// buildCatalog freezes and lists the logs on the sources of the job. shardHolders are the preferred
+// sources of the placement's generation.
+func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.ShardHolder) (*catalog, error) {
+	logs, err := e.listLogs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result := &catalog{isComplete: replication.IsUnionComplete(e.job, logs)}
+	var indexed []shard.IndexEntry
+	if e.placement.Generation != 0 {
+		result.generation, indexed, result.indexErr = e.listGeneration(ctx, e.placement.Generation, shardHolders)
+		if result.indexErr == nil {
+			result.isComplete = result.isComplete || !result.generation.manifest.IsIncomplete
+		} else if !replication.HasCaughtUpLog(logs) {
+			return nil, result.indexErr
+		}
+	}
+	// A sender time of zero forces a sync, so the snapshot has every delete acknowledged before the job.
+	if err := e.members.AcquireLease(ctx, e.placement.Volume, 0); err != nil {
+		return nil, err
+	}
+	result.isDeleted, result.excludedBytes = e.members.SnapshotTombstones(e.placement.Volume)
+	result.entries = slices.DeleteFunc(e.mergeListings(result.generation, indexed, logs), func(entry *catalogEntry) bool { return result.isDeleted(entry.ID) })
+	return result, nil
+}
+
+// listLogs returns one listing for each source of the job, and fails unless all reply.
+func (e *execution) listLogs(ctx context.Context) ([]*protocol.ListNeedlesResponse, error) {
+	if e.placement.State == clustermap.Writable {
+		return nil, errcode.InvalidArgument.Errorf("job %d needs frozen logs, but volume %s is writable", e.job.ID, e.placement.Volume)
+	}
+	probes, err := e.callLogs(ctx, protocol.ProbeLog)
+	if err != nil {
+		return nil, err
+	}
+	logs, err := e.callLogs(ctx, protocol.ListNeedles)
+	if err != nil {
+		return nil, err
+	}
+	return logs, replication.CheckBootIDs(probes, logs)
+}
+
+func (e *execution) callLogs(ctx context.Context, method transport.Method[protocol.ListNeedlesRequest, protocol.ListNeedlesResponse]) ([]*protocol.ListNeedlesResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	calls, ctx := errgroup.WithContext(ctx)
+	logs := make([]*protocol.ListNeedlesResponse, len(e.job.Sources))
+	for index, holder := range e.job.Sources {
+		calls.Go(func() (err error) {
+			request := &protocol.ListNeedlesRequest{Route: e.job.Route}
+			if logs[index], err = method.Call(ctx, e.node.Client, e.node.GetPeer(holder.Server.ID), request); err != nil {
+				return fmt.Errorf("list the log on server %s: %w", holder.Server.ID, err)
+			}
+			return nil
+		})
+	}
+	return logs, calls.Wait()
+}
+
+func (e *execution) mergeListings(generation *generationReader, indexed []shard.IndexEntry, logs []*protocol.ListNeedlesResponse) []*catalogEntry {
+	entries := make(map[photoid.ID]*catalogEntry, len(indexed))
+	for _, entry := range indexed {
+		entries[entry.ID] = &catalogEntry{IndexEntry: entry, generation: generation}
+	}
+	for index, holder := range e.job.Sources {
+		for _, listed := range logs[index].Needles {
+			entry := entries[listed.ID]
+			if entry == nil {
+				entry = &catalogEntry{IndexEntry: shard.IndexEntry{ID: listed.ID, RecordSize: listed.RecordSize}}
+				entries[listed.ID] = entry
+			}
+			if holder.Server.ID == e.node.ID {
+				entry.logServers = slices.Insert(entry.logServers, 0, e.node.ID)
+			} else {
+				entry.logServers = append(entry.logServers, holder.Server.ID)
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(entries), compareEntries)
+}
+
+// checkReplicas also counts a needle that is corrupt in every log, so that the logs are kept: a read
+// error may be temporary.
+func (e *execution) checkReplicas(ctx context.Context) error {
+	needles, err := e.buildCatalog(ctx, nil)
+	if err != nil {
+		return err
+	}
+	for _, entry := range needles.entries {
+		if entry.generation == nil {
+			e.result.MissingNeedleCount++
+		}
+	}
+	return needles.indexErr
+}

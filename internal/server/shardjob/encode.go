@@ -1,0 +1,107 @@
+package shardjob
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/erasure"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+)
+
+// encodeVolume is both the seal and the compaction.
+func (e *execution) encodeVolume(ctx context.Context) error {
+	if e.job.Generation == 0 || e.job.Generation == e.placement.Generation {
+		return errcode.InvalidArgument.Errorf("encode job %d has generation %s, expected a new one", e.job.ID, e.job.Generation)
+	}
+	if len(e.job.Targets) < clustermap.DataShardCount {
+		return errcode.InvalidArgument.Errorf("encode job %d has %d targets, expected at least %d", e.job.ID, len(e.job.Targets), clustermap.DataShardCount)
+	}
+	e.result.GenerationOffset = rand.Uint64N(max(e.job.MaxGenerationOffset, 1))
+	needles, err := e.buildCatalog(ctx, slices.Concat(e.job.ShardHolders, e.job.Targets))
+	if err != nil {
+		return err
+	}
+	if err := e.recoverOmittedNeedles(ctx, needles); err != nil {
+		return err
+	}
+	if err := e.encodeCatalog(ctx, needles); !errors.Is(err, errNoIntactLog) {
+		return err
+	}
+	if needles.indexErr != nil {
+		// The unreadable generation may hold the only intact copy.
+		return errors.Join(needles.indexErr, errNoIntactLog)
+	}
+	// A lost needle must not leave the others without parity. Its absence from an incomplete index is
+	// a retryable error, and a later encode adds it if a server returns with an intact copy.
+	if needles.generation != nil {
+		needles.retainedGenerations = slices.Clone(needles.generation.manifest.RetainedGenerations)
+	}
+	if slices.ContainsFunc(needles.entries, func(entry *catalogEntry) bool { return entry.isLost && entry.generation != nil }) {
+		needles.retainedGenerations = append(needles.retainedGenerations, e.placement.Generation)
+	}
+	needleCount := len(needles.entries)
+	needles.entries, needles.isComplete = slices.DeleteFunc(needles.entries, isLost), false
+	e.node.Logger.Error("needles are corrupt in every reachable file, and are omitted from the index",
+		"volume", e.placement.Volume, "needle_count", needleCount-len(needles.entries))
+	return e.encodeCatalog(ctx, needles)
+}
+
+func isLost(entry *catalogEntry) bool { return entry.isLost }
+
+// encodeCatalog returns errNoIntactLog, and installs nothing, after it has marked every lost needle.
+func (e *execution) encodeCatalog(ctx context.Context, needles *catalog) error {
+	manifest := &shard.Manifest{
+		Cluster:       e.node.Directories.Cluster(),
+		Volume:        e.placement.Volume,
+		Generation:    e.job.Generation + clustermap.Generation(e.result.GenerationOffset),
+		ExcludedBytes: needles.excludedBytes,
+		IsIncomplete:  !needles.isComplete,
+
+		RetainedGenerations: needles.retainedGenerations,
+	}
+	streams := slices.Repeat([]dataStream{{logs: e.newLogReader()}}, clustermap.DataShardCount)
+	indexEntries := make([]shard.IndexEntry, len(needles.entries))
+	for index, entry := range needles.entries {
+		indexEntries[index] = entry.IndexEntry
+		stream := &streams[entry.ID.Key.ShardIndex()]
+		stream.entries = append(stream.entries, entry)
+	}
+	return e.installShards(ctx, &output{
+		manifest:   manifest,
+		indexPages: manifest.LayOutNeedles(indexEntries),
+		class:      admission.Seal,
+		startStripe: func(ctx context.Context, current *stripe) error {
+			if err := fillDataChunks(ctx, streams, current); err != nil {
+				return err
+			}
+			isLastStripe := current.offset+current.length == manifest.GetDataSize(clustermap.DataShardCount)
+			if isLastStripe && slices.ContainsFunc(needles.entries, isLost) {
+				return errNoIntactLog
+			}
+			return nil
+		},
+		finishStripe: fillParityChunks,
+	})
+}
+
+func fillDataChunks(ctx context.Context, streams []dataStream, current *stripe) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	for shardIndex := range streams {
+		reads.Go(func() error { return streams[shardIndex].fillChunk(ctx, current.allocateChunk(shardIndex)) })
+	}
+	return reads.Wait()
+}
+
+func fillParityChunks(_ context.Context, current *stripe) error {
+	for shardIndex := clustermap.DataShardCount; shardIndex < clustermap.ShardCount; shardIndex++ {
+		current.allocateChunk(shardIndex)
+	}
+	return erasure.Encode(current.chunks[:])
+}

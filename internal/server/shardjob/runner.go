@@ -1,0 +1,199 @@
+// Package shardjob runs the master's long-running orders on a server: encode, copy, rebuild, scrub
+// and replica check.
+package shardjob
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+const maxRunningJobCount = 32
+
+// Membership is the part of membership.Table that jobs use.
+type Membership interface {
+	AcquireLease(ctx context.Context, volume clustermap.VolumeID, senderTime int64) error
+	SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, deletedBytes int64)
+	VerifyJournal(volume clustermap.VolumeID) (wasCorrupt bool, err error)
+}
+
+// ReplicaStore is the part of replica.Store that jobs use.
+type ReplicaStore interface {
+	Find(id photoid.ID) (vfs.Section, error)
+	Scrub(ctx context.Context, volume clustermap.VolumeID, counter *progress.Counter) (corruptFileCount int, err error)
+}
+
+// Runner runs the jobs of one server. It is safe for concurrent use.
+type Runner struct {
+	node     *node.Node
+	shards   *shardstore.Store
+	members  Membership
+	replicas ReplicaStore
+	running  errgroup.Group
+
+	mutex sync.Mutex
+	// executions keeps a finished job until it expires, so that a repeated request gets its result.
+	// It is nil once the runner is closed.
+	executions map[uint64]*execution
+}
+
+// execution is one run of a job.
+type execution struct {
+	*Runner
+	job       *protocol.Job
+	placement *clustermap.Placement
+	cancel    context.CancelFunc
+	expiry    *time.Timer
+
+	progress progress.Counter
+
+	// done is closed once result and err are final.
+	done   chan struct{}
+	result protocol.JobStatus
+	err    error
+}
+
+// New returns a runner, which the caller must close before it closes shards.
+func New(n *node.Node, shards *shardstore.Store, members Membership, replicas ReplicaStore) *Runner {
+	runner := &Runner{node: n, shards: shards, members: members, replicas: replicas, executions: map[uint64]*execution{}}
+	runner.running.SetLimit(maxRunningJobCount)
+	return runner
+}
+
+// Close cancels the jobs and waits for them to end.
+func (r *Runner) Close() {
+	r.mutex.Lock()
+	for _, running := range r.executions {
+		running.expiry.Stop()
+		running.cancel()
+	}
+	r.executions = nil
+	r.mutex.Unlock()
+	_ = r.running.Wait() // Each execution keeps its own error.
+}
+
+// RunJob starts job unless its ID is known, and waits up to protocol.JobPollTimeout for it to end. A
+// job that is not polled for protocol.JobExpiry is cancelled.
+func (r *Runner) RunJob(ctx context.Context, job *protocol.Job) (*protocol.JobStatus, error) {
+	if err := validateJob(job); err != nil {
+		return nil, err
+	}
+	running, err := r.startOrRenew(job)
+	if err != nil {
+		return nil, err
+	}
+	var status protocol.JobStatus
+	select {
+	case <-running.done:
+		if running.err != nil {
+			return nil, running.err
+		}
+		status = running.result
+		status.IsDone = true
+	case <-time.After(protocol.JobPollTimeout):
+	case <-ctx.Done():
+	}
+	status.DoneBytes, status.TotalBytes = running.progress.DoneBytes.Load(), running.progress.TotalBytes.Load()
+	return &status, nil
+}
+
+func validateJob(job *protocol.Job) error {
+	if job.Route == nil || job.Route.Placement == nil {
+		return errcode.InvalidArgument.Errorf("job %d has no placement", job.ID)
+	}
+	for _, holder := range slices.Concat(job.Sources, job.Targets, job.ShardHolders) {
+		if holder.ShardIndex < 0 || holder.ShardIndex >= clustermap.ShardCount {
+			return errcode.InvalidArgument.Errorf("job %d has shard index %d, expected 0 to %d", job.ID, holder.ShardIndex, clustermap.ShardCount-1)
+		}
+	}
+	return nil
+}
+
+func (r *Runner) startOrRenew(job *protocol.Job) (*execution, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.executions == nil {
+		return nil, errcode.Unavailable.Errorf("server %s is shutting down", r.node.ID)
+	}
+	if running := r.executions[job.ID]; running != nil {
+		if running.expiry.Stop() {
+			running.expiry.Reset(protocol.JobExpiry)
+		}
+		return running, nil
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	started := &execution{Runner: r, job: job, placement: job.Route.Placement, cancel: cancel, done: make(chan struct{})}
+	if !r.running.TryGo(func() error { started.runAndLog(ctx); return nil }) {
+		cancel()
+		return nil, errcode.Overloaded.Errorf("server %s is at its limit of %d running jobs", r.node.ID, maxRunningJobCount)
+	}
+	started.expiry = time.AfterFunc(protocol.JobExpiry, func() {
+		cancel()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.executions, job.ID)
+	})
+	r.executions[job.ID] = started
+	return started, nil
+}
+
+func (e *execution) runAndLog(ctx context.Context) {
+	defer close(e.done)
+	startTime := time.Now()
+	for _, holder := range slices.Concat(e.job.Sources, e.job.Targets, e.job.ShardHolders) {
+		e.node.Map.MergeServers(holder.Server)
+	}
+	err := e.dispatchKind(ctx)
+	logger := e.node.Logger.With("kind", e.job.Kind, "volume", e.placement.Volume, "bytes", e.progress.DoneBytes.Load(), "duration", time.Since(startTime))
+	if err != nil {
+		// The master shows the error on one status line, and errors.Join separates causes with newlines.
+		e.err = errcode.Classify(err).Errorf("%s", strings.ReplaceAll(err.Error(), "\n", "; "))
+		logger.Warn("job failed", "error", e.err)
+	} else {
+		logger.Info("job finished")
+	}
+}
+
+func (e *execution) dispatchKind(ctx context.Context) error {
+	switch e.job.Kind {
+	case protocol.JobEncode:
+		return e.encodeVolume(ctx)
+	case protocol.JobCopy:
+		return e.copyShard(ctx)
+	case protocol.JobRebuild:
+		return e.rebuildShards(ctx)
+	case protocol.JobScrub:
+		return e.scrubVolume(ctx)
+	case protocol.JobCheckReplica:
+		return e.checkReplicas(ctx)
+	case protocol.JobCheckRetained:
+		return e.checkRetainedGenerations(ctx)
+	}
+	return errcode.InvalidArgument.Errorf("job %d has unknown kind %q", e.job.ID, e.job.Kind)
+}
+
+func (e *execution) scrubVolume(ctx context.Context) error {
+	volume := e.placement.Volume
+	wasJournalCorrupt, journalErr := e.members.VerifyJournal(volume)
+	corruptShardCount, shardErr := e.shards.Scrub(ctx, volume, &e.progress)
+	corruptLogCount, logErr := e.replicas.Scrub(ctx, volume, &e.progress)
+	e.result.CorruptFileCount = corruptShardCount + corruptLogCount
+	if wasJournalCorrupt {
+		e.result.CorruptFileCount++
+	}
+	return errors.Join(journalErr, shardErr, logErr)
+}

@@ -1,0 +1,91 @@
+package shardstore
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+)
+
+// storedCopy is one installed shard file.
+type storedCopy struct {
+	name      shard.Name
+	directory *datadir.Directory
+	// file is nil if the header is unreadable, in which case isCorrupt is set.
+	file *shard.File
+
+	// isCorrupt is never cleared: a repair installs another copy.
+	isCorrupt  atomic.Bool
+	isVerified atomic.Bool
+	// isClaimed is set by the one drop or adoption that may remove or rename the file.
+	isClaimed atomic.Bool
+}
+
+func (c *storedCopy) getPath() string { return c.directory.Join(datadir.Shards, c.name.String()) }
+
+func (c *storedCopy) closeFile() {
+	if c.file != nil {
+		_ = c.file.Close() // Every write was synced before the install.
+	}
+}
+
+func (c *storedCopy) buildReport() protocol.ShardReport {
+	report := protocol.ShardReport{
+		ShardCopy: protocol.ShardCopy{Generation: c.name.Generation, ShardIndex: c.name.ShardIndex, InstallID: c.name.InstallID},
+		IsCorrupt: c.isCorrupt.Load(),
+	}
+	if c.file == nil {
+		return report
+	}
+	header := c.file.Header
+	report.IsVerified = c.isVerified.Load() && !report.IsCorrupt
+	report.FileBytes, report.NeedleCount = c.file.Size(), int64(header.Index.EntryCount)
+	report.ExcludedBytes, report.IsIncomplete = header.ExcludedBytes, header.IsIncomplete
+	report.RetainedGenerations = header.RetainedGenerations
+	for _, size := range header.NeedleBytes {
+		report.NeedleBytes += size
+	}
+	return report
+}
+
+func findCopy(copies []*storedCopy, name shard.Name) *storedCopy {
+	for _, stored := range copies {
+		if stored.name == name {
+			return stored
+		}
+	}
+	return nil
+}
+
+// recordError classifies the result of reading stored. If err shows that the file is damaged, it marks
+// the copy and returns errcode.Corrupt.
+func (s *Store) recordError(stored *storedCopy, err error) error {
+	if err == nil {
+		return nil
+	}
+	if code := errcode.Classify(err); code != errcode.Corrupt && code != errcode.Internal {
+		return err
+	}
+	if stored.isClaimed.Load() || isTransientError(err) {
+		return errcode.Unavailable.Errorf("read shard file %s: %v", stored.name, err)
+	}
+	if stored.isCorrupt.CompareAndSwap(false, true) {
+		s.node.Logger.Error("shard file is corrupt", "path", stored.getPath(), "error", err)
+		stored.directory.ReportError(err)
+		if stored.file != nil && errors.Is(err, errcode.Corrupt) {
+			// A start checks only the header and the size. If the mark fails, the next scrub finds the damage again.
+			stored.directory.RunCheck(func() { stored.directory.ReportError(stored.file.MarkCorrupt()) })
+		}
+		s.node.MarkChanged(stored.name.Volume)
+	}
+	return errcode.Corrupt.Errorf("shard file %s is corrupt: %v", stored.name, err)
+}
+
+// isTransientError reports whether err is a condition of the process rather than of the file.
+func isTransientError(err error) bool {
+	return errors.Is(err, os.ErrClosed) || datadir.IsResourceError(err)
+}

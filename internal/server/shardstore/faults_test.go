@@ -1,0 +1,65 @@
+package shardstore
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+)
+
+func TestFailedListingAtStartHidesNoShard(t *testing.T) {
+	original, _ := startWithShard(t)
+	fs := original.fs.Crash()
+	n := nodetest.Start(t, fs, clustermap.NewMap())
+	fs.FailCall(0, syscall.EMFILE)
+	_, err := Open(n)
+	require.ErrorIs(t, err, syscall.EMFILE)
+}
+
+// requireReturnFromHungDirectory blocks the first hungOperation on shard files, and then fails the directory's probe.
+func (f *fixture) requireReturnFromHungDirectory(hungOperation memfs.Operation, call func()) {
+	directory := f.node.Directories.List()[0]
+	var isHung, hasReturned atomic.Bool
+	f.fs.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == hungOperation && strings.Contains(path, string(datadir.Shards)) && isHung.CompareAndSwap(false, true) {
+			directory.ReportError(syscall.EIO)
+			<-f.t.Context().Done()
+		}
+		if isHung.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})
+	go func() {
+		call()
+		hasReturned.Store(true)
+	}()
+	require.Eventually(f.t, hasReturned.Load, 30*time.Second, time.Millisecond)
+}
+
+// A drop holds the server's fence, for which the next fence and then every order waits.
+func TestHungDropEndsWhenItsDirectoryFails(t *testing.T) {
+	f, _ := startWithShard(t)
+	shardCopy := f.getOnlyReport().ShardCopy
+	f.requireReturnFromHungDirectory(memfs.Remove, func() { _ = f.Drop(testVolume, shardCopy) })
+}
+
+func TestHungListingDoesNotStopMaintenance(t *testing.T) {
+	f, _ := startWithShard(t)
+	f.requireReturnFromHungDirectory(memfs.ListDirectory, func() { f.runMaintenance(time.Now()) })
+}
+
+func TestHungTransferExpiresWhenItsDirectoryFails(t *testing.T) {
+	f := startFixture(t, memfs.New())
+	f.beginPartialTransfer()
+	f.requireReturnFromHungDirectory(memfs.Remove, func() { f.runMaintenance(time.Now().Add(transferExpiry)) })
+	require.Empty(t, f.transfers)
+}

@@ -1,0 +1,148 @@
+package shardstore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// maxConcurrentLoads overlaps the header reads of a cold start.
+const maxConcurrentLoads = 32
+
+var errOtherCluster = errors.New("shard file belongs to another cluster")
+
+// isForeignFile reports whether err describes an intact file that this server must neither use nor delete.
+func isForeignFile(err error) bool {
+	return errors.Is(err, errOtherCluster) || errors.Is(err, fileheader.ErrUnsupportedVersion)
+}
+
+func (s *Store) loadFiles() error {
+	cluster := s.node.Directories.Cluster()
+	var loads errgroup.Group
+	loads.SetLimit(maxConcurrentLoads)
+	err := s.node.Directories.WalkFiles(datadir.Shards, func(directory *datadir.Directory, fileName string) {
+		if name, isValid := shard.ParseName(fileName); isValid && !s.isKnown(name) {
+			loads.Go(func() error { return s.loadFile(&storedCopy{name: name, directory: directory}) })
+		}
+	})
+	if err := errors.Join(err, loads.Wait()); err != nil {
+		return err
+	}
+	s.loadedCluster = cluster
+	return nil
+}
+
+func (s *Store) isKnown(name shard.Name) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.transfers[name.InstallID] != nil || findCopy(s.volumes[name.Volume], name) != nil
+}
+
+// loadFile adds a damaged file too, so that the master repairs and drops it.
+func (s *Store) loadFile(stored *storedCopy) (err error) {
+	stored.file, err = s.openFile(s.node.Directories.FS, stored)
+	if isForeignFile(err) {
+		s.node.Logger.Warn("shard file is ignored", "path", stored.getPath(), "error", err)
+		return nil
+	}
+	if err == nil {
+		err = stored.file.VerifySize()
+	}
+	err = s.recordError(stored, err)
+	if errors.Is(err, errcode.Corrupt) || stored.file != nil {
+		s.addCopy(stored)
+		return nil
+	}
+	return err
+}
+
+// openFile opens the file at the path of stored, and checks its header against its name.
+func (s *Store) openFile(fs vfs.FS, stored *storedCopy) (*shard.File, error) {
+	file, err := shard.Open(fs, stored.getPath())
+	if err != nil {
+		return nil, err
+	}
+	switch name := file.Header.GetName(stored.name.InstallID); {
+	case file.Header.Cluster != s.node.Directories.Cluster():
+		err = fmt.Errorf("%w: %s", errOtherCluster, file.Header.Cluster)
+	case name != stored.name:
+		err = errcode.Corrupt.Errorf("header describes %s", name)
+	default:
+		return file, nil
+	}
+	return nil, errors.Join(err, file.Close())
+}
+
+// detectRemovedFiles marks the copies that only their open descriptor keeps readable.
+func (s *Store) detectRemovedFiles(directory *datadir.Directory) {
+	copies := s.listDirectoryCopies(directory)
+	if len(copies) == 0 {
+		return
+	}
+	directory.RunCheck(func() {
+		fileNames, err := directory.ListFiles(datadir.Shards)
+		directory.ReportError(err)
+		for _, stored := range copies {
+			if _, found := slices.BinarySearch(fileNames, stored.name.String()); !found {
+				s.checkPresence(stored)
+			}
+		}
+	})
+}
+
+func (s *Store) listDirectoryCopies(directory *datadir.Directory) []*storedCopy {
+	return slices.DeleteFunc(s.listAllCopies(), func(stored *storedCopy) bool { return stored.directory != directory })
+}
+
+func (s *Store) forgetDirectory(directory *datadir.Directory) {
+	for _, stored := range s.listDirectoryCopies(directory) {
+		s.forgetCopy(stored)
+	}
+}
+
+// Drop durably removes one copy. It does nothing if the copy does not exist, or is being dropped or adopted.
+func (s *Store) Drop(volume clustermap.VolumeID, shardCopy protocol.ShardCopy) error {
+	name := shard.Name{Volume: volume, Generation: shardCopy.Generation, ShardIndex: shardCopy.ShardIndex, InstallID: shardCopy.InstallID}
+	stored := findCopy(s.listCopies(volume), name)
+	if stored == nil || !stored.isClaimed.CompareAndSwap(false, true) {
+		return nil
+	}
+	// The caller holds the server's fence, which a hung directory must not keep from rising.
+	if err := stored.directory.RunOperation(func() error { return s.removeFile(stored) }); err != nil {
+		stored.isClaimed.Store(false)
+		stored.directory.ReportError(err)
+		return err
+	}
+	s.forgetCopy(stored)
+	return nil
+}
+
+// removeFile keeps a foreign file that has replaced the one that was loaded.
+func (s *Store) removeFile(stored *storedCopy) error {
+	file, err := s.openFile(s.node.Directories.FS, stored)
+	if isForeignFile(err) {
+		return nil
+	}
+	if err == nil {
+		defer file.Close()
+	}
+	if err := s.node.Directories.FS.Remove(stored.getPath()); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return s.syncDirectory(stored.directory)
+}
+
+func (s *Store) syncDirectory(directory *datadir.Directory) error {
+	return s.node.Directories.FS.SyncDirectory(directory.Join(datadir.Shards, ""))
+}

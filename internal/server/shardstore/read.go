@@ -1,0 +1,133 @@
+package shardstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// selector matches the copies of one shard, or of a whole generation.
+type selector struct {
+	volume     clustermap.VolumeID
+	generation clustermap.Generation
+	shardIndex int
+	isAnyShard bool
+}
+
+func (s selector) matchCopy(stored *storedCopy) bool {
+	return stored.name.Generation == s.generation && (s.isAnyShard || stored.name.ShardIndex == s.shardIndex)
+}
+
+// readAnyCopy calls read on the selected copies, intact ones first, until the result is not errcode.Corrupt.
+func (s *Store) readAnyCopy(selected selector, read func(*storedCopy) error) (err error) {
+	candidates := make([]*storedCopy, 0, 4) // A constant capacity keeps the slice on the stack.
+	intactCount := 0
+	for _, stored := range s.listCopies(selected.volume) {
+		switch {
+		case !selected.matchCopy(stored):
+		case stored.file == nil:
+			err = errcode.Corrupt.Errorf("shard file %s has an unreadable header", stored.name)
+		case stored.isCorrupt.Load():
+			candidates = append(candidates, stored)
+		default:
+			candidates = slices.Insert(candidates, intactCount, stored)
+			intactCount++
+		}
+	}
+	for _, stored := range candidates {
+		if err = s.recordError(stored, read(stored)); !errors.Is(err, errcode.Corrupt) {
+			return err
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return errcode.Moved.Errorf("server %s lacks the requested shard of volume %s, generation %s", s.node.ID, selected.volume, selected.generation)
+}
+
+// Find looks id up in the index of any local shard of generation, and ignores tombstones. It returns
+// errcode.Moved if there is no such shard, and errcode.NotFound only if id was never stored or is deleted.
+func (s *Store) Find(id photoid.ID, generation clustermap.Generation) (location protocol.NeedleLocation, err error) {
+	err = s.readAnyCopy(selector{volume: id.Volume, generation: generation, isAnyShard: true}, func(stored *storedCopy) error {
+		defer stored.directory.Throttle.RecordRead(time.Now())
+		entry, found, err := stored.file.FindNeedle(id)
+		switch {
+		case err != nil:
+			return err
+		case found:
+			location = protocol.NeedleLocation{Generation: generation, Offset: entry.Offset, RecordSize: entry.RecordSize}
+			return nil
+		case stored.file.Header.IsIncomplete && !s.hasChecksumMismatch(id):
+			return fmt.Errorf("photo %s is %w", id.Redacted(), shard.ErrIncompleteIndex)
+		}
+		return errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
+	})
+	return location, err
+}
+
+// hasChecksumMismatch reports whether an index of any generation, a retained one too, proves that id has a wrong
+// checksum. A tombstone has no checksum, so a delete of id would remove the indexed photo.
+func (s *Store) hasChecksumMismatch(id photoid.ID) bool {
+	return slices.ContainsFunc(s.listCopies(id.Volume), func(stored *storedCopy) bool {
+		return stored.file != nil && stored.file.HasChecksumMismatch(id)
+	})
+}
+
+// GetSection returns an unverified range of a shard, or errcode.Moved if the shard is not here.
+func (s *Store) GetSection(volume clustermap.VolumeID, shardIndex int, location protocol.NeedleLocation) (section vfs.Section, err error) {
+	err = s.readAnyCopy(selector{volume: volume, generation: location.Generation, shardIndex: shardIndex}, func(stored *storedCopy) (err error) {
+		section, err = stored.file.GetSection(location.Offset, int64(location.RecordSize))
+		section.Throttle = stored.directory.Throttle
+		return err
+	})
+	return section, err
+}
+
+// VerifyRange checks the block checksums of a range of a shard. A mismatch marks the copy as corrupt.
+func (s *Store) VerifyRange(volume clustermap.VolumeID, shardIndex int, location protocol.NeedleLocation) error {
+	return s.readAnyCopy(selector{volume: volume, generation: location.Generation, shardIndex: shardIndex}, func(stored *storedCopy) error {
+		return stored.file.VerifyRange(location.Offset, int64(location.RecordSize))
+	})
+}
+
+// HasShard reports whether a copy of the shard is here and has a readable header.
+func (s *Store) HasShard(volume clustermap.VolumeID, generation clustermap.Generation, shardIndex int) bool {
+	selected := selector{volume: volume, generation: generation, shardIndex: shardIndex}
+	return slices.ContainsFunc(s.listCopies(volume), func(stored *storedCopy) bool {
+		return selected.matchCopy(stored) && stored.file != nil
+	})
+}
+
+func (s *Store) getManifest(request *protocol.GetManifestRequest) (manifest *shard.Manifest, err error) {
+	err = s.readAnyCopy(selector{volume: request.Volume, generation: request.Generation, isAnyShard: true}, func(stored *storedCopy) error {
+		manifest = &stored.file.Header.Manifest
+		return nil
+	})
+	return manifest, err
+}
+
+func (s *Store) getBlocks(ctx context.Context, request *protocol.ReadBlocksRequest) (blocks vfs.Section, checksums []byte, err error) {
+	selected := selector{volume: request.Volume, generation: request.Generation, shardIndex: request.ShardIndex}
+	err = s.readAnyCopy(selected, func(stored *storedCopy) (err error) {
+		if err := stored.directory.Throttle.WaitForStep(ctx); err != nil {
+			return err
+		}
+		if request.Verify {
+			if err := stored.file.VerifyBlocks(request.Offset, request.Length); err != nil {
+				return err
+			}
+		}
+		blocks, checksums, err = stored.file.GetBlocks(request.Offset, request.Length)
+		return err
+	})
+	return blocks, checksums, err
+}

@@ -1,0 +1,182 @@
+package shardstore
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+)
+
+const (
+	maxTransferCount = 256
+	// transferExpiry is the time without a request after which a transfer is aborted.
+	transferExpiry = 30 * time.Second
+)
+
+// incomingTransfer is a shard file that is being received.
+type incomingTransfer struct {
+	header *shard.Header
+	stored *storedCopy
+	// expiryTime is guarded by Store.mutex.
+	expiryTime time.Time
+
+	// mutex is shared by writes, and exclusive while the transfer begins or ends.
+	mutex sync.RWMutex
+	// writer is nil once the transfer has ended.
+	writer *shard.Writer
+}
+
+func (s *Store) beginTransfer(request *protocol.BeginTransferRequest) (*protocol.Empty, error) {
+	header := &request.Header
+	if err := header.Validate(); err != nil {
+		return nil, err
+	}
+	if cluster := s.node.Directories.Cluster(); header.Cluster != cluster {
+		return nil, errcode.Conflict.Errorf("shard belongs to cluster %s, expected %s", header.Cluster, cluster)
+	}
+	directory, err := s.node.Directories.Choose(header.GetBodySize(header.ShardIndex))
+	if err != nil {
+		return nil, err
+	}
+	stored := &storedCopy{name: header.GetName(request.InstallID), directory: directory}
+	transfer := &incomingTransfer{header: header, stored: stored, expiryTime: time.Now().Add(transferExpiry)}
+	transfer.mutex.Lock()
+	defer transfer.mutex.Unlock()
+	if err := s.registerTransfer(transfer); err != nil {
+		return nil, err
+	}
+	if transfer.writer, err = shard.Create(s.node.Directories.FS, stored.getPath(), header); err != nil {
+		s.unregisterTransfer(request.InstallID)
+		directory.ReportError(err)
+	}
+	return &protocol.Empty{}, err
+}
+
+// registerTransfer refuses a second manifest for one generation. An encode job that is repeated after
+// a restart may select other needles, and its shards must not be mixed with those of the first run.
+func (s *Store) registerTransfer(transfer *incomingTransfer) error {
+	name := transfer.stored.name
+	isConflicting := func(other *shard.Header) bool {
+		return other.Volume == name.Volume && other.Generation == name.Generation && !other.Equal(&transfer.header.Manifest)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.transfers) >= maxTransferCount {
+		return errcode.Overloaded.Errorf("server %s is at its limit of %d shard transfers", s.node.ID, maxTransferCount)
+	}
+	for installID, other := range s.transfers {
+		if installID == name.InstallID || isConflicting(other.header) {
+			return errcode.Conflict.Errorf("shard file %s conflicts with the transfer of %s", name, other.stored.name)
+		}
+	}
+	for _, other := range s.volumes[name.Volume] {
+		if other.name == name || other.file != nil && isConflicting(other.file.Header) {
+			return errcode.Conflict.Errorf("shard file %s conflicts with the installed %s", name, other.name)
+		}
+	}
+	s.transfers[name.InstallID] = transfer
+	return nil
+}
+
+func (s *Store) unregisterTransfer(installID clustermap.InstallID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.transfers, installID)
+}
+
+// renewTransfer postpones the expiry of a transfer. For an unknown installID it returns one that has ended.
+func (s *Store) renewTransfer(installID clustermap.InstallID) *incomingTransfer {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	transfer := s.transfers[installID]
+	if transfer == nil {
+		return &incomingTransfer{}
+	}
+	transfer.expiryTime = time.Now().Add(transferExpiry)
+	return transfer
+}
+
+func newEndedTransferError(installID clustermap.InstallID) error {
+	return errcode.Conflict.Errorf("shard transfer %s has ended or expired", installID)
+}
+
+func (s *Store) writeBlocks(ctx context.Context, request *protocol.WriteBlocksRequest, blocks []byte) error {
+	transfer := s.renewTransfer(request.InstallID)
+	if transfer.stored != nil && len(blocks) > 0 {
+		if err := transfer.stored.directory.Throttle.WaitForStep(ctx); err != nil {
+			return err
+		}
+	}
+	transfer.mutex.RLock()
+	defer transfer.mutex.RUnlock()
+	if transfer.writer == nil {
+		return newEndedTransferError(request.InstallID)
+	}
+	err := transfer.writer.WriteBlocks(request.Offset, blocks, request.Checksums)
+	transfer.stored.directory.ReportError(err)
+	return err
+}
+
+func (s *Store) commitTransfer(request *protocol.TransferRequest) (*protocol.Empty, error) {
+	return &protocol.Empty{}, s.endTransfer(request.InstallID, func(transfer *incomingTransfer) (err error) {
+		stored := transfer.stored
+		if stored.file, err = transfer.writer.Install(); err != nil {
+			return errors.Join(err, transfer.writer.Abort())
+		}
+		stored.isVerified.Store(true)
+		if !s.addCopy(stored) {
+			return newFailedDirectoryError(stored)
+		}
+		return nil
+	})
+}
+
+func (s *Store) abortTransfer(request *protocol.TransferRequest) (*protocol.Empty, error) {
+	return &protocol.Empty{}, s.endTransfer(request.InstallID, func(transfer *incomingTransfer) error { return transfer.writer.Abort() })
+}
+
+// endTransfer calls finish once the writes in progress have returned.
+func (s *Store) endTransfer(installID clustermap.InstallID, finish func(*incomingTransfer) error) error {
+	transfer := s.renewTransfer(installID)
+	transfer.mutex.Lock()
+	defer transfer.mutex.Unlock()
+	if transfer.writer == nil {
+		return newEndedTransferError(installID)
+	}
+	err := finish(transfer)
+	transfer.writer = nil
+	s.unregisterTransfer(installID)
+	transfer.stored.directory.ReportError(err)
+	return err
+}
+
+func (s *Store) expireTransfers(now time.Time) (err error) {
+	var expiredCopies []*storedCopy
+	s.mutex.RLock()
+	for _, transfer := range s.transfers {
+		if !transfer.expiryTime.After(now) {
+			expiredCopies = append(expiredCopies, transfer.stored)
+		}
+	}
+	s.mutex.RUnlock()
+	for _, stored := range expiredCopies {
+		abortErr := stored.directory.RunLongOperation(func() error {
+			_, err := s.abortTransfer(&protocol.TransferRequest{InstallID: stored.name.InstallID})
+			return err
+		})
+		switch {
+		case stored.directory.IsFailed():
+			s.unregisterTransfer(stored.name.InstallID) // The next start removes the temporary file.
+		case errors.Is(abortErr, errcode.Conflict): // A commit that outlasts the expiry ends the transfer by itself.
+		default:
+			s.node.Logger.Warn("abandoned shard transfer is aborted", "file", stored.name.String())
+			err = errors.Join(err, abortErr)
+		}
+	}
+	return err
+}

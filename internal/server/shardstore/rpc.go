@@ -1,0 +1,150 @@
+package shardstore
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+)
+
+func (s *Store) registerHandlers() {
+	server := s.node.Server
+	handleMethod(server, protocol.GetManifest, s.getManifest)
+	handleMethod(server, protocol.BeginTransfer, s.beginTransfer)
+	handleMethod(server, protocol.CommitTransfer, s.commitTransfer)
+	handleMethod(server, protocol.AbortTransfer, s.abortTransfer)
+	protocol.ReadBlocks.Handle(server, func(ctx context.Context, call *transport.Call, request *protocol.ReadBlocksRequest) (*protocol.ReadBlocksResponse, error) {
+		blocks, checksums, err := s.getBlocks(ctx, request)
+		call.Reply.Section = blocks
+		return &protocol.ReadBlocksResponse{Checksums: checksums}, err
+	})
+	protocol.WriteBlocks.Handle(server, func(ctx context.Context, call *transport.Call, request *protocol.WriteBlocksRequest) (*protocol.Empty, error) {
+		if call.Body == nil {
+			return nil, s.writeBlocks(ctx, request, nil)
+		}
+		return nil, s.writeBlocks(ctx, request, call.Body.Bytes)
+	})
+}
+
+func handleMethod[Request, Response any](server *transport.Server, method transport.Method[Request, Response], handler func(*Request) (*Response, error)) {
+	method.Handle(server, func(_ context.Context, _ *transport.Call, request *Request) (*Response, error) {
+		return handler(request)
+	})
+}
+
+// callMethod calls handler directly if server is this one, and method otherwise.
+func callMethod[Request, Response any](ctx context.Context, store *Store, server clustermap.ServerID,
+	method transport.Method[Request, Response], handler func(*Request) (*Response, error), request *Request,
+) (*Response, error) {
+	if server == store.node.ID {
+		return handler(request)
+	}
+	return method.Call(ctx, store.node.Client, store.node.GetPeer(server), request)
+}
+
+// FetchManifest returns the manifest of a generation from server, which may be this one.
+func (s *Store) FetchManifest(ctx context.Context, server clustermap.ServerID, volume clustermap.VolumeID, generation clustermap.Generation) (*shard.Manifest, error) {
+	manifest, err := callMethod(ctx, s, server, protocol.GetManifest, s.getManifest, &protocol.GetManifestRequest{Volume: volume, Generation: generation})
+	if err != nil {
+		return nil, err
+	}
+	return manifest, manifest.GetHeader(0).Validate()
+}
+
+// FetchBlocks returns verified blocks of the shard that header describes from server, which may be this one.
+func (s *Store) FetchBlocks(ctx context.Context, server clustermap.ServerID, header *shard.Header, offset, length int64) (blocks *buffer.Buffer, err error) {
+	request := protocol.ReadBlocksRequest{Volume: header.Volume, Generation: header.Generation, ShardIndex: header.ShardIndex, Offset: offset, Length: length}
+	// The second request makes server verify the range and report a corrupt copy. It follows any
+	// error, because an unreadable sector during sendfile appears as a broken connection.
+	for _, request.Verify = range []bool{false, true} {
+		var checksums []byte
+		if blocks, checksums, err = s.readBlocks(ctx, server, &request); err != nil {
+			continue
+		}
+		if int64(len(blocks.Bytes)) != length {
+			err = errcode.Corrupt.Errorf("reply has %d bytes, expected %d", len(blocks.Bytes), length)
+		} else if err = header.VerifyBlocks(offset, blocks.Bytes, checksums); err == nil {
+			return blocks, nil
+		}
+		blocks.Release()
+	}
+	return nil, err
+}
+
+func (s *Store) readBlocks(ctx context.Context, server clustermap.ServerID, request *protocol.ReadBlocksRequest) (*buffer.Buffer, []byte, error) {
+	if server == s.node.ID {
+		section, checksums, err := s.getBlocks(ctx, request)
+		if err != nil {
+			return nil, nil, err
+		}
+		blocks, err := section.Read()
+		return blocks, checksums, err
+	}
+	response, blocks, err := protocol.ReadBlocks.CallWithBody(ctx, s.node.Client, s.node.GetPeer(server), request, transport.Body{})
+	if err != nil {
+		return nil, nil, err
+	}
+	return blocks, response.Checksums, nil
+}
+
+// Transfer writes one shard file to a server, which may be this one.
+type Transfer struct {
+	Header *shard.Header
+
+	store     *Store
+	server    clustermap.ServerID
+	installID clustermap.InstallID
+}
+
+// NewTransfer returns a transfer that has not begun.
+func (s *Store) NewTransfer(server clustermap.ServerID, header *shard.Header) *Transfer {
+	return &Transfer{Header: header, store: s, server: server, installID: clustermap.NewRandomID[clustermap.InstallID]()}
+}
+
+// Begin creates the temporary file.
+func (t *Transfer) Begin(ctx context.Context) error {
+	request := &protocol.BeginTransferRequest{InstallID: t.installID, Header: *t.Header}
+	_, err := callMethod(ctx, t.store, t.server, protocol.BeginTransfer, t.store.beginTransfer, request)
+	return t.annotateError(err)
+}
+
+// WriteBlocks writes at most shard.ChunkSize bytes of whole blocks at offset in the body. Calls may
+// overlap. A call with no blocks only postpones the expiry of the transfer.
+func (t *Transfer) WriteBlocks(ctx context.Context, offset int64, blocks []byte) error {
+	n := t.store.node
+	request := &protocol.WriteBlocksRequest{InstallID: t.installID, Offset: offset, Checksums: t.Header.ComputeChecksums(offset, blocks)}
+	if t.server == n.ID {
+		return t.annotateError(t.store.writeBlocks(ctx, request, blocks))
+	}
+	_, reply, err := protocol.WriteBlocks.CallWithBody(ctx, n.Client, n.GetPeer(t.server), request, transport.Body{Parts: [][]byte{blocks}})
+	reply.Release()
+	return t.annotateError(err)
+}
+
+// Commit durably installs the file. It fails if a block is missing.
+func (t *Transfer) Commit(ctx context.Context) error {
+	_, err := callMethod(ctx, t.store, t.server, protocol.CommitTransfer, t.store.commitTransfer, &protocol.TransferRequest{InstallID: t.installID})
+	return t.annotateError(err)
+}
+
+// Abort removes the temporary file. It never removes a committed one.
+func (t *Transfer) Abort(ctx context.Context) error {
+	_, err := callMethod(ctx, t.store, t.server, protocol.AbortTransfer, t.store.abortTransfer, &protocol.TransferRequest{InstallID: t.installID})
+	return t.annotateError(err)
+}
+
+func (t *Transfer) annotateError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("transfer shard %d to server %s: %w", t.Header.ShardIndex, t.server, err)
+}
+
+// NewRemote returns a store without files, for a process that only fetches from servers.
+func NewRemote(n *node.Node) *Store { return &Store{node: n} }

@@ -1,0 +1,148 @@
+// Package shardstore owns the shard files of one server: it serves, receives, verifies and drops them.
+package shardstore
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const maintenanceInterval = 2 * time.Second
+
+// Store is the shard files of one server. It is safe for concurrent use.
+type Store struct {
+	node *node.Node
+	// loadedCluster is the cluster whose files have been loaded. After Open, only Run uses it.
+	loadedCluster clustermap.ClusterID
+
+	// mutex is never held during I/O.
+	mutex sync.RWMutex
+	// volumes lists the copies of each volume, newest first. A slice is immutable once stored.
+	volumes   map[clustermap.VolumeID][]*storedCopy
+	transfers map[clustermap.InstallID]*incomingTransfer
+}
+
+// Open reads the header of every shard file, and registers the transfer methods on n.Server.
+func Open(n *node.Node) (*Store, error) {
+	store := &Store{
+		node:      n,
+		volumes:   map[clustermap.VolumeID][]*storedCopy{},
+		transfers: map[clustermap.InstallID]*incomingTransfer{},
+	}
+	n.Directories.OnFailure(store.forgetDirectory)
+	if err := store.loadFiles(); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	store.registerHandlers()
+	return store, nil
+}
+
+// Run expires abandoned transfers and detects removed files until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	for wait.Sleep(ctx, maintenanceInterval) {
+		s.runMaintenance(time.Now())
+	}
+}
+
+func (s *Store) runMaintenance(now time.Time) {
+	err := s.expireTransfers(now)
+	// A new server learns which of its files belong to its cluster only when it joins one.
+	if s.loadedCluster != s.node.Directories.Cluster() {
+		err = errors.Join(err, s.loadFiles())
+	}
+	if err != nil {
+		s.node.Logger.Warn("shard maintenance failed", "error", err)
+	}
+	for _, directory := range s.node.Directories.List() {
+		s.detectRemovedFiles(directory)
+	}
+}
+
+// Close aborts the transfers and closes the files. No other call may be in progress.
+func (s *Store) Close() error {
+	for _, stored := range s.listAllCopies() {
+		s.forgetCopy(stored)
+	}
+	return s.expireTransfers(time.Now().Add(transferExpiry))
+}
+
+// ListVolumes returns the volumes that have a shard file here.
+func (s *Store) ListVolumes() []clustermap.VolumeID {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Keys(s.volumes))
+}
+
+// FillReport sets report.Shards.
+func (s *Store) FillReport(report *protocol.VolumeReport) {
+	report.Shards = nil
+	for _, stored := range s.listCopies(report.Volume) {
+		// The master drops other copies on the strength of IsVerified.
+		if stored.isVerified.Load() {
+			s.checkPresence(stored)
+		}
+		report.Shards = append(report.Shards, stored.buildReport())
+	}
+}
+
+func (s *Store) listCopies(volume clustermap.VolumeID) []*storedCopy {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.volumes[volume]
+}
+
+func (s *Store) listAllCopies() []*storedCopy {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Concat(slices.Collect(maps.Values(s.volumes))...)
+}
+
+// addCopy takes ownership of stored.file. It returns false if the name is known or the directory has failed.
+func (s *Store) addCopy(stored *storedCopy) (isAdded bool) {
+	if isAdded = s.replaceCopy(stored.name.Volume, nil, stored); !isAdded {
+		stored.closeFile()
+	}
+	return isAdded
+}
+
+// forgetCopy stops serving and reporting stored, and leaves its file on disk. A sendfile in progress
+// keeps the descriptor open until it ends.
+func (s *Store) forgetCopy(stored *storedCopy) {
+	if s.replaceCopy(stored.name.Volume, stored, nil) {
+		stored.closeFile()
+	}
+}
+
+// replaceCopy changes nothing if removed is not listed, or if added has a known name or a failed
+// directory. Either may be nil.
+func (s *Store) replaceCopy(volume clustermap.VolumeID, removed, added *storedCopy) (isReplaced bool) {
+	defer s.node.MarkChanged(volume)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	copies := s.volumes[volume]
+	if removed != nil {
+		index := slices.Index(copies, removed)
+		if index < 0 {
+			return false
+		}
+		copies = slices.Concat(copies[:index], copies[index+1:])
+	}
+	if added != nil {
+		if added.directory.IsFailed() || findCopy(copies, added.name) != nil {
+			return false
+		}
+		copies = append([]*storedCopy{added}, copies...)
+	}
+	if s.volumes[volume] = copies; len(copies) == 0 {
+		delete(s.volumes, volume)
+	}
+	return true
+}

@@ -1,0 +1,118 @@
+package shardstore
+
+import (
+	"context"
+	"errors"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// Scrub reads back every copy of volume, and returns the number that are corrupt.
+func (s *Store) Scrub(ctx context.Context, volume clustermap.VolumeID, counter *progress.Counter) (corruptFileCount int, err error) {
+	for _, stored := range s.listCopies(volume) {
+		verifyErr := s.verifyCopy(ctx, stored, admission.Scrub, counter)
+		if errors.Is(verifyErr, errcode.Corrupt) {
+			corruptFileCount++
+		} else if !stored.isClaimed.Load() {
+			err = errors.Join(err, verifyErr)
+		}
+	}
+	return corruptFileCount, err
+}
+
+// Adopt reads back a local copy of a shard and renews its install ID, so that no earlier drop order
+// can remove it. It returns false if there is no intact copy.
+func (s *Store) Adopt(ctx context.Context, volume clustermap.VolumeID, generation clustermap.Generation, shardIndex int, counter *progress.Counter) (isAdopted bool, err error) {
+	selected := selector{volume: volume, generation: generation, shardIndex: shardIndex}
+	for _, stored := range s.listCopies(volume) {
+		if selected.matchCopy(stored) && s.verifyCopy(ctx, stored, admission.Move, counter) == nil && stored.isClaimed.CompareAndSwap(false, true) {
+			err := s.renewInstallID(stored)
+			return err == nil, err
+		}
+	}
+	return false, ctx.Err()
+}
+
+func (s *Store) renewInstallID(stored *storedCopy) error {
+	adopted := &storedCopy{name: stored.name, directory: stored.directory, file: stored.file}
+	adopted.name.InstallID = clustermap.NewRandomID[clustermap.InstallID]()
+	if err := s.node.Directories.FS.Rename(stored.getPath(), adopted.getPath()); err != nil {
+		stored.isClaimed.Store(false)
+		stored.directory.ReportError(err)
+		return err
+	}
+	err := s.syncDirectory(stored.directory)
+	stored.directory.ReportError(err)
+	adopted.isVerified.Store(err == nil)
+	if !s.replaceCopy(stored.name.Volume, stored, adopted) {
+		return newFailedDirectoryError(stored)
+	}
+	return err
+}
+
+func newFailedDirectoryError(stored *storedCopy) error {
+	return errcode.Unavailable.Errorf("data directory %s of shard file %s is out of service", stored.directory.Path, stored.name)
+}
+
+func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admission.Class, counter *progress.Counter) error {
+	// Cached pages would hide damage on the device, and evicting them would slow the reads of popular photos.
+	file, err := s.reopenFile(vfs.DirectReadFS{FS: s.node.Directories.FS}, stored)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	bodySize := file.Header.GetBodySize(stored.name.ShardIndex)
+	counter.TotalBytes.Add(bodySize)
+	for offset, length := int64(0), int64(0); offset < bodySize; offset += length {
+		length = min(s.node.Admission.GetStepSize(class, shard.ChunkSize), bodySize-offset)
+		if err := stored.directory.Throttle.WaitForStep(ctx); err != nil {
+			return err
+		}
+		finishStep, err := s.node.Admission.PaceStep(ctx, class)
+		if err != nil {
+			return err
+		}
+		err = file.VerifyBlocks(offset, length)
+		if finishStep(); err != nil {
+			return s.recordError(stored, err)
+		}
+		counter.DoneBytes.Add(length)
+	}
+	if !stored.isVerified.Swap(true) {
+		s.node.MarkChanged(stored.name.Volume)
+	}
+	return nil
+}
+
+// checkPresence marks stored as corrupt if its file was removed, resized or replaced by another shard.
+func (s *Store) checkPresence(stored *storedCopy) {
+	stored.directory.RunCheck(func() {
+		if file, err := s.reopenFile(s.node.Directories.FS, stored); err == nil {
+			_ = file.Close() // The descriptor was only read.
+		}
+	})
+}
+
+// reopenFile opens stored by its path, because its own descriptor still reads a file that was removed
+// or replaced. It marks the copy as corrupt if the header or the size has changed.
+func (s *Store) reopenFile(fs vfs.FS, stored *storedCopy) (*shard.File, error) {
+	if stored.isCorrupt.Load() {
+		return nil, errcode.Corrupt.Errorf("shard file %s has failed an earlier check", stored.name)
+	}
+	file, err := s.openFile(fs, stored)
+	if err != nil {
+		return nil, s.recordError(stored, err)
+	}
+	if err = file.VerifySize(); err == nil && !file.Header.Equal(&stored.file.Header.Manifest) {
+		err = errcode.Corrupt.Errorf("header has changed since the file was loaded")
+	}
+	if err != nil {
+		return nil, errors.Join(s.recordError(stored, err), file.Close())
+	}
+	return file, nil
+}

@@ -1,0 +1,177 @@
+package datadir
+
+import (
+	"errors"
+	"io"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// Subdirectory holds one kind of file in a data directory.
+type Subdirectory string
+
+// The subdirectories of a data directory.
+const (
+	Journals Subdirectory = "journals"
+	Replicas Subdirectory = "replicas"
+	Shards   Subdirectory = "shards"
+)
+
+var subdirectories = []Subdirectory{Journals, Replicas, Shards}
+
+const probeFileName = "probe"
+
+// Directory is one data directory, usually a disk.
+type Directory struct {
+	Path string
+	// Throttle is set if the directory was ever in service.
+	Throttle *vfs.Throttle
+
+	set  *Set
+	lock io.Closer
+	// failure is set once: a failed directory stays out of service until the next start.
+	failure atomic.Pointer[error]
+	// failed is closed when failure is set.
+	failed    chan struct{}
+	isProbing atomic.Bool
+	// stalledCount is the number of operations that have been running for StallTimeout.
+	stalledCount atomic.Int64
+	// usage is the latest result of GetUsage. It is set if the directory was ever in service.
+	usage atomic.Pointer[vfs.Usage]
+	// reserveMutex serializes the changes of the size of the reserve.
+	reserveMutex sync.Mutex
+}
+
+// Join returns the path of a file in a subdirectory.
+func (d *Directory) Join(subdirectory Subdirectory, name string) string {
+	return filepath.Join(d.Path, string(subdirectory), name)
+}
+
+// ListFiles returns the file names in a subdirectory.
+func (d *Directory) ListFiles(subdirectory Subdirectory) ([]string, error) {
+	return d.set.FS.ListDirectory(d.Join(subdirectory, ""))
+}
+
+// IsFailed reports whether the directory is out of service.
+func (d *Directory) IsFailed() bool { return d.failure.Load() != nil }
+
+// ReportError starts a write probe in the background, and takes the directory out of service if the
+// probe fails too. One bad file or a full disk therefore does not cost the directory's other files.
+func (d *Directory) ReportError(err error) {
+	if isDeviceError(err) {
+		d.startProbe()
+	}
+}
+
+func (d *Directory) startProbe() {
+	d.set.mutex.Lock()
+	defer d.set.mutex.Unlock()
+	if d.set.isClosed || d.IsFailed() || !d.isProbing.CompareAndSwap(false, true) {
+		return
+	}
+	d.set.probes.Go(func() {
+		defer d.isProbing.Store(false)
+		d.runProbe()
+	})
+}
+
+func (d *Directory) runProbe() {
+	if err := d.RunOperation(d.probe); isDeviceError(err) {
+		d.markFailed(err)
+	}
+}
+
+// isDeviceError reports whether err may come from a failed device rather than an exhausted resource.
+func isDeviceError(err error) bool {
+	return err != nil && errcode.Classify(err) == errcode.Internal && !IsResourceError(err)
+}
+
+// IsResourceError reports whether err is a lack of descriptors or memory, which says nothing about a file.
+func IsResourceError(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+func (d *Directory) probe() error {
+	if err := d.checkPresence(); err != nil {
+		return err
+	}
+	for _, subdirectory := range subdirectories {
+		if _, err := d.ListFiles(subdirectory); err != nil {
+			return err
+		}
+	}
+	path := filepath.Join(d.Path, probeFileName)
+	if err := vfs.ReplaceFile(d.set.FS, path, []byte(probeFileName)); err != nil {
+		return err
+	}
+	if err := d.set.FS.Remove(path); err != nil {
+		return err
+	}
+	return d.fillReserve()
+}
+
+func (d *Directory) updateUsage() error {
+	usage, err := d.set.FS.GetUsage(d.Path)
+	d.usage.Store(&usage)
+	return err
+}
+
+// mayHaveVolumeFiles reports whether a subdirectory has a file or cannot be listed.
+func (d *Directory) mayHaveVolumeFiles() bool {
+	return slices.ContainsFunc(subdirectories, func(subdirectory Subdirectory) bool {
+		names, err := d.ListFiles(subdirectory)
+		return err != nil || len(names) > 0
+	})
+}
+
+func (d *Directory) markFailed(err error) {
+	if !d.failure.CompareAndSwap(nil, &err) {
+		return
+	}
+	close(d.failed)
+	d.set.logger.Error("data directory is out of service", "path", d.Path, "error", err)
+	d.set.mutex.Lock()
+	handlers := d.set.failureHandlers
+	d.set.mutex.Unlock()
+	for _, handleFailure := range handlers {
+		handleFailure(d)
+	}
+}
+
+// prepareSubdirectories creates the subdirectories and removes the files of interrupted installs. It syncs
+// them, because a process that was killed after a rename leaves a name that is visible but not durable.
+func (d *Directory) prepareSubdirectories() error {
+	for _, subdirectory := range subdirectories {
+		if err := d.set.FS.CreateDirectory(d.Join(subdirectory, "")); err != nil {
+			return err
+		}
+		names, err := d.ListFiles(subdirectory)
+		for _, name := range names {
+			if strings.HasSuffix(name, vfs.TemporarySuffix) {
+				err = errors.Join(err, d.set.FS.Remove(d.Join(subdirectory, name)))
+			}
+		}
+		if err := errors.Join(err, d.set.FS.SyncDirectory(d.Join(subdirectory, ""))); err != nil {
+			return err
+		}
+	}
+	return d.set.FS.SyncDirectory(d.Path)
+}
+
+func (d *Directory) open() (err error) {
+	if err := d.set.FS.CreateDirectory(d.Path); err != nil {
+		return err
+	}
+	d.Throttle = d.set.FS.GetThrottle(d.Path)
+	if d.lock, err = d.set.FS.LockDirectory(d.Path); err != nil {
+		return err
+	}
+	return errors.Join(d.prepareSubdirectories(), d.updateUsage())
+}

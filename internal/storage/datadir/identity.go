@@ -1,0 +1,134 @@
+package datadir
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+var identityFile = StateFile{Name: "identity", Format: fileheader.Format{Magic: "BELLIDNT", Version: 1}}
+
+type identity struct {
+	Server  clustermap.ServerID  `cbor:"1,keyasint"`
+	Cluster clustermap.ClusterID `cbor:"2,keyasint"`
+	// Fence is the lowest master incarnation whose orders the server accepts. It never decreases.
+	Fence uint64 `cbor:"3,keyasint"`
+}
+
+// ReadServerID returns the ID stored in a data directory, which a running server may own.
+func ReadServerID(path string) (clustermap.ServerID, error) {
+	var stored identity
+	err := identityFile.read(vfs.OS, path, &stored)
+	return stored.Server, err
+}
+
+// ServerID returns the ID of the server that the directories belong to.
+func (s *Set) ServerID() clustermap.ServerID { return s.identity.Load().Server }
+
+// Cluster returns the cluster that the server has joined, or zero.
+func (s *Set) Cluster() clustermap.ClusterID { return s.identity.Load().Cluster }
+
+// Fence returns the lowest master incarnation whose orders the server accepts.
+func (s *Set) Fence() uint64 { return s.identity.Load().Fence }
+
+// JoinCluster durably binds the directories to cluster. It fails if they belong to another one.
+func (s *Set) JoinCluster(cluster clustermap.ClusterID) error {
+	if err := s.updateIdentity(func(next *identity) { next.Cluster = cmp.Or(next.Cluster, cluster) }); err != nil {
+		return err
+	}
+	if s.Cluster() != cluster {
+		return fmt.Errorf("data directories belong to cluster %s, not %s", s.Cluster(), cluster)
+	}
+	return nil
+}
+
+// ReplaceCluster is JoinCluster for directories that have never held a file of a volume.
+func (s *Set) ReplaceCluster(cluster clustermap.ClusterID) error {
+	return s.updateIdentity(func(next *identity) { next.Cluster = cluster })
+}
+
+// RaiseFence durably raises the fence to at least incarnation. No action under a lower one runs after it returns.
+func (s *Set) RaiseFence(incarnation uint64) error {
+	if incarnation <= s.Fence() {
+		return nil
+	}
+	s.fenceMutex.Lock()
+	defer s.fenceMutex.Unlock()
+	return s.updateIdentity(func(next *identity) { next.Fence = max(next.Fence, incarnation) })
+}
+
+// RunUnderFence calls action with the fence, which does not rise until action returns.
+func (s *Set) RunUnderFence(action func(fence uint64) error) error {
+	s.fenceMutex.RLock()
+	defer s.fenceMutex.RUnlock()
+	return action(s.Fence())
+}
+
+func (s *Set) updateIdentity(update func(next *identity)) error {
+	s.identityMutex.Lock()
+	defer s.identityMutex.Unlock()
+	next := *s.identity.Load()
+	update(&next)
+	if next == *s.identity.Load() {
+		return nil
+	}
+	if err := s.WriteState(identityFile, next); err != nil {
+		return err
+	}
+	s.identity.Store(&next)
+	return nil
+}
+
+// checkPresence detects a directory that was emptied, unmounted or replaced while its files are still open.
+func (d *Directory) checkPresence() error {
+	var stored identity
+	switch err := identityFile.read(d.set.FS, d.Path, &stored); {
+	case errors.Is(err, errcode.Corrupt):
+		return nil
+	case err == nil && stored.Server != d.set.ServerID():
+		return fmt.Errorf("data directory %s now belongs to server %s, expected %s", d.Path, stored.Server, d.set.ServerID())
+	default:
+		return err
+	}
+}
+
+// loadIdentity merges the identities of the directories, and copies the result to new ones. Empty
+// directories alone make a new server.
+func (s *Set) loadIdentity() error {
+	var merged identity
+	var copies []identity
+	for _, directory := range s.List() {
+		var stored identity
+		switch err := identityFile.read(s.FS, directory.Path, &stored); {
+		case errors.Is(err, fileheader.ErrUnsupportedVersion), IsResourceError(err):
+			return err
+		case err != nil && !errors.Is(err, os.ErrNotExist):
+			directory.markFailed(err)
+			continue
+		case err == nil && merged.Server != 0 && stored.Server != merged.Server:
+			return fmt.Errorf("data directory %s belongs to server %s, but the others belong to %s", directory.Path, stored.Server, merged.Server)
+		}
+		// ReplaceCluster skips a directory that is out of service, and precedes the first file of a volume.
+		if merged.Cluster != 0 && stored.Cluster != 0 && stored.Cluster != merged.Cluster && directory.mayHaveVolumeFiles() {
+			merged.Cluster = stored.Cluster
+		}
+		copies = append(copies, stored)
+		merged = identity{cmp.Or(merged.Server, stored.Server), cmp.Or(merged.Cluster, stored.Cluster), max(merged.Fence, stored.Fence)}
+	}
+	if len(copies) == 0 {
+		return fmt.Errorf("no data directory is usable: %w", *s.directories[0].failure.Load())
+	}
+	merged.Server = cmp.Or(merged.Server, clustermap.NewRandomID[clustermap.ServerID]())
+	s.identity.Store(&merged)
+	if !slices.ContainsFunc(copies, func(stored identity) bool { return stored != merged }) {
+		return nil
+	}
+	return s.writeState(identityFile, merged, func(*Directory) error { return nil })
+}

@@ -1,0 +1,159 @@
+// Package datadir manages a server's data directories: its identity, free space and disk failures.
+package datadir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+// probeInterval is the time between the write probes of a directory that reports no error.
+const probeInterval = time.Minute
+
+// Set is the data directories of one server. It is safe for concurrent use.
+type Set struct {
+	FS vfs.FS
+
+	directories []*Directory
+	logger      *slog.Logger
+	probes      sync.WaitGroup
+
+	// identityMutex serializes updates. identity changes only after its file is durable.
+	identityMutex sync.Mutex
+	identity      atomic.Pointer[identity]
+	// fenceMutex is held shared by RunUnderFence and exclusively by RaiseFence.
+	fenceMutex sync.RWMutex
+
+	mutex           sync.Mutex
+	failureHandlers []func(*Directory)
+	// isClosed keeps an operation that outlives its caller from starting a probe.
+	isClosed bool
+}
+
+// Open creates and locks the directories. One that cannot be used is left out of service.
+func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
+	if len(paths) == 0 || slices.Contains(paths, "") {
+		return nil, errors.New("a server needs at least one data directory, and no path may be empty")
+	}
+	set := &Set{FS: fs, logger: logger}
+	for _, path := range paths {
+		directory := &Directory{Path: path, set: set, failed: make(chan struct{})}
+		set.directories = append(set.directories, directory)
+		if err := directory.open(); errors.Is(err, syscall.EWOULDBLOCK) || IsResourceError(err) {
+			return nil, errors.Join(err, set.Close())
+		} else if err != nil {
+			directory.markFailed(err)
+		}
+	}
+	if err := set.loadIdentity(); err != nil {
+		return nil, errors.Join(err, set.Close())
+	}
+	return set, nil
+}
+
+// Run probes the directories until ctx ends. A probe finds a device that hangs, and refills the reserve.
+func (s *Set) Run(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, probeInterval) {
+		for _, directory := range s.directories {
+			directory.startProbe()
+		}
+	}
+}
+
+// Close releases the directory locks.
+func (s *Set) Close() error {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	s.probes.Wait()
+	var err error
+	for _, directory := range s.directories {
+		if directory.lock != nil {
+			err = errors.Join(err, directory.lock.Close())
+		}
+	}
+	return err
+}
+
+// List returns the directories in service.
+func (s *Set) List() []*Directory {
+	return slices.DeleteFunc(slices.Clone(s.directories), (*Directory).IsFailed)
+}
+
+// WalkFiles calls visit for each file in subdirectory of the directories in service. A failed listing is an error
+// unless a probe then takes its directory out of service and another remains: new, empty files must not replace
+// unlisted ones.
+func (s *Set) WalkFiles(subdirectory Subdirectory, visit func(directory *Directory, name string)) error {
+	for _, directory := range s.List() {
+		names, err := directory.ListFiles(subdirectory)
+		if err != nil {
+			if directory.runProbe(); directory.IsFailed() && len(s.List()) > 0 {
+				continue
+			}
+			return fmt.Errorf("list %s: %w", directory.Join(subdirectory, ""), err)
+		}
+		for _, name := range names {
+			visit(directory, name)
+		}
+	}
+	return nil
+}
+
+// OnFailure registers a function that is called, on its own goroutine, when a directory goes out of service.
+func (s *Set) OnFailure(handler func(*Directory)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failureHandlers = append(s.failureHandlers, handler)
+}
+
+// Choose returns a random directory with room for a file of size bytes, weighted by free space.
+// A stalled directory has the lowest weight.
+func (s *Set) Choose(size int64) (*Directory, error) {
+	var chosen *Directory
+	var totalWeight int64
+	for _, directory := range s.List() {
+		directory.RunCheck(func() { directory.ReportError(directory.updateUsage()) })
+		weight := directory.usage.Load().FreeBytes - size
+		if directory.isStalled() {
+			weight = min(weight, 1)
+		}
+		if weight > 0 {
+			totalWeight += weight
+			if rand.N(totalWeight) < weight {
+				chosen = directory
+			}
+		}
+	}
+	if chosen == nil {
+		return nil, errcode.OutOfSpace.Errorf("no data directory in service has more than %d free bytes", size)
+	}
+	return chosen, nil
+}
+
+// Inspect checks that each directory is still present, and returns its space or its failure.
+func (s *Set) Inspect() []clustermap.DirectoryReport {
+	reports := make([]clustermap.DirectoryReport, len(s.directories))
+	for index, directory := range s.directories {
+		reports[index].Path = directory.Path
+		if failure := directory.failure.Load(); failure != nil {
+			reports[index].Failure = (*failure).Error()
+			continue
+		}
+		directory.RunCheck(func() { directory.ReportError(errors.Join(directory.updateUsage(), directory.checkPresence())) })
+		usage := directory.usage.Load()
+		reports[index].CapacityBytes, reports[index].FreeBytes = usage.CapacityBytes, usage.FreeBytes
+	}
+	return reports
+}

@@ -1,0 +1,170 @@
+// Package needlelog implements the append-only needle log that holds a volume until it is sealed.
+package needlelog
+
+import (
+	"cmp"
+	"crypto/rand"
+	"slices"
+	"sync"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// MaxNeedleCount is the needle count at which a log is full. It bounds the memory of the index and
+// the size of a listing.
+const MaxNeedleCount = 1_000_000
+
+// Log is the needle log of one volume. It is safe for concurrent use.
+type Log struct {
+	file     vfs.File
+	identity Identity
+	salt     salt
+
+	// writeMutex keeps the writes in offset order. They overlap a sync but not each other. It guards
+	// direct and preallocatedSize, and is locked before mutex.
+	writeMutex       sync.Mutex
+	direct           directWriter
+	preallocatedSize int64
+
+	// mutex guards the fields below, and is never held during I/O.
+	mutex sync.RWMutex
+	// index holds synced needles only. Of several frames with one ID it holds the last.
+	index map[indexKey]indexValue
+	// size, frameCount, shardBytes and nextSequence include the appends in progress, so concurrent
+	// appends get distinct keys and spread over the shards.
+	size         int64
+	frameCount   int
+	shardBytes   [clustermap.DataShardCount]int64
+	nextSequence uint32
+	// unsynced holds the appends in progress in offset order. All bytes before the first are durable.
+	unsynced []*PendingAppend
+	// unwritten is the end of unsynced that no write has taken yet.
+	unwritten []*PendingAppend
+	isSyncing bool
+	syncEnded sync.Cond
+	// failure is the first write or sync error. It ends all appends, because the kernel may have
+	// discarded pages that a later sync would report as durable.
+	failure error
+}
+
+// indexKey is a photo ID without its volume.
+type indexKey struct {
+	cookie   uint64
+	key      photoid.Key
+	checksum uint32
+}
+
+type indexValue struct {
+	recordOffset int64
+	recordSize   uint32
+}
+
+func newIndexKey(id photoid.ID) indexKey { return indexKey{id.Cookie, id.Key, id.Checksum} }
+
+// Entry describes one synced needle.
+type Entry struct {
+	ID           photoid.ID
+	RecordOffset int64
+	RecordSize   uint32
+}
+
+// Status is a snapshot of the counters of a log.
+type Status struct {
+	FileBytes   int64
+	NeedleCount int
+	// IsFull is set once StartAppendWithNewKey refuses needles.
+	IsFull bool
+	// Failure is the error that ended appends, or nil.
+	Failure error
+}
+
+func newLog(file vfs.File, identity Identity) *Log {
+	log := &Log{file: file, direct: directWriter{file: file}, identity: identity, index: map[indexKey]indexValue{}}
+	log.syncEnded.L = &log.mutex
+	return log
+}
+
+// Create durably creates an empty log, replacing any file at path.
+func Create(fs vfs.FS, path string, identity Identity) (*Log, error) {
+	header := logHeader{Identity: identity}
+	_, _ = rand.Read(header.Salt[:]) // crypto/rand.Read never returns an error.
+	return createWithHeader(fs, path, header)
+}
+
+func createWithHeader(fs vfs.FS, path string, header logHeader) (*Log, error) {
+	encoded, err := logFormat.Encode(header)
+	if err != nil {
+		return nil, err
+	}
+	if err := vfs.ReplaceFile(fs, path, encoded); err != nil {
+		return nil, err
+	}
+	return Open(fs, path, header.Identity)
+}
+
+// NewFailed returns an empty log with no file, whose appends fail with failure. It stands in for a
+// log that could not be created.
+func NewFailed(failure error) *Log {
+	log := newLog(nil, Identity{})
+	log.failure = failure
+	return log
+}
+
+// Close closes the file. Appends in progress and reads of sections then fail.
+func (l *Log) Close() error {
+	if l.file == nil {
+		return nil
+	}
+	return l.file.Close()
+}
+
+// Find returns the unverified record of a needle.
+func (l *Log) Find(id photoid.ID) (record vfs.Section, found bool) {
+	l.mutex.RLock()
+	value, found := l.index[newIndexKey(id)]
+	l.mutex.RUnlock()
+	if !found || id.Volume != l.identity.Volume {
+		return vfs.Section{}, false
+	}
+	return vfs.Section{File: l.file, Offset: value.recordOffset, Length: int64(value.recordSize)}, true
+}
+
+// ListNeedles returns the synced needles in file order.
+func (l *Log) ListNeedles() []Entry {
+	l.mutex.RLock()
+	entries := make([]Entry, 0, len(l.index))
+	for key, value := range l.index {
+		id := photoid.ID{Volume: l.identity.Volume, Key: key.key, Cookie: key.cookie, Checksum: key.checksum}
+		entries = append(entries, Entry{ID: id, RecordOffset: value.recordOffset, RecordSize: value.recordSize})
+	}
+	l.mutex.RUnlock()
+	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.RecordOffset, b.RecordOffset) })
+	return entries
+}
+
+// GetStatus returns the status of a log that is full at sizeLimit bytes.
+func (l *Log) GetStatus(sizeLimit int64) Status {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return Status{FileBytes: l.size, NeedleCount: len(l.index), IsFull: l.isFull(sizeLimit), Failure: l.failure}
+}
+
+func (l *Log) isFull(sizeLimit int64) bool {
+	return l.frameCount > 0 && l.size >= sizeLimit || l.frameCount >= MaxNeedleCount || l.nextSequence > photoid.MaxSequence
+}
+
+// countFrame updates the counters that key assignment uses.
+func (l *Log) countFrame(frame *frameHeader) {
+	key := frame.needle.ID.Key
+	l.frameCount++
+	l.nextSequence = max(l.nextSequence, key.Sequence()+1)
+	if _, isDuplicate := l.index[newIndexKey(frame.needle.ID)]; !isDuplicate {
+		l.shardBytes[key.ShardIndex()] += int64(frame.needle.RecordSize())
+	}
+}
+
+func (l *Log) indexFrame(frame *frameHeader) {
+	l.index[newIndexKey(frame.needle.ID)] = indexValue{frame.offset + framePrefixSize, uint32(frame.needle.RecordSize())}
+}

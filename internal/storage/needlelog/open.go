@@ -1,0 +1,196 @@
+package needlelog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+const (
+	// searchWindowSize is the read size of the search for the next frame after a damaged range.
+	searchWindowSize = 256 << 10
+	// The frame headers are prefetched in at most maxSegmentCount segments of at least minSegmentSize bytes.
+	maxSegmentCount = 32
+	minSegmentSize  = 16 << 20
+)
+
+// Open recovers the log at path. It reads every frame header, but only the content that a crash may
+// have torn. If the file cannot be written, the log serves reads and reports a Failure.
+func Open(fs vfs.FS, path string, identity Identity) (*Log, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	log := newLog(file, identity)
+	if err := log.loadFile(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open log %s: %w", path, err), file.Close())
+	}
+	return log, nil
+}
+
+func (l *Log) loadFile() (err error) {
+	if l.salt, err = l.readSalt(); err != nil {
+		return err
+	}
+	fileSize, err := l.file.Size()
+	if err != nil {
+		return err
+	}
+	l.size = max(fileSize, firstFrameOffset)
+	l.prefetchHeaders()
+	tail, err := l.indexSyncedFrames()
+	if err != nil {
+		return err
+	}
+	for index := range tail {
+		if err := l.recoverFrame(&tail[index]); err != nil {
+			return err
+		}
+	}
+	l.eraseTruncatedHeader(tail)
+	if l.failure == nil && l.size > firstFrameOffset {
+		l.failure = l.syncTail(tail)
+	}
+	return nil
+}
+
+// syncTail writes the bytes that no frame proves to be synced again, and syncs them. After a failed sync,
+// the page cache can hold frames and erasures in clean pages that never reached the disk.
+func (l *Log) syncTail(tail []frameHeader) error {
+	offset := int64(firstFrameOffset)
+	if len(tail) > 0 {
+		offset = tail[len(tail)-1].syncedOffset
+	}
+	window := buffer.Get(searchWindowSize)
+	defer window.Release()
+	if _, err := io.CopyBuffer(io.NewOffsetWriter(l.file, offset), io.NewSectionReader(l.file, offset, l.size-offset), window.Bytes); err != nil {
+		return err
+	}
+	return l.file.Sync()
+}
+
+func (l *Log) readSalt() (salt, error) {
+	var header logHeader
+	_, err := logFormat.Decode(l.file, &header)
+	if errors.Is(err, errcode.Corrupt) {
+		frame, isValid, readErr := l.readFrameHeader(firstFrameOffset)
+		if isValid {
+			return frame.salt, nil
+		}
+		return salt{}, errors.Join(err, readErr)
+	}
+	// The cluster ID is zero in a log that was created before the server's first heartbeat.
+	if err == nil && (header.Volume != l.identity.Volume || header.Cluster != 0 && header.Cluster != l.identity.Cluster) {
+		err = errcode.Conflict.Errorf("log holds volume %s of cluster %s, expected volume %s of cluster %s",
+			header.Volume, header.Cluster, l.identity.Volume, l.identity.Cluster)
+	}
+	return header.Salt, err
+}
+
+func (l *Log) readFrameHeader(offset int64) (frame frameHeader, isValid bool, err error) {
+	encoded := buffer.Get(maxFrameHeaderSize)
+	defer encoded.Release()
+	count, err := l.file.ReadAt(encoded.Bytes, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return frameHeader{}, false, err
+	}
+	frame, isValid = parseFrameHeader(offset, encoded.Bytes[:count])
+	return frame, isValid && frame.needle.ID.Volume == l.identity.Volume, nil
+}
+
+// prefetchHeaders fills the page cache for indexSyncedFrames. Each header gives the offset of the next, so one
+// walk of a full log would wait for 100,000 disk reads in turn.
+func (l *Log) prefetchHeaders() {
+	segmentSize := max(l.size/maxSegmentCount+1, minSegmentSize)
+	var walks sync.WaitGroup
+	for start := int64(firstFrameOffset); start < l.size && segmentSize < l.size; start += segmentSize {
+		// indexSyncedFrames reports a read error that matters.
+		walks.Go(func() { _ = l.walkFrames(start, min(start+segmentSize, l.size), func(frameHeader) {}) })
+	}
+	walks.Wait()
+}
+
+// indexSyncedFrames indexes the frames that a later frame proves to be synced, and returns the rest.
+func (l *Log) indexSyncedFrames() (tail []frameHeader, err error) {
+	err = l.walkFrames(firstFrameOffset, l.size, func(frame frameHeader) {
+		for ; len(tail) > 0 && tail[0].endOffset() <= frame.syncedOffset; tail = tail[1:] {
+			l.countFrame(&tail[0])
+			l.indexFrame(&tail[0])
+		}
+		tail = append(tail, frame)
+	})
+	return tail, err
+}
+
+// walkFrames calls visit for each valid frame header from offset until endOffset, in order.
+func (l *Log) walkFrames(offset, endOffset int64, visit func(frameHeader)) error {
+	for offset < endOffset {
+		frame, isValid, err := l.readFrameHeader(offset)
+		if err != nil {
+			return err
+		}
+		if isValid && frame.salt == l.salt {
+			visit(frame)
+			offset = frame.endOffset()
+		} else if offset, err = l.findSalt(offset+1, endOffset); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findSalt returns the first position of the salt at or after offset. The result is at least endOffset if none precedes that.
+func (l *Log) findSalt(offset, endOffset int64) (int64, error) {
+	window := buffer.Get(searchWindowSize)
+	defer window.Release()
+	for ; offset < endOffset; offset += searchWindowSize - (saltSize - 1) {
+		count, err := l.file.ReadAt(window.Bytes, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+		if index := bytes.Index(window.Bytes[:count], l.salt[:]); index >= 0 {
+			return offset + int64(index), nil
+		}
+	}
+	return endOffset, nil
+}
+
+// recoverFrame settles a frame that may not have been synced, before a new frame declares it synced.
+// It indexes an intact frame, and erases a torn one.
+func (l *Log) recoverFrame(frame *frameHeader) error {
+	if frame.endOffset() <= l.size {
+		contents, err := vfs.Section{File: l.file, Offset: frame.offset, Length: frame.size()}.Read()
+		if err != nil {
+			return err
+		}
+		defer contents.Release()
+		if _, _, err := needle.Verify(frame.needle.ID, contents.Bytes[framePrefixSize:]); err == nil {
+			l.countFrame(frame)
+			l.indexFrame(frame)
+			return nil
+		}
+	}
+	if l.failure == nil {
+		_, l.failure = l.file.WriteAt(make([]byte, framePrefixSize), frame.offset)
+	}
+	return nil
+}
+
+// eraseTruncatedHeader zeroes the end of the file after the last frame. The next append could otherwise
+// complete a truncated header, and the next Open would skip the frames within its size.
+func (l *Log) eraseTruncatedHeader(tail []frameHeader) {
+	offset := max(l.size-maxFrameHeaderSize, firstFrameOffset)
+	if len(tail) > 0 {
+		offset = max(offset, tail[len(tail)-1].endOffset())
+	}
+	if l.failure == nil && offset < l.size {
+		_, l.failure = l.file.WriteAt(make([]byte, l.size-offset), offset)
+	}
+}

@@ -1,0 +1,58 @@
+package tombstone
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// BenchmarkOpen loads the journals of a full server from the page cache.
+func BenchmarkOpen(b *testing.B) {
+	const volumeCount, tombstoneCount = 1400, 10000
+	directories := openDirectories(b, vfs.OS, b.TempDir())
+	for volume := clustermap.VolumeID(1); volume <= volumeCount; volume++ {
+		file := journalFile{codec: codec{volume}, directories: directories}
+		require.NoError(b, file.replaceContents(State{Placement: newPlacement(1), Log: Log{Entries: newTombstones(0, tombstoneCount)}}))
+	}
+	var store *Store
+	for b.Loop() {
+		var err error
+		store, err = Open(directories, testLogger)
+		require.NoError(b, err)
+	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	require.Len(b, store.Get(volumeCount).GetState().Log.Entries, tombstoneCount)
+	b.ReportMetric(float64(memory.HeapAlloc)/(volumeCount*tombstoneCount), "heap-bytes/tombstone")
+}
+
+// BenchmarkOpenAfterPowerLoss loads journals whose last update of the synced size was lost, with a cold page cache.
+func BenchmarkOpenAfterPowerLoss(b *testing.B) {
+	const volumeCount, tombstoneCount = 470, 10000
+	directories := openDirectories(b, vfs.OS, b.TempDir())
+	for b.Loop() {
+		b.StopTimer()
+		for volume := clustermap.VolumeID(1); volume <= volumeCount; volume++ {
+			journal := journalFile{codec: codec{volume}, directories: directories}
+			require.NoError(b, journal.replaceContents(State{Placement: newPlacement(1), Log: Log{Entries: newTombstones(0, tombstoneCount)}}))
+			records, err := journal.encodeRecords(nil, newTombstones(tombstoneCount, 1))
+			require.NoError(b, err)
+			file, err := vfs.OS.Open(journal.getPath(journal.directory))
+			require.NoError(b, err)
+			_, err = file.WriteAt(records, journal.layout.fileSize)
+			require.NoError(b, err)
+			require.NoError(b, file.Sync())
+			file.DropCache()
+			require.NoError(b, file.Close())
+		}
+		b.StartTimer()
+		store, err := Open(directories, testLogger)
+		require.NoError(b, err)
+		require.Len(b, store.Get(volumeCount).GetState().Log.Entries, tombstoneCount+1)
+	}
+}

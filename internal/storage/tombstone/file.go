@@ -1,0 +1,182 @@
+package tombstone
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+const fileSuffix = ".journal"
+
+// journalFile is opened for each operation, so a server's journals hold no descriptors.
+type journalFile struct {
+	codec
+	directories *datadir.Set
+	// directory is nil until the file exists.
+	directory *datadir.Directory
+	layout    fileLayout
+}
+
+func (f *journalFile) getPath(directory *datadir.Directory) string {
+	return directory.Join(datadir.Journals, f.volume.String()+fileSuffix)
+}
+
+// decodedCopy is what one file holds.
+type decodedCopy struct {
+	contents Contents
+	layout   fileLayout
+	// tail holds the records that follow the synced size, unless layout is zero.
+	tail []byte
+}
+
+// readCopy decodes the file in directory. The bytes that cannot be read count as damage.
+func (f *journalFile) readCopy(directory *datadir.Directory) (decodedCopy, error) {
+	encoded, err := vfs.ReadFile(f.directories.FS, f.getPath(directory))
+	if datadir.IsResourceError(err) {
+		return decodedCopy{}, err
+	}
+	directory.ReportError(err)
+	contents, layout, err := f.decodeFile(encoded)
+	return decodedCopy{contents, layout, encoded[layout.fileSize:]}, err
+}
+
+// removeCopy may fail without harm: the next start merges the copies.
+func (f *journalFile) removeCopy(directory *datadir.Directory) {
+	if directory != nil && directory != f.directory && !directory.IsFailed() {
+		path := f.getPath(directory)
+		directory.ReportError(directory.RunOperation(func() error { return f.directories.FS.Remove(path) }))
+	}
+}
+
+func (f *journalFile) syncCopy(directory *datadir.Directory) error {
+	path := f.getPath(directory)
+	return directory.RunEssentialWrite(func() error {
+		file, err := f.directories.FS.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	})
+}
+
+func (f *journalFile) hasState(expected State) bool {
+	// The check may outlive this call, so it uses a copy of f.
+	file := *f
+	return f.directory.RunOperation(func() error { return file.checkState(expected) }) == nil
+}
+
+// checkState compares what the device holds with expected.
+func (f *journalFile) checkState(expected State) error {
+	file, err := f.directories.FS.Open(f.getPath(f.directory))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	file.DropCache()
+	stored, err := f.readCopy(f.directory)
+	if err == nil && (stored.layout != f.layout || len(stored.tail) > 0 ||
+		stored.contents.Log.Digest != expected.Log.Digest || stored.contents.Placement.Epoch != expected.Placement.Epoch) {
+		return errcode.Corrupt.Errorf("journal file of volume %s differs from memory", f.volume)
+	}
+	return err
+}
+
+func (f *journalFile) appendUpdate(update Update) error {
+	records, err := f.encodeRecords(update.Placement, update.Tombstones)
+	if err != nil {
+		return err
+	}
+	return f.appendRecords(records, 0)
+}
+
+// syncTail makes the records that follow the synced size durable. It writes them again, because
+// Linux marks a page as clean after a failed sync.
+func (f *journalFile) syncTail(tail []byte) error {
+	if len(tail) == 0 {
+		return nil
+	}
+	return f.appendRecords(tail, int64(len(tail)))
+}
+
+// appendRecords writes records at the synced size. The file holds their first storedSize bytes already.
+func (f *journalFile) appendRecords(records []byte, storedSize int64) error {
+	// The write may outlive this call, so it uses a copy of f.
+	file := *f
+	if err := f.directory.RunEssentialWrite(func() error { return file.writeRecords(records, file.layout.fileSize+storedSize) }); err != nil {
+		return err
+	}
+	f.layout.fileSize += int64(len(records))
+	return nil
+}
+
+// writeRecords fails if the length of the file is not expectedSize.
+func (f *journalFile) writeRecords(records []byte, expectedSize int64) (err error) {
+	file, err := f.directories.FS.Open(f.getPath(f.directory))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if size, err := file.Size(); err != nil || size != expectedSize {
+		return errors.Join(err, errcode.Corrupt.Errorf("journal has %d bytes, expected %d", size, expectedSize))
+	}
+	if _, err := file.WriteAt(records, f.layout.fileSize); err != nil {
+		return errors.Join(err, file.Truncate(expectedSize))
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	// The synced size is a lower bound, so it is written after the sync and needs none of its own.
+	_, err = file.WriteAt(f.encodeSyncedSize(f.layout.fileSize+int64(len(records))), f.layout.headerSize)
+	return err
+}
+
+// replaceContents atomically replaces the file, in another directory if its own is failed or full.
+func (f *journalFile) replaceContents(state State) error {
+	encoded, layout, err := f.encodeFile(f.directories.Cluster(), state)
+	if err != nil {
+		return err
+	}
+	previous := f.directory
+	if previous != nil && !previous.IsFailed() {
+		if err = f.writeCopy(previous, encoded, layout); err == nil {
+			return nil
+		}
+	}
+	chosen, chooseErr := f.directories.Choose(layout.fileSize)
+	if chooseErr != nil {
+		return errors.Join(err, chooseErr)
+	}
+	if err := f.writeCopy(chosen, encoded, layout); err != nil {
+		return err
+	}
+	f.removeCopy(previous)
+	return nil
+}
+
+func (f *journalFile) writeCopy(directory *datadir.Directory, encoded []byte, layout fileLayout) error {
+	path := f.getPath(directory)
+	var hasUnsyncedRename atomic.Bool // The write may be repeated, and may outlive this call.
+	err := directory.RunEssentialWrite(func() error {
+		err := vfs.ReplaceFile(f.directories.FS, path, encoded)
+		if errors.Is(err, vfs.ErrUnsyncedRename) {
+			hasUnsyncedRename.Store(true)
+		}
+		if err != nil {
+			_ = f.directories.FS.Remove(path + vfs.TemporarySuffix) // Otherwise the next start removes it.
+		}
+		return err
+	})
+	if err != nil {
+		// Only a full disk before the rename leaves the file as it was.
+		if directory == f.directory && (hasUnsyncedRename.Load() || errcode.Classify(err) != errcode.OutOfSpace) {
+			f.layout = fileLayout{}
+		}
+		directory.ReportError(err)
+		return err
+	}
+	f.directory, f.layout = directory, layout
+	return nil
+}

@@ -1,0 +1,152 @@
+package tombstone
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
+)
+
+// The format is specified in docs/formats/journal.md.
+var journalFormat = fileheader.Format{Magic: "BELLJRNL", Version: 1}
+
+type headerFields struct {
+	Cluster   clustermap.ClusterID `cbor:"1,keyasint"`
+	Volume    clustermap.VolumeID  `cbor:"2,keyasint"`
+	Condition Condition            `cbor:"3,keyasint,omitempty"`
+}
+
+const (
+	kindSyncedSize = 'S'
+	kindPlacement  = 'P'
+	kindTombstone  = 'T'
+
+	payloadOffset        = 3
+	recordOverhead       = payloadOffset + checksum.Size
+	syncedSizeRecordSize = recordOverhead + 8
+	tombstoneRecordSize  = recordOverhead + EncodedSize
+	// maxPayloadSize bounds the cost of testing one offset of a damaged range for a record.
+	maxPayloadSize = 1024
+)
+
+// codec encodes the journal file of one volume. The volume ID seeds each record's checksum, so the
+// records of another volume are invalid even if the header is unreadable.
+type codec struct{ volume clustermap.VolumeID }
+
+func (c codec) appendRecord(destination []byte, kind byte, payload []byte) []byte {
+	start := len(destination)
+	destination = binary.BigEndian.AppendUint16(append(destination, kind), uint16(len(payload)))
+	destination = append(destination, payload...)
+	return binary.BigEndian.AppendUint32(destination, checksum.Update(uint32(c.volume), destination[start:]))
+}
+
+func (c codec) encodeSyncedSize(size int64) []byte {
+	return c.appendRecord(nil, kindSyncedSize, binary.BigEndian.AppendUint64(nil, uint64(size)))
+}
+
+func (c codec) encodeRecords(placement *clustermap.Placement, tombstones []Tombstone) ([]byte, error) {
+	records := make([]byte, 0, len(tombstones)*tombstoneRecordSize)
+	if placement != nil {
+		payload, err := cbor.Marshal(placement)
+		if err != nil {
+			return nil, err
+		}
+		records = c.appendRecord(records, kindPlacement, payload)
+	}
+	var payload [EncodedSize]byte
+	for _, tombstone := range tombstones {
+		records = c.appendRecord(records, kindTombstone, tombstone.appendEncoding(payload[:0]))
+	}
+	return records, nil
+}
+
+// fileLayout locates the two offsets that an append writes. It is zero if the file must be rewritten first.
+type fileLayout struct{ headerSize, fileSize int64 }
+
+func (c codec) encodeFile(cluster clustermap.ClusterID, state State) ([]byte, fileLayout, error) {
+	header, headerErr := journalFormat.Encode(headerFields{cluster, c.volume, state.Condition})
+	records, recordsErr := c.encodeRecords(state.Placement, state.Log.Entries)
+	layout := fileLayout{int64(len(header)), int64(len(header) + syncedSizeRecordSize + len(records))}
+	file := append(append(header, c.encodeSyncedSize(layout.fileSize)...), records...)
+	return file, layout, errors.Join(headerErr, recordsErr)
+}
+
+// decodeFile returns every readable record of file. The layout ends at the synced size, and only valid records
+// follow it. The only error is fileheader.ErrUnsupportedVersion.
+func (c codec) decodeFile(file []byte) (Contents, fileLayout, error) {
+	var header headerFields
+	headerSize, err := journalFormat.Decode(bytes.NewReader(file), &header)
+	if errors.Is(err, fileheader.ErrUnsupportedVersion) {
+		return Contents{}, fileLayout{}, err
+	}
+	fileSize := int64(len(file))
+	// Without a readable synced size, every byte counts as synced.
+	decoder := recordDecoder{codec: c, syncedSize: fileSize}
+	validSize := headerSize + decoder.decodeRecords(file[headerSize:])
+	contents := decoder.contents
+	contents.Condition = header.Condition
+	isHeaderValid := err == nil && header.Volume == c.volume && header.Condition <= Dropped
+	if !isHeaderValid || validSize < decoder.syncedSize || contents.Placement == nil {
+		contents.Condition = Damaged
+	} else if validSize == fileSize && decoder.syncedSize > headerSize {
+		return contents, fileLayout{headerSize, decoder.syncedSize}, nil
+	}
+	return contents, fileLayout{}, nil
+}
+
+type recordDecoder struct {
+	codec
+	contents   Contents
+	syncedSize int64
+}
+
+// decodeRecords skips invalid ranges, and returns the offset of the first one or len(records).
+func (d *recordDecoder) decodeRecords(records []byte) (validSize int64) {
+	maxCount := len(records) / tombstoneRecordSize
+	d.contents.Log.Entries = make([]Tombstone, 0, maxCount)
+	d.contents.reserveBuckets(maxCount)
+	validSize = int64(len(records))
+	for offset := 0; offset < len(records); {
+		size := d.decodeRecord(records[offset:])
+		if size == 0 {
+			validSize = min(validSize, int64(offset))
+		}
+		offset += max(size, 1)
+	}
+	return validSize
+}
+
+// decodeRecord applies the record at the start of data and returns its size, or zero if it is invalid.
+func (d *recordDecoder) decodeRecord(data []byte) int {
+	if len(data) < recordOverhead {
+		return 0
+	}
+	size := recordOverhead + int(binary.BigEndian.Uint16(data[1:]))
+	if size > min(len(data), recordOverhead+maxPayloadSize) {
+		return 0
+	}
+	checksumOffset := size - checksum.Size
+	if checksum.Update(uint32(d.volume), data[:checksumOffset]) != binary.BigEndian.Uint32(data[checksumOffset:]) {
+		return 0
+	}
+	switch kind, payload := data[0], data[payloadOffset:checksumOffset]; {
+	case kind == kindTombstone && size == tombstoneRecordSize:
+		d.contents.addTombstone(decodeTombstone(payload))
+	case kind == kindSyncedSize && size == syncedSizeRecordSize:
+		d.syncedSize = int64(binary.BigEndian.Uint64(payload))
+	case kind == kindPlacement:
+		var placement clustermap.Placement
+		if cbor.Unmarshal(payload, &placement) != nil {
+			return 0
+		}
+		d.contents.Apply(Update{Placement: &placement})
+	default:
+		return 0
+	}
+	return size
+}
