@@ -24,7 +24,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
@@ -60,15 +59,7 @@ func newCluster(base *harness.Cluster, listDisks func() []disk) *cluster {
 func startCluster(t *testing.T, config localcluster.Config) *cluster {
 	config.MasterCount = cmp.Or(config.MasterCount, 1)
 	config.ServerArguments = append(config.ServerArguments, "--reconstruction-cache-size=0")
-	base := harness.Start(t, config)
-	return newCluster(base, func() (disks []disk) {
-		for _, server := range base.Servers() {
-			if base.IsRunning(server) {
-				disks = append(disks, disk{server: server, fs: vfs.OS, paths: listDirectoryArguments(server)})
-			}
-		}
-		return disks
-	})
+	return startDefaultCluster(t, config)
 }
 
 func listDirectoryArguments(server *localcluster.Node) (paths []string) {
