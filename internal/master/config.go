@@ -32,6 +32,7 @@ type Config struct {
 	GarbageThreshold float64
 	MaxGarbageAge    time.Duration
 	ScrubInterval    time.Duration
+	Network          transport.Network
 	Security         transport.Security
 	RequireReadToken bool
 	Logger           *slog.Logger

@@ -53,7 +53,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func runMaster(ctx context.Context, config Config) error {
-	listener, err := transport.Listen(config.Listen, config.Security)
+	listener, err := config.Network.Listen(config.Listen, config.Security)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func runMaster(ctx context.Context, config Config) error {
 	}
 	m := &master{
 		config: config, address: address, state: masterstate.New(), rendezvous: gossip.NewRendezvous(),
-		client: transport.NewClient(transport.ClientConfig{Security: config.Security}),
+		client: transport.NewClient(transport.ClientConfig{Security: config.Security, DialContext: config.Network.DialContext}),
 		server: transport.NewServer(transport.ServerConfig{Security: config.Security, RequireReadToken: config.RequireReadToken, Logger: config.Logger}),
 	}
 	defer m.client.Close()

@@ -35,6 +35,7 @@ type Config struct {
 	ReconstructionCacheSize int64
 	// CacheMaxAge is how long an HTTP cache may serve a photo without revalidating it.
 	CacheMaxAge      time.Duration
+	Network          transport.Network
 	Security         transport.Security
 	RequireReadToken bool
 	Logger           *slog.Logger

@@ -53,7 +53,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := config.normalize(); err != nil {
 		return err
 	}
-	listener, err := transport.Listen(config.Listen, config.Security)
+	listener, err := config.Network.Listen(config.Listen, config.Security)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (s *server) openNode(config *Config) error {
 	if err != nil {
 		return err
 	}
-	client := transport.NewClient(transport.ClientConfig{Security: config.Security})
+	client := transport.NewClient(transport.ClientConfig{Security: config.Security, DialContext: config.Network.DialContext})
 	s.closers = append(s.closers, directories.Close, adaptCloser(client.Close))
 	s.masters = leaderclient.New(client, config.Masters)
 	s.reporter = masterlink.NewReporter(s.masters, config.Logger)
