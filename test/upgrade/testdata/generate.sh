@@ -1,0 +1,84 @@
+#!/bin/bash
+# Usage: generate.sh PROGRAM ARCHIVE.tar.gz
+# Has a released program store a small cluster, and archives the data directories with the expected answers.
+set -euo pipefail
+program=$(realpath "$1") archive=$(realpath "$2")
+working_directory=$(mktemp -d)
+cd "$working_directory"
+
+# No test listens on this host, so a node that dials a stored address reaches no other cluster.
+host=127.83.0.1 base_port=11200 server_count=16
+masters=$host:$base_port,$host:$((base_port + 1)),$host:$((base_port + 2))
+export BELLSTORE_ENDPOINTS=$masters
+
+get_server_address() { echo "$host:$((base_port + 3 + $1))"; }
+
+# The paths are relative, so that no stored event names the working directory.
+start_nodes() {
+	for index in 0 1 2; do
+		"$program" master --dir "master-0$index" --listen "$host:$((base_port + index))" --peers "$masters" \
+			--volume-size 256MiB --garbage-threshold 1 2>>nodes.log &
+	done
+	for ((index = 0; index < server_count; index++)); do
+		"$program" server --dir "$(printf server-%02d $index)" --listen "$(get_server_address $index)" --masters "$masters" \
+			--rack "rack-$((index % 4))" 2>>nodes.log &
+	done
+	until "$program" status --json 2>/dev/null | jq -e '.health == "healthy" and .volume_counts.accepting_uploads > 0' >/dev/null; do sleep 1; done
+}
+
+stop_nodes() { jobs -rp | xargs -r kill; wait; }
+trap 'stop_nodes; rm -rf "$working_directory"' EXIT
+
+# Every tenth photo spans several checksum blocks, and is repetitive to keep the archive small.
+upload_photos() {
+	mkdir "$1"
+	for index in $(seq 30); do
+		if ((index % 10 == 0)); then seq -f "$1 $index %.0f" 100 | xargs -I{} printf '%500s' {}; else head -c $((index * 13)) /dev/urandom; fi >"$1/$index"
+	done
+	"$program" put "$1" >"$1.tsv"
+}
+
+# Deletes the photos of group $1 whose line number modulo 6 is $2.
+delete_photos() { awk -v remainder="$2" 'NR % 6 == remainder { print $1 }' "$1.tsv" | tee -a deleted | xargs "$program" delete; }
+
+# Moves the shard of a sealed photo to a server that is neither a member nor drained.
+move_shard() {
+	local placement target
+	placement=$("$program" locate --json "$(head -1 sealed.tsv | cut -f1)")
+	target=$("$program" status --json | jq -r --argjson placement "$placement" \
+		'[.servers[] | select(.draining | not) | .id] - [$placement.members[].server] | first')
+	"$program" move $(jq -r '.volume, .shard_index' <<<"$placement") --to "$target" --wait
+}
+
+start_nodes
+upload_photos compacted
+delete_photos compacted 0
+"$program" seal --all --wait
+delete_photos compacted 1
+"$program" compact --all --wait
+delete_photos compacted 2
+upload_photos sealed
+delete_photos sealed 0
+"$program" seal --all --wait
+delete_photos sealed 2
+"$program" drain "$(get_server_address 15)" --wait
+
+# A cold start puts the state so far into a snapshot. The rest is in the Raft log only.
+stop_nodes
+start_nodes
+move_shard
+upload_photos writable
+delete_photos writable 0
+
+for group in compacted sealed writable; do
+	while read -r id path; do
+		"$program" locate --json "$id" | jq -c --arg id "$id" --arg group $group --arg digest "$(sha256sum <"$path" | cut -c-64)" \
+			--argjson is_deleted "$(grep -q "$id" deleted && echo true || echo false)" \
+			'{$id, $group, sha256: $digest, $is_deleted, members: [.members[].server]}'
+	done <$group.tsv
+done | jq -s . >photos.json
+"$program" status --json --limit 4096 >status.json
+stop_nodes
+
+# A reserve file is 1 MiB of random bytes, which a start writes again.
+tar --create --sort=name --owner=0 --group=0 --numeric-owner --exclude=reserve photos.json status.json master-* server-* | gzip -9 >"$archive"

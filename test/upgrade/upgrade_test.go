@@ -1,0 +1,128 @@
+// Package upgrade starts the program on the data directories that released programs have stored.
+// testdata/generate.sh writes an archive of them.
+package upgrade
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// storedPhoto is an entry of photos.json.
+type storedPhoto struct {
+	ID client.ID
+	// Group is the state of the photo's volume: compacted, sealed or writable.
+	Group     string
+	SHA256    string
+	IsDeleted bool `json:"is_deleted"`
+	Members   []string
+}
+
+// storedStatus is the part of the output of status that must survive an upgrade.
+type storedStatus struct {
+	Events  []protocol.Event
+	Servers []struct {
+		ID       string
+		Draining bool
+	}
+}
+
+func readJSON[T any](t *testing.T, path string) (value T) {
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(contents, &value))
+	return value
+}
+
+func listShardFiles(t *testing.T, directory string) []string {
+	paths, err := filepath.Glob(filepath.Join(directory, "server-*", "shards", "*.shard"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	return paths
+}
+
+// recordStoredPhoto checks the digest and the placement of a stored photo, and adds it to the record of cluster.
+func recordStoredPhoto(cluster *harness.Cluster, stored storedPhoto) *harness.Photo {
+	t := cluster.T
+	result, err := cluster.Client.Get(t.Context(), stored.ID)
+	if stored.IsDeleted {
+		require.ErrorIs(t, err, client.ErrNotFound, "deleted photo of a %s volume", stored.Group)
+		photo := cluster.RecordPhoto(stored.ID, nil)
+		require.NoError(t, photo.RecordDelete(func() error { return nil }))
+		return photo
+	}
+	require.NoError(t, err, "photo of a %s volume", stored.Group)
+	require.Equal(t, stored.SHA256, fmt.Sprintf("%x", sha256.Sum256(result.Content)))
+	photo := cluster.RecordPhoto(stored.ID, result.Content)
+	for _, member := range cluster.Locate(photo).Members {
+		assert.Equal(t, stored.Members[member.ShardIndex], member.Server)
+	}
+	return photo
+}
+
+// checkMasterState compares what only the masters store: the events and the drain marks.
+func checkMasterState(cluster *harness.Cluster, expected storedStatus) {
+	var actual storedStatus
+	cluster.WaitUntil(func() error {
+		output, err := cluster.TryCommand("status", "--json", "--limit", "4096")
+		if err != nil {
+			return fmt.Errorf("%w\n%s", err, output)
+		}
+		return json.Unmarshal([]byte(output), &actual)
+	})
+	assert.Subset(cluster.T, actual.Events, expected.Events)
+	assert.ElementsMatch(cluster.T, expected.Servers, actual.Servers)
+}
+
+func TestClusterOfReleaseB3288a9OpensWhole(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	output, err := exec.Command("tar", "--extract", "--no-same-owner", "--file", "testdata/b3288a9.tar.gz", "--directory", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	shardPaths, status := listShardFiles(t, directory), readJSON[storedStatus](t, filepath.Join(directory, "status.json"))
+
+	cluster := harness.Start(t, localcluster.Config{Directory: directory, MasterArguments: []string{"--garbage-threshold", "1"}})
+	livePhotos := map[string][]*harness.Photo{}
+	for _, stored := range readJSON[[]storedPhoto](t, filepath.Join(directory, "photos.json")) {
+		if photo := recordStoredPhoto(cluster, stored); !stored.IsDeleted {
+			livePhotos[stored.Group] = append(livePhotos[stored.Group], photo)
+		}
+	}
+	require.Len(t, livePhotos, 3)
+	cluster.VerifyPhotos(cluster.Servers()...)
+	checkMasterState(cluster, status)
+
+	// A repair would hide a file that the program cannot read. The name of a rebuilt shard has a new install ID.
+	var scrub protocol.OperationStatus
+	require.NoError(t, json.Unmarshal([]byte(cluster.RunCommand("scrub", "--all", "--wait", "--json")), &scrub))
+	assert.NotZero(t, scrub.DoneCount)
+	assert.Zero(t, scrub.CorruptFileCount)
+	assert.Subset(t, listShardFiles(t, directory), shardPaths)
+
+	uploaded := cluster.UploadPhotos(20)
+	cluster.DeletePhotos(uploaded[0], livePhotos["compacted"][0], livePhotos["sealed"][0], livePhotos["writable"][0])
+	cluster.SealAll()
+	cluster.RunCommand("compact", "--all", "--wait")
+	cluster.VerifyPhotos(cluster.Servers()...)
+
+	// The second start reads what the first has migrated.
+	nodes := append(cluster.Masters(), cluster.Servers()...)
+	cluster.Apply(cluster.Kill, nodes...)
+	cluster.RestartNodes(nodes...)
+	checkMasterState(cluster, status)
+	cluster.VerifyPhotos(cluster.Servers()...)
+}
