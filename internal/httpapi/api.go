@@ -134,6 +134,9 @@ func (a *photoAPI) callStore(ctx context.Context, class admission.Class, call fu
 }
 
 func (a *photoAPI) handleDelete(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
+	if err := deleteFieldRules.checkHeader(request.Header); err != nil {
+		return err
+	}
 	err := a.callStore(request.Context(), admission.HTTPWrite, func(ctx context.Context) error {
 		return a.Store.Delete(ctx, id)
 	})

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"net/http"
 	"net/http/pprof"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -26,9 +27,15 @@ func NewMux(registry *prometheus.Registry, isReady func() bool) *http.ServeMux {
 		mux.Handle("GET "+path, handler)
 		rejectOtherMethods(mux, path, "GET, HEAD")
 	}
-	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		// The path may hold a photo ID, so the message does not quote it.
-		WriteJSON(writer, http.StatusNotFound, errorResponse{"unknown_path", "this node has no such path; servers serve photos under " + photosPath})
+		response := errorResponse{"unknown_path", "this node has no such path; servers, not masters, serve photos at " + photoPath}
+		// A caller takes 404 for proof that a photo does not exist, so nothing that may name a photo gets it.
+		status := http.StatusNotFound
+		if strings.Contains(strings.ToLower(request.URL.Path), "/photo") {
+			status = http.StatusBadRequest
+		}
+		WriteJSON(writer, status, response)
 	})
 	return mux
 }

@@ -104,6 +104,9 @@ func TestNodeRoutes(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, "/healthz", nil).status)
 	f.sendRequest(http.MethodGet, "/readyz", nil).requireError(t, 503, "unavailable")
 	f.sendRequest(http.MethodGet, "/v2", nil).requireError(t, 404, "unknown_path")
+	for _, path := range []string{"/v1/photos/id/", "/v1/photo/id", "/V1/Photos/id", "/prefix/v1/photos/id"} {
+		f.sendRequest(http.MethodDelete, path, nil).requireError(t, 400, "unknown_path")
+	}
 	f.sendRequest(http.MethodGet, photosPath+"/malformed", nil).requireError(t, 400, "invalid_argument")
 	response := f.sendRequest(http.MethodPut, photosPath, nil)
 	response.requireError(t, 405, "method_not_allowed")

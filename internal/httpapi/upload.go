@@ -71,6 +71,10 @@ func (u *upload) classifyReadError(err error) error {
 }
 
 func (u *upload) readRequest(writer http.ResponseWriter, request *http.Request) error {
+	digests, err := parseContentFields(request.Header)
+	if err != nil {
+		return err
+	}
 	contentType := request.Header.Get("Content-Type")
 	// readContent reports a malformed type.
 	mediaType, parameters, _ := mime.ParseMediaType(contentType)
@@ -87,15 +91,29 @@ func (u *upload) readRequest(writer http.ResponseWriter, request *http.Request) 
 	if request.ContentLength >= 0 {
 		bufferLimit = min(bufferLimit, request.ContentLength)
 	}
-	body := http.MaxBytesReader(writer, &progressReader{ReadCloser: request.Body, controller: http.NewResponseController(writer)}, maxBodySize)
-	if !isMultipart {
-		return u.readContent(body, bufferLimit, contentType)
+	body := io.TeeReader(http.MaxBytesReader(writer, &progressReader{ReadCloser: request.Body, controller: http.NewResponseController(writer)}, maxBodySize), digests)
+	if isMultipart {
+		err = u.readMultipart(multipart.NewReader(body, parameters["boundary"]), bufferLimit)
+	} else {
+		err = u.readContent(body, bufferLimit, contentType)
 	}
-	if err := u.readMultipart(multipart.NewReader(body, parameters["boundary"]), bufferLimit); err != nil {
+	if err != nil {
 		return err
 	}
-	_, err := io.Copy(io.Discard, body)
-	return err
+	// The trailer exists only after the end of the body.
+	if _, err := io.Copy(io.Discard, body); err != nil {
+		return err
+	}
+	if err := digests.verify(); err != nil {
+		return err
+	}
+	if digests, err = parseContentFields(request.Trailer); err != nil {
+		return err
+	}
+	if isMultipart && len(digests) > 0 {
+		return errcode.InvalidArgument.Errorf("a digest of a multipart body must be in its header, not in its trailer")
+	}
+	return digests.verifyContent(u.content.Bytes)
 }
 
 func (u *upload) readMultipart(parts *multipart.Reader, bufferLimit int64) error {
@@ -114,10 +132,21 @@ func (u *upload) readMultipart(parts *multipart.Reader, bufferLimit int64) error
 		case u.content != nil:
 			return errcode.InvalidArgument.Errorf("the multipart body has more than one file; upload one photo per request")
 		}
-		if err := u.readContent(part, bufferLimit, part.Header.Get("Content-Type")); err != nil {
+		if err := u.readPart(part, bufferLimit); err != nil {
 			return err
 		}
 	}
+}
+
+func (u *upload) readPart(part *multipart.Part, bufferLimit int64) error {
+	digests, err := parseContentFields(http.Header(part.Header))
+	if err != nil {
+		return err
+	}
+	if err := u.readContent(part, bufferLimit, part.Header.Get("Content-Type")); err != nil {
+		return err
+	}
+	return digests.verifyContent(u.content.Bytes)
 }
 
 func (u *upload) readContent(source io.Reader, bufferLimit int64, declaredType string) (err error) {
