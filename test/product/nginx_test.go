@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -72,6 +73,14 @@ func (p *nginxProxy) checkRequest(expectedStatus int, method, path string, heade
 	return response.Header, content
 }
 
+func (p *nginxProxy) hasCachedBytes(content []byte) bool {
+	paths, _ := filepath.Glob(filepath.Join(p.directory, "bellstore", "*", "*", "*"))
+	return slices.ContainsFunc(paths, func(path string) bool {
+		cached, _ := os.ReadFile(path)
+		return bytes.Contains(cached, content)
+	})
+}
+
 func TestNginxNeverServesDeletedPhoto(t *testing.T) {
 	skipUnlessInstalled(t, "nginx")
 	t.Parallel()
@@ -79,9 +88,15 @@ func TestNginxNeverServesDeletedPhoto(t *testing.T) {
 	servers := cluster.Servers()
 	proxy := startNginx(t, servers[0].Address, servers[1].Address, servers[2].Address)
 	content := harness.GenerateContent(2 << 20)
-	header, _ := proxy.checkRequest(http.StatusCreated, http.MethodPost, "/v1/photos", nil, content)
-	path := header.Get("Location")
+	id, err := cluster.Client.Put(t.Context(), content, "image/jpeg")
+	require.NoError(t, err)
+	path := "/v1/photos/" + id.String()
+	proxy.checkRequest(http.StatusForbidden, http.MethodPost, "/v1/photos", nil, content[:100])
+	proxy.checkRequest(http.StatusForbidden, http.MethodDelete, path, nil, nil)
+	proxy.checkRequest(http.StatusForbidden, http.MethodGet, path+"/placement", nil, nil)
+	proxy.checkRequest(http.StatusForbidden, http.MethodGet, path+"%2fplacement", nil, nil)
 
+	var header http.Header
 	cluster.Apply(cluster.Kill, servers[1])
 	for _, expectedCacheStatus := range []string{"MISS", "REVALIDATED", "REVALIDATED", "REVALIDATED"} {
 		var body []byte
@@ -95,6 +110,8 @@ func TestNginxNeverServesDeletedPhoto(t *testing.T) {
 	assert.Equal(t, content[10:20], body)
 	proxy.checkRequest(http.StatusNotModified, http.MethodGet, path, conditionalHeader, nil)
 
+	require.True(t, proxy.hasCachedBytes(content))
+
 	// nginx does not see this delete.
 	status, _, err := cluster.SendRequest(servers[5], http.MethodDelete, path, nil)
 	require.NoError(t, err)
@@ -103,7 +120,8 @@ func TestNginxNeverServesDeletedPhoto(t *testing.T) {
 		proxy.checkRequest(http.StatusNotFound, http.MethodGet, path, requestHeader, nil)
 		proxy.checkRequest(http.StatusNotFound, http.MethodHead, path, requestHeader, nil)
 	}
-	proxy.checkRequest(http.StatusNotFound, http.MethodGet, "/metrics", nil, nil)
+	require.Eventually(t, func() bool { return !proxy.hasCachedBytes(content) }, harness.Timeout, pollInterval, "the cache keeps a deleted photo that is still requested")
+	proxy.checkRequest(http.StatusForbidden, http.MethodGet, "/metrics", nil, nil)
 	cluster.Apply(cluster.Kill, servers[:3]...)
 	proxy.checkRequest(http.StatusBadGateway, http.MethodGet, path, nil, nil)
 	for _, logName := range []string{"bellstore-access.log", "bellstore-error.log", "stderr.log"} {
