@@ -2,39 +2,48 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
-	"strconv"
+	"slices"
+	"sort"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
-
-// truncatedIDPattern matches a blank line, or one that a crash cut off within its ID.
-var truncatedIDPattern = regexp.MustCompile(`^\s*[[:alnum:]]{0,31}$`)
 
 // manifest is an append-only file of "ID<TAB>path" lines. A nil *manifest is empty and records nothing.
 type manifest struct {
 	file             *os.File
 	workingDirectory string
-	// uploads holds the lines of earlier runs, and is read-only once the manifest is open.
-	uploads map[uploadKey]client.ID
+	// entries indexes the lines of earlier runs, sorted by checksum and path hash. Of the lines with one ID, it has the last.
+	entries []manifestEntry
+	// checksumMutexes guard isAssigned of the entries, by their checksum.
+	checksumMutexes [256]sync.Mutex
 }
 
-// uploadKey includes the content checksum that every ID carries. So a changed file is uploaded again, and
-// a truncated path that happens to name another file does not match it.
-type uploadKey struct {
-	absolutePath string
-	checksum     uint32
+// manifestEntry locates a line in the file. It has the content checksum that every ID carries, so a changed
+// file is uploaded again.
+type manifestEntry struct {
+	checksum, pathHash uint32
+	cookie             uint64
+	offset             int64
+	length             int32
+	// isAssigned is set once the line is known to belong to an existing file.
+	isAssigned bool
+}
+
+func (e *manifestEntry) compareKey(contentChecksum, pathHash uint32) int {
+	return cmp.Or(cmp.Compare(e.checksum, contentChecksum), cmp.Compare(e.pathHash, pathHash))
 }
 
 // openManifest reads and locks the manifest at path, creating it if necessary. It returns nil for "".
@@ -51,7 +60,7 @@ func openManifest(path string) (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &manifest{file: file, workingDirectory: workingDirectory, uploads: map[uploadKey]client.ID{}}
+	m := &manifest{file: file, workingDirectory: workingDirectory}
 	if err := m.loadUploads(); err != nil {
 		file.Close()
 		return nil, fmt.Errorf("manifest %s: %w", quoteIfNeeded(path), err)
@@ -64,30 +73,30 @@ func (m *manifest) loadUploads() error {
 		return fmt.Errorf("locked by another put command: %w", err)
 	}
 	scanner := bufio.NewScanner(m.file)
+	scanner.Split(scanLinesWithEnds)
+	var offset int64
 	for lineNumber := 1; scanner.Scan(); lineNumber++ {
-		// An editor may add a byte order mark, and a power loss may leave NUL bytes.
-		line := strings.TrimRight(strings.TrimPrefix(scanner.Text(), "\ufeff"), "\x00")
-		if m.parseLine(line) != nil && !truncatedIDPattern.MatchString(line) {
+		text := scanner.Text()
+		if line, err := parseManifestLine(text); err == nil {
+			m.entries = append(m.entries, manifestEntry{
+				checksum: line.fields.Checksum, pathHash: m.hashPath(line.path), cookie: line.fields.Cookie, offset: offset, length: int32(len(text)),
+			})
+		} else if !truncatedIDPattern.MatchString(text) {
 			return errcode.InvalidArgument.Errorf(`line %d is not of the form "ID<TAB>path"`, lineNumber)
 		}
+		offset += int64(len(text))
 	}
 	if err := scanner.Err(); err != nil {
 		return err
 	}
+	slices.SortFunc(m.entries, func(a, b manifestEntry) int {
+		return cmp.Or(cmp.Compare(a.cookie, b.cookie), cmp.Compare(b.offset, a.offset))
+	})
+	m.entries = slices.CompactFunc(m.entries, func(a, b manifestEntry) bool { return a.cookie == b.cookie && a.checksum == b.checksum })
+	slices.SortFunc(m.entries, func(a, b manifestEntry) int {
+		return cmp.Or(a.compareKey(b.checksum, b.pathHash), cmp.Compare(b.offset, a.offset))
+	})
 	return m.terminateLastLine()
-}
-
-func (m *manifest) parseLine(line string) error {
-	idText, path, _ := strings.Cut(line, "\t")
-	fields, err := photoid.Parse(idText)
-	if err != nil {
-		return err
-	}
-	if unquoted, err := strconv.Unquote(path); err == nil && path[0] == '"' {
-		path = unquoted
-	}
-	m.uploads[m.buildKey(path, fields.Checksum)], err = client.ParseID(idText)
-	return err
 }
 
 // terminateLastLine keeps the next line apart from one that a crash left incomplete.
@@ -103,19 +112,77 @@ func (m *manifest) terminateLastLine() error {
 	return m.appendLine("")
 }
 
-func (m *manifest) buildKey(path string, contentChecksum uint32) uploadKey {
-	if !filepath.IsAbs(path) {
+// normalizePath also removes surrounding spaces, which a line cannot tell from padding.
+func (m *manifest) normalizePath(path string) string {
+	if path = strings.TrimSpace(path); !filepath.IsAbs(path) {
 		path = filepath.Join(m.workingDirectory, path)
 	}
-	return uploadKey{absolutePath: filepath.Clean(path), checksum: contentChecksum}
+	return filepath.Clean(path)
 }
 
-// findUpload returns the ID under which an earlier run uploaded content from path.
-func (m *manifest) findUpload(path string, content []byte) (id client.ID, found bool) {
-	if m != nil {
-		id, found = m.uploads[m.buildKey(path, checksum.Compute(content))]
+func (m *manifest) hashPath(path string) uint32 {
+	return checksum.Compute([]byte(m.normalizePath(path)))
+}
+
+func (m *manifest) readLine(entry *manifestEntry) (manifestLine, error) {
+	text := make([]byte, entry.length)
+	if _, err := m.file.ReadAt(text, entry.offset); err != nil {
+		return manifestLine{}, err
 	}
-	return id, found
+	return parseManifestLine(string(text))
+}
+
+// findByPath returns the ID under which an earlier run uploaded content with this checksum from path.
+func (m *manifest) findByPath(path string, contentChecksum uint32) (id client.ID, found bool, err error) {
+	if m == nil {
+		return id, false, nil
+	}
+	pathHash := m.hashPath(path)
+	index := sort.Search(len(m.entries), func(index int) bool { return m.entries[index].compareKey(contentChecksum, pathHash) >= 0 })
+	for ; index < len(m.entries) && m.entries[index].compareKey(contentChecksum, pathHash) == 0; index++ {
+		if line, err := m.readLine(&m.entries[index]); err != nil || m.normalizePath(line.path) == m.normalizePath(path) {
+			return line.id, err == nil, err
+		}
+	}
+	return id, false, nil
+}
+
+// findRenamed returns the ID of a line whose path no longer has its content, and whose photo passes isEqual.
+// A checksum alone does not identify a file among millions. Each line is returned at most once.
+func (m *manifest) findRenamed(contentChecksum uint32, isEqual func(client.ID) (bool, error)) (id client.ID, found bool, err error) {
+	if m == nil {
+		return id, false, nil
+	}
+	mutex := &m.checksumMutexes[int(contentChecksum)%len(m.checksumMutexes)]
+	mutex.Lock()
+	defer mutex.Unlock()
+	index := sort.Search(len(m.entries), func(index int) bool { return m.entries[index].checksum >= contentChecksum })
+	for ; index < len(m.entries) && m.entries[index].checksum == contentChecksum; index++ {
+		entry := &m.entries[index]
+		if entry.isAssigned {
+			continue
+		}
+		line, err := m.readLine(entry)
+		if err != nil {
+			return id, false, err
+		}
+		if entry.isAssigned = hasChecksum(line.path, contentChecksum); entry.isAssigned {
+			continue
+		}
+		if entry.isAssigned, err = isEqual(line.id); entry.isAssigned || err != nil {
+			return line.id, entry.isAssigned, err
+		}
+	}
+	return id, false, nil
+}
+
+// hasChecksum reports whether path is a readable regular file with the expected checksum.
+func hasChecksum(path string, expected uint32) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() > needle.MaxContentSize {
+		return false
+	}
+	content, err := os.ReadFile(path)
+	return err == nil && checksum.Compute(content) == expected
 }
 
 // appendLine is safe for concurrent use: os.File serializes whole writes.
@@ -132,8 +199,4 @@ func (m *manifest) Close() error {
 		return nil
 	}
 	return errors.Join(m.file.Sync(), vfs.OS.SyncDirectory(filepath.Dir(m.file.Name())), m.file.Close())
-}
-
-func formatManifestLine(id client.ID, path string) string {
-	return id.String() + "\t" + quoteIfNeeded(path)
 }

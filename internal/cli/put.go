@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
@@ -37,12 +39,15 @@ type putResult struct {
 	Size int       `json:"size"`
 	// IsResumed is set if the ID comes from the manifest.
 	IsResumed bool `json:"resumed,omitempty"`
+	// isListed is set if the manifest has the ID with this path.
+	isListed bool
 }
 
 // uploader is one run of the put command.
 type uploader struct {
 	putPhoto    func(ctx context.Context, content []byte, contentType string) (client.ID, error)
 	getMetadata func(context.Context, client.ID) (client.Metadata, error)
+	getPhoto    func(context.Context, client.ID) (*client.Photo, error)
 	manifest    *manifest
 	output      *printer
 
@@ -82,6 +87,9 @@ With --manifest, repeating the command uploads only the files that are missing o
 		}
 		u.getMetadata = func(ctx context.Context, id client.ID) (client.Metadata, error) {
 			return runRequest(ctx, connection, func(ctx context.Context) (client.Metadata, error) { return store.GetMetadata(ctx, id) })
+		}
+		u.getPhoto = func(ctx context.Context, id client.ID) (*client.Photo, error) {
+			return runRequest(ctx, connection, func(ctx context.Context) (*client.Photo, error) { return store.Get(ctx, id) })
 		}
 		if u.manifest, err = openManifest(*manifestPath); err != nil {
 			return err
@@ -138,13 +146,14 @@ func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo
 		return stripPath(err)
 	}
 	result := putResult{Path: path, Size: len(content)}
-	if result.ID, result.IsResumed = u.manifest.findUpload(path, content); !result.IsResumed {
+	if err := u.resumeUpload(ctx, &result, content); err != nil {
+		// A new upload is left to the user, because it would restore a photo that was deleted on purpose.
+		return fmt.Errorf("check the ID in the manifest: %w (if it was deleted or belongs to another cluster, remove its line to upload the file)", err)
+	}
+	if !result.IsResumed {
 		if result.ID, err = u.putPhoto(ctx, content, detectContentType(path, content)); err != nil {
 			return err
 		}
-	} else if _, err := u.getMetadata(ctx, result.ID); err != nil {
-		// A new upload is left to the user, because it would restore a photo that was deleted on purpose.
-		return fmt.Errorf("check the ID in the manifest: %w (if it was deleted or belongs to another cluster, remove its line to upload the file)", err)
 	}
 	if err := u.recordUpload(result); err != nil {
 		// A photo whose ID is lost can be neither read nor deleted, so no further upload may start.
@@ -155,9 +164,30 @@ func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo
 	return nil
 }
 
+// resumeUpload completes result if an earlier run has uploaded the file, from this path or before a rename.
+func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content []byte) (err error) {
+	contentChecksum := checksum.Compute(content)
+	if result.ID, result.isListed, err = u.manifest.findByPath(result.Path, contentChecksum); err != nil {
+		return err
+	}
+	if result.IsResumed = result.isListed; result.isListed {
+		_, err = u.getMetadata(ctx, result.ID)
+		return err
+	}
+	result.ID, result.IsResumed, err = u.manifest.findRenamed(contentChecksum, func(id client.ID) (bool, error) {
+		photo, err := u.getPhoto(ctx, id)
+		if err != nil {
+			return false, err
+		}
+		defer photo.Release()
+		return bytes.Equal(photo.Content, content), nil
+	})
+	return err
+}
+
 func (u *uploader) recordUpload(result putResult) (err error) {
 	line := formatManifestLine(result.ID, result.Path)
-	if !result.IsResumed {
+	if !result.isListed {
 		err = u.manifest.appendLine(line)
 	}
 	if !utf8.ValidString(result.Path) { // JSON would replace the invalid bytes.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -26,6 +28,9 @@ const (
 	testConcurrency  = 4
 )
 
+// storedPhotos holds the content of each ID that runPut has uploaded.
+var storedPhotos sync.Map
+
 type putOutcome struct {
 	lines       []string
 	stderr      string
@@ -40,13 +45,18 @@ func runPut(ctx context.Context, root string, beforeUpload func(uploadNumber uin
 	u := &uploader{output: &printer{stdout: &stdout, stderr: &stderr}}
 	u.putPhoto = func(ctx context.Context, content []byte, _ string) (client.ID, error) {
 		uploadNumber := uploadCount.Add(1)
-		id, err := client.ParseID(photoid.ID{Volume: 1, Cookie: uploadNumber, Checksum: checksum.Compute(content)}.String())
+		id, err := client.ParseID(photoid.ID{Volume: 1, Cookie: rand.Uint64(), Checksum: checksum.Compute(content)}.String())
+		storedPhotos.Store(id, content)
 		if beforeUpload != nil {
 			err = beforeUpload(uploadNumber)
 		}
 		return id, errors.Join(err, ctx.Err())
 	}
 	u.getMetadata = func(context.Context, client.ID) (client.Metadata, error) { return client.Metadata{}, nil }
+	u.getPhoto = func(_ context.Context, id client.ID) (*client.Photo, error) {
+		content, _ := storedPhotos.Load(id)
+		return &client.Photo{Content: content.([]byte)}, nil
+	}
 	var err error
 	if u.manifest, err = openManifest(testManifestPath); err == nil {
 		err = errors.Join(u.uploadPaths(ctx, []string{root}, testConcurrency), u.manifest.Close())
@@ -90,13 +100,64 @@ func TestPutResumesFromEveryTruncationOfCRLFManifest(t *testing.T) {
 	for length := range len(manifestText) + 1 {
 		require.NoError(t, os.WriteFile(testManifestPath, []byte(manifestText[:length]), 0o600))
 		missingLines := slices.DeleteFunc(slices.Clone(lines), func(line string) bool {
-			return strings.Contains(manifestText[:length], strings.TrimSpace(line))
+			return strings.Contains(manifestText[:length], line[:photoid.TextSize])
 		})
 		resumed := runPut(t.Context(), "photos", nil)
 		require.NoError(t, resumed.err)
 		require.Equal(t, len(missingLines), resumed.uploadCount, "length %d", length)
 		require.Equal(t, putOutcome{lines: resumed.lines}, runPut(t.Context(), "photos", nil), "length %d", length)
 	}
+}
+
+func TestPutResumesFromAnEditedManifest(t *testing.T) {
+	for name, replacer := range map[string]*strings.Replacer{
+		"third column":  strings.NewReplacer("\n", "\tnote\n"),
+		"CR line ends":  strings.NewReplacer("\n", "\r"),
+		"trailing tabs": strings.NewReplacer("\n", "\t\t\n"),
+		"padded cells":  strings.NewReplacer("\t", " \t\t ", "\n", "  \n \t\n\t "),
+	} {
+		t.Run(name, func(t *testing.T) {
+			createPhotos(t, 3, "a b", "tab\t")
+			lines := runPut(t.Context(), "photos", nil).lines
+			edited := "\ufeff" + replacer.Replace(strings.Join(lines, ""))
+			require.NoError(t, os.WriteFile(testManifestPath, []byte(edited), 0o600))
+			assert.Equal(t, putOutcome{lines: lines}, runPut(t.Context(), "photos", nil))
+			resumed, err := os.ReadFile(testManifestPath)
+			require.NoError(t, err)
+			assert.Equal(t, strings.TrimSpace(edited), strings.TrimSpace(string(resumed)), "every line must match by its path")
+		})
+	}
+}
+
+func TestPutResumesAfterARename(t *testing.T) {
+	createPhotos(t, 0, "old/a", "old/b")
+	// These two differ, and have the same CRC-32C.
+	colliding := []string{"content 1371838", "content 2000402"}
+	require.Equal(t, checksum.Compute([]byte(colliding[0])), checksum.Compute([]byte(colliding[1])))
+	for name, content := range map[string]string{"twin1": "twin", "twin2": "twin", "collision": colliding[0]} {
+		require.NoError(t, os.WriteFile("photos/old/"+name, []byte(content), 0o644))
+	}
+	require.Equal(t, 5, runPut(t.Context(), "photos", nil).uploadCount)
+	require.NoError(t, errors.Join(os.Rename("photos/old", "photos/new"), os.WriteFile("photos/another", []byte(colliding[1]), 0o644)))
+
+	renamed := runPut(t.Context(), "photos", nil)
+	require.NoError(t, renamed.err)
+	assert.Equal(t, 1, renamed.uploadCount)
+	ids := map[client.ID]bool{}
+	for _, text := range renamed.lines {
+		line, err := parseManifestLine(text)
+		require.NoError(t, err)
+		expected, err := os.ReadFile(line.path)
+		require.NoError(t, err)
+		stored, _ := storedPhotos.Load(line.id)
+		assert.Equal(t, expected, stored, line.path)
+		ids[line.id] = true
+	}
+	assert.Len(t, ids, 6, "each file has its own ID")
+	assert.Equal(t, putOutcome{lines: renamed.lines}, runPut(t.Context(), "photos", nil))
+
+	require.NoError(t, os.WriteFile("photos/new/twin3", []byte("twin"), 0o644))
+	assert.Equal(t, 1, runPut(t.Context(), "photos", nil).uploadCount, "a copy is a new file")
 }
 
 func TestPutLeavesForeignManifestUnchanged(t *testing.T) {
@@ -159,12 +220,13 @@ func FuzzManifestLine(f *testing.F) {
 	id, err := client.ParseID(photoid.ID{Volume: 1, Checksum: checksum.Compute(nil)}.String())
 	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, path string) {
-		parsed := &manifest{workingDirectory: "/", uploads: map[uploadKey]client.ID{}}
-		line := formatManifestLine(id, path)
-		require.False(t, strings.ContainsAny(line, "\r\n\x00"))
-		require.NoError(t, parsed.parseLine(line))
-		foundID, _ := parsed.findUpload(path, nil)
-		require.Equal(t, id, foundID)
-		require.NoError(t, parsed.parseLine(id.String()+"\t"+path))
+		text := formatManifestLine(id, path)
+		require.False(t, strings.ContainsAny(text, "\r\n\x00"))
+		line, err := parseManifestLine(text)
+		require.NoError(t, err)
+		require.Equal(t, id, line.id)
+		require.Equal(t, strings.TrimSpace(path), strings.TrimSpace(line.path))
+		_, err = parseManifestLine(id.String() + "\t" + path)
+		require.NoError(t, err)
 	})
 }
