@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -18,27 +17,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
-
-// applyEnvironment sets each flag that the command line omits from its BELLSTORE_ variable.
-func applyEnvironment(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(flag *pflag.Flag) {
-		name := "BELLSTORE_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		text := strings.TrimSpace(os.Getenv(name))
-		if flag.Changed || text == "" {
-			return
-		}
-		values := []string{text}
-		if flag.Value.Type() == "stringArray" { // Repeatable flags hold paths.
-			values = filepath.SplitList(text)
-		}
-		for _, value := range values {
-			if setError := flags.Set(flag.Name, value); setError != nil {
-				err = errors.Join(err, fmt.Errorf("%s: %w", name, setError))
-			}
-		}
-	})
-	return err
-}
 
 // sizeValue is a flag that holds a byte count, such as 256MiB or "30 gb".
 type sizeValue int64

@@ -16,6 +16,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
+// nodeGroup is the title of the commands that start nodes.
+const nodeGroup = "Nodes:"
+
 // version is set by the linker in release builds.
 var version string
 
@@ -43,6 +46,9 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	isParsed := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
 		err := errors.Join(applyEnvironment(command.Flags()), command.ValidateRequiredFlags())
+		if getCommandGroup(command) == nodeGroup {
+			err = errors.Join(checkEnvironment(root), err)
+		}
 		isParsed = err == nil
 		return err
 	}
@@ -79,11 +85,18 @@ Every flag has an environment variable: --key-file is BELLSTORE_KEY_FILE.`,
 	root.SetOut(output.stdout)
 	root.SetErr(output.stderr)
 	root.PersistentFlags().BoolVar(&output.isJSON, "json", false, "print results, errors and logs as JSON")
-	addCommandGroup(root, "Nodes:", newClusterCommand(output), newMasterCommand(output), newServerCommand(output))
+	addCommandGroup(root, nodeGroup, newClusterCommand(output), newMasterCommand(output), newServerCommand(output))
 	addCommandGroup(root, "Photos:", newPutCommand(output), newGetCommand(output), newDeleteCommand(output), newLocateCommand(output))
 	addCommandGroup(root, "Operations:", append(newOperationCommands(output), newStatusCommand(output), newCheckStopCommand(output), newSalvageCommand(output))...)
 	addCommandGroup(root, "Access:", newKeygenCommand(output), newTokenCommand(output))
 	return root
+}
+
+func getCommandGroup(command *cobra.Command) string {
+	for command.GroupID == "" && command.HasParent() {
+		command = command.Parent()
+	}
+	return command.GroupID
 }
 
 func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {

@@ -100,3 +100,20 @@ func TestVersionAndCompletion(t *testing.T) {
 	_, stdout, _ = runCommand("__complete", "token", "--scope", "")
 	assert.Contains(t, stdout, "shards\n")
 }
+
+func TestMistypedVariableStopsANode(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv("BELLSTORE_MANIFEST", "a flag of another command")
+	for _, name := range []string{"BELLSTORE_REQUIRE_READ_TOKENS", "bellstore_require_read_token", "BELLSTORE_REQUIRE-READ-TOKEN"} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv(name, "true")
+			for _, commandLine := range []string{"master --dir d --listen :0", "server --dir d --listen :0 --masters :1", "cluster up"} {
+				code, _, stderr := runCommand(strings.Fields(commandLine)...)
+				assert.Equal(t, exitUsage, code, commandLine)
+				assert.Contains(t, stderr, name+`" matches no flag; the nearest name is BELLSTORE_REQUIRE_READ_TOKEN`)
+				assert.NotContains(t, stderr, "BELLSTORE_MANIFEST")
+			}
+		})
+	}
+	assert.NoDirExists(t, "d")
+}
