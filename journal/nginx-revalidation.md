@@ -14,3 +14,8 @@ and a delete takes effect at once. nginx treats `no-cache` as "do not store", an
 **Choice.** The inner server, because it is correct and needs nothing from the store.
 `TestNginxNeverServesDeletedPhoto` shows `MISS`, then `REVALIDATED`, then 404 for plain, range, conditional
 and HEAD requests directly after a delete that nginx did not see (nginx 1.22.1).
+
+**Deleted bytes in the cache.** `inactive=1h` counts from the last request, and a 404 was not stored, so a deleted photo that
+stayed linked from a page stayed on disk for good. The inner server now marks every response as storable and expired, so the
+404 replaces the file. The cost is a small entry per invented ID, and a miss after a 503. A timer that empties the cache
+daily was rejected: it is a second file to install, and it discards every live photo too.
