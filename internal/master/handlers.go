@@ -1,6 +1,7 @@
 package master
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -26,12 +27,11 @@ const watchPeriodPerServer = 400 * time.Microsecond
 func (m *master) registerMethods(processCtx context.Context) {
 	protocol.Lookup.Handle(m.server, m.handleLookup)
 	mapSender := maptransfer.NewSender(m.state.Map)
-	protocol.WatchMap.Handle(m.server, func(ctx context.Context, call *transport.Call, cursor *clustermap.Cursor) (*protocol.MapResponse, error) {
+	protocol.WatchMap.Handle(m.server, func(ctx context.Context, call *transport.Call, cursor *clustermap.Cursor) (*protocol.Empty, error) {
 		if err := m.waitForMapChanges(processCtx, *cursor); err != nil {
 			return nil, err
 		}
-		_, err := mapSender.HandleRequest(ctx, call, cursor)
-		return &protocol.MapResponse{Cluster: m.state.Cluster()}, err
+		return mapSender.HandleRequest(ctx, call, cursor)
 	})
 	protocol.ExchangeAddresses.Handle(m.server, m.rendezvous.HandleExchange)
 	protocol.Heartbeat.Handle(m.server, func(ctx context.Context, _ *transport.Call, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
@@ -94,11 +94,11 @@ func (m *master) getStatus(ctx context.Context, request *protocol.StatusRequest)
 }
 
 // handleLookup needs no leader: the answer is a hint, and an old address book still leads to the servers.
-func (m *master) handleLookup(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+func (m *master) handleLookup(_ context.Context, call *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	m.metrics.lookupCount.Inc()
 	response := request.Select(m.state.Map)
 	response.Cluster = m.state.Cluster()
-	response.Servers = m.rendezvous.CompleteServers(response.Cluster, response.Servers)
+	response.Servers = m.rendezvous.CompleteServers(cmp.Or(response.Cluster, call.GetCluster()), response.Servers)
 	return response, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/master/consensus"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
@@ -62,11 +63,12 @@ func runMaster(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	m := &master{
-		config: config, address: address, state: masterstate.New(), rendezvous: gossip.NewRendezvous(),
-		client: transport.NewClient(transport.ClientConfig{Security: config.Security, DialContext: config.Network.DialContext}),
-		server: transport.NewServer(transport.ServerConfig{Security: config.Security, RequireReadToken: config.RequireReadToken, Logger: config.Logger}),
-	}
+	m := &master{config: config, address: address, state: masterstate.New(), rendezvous: gossip.NewRendezvous()}
+	m.client = transport.NewClient(transport.ClientConfig{Security: config.Security, GetCluster: m.state.Cluster, DialContext: config.Network.DialContext})
+	m.server = transport.NewServer(transport.ServerConfig{
+		Security: config.Security, GetCluster: m.state.Cluster, CheckStreamCaller: m.checkStreamCaller,
+		RequireReadToken: config.RequireReadToken, Logger: config.Logger,
+	})
 	defer m.client.Close()
 	m.consensus, err = consensus.Open(consensus.Config{
 		Directory: config.Directory, Address: address, Peers: config.Peers, FSM: m.state, Client: m.client, Server: m.server, Logger: config.Logger,
@@ -86,6 +88,14 @@ func runMaster(ctx context.Context, config Config) error {
 		return errors.Join(err, m.server.Shutdown(shutdownCtx))
 	})
 	return group.Wait()
+}
+
+// checkStreamCaller admits any master until a volume exists, because the leader may replace the cluster ID until then.
+func (m *master) checkStreamCaller(caller clustermap.ClusterID) error {
+	if m.state.Map.CountVolumes() == 0 {
+		return nil
+	}
+	return transport.CheckCluster(m.state.Cluster(), caller)
 }
 
 // runSchedulers leads until ctx ends.

@@ -44,8 +44,6 @@ type Config struct {
 	ServerID clustermap.ServerID
 	// Map is the map of that server.
 	Map *clustermap.Map
-	// GetCluster returns the cluster of that server.
-	GetCluster func() clustermap.ClusterID
 	// ReadLocal replaces protocol.Read for requests to ServerID.
 	ReadLocal func(context.Context, *protocol.ReadRequest) (*buffer.Buffer, error)
 }
@@ -92,7 +90,7 @@ func New(config Config) *Reader {
 			uploadFailures: uploadFailures{servers: map[clustermap.ServerID]serverFailures{}},
 			reconstructor:  reconstruct.New(reconstruct.Config{Transport: config.Transport, Prober: prober}),
 		},
-		resolver: resolver.New(resolver.Config{Transport: config.Transport, Prober: prober, Bootstrap: config.Bootstrap, Map: config.Map, GetCluster: config.GetCluster}),
+		resolver: resolver.New(resolver.Config{Transport: config.Transport, Prober: prober, Bootstrap: config.Bootstrap, Map: config.Map}),
 	}
 }
 

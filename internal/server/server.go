@@ -82,7 +82,7 @@ func (s *server) openNode(config *Config) error {
 	if err != nil {
 		return err
 	}
-	client := transport.NewClient(transport.ClientConfig{Security: config.Security, DialContext: config.Network.DialContext})
+	client := transport.NewClient(transport.ClientConfig{Security: config.Security, GetCluster: directories.Cluster, DialContext: config.Network.DialContext})
 	s.closers = append(s.closers, directories.Close, adaptCloser(client.Close))
 	s.masters = leaderclient.New(client, config.Masters)
 	s.reporter = masterlink.NewReporter(s.masters, config.Logger)
@@ -95,6 +95,7 @@ func (s *server) openNode(config *Config) error {
 		Server: transport.NewServer(transport.ServerConfig{
 			Security:         config.Security,
 			ID:               directories.ServerID(),
+			GetCluster:       directories.Cluster,
 			RequireReadToken: config.RequireReadToken,
 			MaxBodySize:      config.MaxPhotoSize + needle.MaxHeaderSize,
 			Logger:           config.Logger,
@@ -170,7 +171,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 		s.reporter.Run(loopCtx, s)
 	})
 	loops.Go(func() {
-		masterlink.FollowMap(loopCtx, s.Client, s.masters, maptransfer.Receiver{Map: s.Map}, s.Directories.Cluster)
+		masterlink.FollowMap(loopCtx, s.Client, s.masters, maptransfer.Receiver{Map: s.Map})
 	})
 
 	s.Logger.Info("server started", "id", s.ID, "address", s.Self().Address, "rack", s.Self().Rack)

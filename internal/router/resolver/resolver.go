@@ -11,7 +11,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
@@ -23,8 +22,6 @@ type Config struct {
 	Bootstrap func() []string
 	// Map is the map of the server that the resolver runs in, or nil in a client.
 	Map *clustermap.Map
-	// GetCluster returns the cluster of that server. It is nil in a client.
-	GetCluster func() clustermap.ClusterID
 }
 
 // Resolver owns one route cache. It is safe for concurrent use, and has no goroutine while idle.
@@ -48,8 +45,6 @@ type sharedState struct {
 
 	bootstraps taskGroup[struct{}]
 	seeds      atomic.Pointer[seedList]
-	// pinnedCluster is the cluster of the first answer with a placement. One without volumes may still change its ID.
-	pinnedCluster atomic.Uint64
 }
 
 // New returns a resolver with an empty cache.
@@ -67,26 +62,6 @@ func New(config Config) *Resolver {
 // result of the bootstrap.
 func (s *sharedState) Clone() *Resolver {
 	return &Resolver{sharedState: s, Routes: NewCache(s.config.Map, s.config.Prober.IsSuspect)}
-}
-
-// getExpectedCluster returns zero while the cluster is unknown.
-func (s *sharedState) getExpectedCluster() clustermap.ClusterID {
-	if s.config.GetCluster != nil {
-		return s.config.GetCluster()
-	}
-	return clustermap.ClusterID(s.pinnedCluster.Load())
-}
-
-// checkCluster rejects the answer of a node of another cluster, which has taken an address of this one.
-// Uploads to its volumes would be acknowledged, but no other reader would find them.
-func (s *sharedState) checkCluster(address string, response *protocol.LookupResponse) error {
-	if len(response.Placements) > 0 {
-		s.pinnedCluster.CompareAndSwap(0, uint64(response.Cluster))
-	}
-	if expected := s.getExpectedCluster(); expected != 0 && response.Cluster != 0 && response.Cluster != expected {
-		return errcode.Unavailable.Errorf("the node on %s belongs to cluster %s, expected %s", address, response.Cluster, expected)
-	}
-	return nil
 }
 
 // ApplyCorrection updates the cache from the error of a call to peer, which was chosen from placement.

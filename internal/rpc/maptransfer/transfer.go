@@ -41,7 +41,7 @@ func NewSender(clusterMap *clustermap.Map) *Sender {
 }
 
 // HandleRequest sets the reply of call to the changes after since, or to a snapshot.
-func (s *Sender) HandleRequest(_ context.Context, call *transport.Call, since *clustermap.Cursor) (*protocol.MapResponse, error) {
+func (s *Sender) HandleRequest(_ context.Context, call *transport.Call, since *clustermap.Cursor) (*protocol.Empty, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	encoded, isSnapshot, err := s.getEncoding(*since)

@@ -12,7 +12,7 @@ import (
 const HeartbeatInterval = time.Second
 
 // Heartbeat registers a server with the leader and reports its inventory. Other masters reply errcode.NotLeader.
-var Heartbeat = transport.Method[HeartbeatRequest, HeartbeatResponse]{ID: 50, Name: "Heartbeat", Scope: auth.ScopeNode}
+var Heartbeat = transport.Method[HeartbeatRequest, HeartbeatResponse]{ID: 50, Name: "Heartbeat", Scope: auth.ScopeNode, NegotiatesCluster: true}
 
 // HeartbeatRequest carries the reports that changed since the last acknowledged heartbeat.
 type HeartbeatRequest struct {

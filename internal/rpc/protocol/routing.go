@@ -9,13 +9,7 @@ import (
 )
 
 // MapMethod requests the map changes after a cursor. They are the body of the reply; see package maptransfer.
-type MapMethod = transport.Method[clustermap.Cursor, MapResponse]
-
-// MapResponse precedes the map changes.
-type MapResponse struct {
-	// Cluster is set by a master that has a cluster ID.
-	Cluster clustermap.ClusterID `cbor:"1,keyasint,omitempty"`
-}
+type MapMethod = transport.Method[clustermap.Cursor, Empty]
 
 var (
 	// Lookup is answered from the local map by servers and by every master. A master counts it in
@@ -72,9 +66,8 @@ func (r *LookupRequest) Select(clusterMap *clustermap.Map) *LookupResponse {
 // AddressExchange carries address book entries. The reply holds the whole address book if the
 // request's Digest differs from the receiver's.
 type AddressExchange struct {
-	Cluster clustermap.ClusterID `cbor:"1,keyasint"`
-	Digest  uint64               `cbor:"2,keyasint,omitempty"`
-	Servers []clustermap.Server  `cbor:"3,keyasint,omitempty"`
+	Digest  uint64              `cbor:"2,keyasint,omitempty"`
+	Servers []clustermap.Server `cbor:"3,keyasint,omitempty"`
 	// Masters, in a request, identifies the cluster to a receiver that has no cluster ID.
 	Masters []string `cbor:"4,keyasint,omitempty"`
 }

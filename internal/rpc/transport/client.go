@@ -7,6 +7,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -32,6 +33,8 @@ const (
 type ClientConfig struct {
 	Security
 	Token string
+	// GetCluster is set in a node. A client without it has no cluster until PinCluster.
+	GetCluster ClusterFunc
 	// DialContext defaults to that of a net.Dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -43,7 +46,8 @@ type Client struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// endpoints maps an address to its *endpoint.
-	endpoints sync.Map
+	endpoints     sync.Map
+	pinnedCluster atomic.Uint64
 }
 
 // NewClient returns a client, which the caller must close.
@@ -165,7 +169,7 @@ func (c *Client) DialStream(ctx context.Context, address string) (net.Conn, erro
 	if err != nil {
 		return nil, classifyFailure(ctx, openStreamMethod.Name, address, err)
 	}
-	return stream, nil
+	return &checkedStream{Conn: stream, localCluster: stream.sentCluster, remoteCluster: stream.receivedCluster, getCluster: c.GetCluster}, nil
 }
 
 func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {

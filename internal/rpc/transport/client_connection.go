@@ -11,6 +11,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
@@ -19,14 +20,15 @@ const dialTimeout = 5 * time.Second
 
 // outgoingCall holds the arguments and the results of one call.
 type outgoingCall struct {
-	methodID         uint8
-	methodName       string
-	isUrgent         bool
-	isPrompt         bool
-	skipsSuspectMark bool
-	peer             Peer
-	request          any
-	body             Body
+	methodID          uint8
+	methodName        string
+	isUrgent          bool
+	isPrompt          bool
+	skipsSuspectMark  bool
+	negotiatesCluster bool
+	peer              Peer
+	request           any
+	body              Body
 
 	// window, if not nil, records the time from sendTime to the start of the reply.
 	window   *congestionWindow
@@ -44,6 +46,9 @@ type clientConnection struct {
 	connection
 	signingKeyID string
 	liveness     livenessMonitor
+	getCluster   ClusterFunc
+	// sentCluster and receivedCluster are those of the last request and reply.
+	sentCluster, receivedCluster clustermap.ClusterID
 	// isUrgent reserves the connection for urgent methods.
 	isUrgent bool
 	// isBroken means that a request was not sent completely.
@@ -62,6 +67,7 @@ func (c *Client) dialConnection(ctx context.Context, address string, isStream bo
 		return nil, err
 	}
 	dialed := &clientConnection{connection: newConnection(stream, socket), signingKeyID: c.config.getSigningKeyID(), liveness: newLivenessMonitor(socket)}
+	dialed.getCluster = c.GetCluster
 	stopAbort := context.AfterFunc(ctx, dialed.abort)
 	err = dialed.authenticate(ctx, c.config)
 	if err == nil && isStream {
@@ -99,7 +105,7 @@ func (c *Client) dialSocket(ctx context.Context, address string) (stream, socket
 // callOnConnection makes a call that is part of the handshake of dialed.
 func (m Method[Request, Response]) callOnConnection(ctx context.Context, dialed *clientConnection, request *Request) (*Response, error) {
 	response := new(Response)
-	call := outgoingCall{methodID: m.ID, request: request, response: response}
+	call := outgoingCall{methodID: m.ID, negotiatesCluster: m.NegotiatesCluster, request: request, response: response}
 	err := dialed.exchangeFrames(ctx, &call)
 	call.replyBody.Release()
 	return response, cmp.Or(err, call.replyErr)
@@ -107,7 +113,8 @@ func (m Method[Request, Response]) callOnConnection(ctx context.Context, dialed 
 
 // exchangeFrames returns nil if call received a complete reply.
 func (c *clientConnection) exchangeFrames(ctx context.Context, call *outgoingCall) error {
-	header := frameHeader{kind: kindRequest, methodID: call.methodID, target: call.peer.ID}
+	c.sentCluster = c.getCluster.getCluster()
+	header := frameHeader{kind: kindRequest, methodID: call.methodID, target: call.peer.ID, cluster: c.sentCluster}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		header.timeout = max(time.Until(deadline), time.Nanosecond)
 	}
@@ -136,7 +143,10 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 	if err != nil {
 		return err
 	}
-	call.hasReplyStarted = true
+	call.hasReplyStarted, c.receivedCluster = true, header.cluster
+	if err := CheckCluster(c.getCluster.getCluster(), header.cluster); err != nil && !call.negotiatesCluster {
+		return err
+	}
 	if call.window != nil {
 		call.window.recordReply(call.sendTime)
 	}

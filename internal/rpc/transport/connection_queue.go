@@ -18,13 +18,13 @@ func newConnectionQueue(server *Server) *connectionQueue {
 	return &connectionQueue{server: server, pending: make(chan net.Conn), ctx: ctx, cancel: cancel}
 }
 
-// offerConnection reports whether Accept took accepted within the progress timeout.
-func (q *connectionQueue) offerConnection(accepted *serverConnection) bool {
+// offerConnection reports whether Accept took offered, which is accepted or wraps it, within the progress timeout.
+func (q *connectionQueue) offerConnection(accepted *serverConnection, offered net.Conn) bool {
 	accepted.clearDeadlines()
 	ctx, cancel := context.WithTimeout(q.ctx, q.server.progressTimeout)
 	defer cancel()
 	select {
-	case q.pending <- accepted:
+	case q.pending <- offered:
 		return true
 	case <-ctx.Done():
 		return false

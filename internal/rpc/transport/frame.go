@@ -17,8 +17,8 @@ import (
 const (
 	// frameMarker starts every frame. No HTTP request and no TLS record starts with it.
 	frameMarker = 0xB5
-	wireVersion = 1
-	headerSize  = 24
+	wireVersion = 2
+	headerSize  = 32
 
 	maxTimeout = math.MaxUint32 * time.Millisecond
 	// maxPayloadSize bounds the message and the body of every frame.
@@ -45,6 +45,8 @@ type frameHeader struct {
 	target      clustermap.ServerID
 	messageSize int64
 	bodySize    int64
+	// cluster is that of the sender, or zero if it has none.
+	cluster clustermap.ClusterID
 }
 
 func (h frameHeader) appendTo(destination []byte) []byte {
@@ -53,7 +55,8 @@ func (h frameHeader) appendTo(destination []byte) []byte {
 	destination = binary.LittleEndian.AppendUint32(destination, uint32(milliseconds))
 	destination = binary.LittleEndian.AppendUint64(destination, uint64(h.target))
 	destination = binary.LittleEndian.AppendUint32(destination, uint32(h.messageSize))
-	return binary.LittleEndian.AppendUint32(destination, uint32(h.bodySize))
+	destination = binary.LittleEndian.AppendUint32(destination, uint32(h.bodySize))
+	return binary.LittleEndian.AppendUint64(destination, uint64(h.cluster))
 }
 
 func parseHeader(encoded *[headerSize]byte) (frameHeader, error) {
@@ -67,6 +70,7 @@ func parseHeader(encoded *[headerSize]byte) (frameHeader, error) {
 		target:      clustermap.ServerID(binary.LittleEndian.Uint64(encoded[8:])),
 		messageSize: int64(binary.LittleEndian.Uint32(encoded[16:])),
 		bodySize:    int64(binary.LittleEndian.Uint32(encoded[20:])),
+		cluster:     clustermap.ClusterID(binary.LittleEndian.Uint64(encoded[24:])),
 	}, nil
 }
 

@@ -27,9 +27,9 @@ func (c *memoryConn) SetWriteDeadline(time.Time) error     { return nil }
 func TestFrameGoldenBytes(t *testing.T) {
 	stream := new(memoryConn)
 	sender := newConnection(stream, stream)
-	header := frameHeader{methodID: 2, timeout: 1500 * time.Millisecond, target: 0x0102030405060708}
+	header := frameHeader{methodID: 2, timeout: 1500 * time.Millisecond, target: 0x0102030405060708, cluster: 0x1112131415161718}
 	require.NoError(t, sender.writeFrame(header, "hi", Body{Parts: [][]byte{{0xaa}, {0xbb}}}))
-	expected := "b5010002" + "dc050000" + "0807060504030201" + "03000000" + "02000000" + "626869" + "aabb"
+	expected := "b5020002" + "dc050000" + "0807060504030201" + "03000000" + "02000000" + "1817161514131211" + "626869" + "aabb"
 	require.Equal(t, expected, hex.EncodeToString(stream.output.Bytes()))
 }
 

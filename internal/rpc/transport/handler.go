@@ -10,9 +10,10 @@ import (
 
 // methodHandler is a registered handler without its type parameters.
 type methodHandler struct {
-	name   string
-	scope  auth.Scope
-	invoke func(ctx context.Context, call *Call, message []byte) (response any, err error)
+	name              string
+	scope             auth.Scope
+	negotiatesCluster bool
+	invoke            func(ctx context.Context, call *Call, message []byte) (response any, err error)
 }
 
 func (s *Server) isTarget(header frameHeader) bool {
@@ -30,6 +31,9 @@ func (s *Server) selectHandler(header frameHeader, caller identity) (*methodHand
 	case handler == nil:
 		// The node is still starting or has another role, so a retry or another node may succeed.
 		return nil, errcode.Unavailable.Errorf("the node has no handler for method %d", header.methodID)
+	}
+	if CheckCluster(s.config.GetCluster.getCluster(), header.cluster) != nil && !handler.negotiatesCluster {
+		return nil, errcode.Conflict.Errorf("a request of cluster %s reached a node of cluster %s", header.cluster, s.config.GetCluster())
 	}
 	if err := s.authorizeCaller(caller, handler.scope); err != nil {
 		return nil, err

@@ -24,6 +24,8 @@ type Method[Request, Response any] struct {
 	IsPrompt bool
 	// SkipsSuspectMark is for calls to arbitrary peers: an unreachable one is not marked, and so not probed.
 	SkipsSuspectMark bool
+	// NegotiatesCluster leaves the comparison of the cluster IDs to the handler, which may replace an unused one.
+	NegotiatesCluster bool
 }
 
 // Peer is the destination of a call.
@@ -61,6 +63,7 @@ type Call struct {
 	Reply Body
 
 	connection *serverConnection
+	cluster    clustermap.ClusterID
 }
 
 // Handle registers handler for m, also while server is serving. The handler's context has the
@@ -73,7 +76,7 @@ func (m Method[Request, Response]) Handle(server *Server, handler func(ctx conte
 		}
 		return handler(ctx, call, request)
 	}
-	server.handlers[m.ID].Store(&methodHandler{name: m.Name, scope: m.Scope, invoke: invoke})
+	server.handlers[m.ID].Store(&methodHandler{name: m.Name, scope: m.Scope, negotiatesCluster: m.NegotiatesCluster, invoke: invoke})
 }
 
 // Call sends request to peer and returns the response.
@@ -90,7 +93,7 @@ func (m Method[Request, Response]) CallWithBody(ctx context.Context, client *Cli
 	response := new(Response)
 	call := outgoingCall{
 		methodID: m.ID, methodName: m.Name, isUrgent: m.IsUrgent, isPrompt: m.IsPrompt, skipsSuspectMark: m.SkipsSuspectMark,
-		peer: peer, request: request, body: body, response: response,
+		negotiatesCluster: m.NegotiatesCluster, peer: peer, request: request, body: body, response: response,
 	}
 	if err := client.executeCall(ctx, &call); err != nil {
 		return nil, nil, err

@@ -36,8 +36,11 @@ const (
 type ServerConfig struct {
 	Security
 	// ID is zero on a master.
-	ID               clustermap.ServerID
-	RequireReadToken bool
+	ID         clustermap.ServerID
+	GetCluster ClusterFunc
+	// CheckStreamCaller, if set, replaces CheckCluster for streams. It runs before each transfer.
+	CheckStreamCaller func(caller clustermap.ClusterID) error
+	RequireReadToken  bool
 	// MaxBodySize bounds a request body. It defaults to 65 MiB, and is never lower for auth.ScopeNode methods.
 	MaxBodySize int64
 	Logger      *slog.Logger
@@ -101,7 +104,14 @@ func (s *Server) handleOpenStream(_ context.Context, call *Call, _ *struct{}) (*
 	if !s.acceptsStreams.Load() {
 		return nil, errcode.Unavailable.Errorf("the node on %s accepts no streams", call.connection.LocalAddr())
 	}
-	call.connection.isStream = true
+	stream := &checkedStream{
+		Conn: call.connection, localCluster: s.config.GetCluster.getCluster(), remoteCluster: call.cluster,
+		getCluster: s.config.GetCluster, checkCaller: s.checkStreamCaller,
+	}
+	if err := s.checkStreamCaller(call.cluster); err != nil {
+		return nil, errcode.Conflict.Errorf("the node on %s refuses the stream: %v", call.connection.LocalAddr(), err)
+	}
+	call.connection.stream = stream
 	return &struct{}{}, nil
 }
 

@@ -23,7 +23,8 @@ type serverConnection struct {
 	identity     identity
 	// challenge is set between GetChallenge and ProveKey.
 	challenge *auth.Challenge
-	isStream  bool
+	// stream is set by OpenStream.
+	stream *checkedStream
 }
 
 // serve selects the protocol by the first byte.
@@ -35,13 +36,13 @@ func (c *serverConnection) serve() {
 	case err != nil:
 		rejectPlainClient(err)
 	case prefix[0] != frameMarker:
-		if c.server.httpQueue.offerConnection(c) {
+		if c.server.httpQueue.offerConnection(c, c) {
 			return
 		}
 	default:
-		if c.serveCalls() == nil && c.isStream {
+		if c.serveCalls() == nil && c.stream != nil {
 			c.server.connections.removeConnection(c)
-			if c.server.streamQueue.offerConnection(c) {
+			if c.server.streamQueue.offerConnection(c, c.stream) {
 				return
 			}
 		}
@@ -54,7 +55,7 @@ func (c *serverConnection) serveCalls() error {
 	// A parent per connection keeps the contexts of calls from contending for one lock.
 	ctx, cancel := context.WithCancel(c.server.handlerCtx)
 	defer cancel()
-	for !c.isStream && c.server.acceptCtx.Err() == nil {
+	for c.stream == nil && c.server.acceptCtx.Err() == nil {
 		header, err := c.readHeader()
 		if err != nil {
 			return err
@@ -92,7 +93,7 @@ func (c *serverConnection) serveCall(ctx context.Context, header frameHeader) er
 		return err
 	}
 	defer message.Release()
-	request := incomingRequest{header: header, handler: handler, message: message.Bytes, call: &Call{connection: c}}
+	request := incomingRequest{header: header, handler: handler, message: message.Bytes, call: &Call{connection: c, cluster: header.cluster}}
 	switch {
 	case header.bodySize == 0:
 		return c.answerRequest(ctx, request)
@@ -163,7 +164,7 @@ func (c *serverConnection) answerRequest(ctx context.Context, request incomingRe
 			return c.writeError(request.header, err)
 		}
 	}
-	err = c.writeFrame(frameHeader{kind: kindResponse, methodID: request.header.methodID}, response, request.call.Reply)
+	err = c.writeFrame(c.newReplyHeader(kindResponse, request.header), response, request.call.Reply)
 	local, isLocal := errors.AsType[*sendError](err)
 	if isLocal && !local.isPartial {
 		return c.writeError(request.header, local.error)
@@ -202,5 +203,9 @@ func (c *serverConnection) writeError(request frameHeader, cause error) error {
 	if reply.Code == errcode.Unreachable || reply.Code == errcode.WrongServer && c.server.isTarget(request) {
 		reply.Code = errcode.Unavailable
 	}
-	return c.writeFrame(frameHeader{kind: kindError, methodID: request.methodID}, reply, Body{})
+	return c.writeFrame(c.newReplyHeader(kindError, request), reply, Body{})
+}
+
+func (c *serverConnection) newReplyHeader(kind frameKind, request frameHeader) frameHeader {
+	return frameHeader{kind: kind, methodID: request.methodID, cluster: c.server.config.GetCluster.getCluster()}
 }

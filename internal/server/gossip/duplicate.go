@@ -21,7 +21,7 @@ func (s *Service) CheckDuplicate(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, duplicateTimeout)
 	defer cancel()
-	peer, request := transport.Peer{Address: s.previousAddress, ID: s.node.ID}, &protocol.AddressExchange{Cluster: s.node.Directories.Cluster()}
+	peer, request := transport.Peer{Address: s.previousAddress, ID: s.node.ID}, &protocol.AddressExchange{}
 	if _, err := protocol.ExchangeAddresses.Call(ctx, s.node.Client, peer, request); err == nil {
 		return fmt.Errorf("server %s is already running on %s: stop it, or start this server on empty directories", peer.ID, peer.Address)
 	}

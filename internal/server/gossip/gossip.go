@@ -139,7 +139,7 @@ func (s *Service) exchangeWith(ctx context.Context, address string, digest uint6
 }
 
 func (s *Service) sendEntries(ctx context.Context, address string, digest uint64, servers ...clustermap.Server) (received []clustermap.Server, err error) {
-	request := &protocol.AddressExchange{Cluster: s.node.Directories.Cluster(), Digest: digest, Servers: servers, Masters: s.masters.Addresses()}
+	request := &protocol.AddressExchange{Digest: digest, Servers: servers, Masters: s.masters.Addresses()}
 	// Any node of the cluster will do, so that servers that swapped addresses still find each other.
 	response, err := protocol.ExchangeAddresses.Call(ctx, s.node.Client, transport.Peer{Address: address}, request)
 	if err != nil {
@@ -150,24 +150,17 @@ func (s *Service) sendEntries(ctx context.Context, address string, digest uint64
 }
 
 func (s *Service) handleExchange(_ context.Context, _ *transport.Call, request *protocol.AddressExchange) (*protocol.AddressExchange, error) {
-	if !s.isSameCluster(request) {
-		return nil, errcode.Conflict.Errorf("server is in cluster %s, not %s", s.node.Directories.Cluster(), request.Cluster)
+	// A server on an empty disk has no cluster ID for the transport to compare, and routes reads before any master answers.
+	isCommon := func(address string) bool { return slices.Contains(request.Masters, address) }
+	if s.node.Directories.Cluster() == 0 && !slices.ContainsFunc(s.masters.Addresses(), isCommon) {
+		return nil, errcode.Conflict.Errorf("server %s has joined no cluster, and knows none of the masters %v", s.node.ID, request.Masters)
 	}
 	s.mergeReceived(request.Servers)
 	return buildResponse(request, s.node.Map.ListServers()), nil
 }
 
-// isSameCluster compares the masters if the server has no cluster ID yet, so that a server on an empty disk
-// can route reads before any master answers.
-func (s *Service) isSameCluster(request *protocol.AddressExchange) bool {
-	if cluster := s.node.Directories.Cluster(); cluster != 0 {
-		return request.Cluster == cluster
-	}
-	return slices.ContainsFunc(s.masters.Addresses(), func(address string) bool { return slices.Contains(request.Masters, address) })
-}
-
 func buildResponse(request *protocol.AddressExchange, servers []clustermap.Server) *protocol.AddressExchange {
-	response := &protocol.AddressExchange{Cluster: request.Cluster}
+	response := &protocol.AddressExchange{}
 	if request.Digest != computeDigest(servers) {
 		response.Servers = servers
 	}

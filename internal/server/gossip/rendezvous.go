@@ -39,11 +39,11 @@ func (r *Rendezvous) CompleteServers(cluster clustermap.ClusterID, committed []c
 }
 
 // HandleExchange implements protocol.ExchangeAddresses.
-func (r *Rendezvous) HandleExchange(_ context.Context, _ *transport.Call, request *protocol.AddressExchange) (*protocol.AddressExchange, error) {
-	if request.Cluster == 0 {
+func (r *Rendezvous) HandleExchange(_ context.Context, call *transport.Call, request *protocol.AddressExchange) (*protocol.AddressExchange, error) {
+	if call.GetCluster() == 0 {
 		return nil, errcode.InvalidArgument.Errorf("address exchange has no cluster ID")
 	}
-	return buildResponse(request, r.CompleteServers(request.Cluster, request.Servers)), nil
+	return buildResponse(request, r.CompleteServers(call.GetCluster(), request.Servers)), nil
 }
 
 func (r *Rendezvous) getAddressBook(cluster clustermap.ClusterID) *clustermap.Map {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -34,8 +33,7 @@ type FollowedMap interface {
 
 // FollowMap keeps clusterMap current until ctx ends. It follows any master, and pulls the map from
 // other servers while the masters are down or busy, so that a restarted server can route without them.
-// getCluster returns the server's cluster ID, or zero.
-func FollowMap(ctx context.Context, client *transport.Client, masters *leaderclient.Client, clusterMap FollowedMap, getCluster func() clustermap.ClusterID) {
+func FollowMap(ctx context.Context, client *transport.Client, masters *leaderclient.Client, clusterMap FollowedMap) {
 	var isFollowing atomic.Bool
 	var puller sync.WaitGroup
 	defer puller.Wait()
@@ -44,7 +42,7 @@ func FollowMap(ctx context.Context, client *transport.Client, masters *leadercli
 	for ctx.Err() == nil {
 		addresses := masters.Addresses()
 		for _, index := range rand.Perm(len(addresses)) {
-			for watchMaster(ctx, client, addresses[index], clusterMap, getCluster()) == nil {
+			for watchMaster(ctx, client, addresses[index], clusterMap) == nil {
 				isFollowing.Store(true)
 			}
 		}
@@ -77,26 +75,20 @@ func runPulls(ctx context.Context, client *transport.Client, clusterMap Followed
 	}
 }
 
-func watchMaster(ctx context.Context, client *transport.Client, address string, clusterMap FollowedMap, cluster clustermap.ClusterID) error {
+func watchMaster(ctx context.Context, client *transport.Client, address string, clusterMap FollowedMap) error {
 	ctx, cancel := context.WithTimeout(ctx, protocol.WatchMapTimeout+mapTransferTimeout)
 	defer cancel()
 	go cancelWhenIsolated(ctx, cancel, client, address)
-	return applyChanges(ctx, client, protocol.WatchMap, transport.Peer{Address: address}, clusterMap, cluster)
+	return applyChanges(ctx, client, protocol.WatchMap, transport.Peer{Address: address}, clusterMap)
 }
 
-// applyChanges fetches the changes after the cursor of clusterMap from peer. Unless cluster is zero, it refuses
-// those of another cluster, whose master may have taken an old address and would attract uploads.
-func applyChanges(
-	ctx context.Context, client *transport.Client, method protocol.MapMethod, peer transport.Peer, clusterMap FollowedMap, cluster clustermap.ClusterID,
-) error {
-	response, body, err := method.CallWithBody(ctx, client, peer, new(clusterMap.Cursor()), transport.Body{})
+// applyChanges fetches the changes after the cursor of clusterMap from peer.
+func applyChanges(ctx context.Context, client *transport.Client, method protocol.MapMethod, peer transport.Peer, clusterMap FollowedMap) error {
+	_, body, err := method.CallWithBody(ctx, client, peer, new(clusterMap.Cursor()), transport.Body{})
 	if err != nil {
 		return err
 	}
 	defer body.Release()
-	if cluster != 0 && response.Cluster != 0 && response.Cluster != cluster {
-		return errcode.Conflict.Errorf("master %s belongs to cluster %s, expected %s", peer.Address, response.Cluster, cluster)
-	}
 	return clusterMap.ApplyEncodedDelta(body.Bytes)
 }
 
@@ -122,5 +114,5 @@ func pullFromServer(ctx context.Context, client *transport.Client, clusterMap Fo
 	defer cancel()
 	server := servers[rand.N(len(servers))]
 	// After a failure, the next pull asks another server.
-	_ = applyChanges(ctx, client, protocol.GetMap, transport.Peer{Address: server.Address, ID: server.ID}, clusterMap, 0)
+	_ = applyChanges(ctx, client, protocol.GetMap, transport.Peer{Address: server.Address, ID: server.ID}, clusterMap)
 }

@@ -89,7 +89,7 @@ func New(n *node.Node, members Membership, replicas Replicas, shards Shards, con
 	s.cache = newRecordCache(config.ReconstructionCacheSize, s.traffic.cacheHits)
 	s.reconstructor = reconstruct.New(reconstruct.Config{Transport: n.Client, Prober: s.prober, ServerID: n.ID, ReadLocalRange: s.readLocalRange})
 	s.reader = router.New(router.Config{
-		Transport: n.Client, Bootstrap: config.GetMasters, ServerID: n.ID, Map: n.Map, GetCluster: n.Directories.Cluster, ReadLocal: s.readLocal,
+		Transport: n.Client, Bootstrap: config.GetMasters, ServerID: n.ID, Map: n.Map, ReadLocal: s.readLocal,
 	})
 
 	protocol.Read.Handle(n.Server, s.handleRead)

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
+
+// ClusterFunc returns the cluster of a node or a client, or zero while it has none. Every frame carries the
+// current result, so a connection that is older than the ID is checked like any other.
+type ClusterFunc func() clustermap.ClusterID
+
+func (f ClusterFunc) getCluster() clustermap.ClusterID {
+	if f == nil {
+		return 0
+	}
+	return f()
+}
+
+// CheckCluster fails if local and remote name two clusters. A side without a cluster ID may learn the other's.
+func CheckCluster(local, remote clustermap.ClusterID) error {
+	if local != 0 && remote != 0 && local != remote {
+		return fmt.Errorf("the peer belongs to cluster %s, expected %s", remote, local)
+	}
+	return nil
+}
+
+// GetCluster returns the cluster whose nodes c calls, or zero while it may call any.
+func (c *Client) GetCluster() clustermap.ClusterID {
+	return cmp.Or(c.config.GetCluster.getCluster(), clustermap.ClusterID(c.pinnedCluster.Load()))
+}
+
+// PinCluster makes the nodes of every other cluster unreachable. Only the first nonzero cluster takes effect.
+func (c *Client) PinCluster(cluster clustermap.ClusterID) {
+	if c.config.GetCluster == nil {
+		c.pinnedCluster.CompareAndSwap(0, uint64(cluster))
+	}
+}
+
+// GetCluster returns the cluster of the caller, or zero if it has none.
+func (c *Call) GetCluster() clustermap.ClusterID { return c.cluster }
+
+func (s *Server) checkStreamCaller(caller clustermap.ClusterID) error {
+	if s.config.CheckStreamCaller != nil {
+		return s.config.CheckStreamCaller(caller)
+	}
+	return CheckCluster(s.config.GetCluster.getCluster(), caller)
+}
+
+// checkedStream repeats the cluster check for each transfer, because a stream has no frames.
+type checkedStream struct {
+	net.Conn
+	// localCluster and remoteCluster are the IDs that the OpenStream call carried.
+	localCluster, remoteCluster clustermap.ClusterID
+	getCluster                  ClusterFunc
+	// checkCaller is nil on the side that dialed.
+	checkCaller func(clustermap.ClusterID) error
+}
+
+func (s *checkedStream) checkCluster() (err error) {
+	if current := s.getCluster.getCluster(); current != s.localCluster && current != s.remoteCluster {
+		err = fmt.Errorf("the stream was opened before this node joined cluster %s", current)
+	} else if s.checkCaller != nil {
+		err = s.checkCaller(s.remoteCluster)
+	}
+	if err != nil {
+		_ = s.Close()
+	}
+	return err
+}
+
+// Read checks after it has received bytes, because the cluster ID may change while it waits.
+func (s *checkedStream) Read(destination []byte) (int, error) {
+	count, err := s.Conn.Read(destination)
+	if err := s.checkCluster(); err != nil {
+		return 0, err
+	}
+	return count, err
+}
+
+func (s *checkedStream) Write(source []byte) (int, error) {
+	if err := s.checkCluster(); err != nil {
+		return 0, err
+	}
+	return s.Conn.Write(source)
+}
