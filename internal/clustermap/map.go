@@ -4,11 +4,15 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // Map holds the newest known placement of each volume and the address book. Entries only advance,
 // so it must be fed from committed placements alone. It is safe for concurrent use.
 type Map struct {
+	// IsOutOfSpace is the leader's last word that no volume takes uploads for lack of space. No delta carries it.
+	IsOutOfSpace atomic.Bool
+
 	mutex      sync.RWMutex
 	placements map[VolumeID]*Placement
 	writable   map[VolumeID]*Placement

@@ -73,6 +73,7 @@ func (m *master) handleHeartbeat(current *scheduler.Scheduler, ctx context.Conte
 	if err == nil {
 		response.Masters = m.consensus.ListMasters()
 		response.MayHaveVolumes = !current.IsSettled() || m.state.Map.CountVolumes() > 0
+		response.IsOutOfSpace = current.IsOutOfSpace()
 	}
 	return response, err
 }

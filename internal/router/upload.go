@@ -38,7 +38,10 @@ const (
 	maxOverloadCount = 3
 )
 
-var errNoWritableVolume = errors.New("no writable volume has 3 reachable replicas")
+var (
+	errNoWritableVolume = errors.New("no writable volume has 3 reachable replicas")
+	errClusterIsFull    = errcode.OutOfSpace.Errorf("the cluster is full: add servers, or delete photos")
+)
 
 // upload is one call of Upload.
 type upload struct {
@@ -67,7 +70,10 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 	for attemptCount := 0; attemptCount < minUploadAttemptCount || time.Now().Before(deadline); attemptCount++ {
 		view, err := current.admitUpload(ctx, deadline)
 		if err != nil {
-			return photoid.ID{}, describeFailure(ctx, "upload", cmp.Or(failure, err))
+			if failure == nil || errors.Is(err, errcode.OutOfSpace) {
+				failure = err
+			}
+			break
 		}
 		startTime := time.Now()
 		id, err := current.uploadToVolume(ctx, view, failureCounts[errcode.Unreachable])
@@ -150,6 +156,10 @@ func (u *upload) waitForVolume(ctx context.Context, deadline time.Time) (resolve
 	for interval := time.Duration(0); ; interval = min(max(2*interval, minRetryInterval), maxRetryInterval) {
 		if view, found := u.chooseVolume(); found {
 			return view, nil
+		}
+		// Only a refresh of this upload shows that the space is still short.
+		if interval > 0 && refreshErr == nil && u.resolver.IsOutOfSpace() {
+			return resolver.View{}, errClusterIsFull
 		}
 		isUnreachable := refreshErr != nil && time.Since(startTime) > maxUnreachableWait
 		if isFinal(refreshErr) || isUnreachable || time.Now().After(deadline) || !wait.Sleep(ctx, interval) {

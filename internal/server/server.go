@@ -17,6 +17,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/gossip"
 	"github.com/bellhaven-photos/bellstore/internal/server/journalsync"
@@ -105,6 +106,7 @@ func (s *server) openNode(config *Config) error {
 		Metrics:     s.registry,
 		MarkChanged: s.reporter.MarkChanged,
 	}
+	s.reporter.OnResponse = func(response *protocol.HeartbeatResponse) { s.Map.IsOutOfSpace.Store(response.IsOutOfSpace) }
 	s.gossip = gossip.Open(s.Node, s.masters, config.Advertise, config.Rack)
 	return nil
 }

@@ -3,6 +3,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -25,6 +26,9 @@ type Candidate struct {
 	Rack          string
 	FreeBytes     int64
 	CapacityBytes int64
+	// StoredBytes is the size of the shards and logs.
+	StoredBytes    int64
+	DirectoryCount int
 	// SlotCount, DataSlotCount and ReplicaCount are the numbers that the server is assigned now.
 	SlotCount     int
 	DataSlotCount int
@@ -33,6 +37,8 @@ type Candidate struct {
 
 	// rackIndex numbers the racks of one Policy from 0.
 	rackIndex int
+	// headroom is set by Policy.PlanSpace.
+	headroom int64
 }
 
 func (c *Candidate) canStore() bool { return c.IsLive && c.FreeBytes >= MinFreeBytes }
@@ -58,13 +64,14 @@ func (c *Candidate) countSlot(slot, increment int) {
 	}
 }
 
-// Policy spreads each volume as evenly over racks as the candidates allow, and weights servers by
+// Policy gives each rack its share of each volume, and weights servers by
 // free space. It counts its own choices, so one Policy serves a batch. It is not safe for concurrent use.
 type Policy struct {
 	candidates    []*Candidate
 	byID          map[clustermap.ServerID]*Candidate
 	primaryCounts map[clustermap.ServerID]int
-	rackIndexes   map[string]int
+	rackShares    []float64
+	maxCapacity   int64
 	random        *rand.Rand
 	// optionBuffer and weightBuffer are reused by every choice.
 	optionBuffer []*Candidate
@@ -76,67 +83,103 @@ func NewPolicy(candidates []Candidate, random *rand.Rand) *Policy {
 	policy := &Policy{
 		byID:          make(map[clustermap.ServerID]*Candidate, len(candidates)),
 		primaryCounts: map[clustermap.ServerID]int{},
-		rackIndexes:   map[string]int{},
 		random:        random,
 		optionBuffer:  make([]*Candidate, len(candidates)),
 		weightBuffer:  make([]float64, len(candidates)),
 	}
+	rackIndexes := map[string]int{}
 	for _, candidate := range candidates {
-		if _, found := policy.rackIndexes[candidate.Rack]; !found {
-			policy.rackIndexes[candidate.Rack] = len(policy.rackIndexes)
+		if _, found := rackIndexes[candidate.Rack]; !found {
+			rackIndexes[candidate.Rack] = len(rackIndexes)
 		}
-		candidate.rackIndex = policy.rackIndexes[candidate.Rack]
+		candidate.rackIndex = rackIndexes[candidate.Rack]
 		policy.candidates = append(policy.candidates, &candidate)
 		policy.byID[candidate.ID] = &candidate
 	}
 	slices.SortFunc(policy.candidates, func(a, b *Candidate) int { return cmp.Compare(a.ID, b.ID) })
+	policy.rackShares = computeRackShares(policy.candidates, len(rackIndexes))
 	return policy
 }
 
-// ChooseMembers returns the members and the replicas, primary first, of a new volume. Dead or full
-// servers fill the slots beyond a quorum, so that a small cluster takes uploads with a rack down.
-func (p *Policy) ChooseMembers() (members [clustermap.ShardCount]clustermap.ServerID, replicas []clustermap.ServerID, err error) {
-	var chosen []*Candidate
-	rackCounts := make([]int, len(p.rackIndexes))
-	addMembers := func(total int, isEligible func(*Candidate) bool, choose func([]*Candidate) *Candidate) {
+// ChooseVolume returns the members, the replicas (primary first) and the size limit of a new volume. The limit
+// is maxSize, or less if the headroom is short. Dead servers fill the slots beyond a quorum, so that a small
+// cluster takes uploads with a rack down.
+func (p *Policy) ChooseVolume(maxSize int64) (*clustermap.Placement, error) {
+	liveCount := 0
+	for _, candidate := range p.candidates {
+		if candidate.IsLive {
+			liveCount++
+		}
+	}
+	if liveCount < clustermap.QuorumSize || len(p.candidates) < clustermap.ShardCount {
+		return nil, errcode.Unavailable.Errorf("a volume needs %d servers, %d of them live; the cluster has %d and %d",
+			clustermap.ShardCount, clustermap.QuorumSize, len(p.candidates), liveCount)
+	}
+	for size := maxSize; size >= p.getMinVolumeSize(maxSize); size /= 2 {
+		if members := p.chooseMembers(size); members != nil {
+			placement := p.assignSlots(members)
+			placement.SizeLimit = size
+			p.reserveSpace(VolumeUsage{Placement: placement})
+			return placement, nil
+		}
+	}
+	return nil, errcode.OutOfSpace.Errorf("the free space is reserved for seals, compactions and a repair: add servers, or delete photos")
+}
+
+// chooseMembers returns the members of a volume of size bytes, the replicas first, or nil if too few have room.
+func (p *Policy) chooseMembers(size int64) (chosen []*Candidate) {
+	rackCounts := make([]int, len(p.rackShares))
+	addMembers := func(total int, isEligible func(*Candidate) bool) bool {
 		for len(chosen) < total {
-			options := p.listOptions(rackCounts, func(c *Candidate) bool { return isEligible(c) && !slices.Contains(chosen, c) })
+			isOption := func(c *Candidate) bool { return isEligible(c) && !slices.Contains(chosen, c) }
+			options := p.listOptions(isOption, func(c *Candidate) int {
+				if total == clustermap.ReplicaCount {
+					// Replicas need distinct racks, and then the fewest replicas, because they carry all upload traffic.
+					return rackCounts[c.rackIndex]<<24 + c.ReplicaCount
+				}
+				return p.getRackCost(c.rackIndex, rackCounts[c.rackIndex])
+			})
 			if len(options) == 0 {
-				return
+				return false
 			}
-			member := choose(options)
+			member := p.chooseByFreeSpace(options, rackCounts, func(c *Candidate) float64 { return c.getLoad(1) })
 			chosen = append(chosen, member)
 			rackCounts[member.rackIndex]++
 		}
+		return true
 	}
-	addMembers(clustermap.ReplicaCount, (*Candidate).canStore, p.chooseReplica)
-	addMembers(clustermap.ShardCount, (*Candidate).canStore, p.chooseMember)
-	usableCount := len(chosen)
-	addMembers(clustermap.ShardCount, func(*Candidate) bool { return true }, p.chooseMember)
-	if usableCount < clustermap.QuorumSize || len(chosen) < clustermap.ShardCount {
-		return members, nil, errcode.Unavailable.Errorf("a volume needs %d servers, %d of them live with free space; the cluster has %d and %d",
-			clustermap.ShardCount, clustermap.QuorumSize, len(p.candidates), usableCount)
+	hasRoomForShard := func(c *Candidate) bool { return c.hasRoomForShard(size) }
+	if !addMembers(clustermap.ReplicaCount, func(c *Candidate) bool { return c.hasRoomForLog(size) }) || !addMembers(clustermap.QuorumSize, hasRoomForShard) {
+		return nil
 	}
-	replicas = p.assignReplicas(chosen[:clustermap.ReplicaCount])
+	if addMembers(clustermap.ShardCount, hasRoomForShard) || addMembers(clustermap.ShardCount, func(c *Candidate) bool { return !c.IsLive }) {
+		return chosen
+	}
+	return nil
+}
+
+func (p *Policy) assignSlots(chosen []*Candidate) *clustermap.Placement {
+	placement := &clustermap.Placement{State: clustermap.Writable, Replicas: p.assignReplicas(chosen[:clustermap.ReplicaCount])}
 	// The members with the fewest data slots get this volume's. The order of choice must not break ties.
 	p.random.Shuffle(len(chosen), func(i, j int) { chosen[i], chosen[j] = chosen[j], chosen[i] })
 	slices.SortStableFunc(chosen, func(a, b *Candidate) int { return cmp.Compare(a.getKindLoad(0, 1), b.getKindLoad(0, 1)) })
 	for slot, member := range chosen {
-		members[slot] = member.ID
+		placement.Members[slot] = member.ID
 		member.countSlot(slot, 1)
 	}
-	return members, replicas, nil
+	return placement
 }
 
 // ChooseTarget returns a live non-member to take over a slot.
 func (p *Policy) ChooseTarget(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
-	options := p.listOptions(p.countRacks(placement, slot), func(c *Candidate) bool {
+	rackCounts := p.countRacks(placement, slot)
+	options := p.listOptions(func(c *Candidate) bool {
 		return c.canStore() && !placement.HasMember(c.ID) && !slices.Contains(excluded, c.ID)
-	})
+	}, func(c *Candidate) int { return p.getRackCost(c.rackIndex, rackCounts[c.rackIndex]) })
 	if len(options) == 0 {
 		return 0, errcode.Unavailable.Errorf("no live server with free space is outside volume %s to take shard %d", placement.Volume, slot)
 	}
-	target := p.chooseByFreeSpace(options, func(c *Candidate) float64 { return c.getLoad(1) + c.getKindLoad(slot, 1) })
+	target := p.chooseByFreeSpace(options, rackCounts, func(c *Candidate) float64 { return c.getLoad(1) + c.getKindLoad(slot, 1) })
 	p.transferSlot(slot, placement.Members[slot], target)
 	return target.ID, nil
 }
@@ -159,50 +202,28 @@ func (p *Policy) assignReplicas(holders []*Candidate) []clustermap.ServerID {
 	return replicas
 }
 
-// countRacks counts the members of placement by rack index, without the one in skippedSlot.
-func (p *Policy) countRacks(placement *clustermap.Placement, skippedSlot int) []int {
-	rackCounts := make([]int, len(p.rackIndexes))
-	for slot, id := range placement.Members {
-		if member := p.byID[id]; member != nil && slot != skippedSlot {
-			rackCounts[member.rackIndex]++
-		}
-	}
-	return rackCounts
-}
-
-// listOptions returns the eligible candidates in the racks that have the fewest members. The slice is
-// valid until the next call.
-func (p *Policy) listOptions(rackCounts []int, isEligible func(*Candidate) bool) []*Candidate {
-	options, lowestCount := p.optionBuffer[:0], clustermap.ShardCount
+// listOptions returns the eligible candidates of the lowest cost. The slice is valid until the next call.
+func (p *Policy) listOptions(isEligible func(*Candidate) bool, getCost func(*Candidate) int) []*Candidate {
+	options, lowestCost := p.optionBuffer[:0], math.MaxInt
 	for _, candidate := range p.candidates {
-		count := rackCounts[candidate.rackIndex]
-		if count > lowestCount || !isEligible(candidate) {
+		cost := getCost(candidate)
+		if cost > lowestCost || !isEligible(candidate) {
 			continue
 		}
-		if count < lowestCount {
-			lowestCount, options = count, options[:0]
+		if cost < lowestCost {
+			lowestCost, options = cost, options[:0]
 		}
 		options = append(options, candidate)
 	}
 	return options
 }
 
-// chooseReplica prefers the fewest replicas, because replicas carry all upload traffic.
-func (p *Policy) chooseReplica(options []*Candidate) *Candidate {
-	lowestCount := slices.MinFunc(options, func(a, b *Candidate) int { return a.ReplicaCount - b.ReplicaCount }).ReplicaCount
-	return p.chooseMember(slices.DeleteFunc(options, func(c *Candidate) bool { return c.ReplicaCount > lowestCount }))
-}
-
-func (p *Policy) chooseMember(options []*Candidate) *Candidate {
-	return p.chooseByFreeSpace(options, func(c *Candidate) float64 { return c.getLoad(1) })
-}
-
 // chooseByFreeSpace samples options in proportion to their free space, and returns the sample with the lowest getLoad.
-func (p *Policy) chooseByFreeSpace(options []*Candidate, getLoad func(*Candidate) float64) *Candidate {
+func (p *Policy) chooseByFreeSpace(options []*Candidate, rackCounts []int, getLoad func(*Candidate) float64) *Candidate {
 	cumulativeWeights := p.weightBuffer[:len(options)]
 	var totalWeight float64
 	for index, option := range options {
-		totalWeight += float64(max(option.FreeBytes, 1))
+		totalWeight += float64(max(option.FreeBytes, 1)) * p.getRackWeight(option.rackIndex, rackCounts[option.rackIndex])
 		cumulativeWeights[index] = totalWeight
 	}
 	var best *Candidate

@@ -31,16 +31,17 @@ func buildPolicy(candidates []Candidate, placements []*clustermap.Placement) *Po
 			policy.byID[id].countSlot(slot, 1)
 		}
 	}
+	policy.PlanSpace(nil)
 	return policy
 }
 
 func createVolumes(t testing.TB, policy *Policy, volumeCount int) []*clustermap.Placement {
 	placements := make([]*clustermap.Placement, volumeCount)
 	for index := range placements {
-		members, replicas, err := policy.ChooseMembers()
+		placement, err := policy.ChooseVolume(1 << 20)
 		require.NoError(t, err)
-		require.Len(t, slices.Compact(slices.Sorted(slices.Values(members[:]))), clustermap.ShardCount)
-		placements[index] = &clustermap.Placement{Volume: clustermap.VolumeID(index), Members: members, Replicas: replicas}
+		require.Len(t, slices.Compact(slices.Sorted(slices.Values(placement.Members[:]))), clustermap.ShardCount)
+		placement.Volume, placements[index] = clustermap.VolumeID(index), placement
 	}
 	return placements
 }
@@ -104,7 +105,10 @@ func TestDeadServersFillOnlyTheSlotsBeyondAQuorum(t *testing.T) {
 		require.True(t, candidate.IsLive && placement.HasMember(candidate.ID) || !candidate.IsLive && !placement.HasReplica(candidate.ID))
 	}
 	candidates[6].FreeBytes = 0
-	_, _, err := buildPolicy(candidates, nil).ChooseMembers()
+	_, err := buildPolicy(candidates, nil).ChooseVolume(1 << 20)
+	require.ErrorIs(t, err, errcode.OutOfSpace)
+	candidates[6].IsLive = false
+	_, err = buildPolicy(candidates, nil).ChooseVolume(1 << 20)
 	require.ErrorIs(t, err, errcode.Unavailable)
 }
 
@@ -132,5 +136,41 @@ func TestRebalanceFillsANewRack(t *testing.T) {
 	}
 	for _, candidate := range policy.candidates {
 		require.InEpsilon(t, 140, candidate.SlotCount, 0.11)
+	}
+}
+
+func TestUnevenRacksKeepTheirToleranceAndLoadServersEvenly(t *testing.T) {
+	for _, rackSizes := range [][]int{{9, 9, 9, 9, 1}, {10, 10, 10, 10, 2, 1}, {12, 10, 8, 6, 4, 2}, {20, 20, 20, 20, 20, 20, 20, 20, 3}} {
+		var racks []string
+		for index, size := range rackSizes {
+			racks = append(racks, slices.Repeat([]string{strconv.Itoa(index)}, size)...)
+		}
+		candidates := buildCandidates(len(racks), 1)
+		for index := range candidates {
+			candidates[index].Rack = racks[index]
+		}
+		const volumeCount = 600
+		meanCount := float64(volumeCount*clustermap.ShardCount) / float64(len(racks))
+		checkPlacements := func(policy *Policy, placements []*clustermap.Placement) {
+			for _, placement := range placements {
+				require.LessOrEqual(t, getLargestRackCount(policy, placement), clustermap.ParityShardCount, rackSizes)
+			}
+			for _, candidate := range policy.candidates {
+				require.InEpsilon(t, meanCount, candidate.SlotCount, 0.15, rackSizes)
+			}
+		}
+		policy := buildPolicy(candidates, nil)
+		placements := createVolumes(t, policy, volumeCount)
+		checkPlacements(policy, placements)
+
+		// The last rack's server is overloaded with a shard of every volume.
+		for _, placement := range placements {
+			if last := candidates[len(racks)-1].ID; !placement.HasMember(last) {
+				placement.Members[int(placement.Volume)%clustermap.ShardCount] = last
+			}
+		}
+		policy = buildPolicy(candidates, placements)
+		rebalanceFully(t, policy, placements)
+		checkPlacements(policy, placements)
 	}
 }

@@ -44,15 +44,13 @@ func (p *Policy) PlanRebalance(placements []*clustermap.Placement, maxMoveCount 
 type rebalancePlanner struct {
 	*Policy
 	// targets holds the servers that can take a slot, least loaded first.
-	targets   []*Candidate
-	meanLoad  float64
-	rackCount int
+	targets  []*Candidate
+	meanLoad float64
 }
 
 func newRebalancePlanner(policy *Policy) *rebalancePlanner {
 	planner := &rebalancePlanner{Policy: policy}
 	var slotCount, capacityBytes float64
-	racks := map[string]bool{}
 	for _, candidate := range policy.candidates {
 		if !candidate.IsLive {
 			continue
@@ -61,10 +59,9 @@ func newRebalancePlanner(policy *Policy) *rebalancePlanner {
 		capacityBytes += float64(candidate.CapacityBytes)
 		if candidate.canStore() && candidate.getFreeFraction() > ampleSpaceFraction {
 			planner.targets = append(planner.targets, candidate)
-			racks[candidate.Rack] = true
 		}
 	}
-	planner.meanLoad, planner.rackCount = slotCount/max(capacityBytes, 1), len(racks)
+	planner.meanLoad = slotCount / max(capacityBytes, 1)
 	planner.sortTargets()
 	return planner
 }
@@ -104,16 +101,17 @@ func (r *rebalancePlanner) planMove(placement *clustermap.Placement) (Move, bool
 // findTarget returns the least loaded server to which a move from source improves the rack spread,
 // or improves the load and keeps the spread.
 func (r *rebalancePlanner) findTarget(placement *clustermap.Placement, rackCounts []int, slot int, source *Candidate) *Candidate {
-	remainingCount := rackCounts[source.rackIndex] - 1
-	isRackCrowded := remainingCount*r.rackCount >= clustermap.ShardCount
+	sourceCost := r.getRackCost(source.rackIndex, rackCounts[source.rackIndex]-1)
+	isRackCrowded := sourceCost >= overShareCost
 	for _, target := range r.targets {
 		improvesLoad := r.improvesLoad(source, target)
 		if !improvesLoad && !isRackCrowded {
 			break
 		}
-		keepsSpread := target.Rack == source.Rack || rackCounts[target.rackIndex] <= remainingCount
+		targetCost := r.getRackCost(target.rackIndex, rackCounts[target.rackIndex])
+		keepsSpread := target.Rack == source.Rack || targetCost <= sourceCost
 		keepsKindsEven := source.isLowOnSpace() || target.getKindLoad(slot, 0) < source.getKindLoad(slot, 0)
-		improvesSpread := isRackCrowded && rackCounts[target.rackIndex] < remainingCount
+		improvesSpread := isRackCrowded && targetCost < sourceCost
 		if (improvesSpread || improvesLoad && keepsSpread && keepsKindsEven) && !placement.HasMember(target.ID) {
 			return target
 		}

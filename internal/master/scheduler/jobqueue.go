@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"container/heap"
 	"context"
-	"slices"
 
 	"golang.org/x/time/rate"
 
@@ -30,6 +29,8 @@ type task struct {
 	job    *lifecycle.Job
 	// servers are those whose job limit the task counts against.
 	servers []clustermap.ServerID
+	// shardSize is the estimated number of bytes that the job writes on each of its targets.
+	shardSize int64
 	// heapIndex is the position in jobQueue.ready, or -1.
 	heapIndex int
 	// blockingServer is the key in jobQueue.blocked, or zero.
@@ -51,7 +52,7 @@ func newTask(entry *volume, job *lifecycle.Job) *task {
 			}
 		}
 	}
-	return &task{volume: entry, job: job, servers: servers}
+	return &task{volume: entry, job: job, servers: servers, shardSize: entry.status.NeedleBytes / clustermap.DataShardCount}
 }
 
 // isBefore puts the most endangered volume first, and then the hottest.
@@ -74,7 +75,9 @@ type jobQueue struct {
 	blocked         map[clustermap.ServerID]map[*task]struct{}
 	running         map[*task]struct{}
 	serverJobCounts map[clustermap.ServerID]int
-	startLimiter    *rate.Limiter
+	// pendingBytes is the space that the running jobs take on each server.
+	pendingBytes map[clustermap.ServerID]int64
+	startLimiter *rate.Limiter
 	// taskCount counts queued and running tasks.
 	taskCount int
 }
@@ -84,6 +87,7 @@ func newJobQueue() jobQueue {
 		blocked:         map[clustermap.ServerID]map[*task]struct{}{},
 		running:         map[*task]struct{}{},
 		serverJobCounts: map[clustermap.ServerID]int{},
+		pendingBytes:    map[clustermap.ServerID]int64{},
 		startLimiter:    rate.NewLimiter(maxJobStartRate, maxJobCounts[lifecycle.PriorityRedundancy]),
 	}
 }
@@ -109,16 +113,12 @@ func (q *jobQueue) updatePriority(changed *task) {
 }
 
 // takeRunnableTask returns the first task within the limits, or nil. Pass it to startTask or removeTask.
-func (q *jobQueue) takeRunnableTask() *task {
+func (q *jobQueue) takeRunnableTask(getServer func(clustermap.ServerID) lifecycle.ServerState) *task {
 	for len(q.ready) > 0 && len(q.running) < maxJobCounts[q.ready[0].job.Priority] && q.startLimiter.Tokens() >= 1 {
 		next := heap.Pop(&q.ready).(*task)
-		index := slices.IndexFunc(next.servers, func(server clustermap.ServerID) bool {
-			return q.serverJobCounts[server] >= maxServerJobCounts[next.job.Priority]
-		})
-		if index < 0 {
+		if next.blockingServer = q.findBlockingServer(next, getServer); next.blockingServer == 0 {
 			return next
 		}
-		next.blockingServer = next.servers[index]
 		if q.blocked[next.blockingServer] == nil {
 			q.blocked[next.blockingServer] = map[*task]struct{}{}
 		}
@@ -127,11 +127,30 @@ func (q *jobQueue) takeRunnableTask() *task {
 	return nil
 }
 
+// findBlockingServer returns a server whose running jobs leave no job slot or no space for queued, or zero.
+// Jobs that together overfilled a disk would all fail, and could keep a full cluster from compacting.
+func (q *jobQueue) findBlockingServer(queued *task, getServer func(clustermap.ServerID) lifecycle.ServerState) clustermap.ServerID {
+	for _, server := range queued.servers {
+		if q.serverJobCounts[server] >= maxServerJobCounts[queued.job.Priority] {
+			return server
+		}
+	}
+	for _, target := range queued.job.Targets {
+		if pendingBytes := q.pendingBytes[target.Server]; pendingBytes > 0 && pendingBytes+queued.shardSize > getServer(target.Server).FreeBytes {
+			return target.Server
+		}
+	}
+	return 0
+}
+
 func (q *jobQueue) startTask(started *task) {
 	q.startLimiter.Reserve()
 	q.running[started] = struct{}{}
 	for _, server := range started.servers {
 		q.serverJobCounts[server]++
+	}
+	for _, target := range started.job.Targets {
+		q.pendingBytes[target.Server] += started.shardSize
 	}
 }
 
@@ -140,10 +159,18 @@ func (q *jobQueue) finishTask(finished *task) {
 	delete(q.running, finished)
 	for _, server := range finished.servers {
 		q.serverJobCounts[server]--
-		for waiting := range q.blocked[server] {
-			waiting.blockingServer = 0
-			heap.Push(&q.ready, waiting)
-		}
-		delete(q.blocked, server)
+		q.unblockTasks(server)
 	}
+	for _, target := range finished.job.Targets {
+		q.pendingBytes[target.Server] -= finished.shardSize
+		q.unblockTasks(target.Server)
+	}
+}
+
+func (q *jobQueue) unblockTasks(server clustermap.ServerID) {
+	for waiting := range q.blocked[server] {
+		waiting.blockingServer = 0
+		heap.Push(&q.ready, waiting)
+	}
+	delete(q.blocked, server)
 }

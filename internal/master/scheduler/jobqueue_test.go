@@ -8,8 +8,29 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
+
+const testShardSize = 100
+
+func getServerWithTwoShardsFree(clustermap.ServerID) lifecycle.ServerState {
+	return lifecycle.ServerState{FreeBytes: 2 * testShardSize}
+}
+
+func TestJobQueueStartsOnlyTheJobsThatFitTogether(t *testing.T) {
+	queue := newJobQueue()
+	for executor := range clustermap.ServerID(3) {
+		entry := &volume{status: protocol.VolumeStatus{NeedleBytes: testShardSize * clustermap.DataShardCount}}
+		queue.addTask(newTask(entry, &lifecycle.Job{Kind: protocol.JobEncode, Executor: executor + 1, Targets: []lifecycle.Holder{{Server: 9}}}))
+	}
+	first := queue.takeRunnableTask(getServerWithTwoShardsFree)
+	queue.startTask(first)
+	queue.startTask(queue.takeRunnableTask(getServerWithTwoShardsFree))
+	assert.Nil(t, queue.takeRunnableTask(getServerWithTwoShardsFree))
+	queue.finishTask(first)
+	assert.NotNil(t, queue.takeRunnableTask(getServerWithTwoShardsFree))
+}
 
 func TestJobQueueOrdersByRiskThenTrafficWithinServerLimits(t *testing.T) {
 	queue := newJobQueue()
@@ -26,7 +47,7 @@ func TestJobQueueOrdersByRiskThenTrafficWithinServerLimits(t *testing.T) {
 		queue.addTask(queued)
 	}
 	startRunnable := func() (started []clustermap.VolumeID) {
-		for next := queue.takeRunnableTask(); next != nil; next = queue.takeRunnableTask() {
+		for next := queue.takeRunnableTask(getServerWithTwoShardsFree); next != nil; next = queue.takeRunnableTask(getServerWithTwoShardsFree) {
 			queue.startTask(next)
 			started = append(started, next.volume.id)
 		}
@@ -46,7 +67,7 @@ func TestJobQueueLimitsTheStartRateOfShortJobs(t *testing.T) {
 			queue.addTask(newTask(&volume{}, &lifecycle.Job{}))
 		}
 		runJobs := func() (count int) {
-			for next := queue.takeRunnableTask(); next != nil; next = queue.takeRunnableTask() {
+			for next := queue.takeRunnableTask(getServerWithTwoShardsFree); next != nil; next = queue.takeRunnableTask(getServerWithTwoShardsFree) {
 				queue.startTask(next)
 				queue.finishTask(next)
 				count++

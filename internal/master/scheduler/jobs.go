@@ -39,7 +39,7 @@ func (s *Scheduler) updateTask(entry *volume, decision *lifecycle.Decision) {
 }
 
 func (s *Scheduler) startJobs(ctx context.Context) {
-	for next := s.jobs.takeRunnableTask(); next != nil; next = s.jobs.takeRunnableTask() {
+	for next := s.jobs.takeRunnableTask(s.registry.GetServerState); next != nil; next = s.jobs.takeRunnableTask(s.registry.GetServerState) {
 		entry := next.volume
 		// The inputs of the job have changed, and the next cycle plans it again.
 		if entry.isDirty {

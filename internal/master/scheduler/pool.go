@@ -1,10 +1,12 @@
 package scheduler
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/placement"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
@@ -26,8 +28,15 @@ type pool struct {
 	volumeCount                         int
 	liveServerCount, awaitedServerCount int
 	retryTime                           time.Time
-	// failure is why the last attempt created no volume, or empty.
-	failure string
+	// failure is why the last attempt created no volume, or nil.
+	failure error
+}
+
+func (p *pool) describeFailure() string {
+	if p.failure == nil {
+		return ""
+	}
+	return p.failure.Error()
 }
 
 func (p *pool) updateVolume(entry *volume, acceptsUploads bool) {
@@ -60,6 +69,7 @@ func (s *Scheduler) getPolicy(now time.Time) *placement.Policy {
 		freeBytes, capacityBytes := server.GetCapacity()
 		candidates = append(candidates, placement.Candidate{
 			ID: server.Entry.ID, Rack: server.Entry.Rack, FreeBytes: freeBytes, CapacityBytes: capacityBytes,
+			StoredBytes: server.Inventory.StoredBytes, DirectoryCount: len(server.Directories),
 			SlotCount: load.SlotCount, DataSlotCount: load.DataSlotCount, ReplicaCount: load.ReplicaCount, IsLive: server.IsLive,
 		})
 	}
@@ -78,12 +88,29 @@ func (s *Scheduler) refillPool(current *batch) {
 		return
 	}
 	reason := fmt.Sprintf("%d volumes accept uploads, expected %d", s.pool.volumeCount, targetCount)
-	for s.pool.failure = ""; s.pool.volumeCount < targetCount; {
-		if err := s.createVolume(current, reason); err != nil {
-			s.pool.failure, s.pool.retryTime = err.Error(), current.now.Add(poolRetryInterval)
+	s.getPolicy(current.now).PlanSpace(s.listVolumeUsage())
+	for s.pool.failure = nil; s.pool.volumeCount < targetCount; {
+		if s.pool.failure = s.createVolume(current, reason); s.pool.failure != nil {
+			s.pool.retryTime = current.now.Add(poolRetryInterval)
 			return
 		}
 	}
+}
+
+func (s *Scheduler) listVolumeUsage() (volumes []placement.VolumeUsage) {
+	for _, entry := range s.volumes {
+		if entry.placement != nil {
+			volumes = append(volumes, placement.VolumeUsage{Placement: entry.placement, NeedleBytes: entry.status.NeedleBytes})
+		}
+	}
+	return volumes
+}
+
+// IsOutOfSpace reports whether no volume accepts uploads, and none can be created for lack of space.
+func (s *Scheduler) IsOutOfSpace() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pool.volumeCount == 0 && errors.Is(s.pool.failure, errcode.OutOfSpace)
 }
 
 // checkVolumesAreKnown fails while a volume that the log has lost may have no reported member. A new volume
@@ -106,7 +133,7 @@ func (s *Scheduler) createVolume(current *batch, reason string) error {
 	if err := s.checkVolumesAreKnown(); err != nil {
 		return err
 	}
-	members, replicas, err := s.getPolicy(current.now).ChooseMembers()
+	created, err := s.getPolicy(current.now).ChooseVolume(s.config.VolumeSize)
 	if err != nil {
 		return err
 	}
@@ -114,10 +141,8 @@ func (s *Scheduler) createVolume(current *batch, reason string) error {
 	for s.volumes[id] != nil {
 		id = clustermap.NewRandomID[clustermap.VolumeID]()
 	}
-	current.records[id] = &lifecycle.Record{Volume: id, ScrubTime: current.now, Placement: &clustermap.Placement{
-		Volume: id, Epoch: clustermap.Epoch{Incarnation: s.state.Incarnation(), Counter: 1},
-		Members: members, Replicas: replicas, SizeLimit: s.config.VolumeSize,
-	}}
+	created.Volume, created.Epoch = id, clustermap.Epoch{Incarnation: s.state.Incarnation(), Counter: 1}
+	current.records[id] = &lifecycle.Record{Volume: id, ScrubTime: current.now, Placement: created}
 	current.addEvent("create", id, "created a writable volume", reason)
 	s.pool.updateVolume(s.getVolume(id), true)
 	return nil

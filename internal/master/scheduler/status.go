@@ -23,7 +23,7 @@ func (s *Scheduler) GetStatus(ctx context.Context, request *protocol.StatusReque
 		Health: protocol.Healthy, FailureTolerance: clustermap.ParityShardCount,
 		Servers: s.listServerStatuses(), TaskCount: s.jobs.taskCount, Tasks: s.listTaskStatuses(max(request.MaxTaskCount, 0)),
 		Events: s.state.ListEvents(request.MaxEventCount), Samples: s.registry.Traffic.ListSamples(request.MaxSampleCount),
-		Volumes: s.listWorstVolumes(max(request.MaxVolumeCount, 0)), PoolFailure: s.pool.failure,
+		Volumes: s.listWorstVolumes(max(request.MaxVolumeCount, 0)), PoolFailure: s.pool.describeFailure(),
 	}
 	status.VolumeCounts.AcceptingUploads = s.pool.volumeCount
 	for _, entry := range s.volumes {

@@ -20,8 +20,9 @@ const (
 )
 
 type writablePool struct {
-	placements []*clustermap.Placement
-	fetchTime  time.Time
+	placements   []*clustermap.Placement
+	fetchTime    time.Time
+	isOutOfSpace bool
 }
 
 // ListWritable returns the volumes that are believed to take uploads, in a new slice.
@@ -40,6 +41,15 @@ func (r *Resolver) ListWritable() []*clustermap.Placement {
 	return slices.DeleteFunc(listed, func(placement *clustermap.Placement) bool { return placement.State != clustermap.Writable })
 }
 
+// IsOutOfSpace reports whether the last refresh showed that the cluster has no space for uploads.
+func (r *Resolver) IsOutOfSpace() bool {
+	if r.config.Map != nil {
+		return r.config.Map.IsOutOfSpace.Load()
+	}
+	pool := r.writable.Load()
+	return pool != nil && pool.isOutOfSpace
+}
+
 // RefreshWritable updates the result of ListWritable. A server has the map stream instead.
 func (r *Resolver) RefreshWritable(ctx context.Context) error {
 	if pool := r.writable.Load(); r.config.Map != nil || pool != nil && time.Since(pool.fetchTime) < minPoolAge {
@@ -52,11 +62,11 @@ func (r *Resolver) fetchWritable() error {
 	query := &search{request: protocol.LookupRequest{Writable: true}}
 	query.handleAnswer = func(response *protocol.LookupResponse) bool {
 		placements := slices.DeleteFunc(response.Placements, func(placement *clustermap.Placement) bool { return placement == nil })
-		if len(placements) == 0 && query.answerCount < sampleSize {
+		if len(placements) == 0 && !response.IsOutOfSpace && query.answerCount < sampleSize {
 			return false
 		}
 		r.Routes.MergeEntries(response.Servers, placements...)
-		r.writable.Store(&writablePool{placements: placements, fetchTime: time.Now()})
+		r.writable.Store(&writablePool{placements: placements, fetchTime: time.Now(), isOutOfSpace: response.IsOutOfSpace})
 		return true
 	}
 	return r.runSearch(context.Background(), query)

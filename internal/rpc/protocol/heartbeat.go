@@ -45,6 +45,8 @@ type HeartbeatResponse struct {
 	MinGap time.Duration `cbor:"4,keyasint,omitempty"`
 	// MayHaveVolumes is set unless the leader has merged the servers' reports and found no volume.
 	MayHaveVolumes bool `cbor:"5,keyasint,omitempty"`
+	// IsOutOfSpace is set if no volume accepts uploads, and none can be created for lack of space.
+	IsOutOfSpace bool `cbor:"10,keyasint,omitempty"`
 }
 
 // VolumeReport is everything that one server stores of one volume. It replaces the previous report.

@@ -46,12 +46,14 @@ type LookupResponse struct {
 	IsMapPartial bool `cbor:"3,keyasint,omitempty"`
 	// Cluster is that of the node, or zero if it has joined none.
 	Cluster clustermap.ClusterID `cbor:"4,keyasint,omitempty"`
+	// IsOutOfSpace is that of the map, if the request selected the writable volumes.
+	IsOutOfSpace bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Select answers r from clusterMap.
 func (r *LookupRequest) Select(clusterMap *clustermap.Map) *LookupResponse {
 	if r.Writable {
-		return &LookupResponse{Placements: clusterMap.ListWritable(), Servers: clusterMap.ListServers()}
+		return &LookupResponse{Placements: clusterMap.ListWritable(), Servers: clusterMap.ListServers(), IsOutOfSpace: clusterMap.IsOutOfSpace.Load()}
 	}
 	if route := clusterMap.GetRoute(r.Volume); route != nil {
 		if r.AllServers {

@@ -39,6 +39,9 @@ type Inventory interface {
 
 // Reporter sends the heartbeats of one server.
 type Reporter struct {
+	// OnResponse, if set before Run, is called with each response of the leader.
+	OnResponse func(*protocol.HeartbeatResponse)
+
 	masters        *leaderclient.Client
 	logger         *slog.Logger
 	wakeUp         wait.Signal
@@ -142,6 +145,9 @@ func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request
 	r.masters.AddAddresses(response.Masters)
 	r.acknowledgedSequence, r.requestedGap = request.Sequence, response.MinGap
 	r.isClusterEmpty.Store(response.Cluster != 0 && !response.MayHaveVolumes)
+	if r.OnResponse != nil {
+		r.OnResponse(response)
+	}
 	if response.NeedsInventory {
 		r.acknowledgedSequence = 0
 		r.wakeUp.Notify()

@@ -1,0 +1,87 @@
+package placement
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
+
+const (
+	// A new volume takes at most this part of a member's headroom, which leaves room for the rest of the pool.
+	replicaHeadroomDivisor = 3
+	memberHeadroomDivisor  = 5
+	// A new volume may be halved down to the lower of these parts of the configured size and of the
+	// largest server. Smaller ones would multiply the volumes of a full cluster for little space.
+	minSizeDivisor         = 16
+	minSizeCapacityDivisor = 256
+)
+
+// VolumeUsage is the size of an existing volume.
+type VolumeUsage struct {
+	Placement   *clustermap.Placement
+	NeedleBytes int64
+}
+
+// estimateShardSize adds a tenth for the index, the checksums and uneven data shards.
+func estimateShardSize(volumeSize int64) int64 {
+	size := volumeSize / clustermap.DataShardCount
+	return size + size/10
+}
+
+// PlanSpace sets the headroom of each server: the free space that new volumes may take. It excludes what the
+// unsealed volumes will write, and the reserves for compactions and for the repair of the fullest server.
+// Call it before ChooseVolume.
+func (p *Policy) PlanSpace(volumes []VolumeUsage) {
+	var largestSize, maxStoredBytes, totalCapacity, maxCapacity, liveCount int64
+	for _, volume := range volumes {
+		largestSize = max(largestSize, volume.NeedleBytes, volume.Placement.SizeLimit)
+	}
+	for _, candidate := range p.candidates {
+		if candidate.IsLive {
+			liveCount++
+			totalCapacity += candidate.CapacityBytes
+			maxCapacity, maxStoredBytes = max(maxCapacity, candidate.CapacityBytes), max(maxStoredBytes, candidate.StoredBytes)
+		}
+	}
+	var repairFraction float64
+	// A lost server's shards can go only to servers outside their volumes.
+	if liveCount > clustermap.ShardCount {
+		repairFraction = float64(maxStoredBytes) / float64(max(totalCapacity-maxCapacity, 1))
+	}
+	for _, candidate := range p.candidates {
+		// Each directory may end with less than a shard free, and a compaction needs a whole one.
+		compactionBytes := int64(candidate.DirectoryCount+1) * estimateShardSize(largestSize)
+		candidate.headroom = candidate.FreeBytes - MinFreeBytes - compactionBytes - int64(repairFraction*float64(candidate.CapacityBytes))
+	}
+	for _, volume := range volumes {
+		p.reserveSpace(volume)
+	}
+	p.maxCapacity = maxCapacity
+}
+
+// reserveSpace subtracts what an unsealed volume has yet to write.
+func (p *Policy) reserveSpace(volume VolumeUsage) {
+	finalSize := volume.NeedleBytes
+	if volume.Placement.State == clustermap.Writable {
+		finalSize = max(finalSize, volume.Placement.SizeLimit)
+	} else if volume.Placement.State != clustermap.Sealing {
+		return
+	}
+	for _, id := range volume.Placement.Members {
+		if member := p.byID[id]; member != nil {
+			if member.headroom -= estimateShardSize(finalSize); volume.Placement.HasReplica(id) {
+				member.headroom -= finalSize - volume.NeedleBytes
+			}
+		}
+	}
+}
+
+func (c *Candidate) hasRoomForLog(volumeSize int64) bool {
+	return c.IsLive && c.headroom/replicaHeadroomDivisor >= volumeSize
+}
+
+func (c *Candidate) hasRoomForShard(volumeSize int64) bool {
+	return c.IsLive && c.headroom/memberHeadroomDivisor >= estimateShardSize(volumeSize)
+}
+
+func (p *Policy) getMinVolumeSize(maxSize int64) int64 {
+	return max(min(maxSize/minSizeDivisor, p.maxCapacity/minSizeCapacityDivisor), 1)
+}
