@@ -10,10 +10,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
-
-// unknownRecordSize is not zero, so that the tombstone starts a compaction if a concurrent encode recovers its needle.
-const unknownRecordSize = 1
 
 const (
 	// existenceCheckTimeout lets a client move on from a server whose disk hangs, which still answers probes.
@@ -61,22 +59,22 @@ func (s *Service) checkExistenceWithTimeout(ctx context.Context, id photoid.ID) 
 }
 
 // checkExistence succeeds if id may have been stored, so that invented IDs cannot grow the journals. The
-// size is zero if id already has a local tombstone.
+// size is tombstone.UnknownRecordSize unless an index or a log has the whole ID.
 func (s *Service) checkExistence(ctx context.Context, id photoid.ID) (recordSize uint32, err error) {
 	view, err := s.getMemberView(id.Volume)
 	if err != nil || s.members.IsDeleted(id) {
-		return 0, err
+		return tombstone.UnknownRecordSize, err
 	}
 	location, findErr := s.findNeedle(ctx, id, view)
 	if errors.Is(findErr, errcode.Unavailable) && s.mayBeOmitted(id, view.Placement) {
-		return unknownRecordSize, s.members.CheckJournalCapacity(id.Volume)
+		return tombstone.UnknownRecordSize, s.members.CheckJournalCapacity(id.Volume)
 	}
 	if !errors.Is(findErr, errcode.NotFound) {
 		return location.RecordSize, findErr
 	}
 	// A deleted needle is also missing from a later index, and its tombstone may not be here until a sync.
 	if err := s.members.AcquireLease(ctx, id.Volume, 0); err != nil || s.members.IsDeleted(id) {
-		return 0, err
+		return tombstone.UnknownRecordSize, err
 	}
 	return 0, findErr
 }

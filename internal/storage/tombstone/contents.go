@@ -77,10 +77,18 @@ func (c *Contents) Apply(update Update) {
 	}
 }
 
-// Find returns the tombstone with the key and cookie of id.
+// Find returns the tombstone with the key and cookie of id, or the one that was stored for id while it was unverified.
 func (c *Contents) Find(id photoid.ID) (tombstone Tombstone, found bool) {
+	if tombstone, found = c.findEntry(New(id, 0)); found {
+		return tombstone, true
+	}
+	return c.findEntry(New(id, UnknownRecordSize))
+}
+
+// findEntry ignores the record size of probe.
+func (c *Contents) findEntry(probe Tombstone) (tombstone Tombstone, found bool) {
 	if len(c.buckets) > 0 {
-		if bucket := *c.findBucket(New(id, 0)); bucket != 0 {
+		if bucket := *c.findBucket(probe); bucket != 0 {
 			return c.Log.Entries[bucket-1], true
 		}
 	}
@@ -90,7 +98,7 @@ func (c *Contents) Find(id photoid.ID) (tombstone Tombstone, found bool) {
 // IsGarbage reports whether the needle of id is deleted, or its upload is canceled.
 func (c *Contents) IsGarbage(id photoid.ID) bool {
 	_, isDeleted := c.Find(id)
-	_, isCanceled := c.Find(getCancellationID(id))
+	_, isCanceled := c.findEntry(NewCancellation(id, 0))
 	return isDeleted || isCanceled
 }
 
@@ -101,7 +109,7 @@ func (c *Contents) selectChanges(update Update) Update {
 		changes.Placement = update.Placement
 	}
 	for _, tombstone := range update.Tombstones {
-		if _, found := c.Find(photoid.ID{Key: tombstone.Key, Cookie: tombstone.Cookie}); !found {
+		if _, found := c.findEntry(tombstone); !found {
 			changes.Tombstones = append(changes.Tombstones, tombstone)
 		}
 	}

@@ -18,6 +18,12 @@ const (
 	identitySize = 12
 	// cancellationShardIndex is in the key of a cancellation, and of no needle.
 	cancellationShardIndex = 15
+	// unverifiedShardIndex is in the key of the tombstone of an unverified ID, and of no needle.
+	unverifiedShardIndex = 14
+
+	// UnknownRecordSize is the record size of an ID that no index or log has confirmed. No needle is that small.
+	// It is not zero, so that the tombstone starts a compaction if a concurrent encode recovers its needle.
+	UnknownRecordSize = 1
 )
 
 // Tombstone marks a needle as deleted. Key and Cookie identify it.
@@ -27,20 +33,20 @@ type Tombstone struct {
 	RecordSize uint32
 }
 
-// New returns the tombstone of the needle of id.
+// New returns the tombstone of the needle of id. With UnknownRecordSize it matches only the whole ID, because
+// a real needle may have the same key and cookie, and another checksum.
 func New(id photoid.ID, recordSize uint32) Tombstone {
+	if recordSize == UnknownRecordSize {
+		var encoded [photoid.BinarySize]byte
+		id.Key, id.Cookie = photoid.NewKey(unverifiedShardIndex, id.Key.Sequence()), xxhash.Sum64(id.Append(encoded[:0]))
+	}
 	return Tombstone{Key: id.Key, Cookie: id.Cookie, RecordSize: recordSize}
 }
 
 // NewCancellation returns the tombstone of an abandoned upload attempt. It ignores id.Key, which the
 // uploader never learned, and holds 28 bits of id.Checksum instead.
 func NewCancellation(id photoid.ID, recordSize uint32) Tombstone {
-	return New(getCancellationID(id), recordSize)
-}
-
-func getCancellationID(id photoid.ID) photoid.ID {
-	id.Key = photoid.NewKey(cancellationShardIndex, id.Checksum&photoid.MaxSequence)
-	return id
+	return Tombstone{Key: photoid.NewKey(cancellationShardIndex, id.Checksum&photoid.MaxSequence), Cookie: id.Cookie, RecordSize: recordSize}
 }
 
 func (t Tombstone) appendEncoding(destination []byte) []byte {
