@@ -201,6 +201,7 @@ func (t *Table) handleStoreTombstone(_ context.Context, _ *transport.Call, reque
 	if err := t.persistReceived(request.ID.Volume, request.Route, tombstones); err != nil {
 		return nil, err
 	}
+	t.recordJournal(request.ID.Volume)
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.member.ConfirmTombstone(request, t.readClock()), nil

@@ -57,7 +57,18 @@ func (t *Table) appendUpdate(volume clustermap.VolumeID, update tombstone.Update
 		return err
 	}
 	t.observeJournal(journal)
+	// A grant does not wait for the record. A delete does, in recordJournal.
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.startTask(func() { t.journals.RecordJournals(journal) })
 	return nil
+}
+
+// recordJournal precedes the confirmation of a delete, so that a member that loses the tombstone knows it.
+func (t *Table) recordJournal(volume clustermap.VolumeID) {
+	if journal := t.journals.Get(volume); journal != nil {
+		t.journals.RecordJournals(journal)
+	}
 }
 
 // observeJournal reads the state with mutex held, so that member sees the states in order.
@@ -111,9 +122,18 @@ func (t *Table) SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(p
 // VerifyJournal reads the journal back, and rewrites it from memory if it is damaged or missing.
 func (t *Table) VerifyJournal(volume clustermap.VolumeID) (wasCorrupt bool, err error) {
 	if journal := t.journals.Get(volume); journal != nil {
+		defer t.journals.RecordJournals(journal)
 		return journal.Verify()
 	}
 	return false, nil
+}
+
+// CountJournalDrops changes whenever the tombstones of volume are discarded.
+func (t *Table) CountJournalDrops(volume clustermap.VolumeID) int {
+	if journal := t.journals.Get(volume); journal != nil {
+		return journal.CountDrops()
+	}
+	return 0
 }
 
 // DropJournal discards the tombstones of a former member. It is errcode.Conflict for a member.

@@ -47,6 +47,11 @@ type Directory struct {
 	usage atomic.Pointer[vfs.Usage]
 	// reserveMutex serializes the changes of the size of the reserve.
 	reserveMutex sync.Mutex
+	// expectedMutex serializes the writes of expectedFile, of which the directory durably holds expectedVersion.
+	expectedMutex   sync.Mutex
+	expectedVersion atomic.Uint64
+	// expectedWriteCount is the number of those writes that are running or waiting.
+	expectedWriteCount atomic.Int64
 }
 
 // Join returns the path of a file in a subdirectory.
@@ -71,12 +76,10 @@ func (d *Directory) ReportError(err error) {
 }
 
 func (d *Directory) startProbe() {
-	d.set.mutex.Lock()
-	defer d.set.mutex.Unlock()
-	if d.set.isClosed || d.IsFailed() || !d.isProbing.CompareAndSwap(false, true) {
+	if d.IsFailed() || !d.isProbing.CompareAndSwap(false, true) {
 		return
 	}
-	d.set.probes.Go(func() {
+	d.set.startTask(func() {
 		defer d.isProbing.Store(false)
 		d.runProbe()
 	})

@@ -28,7 +28,9 @@ type Set struct {
 
 	directories []*Directory
 	logger      *slog.Logger
-	probes      sync.WaitGroup
+	// probes also holds the writes of expectedFile.
+	probes   sync.WaitGroup
+	expected expectationStore
 
 	// identityMutex serializes updates. identity changes only after its file is durable.
 	identityMutex sync.Mutex
@@ -38,7 +40,7 @@ type Set struct {
 
 	mutex           sync.Mutex
 	failureHandlers []func(*Directory)
-	// isClosed keeps an operation that outlives its caller from starting a probe.
+	// isClosed keeps an operation that outlives its caller from starting a task.
 	isClosed bool
 }
 
@@ -60,7 +62,20 @@ func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 	if err := set.loadIdentity(); err != nil {
 		return nil, errors.Join(err, set.Close())
 	}
+	if err := set.loadExpectations(); err != nil {
+		return nil, errors.Join(err, set.Close())
+	}
 	return set, nil
+}
+
+// startTask runs task in the background unless the set is closed.
+func (s *Set) startTask(task func()) (isStarted bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		s.probes.Go(task)
+	}
+	return !s.isClosed
 }
 
 // Run probes the directories until ctx ends. A probe finds a device that hangs, and refills the reserve.
@@ -69,6 +84,7 @@ func (s *Set) Run(ctx context.Context) {
 		for _, directory := range s.directories {
 			directory.startProbe()
 		}
+		s.RecordFiles(Journals, nil) // It repeats the failed writes.
 	}
 }
 

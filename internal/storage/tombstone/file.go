@@ -18,6 +18,8 @@ type journalFile struct {
 	// directory is nil until the file exists.
 	directory *datadir.Directory
 	layout    fileLayout
+	// revision is that of the file. attemptedRevision may be higher, because a failed write can leave a copy.
+	revision, attemptedRevision uint64
 }
 
 func (f *journalFile) getPath(directory *datadir.Directory) string {
@@ -26,8 +28,8 @@ func (f *journalFile) getPath(directory *datadir.Directory) string {
 
 // decodedCopy is what one file holds.
 type decodedCopy struct {
-	contents Contents
-	layout   fileLayout
+	Copy
+	layout fileLayout
 	// tail holds the records that follow the synced size, unless layout is zero.
 	tail []byte
 }
@@ -78,7 +80,7 @@ func (f *journalFile) checkState(expected State) error {
 	file.DropCache()
 	stored, err := f.readCopy(f.directory)
 	if err == nil && (stored.layout != f.layout || len(stored.tail) > 0 ||
-		stored.contents.Log.Digest != expected.Log.Digest || stored.contents.Placement.Epoch != expected.Placement.Epoch) {
+		stored.Log.Digest != expected.Log.Digest || stored.Placement.Epoch != expected.Placement.Epoch) {
 		return errcode.Corrupt.Errorf("journal file of volume %s differs from memory", f.volume)
 	}
 	return err
@@ -134,32 +136,37 @@ func (f *journalFile) writeRecords(records []byte, expectedSize int64) (err erro
 }
 
 // replaceContents atomically replaces the file, in another directory if its own is failed or full.
-func (f *journalFile) replaceContents(state State) error {
-	encoded, layout, err := f.encodeFile(f.directories.Cluster(), state)
-	if err != nil {
-		return err
-	}
+func (f *journalFile) replaceContents(state State) (err error) {
 	previous := f.directory
 	if previous != nil && !previous.IsFailed() {
-		if err = f.writeCopy(previous, encoded, layout); err == nil {
+		if err = f.writeCopy(previous, state); err == nil {
 			return nil
 		}
 	}
-	chosen, chooseErr := f.directories.Choose(layout.fileSize)
+	chosen, chooseErr := f.directories.Choose(int64(len(state.Log.Entries) * tombstoneRecordSize))
 	if chooseErr != nil {
 		return errors.Join(err, chooseErr)
 	}
-	if err := f.writeCopy(chosen, encoded, layout); err != nil {
+	if err := f.writeCopy(chosen, state); err != nil {
 		return err
 	}
 	f.removeCopy(previous)
 	return nil
 }
 
-func (f *journalFile) writeCopy(directory *datadir.Directory, encoded []byte, layout fileLayout) error {
+func (f *journalFile) writeCopy(directory *datadir.Directory, state State) error {
+	revision := f.revision
+	if state.Condition == Intact {
+		f.attemptedRevision = max(f.attemptedRevision, f.revision) + 1
+		revision = f.attemptedRevision
+	}
+	encoded, layout, err := f.encodeFile(f.directories.Cluster(), state, revision)
+	if err != nil {
+		return err
+	}
 	path := f.getPath(directory)
 	var hasUnsyncedRename atomic.Bool // The write may be repeated, and may outlive this call.
-	err := directory.RunEssentialWrite(func() error {
+	err = directory.RunEssentialWrite(func() error {
 		err := vfs.ReplaceFile(f.directories.FS, path, encoded)
 		if errors.Is(err, vfs.ErrUnsyncedRename) {
 			hasUnsyncedRename.Store(true)
@@ -177,6 +184,6 @@ func (f *journalFile) writeCopy(directory *datadir.Directory, encoded []byte, la
 		directory.ReportError(err)
 		return err
 	}
-	f.directory, f.layout = directory, layout
+	f.directory, f.layout, f.revision = directory, layout, revision
 	return nil
 }

@@ -19,6 +19,7 @@ type headerFields struct {
 	Cluster   clustermap.ClusterID `cbor:"1,keyasint"`
 	Volume    clustermap.VolumeID  `cbor:"2,keyasint"`
 	Condition Condition            `cbor:"3,keyasint,omitempty"`
+	Revision  uint64               `cbor:"4,keyasint,omitempty"`
 }
 
 const (
@@ -68,8 +69,8 @@ func (c codec) encodeRecords(placement *clustermap.Placement, tombstones []Tombs
 // fileLayout locates the two offsets that an append writes. It is zero if the file must be rewritten first.
 type fileLayout struct{ headerSize, fileSize int64 }
 
-func (c codec) encodeFile(cluster clustermap.ClusterID, state State) ([]byte, fileLayout, error) {
-	header, headerErr := journalFormat.Encode(headerFields{cluster, c.volume, state.Condition})
+func (c codec) encodeFile(cluster clustermap.ClusterID, state State, revision uint64) ([]byte, fileLayout, error) {
+	header, headerErr := journalFormat.Encode(headerFields{cluster, c.volume, state.Condition, revision})
 	records, recordsErr := c.encodeRecords(state.Placement, state.Log.Entries)
 	layout := fileLayout{int64(len(header)), int64(len(header) + syncedSizeRecordSize + len(records))}
 	file := append(append(header, c.encodeSyncedSize(layout.fileSize)...), records...)
@@ -78,19 +79,22 @@ func (c codec) encodeFile(cluster clustermap.ClusterID, state State) ([]byte, fi
 
 // decodeFile returns every readable record of file. The layout ends at the synced size, and only valid records
 // follow it. The only error is fileheader.ErrUnsupportedVersion.
-func (c codec) decodeFile(file []byte) (Contents, fileLayout, error) {
+func (c codec) decodeFile(file []byte) (Copy, fileLayout, error) {
 	var header headerFields
 	headerSize, err := journalFormat.Decode(bytes.NewReader(file), &header)
 	if errors.Is(err, fileheader.ErrUnsupportedVersion) {
-		return Contents{}, fileLayout{}, err
+		return Copy{}, fileLayout{}, err
 	}
 	fileSize := int64(len(file))
 	// Without a readable synced size, every byte counts as synced.
 	decoder := recordDecoder{codec: c, syncedSize: fileSize}
 	validSize := headerSize + decoder.decodeRecords(file[headerSize:])
-	contents := decoder.contents
+	contents := Copy{Contents: decoder.contents}
 	contents.Condition = header.Condition
 	isHeaderValid := err == nil && header.Volume == c.volume && header.Condition <= Dropped
+	if isHeaderValid {
+		contents.Revision = header.Revision
+	}
 	if !isHeaderValid || validSize < decoder.syncedSize || contents.Placement == nil {
 		contents.Condition = Damaged
 	} else if validSize == fileSize && decoder.syncedSize > headerSize {

@@ -33,7 +33,7 @@ func newTombstones(firstKey, count int) []Tombstone {
 }
 
 func encodeTestFile(t testing.TB, tombstoneCount int) []byte {
-	file, _, err := testCodec.encodeFile(9, State{Placement: newPlacement(2), Log: Log{Entries: newTombstones(1, tombstoneCount)}})
+	file, _, err := testCodec.encodeFile(9, State{Placement: newPlacement(2), Log: Log{Entries: newTombstones(1, tombstoneCount)}}, 0)
 	require.NoError(t, err)
 	return file
 }
@@ -41,7 +41,7 @@ func encodeTestFile(t testing.TB, tombstoneCount int) []byte {
 func decodeTestFile(t *testing.T, file []byte) Contents {
 	contents, _, err := testCodec.decodeFile(file)
 	require.NoError(t, err)
-	return contents
+	return contents.Contents
 }
 
 func TestGoldenBytes(t *testing.T) {
@@ -102,7 +102,7 @@ func FuzzDecodeFile(f *testing.F) {
 		if err != nil {
 			return
 		}
-		rewritten, _, err := testCodec.encodeFile(9, recovered.State)
+		rewritten, _, err := testCodec.encodeFile(9, recovered.State, recovered.Revision)
 		require.NoError(t, err)
 		require.Equal(t, recovered.State, decodeTestFile(t, rewritten).State)
 	})

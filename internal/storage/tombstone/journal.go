@@ -22,6 +22,10 @@ type Journal struct {
 	contents Contents
 	// isDurable is set while the file is known to hold all of contents.
 	isDurable bool
+	// revision is a copy of file.revision that can be read during a write.
+	revision uint64
+	// dropCount is the number of times that this process has discarded the tombstones.
+	dropCount int
 	// nextBatch collects the updates that arrive during a write.
 	nextBatch *batch
 }
@@ -107,6 +111,7 @@ func (j *Journal) finishWrite(update Update, err error) error {
 		return fmt.Errorf("write the journal of volume %s: %w", j.file.volume, err)
 	}
 	j.contents.Apply(update)
+	j.revision = j.file.revision
 	return nil
 }
 
@@ -143,9 +148,17 @@ func (j *Journal) Drop(owner clustermap.ServerID) error {
 	if err == nil {
 		j.mutex.Lock()
 		j.contents = Contents{State: dropped}
+		j.dropCount++
 		j.mutex.Unlock()
 	}
 	return j.finishWrite(Update{}, err)
+}
+
+// CountDrops returns the number of drops since the start. Between two equal results, no tombstone has disappeared.
+func (j *Journal) CountDrops() int {
+	j.mutex.RLock()
+	defer j.mutex.RUnlock()
+	return j.dropCount
 }
 
 // leaveFailedDirectory moves the file if its directory is out of service.

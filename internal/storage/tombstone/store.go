@@ -25,21 +25,29 @@ type Store struct {
 	journals map[clustermap.VolumeID]*Journal
 }
 
-// Open loads every journal in directories. A damaged journal is not an error.
+// Open loads every journal in directories. One that is damaged, or is recorded and missing, is Damaged.
 func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
 	store := &Store{directories: directories, logger: logger, journals: map[clustermap.VolumeID]*Journal{}}
 	files, err := store.findFiles()
 	if err != nil {
 		return nil, err
 	}
+	revisions := directories.ListExpectedFiles(datadir.Journals)
+	for volume := range revisions {
+		if files[volume] == nil {
+			files[volume] = []*datadir.Directory{}
+		}
+	}
 	var loads errgroup.Group
 	loads.SetLimit(maxConcurrentLoads)
 	for volume, locations := range files {
-		loads.Go(func() error { return store.loadJournal(volume, locations) })
+		revision, isRecorded := revisions[volume]
+		loads.Go(func() error { return store.loadJournal(volume, locations, Expectation{isRecorded, revision}) })
 	}
 	if err := loads.Wait(); err != nil {
 		return nil, err
 	}
+	store.RecordJournals(store.List()...)
 	return store, nil
 }
 
@@ -54,30 +62,30 @@ func (s *Store) findFiles() (map[clustermap.VolumeID][]*datadir.Directory, error
 	return locations, err
 }
 
-// loadJournal merges the copies of a journal. There are several if a failed directory has returned.
-func (s *Store) loadJournal(volume clustermap.VolumeID, locations []*datadir.Directory) error {
+// loadJournal merges the copies of a journal. There are several if a directory has returned, and none if one is lost.
+func (s *Store) loadJournal(volume clustermap.VolumeID, locations []*datadir.Directory, expected Expectation) error {
 	journal := s.GetOrCreate(volume, Intact)
-	var tail []byte
+	var first decodedCopy
+	var copies []Copy
 	for index, directory := range locations {
 		stored, err := journal.file.readCopy(directory)
 		if err != nil {
 			return fmt.Errorf("read %s: %w", journal.file.getPath(directory), err)
 		}
-		if index == 0 {
-			journal.contents, journal.file.directory, journal.file.layout, tail = stored.contents, directory, stored.layout, stored.tail
-			continue
+		if copies = append(copies, stored.Copy); index == 0 {
+			first, journal.file.directory, journal.file.layout = stored, directory, stored.layout
 		}
-		contents := stored.contents
-		if contents.Condition != journal.contents.Condition {
-			journal.contents.Condition = Damaged
-		}
-		journal.contents.Apply(Update{Placement: contents.Placement, Tombstones: contents.Log.Entries})
 	}
-	if journal.contents.Condition == Damaged {
-		s.logger.Warn("journal is damaged and must catch up from the other members", "volume", volume)
+	merged := MergeCopies(copies, expected)
+	journal.contents, journal.revision, journal.file.revision = merged.Contents, merged.Revision, merged.Revision
+	if merged.Condition == Damaged {
+		s.logger.Warn("journal is lost or damaged, and must catch up from the other members", "volume", volume, "copies", len(copies))
+	}
+	if len(copies) == 0 {
+		return nil
 	}
 	// After a power loss, each recently appended file has a tail. Rewriting them all would delay the start.
-	journal.isDurable = len(locations) == 1 && journal.file.layout != (fileLayout{}) && journal.file.syncTail(tail) == nil
+	journal.isDurable = len(copies) == 1 && first.Condition == merged.Condition && first.layout != (fileLayout{}) && journal.file.syncTail(first.tail) == nil
 	if journal.isDurable {
 		return nil
 	}
@@ -129,5 +137,21 @@ func (s *Store) LeaveFailedDirectories() {
 		if err := journal.leaveFailedDirectory(); err != nil {
 			s.logger.Error("cannot move a journal out of a failed directory", "error", err)
 		}
+	}
+	s.RecordJournals(s.List()...)
+}
+
+// RecordJournals makes a later loss of journals detectable. It waits at most datadir.StallTimeout.
+func (s *Store) RecordJournals(journals ...*Journal) {
+	revisions := datadir.Revisions{}
+	for _, journal := range journals {
+		journal.mutex.RLock()
+		if state := journal.contents.State; state.Placement != nil && state.NeedsRecord() {
+			revisions[state.Placement.Volume] = journal.revision
+		}
+		journal.mutex.RUnlock()
+	}
+	if len(revisions) > 0 {
+		s.directories.RecordFiles(datadir.Journals, revisions)
 	}
 }
