@@ -50,3 +50,28 @@ a repair target is compared by the slot's kind too, and a balancing move needs a
 
 Each is the mean of 10 seeds, except the last. With few volumes, about one shard above the mean remains. An uneven count of data shards
 alone starts no move: at full size it is within the rebalancer's tolerance of 10%.
+
+## Uneven racks
+
+"As evenly as the racks allow" gave a fifth rack of one server a shard of every volume, 2.6 times the mean, for no gain in tolerance.
+Dropping the spread to a plain limit of 4 per rack would have fixed that, but 15 equal racks would then lose their tolerance of 4 racks.
+A rack's share is now its part of the capacity, limited to its servers and to 4. A volume takes the whole part of each share first, and
+the remainders at random, in proportion. Equal racks get what they got before. With 4 racks of 9 and one of 1, the fullest server
+held 1.10 times the mean, and a rebalance moved nothing.
+
+## Space
+
+With 16 MiB kept free, a full cluster had no room for the new generation that a compaction writes before it drops the old one.
+
+| Option | Verdict |
+| --- | --- |
+| A fixed share, such as 10%, kept free | Too much at 300 servers, and too little where the pool of logs is a large part of the disks |
+| Seal early when a heartbeat shows little space | Races with uploads, and a seal itself needs space |
+| A ledger of what each unsealed volume will write | Chosen. It is derived from the placements at each refill of the pool, so it has no state to lose |
+
+A ledger alone refuses the first volume on disks below about 100 GB, and stops 16 small disks at a third. The size limit is already part of
+each placement, so a volume is halved until it fits. Unlimited halving would add hundreds of volumes per step on 300 servers, hence the floor.
+The modelled fill is 98.7% for 300 servers of 5 TB, and 82% for 16 of 400 MiB with volumes of 128 MiB.
+
+Wrong guess: that the job limits bound the space that compactions take. They count the executor only, so a server can be the target of 14 to 28
+at once. Reserving that many shards would cost a small cluster most of its disks, so the queue counts bytes per target instead.

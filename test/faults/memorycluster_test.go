@@ -42,6 +42,11 @@ type machine struct {
 }
 
 func startMemoryCluster(t *testing.T, directoryCount int) *memoryCluster {
+	return startCustomMemoryCluster(t, directoryCount, func(*memoryCluster) {})
+}
+
+// startCustomMemoryCluster calls configure before any node starts.
+func startCustomMemoryCluster(t *testing.T, directoryCount int, configure func(*memoryCluster)) *memoryCluster {
 	firstPort, reservation, err := localcluster.ReservePortBlock()
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, reservation.Close()) })
@@ -78,6 +83,7 @@ func startMemoryCluster(t *testing.T, directoryCount int) *memoryCluster {
 		m.stopMaster()
 		stopServers(m.machines...)
 	})
+	configure(m)
 	m.startAllNodes()
 	return m
 }
