@@ -20,6 +20,7 @@ func newCheckStopCommand(output *printer) *cobra.Command {
 		Short: "Tell whether servers can be stopped safely now",
 		Long: `Tell whether every volume stays readable if the given servers stop now.
 
+A server counts only if it is usable and a peer can connect to it during the check.
 SERVER is an ID or an address. The exit status is 0 if the stop is safe, and 4 if it is not.`,
 		Example:           "  bellstore check-stop 10.0.0.7:9300 && ssh 10.0.0.7 systemctl restart bellstore-server",
 		ValidArgsFunction: cobra.NoFileCompletions,

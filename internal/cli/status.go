@@ -22,8 +22,8 @@ func newStatusCommand(output *printer) *cobra.Command {
 		Short: "Tell whether the data is safe, and summarize the cluster",
 		Long: `Tell whether the data is safe, and summarize the cluster.
 
-The exit status is 0 with full redundancy, 3 if a volume is degraded or incomplete,
-4 if a volume is unreadable, and 1 if no leading master answers.`,
+The exit status is 0 with full redundancy, 3 if a volume is degraded or incomplete
+or a server that is not drained is unusable, 4 if a volume is unreadable, and 1 if no leading master answers.`,
 		Args: cobra.NoArgs,
 	}
 	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
@@ -40,7 +40,7 @@ The exit status is 0 with full redundancy, 3 if a volume is degraded or incomple
 		}
 		verdict, exitError := judgeSafety(status)
 		sections := []string{verdict + "\n", formatSummary(status), formatServers(status.Servers, *maxRowCount),
-			formatVolumesAtRisk(status.Volumes), formatTasks(status.Tasks)}
+			formatFaults(status.Servers, *maxRowCount), formatVolumesAtRisk(status.Volumes), formatTasks(status.Tasks)}
 		sections = slices.DeleteFunc(sections, func(section string) bool { return section == "" })
 		return cmp.Or(output.printResult(status, strings.Join(sections, "\n")), exitError)
 	}
@@ -49,7 +49,7 @@ The exit status is 0 with full redundancy, 3 if a volume is degraded or incomple
 
 // judgeSafety returns the first line of the status, and the exitCode that goes with it or nil.
 func judgeSafety(status *protocol.ClusterStatus) (verdict string, exitError error) {
-	counts := status.VolumeCounts
+	counts, unusableCount := status.VolumeCounts, len(listUnusableServers(status.Servers))
 	switch {
 	case status.Health == protocol.Unreadable:
 		return fmt.Sprintf("UNREADABLE: photos in %s cannot be read until servers return.", formatCount(counts.Unreadable, "volume")), exitUnreadable
@@ -59,6 +59,9 @@ func judgeSafety(status *protocol.ClusterStatus) (verdict string, exitError erro
 	case status.Health == protocol.Incomplete:
 		return fmt.Sprintf("INCOMPLETE: %s may lack photos. Bring lost servers back, or accept the loss with 'bellstore acknowledge'. %s",
 			formatCount(counts.Incomplete, "volume"), formatTolerance(status.FailureTolerance)), exitDegraded
+	case unusableCount > 0:
+		return fmt.Sprintf("DEGRADED: all data has full redundancy, but the cluster has %s. %s",
+			formatCount(unusableCount, "unusable server"), formatTolerance(status.FailureTolerance)), exitDegraded
 	case counts.Writable+counts.Sealing+counts.Sealed == 0:
 		return "HEALTHY: the cluster has no volumes yet.", nil
 	default:
@@ -112,7 +115,7 @@ func sumFreeBytes(server protocol.ServerStatus) (freeBytes int64) {
 func describeServerState(server protocol.ServerStatus) string {
 	switch {
 	case !server.IsLive:
-		return "down"
+		return string(cmp.Or(server.Fault, "registering"))
 	case slices.ContainsFunc(server.Directories, func(directory clustermap.DirectoryReport) bool { return directory.Failure != "" }):
 		return "failed disk"
 	case server.IsDraining:
@@ -134,6 +137,9 @@ func formatServers(servers []protocol.ServerStatus, maxRowCount int) string {
 		state := describeServerState(server)
 		row := []any{server.ID, server.Address, server.Rack, state, server.ShardCount, server.ReplicaCount,
 			formatBytes(server.StoredBytes), formatBytes(sumFreeBytes(server))}
+		if server.Fault == protocol.FaultDown {
+			row = append(row[:len(row)-2], "-", "-")
+		}
 		if state == serverStateUp {
 			normalRows = append(normalRows, row)
 		} else {
@@ -144,6 +150,22 @@ func formatServers(servers []protocol.ServerStatus, maxRowCount int) string {
 	rows := slices.Concat(header, abnormalRows, normalRows)
 	if omittedCount := len(servers) - maxRowCount; omittedCount > 0 {
 		return formatTable(rows[:1+maxRowCount]) + fmt.Sprintf("(%s; raise --limit to list them)\n", formatCount(omittedCount, "more server"))
+	}
+	return formatTable(rows)
+}
+
+func listUnusableServers(servers []protocol.ServerStatus) []protocol.ServerStatus {
+	return slices.DeleteFunc(slices.Clone(servers), func(server protocol.ServerStatus) bool { return server.Fault == "" })
+}
+
+func formatFaults(servers []protocol.ServerStatus, maxRowCount int) string {
+	servers = listUnusableServers(servers)
+	if len(servers) == 0 {
+		return ""
+	}
+	rows := [][]any{{"UNUSABLE", "ADDRESS", "SINCE", "REASON"}}
+	for _, server := range servers[:min(len(servers), maxRowCount)] {
+		rows = append(rows, []any{server.ID, server.Address, server.FaultTime.UTC().Format(time.RFC3339), server.FaultReason})
 	}
 	return formatTable(rows)
 }

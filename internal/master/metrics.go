@@ -81,24 +81,30 @@ func (w gaugeWriter) writeVolumeGauges(status *protocol.ClusterStatus) {
 }
 
 func (w gaugeWriter) writeServerGauges(servers []protocol.ServerStatus) {
-	var liveCount int
-	var failedDirectoryCount, capacityBytes, freeBytes int64
+	counts := map[string]int{"live": 0}
+	for _, fault := range protocol.ServerFaults {
+		counts[string(fault)] = 0
+	}
+	var unusableCount, failedDirectoryCount, capacityBytes, freeBytes int64
 	for _, server := range servers {
-		if !server.IsLive {
-			continue
+		if server.IsLive {
+			counts["live"]++
+		} else if server.Fault != "" {
+			counts[string(server.Fault)]++
+			unusableCount++
 		}
-		liveCount++
 		for _, directory := range server.Directories {
-			if directory.Failure != "" {
+			if directory.Failure != "" && server.Fault != protocol.FaultDown {
 				failedDirectoryCount++
-				continue
+			} else if server.IsLive {
+				capacityBytes += directory.CapacityBytes
+				freeBytes += directory.FreeBytes
 			}
-			capacityBytes += directory.CapacityBytes
-			freeBytes += directory.FreeBytes
 		}
 	}
-	w.writeCounts("servers", "Registered servers by liveness.", "state", map[string]int{"live": liveCount, "down": len(servers) - liveCount})
-	w.writeGauge("failed_directories", "Data directories of live servers that are out of service.", failedDirectoryCount)
+	w.writeCounts("servers", "Servers that are live, or unusable by their fault.", "state", counts)
+	w.writeGauge("unusable_servers", "Servers with any fault that are not drained.", unusableCount)
+	w.writeGauge("failed_directories", "Data directories of running servers that are out of service.", failedDirectoryCount)
 	w.writeGauge("capacity_bytes", "Capacity of the data directories in service on live servers.", capacityBytes)
 	w.writeGauge("free_bytes", "Free space of the data directories in service on live servers.", freeBytes)
 }

@@ -75,6 +75,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	s.registerRouting()
 	s.registerOrders()
+	s.reporter.ServePeers(s.Node)
 	return s.serve(ctx, listener, s.newHTTPHandler(&config))
 }
 

@@ -44,6 +44,9 @@ type Server struct {
 	IsDraining bool      `cbor:"3,keyasint,omitempty"`
 	// IsReplaced is set if a new, empty server has taken the address.
 	IsReplaced bool `cbor:"4,keyasint,omitempty"`
+	// Fault and FaultReason say why the server is not live. The next leader starts from that verdict.
+	Fault       protocol.ServerFault `cbor:"5,keyasint,omitempty"`
+	FaultReason string               `cbor:"6,keyasint,omitempty"`
 }
 
 // Operation is the progress of a protocol.Operation. Its work is stored as intents in the volume records.

@@ -23,6 +23,8 @@ type Load struct {
 	DataSlotCount int
 	// ReplicaCount covers only writable volumes.
 	ReplicaCount int
+	// ShardCount and LogCount count the files that volumes expect on the server, until they are retired.
+	ShardCount, LogCount int
 }
 
 // State is the replicated state. It is safe for concurrent use.
@@ -105,6 +107,7 @@ func (c *contents) replaceRecord(record *lifecycle.Record) {
 }
 
 func (c *contents) addLoad(placement *clustermap.Placement, increment int) {
+	c.addFileCounts(placement, increment)
 	for slot, server := range placement.Holders() {
 		load := c.loads[server]
 		load.SlotCount += increment
@@ -114,6 +117,25 @@ func (c *contents) addLoad(placement *clustermap.Placement, increment int) {
 		if placement.State == clustermap.Writable && placement.HasReplica(server) {
 			load.ReplicaCount += increment
 		}
+		c.loads[server] = load
+	}
+}
+
+// addFileCounts includes the former members of a volume that is being salvaged, whose files a second salvage can use.
+func (c *contents) addFileCounts(placement *clustermap.Placement, increment int) {
+	if placement.State == clustermap.Retired {
+		return
+	}
+	for _, server := range placement.Members {
+		load := c.loads[server]
+		if placement.Generation != 0 {
+			load.ShardCount += increment
+		}
+		c.loads[server] = load
+	}
+	for _, server := range placement.Replicas {
+		load := c.loads[server]
+		load.LogCount += increment
 		c.loads[server] = load
 	}
 }

@@ -58,7 +58,7 @@ func TestSnapshotRestoresEverything(t *testing.T) {
 	require.NoError(t, restored.Restore(source))
 	assert.Equal(t, state.contents, restored.contents)
 	assert.Equal(t, state.Map.GetSnapshot(), restored.Map.GetSnapshot())
-	assert.Equal(t, Load{SlotCount: 1, DataSlotCount: 1, ReplicaCount: 1}, restored.GetLoad(3))
+	assert.Equal(t, Load{SlotCount: 1, DataSlotCount: 1, ReplicaCount: 1, LogCount: 1}, restored.GetLoad(3))
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {

@@ -13,6 +13,9 @@ import (
 const (
 	// HeartbeatTimeout is the time without a heartbeat after which a server is down.
 	HeartbeatTimeout = 3 * protocol.HeartbeatInterval
+	// maxHeartbeatDelay replaces HeartbeatTimeout while the server answers its peers. It is then only slow, or is
+	// finding another route to the leader.
+	maxHeartbeatDelay = 15 * time.Second
 	// leaderDiscoveryDelay is the extra time that servers get to find a new leader.
 	leaderDiscoveryDelay = protocol.HeartbeatInterval
 	// If more than one in massOutageDivisor servers was down when one returns, the others are probably
@@ -39,13 +42,17 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 	if request.Cluster == 0 || isDelta && (!isSameBoot || server.sequence < request.BaseSequence) {
 		return true
 	}
+	if !isSameBoot || !server.isReporting {
+		server.resetReachability(now)
+	}
 	server.bootID, server.sequence, server.IsReady = request.BootID, request.Sequence, request.IsReady
 	r.applyDirectories(server, request.Directories, now)
 	r.applyReports(server, request.Volumes, isDelta)
 	r.Traffic.addReport(&request.Traffic)
-	if !server.IsLive {
-		r.markLive(server, now)
+	for index := range request.ProbeResults {
+		r.applyProbeResult(server, &request.ProbeResults[index], now)
 	}
+	r.updateUsability(server, now)
 	return false
 }
 
@@ -79,35 +86,31 @@ func (r *Registry) applyDirectories(server *Server, directories []clustermap.Dir
 	server.Directories = directories
 }
 
-func (r *Registry) markLive(server *Server, now time.Time) {
-	r.markChanged(server, false)
-	if !server.DownTime.IsZero() {
-		r.recordEvent(server, now, "is live", fmt.Sprintf("heartbeat after %s down", now.Sub(server.DownTime).Round(time.Second)))
-		liveCount, _ := r.CountServers()
-		if holdTime := now.Add(HeartbeatTimeout); (len(r.servers)-liveCount)*massOutageDivisor > len(r.servers) && holdTime.After(r.RepairHoldTime) {
-			r.RepairHoldTime = holdTime
-		}
-	}
-	server.IsLive, server.IsReplaced, server.DownTime = true, false, time.Time{}
-}
-
 func (r *Registry) markDown(server *Server, now time.Time, reason string) {
-	server.IsLive, server.IsReady, server.DownTime = false, false, now
-	r.recordEvent(server, now, "is down", reason)
+	server.isReporting, server.IsReady = false, false
+	r.markUnusable(server, now, protocol.FaultDown, reason)
 }
 
-// ExpireServers marks the silent servers as down. Call it several times per heartbeat interval: a
-// longer gap means that the leader itself was paused, which does not count against the servers.
+// ExpireServers marks the silent servers as down, and queues the probes that are due. Call it several times per
+// heartbeat interval: a longer gap means that the leader itself was paused, which does not count against the servers.
 func (r *Registry) ExpireServers(now time.Time) {
 	if now.Sub(r.expiryTime) > protocol.HeartbeatInterval {
 		r.ExtendTimeouts(now)
 	}
 	r.expiryTime = now
+	reportingCount := 0
 	for _, server := range r.servers {
-		if server.DownTime.IsZero() && now.Sub(server.heartbeatTime) > HeartbeatTimeout {
-			r.markDown(server, now, fmt.Sprintf("no heartbeat for %s", HeartbeatTimeout))
+		silence := now.Sub(server.heartbeatTime)
+		isRunning := silence <= maxHeartbeatDelay && now.Sub(server.answerTime) <= HeartbeatTimeout
+		if fault, _ := server.GetFault(); fault != protocol.FaultDown && silence > HeartbeatTimeout && !isRunning {
+			r.markDown(server, now, fmt.Sprintf("no heartbeat for %s", silence.Truncate(time.Second)))
+		}
+		if server.isReporting {
+			reportingCount++
+			r.queueProbe(server, now)
 		}
 	}
+	r.witnessCount = reportingCount - 1
 }
 
 // ExtendTimeouts keeps the time since the last call of ExpireServers from counting against the servers.

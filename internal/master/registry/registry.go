@@ -17,7 +17,8 @@ import (
 // Server is the leader's view of one server. Its embedded state may be ahead of the committed one.
 type Server struct {
 	masterstate.Server
-	// IsLive is set while the server sends heartbeats and the registry has its whole inventory.
+	// IsLive is set while the server is usable: it sends heartbeats, the registry has its whole inventory,
+	// its peers reach it and it reaches them, and it has a directory in service. It may be full.
 	IsLive      bool
 	IsReady     bool
 	Directories []clustermap.DirectoryReport
@@ -26,9 +27,14 @@ type Server struct {
 	// maxFileBytes is the free space of the emptiest directory that is in service.
 	maxFileBytes  int64
 	heartbeatTime time.Time
-	bootID        clustermap.BootID
-	sequence      uint64
-	volumes       map[clustermap.VolumeID]struct{}
+	// answerTime is a time after which the server has answered a probe under bootID.
+	answerTime time.Time
+	// isReporting is set while the server sends heartbeats and the registry has its whole inventory.
+	isReporting  bool
+	reachability reachability
+	bootID       clustermap.BootID
+	sequence     uint64
+	volumes      map[clustermap.VolumeID]struct{}
 }
 
 // GetCapacity returns the totals of the directories that are in service.
@@ -57,10 +63,14 @@ type Registry struct {
 	// RepairHoldTime is the value for lifecycle.Environment.
 	RepairHoldTime time.Time
 
-	servers        map[clustermap.ServerID]*Server
-	reports        reportTable
-	changes        Changes
-	expiryTime     time.Time
+	servers               map[clustermap.ServerID]*Server
+	reports               reportTable
+	changes               Changes
+	startTime, expiryTime time.Time
+	// probeQueue holds the servers whose next probe waits for a witness.
+	probeQueue []*Server
+	// witnessCount is the number of peers that can probe a server, as of the last call of ExpireServers.
+	witnessCount   int
 	onReportChange func(clustermap.VolumeID)
 }
 
@@ -71,6 +81,7 @@ func New(committed []masterstate.Server, now time.Time, onReportChange func(clus
 		Traffic:        Traffic{startTime: now},
 		servers:        map[clustermap.ServerID]*Server{},
 		reports:        newReportTable(),
+		startTime:      now,
 		expiryTime:     now,
 		onReportChange: onReportChange,
 	}
@@ -90,15 +101,25 @@ func (r *Registry) ListServers() []*Server {
 	})
 }
 
-// GetServerState returns the planner's view of a server. A placement that was adopted from the
-// servers can name one that never registered; it counts as down since the registry's last registration.
+// ListUnregistered describes those of ids that never registered, sorted by ID. A placement that was adopted
+// from the servers can name one. It counts as down since the registry's last registration.
+func (r *Registry) ListUnregistered(ids []clustermap.ServerID) (servers []*Server) {
+	for _, id := range slices.Sorted(slices.Values(ids)) {
+		if r.servers[id] == nil {
+			servers = append(servers, &Server{Server: masterstate.Server{Entry: clustermap.Server{ID: id}, DownTime: cmp.Or(r.RegistrationTime, r.startTime)}})
+		}
+	}
+	return servers
+}
+
+// GetServerState returns the planner's view of a server, which need not be registered.
 func (r *Registry) GetServerState(id clustermap.ServerID) lifecycle.ServerState {
 	server := r.servers[id]
 	if server == nil {
 		return lifecycle.ServerState{DownTime: r.RegistrationTime}
 	}
 	state := lifecycle.ServerState{IsLive: server.IsLive, IsDraining: server.IsDraining, IsReplaced: server.IsReplaced, DownTime: server.DownTime, FreeBytes: server.maxFileBytes}
-	state.Rack = server.Entry.Rack
+	state.Rack, state.Fault = server.Entry.Rack, server.Fault
 	if state.DownTime.IsZero() {
 		state.DownTime = server.heartbeatTime
 	}

@@ -140,6 +140,7 @@ func (c *fakeCluster) sendHeartbeat(ctx context.Context, server *fakeServer) {
 	if err != nil {
 		return
 	}
+	c.executeProbes(server, response.Probes)
 	if response.NeedsInventory {
 		server.wake.Notify()
 	} else {

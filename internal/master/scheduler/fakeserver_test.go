@@ -21,6 +21,9 @@ type fakeServer struct {
 	bootID           clustermap.BootID
 	incarnation      uint64
 	isDown, isPaused bool
+	// refusesConnections leaves the server's heartbeats intact.
+	refusesConnections bool
+	probeResults       []protocol.ProbeResult
 	// jobErr fails every job that installs a shard on this server.
 	jobErr                         error
 	volumes                        map[clustermap.VolumeID]*fakeVolume
@@ -51,6 +54,7 @@ func (s *fakeServer) buildHeartbeat() *protocol.HeartbeatRequest {
 		Server: s.entry, Cluster: s.cluster, BootID: s.bootID, Sequence: s.sequence, BaseSequence: s.acknowledgedSequence,
 		Incarnation: s.incarnation, IsReady: true, Directories: []clustermap.DirectoryReport{{CapacityBytes: 1 << 40, FreeBytes: 1 << 39}},
 	}
+	request.ProbeResults, s.probeResults = s.probeResults, nil
 	if s.acknowledgedSequence == 0 {
 		for id := range s.volumes {
 			s.changed[id] = true
@@ -68,6 +72,17 @@ func (s *fakeServer) buildHeartbeat() *protocol.HeartbeatRequest {
 	return request
 }
 
+func (c *fakeCluster) executeProbes(witness *fakeServer, probes []protocol.Probe) {
+	for _, probe := range probes {
+		result := protocol.ProbeResult{Probe: probe, Failure: "connection refused"}
+		if target := c.servers[probe.Target.ID]; target.isReachable() && !target.refusesConnections {
+			result = protocol.ProbeResult{Probe: probe, BootID: target.bootID}
+		}
+		witness.probeResults = append(witness.probeResults, result)
+		witness.wake.Notify()
+	}
+}
+
 // callServer runs handle after delay, with the checks that every order gets.
 func (c *fakeCluster) callServer(ctx context.Context, peer transport.Peer, order *protocol.Order, delay time.Duration, handle func(*fakeServer) error) error {
 	if !wait.Sleep(ctx, delay) {
@@ -81,7 +96,7 @@ func (c *fakeCluster) callServer(ctx context.Context, peer transport.Peer, order
 		return ctx.Err()
 	}
 	defer c.mutex.Unlock()
-	if server.isDown || server.entry.Address != peer.Address {
+	if server.isDown || server.refusesConnections || server.entry.Address != peer.Address {
 		return errcode.Unreachable
 	}
 	if order != nil {

@@ -60,6 +60,7 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest, cluster c
 	// A new leader waits for the inventories.
 	if !needsInventory {
 		response.MinGap = time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
+		response.Probes = s.registry.TakeProbes(request.Server.ID, time.Now())
 	}
 	return response
 }

@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
 // GetStatus implements protocol.GetStatus, except for the addresses of the masters.
@@ -92,16 +89,22 @@ func (s *Scheduler) listWorstVolumes(maxCount int) []protocol.VolumeStatus {
 
 func (s *Scheduler) listServerStatuses() []protocol.ServerStatus {
 	statuses := []protocol.ServerStatus{}
-	for _, server := range s.registry.ListServers() {
-		isRetired := !server.IsLive && (server.IsDraining || server.IsReplaced) && s.state.GetLoad(server.Entry.ID).SlotCount == 0
-		if isRetired {
+	for _, server := range slices.Concat(s.registry.ListServers(), s.registry.ListUnregistered(s.state.ListHolders())) {
+		load := s.state.GetLoad(server.Entry.ID)
+		if isRetired := !server.IsLive && (server.IsDraining || server.IsReplaced) && load.SlotCount == 0; isRetired {
 			continue
 		}
-		statuses = append(statuses, protocol.ServerStatus{
-			Server: server.Entry, IsLive: server.IsLive, IsReady: server.IsReady, IsDraining: server.IsDraining,
-			ShardCount: server.Inventory.ShardCount, ReplicaCount: server.Inventory.ReplicaCount, StoredBytes: server.Inventory.StoredBytes,
-			Directories: server.Directories,
-		})
+		status := protocol.ServerStatus{
+			Server: server.Entry, IsLive: server.IsLive, IsReady: server.IsReady, IsDraining: server.IsDraining, FaultTime: server.DownTime,
+			ShardCount: server.Inventory.ShardCount, ReplicaCount: server.Inventory.ReplicaCount, Directories: server.Directories,
+		}
+		if status.Fault, status.FaultReason = server.GetFault(); status.Fault != protocol.FaultDown {
+			status.StoredBytes = server.Inventory.StoredBytes
+		}
+		if !server.IsLive {
+			status.ShardCount, status.ReplicaCount = load.ShardCount, load.LogCount
+		}
+		statuses = append(statuses, status)
 	}
 	return statuses
 }
@@ -113,53 +116,4 @@ func (s *Scheduler) listTaskStatuses(maxCount int) []protocol.TaskStatus {
 	}
 	slices.SortFunc(statuses, func(a, b protocol.TaskStatus) int { return a.StartTime.Compare(b.StartTime) })
 	return statuses[:min(len(statuses), maxCount)]
-}
-
-// CheckStop implements protocol.CheckStop.
-func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRequest) (*protocol.CheckStopResponse, error) {
-	if err := s.WaitUntilSettled(ctx); err != nil {
-		return nil, err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	isStopped, err := s.selectServers(request)
-	if err != nil {
-		return nil, err
-	}
-	getServer := func(id clustermap.ServerID) lifecycle.ServerState {
-		return lifecycle.ServerState{IsLive: !isStopped[id] && s.registry.GetServerState(id).IsLive}
-	}
-	response := &protocol.CheckStopResponse{ServerCount: len(isStopped), UnreadableVolumes: []clustermap.VolumeID{}, FailureTolerance: clustermap.ParityShardCount}
-	for _, record := range s.listUnfencedRecords() {
-		status := lifecycle.AssessVolume(record.Placement, s.registry.GetReports(record.Volume), getServer)
-		response.FailureTolerance = min(response.FailureTolerance, status.FailureTolerance)
-		if status.Health == protocol.Unreadable {
-			response.UnreadableVolumes = append(response.UnreadableVolumes, record.Volume)
-		}
-	}
-	slices.Sort(response.UnreadableVolumes)
-	return response, nil
-}
-
-func (s *Scheduler) selectServers(request *protocol.CheckStopRequest) (map[clustermap.ServerID]bool, error) {
-	selected := map[clustermap.ServerID]bool{}
-	for _, name := range request.Servers {
-		server, err := s.findServer(name)
-		if err != nil {
-			return nil, err
-		}
-		selected[server.Entry.ID] = true
-	}
-	for _, rack := range request.Racks {
-		isKnown := false
-		for _, server := range s.registry.ListServers() {
-			if strings.EqualFold(server.Entry.Rack, strings.TrimSpace(rack)) {
-				selected[server.Entry.ID], isKnown = true, true
-			}
-		}
-		if !isKnown {
-			return nil, errcode.InvalidArgument.Errorf("no server is in rack %q", rack)
-		}
-	}
-	return selected, nil
 }

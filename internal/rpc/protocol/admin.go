@@ -151,9 +151,15 @@ type VolumeCounts struct {
 // ServerStatus describes one registered server.
 type ServerStatus struct {
 	clustermap.Server
-	IsLive       bool                         `json:"live"`
-	IsReady      bool                         `json:"ready"`
-	IsDraining   bool                         `json:"draining"`
+	// IsLive is set while the server is usable. Otherwise it has been unusable since FaultTime, or is registering.
+	IsLive      bool        `json:"live"`
+	Fault       ServerFault `json:"fault,omitempty"`
+	FaultReason string      `json:"fault_reason,omitempty"`
+	FaultTime   time.Time   `json:"unusable_since,omitzero"`
+	IsReady     bool        `json:"ready"`
+	IsDraining  bool        `json:"draining"`
+	// ShardCount and ReplicaCount count the files that a live server reports, and those that the placements
+	// assign to any other. StoredBytes is zero for a server that is down.
 	ShardCount   int                          `json:"shard_count"`
 	ReplicaCount int                          `json:"replica_count"`
 	StoredBytes  int64                        `json:"stored_bytes"`

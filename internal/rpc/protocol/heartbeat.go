@@ -31,6 +31,8 @@ type HeartbeatRequest struct {
 	Incarnation uint64 `cbor:"9,keyasint,omitempty"`
 	// IsReady is set once the server has finished its catch-up after a start.
 	IsReady bool `cbor:"10,keyasint,omitempty"`
+	// ProbeResults holds the results since the previous heartbeat.
+	ProbeResults []ProbeResult `cbor:"11,keyasint,omitempty"`
 }
 
 // HeartbeatResponse acknowledges a heartbeat.
@@ -45,6 +47,8 @@ type HeartbeatResponse struct {
 	MinGap time.Duration `cbor:"4,keyasint,omitempty"`
 	// MayHaveVolumes is set unless the leader has merged the servers' reports and found no volume.
 	MayHaveVolumes bool `cbor:"5,keyasint,omitempty"`
+	// Probes asks the server to check that other servers are reachable.
+	Probes []Probe `cbor:"6,keyasint,omitempty"`
 	// IsOutOfSpace is set if no volume accepts uploads, and none can be created for lack of space.
 	IsOutOfSpace bool `cbor:"10,keyasint,omitempty"`
 }

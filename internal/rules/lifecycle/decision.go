@@ -22,7 +22,10 @@ type Config struct {
 
 // ServerState is the leader's view of a server.
 type ServerState struct {
-	IsLive     bool
+	// IsLive is set while the server is usable. It may be full.
+	IsLive bool
+	// Fault is why the server is not live.
+	Fault      protocol.ServerFault
 	IsDraining bool
 	// IsReplaced is set if the server is down and a new, empty server has taken its address.
 	IsReplaced bool

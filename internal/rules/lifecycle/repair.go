@@ -28,6 +28,10 @@ func (p *pass) isLost(server clustermap.ServerID, gracePeriod time.Duration) boo
 	if state.IsLive {
 		return false
 	}
+	// A directory stays out of service until its server restarts.
+	if state.Fault == protocol.FaultUnwritable {
+		gracePeriod = 0
+	}
 	return state.IsReplaced || p.hasReached(p.RepairHoldTime) && (p.isUrgent() || p.hasReached(state.DownTime.Add(gracePeriod)))
 }
 

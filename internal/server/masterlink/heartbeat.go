@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -46,6 +47,8 @@ type Reporter struct {
 	logger         *slog.Logger
 	wakeUp         wait.Signal
 	isClusterEmpty atomic.Bool
+	// witness is nil unless ServePeers was called.
+	witness *witness
 
 	mutex sync.Mutex
 	// changed holds every volume whose report may differ from the last one that was sent.
@@ -64,6 +67,9 @@ func NewReporter(masters *leaderclient.Client, logger *slog.Logger) *Reporter {
 		sequence: initialSequence, acknowledgedSequence: initialSequence,
 	}
 }
+
+// ServePeers makes the server execute the leader's probes, and answer those of its peers. Call it before Run.
+func (r *Reporter) ServePeers(n *node.Node) { r.witness = newWitness(n, r.wakeUp.Notify) }
 
 // MarkChanged schedules a heartbeat with the report of volume. It never blocks.
 func (r *Reporter) MarkChanged(volume clustermap.VolumeID) {
@@ -129,18 +135,24 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 	request := inventory.DescribeServer()
 	r.sequence++
 	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports
+	if r.witness != nil {
+		request.ProbeResults = r.witness.takeResults()
+	}
 	return request
 }
 
 func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request *protocol.HeartbeatRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	callCtx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
-	response, err := leaderclient.Call(ctx, r.masters, protocol.Heartbeat, request)
+	response, err := leaderclient.Call(callCtx, r.masters, protocol.Heartbeat, request)
 	if err != nil {
 		for _, report := range request.Volumes {
 			r.MarkChanged(report.Volume)
 		}
 		return err
+	}
+	if r.witness != nil {
+		r.witness.startProbes(ctx, response.Probes)
 	}
 	r.masters.AddAddresses(response.Masters)
 	r.acknowledgedSequence, r.requestedGap = request.Sequence, response.MinGap

@@ -1,0 +1,169 @@
+package registry
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+const (
+	// probeInterval is the mean time between the probes of a server whose verdict is not in doubt.
+	probeInterval = 5 * time.Second
+	// voteInterval is that time while it is in doubt. With decisiveMargin, it sets the shortest outage that counts.
+	voteInterval = 400 * time.Millisecond
+	// decisiveMargin is the lead in witnesses that changes a verdict. In a small cluster, a majority does too.
+	decisiveMargin = 8
+	// maxVoteCount ends a round in which neither side gets a lead.
+	maxVoteCount = 8 * decisiveMargin
+	// maxProbesPerHeartbeat lets the witnesses keep up while every verdict is in doubt.
+	maxProbesPerHeartbeat = 4
+	// lateHeartbeatDelay is the time without a heartbeat from which peers are asked whether the server runs.
+	lateHeartbeatDelay = protocol.HeartbeatInterval * 3 / 2
+)
+
+// reachability is the verdict of the witnesses on one server. A probe result that contradicts the verdict
+// starts a round, in which each witness has one vote. So no single witness can change a verdict.
+type reachability struct {
+	isUnreachable bool
+	// failure is that of the last failed probe.
+	failure string
+	voters  []clustermap.ServerID
+	// margin is the number of votes against the verdict, minus those for it. It is 0 outside a round.
+	margin int
+
+	// resetTime is the earliest request time of a probe that counts.
+	resetTime time.Time
+	// reachedTime is the request time of the last successful probe. Probes repeat until it is after requiredTime.
+	reachedTime, requiredTime time.Time
+	// requestTime is that of the last probe, and dueTime that of the next routine one.
+	requestTime, dueTime time.Time
+	isQueued             bool
+
+	// failedProbes are the latest probes that this server has executed as a witness since one succeeded.
+	failedProbes []failedProbe
+	isIsolated   bool
+}
+
+type failedProbe struct {
+	target     *Server
+	reportTime time.Time
+}
+
+// resetReachability discards the votes, and keeps only a verdict that is in effect.
+func (s *Server) resetReachability(now time.Time) {
+	s.reachability = reachability{
+		isUnreachable: s.Fault == protocol.FaultUnreachable, isIsolated: s.Fault == protocol.FaultIsolated,
+		resetTime: now, requiredTime: now, isQueued: s.reachability.isQueued,
+	}
+}
+
+// WasReached reports whether a peer has connected to the server after startTime, with no open round against it.
+func (s *Server) WasReached(startTime time.Time) bool {
+	return s.reachability.margin == 0 && !s.reachability.reachedTime.Before(startTime)
+}
+
+// RequireProbes makes the witnesses probe each live server until WasReached(now) is true.
+func (r *Registry) RequireProbes(now time.Time) {
+	for _, server := range r.servers {
+		server.reachability.requiredTime = now
+	}
+}
+
+// queueProbe queues the next probe of server if that is due.
+func (r *Registry) queueProbe(server *Server, now time.Time) {
+	state := &server.reachability
+	if len(state.voters) >= min(r.witnessCount, maxVoteCount) {
+		state.voters, state.margin = nil, 0
+	}
+	isInDoubt := state.margin > 0 || !state.isUnreachable && (!server.WasReached(state.requiredTime) || now.Sub(server.heartbeatTime) > lateHeartbeatDelay)
+	if isDue := !now.Before(state.dueTime) || isInDoubt && now.Sub(state.requestTime) >= voteInterval; isDue && !state.isQueued {
+		state.isQueued, r.probeQueue = true, append(r.probeQueue, server)
+	}
+}
+
+// TakeProbes returns the probes for the response to a heartbeat of witness.
+func (r *Registry) TakeProbes(witness clustermap.ServerID, now time.Time) (probes []protocol.Probe) {
+	addProbe := func(target *Server) {
+		probes = append(probes, protocol.Probe{Target: transport.Peer{Address: target.Entry.Address, ID: target.Entry.ID}, RequestTime: now.Sub(r.startTime)})
+	}
+	r.probeQueue = slices.DeleteFunc(r.probeQueue, func(target *Server) bool {
+		if len(probes) == maxProbesPerHeartbeat || target.Entry.ID == witness || slices.Contains(target.reachability.voters, witness) {
+			return false
+		}
+		state := &target.reachability
+		// The jitter keeps the phases of the heartbeats from selecting the same witness each time.
+		state.isQueued, state.requestTime, state.dueTime = false, now, now.Add(probeInterval/2+rand.N(probeInterval))
+		addProbe(target)
+		return true
+	})
+	// A witness whose probes fail gets more, which show whether it reaches any peer.
+	if state := &r.servers[witness].reachability; len(probes) == 0 && (state.isIsolated || len(state.failedProbes) > 0) {
+		for id, target := range r.servers {
+			if target.IsLive && id != witness {
+				addProbe(target)
+				break
+			}
+		}
+	}
+	return probes
+}
+
+func (r *Registry) applyProbeResult(witness *Server, result *protocol.ProbeResult, now time.Time) {
+	target, requestTime := r.servers[result.Target.ID], r.startTime.Add(result.RequestTime)
+	if target == nil || !target.isReporting || requestTime.Before(target.reachability.resetTime) || requestTime.After(now) {
+		return
+	}
+	if result.Failure != "" {
+		target.reachability.failure = result.Failure
+		r.recordFailedProbe(witness, target, now)
+	} else {
+		witness.reachability.failedProbes, witness.reachability.isIsolated = nil, false
+		if requestTime.After(target.reachability.reachedTime) {
+			target.reachability.reachedTime = requestTime
+		}
+		if result.BootID == target.bootID && requestTime.After(target.answerTime) {
+			target.answerTime = requestTime
+		}
+	}
+	r.recordVote(&target.reachability, witness.Entry.ID, result.Failure != "")
+}
+
+func (r *Registry) recordVote(state *reachability, witness clustermap.ServerID, isUnreachable bool) {
+	if slices.Contains(state.voters, witness) {
+		return
+	}
+	if state.voters = append(state.voters, witness); isUnreachable == state.isUnreachable {
+		state.margin--
+	} else {
+		state.margin++
+	}
+	if opposingCount := (len(state.voters) + state.margin) / 2; state.margin >= decisiveMargin || r.isMajority(opposingCount) {
+		state.isUnreachable, state.margin = !state.isUnreachable, 0
+	}
+	if state.margin <= 0 {
+		state.voters, state.margin = nil, 0
+	}
+}
+
+// isMajority reports whether count is more than one, and more than half of a server's peers.
+func (r *Registry) isMajority(count int) bool { return count > max(r.witnessCount/2, 1) }
+
+// recordFailedProbe finds a witness that reaches no peer. A failure counts once another witness has reached its target.
+func (r *Registry) recordFailedProbe(witness, target *Server, now time.Time) {
+	state := &witness.reachability
+	isRepeated := slices.ContainsFunc(state.failedProbes, func(probe failedProbe) bool { return probe.target == target })
+	if target.IsLive && !isRepeated {
+		state.failedProbes = append(state.failedProbes[max(len(state.failedProbes)-2*decisiveMargin, 0):], failedProbe{target, now})
+	}
+	refutedCount := 0
+	for _, probe := range state.failedProbes {
+		if probe.target.WasReached(probe.reportTime) {
+			refutedCount++
+		}
+	}
+	state.isIsolated = state.isIsolated || refutedCount >= decisiveMargin || r.isMajority(refutedCount)
+}
