@@ -19,10 +19,15 @@ import (
 type Config struct {
 	// Endpoints lists the host:port addresses of masters or servers. One that answers is enough.
 	Endpoints []string
-	// Token is a bearer token from "bellstore token". A cluster without a key needs none.
+	// Token is a bearer token from "bellstore token". A cluster without a key needs none. It names the
+	// cluster's CA, so a client with a token uses TLS and sends it only to nodes of that cluster.
 	Token string
-	// TLS, if not nil, encrypts every connection.
+	// TLS, if not nil, verifies the nodes instead of the token's CA. Beyond loopback, a client without a
+	// token needs it, with the output of "bellstore ca" in RootCAs.
 	TLS *tls.Config
+	// InsecureCleartext sends the token, IDs and photos unencrypted to unauthenticated nodes, unless TLS is set.
+	// Beyond loopback, the nodes must run with --insecure-cleartext.
+	InsecureCleartext bool
 }
 
 type (
@@ -52,7 +57,8 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, convertError(err)
 	}
-	connections := transport.NewClient(transport.ClientConfig{Security: transport.Security{TLS: config.TLS}, Token: config.Token})
+	security := transport.Security{TLS: config.TLS, InsecureCleartext: config.InsecureCleartext}
+	connections := transport.NewClient(transport.ClientConfig{Security: security, Token: config.Token})
 	client := &Client{
 		reader:    router.New(router.Config{Transport: connections, Bootstrap: func() []string { return endpoints }}),
 		transport: connections,

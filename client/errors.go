@@ -15,7 +15,8 @@ var (
 	// ErrUnavailable means that a retry may succeed: servers are unreachable, overloaded or out of space,
 	// or the absence of the photo cannot be proved.
 	ErrUnavailable = errors.New("store unavailable")
-	// ErrUnauthorized means that the token is missing, invalid, expired or lacks the scope.
+	// ErrUnauthorized means that the token is missing, invalid, expired or lacks the scope, or that the
+	// client has no means to authenticate the nodes.
 	ErrUnauthorized = errors.New("unauthorized")
 	// ErrTooLarge means that the photo exceeds the servers' size limit.
 	ErrTooLarge = errors.New("photo too large")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -51,6 +52,30 @@ func newTokenCommand(output *printer) *cobra.Command {
 			return err
 		}
 		return output.printResult(map[string]any{"token": token, "scope": scope, "expires_at": expiryTime}, token)
+	}
+	return command
+}
+
+func newCACommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "ca --key-file FILE",
+		Short: "Print the CA certificates that verify the nodes",
+		Long: `Print the CA certificate of each key in the key file as PEM, for curl, nginx, Prometheus and clients without a token.
+
+The output holds no secret. Export it again after each change of the key file.`,
+		Example: "  bellstore ca --key-file cluster.key > ca.crt",
+		Args:    cobra.NoArgs,
+	}
+	keyFile := command.Flags().String("key-file", "", "cluster key `file`")
+	requireFlags(command, "key-file")
+
+	command.RunE = func(*cobra.Command, []string) error {
+		keyring, err := auth.LoadKeyring(*keyFile)
+		if err != nil {
+			return err
+		}
+		bundle := string(keyring.ExportAuthorities())
+		return output.printResult(map[string]string{"certificates": bundle}, strings.TrimSpace(bundle))
 	}
 	return command
 }

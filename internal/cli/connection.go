@@ -31,12 +31,13 @@ const (
 
 // connectionFlags are the flags of every client command.
 type connectionFlags struct {
-	endpoints     []string
-	endpointsFlag addressListValue
-	token         string
-	keyFile       string
-	tlsCA         string
-	timeout       time.Duration
+	endpoints         []string
+	endpointsFlag     addressListValue
+	token             string
+	keyFile           string
+	tlsCA             string
+	insecureCleartext bool
+	timeout           time.Duration
 }
 
 func addConnectionFlags(flags *pflag.FlagSet, defaultTimeout time.Duration) *connectionFlags {
@@ -49,14 +50,15 @@ func addConnectionFlags(flags *pflag.FlagSet, defaultTimeout time.Duration) *con
 	flags.Var(&f.endpointsFlag, "endpoints", "addresses of masters or servers")
 	flags.StringVar(&f.token, "token", "", "bearer token; prefer BELLSTORE_TOKEN, which other users cannot see")
 	flags.StringVar(&f.keyFile, "key-file", "", "cluster key `file` from which to issue a token, if --token is not set")
-	flags.StringVar(&f.tlsCA, "tls-ca", "", "connect with TLS, and trust the CA certificates in this PEM `file`")
+	flags.StringVar(&f.tlsCA, "tls-ca", "", "verify the nodes with the CA certificates in this PEM `file`, not with the token's CA")
+	flags.BoolVar(&f.insecureCleartext, "insecure-cleartext", false, "send the token, IDs and photos unencrypted, unless --tls-ca is set")
 	addDurationFlag(flags, &f.timeout, "timeout", defaultTimeout, "time limit of each request")
 	return f
 }
 
 // buildConfig loads the credentials for scope, and checks that an endpoint accepts connections.
 func (f *connectionFlags) buildConfig(ctx context.Context, scope auth.Scope) (config client.Config, err error) {
-	config = client.Config{Endpoints: f.endpoints, Token: strings.TrimSpace(f.token)}
+	config = client.Config{Endpoints: f.endpoints, Token: strings.TrimSpace(f.token), InsecureCleartext: f.insecureCleartext}
 	if f.timeout == 0 {
 		return config, errcode.InvalidArgument.Errorf("--timeout must be positive")
 	}
@@ -68,10 +70,17 @@ func (f *connectionFlags) buildConfig(ctx context.Context, scope auth.Scope) (co
 	if config.TLS, err = transport.LoadTLS(transport.TLSFiles{CA: f.tlsCA}); err != nil {
 		return config, err
 	}
-	if config.TLS == nil && f.endpointsFlag.hasHTTPS {
-		config.TLS = &tls.Config{} // Trusts the system's roots.
+	if f.endpointsFlag.hasHTTPS {
+		config.InsecureCleartext = false
+		if _, hasAuthority := auth.ReadFingerprint(config.Token); config.TLS == nil && !hasAuthority {
+			config.TLS = &tls.Config{} // Trusts the system's roots.
+		}
 	}
 	return config, checkReachable(ctx, f.endpoints)
+}
+
+func getSecurity(config client.Config) transport.Security {
+	return transport.Security{TLS: config.TLS, InsecureCleartext: config.InsecureCleartext}
 }
 
 // checkReachable fails at once if no endpoint listens. The clients would retry until their timeout.
@@ -127,7 +136,7 @@ func (f *connectionFlags) openLeaderClient(ctx context.Context) (leader *leaderc
 	if err != nil {
 		return nil, nil, err
 	}
-	transportClient := transport.NewClient(transport.ClientConfig{Security: transport.Security{TLS: config.TLS}, Token: config.Token})
+	transportClient := transport.NewClient(transport.ClientConfig{Security: getSecurity(config), Token: config.Token})
 	return leaderclient.New(transportClient, f.endpoints), transportClient.Close, nil
 }
 

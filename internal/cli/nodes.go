@@ -20,18 +20,20 @@ const masterGCPercent = 50
 
 // nodeFlags are the flags that masters, servers and "cluster up" share.
 type nodeFlags struct {
-	keyFile          string
-	tlsFiles         transport.TLSFiles
-	requireReadToken bool
-	logLevel         slog.Level
+	keyFile           string
+	tlsFiles          transport.TLSFiles
+	requireReadToken  bool
+	insecureCleartext bool
+	logLevel          slog.Level
 }
 
 func addNodeFlags(flags *pflag.FlagSet) *nodeFlags {
 	f := &nodeFlags{}
 	flags.Var((*pathValue)(&f.keyFile), "key-file", "cluster key; required to listen on a non-loopback address")
-	flags.Var((*pathValue)(&f.tlsFiles.Certificate), "tls-cert", "PEM certificate; enables TLS for all traffic")
+	flags.Var((*pathValue)(&f.tlsFiles.Certificate), "tls-cert", "PEM certificate that replaces the one derived from the cluster key")
 	flags.Var((*pathValue)(&f.tlsFiles.Key), "tls-key", "PEM private key of --tls-cert")
 	flags.Var((*pathValue)(&f.tlsFiles.CA), "tls-ca", "PEM certificates that verify the other nodes")
+	flags.BoolVar(&f.insecureCleartext, "insecure-cleartext", false, "accept unencrypted connections from any address, and call other nodes unencrypted; set it on all nodes")
 	flags.BoolVar(&f.requireReadToken, "require-read-token", false, "refuse reads that carry no token")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	return f
@@ -49,6 +51,7 @@ func (f *nodeFlags) loadSecurity() (security transport.Security, err error) {
 			return security, err
 		}
 	}
+	security.InsecureCleartext = f.insecureCleartext
 	security.TLS, err = transport.LoadTLS(f.tlsFiles)
 	return security, err
 }

@@ -88,7 +88,7 @@ Every flag has an environment variable: --key-file is BELLSTORE_KEY_FILE.`,
 	addCommandGroup(root, nodeGroup, newClusterCommand(output), newMasterCommand(output), newServerCommand(output))
 	addCommandGroup(root, "Photos:", newPutCommand(output), newGetCommand(output), newDeleteCommand(output), newLocateCommand(output))
 	addCommandGroup(root, "Operations:", append(newOperationCommands(output), newStatusCommand(output), newCheckStopCommand(output), newSalvageCommand(output))...)
-	addCommandGroup(root, "Access:", newKeygenCommand(output), newTokenCommand(output))
+	addCommandGroup(root, "Access:", newKeygenCommand(output), newTokenCommand(output), newCACommand(output))
 	return root
 }
 

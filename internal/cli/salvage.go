@@ -90,7 +90,7 @@ func createWritableDirectory(path string) error {
 // openNodeClient returns a client that authenticates with the cluster key, and never with a token.
 func (f *connectionFlags) openNodeClient(ctx context.Context) (*transport.Client, error) {
 	config, err := f.buildConfig(ctx, auth.ScopeAdmin)
-	security := transport.Security{TLS: config.TLS}
+	security := getSecurity(config)
 	if err == nil && f.keyFile != "" {
 		security.Keys, err = auth.LoadKeyring(f.keyFile)
 	}

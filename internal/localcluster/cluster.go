@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,7 +51,6 @@ func (n *Node) Name() string { return filepath.Base(n.Directory) }
 type Cluster struct {
 	config        Config
 	ports         *portAllocator
-	httpClient    *http.Client
 	directoryLock *os.File
 
 	mutex   sync.Mutex
@@ -76,7 +74,6 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	cluster := &Cluster{
 		config:        config,
 		ports:         newPortAllocator(config.BasePort),
-		httpClient:    newHTTPClient(config.TLS),
 		directoryLock: directoryLock,
 	}
 	if err := cluster.startNodes(ctx); err != nil {

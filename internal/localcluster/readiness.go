@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
 
@@ -26,10 +27,12 @@ const (
 	maxLogTailSize  = 2048
 )
 
-func newHTTPClient(tlsConfig *tls.Config) *http.Client {
+// newHTTPClient returns a client that sends token only to a node that it has authenticated.
+func (c *Cluster) newHTTPClient(token string) *http.Client {
+	dialer := transport.NewDialer(transport.ClientConfig{Security: transport.Security{TLS: c.config.TLS}, Token: token})
 	return &http.Client{
 		Timeout:   requestTimeout,
-		Transport: &http.Transport{TLSClientConfig: tlsConfig.Clone(), DisableKeepAlives: true},
+		Transport: &http.Transport{DialContext: dialer.DialContext, DialTLSContext: dialer.DialContext, DisableKeepAlives: true},
 	}
 }
 
@@ -160,7 +163,7 @@ func (c *Cluster) sendRequest(ctx context.Context, method, url, token, body stri
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := c.httpClient.Do(request)
+	response, err := c.newHTTPClient(token).Do(request)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -4,13 +4,13 @@ package httpstore
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -37,7 +37,8 @@ var codesByStatus = map[int]errcode.Code{
 // Config holds the optional settings of a Client.
 type Config struct {
 	Token string
-	TLS   *tls.Config
+	// DialContext, if set, opens the connections, and adds TLS where they need it.
+	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// ReadFailoverTimeout, unless zero, is the time without a response header after which a GET
 	// request goes to another server.
 	ReadFailoverTimeout time.Duration
@@ -47,7 +48,6 @@ type Config struct {
 // a connection failure until that server answers a probe.
 type Client struct {
 	config                        Config
-	scheme                        string
 	readTransport, writeTransport *http.Transport
 	// failedAddresses is a set of strings.
 	failedAddresses sync.Map
@@ -57,12 +57,9 @@ type Client struct {
 
 // NewClient returns a client, which the caller must close.
 func NewClient(config Config) *Client {
-	transport := &http.Transport{TLSClientConfig: config.TLS, MaxIdleConnsPerHost: maxIdleConnectionsPerHost, DisableCompression: true}
-	c := &Client{config: config, scheme: "http://", readTransport: transport.Clone(), writeTransport: transport}
+	transport := &http.Transport{DialContext: config.DialContext, MaxIdleConnsPerHost: maxIdleConnectionsPerHost, DisableCompression: true}
+	c := &Client{config: config, readTransport: transport.Clone(), writeTransport: transport}
 	c.readTransport.ResponseHeaderTimeout = config.ReadFailoverTimeout
-	if config.TLS != nil {
-		c.scheme = "https://"
-	}
 	c.probeContext, c.stopProbes = context.WithCancel(context.Background())
 	return c
 }
@@ -148,7 +145,7 @@ func (c *Client) sendToAny(ctx context.Context, request Request, consume func(io
 
 // sendTo uses RoundTrip because the errors of http.Client quote the URL, which holds the photo ID.
 func (c *Client) sendTo(ctx context.Context, address string, request Request, consume func(io.Reader) error) error {
-	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, c.scheme+address+request.Path, bytes.NewReader(request.Photo))
+	httpRequest, err := http.NewRequestWithContext(ctx, request.Method, "http://"+address+request.Path, bytes.NewReader(request.Photo))
 	if err != nil {
 		return errcode.InvalidArgument.Errorf("server address %q is not valid in a URL", address)
 	}

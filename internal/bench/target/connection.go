@@ -42,10 +42,13 @@ func Connect(config client.Config) (*Connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	transportConfig := transport.ClientConfig{Security: transport.Security{TLS: config.TLS, InsecureCleartext: config.InsecureCleartext}, Token: config.Token}
 	c := &Connection{
 		Photos:    photos,
-		transport: transport.NewClient(transport.ClientConfig{Security: transport.Security{TLS: config.TLS}, Token: config.Token}),
-		http:      httpstore.NewClient(httpstore.Config{Token: config.Token, TLS: config.TLS, ReadFailoverTimeout: readFailoverTimeout}),
+		transport: transport.NewClient(transportConfig),
+		http: httpstore.NewClient(httpstore.Config{
+			Token: config.Token, DialContext: transport.NewDialer(transportConfig).DialContext, ReadFailoverTimeout: readFailoverTimeout,
+		}),
 	}
 	c.leader = leaderclient.New(c.transport, config.Endpoints)
 	c.addresses.Store(&nodeAddresses{servers: config.Endpoints})

@@ -34,10 +34,10 @@ func issueCredential(t *testing.T, keys *Keyring) (string, Credential) {
 func TestGenerateKeyFileIsPrivateAndNeverOverwrites(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "key")
 	require.NoError(t, GenerateKeyFile(path))
-	expected, err := readKeyFile(path)
+	expected, err := readKeyFile(path, nil)
 	require.NoError(t, err)
 	require.ErrorIs(t, GenerateKeyFile(path), os.ErrExist)
-	actual, err := readKeyFile(path)
+	actual, err := readKeyFile(path, nil)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 	info, err := os.Stat(path)
@@ -119,11 +119,11 @@ func TestKeyRotation(t *testing.T) {
 		}
 		_, oldCredential := issueCredential(t, keys)
 		challenge := &Challenge{ServerNonce: Nonce{1}}
-		oldProof := keys.SignChallenge(challenge, RoleClient)
+		oldProof := challenge.computeProof(roleClient, keys.getKeys()[0].secret)
 		for _, contents := range []string{"", oldKey + "\n" + newKey, newKey + "\n" + oldKey} {
 			rewriteKeys(contents)
 			require.NoError(t, keys.Authorize(oldCredential, ScopeWrite))
-			_, err = keys.VerifyProof(challenge, RoleClient, oldProof)
+			_, _, err = keys.ProveAsServer(challenge, oldProof)
 			require.NoError(t, err)
 		}
 		_, newCredential := issueCredential(t, keys)
@@ -136,9 +136,9 @@ func TestKeyRotation(t *testing.T) {
 func TestProofCoversTheWholeChallenge(t *testing.T) {
 	keys, err := loadKeys(t, oldKey)
 	require.NoError(t, err)
-	proof := keys.SignChallenge(&Challenge{}, RoleClient)
+	proof := new(Challenge).computeProof(roleClient, keys.getKeys()[0].secret)
 	for _, other := range []*Challenge{{ClientNonce: Nonce{1}}, {ServerNonce: Nonce{1}}, {ChannelBinding: []byte{1}}} {
-		_, err = keys.VerifyProof(other, RoleClient, proof)
+		_, _, err = keys.ProveAsServer(other, proof)
 		require.ErrorIs(t, err, errcode.Unauthorized)
 	}
 }

@@ -19,8 +19,9 @@ const (
 )
 
 type clusterKey struct {
-	id     string
-	secret []byte
+	id        string
+	secret    []byte
+	authority *authority
 }
 
 // keySet is the immutable result of one read of the key file. It holds at least one key.
@@ -37,7 +38,7 @@ type Keyring struct {
 
 // LoadKeyring reads the key file at path.
 func LoadKeyring(path string) (*Keyring, error) {
-	keys, err := readKeyFile(path)
+	keys, err := readKeyFile(path, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +47,8 @@ func LoadKeyring(path string) (*Keyring, error) {
 	return keyring, nil
 }
 
-func readKeyFile(path string) ([]clusterKey, error) {
+// readKeyFile reuses the entries of knownKeys, which saves deriving their CAs again.
+func readKeyFile(path string, knownKeys []clusterKey) ([]clusterKey, error) {
 	contents, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
@@ -62,7 +64,13 @@ func readKeyFile(path string) ([]clusterKey, error) {
 				path, index+1, hex.EncodedLen(keySize))
 		}
 		digest := sha256.Sum256(secret)
-		keys = append(keys, clusterKey{id: hex.EncodeToString(digest[:keyIDSize]), secret: secret})
+		key := clusterKey{id: hex.EncodeToString(digest[:keyIDSize]), secret: secret}
+		if known, isKnown := findKey(knownKeys, key.id); isKnown {
+			key = known
+		} else if key.authority, err = deriveAuthority(secret); err != nil {
+			return nil, fmt.Errorf("key file %s, line %d: %w", path, index+1, err)
+		}
+		keys = append(keys, key)
 	}
 	if len(keys) == 0 {
 		return nil, fmt.Errorf("key file %s holds no key", path)
@@ -80,7 +88,7 @@ func (k *Keyring) getKeys() []clusterKey {
 	if !k.current.CompareAndSwap(previous, renewed) {
 		return previous.keys
 	}
-	keys, err := readKeyFile(k.path)
+	keys, err := readKeyFile(k.path, previous.keys)
 	if err != nil {
 		// A partially written file must not disconnect the node from its cluster.
 		slog.Warn("key file reload failed; the previous keys stay in use", "error", err)
@@ -90,11 +98,11 @@ func (k *Keyring) getKeys() []clusterKey {
 	return keys
 }
 
-func (k *Keyring) findSecret(keyID string) (secret []byte, found bool) {
-	for _, key := range k.getKeys() {
+func findKey(keys []clusterKey, keyID string) (_ clusterKey, found bool) {
+	for _, key := range keys {
 		if key.id == keyID {
-			return key.secret, true
+			return key, true
 		}
 	}
-	return nil, false
+	return clusterKey{}, false
 }

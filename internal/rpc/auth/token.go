@@ -19,6 +19,8 @@ var (
 type tokenClaims struct {
 	jwt.RegisteredClaims
 	Scope string `json:"scope"`
+	// Authority is the Fingerprint of the signing key's CA.
+	Authority []byte `json:"ca"`
 }
 
 // Credential is a verified token or node proof.
@@ -37,12 +39,21 @@ func (k *Keyring) IssueToken(scope Scope, lifetime time.Duration) (string, error
 	if lifetime <= 0 {
 		return "", errcode.InvalidArgument.Errorf("token lifetime %s is not positive", lifetime)
 	}
-	claims := tokenClaims{Scope: string(scope)}
-	claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(lifetime))
 	key := k.getKeys()[0]
+	claims := tokenClaims{Scope: string(scope), Authority: key.authority.fingerprint[:]}
+	claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(lifetime))
 	token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims)
 	token.Header[keyIDHeader] = key.id
 	return token.SignedString(key.secret)
+}
+
+// ReadFingerprint returns the CA that token names, by which its holder authenticates the nodes.
+func ReadFingerprint(token string) (_ Fingerprint, found bool) {
+	var claims tokenClaims
+	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil || len(claims.Authority) != len(Fingerprint{}) {
+		return Fingerprint{}, false
+	}
+	return Fingerprint(claims.Authority), true
 }
 
 // VerifyToken checks the signature and the expiry of token. Its error never quotes the token.
@@ -51,8 +62,8 @@ func (k *Keyring) VerifyToken(token string) (Credential, error) {
 	var keyID string
 	_, err := jwt.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
 		keyID, _ = parsed.Header[keyIDHeader].(string)
-		if secret, found := k.findSecret(keyID); found {
-			return secret, nil
+		if key, found := findKey(k.getKeys(), keyID); found {
+			return key.secret, nil
 		}
 		return nil, errInvalidToken
 	}, jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithExpirationRequired(), jwt.WithStrictDecoding())
@@ -75,7 +86,7 @@ func (k *Keyring) Authorize(credential Credential, required Scope) error {
 	if !credential.expiry.IsZero() && !time.Now().Before(credential.expiry) {
 		return errExpiredToken
 	}
-	if _, found := k.findSecret(credential.keyID); !found {
+	if _, found := findKey(k.getKeys(), credential.keyID); !found {
 		return errcode.Unauthorized.Errorf("cluster key %s was removed from the key file", credential.keyID)
 	}
 	return nil

@@ -43,9 +43,6 @@ func (m *backlogMonitor) checkDelay(socket net.Conn) error {
 // getTimeSinceArrival returns the time since the kernel last received data for socket, or zero if socket
 // is closed or is not a TCP socket.
 func getTimeSinceArrival(socket net.Conn) (elapsed time.Duration) {
-	if encrypted, isEncrypted := socket.(*tlsSocket); isEncrypted {
-		socket = encrypted.Conn
-	}
 	plain, isSocket := socket.(syscall.Conn)
 	if !isSocket {
 		return 0

@@ -23,7 +23,7 @@ func TestBacklogMonitorRefusesOnlyLateRequests(t *testing.T) {
 
 	var monitor backlogMonitor
 	for range backlogSampleInterval + 1 {
-		err = monitor.checkDelay(&tlsSocket{Conn: receiver})
+		err = monitor.checkDelay(receiver)
 	}
 	require.ErrorIs(t, err, errcode.Overloaded)
 	require.Eventually(t, func() bool {

@@ -40,7 +40,7 @@ func BenchmarkCall(b *testing.B) {
 		})
 	}
 	b.Run("TLS/300000", func(b *testing.B) {
-		benchmarkRead(b, Security{createKeyring(b), createTLSConfig(b)}, vfs.Section{File: file, Length: 300_000})
+		benchmarkRead(b, Security{Keys: createKeyring(b), TLS: createTLSConfig(b)}, vfs.Section{File: file, Length: 300_000})
 	})
 }
 

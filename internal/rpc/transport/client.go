@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +41,7 @@ type ClientConfig struct {
 // Client makes calls over pooled connections. It is safe for concurrent use.
 type Client struct {
 	config ClientConfig
+	dialer *Dialer
 	// ctx ends when the client is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -52,11 +52,8 @@ type Client struct {
 
 // NewClient returns a client, which the caller must close.
 func NewClient(config ClientConfig) *Client {
-	config.Token = strings.TrimSpace(config.Token)
-	if config.DialContext == nil {
-		config.DialContext = (&net.Dialer{KeepAlive: keepAliveDelay}).DialContext
-	}
-	client := &Client{config: config}
+	dialer := NewDialer(config)
+	client := &Client{config: dialer.config, dialer: dialer}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	go func() {
 		for wait.Sleep(client.ctx, expiryInterval) {
@@ -169,7 +166,10 @@ func (c *Client) DialStream(ctx context.Context, address string) (net.Conn, erro
 	if err != nil {
 		return nil, classifyFailure(ctx, openStreamMethod.Name, address, err)
 	}
-	return &checkedStream{Conn: stream, localCluster: stream.sentCluster, remoteCluster: stream.receivedCluster, getCluster: c.GetCluster}, nil
+	return &checkedStream{
+		Conn: stream, localCluster: stream.sentCluster, remoteCluster: stream.receivedCluster, getCluster: c.GetCluster,
+		security: c.config.Security, credential: stream.credential,
+	}, nil
 }
 
 func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {

@@ -3,16 +3,15 @@ package transport
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
 // dialTimeout bounds the TCP, TLS and authentication handshakes together.
@@ -45,8 +44,10 @@ type outgoingCall struct {
 type clientConnection struct {
 	connection
 	signingKeyID string
-	liveness     livenessMonitor
-	getCluster   ClusterFunc
+	// credential is set if both sides have proved a cluster key.
+	credential auth.Credential
+	liveness   livenessMonitor
+	getCluster ClusterFunc
 	// sentCluster and receivedCluster are those of the last request and reply.
 	sentCluster, receivedCluster clustermap.ClusterID
 	// isUrgent reserves the connection for urgent methods.
@@ -62,11 +63,18 @@ type clientConnection struct {
 func (c *Client) dialConnection(ctx context.Context, address string, isStream bool) (*clientConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	stream, socket, err := c.dialSocket(ctx, address)
+	// If the key changes during the handshakes, the pool must discard the connection.
+	signingKeyID := c.config.getSigningKeyID()
+	socket, err := c.config.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	dialed := &clientConnection{connection: newConnection(stream, socket), signingKeyID: c.config.getSigningKeyID(), liveness: newLivenessMonitor(socket)}
+	socket = wrapSocket(socket)
+	stream, err := c.dialer.secureSocket(ctx, socket, address)
+	if err != nil {
+		return nil, err
+	}
+	dialed := &clientConnection{connection: newConnection(stream, socket), signingKeyID: signingKeyID, liveness: newLivenessMonitor(socket)}
 	dialed.getCluster = c.GetCluster
 	stopAbort := context.AfterFunc(ctx, dialed.abort)
 	err = dialed.authenticate(ctx, c.config)
@@ -78,28 +86,6 @@ func (c *Client) dialConnection(ctx context.Context, address string, isStream bo
 		return nil, cmp.Or(ctx.Err(), err)
 	}
 	return dialed, nil
-}
-
-func (c *Client) dialSocket(ctx context.Context, address string) (stream, socket net.Conn, err error) {
-	config := c.config.TLS
-	if socket, err = c.config.DialContext(ctx, "tcp", address); err != nil {
-		return nil, nil, err
-	}
-	if socket = wrapSocket(socket); config == nil {
-		return socket, socket, nil
-	}
-	if config.ServerName == "" {
-		config = config.Clone()
-		// The dial has validated address.
-		config.ServerName, _, _ = net.SplitHostPort(address)
-	}
-	socket = &tlsSocket{Conn: socket}
-	encrypted := tls.Client(socket, config)
-	if err := encrypted.HandshakeContext(ctx); err != nil {
-		_ = socket.Close()
-		return nil, nil, err
-	}
-	return encrypted, socket, nil
 }
 
 // callOnConnection makes a call that is part of the handshake of dialed.

@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"fmt"
-	"net"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 )
@@ -47,42 +46,4 @@ func (s *Server) checkStreamCaller(caller clustermap.ClusterID) error {
 		return s.config.CheckStreamCaller(caller)
 	}
 	return CheckCluster(s.config.GetCluster.getCluster(), caller)
-}
-
-// checkedStream repeats the cluster check for each transfer, because a stream has no frames.
-type checkedStream struct {
-	net.Conn
-	// localCluster and remoteCluster are the IDs that the OpenStream call carried.
-	localCluster, remoteCluster clustermap.ClusterID
-	getCluster                  ClusterFunc
-	// checkCaller is nil on the side that dialed.
-	checkCaller func(clustermap.ClusterID) error
-}
-
-func (s *checkedStream) checkCluster() (err error) {
-	if current := s.getCluster.getCluster(); current != s.localCluster && current != s.remoteCluster {
-		err = fmt.Errorf("the stream was opened before this node joined cluster %s", current)
-	} else if s.checkCaller != nil {
-		err = s.checkCaller(s.remoteCluster)
-	}
-	if err != nil {
-		_ = s.Close()
-	}
-	return err
-}
-
-// Read checks after it has received bytes, because the cluster ID may change while it waits.
-func (s *checkedStream) Read(destination []byte) (int, error) {
-	count, err := s.Conn.Read(destination)
-	if err := s.checkCluster(); err != nil {
-		return 0, err
-	}
-	return count, err
-}
-
-func (s *checkedStream) Write(source []byte) (int, error) {
-	if err := s.checkCluster(); err != nil {
-		return 0, err
-	}
-	return s.Conn.Write(source)
 }

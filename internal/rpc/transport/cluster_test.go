@@ -26,16 +26,6 @@ func startClusterPair(t *testing.T) *clusterPair {
 	return pair
 }
 
-func (p *clusterPair) openStream(t *testing.T) (dialed, accepted net.Conn) {
-	listener := p.server.StreamListener()
-	dialed, err := p.client.DialStream(t.Context(), p.server.peer.Address)
-	require.NoError(t, err)
-	accepted, err = listener.Accept()
-	require.NoError(t, err)
-	t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
-	return dialed, accepted
-}
-
 func transferByte(sender, receiver net.Conn) error {
 	if _, err := sender.Write([]byte{1}); err != nil {
 		return err
@@ -90,7 +80,7 @@ func TestStreamClosesWhenEitherSideJoinsAClusterThatThePeerDidNotName(t *testing
 				joining, other = other, joining
 			}
 			other.Store(1)
-			dialed, accepted := pair.openStream(t)
+			dialed, accepted := openStream(t, pair.client, pair.server, pair.server.peer.Address)
 			require.NoError(t, transferByte(dialed, accepted))
 			joining.Store(joinedCluster)
 			require.Equal(t, isUsable, transferByte(dialed, accepted) == nil, "the %s joined cluster %d", side, joinedCluster)

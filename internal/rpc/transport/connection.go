@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"cmp"
+	"crypto/tls"
 	"io"
 	"net"
 	"slices"
@@ -124,7 +125,8 @@ func (c *connection) writeFrame(header frameHeader, message any, body Body) erro
 
 // writeParts sends parts in one vectored write, unless they need more than one progress deadline.
 func (c *connection) writeParts(parts [][]byte) (err error) {
-	if socket, isEncrypted := c.socket.(*tlsSocket); isEncrypted {
+	if encrypted, isEncrypted := c.Conn.(*tls.Conn); isEncrypted {
+		socket := encrypted.NetConn().(*tlsSocket)
 		socket.startBatch()
 		defer func() { err = cmp.Or(err, socket.finishBatch()) }()
 	}

@@ -49,7 +49,7 @@ func (c *clientConnection) authenticate(ctx context.Context, config ClientConfig
 	}
 	// A dial holds its slot until the server has answered once. After a TLS handshake it has, so the first
 	// request follows the token without a round trip.
-	if config.TLS != nil {
+	if _, isEncrypted := c.Conn.(*tls.Conn); isEncrypted {
 		c.isTokenReplyPending = true
 		return c.writeFrame(frameHeader{kind: kindRequest, methodID: presentTokenMethod.ID}, &config.Token, Body{})
 	}
@@ -63,16 +63,18 @@ func (c *clientConnection) proveKey(ctx context.Context, keys *auth.Keyring) err
 		return err
 	}
 	challenge := &auth.Challenge{ChannelBinding: binding}
-	rand.Read(challenge.ClientNonce[:])
-	serverNonce, err := getChallengeMethod.callOnConnection(ctx, c, &challenge.ClientNonce)
-	if err != nil {
-		return err
+	if binding == nil {
+		rand.Read(challenge.ClientNonce[:])
+		serverNonce, err := getChallengeMethod.callOnConnection(ctx, c, &challenge.ClientNonce)
+		if err != nil {
+			return err
+		}
+		challenge.ServerNonce = *serverNonce
 	}
-	challenge.ServerNonce = *serverNonce
-	serverProof, err := proveKeyMethod.callOnConnection(ctx, c, new(keys.SignChallenge(challenge, auth.RoleClient)))
-	if err == nil {
-		_, err = keys.VerifyProof(challenge, auth.RoleServer, *serverProof)
-	}
+	c.credential, err = keys.ProveAsClient(challenge, func(clientProof []byte) ([]byte, error) {
+		serverProof, err := proveKeyMethod.callOnConnection(ctx, c, &clientProof)
+		return *serverProof, err
+	})
 	return err
 }
 
@@ -82,6 +84,13 @@ func (s *Server) handlePresentToken(_ context.Context, call *Call, token *string
 }
 
 func (s *Server) handleGetChallenge(_ context.Context, call *Call, clientNonce *auth.Nonce) (*auth.Nonce, error) {
+	challenge := &auth.Challenge{ClientNonce: *clientNonce}
+	rand.Read(challenge.ServerNonce[:])
+	call.connection.challenge = challenge
+	return &challenge.ServerNonce, nil
+}
+
+func (s *Server) handleProveKey(_ context.Context, call *Call, clientProof *[]byte) (*[]byte, error) {
 	if s.config.Keys == nil {
 		return nil, errcode.Unauthorized.Errorf("the caller has a cluster key, but the node on %s has none; check --key-file", call.connection.LocalAddr())
 	}
@@ -89,22 +98,16 @@ func (s *Server) handleGetChallenge(_ context.Context, call *Call, clientNonce *
 	if err != nil {
 		return nil, err
 	}
-	challenge := &auth.Challenge{ClientNonce: *clientNonce, ChannelBinding: binding}
-	rand.Read(challenge.ServerNonce[:])
-	call.connection.challenge = challenge
-	return &challenge.ServerNonce, nil
-}
-
-// handleProveKey signs the challenge only after the caller has, so an anonymous caller obtains no proof.
-func (s *Server) handleProveKey(_ context.Context, call *Call, proof *[]byte) (*[]byte, error) {
 	challenge := call.connection.challenge
-	if call.connection.challenge = nil; challenge == nil {
-		return nil, errcode.Unauthorized.Errorf("ProveKey must follow GetChallenge")
+	if call.connection.challenge = nil; binding != nil {
+		challenge = &auth.Challenge{ChannelBinding: binding}
+	} else if challenge == nil {
+		return nil, errcode.Unauthorized.Errorf("without TLS, ProveKey must follow GetChallenge")
 	}
-	credential, err := s.config.Keys.VerifyProof(challenge, auth.RoleClient, *proof)
+	credential, serverProof, err := s.config.Keys.ProveAsServer(challenge, *clientProof)
 	if err != nil {
 		return nil, err
 	}
 	call.connection.identity = identity{credential: credential}
-	return new(s.config.Keys.SignChallenge(challenge, auth.RoleServer)), nil
+	return &serverProof, nil
 }

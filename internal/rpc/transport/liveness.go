@@ -23,9 +23,6 @@ type livenessMonitor struct {
 }
 
 func newLivenessMonitor(socket net.Conn) livenessMonitor {
-	if encrypted, isEncrypted := socket.(*tlsSocket); isEncrypted {
-		socket = encrypted.Conn
-	}
 	plain, _ := socket.(*tcpSocket)
 	return livenessMonitor{socket: plain}
 }

@@ -4,22 +4,29 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"net"
-	"os"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
-// Security selects authentication and encryption. The zero value has neither.
+// Security selects authentication and encryption. The zero value has neither, and works only on loopback.
 type Security struct {
 	// Keys is nil in a cluster without authentication, where every caller has every scope.
 	Keys *auth.Keyring
-	// TLS is nil for plain TCP.
+	// TLS holds the operator's certificates. If it is nil, the CA that is derived from the cluster key replaces them.
 	TLS *tls.Config
+	// InsecureCleartext makes a server accept clear text from any address, and a client without TLS dial in clear text.
+	InsecureCleartext bool
+}
+
+// checkNodeCredential fails once the key that a node has proved is removed from the key file.
+func (s Security) checkNodeCredential(credential auth.Credential) error {
+	if s.Keys == nil {
+		return nil
+	}
+	return s.Keys.Authorize(credential, auth.ScopeNode)
 }
 
 func (s Security) getSigningKeyID() string {
@@ -50,53 +57,14 @@ func Listen(address string, security Security) (net.Listener, error) {
 	return (&net.ListenConfig{KeepAlive: keepAliveDelay}).Listen(context.Background(), "tcp", resolved.String())
 }
 
-// TLSFiles holds the paths of PEM files. An empty CA selects the system's root certificates.
-type TLSFiles struct {
-	Certificate, Key, CA string
+// hasRemotePeer reports whether the bytes of socket may cross a network other than loopback.
+func hasRemotePeer(socket net.Conn) bool {
+	address, isTCP := socket.RemoteAddr().(*net.TCPAddr)
+	return isTCP && !address.IP.IsLoopback()
 }
 
-// LoadTLS returns a configuration for both sides of a connection, or nil if files is empty.
-func LoadTLS(files TLSFiles) (*tls.Config, error) {
-	if files == (TLSFiles{}) {
-		return nil, nil
-	}
-	if (files.Certificate == "") != (files.Key == "") {
-		return nil, errcode.InvalidArgument.Errorf("--tls-cert and --tls-key must be set together")
-	}
-	config := &tls.Config{MinVersion: tls.VersionTLS13}
-	if files.Certificate != "" {
-		certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
-		if err != nil {
-			return nil, fmt.Errorf("load TLS certificate %s and key %s: %w", files.Certificate, files.Key, err)
-		}
-		config.Certificates = []tls.Certificate{certificate}
-	}
-	if files.CA != "" {
-		contents, err := os.ReadFile(files.CA)
-		if err != nil {
-			return nil, fmt.Errorf("read TLS CA file: %w", err)
-		}
-		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(contents) {
-			return nil, errcode.InvalidArgument.Errorf("TLS CA file %s holds no PEM certificate", files.CA)
-		}
-	}
-	return config, nil
-}
-
-// rejectPlainClient names the cause to a client whose TLS handshake failed because it does not use TLS.
-func rejectPlainClient(handshakeErr error) {
-	const message = "the node accepts only TLS connections; use https:// or --tls-ca"
-	record, isPlain := errors.AsType[tls.RecordHeaderError](handshakeErr)
-	if !isPlain || record.Conn == nil {
-		return
-	}
-	// The caller closes the connection whether or not these writes succeed.
-	plain := newConnection(record.Conn, record.Conn)
-	if prefix := record.RecordHeader; prefix[0] == frameMarker {
-		_ = plain.writeFrame(frameHeader{kind: kindError, methodID: prefix[3]}, errcode.Unauthorized.Errorf(message), Body{})
-	} else {
-		_, _ = fmt.Fprintf(&plain, "HTTP/1.0 400 Bad Request\r\nContent-Type: application/json\r\n\r\n"+`{"code":%q,"message":%q}`+"\n",
-			errcode.InvalidArgument, message)
-	}
-	_ = plain.CloseWrite()
+func applyTLSDefaults(config *tls.Config) {
+	config.MinVersion = tls.VersionTLS13
+	// A frame is useless until it is complete, so small records would only add work.
+	config.DynamicRecordSizingDisabled = true
 }

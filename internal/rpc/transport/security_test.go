@@ -68,9 +68,9 @@ func TestScopesApplyToRPCAndHTTP(t *testing.T) {
 		{name: "node", keys: keys, requireReadToken: true, canRead: true, canWrite: true, isNode: true},
 		{name: "node of another cluster", keys: createKeyring(t)},
 	} {
-		server := startServer(t, ServerConfig{Security: Security{keys, tlsConfig}, RequireReadToken: test.requireReadToken})
+		server := startServer(t, ServerConfig{Security: Security{Keys: keys, TLS: tlsConfig}, RequireReadToken: test.requireReadToken})
 		server.StreamListener()
-		client := newTestClient(t, ClientConfig{Security: Security{test.keys, tlsConfig}, Token: test.token})
+		client := newTestClient(t, ClientConfig{Security: Security{Keys: test.keys, TLS: tlsConfig}, Token: test.token})
 		require.Equal(t, test.canRead, isAllowed(readMethod.Call(t.Context(), client, server.peer, nil)), test.name)
 		require.Equal(t, test.canWrite, isAllowed(echoMethod.Call(t.Context(), client, server.peer, nil)), test.name)
 		require.Equal(t, test.isNode, isAllowed(nodeMethod.Call(t.Context(), client, server.peer, nil)), test.name)
@@ -121,11 +121,15 @@ func TestNodeWithoutAKeyRefusesCrossOriginWrites(t *testing.T) {
 }
 
 func TestNodeRejectsServerWithoutTheKey(t *testing.T) {
-	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{Security: Security{Keys: createKeyring(t)}})
-	require.ErrorIs(t, server.callEcho(t.Context(), client), errcode.Unauthorized)
-	getChallengeMethod.Handle(server.Server, handleEcho)
-	proveKeyMethod.Handle(server.Server, handleEcho)
-	require.ErrorIs(t, server.callEcho(t.Context(), client), errcode.Unauthorized, "reflected proof")
+	for _, security := range []Security{{}, {InsecureCleartext: true}, {TLS: createTLSConfig(t)}} {
+		server := startServer(t, ServerConfig{Security: security})
+		security.Keys = createKeyring(t)
+		client := newTestClient(t, ClientConfig{Security: security})
+		require.ErrorIs(t, server.callEcho(t.Context(), client), errcode.Unauthorized)
+		getChallengeMethod.Handle(server.Server, handleEcho)
+		proveKeyMethod.Handle(server.Server, handleEcho)
+		require.ErrorIs(t, server.callEcho(t.Context(), client), errcode.Unauthorized, "reflected proof")
+	}
 }
 
 func TestClientRejectsUnknownCertificate(t *testing.T) {

@@ -35,6 +35,8 @@ const (
 // ServerConfig configures a Server.
 type ServerConfig struct {
 	Security
+	// Address is the advertised one, which the derived certificates name.
+	Address string
 	// ID is zero on a master.
 	ID         clustermap.ServerID
 	GetCluster ClusterFunc
@@ -49,6 +51,7 @@ type ServerConfig struct {
 // Server serves RPC, HTTP and raw streams on one listener.
 type Server struct {
 	config          ServerConfig
+	tlsConfig       *tls.Config
 	progressTimeout time.Duration
 	handlers        [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
 	connections     *connectionSet
@@ -76,6 +79,7 @@ func NewServer(config ServerConfig) *Server {
 	budgetSize := admission.GetBudgetSize(config.MaxBodySize)
 	s := &Server{
 		config:          config,
+		tlsConfig:       newServerTLSConfig(config),
 		progressTimeout: defaultProgressTimeout,
 		connections:     newConnectionSet(),
 		clientBodies:    admission.NewBudget(budgetSize),
@@ -107,6 +111,7 @@ func (s *Server) handleOpenStream(_ context.Context, call *Call, _ *struct{}) (*
 	stream := &checkedStream{
 		Conn: call.connection, localCluster: s.config.GetCluster.getCluster(), remoteCluster: call.cluster,
 		getCluster: s.config.GetCluster, checkCaller: s.checkStreamCaller,
+		security: s.config.Security, credential: call.connection.identity.credential,
 	}
 	if err := s.checkStreamCaller(call.cluster); err != nil {
 		return nil, errcode.Conflict.Errorf("the node on %s refuses the stream: %v", call.connection.LocalAddr(), err)
@@ -140,12 +145,7 @@ func (s *Server) Serve(listener net.Listener, httpHandler http.Handler) error {
 }
 
 func (s *Server) startConnection(socket net.Conn) {
-	stream := socket
-	if s.config.TLS != nil {
-		socket = &tlsSocket{Conn: socket}
-		stream = tls.Server(socket, s.config.TLS)
-	}
-	accepted := &serverConnection{connection: newConnection(stream, socket), server: s}
+	accepted := &serverConnection{connection: newConnection(socket, socket), server: s}
 	accepted.progressTimeout = s.progressTimeout
 	if !s.connections.addConnection(accepted) || s.acceptCtx.Err() != nil {
 		s.connections.closeConnection(accepted)

@@ -29,13 +29,11 @@ type serverConnection struct {
 
 // serve selects the protocol by the first byte.
 func (c *serverConnection) serve() {
-	// The first read also runs the TLS handshake.
 	_ = c.SetDeadline(time.Now().Add(c.progressTimeout))
-	prefix, err := c.reader.Peek(1)
+	firstByte, err := c.negotiateSecurity()
 	switch {
 	case err != nil:
-		rejectPlainClient(err)
-	case prefix[0] != frameMarker:
+	case firstByte != frameMarker:
 		if c.server.httpQueue.offerConnection(c, c) {
 			return
 		}

@@ -13,7 +13,18 @@ const maxRecordBatchSize = 128 << 10
 // between startBatch and finishBatch, tlsSocket merges them.
 type tlsSocket struct {
 	net.Conn
-	batch *buffer.Buffer
+	// unread holds the bytes that a server has received before it recognized TLS.
+	unread []byte
+	batch  *buffer.Buffer
+}
+
+func (s *tlsSocket) Read(destination []byte) (int, error) {
+	if len(s.unread) == 0 {
+		return s.Conn.Read(destination)
+	}
+	count := copy(destination, s.unread)
+	s.unread = s.unread[count:]
+	return count, nil
 }
 
 func (s *tlsSocket) startBatch() {

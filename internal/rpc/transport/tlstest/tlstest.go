@@ -1,4 +1,4 @@
-// Package tlstest creates certificates for tests.
+// Package tlstest creates certificates for tests, and records the bytes on their connections.
 package tlstest
 
 import (
@@ -20,7 +20,7 @@ import (
 func CreatePEMFile(t testing.TB) string {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template := &x509.Certificate{NotBefore: time.Now(), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	require.NoError(t, err)
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(privateKey)

@@ -1,0 +1,82 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"fmt"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+)
+
+// tlsMarker is the record type that starts a TLS handshake. No HTTP request and no frame starts with it.
+const tlsMarker = 0x16
+
+// newServerTLSConfig presents the operator's certificate, if there is one, to callers that verify a host name.
+// Without that and a key, every handshake ends in an alert.
+func newServerTLSConfig(config ServerConfig) *tls.Config {
+	serverTLS := new(tls.Config)
+	if config.TLS != nil {
+		serverTLS = config.TLS.Clone()
+	}
+	applyTLSDefaults(serverTLS)
+	if config.Keys != nil {
+		issuer := auth.NewIssuer(config.Keys, config.Address)
+		serverTLS.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			if config.TLS != nil && !auth.SelectsAuthority(hello) {
+				return nil, nil // Selects serverTLS.Certificates.
+			}
+			return issuer.GetCertificate(hello)
+		}
+	}
+	return serverTLS
+}
+
+// negotiateSecurity starts TLS if the caller does, and refuses clear text that is not allowed. It returns the
+// first byte of the caller's protocol, which stays unread.
+func (c *serverConnection) negotiateSecurity() (firstByte byte, err error) {
+	prefix, err := c.reader.Peek(1)
+	if err != nil {
+		return 0, err
+	}
+	if prefix[0] != tlsMarker {
+		if reason := c.findCleartextObjection(); reason != "" {
+			return 0, c.refuseCleartext(prefix[0], reason)
+		}
+		return prefix[0], nil
+	}
+	received, _ := c.reader.Peek(c.reader.Buffered())
+	c.Conn = tls.Server(&tlsSocket{Conn: c.socket, unread: bytes.Clone(received)}, c.server.tlsConfig)
+	c.reader.Reset(c.Conn)
+	// The first read runs the handshake.
+	if prefix, err = c.reader.Peek(1); err != nil {
+		return 0, err
+	}
+	return prefix[0], nil
+}
+
+// findCleartextObjection returns the empty string if c may carry clear text.
+func (c *serverConnection) findCleartextObjection() string {
+	switch config := c.server.config; {
+	case config.InsecureCleartext:
+	case config.TLS != nil:
+		return "the node accepts only TLS connections; use https:// or --tls-ca"
+	case hasRemotePeer(c.socket):
+		return "the node accepts clear text only on loopback: use TLS (https://) and trust the output of bellstore ca, or run all nodes with --insecure-cleartext"
+	}
+	return ""
+}
+
+// refuseCleartext sends reason in the caller's protocol, and returns it as an error.
+func (c *serverConnection) refuseCleartext(firstByte byte, reason string) error {
+	refusal := errcode.Unauthorized.Errorf("%s", reason)
+	// The connection is closed whether or not these writes succeed.
+	if firstByte != frameMarker {
+		_, _ = fmt.Fprintf(c, "HTTP/1.0 400 Bad Request\r\nContent-Type: application/json\r\n\r\n"+`{"code":%q,"message":%q}`+"\n",
+			errcode.InvalidArgument, reason)
+	} else if header, err := c.readHeader(); err == nil {
+		_ = c.writeError(header, refusal)
+	}
+	_ = c.CloseWrite()
+	return refusal
+}
