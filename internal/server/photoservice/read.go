@@ -83,11 +83,15 @@ func (s *Service) serveRead(ctx context.Context, request *protocol.ReadRequest) 
 // findRecord is the one entry to every path that returns a photo. It checks the lease and then the
 // journal, both after the request has arrived.
 func (s *Service) findRecord(ctx context.Context, request *protocol.ReadRequest) (record, error) {
+	dropCount := s.members.CountJournalDrops(request.ID.Volume)
 	leaseErr := s.members.AcquireLease(ctx, request.ID.Volume, request.SenderTime)
 	if err := s.checkJournal(request.ID); err != nil {
 		return record{}, err
 	}
-	// Membership is checked after the journal, because a former member may have dropped its journal.
+	// The lease vouches only for the journal that it was checked on, however long this read has stalled.
+	if s.members.CountJournalDrops(request.ID.Volume) != dropCount {
+		leaseErr = errcode.NoLease.Errorf("server %s dropped its journal of volume %s during the read", s.node.ID, request.ID.Volume)
+	}
 	view, err := s.getMemberView(request.ID.Volume)
 	switch {
 	case err != nil:

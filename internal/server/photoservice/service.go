@@ -26,6 +26,7 @@ import (
 type Membership interface {
 	AcquireLease(ctx context.Context, volume clustermap.VolumeID, senderTime int64) error
 	IsDeleted(id photoid.ID) bool
+	CountJournalDrops(volume clustermap.VolumeID) int
 	GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch
 	Delete(ctx context.Context, id photoid.ID, recordSize uint32) error
 	CheckJournalCapacity(volume clustermap.VolumeID) error

@@ -106,7 +106,7 @@ func (d *Directory) probe() error {
 		return err
 	}
 	for _, subdirectory := range subdirectories {
-		if _, err := d.ListFiles(subdirectory); err != nil {
+		if err := d.probeSubdirectory(subdirectory); err != nil {
 			return err
 		}
 	}
@@ -118,6 +118,19 @@ func (d *Directory) probe() error {
 		return err
 	}
 	return d.fillReserve()
+}
+
+// probeSubdirectory checks that subdirectory can be listed and accepts a new file.
+func (d *Directory) probeSubdirectory(subdirectory Subdirectory) error {
+	if _, err := d.ListFiles(subdirectory); err != nil {
+		return err
+	}
+	path := d.Join(subdirectory, probeFileName+vfs.TemporarySuffix)
+	file, err := d.set.FS.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), d.set.FS.Remove(path))
 }
 
 func (d *Directory) updateUsage() error {

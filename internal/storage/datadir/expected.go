@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,6 +24,8 @@ type Revisions = map[clustermap.VolumeID]uint64
 // expectations only grow, so copies of any age merge.
 type expectations struct {
 	Files map[Subdirectory]Revisions `cbor:"1,keyasint,omitempty"`
+	// MountPoints have held a directory of the server.
+	MountPoints []string `cbor:"2,keyasint,omitempty"`
 }
 
 func (e *expectations) mergeFiles(subdirectory Subdirectory, revisions Revisions) (hasChanged bool) {
@@ -44,6 +47,11 @@ func (e *expectations) mergeFiles(subdirectory Subdirectory, revisions Revisions
 func (e *expectations) merge(other expectations) (hasChanged bool) {
 	for subdirectory, revisions := range other.Files {
 		hasChanged = e.mergeFiles(subdirectory, revisions) || hasChanged
+	}
+	for _, mountPoint := range other.MountPoints {
+		if !slices.Contains(e.MountPoints, mountPoint) {
+			e.MountPoints, hasChanged = append(e.MountPoints, mountPoint), true
+		}
 	}
 	return hasChanged
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -99,11 +101,31 @@ func (d *Directory) checkPresence() error {
 	}
 }
 
+// newForeignDirectoryError names the directories of every server but the one that owns the most. Without
+// a single such server, it names them all.
+func newForeignDirectoryError(ownedPaths map[clustermap.ServerID][]string) error {
+	owners := slices.SortedFunc(maps.Keys(ownedPaths), func(a, b clustermap.ServerID) int {
+		return cmp.Or(cmp.Compare(len(ownedPaths[b]), len(ownedPaths[a])), cmp.Compare(a, b))
+	})
+	conclusion := "one server must own them all"
+	if count := len(ownedPaths[owners[0]]); count > len(ownedPaths[owners[1]]) {
+		conclusion, owners = fmt.Sprintf("the other %d belong to server %s", count, owners[0]), owners[1:]
+	}
+	var findings []string
+	for _, owner := range owners {
+		for _, path := range ownedPaths[owner] {
+			findings = append(findings, fmt.Sprintf("data directory %s belongs to server %s", path, owner))
+		}
+	}
+	return fmt.Errorf("%s, but %s", strings.Join(findings, ", "), conclusion)
+}
+
 // loadIdentity merges the identities of the directories, and copies the result to new ones. Empty
 // directories alone make a new server.
 func (s *Set) loadIdentity() error {
 	var merged identity
 	var copies []identity
+	ownedPaths := map[clustermap.ServerID][]string{}
 	for _, directory := range s.List() {
 		var stored identity
 		switch err := identityFile.read(s.FS, directory.Path, &stored); {
@@ -112,8 +134,8 @@ func (s *Set) loadIdentity() error {
 		case err != nil && !errors.Is(err, os.ErrNotExist):
 			directory.markFailed(err)
 			continue
-		case err == nil && merged.Server != 0 && stored.Server != merged.Server:
-			return fmt.Errorf("data directory %s belongs to server %s, but the others belong to %s", directory.Path, stored.Server, merged.Server)
+		case err == nil:
+			ownedPaths[stored.Server] = append(ownedPaths[stored.Server], directory.Path)
 		}
 		// ReplaceCluster skips a directory that is out of service, and precedes the first file of a volume.
 		if merged.Cluster != 0 && stored.Cluster != 0 && stored.Cluster != merged.Cluster && directory.mayHaveVolumeFiles() {
@@ -121,6 +143,9 @@ func (s *Set) loadIdentity() error {
 		}
 		copies = append(copies, stored)
 		merged = identity{cmp.Or(merged.Server, stored.Server), cmp.Or(merged.Cluster, stored.Cluster), max(merged.Fence, stored.Fence)}
+	}
+	if len(ownedPaths) > 1 {
+		return newForeignDirectoryError(ownedPaths)
 	}
 	if len(copies) == 0 {
 		return fmt.Errorf("no data directory is usable: %w", *s.directories[0].failure.Load())

@@ -44,28 +44,40 @@ type Set struct {
 	isClosed bool
 }
 
-// Open creates and locks the directories. One that cannot be used is left out of service.
+// Open creates and locks the directories. One that cannot be used, or whose disk is not mounted, is left out of service.
 func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 	if len(paths) == 0 || slices.Contains(paths, "") {
 		return nil, errors.New("a server needs at least one data directory, and no path may be empty")
 	}
 	set := &Set{FS: fs, logger: logger}
 	for _, path := range paths {
-		directory := &Directory{Path: path, set: set, failed: make(chan struct{})}
-		set.directories = append(set.directories, directory)
-		if err := directory.open(); errors.Is(err, syscall.EWOULDBLOCK) || IsResourceError(err) {
+		set.directories = append(set.directories, &Directory{Path: path, set: set, failed: make(chan struct{})})
+	}
+	for _, runStep := range []func() error{set.openDirectories, set.loadIdentity, set.loadExpectations} {
+		if err := runStep(); err != nil {
 			return nil, errors.Join(err, set.Close())
+		}
+	}
+	return set, nil
+}
+
+func (s *Set) openDirectories() error {
+	mountPoints, err := s.readMountPoints()
+	if err != nil {
+		return err
+	}
+	for _, directory := range s.directories {
+		err := directory.checkMount(mountPoints)
+		if err == nil {
+			err = directory.open()
+		}
+		if errors.Is(err, syscall.EWOULDBLOCK) || IsResourceError(err) {
+			return err
 		} else if err != nil {
 			directory.markFailed(err)
 		}
 	}
-	if err := set.loadIdentity(); err != nil {
-		return nil, errors.Join(err, set.Close())
-	}
-	if err := set.loadExpectations(); err != nil {
-		return nil, errors.Join(err, set.Close())
-	}
-	return set, nil
+	return nil
 }
 
 // startTask runs task in the background unless the set is closed.
@@ -127,11 +139,17 @@ func (s *Set) WalkFiles(subdirectory Subdirectory, visit func(directory *Directo
 	return nil
 }
 
-// OnFailure registers a function that is called, on its own goroutine, when a directory goes out of service.
+// OnFailure registers a function that is called when a directory goes out of service. For those that
+// already are, it is called before OnFailure returns. It may be called twice for one directory.
 func (s *Set) OnFailure(handler func(*Directory)) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.failureHandlers = append(s.failureHandlers, handler)
+	s.mutex.Unlock()
+	for _, directory := range s.directories {
+		if directory.IsFailed() {
+			handler(directory)
+		}
+	}
 }
 
 // Choose returns a random directory with room for a file of size bytes, weighted by free space.

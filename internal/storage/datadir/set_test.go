@@ -99,3 +99,29 @@ func TestOpenMakesTheRenamesOfAKilledProcessDurable(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestStartErrorNamesTheForeignDirectory(t *testing.T) {
+	fs := memfs.New()
+	openSet(t, fs, "/own-1", "/own-2")
+	openSet(t, fs, "/foreign")
+	for _, paths := range [][]string{{"/foreign", "/own-1", "/own-2"}, {"/own-1", "/foreign", "/own-2"}, {"/own-1", "/own-2", "/foreign"}} {
+		_, err := Open(fs.Crash(), paths, logger)
+		require.ErrorContains(t, err, "/foreign")
+		require.NotContains(t, err.Error(), "/own")
+	}
+	_, err := Open(fs.Crash(), []string{"/own-1", "/foreign"}, logger)
+	require.ErrorContains(t, err, "/foreign")
+	require.ErrorContains(t, err, "/own-1")
+}
+
+func TestSubdirectoryThatRefusesNewFilesFailsTheProbe(t *testing.T) {
+	fs := memfs.New()
+	set := openSet(t, fs, "/a")
+	fs.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Create && strings.HasPrefix(path, "/a/shards/") {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	requireOutOfService(t, set)
+}

@@ -38,6 +38,10 @@ type FS interface {
 	GetUsage(path string) (Usage, error)
 	// GetThrottle returns the throttle of the disk that holds path. The Sync of its files obeys it.
 	GetThrottle(path string) *Throttle
+	// GetMounts describes the mount points for path, which need not exist. With an error, Expected may be incomplete.
+	GetMounts(path string) (Mounts, error)
+	// RecordMountPoint durably adds mountPoint to Mounts.Expected. The record is kept by the host, not under mountPoint.
+	RecordMountPoint(mountPoint string) error
 }
 
 // File is an open file, safe for concurrent use. A file of the operating system is also a syscall.Conn.

@@ -17,6 +17,8 @@ import (
 // State is what the fake stores of one server hold, and the faults that they inject.
 type State struct {
 	Tombstones map[photoid.ID]bool
+	// DropsJournalAfterLease discards Tombstones at the end of every lease check.
+	DropsJournalAfterLease bool
 	// LeaseErr is returned by every lease check, after LeaseDelay.
 	LeaseErr   error
 	LeaseDelay time.Duration
@@ -38,9 +40,10 @@ type State struct {
 	// WasCorruptionFound is set when a verification finds the shard corrupt.
 	WasCorruptionFound bool
 
-	shardIndex int
-	shard      []byte
-	index      map[photoid.ID]protocol.NeedleLocation
+	journalDropCount int
+	shardIndex       int
+	shard            []byte
+	index            map[photoid.ID]protocol.NeedleLocation
 }
 
 // store guards a State.
@@ -90,12 +93,22 @@ func (m fakeMembership) AcquireLease(ctx context.Context, _ clustermap.VolumeID,
 	if state.LeaseDelay > 0 {
 		wait.Sleep(ctx, state.LeaseDelay)
 	}
+	if state.DropsJournalAfterLease {
+		m.UpdateState(func(state *State) {
+			clear(state.Tombstones)
+			state.journalDropCount++
+		})
+	}
 	return state.LeaseErr
 }
 
 func (m fakeMembership) IsDeleted(id photoid.ID) (isDeleted bool) {
 	m.UpdateState(func(state *State) { isDeleted = state.Tombstones[id] })
 	return isDeleted
+}
+
+func (m fakeMembership) CountJournalDrops(clustermap.VolumeID) int {
+	return m.GetState().journalDropCount
 }
 
 func (m fakeMembership) GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch {

@@ -77,6 +77,7 @@ func (f *FS) copyDurableState(isKept func() bool) *FS {
 	defer f.mutex.Unlock()
 	crashed := New()
 	crashed.capacity, crashed.directories = f.capacity, maps.Clone(f.directories)
+	crashed.mountPoints, crashed.recordedMountPoints = maps.Clone(f.mountPoints), maps.Clone(f.recordedMountPoints)
 	entries := maps.Clone(f.syncedFiles)
 	maps.Copy(entries, f.files)
 	for _, path := range slices.Sorted(maps.Keys(entries)) {

@@ -30,6 +30,8 @@ type FS struct {
 	files       map[string]*inode
 	// syncedFiles holds the directory entries that survive a crash.
 	syncedFiles map[string]*inode
+	// mountPoints and recordedMountPoints survive a crash.
+	mountPoints, recordedMountPoints map[string]bool
 }
 
 var _ vfs.FS = (*FS)(nil)
@@ -42,6 +44,8 @@ func New() *FS {
 		locks:       map[string]bool{},
 		files:       map[string]*inode{},
 		syncedFiles: map[string]*inode{},
+
+		mountPoints: map[string]bool{}, recordedMountPoints: map[string]bool{},
 	}
 }
 

@@ -1,0 +1,24 @@
+package photoservice_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
+)
+
+// The server's map still names it as a member, as after a rollback of the map or a rejoin.
+func TestLeaseDoesNotCoverAJournalThatIsDroppedDuringTheRead(t *testing.T) {
+	f := newFixture(t)
+	owner := f.Servers[f.id.Key.ShardIndex()]
+	f.addTombstones(f.Servers...)
+	owner.UpdateState(func(state *servicetest.State) { state.DropsJournalAfterLease = true })
+	request := &protocol.ReadRequest{ID: f.id, SenderTime: time.Now().UnixNano()}
+	_, _, err := protocol.Read.CallWithBody(t.Context(), f.Master.Client, f.Master.GetPeer(owner.Node.ID), request, transport.Body{})
+	require.ErrorIs(t, err, errcode.NoLease)
+}

@@ -1,0 +1,63 @@
+package datadir
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+)
+
+// copyStateFiles copies the state files of a data directory to another file system.
+func copyStateFiles(t *testing.T, source, destination vfs.FS, path string) {
+	require.NoError(t, destination.CreateDirectory(path))
+	for _, file := range []StateFile{identityFile, expectedFile} {
+		contents, err := vfs.ReadFile(source, path+"/"+file.Name)
+		require.NoError(t, err)
+		require.NoError(t, vfs.ReplaceFile(destination, path+"/"+file.Name, contents))
+	}
+}
+
+func TestHostTellsAnUnmountedOnlyDiskFromAWipedOne(t *testing.T) {
+	for _, path := range []string{"/disk", "/disk/data"} {
+		fs := memfs.New()
+		fs.SetMounted("/disk", true)
+		require.NoError(t, openSet(t, fs, "/disk/earlier").Close())
+
+		fs.SetMounted("/disk", false)
+		fs.SetHook(func(operation memfs.Operation, _ string) error {
+			require.Contains(t, []memfs.Operation{memfs.Open, memfs.ListDirectory}, operation)
+			return nil
+		})
+		_, err := Open(fs, []string{path}, logger)
+		require.ErrorContains(t, err, "mount point /disk, which is not mounted")
+
+		fs.SetHook(nil)
+		fs.SetMounted("/disk", true)
+		require.Len(t, openSet(t, fs, path).List(), 1)
+	}
+}
+
+func TestOtherDirectoriesRememberAMountPoint(t *testing.T) {
+	original := memfs.New()
+	original.SetMounted("/disk", true)
+	openSet(t, original, "/kept", "/disk/data")
+
+	fs := memfs.New()
+	copyStateFiles(t, original, fs, "/kept")
+	set := openSet(t, fs.Crash(), "/disk/data", "/kept")
+	require.Contains(t, set.Inspect()[0].Failure, "not mounted")
+	require.NoError(t, set.RaiseFence(1))
+	_, err := set.FS.ListDirectory("/disk")
+	require.ErrorIs(t, err, os.ErrNotExist)
+
+	copied := fs.Crash()
+	copyStateFiles(t, original, copied, "/disk/data")
+	require.Len(t, openSet(t, copied, "/disk/data", "/kept").List(), 2, "a copy of the disk's data needs no mount")
+
+	require.NoError(t, fs.CreateDirectory("/disk/data"))
+	require.NoError(t, vfs.ReplaceFile(fs, "/disk/data/"+overrideFileName, nil))
+	require.Len(t, openSet(t, fs, "/disk/data", "/kept").List(), 2)
+}

@@ -1,0 +1,35 @@
+package memfs
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// SetMounted changes whether path is a mount point. It moves no file, and its effect survives a crash.
+func (f *FS) SetMounted(path string, isMounted bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if delete(f.mountPoints, path); isMounted {
+		f.mountPoints[path] = true
+	}
+}
+
+// GetMounts implements vfs.FS. It does not call the hook.
+func (f *FS) GetMounts(path string) (vfs.Mounts, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return vfs.Mounts{
+		Path: filepath.Clean(path), Mounted: slices.Sorted(maps.Keys(f.mountPoints)), Expected: slices.Sorted(maps.Keys(f.recordedMountPoints)),
+	}, nil
+}
+
+// RecordMountPoint implements vfs.FS. It does not call the hook.
+func (f *FS) RecordMountPoint(mountPoint string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.recordedMountPoints[mountPoint] = true
+	return nil
+}

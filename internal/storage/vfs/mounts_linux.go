@@ -1,0 +1,111 @@
+package vfs
+
+import (
+	"errors"
+	"net/url"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strings"
+)
+
+// hostMounts locates what the host knows of its mount points.
+type hostMounts struct {
+	// mountTablePath and fstabPath have the format of fstab(5).
+	mountTablePath, fstabPath string
+	// recordDirectory has an empty file for each recorded mount point, named by its escaped path.
+	recordDirectory string
+}
+
+func getHostMounts() hostMounts {
+	return hostMounts{mountTablePath: "/proc/self/mounts", fstabPath: "/etc/fstab", recordDirectory: filepath.Join(getStateDirectory(), "mounts")}
+}
+
+// getStateDirectory follows systemd.exec(5), and then the XDG base directory specification.
+func getStateDirectory() string {
+	if paths := filepath.SplitList(os.Getenv("STATE_DIRECTORY")); len(paths) > 0 {
+		return paths[0]
+	}
+	if path := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(path) {
+		return filepath.Join(path, "bellstore")
+	}
+	if home := os.Getenv("HOME"); filepath.IsAbs(home) {
+		return filepath.Join(home, ".local/state/bellstore")
+	}
+	if current, err := user.Current(); err == nil && filepath.IsAbs(current.HomeDir) {
+		return filepath.Join(current.HomeDir, ".local/state/bellstore")
+	}
+	return "/var/lib/bellstore"
+}
+
+func (osFS) GetMounts(path string) (Mounts, error) { return getHostMounts().getMounts(path) }
+
+func (osFS) RecordMountPoint(mountPoint string) error {
+	return getHostMounts().recordMountPoint(mountPoint)
+}
+
+func (h hostMounts) getMounts(path string) (Mounts, error) {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return Mounts{}, err
+	}
+	// This also triggers an automount, so it precedes the read of the mount table.
+	mounts := Mounts{Path: resolveLinks(absolutePath)}
+	if mounts.Mounted, err = readMountTable(h.mountTablePath); err != nil {
+		return Mounts{}, err
+	}
+	listed, fstabErr := readMountTable(h.fstabPath)
+	for _, mountPoint := range listed {
+		mounts.Expected = append(mounts.Expected, resolveLinks(mountPoint))
+	}
+	names, recordErr := OS.ListDirectory(h.recordDirectory)
+	for _, name := range names {
+		if mountPoint, err := url.PathUnescape(name); err == nil {
+			mounts.Expected = append(mounts.Expected, mountPoint)
+		}
+	}
+	return mounts, errors.Join(ignoreAbsence(fstabErr), ignoreAbsence(recordErr))
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (h hostMounts) recordMountPoint(mountPoint string) error {
+	if err := OS.CreateDirectory(h.recordDirectory); err != nil {
+		return err
+	}
+	file, err := OS.Create(filepath.Join(h.recordDirectory, url.PathEscape(mountPoint)))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), OS.SyncDirectory(h.recordDirectory))
+}
+
+// resolveLinks resolves the symbolic links in the part of an absolute path that exists.
+func resolveLinks(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolveLinks(parent), filepath.Base(path))
+	}
+	return path
+}
+
+// fstabUnescaper decodes the octal escapes of getmntent(3).
+var fstabUnescaper = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`, `\\`, `\`)
+
+// readMountTable returns the mount points in a file with the format of fstab(5).
+func readMountTable(path string) (mountPoints []string, err error) {
+	contents, err := os.ReadFile(path)
+	for line := range strings.Lines(string(contents)) {
+		if fields := strings.Fields(line); len(fields) > 1 && !strings.HasPrefix(fields[0], "#") && filepath.IsAbs(fields[1]) {
+			mountPoints = append(mountPoints, filepath.Clean(fstabUnescaper.Replace(fields[1])))
+		}
+	}
+	return mountPoints, err
+}
