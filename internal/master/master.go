@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/master/consensus"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
@@ -30,6 +29,7 @@ type master struct {
 	config     Config
 	address    string
 	state      *masterstate.State
+	identity   identity
 	consensus  *consensus.Node
 	client     *transport.Client
 	server     *transport.Server
@@ -64,18 +64,23 @@ func runMaster(ctx context.Context, config Config) error {
 		return err
 	}
 	m := &master{config: config, address: address, state: masterstate.New(), rendezvous: gossip.NewRendezvous()}
-	m.client = transport.NewClient(transport.ClientConfig{Security: config.Security, GetCluster: m.state.Cluster, DialContext: config.Network.DialContext})
+	m.identity.state = m.state
+	m.client = transport.NewClient(transport.ClientConfig{Security: config.Security, GetCluster: m.identity.getCluster, DialContext: config.Network.DialContext})
 	m.server = transport.NewServer(transport.ServerConfig{
-		Security: config.Security, GetCluster: m.state.Cluster, CheckStreamCaller: m.checkStreamCaller,
+		Security: config.Security, GetCluster: m.identity.getCluster, CheckStreamCaller: m.checkMasterCluster,
 		RequireReadToken: config.RequireReadToken, Logger: config.Logger,
 	})
 	defer m.client.Close()
+	// m.state lacks the entries after the snapshot until a leader commits them, and the cluster ID may be among them.
+	replayed := masterstate.New()
 	m.consensus, err = consensus.Open(consensus.Config{
-		Directory: config.Directory, Address: address, Peers: config.Peers, FSM: m.state, Client: m.client, Server: m.server, Logger: config.Logger,
+		Directory: config.Directory, Address: address, Peers: config.Peers, FSM: m.state, ReplayFSM: replayed,
+		Client: m.client, Server: m.server, CheckCluster: m.checkMasterCluster, Logger: config.Logger,
 	})
 	if err != nil {
 		return err
 	}
+	m.identity.learnFinalCluster(replayed)
 	group, ctx := errgroup.WithContext(ctx)
 	m.metrics = newMetrics(m)
 	m.registerMethods(ctx)
@@ -88,14 +93,6 @@ func runMaster(ctx context.Context, config Config) error {
 		return errors.Join(err, m.server.Shutdown(shutdownCtx))
 	})
 	return group.Wait()
-}
-
-// checkStreamCaller admits any master until a volume exists, because the leader may replace the cluster ID until then.
-func (m *master) checkStreamCaller(caller clustermap.ClusterID) error {
-	if m.state.Map.CountVolumes() == 0 {
-		return nil
-	}
-	return transport.CheckCluster(m.state.Cluster(), caller)
 }
 
 // runSchedulers leads until ctx ends.

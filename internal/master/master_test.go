@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -120,12 +121,16 @@ func TestMasterRestartsAfterDiscardingItsLog(t *testing.T) {
 	}
 	stop()
 
+	// Format version 1 is the only one that a test outside package consensus can write.
+	require.NoError(t, os.RemoveAll(configs[2].Directory))
 	snapshots, err := raft.NewFileSnapshotStore(configs[2].Directory, 1, io.Discard)
 	require.NoError(t, err)
-	stored, err := snapshots.List()
-	require.NoError(t, err)
+	var configuration raft.Configuration
+	for _, address := range configs[2].Peers {
+		configuration.Servers = append(configuration.Servers, raft.Server{ID: raft.ServerID(address), Address: raft.ServerAddress(address)})
+	}
 	_, unconnected := raft.NewInmemTransport("")
-	sink, err := snapshots.Create(raft.SnapshotVersionMax, unfinishedRecoveryIndex, unfinishedRecoveryIndex>>32, stored[0].Configuration, 1, unconnected)
+	sink, err := snapshots.Create(raft.SnapshotVersionMax, unfinishedRecoveryIndex, unfinishedRecoveryIndex>>32, configuration, 1, unconnected)
 	require.NoError(t, err)
 	emptyState, err := masterstate.New().Snapshot()
 	require.NoError(t, err)

@@ -29,8 +29,9 @@ type catchUp struct {
 	minTerm uint64
 	// targetIndex is the last index that a leader reported.
 	targetIndex uint64
-	// checkedTerm is the last term whose leader can replace or continue the stored snapshot.
-	checkedTerm uint64
+	// conflictTerm is the last term whose leader lacked the stored snapshot, and conflictTime is when that was first seen.
+	conflictTerm uint64
+	conflictTime time.Time
 }
 
 func (n *Node) runCatchUp(ctx context.Context) error {
@@ -57,22 +58,29 @@ func (n *Node) runCatchUp(ctx context.Context) error {
 // apply the leader's entries at lower indexes nor keep the leader's snapshot of a lower term.
 func (c *catchUp) checkSnapshot(ctx context.Context) error {
 	address, term := c.getLeader(), c.raft.CurrentTerm()
-	if address == "" || address == c.config.Address || term == c.checkedTerm {
+	if address == "" || address == c.config.Address || term == c.checkedTerm.Load() {
 		return nil
 	}
 	// The snapshot is listed first, so that one from this leader is not newer than the leader's reply.
-	snapshots, err := c.storage.snapshots.List()
-	leader := getMasterState(ctx, c.config.Client, address)
+	snapshots, err := c.storage.List()
+	leader := c.getMasterState(ctx, address)
 	if isListed := err == nil; !isListed || leader == nil || !leader.IsLeader || leader.Term != term {
 		return nil
 	}
 	recoveryTerm := leader.LastIndex >> termIndexBits
-	if len(snapshots) > 0 && snapshots[0].Term > recoveryTerm && snapshots[0].Index>>termIndexBits != recoveryTerm {
-		return fmt.Errorf("%w: leader %s recovered in term %d, and lacks the snapshot with index %d and term %d",
-			ErrLogDiscarded, address, recoveryTerm, snapshots[0].Index, snapshots[0].Term)
+	if len(snapshots) == 0 || snapshots[0].Term <= recoveryTerm || snapshots[0].Index>>termIndexBits == recoveryTerm {
+		c.checkedTerm.Store(term)
+		return nil
 	}
-	c.checkedTerm = term
-	return nil
+	if c.conflictTerm != term {
+		c.conflictTerm, c.conflictTime = term, time.Now()
+	}
+	// A recovering leader is about to replace the snapshot, unless it needs this master to commit its log first.
+	if !leader.IsCaughtUp && time.Since(c.conflictTime) < leaderlessDelay {
+		return nil
+	}
+	return fmt.Errorf("%w: leader %s recovered in term %d, and lacks the snapshot with index %d and term %d",
+		ErrLogDiscarded, address, recoveryTerm, snapshots[0].Index, snapshots[0].Term)
 }
 
 func (c *catchUp) pollMasters(ctx context.Context) error {
@@ -144,7 +152,8 @@ func (c *catchUp) followLeader(ctx context.Context, leader *protocol.MasterState
 		c.requestJoin(ctx, leader.Address)
 	default:
 		// The target trails the leader by one poll, so that a busy log can be caught.
-		if c.targetIndex != 0 && c.getLeader() == leader.Address && c.raft.AppliedIndex() >= c.targetIndex {
+		isFollowing := c.getLeader() == leader.Address && c.checkedTerm.Load() == leader.Term
+		if isFollowing && c.targetIndex != 0 && c.raft.AppliedIndex() >= c.targetIndex {
 			c.gate.isCaughtUp.Store(true)
 		}
 		c.targetIndex = leader.LastIndex
@@ -156,28 +165,31 @@ func (n *Node) getMasterStates(ctx context.Context, addresses []string) []*proto
 	states := make([]*protocol.MasterState, len(addresses))
 	var calls sync.WaitGroup
 	for index, address := range addresses {
-		calls.Go(func() { states[index] = getMasterState(ctx, n.config.Client, address) })
+		calls.Go(func() { states[index] = n.getMasterState(ctx, address) })
 	}
 	calls.Wait()
 	return states
 }
 
-func getMasterState(ctx context.Context, client *transport.Client, address string) *protocol.MasterState {
+// getMasterState ignores a master of another cluster. One without a cluster ID is an empty peer, unless it leads.
+func (n *Node) getMasterState(ctx context.Context, address string) *protocol.MasterState {
 	ctx, cancel := context.WithTimeout(ctx, stateTimeout)
 	defer cancel()
-	state, err := protocol.GetMasterState.Call(ctx, client, transport.Peer{Address: address}, &protocol.Empty{})
-	if err != nil {
+	state, err := protocol.GetMasterState.Call(ctx, n.config.Client, transport.Peer{Address: address}, &protocol.Empty{})
+	if err != nil || (state.Cluster != 0 || state.IsLeader) && n.config.CheckCluster(state.Cluster) != nil {
 		return nil
 	}
 	return state
 }
 
 func (n *Node) handleGetMasterState(context.Context, *transport.Call, *protocol.Empty) (*protocol.MasterState, error) {
+	isLeader := n.raft.State() == raft.Leader
 	return &protocol.MasterState{
 		Address:    n.config.Address,
-		IsLeader:   n.raft.State() == raft.Leader,
+		Cluster:    n.config.Client.GetCluster(),
+		IsLeader:   isLeader,
 		HasLeader:  n.getLeader() != "",
-		IsCaughtUp: n.gate.isCaughtUp.Load(),
+		IsCaughtUp: n.IsCaughtUp() || !isLeader && n.gate.isCaughtUp.Load(),
 		LastIndex:  n.raft.LastIndex(),
 		Term:       n.raft.CurrentTerm(),
 		Masters:    n.listVoters(),

@@ -50,7 +50,7 @@ func (n *Node) bootstrap() {
 func (n *Node) readdressMasters(raftConfig raft.Config) error {
 	raftConfig.NoSnapshotRestoreOnStart = true
 	_, unconnected := raft.NewInmemTransport("")
-	stored, err := raft.GetConfiguration(&raftConfig, n.config.FSM, n.storage.log, n.storage.database, n.storage.snapshots, unconnected)
+	stored, err := raft.GetConfiguration(&raftConfig, n.config.FSM, n.storage, n.storage, n.storage, unconnected)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (n *Node) readdressMasters(raftConfig raft.Config) error {
 		return nil
 	}
 	n.config.Logger.Info("every master has a new address", "previous", addresses, "current", n.config.Peers)
-	return raft.RecoverCluster(&raftConfig, n.config.FSM, n.storage.log, n.storage.database, n.storage.snapshots, unconnected, n.buildConfiguration())
+	return raft.RecoverCluster(&raftConfig, n.config.FSM, n.storage, n.storage, n.storage, unconnected, n.buildConfiguration())
 }
 
 func (n *Node) requestJoin(ctx context.Context, leader string) {
@@ -73,11 +73,11 @@ func (n *Node) requestJoin(ctx context.Context, leader string) {
 
 // handleJoinMasters removes before it adds, so that the quorum never grows to need an empty master.
 func (n *Node) handleJoinMasters(ctx context.Context, _ *transport.Call, request *protocol.JoinMastersRequest) (*protocol.Empty, error) {
-	if getMasterState(ctx, n.config.Client, request.Address) == nil {
+	if n.getMasterState(ctx, request.Address) == nil {
 		return nil, errcode.Unavailable.Errorf("leader cannot reach the advertised address %s", request.Address)
 	}
 	for _, address := range n.listVoters() {
-		if slices.Contains(request.Peers, address) || getMasterState(ctx, n.config.Client, address) != nil {
+		if slices.Contains(request.Peers, address) || n.getMasterState(ctx, address) != nil {
 			continue
 		}
 		n.config.Logger.Info("removing a replaced master", "address", address, "replacement", request.Address)

@@ -38,6 +38,7 @@ func (n *Node) leadTerm(ctx context.Context, lead func(ctx context.Context, isRe
 	if n.gate.recoveryTerm.Load() == term {
 		n.gate.isCaughtUp.Store(false)
 	}
+	n.checkedTerm.Store(term)
 	isRecovery := !n.gate.isCaughtUp.Load()
 	for err := n.prepareLog(term, isRecovery); err != nil; err = n.prepareLog(term, isRecovery) {
 		n.config.Logger.Warn("new leader cannot prepare its log", "term", term, "error", err)

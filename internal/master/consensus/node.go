@@ -3,6 +3,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/hashicorp/raft"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -27,8 +29,8 @@ const (
 	snapshotEntries = 32768
 )
 
-// ErrLogDiscarded is returned by Run after it has emptied the directory. The caller must open a new
-// node with an empty FSM, which then catches up from the leader.
+// ErrLogDiscarded is returned by Open and Run after they have emptied the directory. The caller must open a new
+// node with empty FSMs, which then catches up from the leader.
 var ErrLogDiscarded = errors.New("discarded the Raft log")
 
 // Config configures one master's Raft node.
@@ -37,11 +39,16 @@ type Config struct {
 	// Address is the master's advertised address, which is also its Raft ID.
 	Address string
 	// Peers lists the addresses of the masters. It may omit Address.
-	Peers  []string
-	FSM    raft.FSM
-	Client *transport.Client
-	Server *transport.Server
-	Logger *slog.Logger
+	Peers []string
+	FSM   raft.FSM
+	// ReplayFSM is a second, empty FSM. Open applies the stored snapshot and log to it, committed or not.
+	// If it panics, the files count as damaged.
+	ReplayFSM raft.FSM
+	Client    *transport.Client
+	Server    *transport.Server
+	// CheckCluster fails unless a master of the given cluster may lead this one. Server must apply it to streams.
+	CheckCluster func(clustermap.ClusterID) error
+	Logger       *slog.Logger
 }
 
 // Node is one master's member of the Raft group.
@@ -52,22 +59,25 @@ type Node struct {
 	gate    *voteGate
 	// isRecovering is set from winning a recovery election until the first command is committed.
 	isRecovering atomic.Bool
+	// checkedTerm is the last term in which gate.isCaughtUp is known to describe the leader's log. A follower
+	// has then compared its snapshot with that log, and a leader has decided whether it must recover.
+	checkedTerm atomic.Uint64
 }
 
 // Open restores the FSM from config.Directory and starts Raft. The caller must then call Run.
 func Open(config Config) (*Node, error) {
 	config.Peers = mergeAddresses(config.Peers, []string{config.Address})
 	raftConfig := newRaftConfig(config)
-	storage, err := openStorage(config.Directory, raftConfig.Logger)
+	storage, err := openStorage(config)
 	if err != nil {
 		return nil, err
 	}
 	node := &Node{config: config, storage: storage, gate: newVoteGate(config, raftConfig.Logger)}
 	if err = node.readdressMasters(*raftConfig); err == nil {
-		node.raft, err = raft.NewRaft(raftConfig, config.FSM, storage.log, storage.database, storage.snapshots, node.gate)
+		node.raft, err = raft.NewRaft(raftConfig, config.FSM, storage, storage, storage, node.gate)
 	}
 	if err != nil {
-		return nil, errors.Join(err, node.gate.Close(), storage.database.Close())
+		return nil, errors.Join(err, node.gate.Close(), storage.close())
 	}
 	protocol.GetMasterState.Handle(config.Server, node.handleGetMasterState)
 	protocol.JoinMasters.Handle(config.Server, node.handleJoinMasters)
@@ -101,13 +111,11 @@ func (n *Node) Run(ctx context.Context, lead func(ctx context.Context, isRecover
 		return nil
 	})
 	err := group.Wait()
-	closeErr := errors.Join(n.raft.Shutdown().Error(), n.storage.database.Close())
+	shutdownErr := n.raft.Shutdown().Error()
 	if errors.Is(err, ErrLogDiscarded) {
-		if removeErr := removeStorage(n.config.Directory); removeErr != nil {
-			return errors.Join(removeErr, closeErr)
-		}
+		err = cmp.Or(n.storage.removeDatabase(), err)
 	}
-	return errors.Join(err, closeErr)
+	return errors.Join(err, shutdownErr, n.storage.close())
 }
 
 // Apply commits a command and returns the FSM's response. After an error the command may still commit.
@@ -122,11 +130,14 @@ func (n *Node) Apply(command []byte) (any, error) {
 	return future.Response(), nil
 }
 
-// VerifyLeader confirms with a majority that the master is still the leader.
-func (n *Node) VerifyLeader() error { return n.convertError(n.raft.VerifyLeader().Error()) }
+// VerifyLeader confirms that the master was the leader after the call started, by committing an empty entry.
+// The library's VerifyLeader also counts the replies to requests that were sent before the call.
+func (n *Node) VerifyLeader() error { return n.convertError(n.raft.Barrier(enqueueTimeout).Error()) }
 
 // IsCaughtUp reports whether the master has caught up since it started, and follows a leader or is one.
-func (n *Node) IsCaughtUp() bool { return n.gate.isCaughtUp.Load() && n.getLeader() != "" }
+func (n *Node) IsCaughtUp() bool {
+	return n.checkedTerm.Load() == n.raft.CurrentTerm() && n.gate.isCaughtUp.Load() && n.getLeader() != ""
+}
 
 // ListMasters returns the addresses of the masters, the leader first if it is known.
 func (n *Node) ListMasters() []string {

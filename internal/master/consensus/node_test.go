@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
@@ -87,8 +88,8 @@ func (m *testMaster) start(t *testing.T, group []*testMaster) {
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("master", m.address)
 	m.fsm = &listFSM{}
 	config := Config{
-		Directory: m.directory, Address: m.address, FSM: m.fsm, Logger: logger,
-		Client: transport.NewClient(transport.ClientConfig{DialContext: m.dialMaster}), Server: transport.NewServer(transport.ServerConfig{Logger: logger}),
+		Directory: m.directory, Address: m.address, FSM: m.fsm, ReplayFSM: &listFSM{}, Logger: logger, CheckCluster: func(clustermap.ClusterID) error { return nil },
+		Client: transport.NewClient(transport.ClientConfig{DialContext: m.dialWithDamage}), Server: transport.NewServer(transport.ServerConfig{Logger: logger}),
 	}
 	for _, peer := range group {
 		config.Peers = append(config.Peers, peer.address)

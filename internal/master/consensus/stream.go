@@ -22,7 +22,11 @@ type streamLayer struct {
 func (l streamLayer) Dial(address raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	return l.client.DialStream(ctx, string(address))
+	stream, err := l.client.DialStream(ctx, string(address))
+	if err != nil {
+		return nil, err
+	}
+	return &checksummedStream{Conn: stream}, nil
 }
 
 func (l streamLayer) Accept() (net.Conn, error) {
@@ -30,7 +34,7 @@ func (l streamLayer) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &incomingStream{Conn: stream}, nil
+	return &checksummedStream{Conn: &incomingStream{Conn: stream}}, nil
 }
 
 func (l streamLayer) Addr() net.Addr { return advertisedAddress(l.address) }

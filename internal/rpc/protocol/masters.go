@@ -1,14 +1,16 @@
 package protocol
 
 import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 // The methods between masters, beside Raft's own.
 var (
-	// GetMasterState tells a starting master whether a leader exists to catch up from.
-	GetMasterState = transport.Method[Empty, MasterState]{ID: 70, Name: "GetMasterState", Scope: auth.ScopeNode}
+	// GetMasterState tells a starting master whether a leader exists to catch up from. The caller compares
+	// the cluster IDs, because a master without volumes may learn another.
+	GetMasterState = transport.Method[Empty, MasterState]{ID: 70, Name: "GetMasterState", Scope: auth.ScopeNode, NegotiatesCluster: true}
 	// JoinMasters asks the leader to add the sender to the Raft configuration.
 	JoinMasters = transport.Method[JoinMastersRequest, Empty]{ID: 71, Name: "JoinMasters", Scope: auth.ScopeNode}
 )
@@ -17,6 +19,7 @@ var (
 type MasterState struct {
 	// Address is the master's own name in the Raft configuration.
 	Address   string
+	Cluster   clustermap.ClusterID
 	IsLeader  bool
 	HasLeader bool
 	// IsCaughtUp is set if the master's log is known not to be an old copy.
