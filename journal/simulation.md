@@ -162,10 +162,8 @@ The reviews also found stalls: of seals and compactions beside full members, of 
 The three reviews of the new fixes found 5 regressions in them, none of which lost data. The rate of findings has not fallen, so more probably remain. Open findings and suspicions:
 
 - Reproduced: a scrub does not detect a log that was replaced by an older copy under a running server. That counts as one old disk.
-- A read that stalls between its lease and journal checks may miss a tombstone, if the journal is dropped and the map is rolled back meanwhile.
 - A delayed drop of a log names no version of that log.
 - A lagging master may erase its log needlessly during a recovery, and counts as caught up for about 100 ms before an erase.
-- The journals of a directory that fails during the start move only at their next write or verification.
 
 ## Random faults are not enough
 

@@ -19,10 +19,18 @@ type Expectation struct {
 // no tombstone equals a new one.
 func (s State) NeedsRecord() bool { return len(s.Log.Entries) > 0 || s.Condition != Intact }
 
+// GetNextRevision returns the revision of a file with condition c that replaces one with revision current.
+// A failed write may have left a copy with revision attempted. The replacement of a lost journal keeps the lost
+// revision until it has caught up, so the original counts again if it returns before that.
+func (c Condition) GetNextRevision(current, attempted uint64) uint64 {
+	if c != Intact {
+		return current
+	}
+	return max(current, attempted) + 1
+}
+
 // MergeCopies returns the journal with which a server starts. It takes ownership of copies, which may be empty.
-//
-// The result is Intact only if an intact copy has the latest revision. The replacement of a lost journal keeps
-// the lost revision until it has caught up, so the original counts again if it returns before that.
+// The result is Intact only if an intact copy has the latest revision.
 func MergeCopies(copies []Copy, expected Expectation) Copy {
 	if len(copies) == 0 && !expected.IsRecorded {
 		return Copy{}

@@ -155,11 +155,8 @@ func (f *journalFile) replaceContents(state State) (err error) {
 }
 
 func (f *journalFile) writeCopy(directory *datadir.Directory, state State) error {
-	revision := f.revision
-	if state.Condition == Intact {
-		f.attemptedRevision = max(f.attemptedRevision, f.revision) + 1
-		revision = f.attemptedRevision
-	}
+	revision := state.Condition.GetNextRevision(f.revision, f.attemptedRevision)
+	f.attemptedRevision = max(f.attemptedRevision, revision)
 	encoded, layout, err := f.encodeFile(f.directories.Cluster(), state, revision)
 	if err != nil {
 		return err
