@@ -75,6 +75,13 @@ groups:
           summary: "{{ $value | humanizePercentage }} of the capacity is free."
           description: "Sealing, repair and compaction need free space. Add servers."
 
+      - alert: BellstoreCertificateExpiring
+        expr: bellstore_tls_certificate_expiry_seconds < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          description: "Install a new --tls-cert and restart the node. Callers refuse an expired certificate."
+
       - alert: BellstoreLeaseFailures
         expr: rate(bellstore_lease_failures_total[5m]) > 1
         for: 10m

@@ -40,6 +40,14 @@ func NewMux(registry *prometheus.Registry, isReady func() bool) *http.ServeMux {
 	return mux
 }
 
+// RegisterCertificateExpiry adds the remaining validity of the node's certificate to registry.
+func RegisterCertificateExpiry(registry *prometheus.Registry, getSecondsUntilExpiry func() float64) {
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bellstore_tls_certificate_expiry_seconds",
+		Help: "Time until the certificate of --tls-cert expires; +Inf without one.",
+	}, getSecondsUntilExpiry))
+}
+
 func newStatusHandler(isReady func() bool) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) {
 		if !isReady() {

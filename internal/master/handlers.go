@@ -122,6 +122,7 @@ func (m *master) isReady() bool {
 
 func (m *master) newHTTPHandler() http.Handler {
 	mux := httpapi.NewMux(m.metrics.registry, m.isReady)
+	httpapi.RegisterCertificateExpiry(m.metrics.registry, m.config.Security.GetSecondsUntilExpiry)
 	httpapi.RegisterProfiler(mux, m.server.AuthorizeHTTP)
 	dashboard.Register(mux, dashboard.Config{GetStatus: m.getStatus, Map: m.state.Map, Authorize: m.server.AuthorizeHTTP})
 	return mux

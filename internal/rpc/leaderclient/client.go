@@ -71,17 +71,21 @@ func (c *Client) moveAddress(address string, targetIndex int) {
 }
 
 // Call sends request to the leader, and retries until a leader replies or ctx ends. The request may be
-// executed more than once.
+// executed more than once. A refusal of the credentials ends the call if no other address accepts them.
 func Call[Request, Response any](ctx context.Context, c *Client, method transport.Method[Request, Response], request *Request) (*Response, error) {
 	if len(c.Addresses()) == 0 {
 		return nil, errcode.InvalidArgument.Errorf("call %s: no master address is configured", method.Name)
 	}
 	var attempted []string
-	var lastErr error
+	var lastErr, refusal error
+	var hasReachedCluster bool
 	for ctx.Err() == nil {
 		candidates := slices.DeleteFunc(c.Addresses(), func(address string) bool { return slices.Contains(attempted, address) })
 		if len(candidates) == 0 {
-			attempted = nil
+			if refusal != nil && !hasReachedCluster {
+				return nil, refusal
+			}
+			attempted, refusal, hasReachedCluster = nil, nil, false
 			wait.Sleep(ctx, retryDelay)
 			continue
 		}
@@ -91,7 +95,12 @@ func Call[Request, Response any](ctx context.Context, c *Client, method transpor
 		response, err := method.Call(attemptCtx, c.transport, transport.Peer{Address: address}, request)
 		wasAborted := err != nil && attemptCtx.Err() != nil
 		cancel()
-		if !wasAborted && !errors.Is(err, errcode.NotLeader) && !errors.Is(err, errcode.Unreachable) {
+		switch {
+		case errors.Is(err, errcode.Unauthorized):
+			refusal = err // The pass continues, because the node may have another cluster's key.
+		case errors.Is(err, errcode.NotLeader):
+			hasReachedCluster = true
+		case !wasAborted && !errors.Is(err, errcode.Unreachable):
 			c.recordResult(address, err)
 			return response, err
 		}

@@ -87,11 +87,27 @@ func TestCanceledCallDoesNotReportAMissingLeader(t *testing.T) {
 }
 
 func TestNodeThatRefusesACallIsNotTakenForTheLeader(t *testing.T) {
-	for _, refusal := range []error{errcode.Conflict, errcode.Unauthorized} {
-		client := newTestClient(t, startMaster(t, func() error { return refusal }), startMaster(t, func() error { return nil }))
-		_, err := Call(t.Context(), client, echoMethod, nil)
-		require.ErrorIs(t, err, refusal)
-		_, err = Call(t.Context(), client, echoMethod, nil)
-		require.NoError(t, err)
-	}
+	client := newTestClient(t, startMaster(t, func() error { return errcode.Conflict }), startMaster(t, func() error { return nil }))
+	_, err := Call(t.Context(), client, echoMethod, nil)
+	require.ErrorIs(t, err, errcode.Conflict)
+	_, err = Call(t.Context(), client, echoMethod, nil)
+	require.NoError(t, err)
+}
+
+func TestCredentialsFailACallOnlyIfNoAddressAcceptsThem(t *testing.T) {
+	refuser := startMaster(t, func() error { return errcode.Unauthorized })
+	_, err := Call(t.Context(), newTestClient(t, refuser), echoMethod, nil)
+	require.ErrorIs(t, err, errcode.Unauthorized)
+
+	var callCount atomic.Int64
+	leader := startMaster(t, func() error {
+		if callCount.Add(1) == 1 {
+			return errcode.NotLeader.Errorf("election in progress")
+		}
+		return nil
+	})
+	client := newTestClient(t, refuser, leader)
+	_, err = Call(t.Context(), client, echoMethod, nil)
+	require.NoError(t, err)
+	require.Equal(t, leader, client.Addresses()[0])
 }
