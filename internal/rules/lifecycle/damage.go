@@ -60,7 +60,9 @@ func (p *pass) recoverOmittedNeedles() bool {
 		p.proposeEncode(nil, PriorityRedundancy, "omitted photos are decodable or deleted")
 	case p.hasReached(p.damage.checkTime.Add(retainedCheckInterval)):
 		holders := p.listShardHolders()
-		members := slices.DeleteFunc(slices.Clone(holders), func(holder Holder) bool { return !p.placement.HasMember(holder.Server) })
+		members := slices.DeleteFunc(slices.Clone(holders), func(holder Holder) bool {
+			return !p.placement.HasMember(holder.Server) || !p.GetServer(holder.Server).IsLive
+		})
 		p.proposeJob(Job{
 			Kind: protocol.JobCheckRetained, Executor: p.chooseExecutor(nil, members), ShardHolders: holders,
 			Priority: PriorityRequested, Reason: "the index omits undecodable photos",
@@ -96,7 +98,7 @@ func (p *pass) needsUnreadableLogs() bool {
 
 // listShardHolders returns the shards of every generation, on members or elsewhere.
 func (v *inventory) listShardHolders() (holders []Holder) {
-	for _, report := range v.reports {
+	for _, report := range v.listReadableReports() {
 		for _, shard := range report.Shards {
 			holders = append(holders, Holder{report.Server, shard.ShardIndex})
 		}

@@ -36,6 +36,11 @@ type ServerState struct {
 	Rack      string
 }
 
+// canBeRead reports whether the server's reported files can be the sources of a job.
+func (s ServerState) canBeRead() bool {
+	return s.IsLive || s.Fault == protocol.FaultIsolated || s.Fault == protocol.FaultUnwritable
+}
+
 // Environment is everything outside the volume that a decision depends on.
 type Environment struct {
 	Config

@@ -2,26 +2,22 @@ package lifecycle
 
 import (
 	"slices"
-	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// dropTimeout is how long automatic compactions and periodic scrubs wait for drops. A server may send
-// heartbeats but accept no order.
-const dropTimeout = time.Minute
-
 // dropObsoleteFiles reports whether a live server has obsolete files. It orders their removal once a
 // quorum has had a lease under an epoch of this incarnation. Under an older incarnation, a placement
-// that needs the files may still exist on an unreachable member.
+// that needs the files may still exist on an unreachable member. A server that only sends heartbeats
+// gets its orders too, so that it erases deleted photos, but nothing waits for it.
 func (p *pass) dropObsoleteFiles() (hasObsoleteFiles bool) {
-	for _, report := range p.reports {
+	for index, report := range append(slices.Clip(p.reports), p.unreachableReports...) {
 		order := p.buildDropOrder(report)
 		if len(order.Shards) == 0 && !order.Replica && !order.UnreadableLog && !order.Journal {
 			continue
 		}
-		hasObsoleteFiles = true
+		hasObsoleteFiles = hasObsoleteFiles || index < len(p.reports)
 		if p.hasOwnEpoch() && p.requireLeaseQuorum() {
 			p.sendOrder(order)
 		}
@@ -43,7 +39,7 @@ func (p *pass) buildDropOrder(report *Report) Order {
 			order.Shards = append(order.Shards, shard.ShardCopy)
 		}
 	}
-	order.Replica = report.hasLog() && len(p.placement.Replicas) == 0 &&
+	order.Replica = p.getReport(report.Server).hasLog() && len(p.placement.Replicas) == 0 &&
 		p.decision.Status.ShardCount == clustermap.ShardCount && p.isLogRedundant(report.Server)
 	order.UnreadableLog = report.HasUnreadableLog && !p.needsUnreadableLogs()
 	keepsFiles := len(order.Shards) < len(report.Shards) || report.Replica != nil && !order.Replica || report.HasUnreadableLog && !order.UnreadableLog

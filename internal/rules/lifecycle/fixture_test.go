@@ -24,18 +24,20 @@ type fixture struct {
 	reports     []Report
 	outcomes    []Outcome
 	downTimes   map[clustermap.ServerID]time.Time
+	// faults gives the fault of servers in downTimes that still send heartbeats.
+	faults      map[clustermap.ServerID]protocol.ServerFault
 	fullServers []clustermap.ServerID
 	racks       map[clustermap.ServerID]string
 }
 
 // newFixture returns a healthy volume. Servers 1 to 3 are the replicas of an unsealed one.
 func newFixture(t *testing.T, state clustermap.State) *fixture {
-	f := &fixture{t: t, downTimes: map[clustermap.ServerID]time.Time{}}
+	f := &fixture{t: t, downTimes: map[clustermap.ServerID]time.Time{}, faults: map[clustermap.ServerID]protocol.ServerFault{}}
 	f.environment = Environment{
 		Config: Config{LeaseDuration: 2 * time.Second, RepairDelay: time.Minute, GarbageThreshold: 0.3, MaxGarbageAge: time.Hour, ScrubInterval: time.Hour},
 		Now:    time.Unix(1e9, 0), Incarnation: 1, Random: rand.New(rand.NewPCG(1, 2)),
 		GetServer: func(id clustermap.ServerID) ServerState {
-			state := ServerState{IsLive: f.downTimes[id].IsZero(), DownTime: f.downTimes[id], FreeBytes: 1 << 30, Rack: f.racks[id]}
+			state := ServerState{IsLive: f.downTimes[id].IsZero(), DownTime: f.downTimes[id], Fault: f.faults[id], FreeBytes: 1 << 30, Rack: f.racks[id]}
 			if slices.Contains(f.fullServers, id) {
 				state.FreeBytes = 0
 			}
@@ -87,6 +89,11 @@ func (f *fixture) stopServers(servers ...clustermap.ServerID) {
 	for _, server := range servers {
 		f.downTimes[server] = f.environment.Now
 	}
+}
+
+func (f *fixture) setFault(server clustermap.ServerID, fault protocol.ServerFault) {
+	f.stopServers(server)
+	f.faults[server] = fault
 }
 
 // planAfter advances the time by delay, plans once, and commits the change.

@@ -12,16 +12,25 @@ import (
 type inventory struct {
 	placement *clustermap.Placement
 	// reports holds only the reports of live servers.
-	reports          []*Report
-	liveSlotCount    int
-	liveReplicaCount int
+	reports []*Report
+	// sourceReports holds those of the other servers that can be read. They add nothing to a volume's health.
+	sourceReports []*Report
+	// unreachableReports holds those of the servers that accept no connection, but fetch orders with their heartbeats.
+	unreachableReports []*Report
+	liveSlotCount      int
+	liveReplicaCount   int
 }
 
 func newInventory(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) inventory {
 	view := inventory{placement: placement, reports: make([]*Report, 0, len(reports))}
 	for index := range reports {
-		if getServer(reports[index].Server).IsLive {
+		switch state := getServer(reports[index].Server); {
+		case state.IsLive:
 			view.reports = append(view.reports, &reports[index])
+		case state.canBeRead():
+			view.sourceReports = append(view.sourceReports, &reports[index])
+		case state.Fault == protocol.FaultUnreachable:
+			view.unreachableReports = append(view.unreachableReports, &reports[index])
 		}
 	}
 	if placement != nil {
@@ -43,14 +52,25 @@ func AssessVolume(placement *clustermap.Placement, reports []Report, getServer f
 
 var emptyReport Report
 
-// getReport returns the report of server, which is empty if the server is down or stores nothing.
+// getReport returns the report of server, which is empty if the server is unusable or stores nothing. That of
+// an unusable server that can be read has only its log.
 func (v *inventory) getReport(server clustermap.ServerID) *Report {
 	for _, report := range v.reports {
 		if report.Server == server {
 			return report
 		}
 	}
+	for _, report := range v.sourceReports {
+		if report.Server == server {
+			return &Report{Server: server, VolumeReport: protocol.VolumeReport{Replica: report.Replica}}
+		}
+	}
 	return &emptyReport
+}
+
+// listReadableReports returns the reports whose files a job can read, those of live servers first.
+func (v *inventory) listReadableReports() []*Report {
+	return append(slices.Clip(v.reports), v.sourceReports...)
 }
 
 // countSlots returns the number of distinct slots with a holder that matches.
@@ -109,10 +129,10 @@ func (v *inventory) hasUploadMark() bool {
 	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasUploadMark })
 }
 
-// listCopies returns the shards of the current generation that match, on members or elsewhere.
-func (v *inventory) listCopies(matches func(*protocol.ShardReport) bool) []Holder {
+// listCopies returns the shards of the current generation in reports that match, on members or elsewhere.
+func (v *inventory) listCopies(reports []*Report, matches func(*protocol.ShardReport) bool) []Holder {
 	var copies []Holder
-	for _, report := range v.reports {
+	for _, report := range reports {
 		for index := range report.Shards {
 			if shard := &report.Shards[index]; shard.Generation == v.placement.Generation && matches(shard) {
 				copies = append(copies, Holder{report.Server, shard.ShardIndex})
@@ -123,13 +143,13 @@ func (v *inventory) listCopies(matches func(*protocol.ShardReport) bool) []Holde
 }
 
 func (v *inventory) listIntactCopies(slot int) []Holder {
-	return v.listCopies(func(shard *protocol.ShardReport) bool { return shard.ShardIndex == slot && !shard.IsCorrupt })
+	return v.listCopies(v.reports, func(shard *protocol.ShardReport) bool { return shard.ShardIndex == slot && !shard.IsCorrupt })
 }
 
 // listLogs returns the servers that have a needle log, the caught-up ones first.
 func (v *inventory) listLogs() []Holder {
 	var caughtUp, others []Holder
-	for _, report := range v.reports {
+	for _, report := range v.listReadableReports() {
 		switch {
 		case !report.hasLog():
 		case report.Replica.IsCaughtUp:

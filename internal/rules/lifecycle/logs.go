@@ -12,9 +12,6 @@ import (
 // executor may have lacked. It exceeds intentTimeout, so that a stalled operation still fails.
 const logCheckInterval = 5 * time.Minute
 
-// logSkipDuration is how long logs are skipped after a failed check. It exceeds the longest retry delay.
-const logSkipDuration = time.Minute
-
 // logVersion identifies the content of a needle log, so that a log that changes is checked again.
 type logVersion struct {
 	server      clustermap.ServerID
@@ -32,9 +29,6 @@ type logProgress struct {
 	checked           []logVersion
 	checkTime         time.Time
 	hasMissingNeedles bool
-	// failureCount counts the failed checks, of which the last ended at failureTime.
-	failureCount int
-	failureTime  time.Time
 	// missingLogTime is when a live replica was first seen without a log, or zero.
 	missingLogTime time.Time
 }
@@ -77,7 +71,7 @@ func (p *pass) retireLogs() bool {
 	if p.logs.generation != p.placement.Generation {
 		p.logs = logProgress{generation: p.placement.Generation}
 	}
-	if logs := p.selectLogsToCheck(); len(logs) > 0 {
+	if logs := p.listLogs(); len(logs) > 0 {
 		if p.checkLogs(logs) {
 			return true
 		}
@@ -104,27 +98,6 @@ func (p *pass) retireLogs() bool {
 		next.Replicas = nil
 	}
 	return true
-}
-
-// selectLogsToCheck skips another subset of the logs after each repeated failure, because a check needs all of
-// its sources, and one may send heartbeats but accept no request. A skipped log is kept, like that of a server
-// that is down. None is skipped for an incomplete index, which may need any log, or for a requested compaction,
-// which must not succeed while an unchecked log holds deleted photos.
-func (p *pass) selectLogsToCheck() (selected []Holder) {
-	logs := p.listLogs()
-	needsEveryLog := p.decision.Status.IsIncomplete ||
-		slices.ContainsFunc(p.record.Intents, func(intent Intent) bool { return intent.Kind == protocol.OperationCompact })
-	if p.logs.failureCount < maxIntentFailureCount || needsEveryLog || p.hasReached(p.logs.failureTime.Add(logSkipDuration)) {
-		return logs
-	}
-	for index, log := range logs {
-		if isSkipped := p.logs.failureCount>>index&1 == 1; isSkipped {
-			p.waitFor("the log on server %s is kept, because %d checks have failed", log.Server, p.logs.failureCount)
-		} else {
-			selected = append(selected, log)
-		}
-	}
-	return selected
 }
 
 // waitForReplicas reports whether a listed replica may still supply a log that completes the index.

@@ -20,18 +20,6 @@ type scrubProgress struct {
 	operation        uint64
 	servers          []clustermap.ServerID
 	corruptFileCount int
-	// failureCounts counts the failed jobs by server.
-	failureCounts map[clustermap.ServerID]int
-}
-
-// recordFailure makes a periodic scrub skip a server that keeps failing, so that the next one can start.
-func (s *scrubProgress) recordFailure(server clustermap.ServerID) {
-	if s.failureCounts == nil {
-		s.failureCounts = map[clustermap.ServerID]int{}
-	}
-	if s.failureCounts[server]++; s.operation == 0 && s.failureCounts[server] >= maxIntentFailureCount {
-		s.servers = append(s.servers, server)
-	}
 }
 
 func (p *pass) isGarbageExpired() bool {

@@ -52,18 +52,14 @@ func (p *pass) runSteps() {
 	}
 	p.prepared = slices.DeleteFunc(p.prepared, func(target Holder) bool { return !p.isUsefulCopy(target) })
 	hasObsoleteFiles := p.dropObsoleteFiles()
-	isDropOverdue := p.hasLasted(hasObsoleteFiles, &p.dropTime, dropTimeout)
 	if p.commitGeneration() || p.resolveMoveTarget() || p.sealVolume() || p.repairVolume() || p.retireLogs() || p.verifyBeforeDrop() {
 		return
 	}
 	if hasObsoleteFiles {
-		if p.waitForDrops(); !isDropOverdue || p.hasAction() || len(p.record.Intents) > 0 {
-			return
-		}
-	} else if p.finishIntents() || p.startMove() {
+		p.waitForDrops()
 		return
 	}
-	if p.compactVolume() || p.recoverOmittedNeedles() {
+	if p.finishIntents() || p.startMove() || p.compactVolume() || p.recoverOmittedNeedles() {
 		return
 	}
 	p.scrubVolume()
@@ -149,7 +145,8 @@ func (p *pass) shouldCancelJob() bool {
 	if isDown(Holder{Server: job.Executor}) || slices.ContainsFunc(job.Targets, isDown) {
 		return true
 	}
-	if job.Kind != protocol.JobRebuild && slices.ContainsFunc(job.Sources, isDown) {
+	isUnreadable := func(holder Holder) bool { return !p.GetServer(holder.Server).canBeRead() }
+	if job.Kind != protocol.JobRebuild && slices.ContainsFunc(job.Sources, isUnreadable) {
 		return true
 	}
 	// A rebuild that started before the volume became urgent is paced to last much longer than its replacement.

@@ -49,7 +49,7 @@ type progress struct {
 	damage   damageProgress
 	failures failureHistory
 	// Each of these is when a condition was first seen, and is zero while the condition is false.
-	freezeTime, moveTime, laggingLogTime, thresholdTime, noGarbageTime, dropTime, waitTime time.Time
+	freezeTime, moveTime, laggingLogTime, thresholdTime, noGarbageTime, waitTime time.Time
 }
 
 // failureHistory describes the failures since the volume last made progress.
@@ -149,12 +149,7 @@ func (p *progress) recordJobFailure(job *Job, err error, now time.Time) {
 	if job.Kind == protocol.JobRebuild && job.FailureTolerance < 0 && errors.Is(err, errcode.Unavailable) {
 		p.damage.undecodableGeneration = job.Generation
 	}
-	switch job.Kind {
-	case protocol.JobScrub:
-		p.scrub.recordFailure(job.Executor)
-	case protocol.JobCheckReplica:
-		p.logs.failureCount, p.logs.failureTime = p.logs.failureCount+1, now
-	case protocol.JobEncode:
+	if job.Kind == protocol.JobEncode {
 		if errors.Is(err, errcode.OutOfSpace) {
 			p.failures.outOfSpaceCount++
 		}

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -22,7 +23,7 @@ func (p *pass) isUrgent() bool {
 	return p.liveSlotCount <= urgentSurvivorCount || p.decision.Status.ReplicaCount == 1
 }
 
-// isLost reports whether server is down and is no longer given time to return.
+// isLost reports whether server is unusable and is no longer given time to return.
 func (p *pass) isLost(server clustermap.ServerID, gracePeriod time.Duration) bool {
 	state := p.GetServer(server)
 	if state.IsLive {
@@ -35,7 +36,7 @@ func (p *pass) isLost(server clustermap.ServerID, gracePeriod time.Duration) boo
 	return state.IsReplaced || p.hasReached(p.RepairHoldTime) && (p.isUrgent() || p.hasReached(state.DownTime.Add(gracePeriod)))
 }
 
-// needsReplacement reports whether the member of slot is down and must be replaced now.
+// needsReplacement reports whether the member of slot is unusable and must be replaced now.
 func (p *pass) needsReplacement(slot int) bool {
 	member := p.placement.Members[slot]
 	if p.GetServer(member).IsLive {
@@ -47,7 +48,7 @@ func (p *pass) needsReplacement(slot int) bool {
 	if isAwaited || p.isLost(member, p.RepairDelay) || len(p.listIntactCopies(slot)) > 0 {
 		return true
 	}
-	p.waitFor("server %s is down, and the repair delay has not passed", member)
+	p.waitFor("server %s is %s, and the repair delay has not passed", member, cmp.Or(p.GetServer(member).Fault, protocol.FaultDown))
 	return false
 }
 
@@ -94,7 +95,7 @@ func (p *pass) restoreShards() bool {
 }
 
 func (p *pass) rebuildShards(targets []Holder) bool {
-	sources := p.listCopies(func(shard *protocol.ShardReport) bool { return !shard.IsCorrupt })
+	sources := p.listCopies(p.listReadableReports(), func(shard *protocol.ShardReport) bool { return !shard.IsCorrupt })
 	reason := fmt.Sprintf("%d of %d shards are intact", p.decision.Status.ShardCount, clustermap.ShardCount)
 	if countDistinctSlots(sources) < clustermap.DataShardCount {
 		// The logs come first, because a rebuild from corrupt files may fail on every attempt.
@@ -103,7 +104,7 @@ func (p *pass) rebuildShards(targets []Holder) bool {
 			return true
 		}
 		// A corrupt file still serves its intact blocks.
-		sources = append(sources, p.listCopies(func(shard *protocol.ShardReport) bool { return shard.IsCorrupt })...)
+		sources = append(sources, p.listCopies(p.listReadableReports(), func(shard *protocol.ShardReport) bool { return shard.IsCorrupt })...)
 	}
 	if countDistinctSlots(sources) >= clustermap.DataShardCount {
 		priority := PriorityRedundancy

@@ -108,6 +108,8 @@ func countJobs(jobs []*Job, kind protocol.JobKind) int {
 
 func TestUnreachableMemberDoesNotBlockTheScrubsOfOthers(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
+	f.environment.RepairDelay = 3 * f.environment.ScrubInterval
+	f.setFault(5, protocol.FaultUnreachable)
 	jobs := f.runFor(f.environment.ScrubInterval*5/2, 5, returnNoError)
 	assert.Equal(t, 2*(clustermap.ShardCount-1), countJobs(jobs, protocol.JobScrub))
 }
@@ -115,9 +117,19 @@ func TestUnreachableMemberDoesNotBlockTheScrubsOfOthers(t *testing.T) {
 func TestUnreachableFormerMemberDoesNotBlockMaintenance(t *testing.T) {
 	f := newFixtureWithGarbage(t)
 	f.grantLeases(spareServer)
+	f.setFault(spareServer, protocol.FaultUnreachable)
 	jobs := f.runFor(f.environment.ScrubInterval*3/2, spareServer, returnNoError)
 	assert.Equal(t, 1, countJobs(jobs, protocol.JobEncode))
 	assert.Equal(t, clustermap.ShardCount, countJobs(jobs, protocol.JobScrub))
+}
+
+func TestUnreachableMemberIsReplacedAndDropsItsShard(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.setFault(5, protocol.FaultUnreachable)
+	assert.Empty(t, f.runFor(f.environment.RepairDelay-time.Second, 0, returnNoError))
+	f.runFor(time.Minute, 0, returnNoError)
+	assert.False(t, f.record.Placement.HasMember(5))
+	assert.True(t, f.editReport(5).IsEmpty())
 }
 
 func TestUnreachableLogDoesNotBlockTheChecksOfOthers(t *testing.T) {
@@ -125,11 +137,15 @@ func TestUnreachableLogDoesNotBlockTheChecksOfOthers(t *testing.T) {
 		f := newFixture(t, clustermap.Sealing)
 		f.runJob(protocol.JobEncode, protocol.JobStatus{})
 		f.reports[0].Shards[0].IsIncomplete = isIncomplete
-		f.runFor(15*time.Minute, 2, returnNoError)
-		assert.Equal(t, isIncomplete, len(f.record.Placement.Replicas) > 0, "an incomplete index needs every log")
-		assert.Equal(t, isIncomplete, f.editReport(1).hasLog())
+		f.setFault(2, protocol.FaultUnreachable)
+		f.runFor(f.environment.RepairDelay/2, 0, returnNoError)
+		assert.True(t, f.editReport(1).hasLog(), "the logs stay until the repair")
+		f.runFor(15*time.Minute, 0, returnNoError)
+		assert.Empty(t, f.record.Placement.Replicas)
+		assert.False(t, f.editReport(1).hasLog())
 		assert.True(t, f.editReport(2).hasLog(), "a log was dropped without a check")
 
+		delete(f.downTimes, 2)
 		f.runFor(2*time.Minute, 0, returnNoError)
 		assert.False(t, f.editReport(2).hasLog())
 	}
@@ -147,8 +163,40 @@ func TestRequestedCompactionFailsWhileALogCannotBeChecked(t *testing.T) {
 	require.Len(t, f.outcomes, 1)
 	assert.NotEmpty(t, f.outcomes[0].Failure, "the logs still hold the deleted photos")
 
+	f.setFault(spareServer, protocol.FaultUnreachable)
 	f.runFor(15*time.Minute, spareServer, returnNoError)
 	assert.False(t, f.editReport(1).hasLog())
+}
+
+func TestUnwritableMemberIsReplacedWithoutTheRepairDelay(t *testing.T) {
+	f := newFixture(t, clustermap.Writable)
+	f.setFault(5, protocol.FaultUnwritable)
+	f.runFor(5*time.Second, 0, returnNoError)
+	assert.False(t, f.record.Placement.HasMember(5))
+}
+
+func TestFullMemberCausesNoRepair(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.fullServers = []clustermap.ServerID{5}
+	assert.Empty(t, f.runFor(10*f.environment.RepairDelay, 0, returnNoError))
+	assert.Equal(t, protocol.Healthy, f.planAfter(0).Status.Health)
+}
+
+func TestIsolatedServerStaysASource(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.setFault(5, protocol.FaultIsolated)
+	for index := range clustermap.ParityShardCount {
+		f.reports[index].Shards = nil
+	}
+	rebuild := f.runJob(protocol.JobRebuild, protocol.JobStatus{})
+	assert.Contains(t, rebuild.Sources, Holder{5, 4}, "the live members have only 9 shards")
+	assert.False(t, containsServer(rebuild.Targets, 5))
+
+	f = newFixture(t, clustermap.Sealing)
+	f.stopServers(1, 2)
+	f.setFault(3, protocol.FaultIsolated)
+	f.runFor(time.Minute, 0, returnNoError)
+	assert.Equal(t, clustermap.Sealed, f.record.Placement.State, "the only log was not encoded")
 }
 
 func TestCompactionMovesTheShardOfAFullMember(t *testing.T) {
