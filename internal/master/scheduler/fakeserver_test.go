@@ -261,3 +261,7 @@ func (c *fakeCluster) installShards(job *protocol.Job, generation clustermap.Gen
 func (*fakeCluster) ListNeedles(context.Context, transport.Peer, *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
 	return nil, errcode.Unavailable
 }
+
+func (*fakeCluster) ExchangeCalls(clustermap.ServerID, []transport.EmbeddedReply) []transport.EmbeddedCall {
+	return nil
+}

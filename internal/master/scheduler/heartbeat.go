@@ -61,6 +61,7 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest, cluster c
 	if !needsInventory {
 		response.MinGap = time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
 		response.Probes = s.registry.TakeProbes(request.Server.ID, time.Now())
+		response.Calls = s.config.Servers.ExchangeCalls(request.Server.ID, request.Replies)
 	}
 	return response
 }

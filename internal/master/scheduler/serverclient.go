@@ -2,7 +2,10 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -14,31 +17,51 @@ type ServerClient interface {
 	RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error)
 	Drop(ctx context.Context, peer transport.Peer, order *protocol.DropOrder) error
 	ListNeedles(ctx context.Context, peer transport.Peer, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error)
+	// ExchangeCalls takes the replies in a heartbeat of server, and returns the calls for the response.
+	ExchangeCalls(server clustermap.ServerID, replies []transport.EmbeddedReply) []transport.EmbeddedCall
 }
 
 // NewServerClient returns a ServerClient that calls over the network.
-func NewServerClient(client *transport.Client) ServerClient { return networkClient{client} }
+func NewServerClient(client *transport.Client) ServerClient {
+	return networkClient{client, &mailbox{calls: map[clustermap.ServerID][]*pendingCall{}}}
+}
 
-type networkClient struct{ client *transport.Client }
+type networkClient struct {
+	client *transport.Client
+	*mailbox
+}
+
+// callServer uses the server's heartbeats while no connection reaches it.
+func callServer[Request, Response any](ctx context.Context, c networkClient, method transport.Method[Request, Response], peer transport.Peer, request *Request) (*Response, error) {
+	if !c.client.IsSuspect(peer.Address) {
+		response, err := method.Call(ctx, c.client, peer, request)
+		if !errors.Is(err, errcode.Unreachable) && !errors.Is(err, errcode.WrongServer) {
+			return response, err
+		}
+	}
+	return method.CallEmbedded(ctx, request, func(call transport.EmbeddedCall) (transport.EmbeddedReply, error) {
+		return c.sendCall(ctx, peer.ID, call)
+	})
+}
 
 func (c networkClient) Fence(ctx context.Context, peer transport.Peer, request *protocol.FenceRequest) (*protocol.FenceResponse, error) {
-	return protocol.Fence.Call(ctx, c.client, peer, request)
+	return callServer(ctx, c, protocol.Fence, peer, request)
 }
 
 func (c networkClient) ApplyPlacement(ctx context.Context, peer transport.Peer, order *protocol.Order) error {
-	_, err := protocol.ApplyPlacement.Call(ctx, c.client, peer, order)
+	_, err := callServer(ctx, c, protocol.ApplyPlacement, peer, order)
 	return err
 }
 
 func (c networkClient) RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error) {
-	return protocol.RunJob.Call(ctx, c.client, peer, job)
+	return callServer(ctx, c, protocol.RunJob, peer, job)
 }
 
 func (c networkClient) Drop(ctx context.Context, peer transport.Peer, order *protocol.DropOrder) error {
-	_, err := protocol.Drop.Call(ctx, c.client, peer, order)
+	_, err := callServer(ctx, c, protocol.Drop, peer, order)
 	return err
 }
 
 func (c networkClient) ListNeedles(ctx context.Context, peer transport.Peer, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
-	return protocol.ListNeedles.Call(ctx, c.client, peer, request)
+	return callServer(ctx, c, protocol.ListNeedles, peer, request)
 }

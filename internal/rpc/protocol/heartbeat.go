@@ -33,6 +33,8 @@ type HeartbeatRequest struct {
 	IsReady bool `cbor:"10,keyasint,omitempty"`
 	// ProbeResults holds the results since the previous heartbeat.
 	ProbeResults []ProbeResult `cbor:"11,keyasint,omitempty"`
+	// Replies answers HeartbeatResponse.Calls.
+	Replies []transport.EmbeddedReply `cbor:"12,keyasint,omitempty"`
 }
 
 // HeartbeatResponse acknowledges a heartbeat.
@@ -49,6 +51,8 @@ type HeartbeatResponse struct {
 	MayHaveVolumes bool `cbor:"5,keyasint,omitempty"`
 	// Probes asks the server to check that other servers are reachable.
 	Probes []Probe `cbor:"6,keyasint,omitempty"`
+	// Calls holds the orders for a server that the leader cannot connect to.
+	Calls []transport.EmbeddedCall `cbor:"7,keyasint,omitempty"`
 	// IsOutOfSpace is set if no volume accepts uploads, and none can be created for lack of space.
 	IsOutOfSpace bool `cbor:"10,keyasint,omitempty"`
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -47,8 +48,8 @@ type Reporter struct {
 	logger         *slog.Logger
 	wakeUp         wait.Signal
 	isClusterEmpty atomic.Bool
-	// witness is nil unless ServePeers was called.
-	witness *witness
+	// executor is nil unless ServePeers was called.
+	executor *executor
 
 	mutex sync.Mutex
 	// changed holds every volume whose report may differ from the last one that was sent.
@@ -68,8 +69,14 @@ func NewReporter(masters *leaderclient.Client, logger *slog.Logger) *Reporter {
 	}
 }
 
-// ServePeers makes the server execute the leader's probes, and answer those of its peers. Call it before Run.
-func (r *Reporter) ServePeers(n *node.Node) { r.witness = newWitness(n, r.wakeUp.Notify) }
+// ServePeers makes the server execute the leader's probes and embedded calls, and answer the probes of its
+// peers. Call it before Run.
+func (r *Reporter) ServePeers(n *node.Node) {
+	r.executor = newExecutor(n, r.wakeUp.Notify)
+	protocol.GetBootID.Handle(n.Server, func(context.Context, *transport.Call, *protocol.Empty) (*clustermap.BootID, error) {
+		return new(n.BootID), nil
+	})
+}
 
 // MarkChanged schedules a heartbeat with the report of volume. It never blocks.
 func (r *Reporter) MarkChanged(volume clustermap.VolumeID) {
@@ -84,6 +91,9 @@ func (r *Reporter) IsClusterEmpty() bool { return r.isClusterEmpty.Load() }
 
 // Run sends heartbeats until ctx ends.
 func (r *Reporter) Run(ctx context.Context, inventory Inventory) {
+	if r.executor != nil {
+		defer func() { _ = r.executor.tasks.Wait() }() // No task returns an error.
+	}
 	for wasFailing := false; ctx.Err() == nil; {
 		request := r.buildRequest(inventory)
 		startTime := time.Now()
@@ -135,8 +145,8 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 	request := inventory.DescribeServer()
 	r.sequence++
 	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports
-	if r.witness != nil {
-		request.ProbeResults = r.witness.takeResults()
+	if r.executor != nil {
+		r.executor.moveResults(request)
 	}
 	return request
 }
@@ -151,8 +161,8 @@ func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request
 		}
 		return err
 	}
-	if r.witness != nil {
-		r.witness.startProbes(ctx, response.Probes)
+	if r.executor != nil {
+		r.executor.startTasks(ctx, response)
 	}
 	r.masters.AddAddresses(response.Masters)
 	r.acknowledgedSequence, r.requestedGap = request.Sequence, response.MinGap

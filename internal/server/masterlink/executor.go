@@ -1,0 +1,64 @@
+package masterlink
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+)
+
+// maxRunningTaskCount bounds the probes and embedded calls in progress. The leader repeats one that is skipped.
+const maxRunningTaskCount = 128
+
+// executor runs what the responses to heartbeats ask for, and keeps the results for the next heartbeat.
+type executor struct {
+	node  *node.Node
+	tasks errgroup.Group
+	// onResult must not block.
+	onResult func()
+
+	mutex        sync.Mutex
+	probeResults []protocol.ProbeResult
+	replies      []transport.EmbeddedReply
+}
+
+func newExecutor(n *node.Node, onResult func()) *executor {
+	e := &executor{node: n, onResult: onResult}
+	e.tasks.SetLimit(maxRunningTaskCount)
+	return e
+}
+
+func (e *executor) startTasks(ctx context.Context, response *protocol.HeartbeatResponse) {
+	// A heartbeat also reaches the masters of another cluster.
+	if response.Cluster != e.node.Directories.Cluster() {
+		return
+	}
+	for _, call := range response.Calls {
+		startTask(e, &e.replies, func() transport.EmbeddedReply { return e.node.Server.AnswerEmbedded(ctx, call) })
+	}
+	for _, probe := range response.Probes {
+		startTask(e, &e.probeResults, func() protocol.ProbeResult { return executeProbe(ctx, e.node.Client, probe) })
+	}
+}
+
+func startTask[Result any](e *executor, results *[]Result, run func() Result) {
+	e.tasks.TryGo(func() error {
+		result := run()
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		*results = append(*results, result)
+		e.onResult()
+		return nil
+	})
+}
+
+// moveResults puts each result into one request only.
+func (e *executor) moveResults(request *protocol.HeartbeatRequest) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	request.ProbeResults, request.Replies, e.probeResults, e.replies = e.probeResults, e.replies, nil, nil
+}
