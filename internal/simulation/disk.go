@@ -72,6 +72,7 @@ func (f shardFile) getName() protocol.ShardCopy {
 
 // disk is the durable state of a server. A copy is a snapshot: no slice element is ever overwritten.
 type disk struct {
+	journalRecords
 	fence     uint64
 	journal   tombstone.State
 	hasLog    bool

@@ -45,7 +45,7 @@ func (s *server) appendUpdate(update tombstone.Update) {
 
 func (s *server) observeJournal() {
 	s.checkEpochOrder()
-	s.disk.journal = s.journal.State
+	s.disk.storeJournal(s.journal.State)
 	s.tombstones = s.disk.listTombstones()
 	if s.eventLog != nil && s.journal.Placement != nil {
 		s.logEvent("%s: journal has epoch %s, condition %d, tombstones %s", s.host, s.journal.Placement.Epoch, s.journal.Condition, s.tombstones)

@@ -40,6 +40,8 @@ var Directed = []Scenario{
 	{"six-dropped-journals", runSixDroppedJournals},
 	{"six-old-disks", runSixOldDisks},
 	{"six-damaged-journals", runSixDamagedJournals},
+	{"all-journals-unmounted", runAllJournalsUnmounted},
+	{"six-outdated-journals", runSixOutdatedJournals},
 	{"reordered-journals", runReorderedJournals},
 	{"six-rejoined-members", runSixRejoinedMembers},
 	{"epoch-on-one-member", runEpochOnOneMember},

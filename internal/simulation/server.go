@@ -62,17 +62,14 @@ func (s *simulation) startServer(h *host) {
 	if h.server != nil || h.isDestroyed {
 		return
 	}
+	journal := h.disk.loadJournal()
 	started := &server{
 		process: s.newProcess(h.machine), host: h, disk: &h.disk, id: h.id,
 		bootID: drawID[clustermap.BootID](s), logBootID: drawID[clustermap.BootID](s),
-		journal: tombstone.Contents{State: h.disk.journal}, tombstones: h.disk.listTombstones(),
+		journal: journal, tombstones: h.disk.listTombstones(),
 		pollers: map[clustermap.ServerID]*poller{}, isShardIntact: map[clustermap.InstallID]bool{}, jobs: map[uint64]*execution{},
 	}
 	h.server, started.checkState = started, started.checkDeletes
-	started.journal.Log.Entries = slices.Clip(started.journal.Log.Entries)
-	if h.disk.journal.Placement == nil && (h.disk.hasLog || len(h.disk.shards) > 0) {
-		started.journal.Condition = tombstone.Damaged
-	}
 	started.member = lease.NewMember(h.id, started.bootID, buildRoute)
 	started.member.LoadJournal(started.journal.State)
 	started.member.LoadJournal(tombstone.State{Placement: idlePlacement})
