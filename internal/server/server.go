@@ -96,6 +96,7 @@ func (s *server) openNode(config *Config) error {
 		Client:      client,
 		Server: transport.NewServer(transport.ServerConfig{
 			Security:         config.Security,
+			Address:          config.Advertise,
 			ID:               directories.ServerID(),
 			GetCluster:       directories.Cluster,
 			RequireReadToken: config.RequireReadToken,
@@ -135,6 +136,7 @@ func (s *server) openServices(config *Config) (err error) {
 
 func (s *server) newHTTPHandler(config *Config) http.Handler {
 	mux := httpapi.NewMux(s.registry, s.isReady)
+	httpapi.RegisterCertificateExpiry(s.registry, config.Security.GetSecondsUntilExpiry)
 	httpapi.RegisterProfiler(mux, s.Server.AuthorizeHTTP)
 	httpapi.Register(mux, httpapi.Config{
 		Store:        s.photos.Reader(),
