@@ -143,8 +143,10 @@ func (l *Log) syncReservedFrames() error {
 		err = l.file.Sync()
 	}
 	l.mutex.Lock()
-	l.isSyncing = false
-	l.syncEnded.Broadcast()
+	defer func() {
+		l.isSyncing = false
+		l.syncEnded.Broadcast()
+	}()
 	if err != nil {
 		l.failure = cmp.Or(l.failure, err)
 		return err
@@ -152,7 +154,11 @@ func (l *Log) syncReservedFrames() error {
 	for _, pending := range l.unsynced[:batchLength] {
 		pending.isSynced = true
 		l.indexFrame(&pending.frame)
+		l.checkpoint.SyncedSize = pending.frame.endOffset()
 	}
 	l.unsynced = slices.Delete(l.unsynced, 0, batchLength)
+	l.mutex.Unlock()
+	_, _ = l.writeCheckpoint() // The frames are durable, and a failure ends the later appends.
+	l.mutex.Lock()
 	return nil
 }

@@ -36,6 +36,8 @@ type Identity struct {
 type logHeader struct {
 	Identity
 	Salt salt `cbor:"3,keyasint"`
+	// HasCheckpoint tells a checkpoint that was erased from one that was never written.
+	HasCheckpoint bool `cbor:"4,keyasint,omitempty"`
 }
 
 // frameHeader is everything in a frame but the content.

@@ -23,15 +23,19 @@ type Log struct {
 	salt     salt
 
 	// writeMutex keeps the writes in offset order. They overlap a sync but not each other. It guards
-	// direct and preallocatedSize, and is locked before mutex.
+	// direct, preallocatedSize and headerArea, and is locked before mutex.
 	writeMutex       sync.Mutex
 	direct           directWriter
 	preallocatedSize int64
+	// headerArea is the start of the file, as it was last read or written.
+	headerArea []byte
 
 	// mutex guards the fields below, and is never held during I/O.
 	mutex sync.RWMutex
 	// index holds synced needles only. Of several frames with one ID it holds the last.
 	index map[indexKey]indexValue
+	// checkpoint describes index.
+	checkpoint checkpoint
 	// size, frameCount, shardBytes and nextSequence include the appends in progress, so concurrent
 	// appends get distinct keys and spread over the shards.
 	size         int64
@@ -76,6 +80,10 @@ type Status struct {
 	NeedleCount int
 	// IsFull is set once StartAppendWithNewKey refuses needles.
 	IsFull bool
+	// HasLostFrames is set if frames that were synced are unreadable, and their needles have not been stored again.
+	HasLostFrames bool
+	// Revision is the argument of the last MarkComplete, or zero.
+	Revision uint64
 	// Failure is the error that ended appends, or nil.
 	Failure error
 }
@@ -94,7 +102,7 @@ func Create(fs vfs.FS, path string, identity Identity) (*Log, error) {
 }
 
 func createWithHeader(fs vfs.FS, path string, header logHeader) (*Log, error) {
-	encoded, err := logFormat.Encode(header)
+	encoded, err := encodeHeaderArea(header, checkpoint{SyncedSize: firstFrameOffset})
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +156,10 @@ func (l *Log) ListNeedles() []Entry {
 func (l *Log) GetStatus(sizeLimit int64) Status {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return Status{FileBytes: l.size, NeedleCount: len(l.index), IsFull: l.isFull(sizeLimit), Failure: l.failure}
+	return Status{
+		FileBytes: l.size, NeedleCount: len(l.index), IsFull: l.isFull(sizeLimit),
+		HasLostFrames: l.checkpoint.LostDigest != 0, Revision: l.checkpoint.Revision, Failure: l.failure,
+	}
 }
 
 func (l *Log) isFull(sizeLimit int64) bool {
@@ -165,6 +176,18 @@ func (l *Log) countFrame(frame *frameHeader) {
 	}
 }
 
-func (l *Log) indexFrame(frame *frameHeader) {
-	l.index[newIndexKey(frame.needle.ID)] = indexValue{frame.offset + framePrefixSize, uint32(frame.needle.RecordSize())}
+// indexFrame adds a durable frame. It returns the hash of a needle that is new to the log, or zero.
+func (l *Log) indexFrame(frame *frameHeader) (addedHash uint64) {
+	key := newIndexKey(frame.needle.ID)
+	if _, isDuplicate := l.index[key]; !isDuplicate {
+		addedHash = computeIDHash(frame.needle.ID)
+	}
+	l.index[key] = indexValue{frame.offset + framePrefixSize, uint32(frame.needle.RecordSize())}
+	if frame.endOffset() > l.checkpoint.SyncedSize {
+		l.checkpoint.Digest += addedHash
+		if l.checkpoint.LostDigest != 0 {
+			l.checkpoint.LostDigest -= addedHash
+		}
+	}
+	return addedHash
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -87,18 +88,21 @@ func readPhotos(t testing.TB, log *Log) photoSet {
 	return photos
 }
 
+const goldenFrames = "73616c7473616c74" + "0000000000001000" + "5f37c1f3" +
+	"000000020000000011223344556677888a3ea1500000000509696d6167652f706e673584b72a" + "6669727374" +
+	"73616c7473616c74" + "000000000000103f" + "d1c83c8a" +
+	"000000021000000111223344556677887afd94280000000609696d6167652f706e67cfb34d59" + "7365636f6e64"
+
 func TestGoldenBytes(t *testing.T) {
 	fs, log := createLog(t)
 	uploadPhotos(t, log, []byte("first"), []byte("second"))
 	contents, err := vfs.ReadFile(fs, testPath)
 	require.NoError(t, err)
-	assert.Equal(t, "42454c4c4e4c4f47"+"00000001"+"0000000f"+"a301010202034873616c7473616c74"+"cde19d2d",
-		hex.EncodeToString(bytes.TrimRight(contents[:firstFrameOffset], "\x00")))
-	assert.Equal(t, "73616c7473616c74"+"0000000000001000"+"5f37c1f3"+
-		"000000020000000011223344556677888a3ea1500000000509696d6167652f706e673584b72a"+"6669727374"+
-		"73616c7473616c74"+"000000000000103f"+"d1c83c8a"+
-		"000000021000000111223344556677887afd94280000000609696d6167652f706e67cfb34d59"+"7365636f6e64",
-		hex.EncodeToString(contents[firstFrameOffset:]))
+	encodeRange := func(start, end int) string { return hex.EncodeToString(bytes.TrimRight(contents[start:end], "\x00")) }
+	assert.Equal(t, "42454c4c4e4c4f47"+"00000001"+"00000011"+"a401010202034873616c7473616c7404f5"+"dfbf952d", encodeRange(0, 256))
+	assert.Equal(t, strings.Repeat("000000000000107f"+"f58a34957d3540f9"+"0000000000000000"+"0000000000000000"+"1e1d31ee", 2),
+		encodeRange(256, firstFrameOffset))
+	assert.Equal(t, goldenFrames, hex.EncodeToString(contents[firstFrameOffset:]))
 }
 
 func TestFindUsesTheWholeID(t *testing.T) {

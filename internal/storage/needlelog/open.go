@@ -35,8 +35,8 @@ func Open(fs vfs.FS, path string, identity Identity) (*Log, error) {
 	return log, nil
 }
 
-func (l *Log) loadFile() (err error) {
-	if l.salt, err = l.readSalt(); err != nil {
+func (l *Log) loadFile() error {
+	if err := l.loadHeaderArea(); err != nil {
 		return err
 	}
 	fileSize, err := l.file.Size()
@@ -45,29 +45,31 @@ func (l *Log) loadFile() (err error) {
 	}
 	l.size = max(fileSize, firstFrameOffset)
 	l.prefetchHeaders()
-	tail, err := l.indexSyncedFrames()
+	found, err := l.indexSyncedFrames()
 	if err != nil {
 		return err
 	}
-	for index := range tail {
-		if err := l.recoverFrame(&tail[index]); err != nil {
+	for index := range found.tail {
+		if err := l.recoverFrame(&found.tail[index]); err != nil {
 			return err
 		}
 	}
-	l.eraseTruncatedHeader(tail)
+	l.eraseTruncatedHeader(found.endOffset)
 	if l.failure == nil && l.size > firstFrameOffset {
-		l.failure = l.syncTail(tail)
+		l.failure = l.syncTail(found.syncedOffset)
 	}
+	// Until this is durable, the previous checkpoint shows the same loss. An error is the log's Failure.
+	_ = l.updateCheckpoint(func(current *checkpoint) {
+		current.SyncedSize = l.size
+		current.Digest -= found.missingDigest
+		current.LostDigest += found.missingDigest
+	})
 	return nil
 }
 
-// syncTail writes the bytes that no frame proves to be synced again, and syncs them. After a failed sync,
-// the page cache can hold frames and erasures in clean pages that never reached the disk.
-func (l *Log) syncTail(tail []frameHeader) error {
-	offset := int64(firstFrameOffset)
-	if len(tail) > 0 {
-		offset = tail[len(tail)-1].syncedOffset
-	}
+// syncTail writes the bytes from offset on again, and syncs them. After a failed sync, the page cache can hold
+// frames and erasures in clean pages that never reached the disk.
+func (l *Log) syncTail(offset int64) error {
 	window := buffer.Get(searchWindowSize)
 	defer window.Release()
 	if _, err := io.CopyBuffer(io.NewOffsetWriter(l.file, offset), io.NewSectionReader(l.file, offset, l.size-offset), window.Bytes); err != nil {
@@ -76,22 +78,43 @@ func (l *Log) syncTail(tail []frameHeader) error {
 	return l.file.Sync()
 }
 
-func (l *Log) readSalt() (salt, error) {
-	var header logHeader
-	_, err := logFormat.Decode(l.file, &header)
+func (l *Log) loadHeaderArea() error {
+	block, err := readFirstBlock(l.file)
+	if err != nil {
+		return err
+	}
+	header, err := l.parseHeader(block)
+	if err != nil {
+		return err
+	}
+	l.salt, l.headerArea = header.Salt, block[:headerAreaSize]
+	stored, isValid := parseCheckpoint(block, l.salt)
+	switch {
+	case isValid:
+		l.checkpoint = stored
+	case header.HasCheckpoint:
+		l.checkpoint.LostDigest = unknownDigest
+	default:
+		l.checkpoint.Revision = FirstRevision
+	}
+	return nil
+}
+
+func (l *Log) parseHeader(block []byte) (header logHeader, err error) {
+	_, err = logFormat.Decode(bytes.NewReader(block), &header)
 	if errors.Is(err, errcode.Corrupt) {
 		frame, isValid, readErr := l.readFrameHeader(firstFrameOffset)
 		if isValid {
-			return frame.salt, nil
+			return logHeader{Salt: frame.salt, HasCheckpoint: true}, nil
 		}
-		return salt{}, errors.Join(err, readErr)
+		return header, errors.Join(err, readErr)
 	}
 	// The cluster ID is zero in a log that was created before the server's first heartbeat.
 	if err == nil && (header.Volume != l.identity.Volume || header.Cluster != 0 && header.Cluster != l.identity.Cluster) {
 		err = errcode.Conflict.Errorf("log holds volume %s of cluster %s, expected volume %s of cluster %s",
 			header.Volume, header.Cluster, l.identity.Volume, l.identity.Cluster)
 	}
-	return header.Salt, err
+	return header, err
 }
 
 func (l *Log) readFrameHeader(offset int64) (frame frameHeader, isValid bool, err error) {
@@ -117,16 +140,37 @@ func (l *Log) prefetchHeaders() {
 	walks.Wait()
 }
 
-// indexSyncedFrames indexes the frames that a later frame proves to be synced, and returns the rest.
-func (l *Log) indexSyncedFrames() (tail []frameHeader, err error) {
-	err = l.walkFrames(firstFrameOffset, l.size, func(frame frameHeader) {
-		for ; len(tail) > 0 && tail[0].endOffset() <= frame.syncedOffset; tail = tail[1:] {
-			l.countFrame(&tail[0])
-			l.indexFrame(&tail[0])
+// scanResult is what the frame headers and the checkpoint show.
+type scanResult struct {
+	// tail holds the frames that may not have been synced.
+	tail []frameHeader
+	// The bytes before syncedOffset are known to be durable, and no frame ends after endOffset.
+	syncedOffset, endOffset int64
+	// missingDigest is the part of the checkpoint's digest that has no frames.
+	missingDigest uint64
+}
+
+// indexSyncedFrames indexes the frames that the checkpoint or a later frame proves to be synced.
+func (l *Log) indexSyncedFrames() (scanResult, error) {
+	found := scanResult{syncedOffset: firstFrameOffset, missingDigest: l.checkpoint.Digest}
+	if l.checkpoint.SyncedSize <= l.size {
+		found.syncedOffset = max(found.syncedOffset, l.checkpoint.SyncedSize)
+	}
+	found.endOffset = found.syncedOffset
+	err := l.walkFrames(firstFrameOffset, l.size, func(frame frameHeader) {
+		found.syncedOffset, found.endOffset = max(found.syncedOffset, frame.syncedOffset), max(found.endOffset, frame.endOffset())
+		if frame.endOffset() <= min(l.checkpoint.SyncedSize, l.size) {
+			l.countFrame(&frame)
+			found.missingDigest -= l.indexFrame(&frame)
+			return
 		}
-		tail = append(tail, frame)
+		for ; len(found.tail) > 0 && found.tail[0].endOffset() <= frame.syncedOffset; found.tail = found.tail[1:] {
+			l.countFrame(&found.tail[0])
+			l.indexFrame(&found.tail[0])
+		}
+		found.tail = append(found.tail, frame)
 	})
-	return tail, err
+	return found, err
 }
 
 // walkFrames calls visit for each valid frame header from offset until endOffset, in order.
@@ -185,11 +229,8 @@ func (l *Log) recoverFrame(frame *frameHeader) error {
 
 // eraseTruncatedHeader zeroes the end of the file after the last frame. The next append could otherwise
 // complete a truncated header, and the next Open would skip the frames within its size.
-func (l *Log) eraseTruncatedHeader(tail []frameHeader) {
-	offset := max(l.size-maxFrameHeaderSize, firstFrameOffset)
-	if len(tail) > 0 {
-		offset = max(offset, tail[len(tail)-1].endOffset())
-	}
+func (l *Log) eraseTruncatedHeader(lastEndOffset int64) {
+	offset := max(l.size-maxFrameHeaderSize, lastEndOffset)
 	if l.failure == nil && offset < l.size {
 		_, l.failure = l.file.WriteAt(make([]byte, l.size-offset), offset)
 	}

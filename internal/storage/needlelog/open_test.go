@@ -48,7 +48,9 @@ func TestFailureAndCrashAtEveryStep(t *testing.T) {
 		for seed := range uint64(20) {
 			crashed := fs.CrashTorn(seed)
 			if _, err := crashed.Open(testPath); isCreated || err == nil {
-				require.Subset(t, readPhotos(t, openLog(t, crashed)), acknowledged, "call %d, seed %d", callIndex, seed)
+				recovered := openLog(t, crashed)
+				require.Subset(t, readPhotos(t, recovered), acknowledged, "call %d, seed %d", callIndex, seed)
+				require.False(t, recovered.GetStatus(noSizeLimit).HasLostFrames, "call %d, seed %d", callIndex, seed)
 			}
 		}
 	}
@@ -78,6 +80,7 @@ func TestInterleavedAppendsSurviveRepeatedCrashes(t *testing.T) {
 			case action == 0:
 				fs, inProgress = fs.CrashTorn(random.Uint64()), nil
 				log = openLog(t, fs)
+				require.False(t, log.GetStatus(noSizeLimit).HasLostFrames, "seed %d", seed)
 				listed := readPhotos(t, log)
 				require.Subset(t, listed, acknowledged, "seed %d", seed)
 				acknowledged = listed
@@ -143,9 +146,10 @@ func TestContentIsNeverTakenForAFrame(t *testing.T) {
 }
 
 func TestOpenReadsOnlyTheContentOfTheTail(t *testing.T) {
-	const needleCount, fileHeaderReadCount, tailReadCount = 50, 2, 2
+	const needleCount, fileHeaderReadCount, tailReadCount = 50, 1, 2
 	fs, log := createLog(t)
 	uploadPhotos(t, log, slices.Repeat([][]byte{buildContent(0)}, needleCount)...)
+	fs = fs.Crash() // The checkpoint of the last sync is lost.
 	callCounts := map[memfs.Operation]int{}
 	fs.SetHook(func(operation memfs.Operation, _ string) error {
 		callCounts[operation]++

@@ -2,7 +2,6 @@ package needlelog
 
 import (
 	"cmp"
-	"errors"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -36,22 +35,6 @@ func (l *Log) DropCache() {
 	}
 }
 
-// RepairHeader rewrites a damaged file header from memory. The write needs no sync, because losing
-// it leaves the log as it was.
-func (l *Log) RepairHeader() (wasDamaged bool, err error) {
-	if l.file == nil {
-		return false, nil
-	}
-	if _, err := logFormat.Decode(l.file, &logHeader{}); !errors.Is(err, errcode.Corrupt) {
-		return false, err
-	}
-	encoded, err := logFormat.Encode(logHeader{l.identity, l.salt})
-	if err == nil {
-		_, err = l.file.WriteAt(encoded, 0)
-	}
-	return true, err
-}
-
 // AppendRecord is Append for an unverified needle record.
 func (l *Log) AppendRecord(id photoid.ID, record []byte) error {
 	header, content, err := needle.Verify(id, record)
@@ -62,6 +45,7 @@ func (l *Log) AppendRecord(id photoid.ID, record []byte) error {
 }
 
 // MergeLog appends the needles of source that l lacks. It continues after an error, and returns the first.
+// After a success l can replace source, because it also has its revision and its losses.
 func (l *Log) MergeLog(source *Log) (firstErr error) {
 	for _, entry := range source.ListNeedles() {
 		if _, found := l.Find(entry.ID); found {
@@ -74,7 +58,16 @@ func (l *Log) MergeLog(source *Log) (firstErr error) {
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
-	return firstErr
+	if firstErr != nil {
+		return firstErr
+	}
+	source.mutex.RLock()
+	merged := source.checkpoint
+	source.mutex.RUnlock()
+	return l.updateCheckpoint(func(current *checkpoint) {
+		current.LostDigest += merged.LostDigest
+		current.Revision = max(current.Revision, merged.Revision)
+	})
 }
 
 func (l *Log) readFrame(recordOffset, recordSize int64) (*buffer.Buffer, error) {

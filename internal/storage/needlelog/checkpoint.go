@@ -1,0 +1,159 @@
+package needlelog
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+const (
+	// Two copies of the checkpoint share a sector with the file header, so a power loss does not tear them.
+	checkpointOffset = 256
+	checkpointSize   = 4*8 + checksum.Size
+	headerAreaSize   = checkpointOffset + 2*checkpointSize
+
+	// FirstRevision is the revision of a log that was written without checkpoints.
+	FirstRevision = 1
+	// unknownDigest stands for the needles that a log without a readable checkpoint may have lost.
+	unknownDigest = 1
+)
+
+// checkpoint describes the durable frames, so that Open can tell lost frames from torn ones. It is written
+// after each sync, and so may be one sync behind after a power loss.
+type checkpoint struct {
+	SyncedSize int64
+	// Digest is the sum of the hashes of the distinct IDs before SyncedSize.
+	Digest uint64
+	// LostDigest is that sum for the needles that the log has lost, less those that it has stored since.
+	// It returns to zero if exactly the lost needles are copied back.
+	LostDigest uint64
+	// Revision is zero until MarkComplete.
+	Revision uint64
+}
+
+func computeIDHash(id photoid.ID) uint64 {
+	var encoded [photoid.BinarySize]byte
+	return xxhash.Sum64(id.Append(encoded[:0]))
+}
+
+func encodeHeaderArea(header logHeader, current checkpoint) ([]byte, error) {
+	header.HasCheckpoint = true
+	encoded, err := logFormat.Encode(header)
+	area := make([]byte, checkpointOffset, headerAreaSize)
+	copy(area, encoded)
+	fields, _ := binary.Append(nil, binary.BigEndian, current) // The type has a fixed size.
+	fields = binary.BigEndian.AppendUint32(fields, checksum.Update(checksum.Compute(header.Salt[:]), fields))
+	return append(append(area, fields...), fields...), err
+}
+
+func parseCheckpoint(area []byte, logSalt salt) (parsed checkpoint, isValid bool) {
+	for offset := checkpointOffset; offset < headerAreaSize; offset += checkpointSize {
+		fields := area[offset:][:checkpointSize-checksum.Size]
+		if checksum.Update(checksum.Compute(logSalt[:]), fields) == binary.BigEndian.Uint32(area[offset+len(fields):]) {
+			_, err := binary.Decode(fields, binary.BigEndian, &parsed)
+			return parsed, err == nil
+		}
+	}
+	return checkpoint{}, false
+}
+
+// readFirstBlock pads a short file with zeros.
+func readFirstBlock(file vfs.File) ([]byte, error) {
+	block := make([]byte, firstFrameOffset)
+	if _, err := file.ReadAt(block, 0); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return block, nil
+}
+
+// writeCheckpoint does not sync. It writes nothing if the file is current or the log has failed.
+func (l *Log) writeCheckpoint() (hasChanged bool, err error) {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.mutex.RLock()
+	area, err := encodeHeaderArea(logHeader{Identity: l.identity, Salt: l.salt}, l.checkpoint)
+	err = cmp.Or(l.failure, err)
+	l.mutex.RUnlock()
+	if err != nil || bytes.Equal(area, l.headerArea) {
+		return false, err
+	}
+	if _, err := l.file.WriteAt(area, 0); err != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.failure = cmp.Or(l.failure, err)
+		return false, err
+	}
+	l.headerArea = area
+	return true, nil
+}
+
+// updateCheckpoint returns once the result of update is durable.
+func (l *Log) updateCheckpoint(update func(*checkpoint)) error {
+	l.mutex.Lock()
+	update(&l.checkpoint)
+	l.mutex.Unlock()
+	if hasChanged, err := l.writeCheckpoint(); !hasChanged {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.isSyncing {
+		l.syncEnded.Wait()
+	}
+	return l.syncReservedFrames()
+}
+
+// MarkComplete durably records that the log holds every acknowledged upload, whatever it has lost before.
+func (l *Log) MarkComplete(revision uint64) error {
+	return l.updateCheckpoint(func(current *checkpoint) { current.LostDigest, current.Revision = 0, revision })
+}
+
+// RepairHeader rewrites a damaged or outdated file header and checkpoint from memory.
+func (l *Log) RepairHeader() (wasDamaged bool, err error) {
+	if l.file == nil {
+		return false, nil
+	}
+	return l.restoreHeaderArea(l.file, 0)
+}
+
+// DetectReplacement reports whether path names no file, or another one than the open file. It follows
+// RepairHeader. Another file gets the current checkpoint, by which the next Open finds the frames that it lacks.
+func (l *Log) DetectReplacement(fs vfs.FS, path string) (isReplaced bool, err error) {
+	if l.file == nil {
+		return false, nil
+	}
+	file, err := fs.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return true, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	// The file keeps its own header, whose salt it may need.
+	if isReplaced, err = l.restoreHeaderArea(file, checkpointOffset); isReplaced && err == nil {
+		err = file.Sync()
+	}
+	return isReplaced, err
+}
+
+// restoreHeaderArea makes file match headerArea from offset on.
+func (l *Log) restoreHeaderArea(file vfs.File, offset int64) (hasDiffered bool, err error) {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	block, err := readFirstBlock(file)
+	if err != nil || bytes.Equal(block[offset:headerAreaSize], l.headerArea[offset:]) {
+		return false, err
+	}
+	_, err = file.WriteAt(l.headerArea[offset:], offset)
+	return true, err
+}
