@@ -108,15 +108,19 @@ func (s *server) listLog(placement *clustermap.Placement) (*protocol.ListNeedles
 	if !s.disk.hasLog {
 		return nil, errNoLog
 	}
+	defer s.markBranch("log listed", s.host)
+	return s.ListOwnLog(), nil
+}
+
+func (s *server) ListOwnLog() *protocol.ListNeedlesResponse {
 	response := &protocol.ListNeedlesResponse{
 		BootID: s.logBootID, Route: buildRoute(s.getPlacement()), IsCaughtUp: s.isLogCaughtUp,
-		HasLostNeedles: s.HasLostNeedles(), MayLackUploadMark: !s.IsJournalCaughtUp(),
+		HasUploadMark: s.hasUploadMark(), IsJournalCaughtUp: s.IsJournalCaughtUp(),
 	}
 	for key := range s.disk.logPhotos.listKeys() {
 		response.Needles = append(response.Needles, protocol.NeedleSummary{ID: getPhotoID(key), RecordSize: recordSize})
 	}
-	s.markBranch("log listed", s.host)
-	return response, nil
+	return response
 }
 
 func collectPhotos(needles []protocol.NeedleSummary) (photos photoSet) {
@@ -173,7 +177,3 @@ func (s *server) CopyNeedles(_ context.Context, peer clustermap.ServerID, needle
 }
 
 func (s *server) HasNeedle(id photoid.ID) bool { return s.disk.logPhotos&newPhotoSet(id.Key) != 0 }
-
-func (s *server) HasLostNeedles() bool {
-	return s.hasUploadMark() && s.disk.logPhotos == 0
-}

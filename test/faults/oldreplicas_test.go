@@ -2,6 +2,7 @@ package faults
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -20,6 +21,9 @@ func TestReplicasOnDisksOlderThanTheVolumeCompleteItsIndex(t *testing.T) {
 	var paths []string
 	for _, replica := range rolledBack {
 		paths = slices.Concat(paths, v.listFiles(replica, datadir.Replicas), v.listFiles(replica, datadir.Journals))
+		for _, directory := range listDirectoryArguments(replica) {
+			paths = append(paths, filepath.Join(directory, "expected")) // An older disk does not expect the files.
+		}
 	}
 	c.Apply(c.Kill, c.Servers()...)
 	for _, path := range paths {

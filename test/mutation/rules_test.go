@@ -64,7 +64,6 @@ var deleteRules = []rule{
 var replicaRules = []rule{
 	{"a frozen log takes no uploads", "", assumeFalse("rules/replication/replication.go", "placement.State != clustermap.Writable")},
 	{"an encode waits for the freeze", "rollback-after-a-listing", slices.Concat(assumeTrue("rules/lifecycle/seal.go", "p.requireFreeze()"), earlyEncode)},
-	{"a recovery starts after the catch-up of the journal", "three-empty-replicas", assumeFalse("rules/replication/recovery.go", "!r.replica.IsJournalCaughtUp()")},
 	{"a recovery merges both peers", "two-old-logs", replaceValue("rules/replication/recovery.go", "«err != nil» {\n\t\treturn errors.Join(err,", "len(sources) == 0")},
 	{"a recovery copies every needle", "two-old-logs", assumeFalse("rules/replication/recovery.go", "len(missing) > 0")},
 	{"an encode checks the boot IDs", "rollback-between-listings", skipCall("rules/replication/replication.go", "checkBootID(probe.BootID, listings[index])")},
@@ -75,9 +74,9 @@ var replicaRules = []rule{
 	{"a replica without a slot recreates its log", "power-loss-with-two-old-disks", assumeTrue("rules/lease/member.go", "!placement.HasReplica(m.id)")},
 	{"an incomplete index waits for the log of a live replica", "power-loss-with-two-old-disks", assumeFalse("rules/lifecycle/logs.go", "isLogMissing && !hasTimedOut")},
 	{"an incomplete index waits for a replica that is down", "power-loss-with-two-old-disks", assumeFalse("rules/lifecycle/logs.go", "slices.ContainsFunc(p.placement.Replicas, mayReturn)")},
-	{"a journal may lack the upload mark until its catch-up", "three-empty-replicas", assumeFalse("rules/replication/replication.go", "listing.MayLackUploadMark")},
-	{"three lost logs never catch up", "three-empty-replicas", assumeFalse("rules/replication/recovery.go", "r.replica.HasLostNeedles()")},
-	{"an index of three lost logs is incomplete", "three-empty-replicas", assumeTrue("rules/replication/replication.go", "!areAllLogsLost(listings)")},
+	{"a journal may lack the upload mark until its catch-up", "three-empty-replicas", assumeFalse("rules/replication/replication.go", "!hasCaughtUpJournal")},
+	{"three lost logs never catch up", "three-empty-replicas", assumeFalse("rules/replication/recovery.go", "mayAllLackAnUpload(append(listings, own))")},
+	{"an index of three lost logs is incomplete", "three-empty-replicas", assumeTrue("rules/replication/replication.go", "!mayAllLackAnUpload(listings)")},
 }
 
 var (

@@ -62,10 +62,12 @@ type ListNeedlesResponse struct {
 	Route *clustermap.Route
 	// IsCaughtUp is set if the log is known to hold every acknowledged upload.
 	IsCaughtUp bool
-	// HasLostNeedles is set if the log replaces one that is unreadable or is known to have held needles.
-	HasLostNeedles bool
-	// MayLackUploadMark is set if the journal has not caught up, so that HasLostNeedles may be false in error.
-	MayLackUploadMark bool
+	// IsMarked is set if the server has detected that it lost the log or a part of it.
+	IsMarked bool
+	// HasUploadMark is set if the volume is known to have acknowledged an upload. The mark's absence counts
+	// only if IsJournalCaughtUp is set.
+	HasUploadMark     bool
+	IsJournalCaughtUp bool
 	// Needles is in file order.
 	Needles []NeedleSummary
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
@@ -51,7 +52,9 @@ func (p *pass) finishIntents() bool {
 		isDone := intent.IsCommitted
 		switch {
 		case intent.Kind == protocol.OperationSeal:
-			isDone = p.isSealed() && len(p.placement.Replicas) == 0 && p.decision.Status.ReplicaCount == 0
+			areLogsDropped := len(p.placement.Replicas) == 0 && p.decision.Status.ReplicaCount == 0
+			// Like a compaction, a seal does not wait for the files that are kept for lost photos.
+			isDone = p.isSealed() && (areLogsDropped || p.hasOnlyCorruptNeedlesLeft() && p.decision.Status.ShardCount == clustermap.ShardCount)
 		case intent.Kind == protocol.OperationAcknowledge && !p.isLossAcknowledged():
 			p.failIntent(intent, "more photos became undecodable after the acknowledgement")
 		case intent.Kind == protocol.OperationAcknowledge:

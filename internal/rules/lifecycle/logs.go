@@ -58,8 +58,12 @@ func (p *pass) isLogRedundant(server clustermap.ServerID) bool {
 // needsLogs reports whether the checked logs hold needles that the index lacks. An operator can discard
 // only those that an encode of the same logs has found corrupt.
 func (p *pass) needsLogs() bool {
-	areDiscarded := p.isDiscardingOmitted() && containsAll(p.logs.encoded, p.logs.checked)
-	return p.logs.hasMissingNeedles && !areDiscarded
+	return p.logs.hasMissingNeedles && !(p.isDiscardingOmitted() && p.hasOnlyCorruptNeedlesLeft())
+}
+
+// hasOnlyCorruptNeedlesLeft reports whether the index lacks needles of the logs that it was encoded from.
+func (p *pass) hasOnlyCorruptNeedlesLeft() bool {
+	return p.logs.hasMissingNeedles && containsAll(p.logs.encoded, p.logs.checked)
 }
 
 // retireLogs makes the logs of a sealed volume obsolete, once the shards hold all of their needles.

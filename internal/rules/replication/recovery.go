@@ -27,8 +27,8 @@ type Replica interface {
 	// CopyNeedles skips the needles that are corrupt on peer, and stops at any other error.
 	CopyNeedles(ctx context.Context, peer clustermap.ServerID, needles []protocol.NeedleSummary) error
 	HasNeedle(id photoid.ID) bool
-	// HasLostNeedles is the field of that name in the listing of the log.
-	HasLostNeedles() bool
+	// ListOwnLog returns what ListNeedles returns to a peer. It may list needles of other files than the log.
+	ListOwnLog() *protocol.ListNeedlesResponse
 }
 
 // Recovery is the catch-up of one log.
@@ -67,8 +67,12 @@ func (r *Recovery) MergePeers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !HasCaughtUpLog(listings) && r.replica.HasLostNeedles() {
-		return errcode.Unavailable.Errorf("a lost or unreadable log may hold needles that the peers lack")
+	own := r.replica.ListOwnLog()
+	if unmerged := r.selectMissing(own.Needles); len(unmerged) > 0 {
+		return errcode.Unavailable.Errorf("needle %s is only in a log that could not be merged", unmerged[0].ID.Redacted())
+	}
+	if !HasCaughtUpLog(listings) && mayAllLackAnUpload(append(listings, own)) {
+		return errcode.Unavailable.Errorf("a lost or damaged log may have held needles that the others lack")
 	}
 	// Peers that have dropped their logs and journals would have answered as new, empty replicas.
 	// A sync that starts after the listings reveals the epoch that made the logs obsolete.

@@ -51,17 +51,21 @@ func IsUnionComplete(job *protocol.Job, listings []*protocol.ListNeedlesResponse
 			listedCount++
 		}
 	}
-	return listedCount == clustermap.ReplicaCount && !areAllLogsLost(listings) || HasCaughtUpLog(listings)
+	return listedCount == clustermap.ReplicaCount && !mayAllLackAnUpload(listings) || HasCaughtUpLog(listings)
 }
 
-// areAllLogsLost reports whether listings may be only the empty replacements of logs that held needles.
-// Such logs never catch up, so they take no uploads and stay empty.
-func areAllLogsLost(listings []*protocol.ListNeedlesResponse) (areLost bool) {
+// mayAllLackAnUpload reports whether the listings of all three logs show a loss that they may not make up for.
+// Logs on old disks cannot be told from current ones, so after one detected loss no current log may be left.
+// Disks that are older than the volume have no mark, and only the upload mark shows that their logs are not new.
+func mayAllLackAnUpload(listings []*protocol.ListNeedlesResponse) bool {
+	var hasNeedles, hasUploadMark, hasCaughtUpJournal bool
 	for _, listing := range listings {
-		if len(listing.Needles) > 0 {
-			return false
+		if listing.IsMarked {
+			return true
 		}
-		areLost = areLost || listing.HasLostNeedles || listing.MayLackUploadMark
+		hasNeedles = hasNeedles || len(listing.Needles) > 0
+		hasUploadMark = hasUploadMark || listing.HasUploadMark
+		hasCaughtUpJournal = hasCaughtUpJournal || listing.IsJournalCaughtUp
 	}
-	return areLost
+	return !hasNeedles && (hasUploadMark || !hasCaughtUpJournal)
 }

@@ -30,7 +30,8 @@ type logFile struct {
 	path      string
 }
 
-// unreadableFile is a log that could not be opened, or could not be merged into the volume's other log.
+// unreadableFile is a log that could not be opened, could not be merged into the volume's other log, or was
+// dropped with lost frames.
 type unreadableFile struct {
 	logFile
 	// unmergedLog is nil if the file could not be opened. It serves reads and listings, and takes no appends.
@@ -50,18 +51,6 @@ func (f logFile) reportError(err error) {
 }
 
 func (f logFile) isLost() bool { return f.directory != nil && f.directory.IsFailed() }
-
-// isRemoved reports whether the path is gone, although the open file may still be readable.
-func (f logFile) isRemoved(fs vfs.FS) bool {
-	if f.directory == nil {
-		return false
-	}
-	file, err := fs.Open(f.path)
-	if err == nil {
-		_ = file.Close() // Nothing was written.
-	}
-	return errors.Is(err, os.ErrNotExist)
-}
 
 func (f logFile) remove(fs vfs.FS) error {
 	if f.directory == nil {
@@ -157,7 +146,7 @@ func (s *Store) combineLogs(target, source *replica) *replica {
 }
 
 func (s *Store) keepUnreadableFile(id clustermap.VolumeID, file unreadableFile, err error) {
-	s.node.Logger.Error("log cannot be opened or merged, and is kept until its photos are known to be stored elsewhere", "path", file.path, "error", err)
+	s.node.Logger.Error("log cannot be read whole or merged, and is kept until its photos are known to be stored elsewhere", "path", file.path, "error", err)
 	file.reportError(err)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -180,11 +169,6 @@ func (s *Store) listUnmergedLogs(r *replica) (logs []*needlelog.Log) {
 		}
 	}
 	return logs
-}
-
-// hasLostNeedles reports whether r replaces a log that may have held needles which r lacks.
-func (s *Store) hasLostNeedles(r *replica) bool {
-	return s.hasUnreadableFile(r.volume) || s.members.HasUploadMark(r.volume) && r.log.GetStatus(0).NeedleCount == 0
 }
 
 // DropUnreadableFiles removes the log files of a volume that could not be opened or merged. One in a
@@ -263,7 +247,8 @@ func (s *Store) createReplica(id clustermap.VolumeID) (*replica, error) {
 }
 
 // Drop removes the log of a volume, if there is one. It is errcode.Conflict while the journal lists
-// the server as a replica. That list never grows, so a dropped log is not created again.
+// the server as a replica. That list never grows, so a dropped log is not created again. A log with lost frames
+// becomes an unreadable file, because the comparison with the index has not covered their photos.
 func (s *Store) Drop(id clustermap.VolumeID) error {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
@@ -274,7 +259,9 @@ func (s *Store) Drop(id clustermap.VolumeID) error {
 	if r == nil {
 		return nil
 	}
-	if err := r.file.remove(s.node.Directories.FS); err != nil {
+	if r.log.GetStatus(0).HasLostFrames {
+		s.keepUnreadableFile(id, unreadableFile{logFile: r.file}, errcode.Corrupt.Errorf("log of volume %s has lost frames", id))
+	} else if err := r.file.remove(s.node.Directories.FS); err != nil {
 		return err
 	}
 	defer s.node.MarkChanged(id)

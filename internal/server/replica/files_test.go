@@ -53,13 +53,17 @@ func (c *testCluster) failDirectory(index int, file logFile) {
 	c.waitUntil(file.isLost)
 }
 
-func TestUnreadableLogIsRemovedAfterCatchUp(t *testing.T) {
+func TestUnreadableLogIsKeptAfterCatchUpAndRequestsASeal(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	photos := c.uploadPhotos(5)
 	path := c.destroyLog(1)
 	c.startServer(1, c.snapshotDisk(1))
 	c.waitUntilCaughtUp()
 	c.requirePhotos(photos, 1)
+	require.True(t, c.getReport(1).NeedsSeal)
+	_, err := c.snapshotDisk(1).Open(path)
+	require.NoError(t, err)
+	require.NoError(t, c.getServer(1).DropUnreadableFiles(testVolume))
 	c.requireNoFile(1, path)
 }
 

@@ -12,29 +12,34 @@ import (
 )
 
 func (s *Store) handleProbeLog(_ context.Context, _ *transport.Call, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
-	_, response, err := s.describeLog(request.Route)
-	return response, err
-}
-
-func (s *Store) handleListNeedles(_ context.Context, _ *transport.Call, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
-	// The freeze mark and IsCaughtUp precede the listing, so they hold for it.
-	r, response, err := s.describeLog(request.Route)
+	r, err := s.getReplicaOfRoute(request.Route)
 	if err != nil {
 		return nil, err
 	}
-	response.MayLackUploadMark = !s.members.IsCaughtUp(r.volume) // The catch-up may add the mark, so it is read first.
-	response.HasLostNeedles = s.hasLostNeedles(r)
+	return s.describeLog(r), nil
+}
+
+func (s *Store) handleListNeedles(_ context.Context, _ *transport.Call, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
+	r, err := s.getReplicaOfRoute(request.Route)
+	if err != nil {
+		return nil, err
+	}
+	return s.listLog(r), nil
+}
+
+func (s *Store) listLog(r *replica) *protocol.ListNeedlesResponse {
+	// The description precedes the listing, so it holds for it.
+	response := s.describeLog(r)
 	entries := s.listNeedles(r)
 	response.Needles = make([]protocol.NeedleSummary, len(entries))
 	for index, entry := range entries {
 		response.Needles[index] = protocol.NeedleSummary{ID: entry.ID, RecordSize: entry.RecordSize}
 	}
-	return response, nil
+	return response
 }
 
 // listNeedles returns each needle of r and of the unmerged logs once.
 func (s *Store) listNeedles(r *replica) []needlelog.Entry {
-	// The unmerged logs are selected first, because r may catch up and drop them after its own listing.
 	unmergedLogs := s.listUnmergedLogs(r)
 	r.barrier.Lock()
 	entries := r.log.ListNeedles()
@@ -52,17 +57,25 @@ func (s *Store) listNeedles(r *replica) []needlelog.Entry {
 	})
 }
 
-// describeLog persists route, and returns the volume's replica and a response with no needles.
-func (s *Store) describeLog(route *clustermap.Route) (*replica, *protocol.ListNeedlesResponse, error) {
+// getReplicaOfRoute persists route first.
+func (s *Store) getReplicaOfRoute(route *clustermap.Route) (*replica, error) {
 	if err := s.members.ApplyRoute(route); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	id := route.Placement.Volume
-	r, err := s.getOrCreateReplica(id)
+	r, err := s.getOrCreateReplica(route.Placement.Volume)
 	if err != nil {
-		return nil, nil, s.attachRoute(id, err)
+		return nil, s.attachRoute(route.Placement.Volume, err)
 	}
-	return r, &protocol.ListNeedlesResponse{BootID: r.bootID, Route: s.getCommittedRoute(id), IsCaughtUp: r.isCaughtUp()}, nil
+	return r, nil
+}
+
+// describeLog returns a listing with no needles.
+func (s *Store) describeLog(r *replica) *protocol.ListNeedlesResponse {
+	return &protocol.ListNeedlesResponse{
+		BootID: r.bootID, Route: s.getCommittedRoute(r.volume), IsCaughtUp: r.isCaughtUp(), IsMarked: s.getLogState(r).IsMarked(),
+		// The journal's catch-up may add the upload mark, so it is read first.
+		IsJournalCaughtUp: s.members.IsCaughtUp(r.volume), HasUploadMark: s.members.HasUploadMark(r.volume),
+	}
 }
 
 func (s *Store) handleFetchNeedle(_ context.Context, call *transport.Call, request *protocol.FetchNeedleRequest) (_ *protocol.Empty, err error) {

@@ -58,8 +58,10 @@ func (s *Store) recoverReplica(ctx context.Context, r *replica) {
 	for delay := minRetryDelay; s.isOpen(r); delay = min(2*delay, maxRetryDelay) {
 		err := recovery.MergePeers(ctx)
 		if err == nil {
-			if err := s.DropUnreadableFiles(r.volume); err != nil {
-				s.node.Logger.Warn("cannot remove a replaced log", "error", err)
+			s.clearMark(r)
+			if s.hasUnreadableFile(r.volume) {
+				// Only a seal ends the need for the file, which marks the log again at each start.
+				r.isSealRequested.Store(true)
 			}
 			close(r.caughtUp)
 			s.node.MarkChanged(r.volume)
@@ -94,7 +96,7 @@ func (c *recoveringLog) ApplyFreezeMark(route *clustermap.Route) error {
 	return c.applyFreezeMark(route)
 }
 
-func (c *recoveringLog) HasLostNeedles() bool { return c.hasLostNeedles(c.replica) }
+func (c *recoveringLog) ListOwnLog() *protocol.ListNeedlesResponse { return c.listLog(c.replica) }
 
 func (c *recoveringLog) HasNeedle(id photoid.ID) bool {
 	_, found := c.replica.log.Find(id)

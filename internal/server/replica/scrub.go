@@ -27,11 +27,13 @@ func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID, counter *prog
 		return 0, nil
 	}
 	r.log.DropCache()
-	wasDamaged, err := r.log.RepairHeader()
+	wasDamaged, repairErr := r.log.RepairHeader()
+	isReplaced, err := r.log.DetectReplacement(s.node.Directories.FS, r.file.path)
+	err = errors.Join(repairErr, err)
 	r.file.reportError(err)
-	if r.file.isRemoved(s.node.Directories.FS) && s.isOpen(r) {
+	if isReplaced && s.isOpen(r) {
 		// The open file is still a source for the seal, and would be lost by a restart.
-		s.node.Logger.Error("log has been removed, so its volume is sealed", "path", r.file.path)
+		s.node.Logger.Error("log has been removed or replaced, so its volume is sealed", "path", r.file.path)
 		wasDamaged = true
 		r.isSealRequested.Store(true)
 		s.node.MarkChanged(id)

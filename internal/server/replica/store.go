@@ -50,8 +50,7 @@ type Store struct {
 	// mutex guards the fields below. A writer holds fileMutex too.
 	mutex    sync.RWMutex
 	replicas map[clustermap.VolumeID]*replica
-	// unreadableFiles may hold the only copy of a needle, so they stay until the replica has caught up or
-	// the leader drops them.
+	// unreadableFiles may hold the only copy of a needle, so they stay until the leader drops them.
 	unreadableFiles map[clustermap.VolumeID][]unreadableFile
 }
 
