@@ -143,7 +143,7 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 		header.kind == kindError && header.bodySize != 0 {
 		return fmt.Errorf("reply header %+v is invalid for method %d", header, call.methodID)
 	}
-	message, err := c.readBuffer(header.messageSize)
+	message, err := c.readMessage(header)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -24,6 +25,9 @@ const (
 
 // connection reads and writes frames. One goroutine uses it at a time; any goroutine may call abort.
 type connection struct {
+	// headerScratch spares readMessage an allocation.
+	headerScratch [headerSize]byte
+
 	// Conn is socket, or the TLS connection on it.
 	net.Conn
 	socket net.Conn
@@ -104,6 +108,16 @@ func (c *connection) readBuffer(size int64) (*buffer.Buffer, error) {
 		return nil, err
 	}
 	return contents, nil
+}
+
+// readMessage reads and verifies the message that follows header. After an error, c is no longer usable.
+func (c *connection) readMessage(header frameHeader) (*buffer.Buffer, error) {
+	message, err := c.readBuffer(header.messageSize)
+	if err == nil && header.computeChecksum(c.headerScratch[:], message.Bytes) != header.checksum {
+		message.Release()
+		return nil, fmt.Errorf("frame of method %d with a message of %d bytes fails its checksum", header.methodID, header.messageSize)
+	}
+	return message, err
 }
 
 // writeFrame sends one frame. It does not release body.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
@@ -18,7 +19,7 @@ const (
 	// frameMarker starts every frame. No HTTP request and no TLS record starts with it.
 	frameMarker = 0xB5
 	wireVersion = 2
-	headerSize  = 32
+	headerSize  = 36
 
 	maxTimeout = math.MaxUint32 * time.Millisecond
 	// maxPayloadSize bounds the message and the body of every frame.
@@ -47,6 +48,8 @@ type frameHeader struct {
 	bodySize    int64
 	// cluster is that of the sender, or zero if it has none.
 	cluster clustermap.ClusterID
+	// checksum is the result of computeChecksum. It is the last field on the wire.
+	checksum uint32
 }
 
 func (h frameHeader) appendTo(destination []byte) []byte {
@@ -56,7 +59,14 @@ func (h frameHeader) appendTo(destination []byte) []byte {
 	destination = binary.LittleEndian.AppendUint64(destination, uint64(h.target))
 	destination = binary.LittleEndian.AppendUint32(destination, uint32(h.messageSize))
 	destination = binary.LittleEndian.AppendUint32(destination, uint32(h.bodySize))
-	return binary.LittleEndian.AppendUint64(destination, uint64(h.cluster))
+	destination = binary.LittleEndian.AppendUint64(destination, uint64(h.cluster))
+	return binary.LittleEndian.AppendUint32(destination, h.checksum)
+}
+
+// computeChecksum covers the other fields and message, so that no flipped bit changes an order or a report.
+// scratch must have room for a header.
+func (h frameHeader) computeChecksum(scratch, message []byte) uint32 {
+	return checksum.Update(checksum.Compute(h.appendTo(scratch[:0])[:headerSize-checksum.Size]), message)
 }
 
 func parseHeader(encoded *[headerSize]byte) (frameHeader, error) {
@@ -71,6 +81,7 @@ func parseHeader(encoded *[headerSize]byte) (frameHeader, error) {
 		messageSize: int64(binary.LittleEndian.Uint32(encoded[16:])),
 		bodySize:    int64(binary.LittleEndian.Uint32(encoded[20:])),
 		cluster:     clustermap.ClusterID(binary.LittleEndian.Uint64(encoded[24:])),
+		checksum:    binary.LittleEndian.Uint32(encoded[headerSize-checksum.Size:]),
 	}, nil
 }
 
@@ -94,6 +105,7 @@ func (e *frameEncoder) encodeFrame(header frameHeader, message any, body Body) e
 	if max(header.messageSize, header.bodySize) > maxPayloadSize {
 		return errcode.TooLarge.Errorf("a message of %d bytes with a body of %d bytes exceeds the frame limit", header.messageSize, header.bodySize)
 	}
+	header.checksum = header.computeChecksum(e.prefix.Bytes(), e.prefix.Bytes()[headerSize:])
 	header.appendTo(e.prefix.Bytes()[:0])
 	e.parts = append(append(e.parts, e.prefix.Bytes()), body.Parts...)
 	return nil

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"io"
 	"net"
@@ -29,8 +30,31 @@ func TestFrameGoldenBytes(t *testing.T) {
 	sender := newConnection(stream, stream)
 	header := frameHeader{methodID: 2, timeout: 1500 * time.Millisecond, target: 0x0102030405060708, cluster: 0x1112131415161718}
 	require.NoError(t, sender.writeFrame(header, "hi", Body{Parts: [][]byte{{0xaa}, {0xbb}}}))
-	expected := "b5020002" + "dc050000" + "0807060504030201" + "03000000" + "02000000" + "1817161514131211" + "626869" + "aabb"
+	expected := "b5020002" + "dc050000" + "0807060504030201" + "03000000" + "02000000" + "1817161514131211" + "9a6b43fb" + "626869" + "aabb"
 	require.Equal(t, expected, hex.EncodeToString(stream.output.Bytes()))
+}
+
+func TestEveryFlippedBitOfHeaderOrMessageIsDetected(t *testing.T) {
+	sent := new(memoryConn)
+	sender := newConnection(sent, sent)
+	require.NoError(t, sender.writeFrame(frameHeader{methodID: 54, target: 7}, map[string]bool{"Journal": false}, Body{}))
+	readFrame := func(frame []byte) error {
+		stream := &memoryConn{input: bytes.NewReader(frame)}
+		receiver := newConnection(stream, stream)
+		header, err := receiver.readHeader()
+		if err != nil || header.messageSize > int64(len(frame)) {
+			return cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		message, err := receiver.readMessage(header)
+		message.Release()
+		return err
+	}
+	require.NoError(t, readFrame(sent.output.Bytes()))
+	for bitIndex := range 8 * sent.output.Len() {
+		frame := slices.Clone(sent.output.Bytes())
+		frame[bitIndex/8] ^= 1 << (bitIndex % 8)
+		require.Error(t, readFrame(frame), "bit %d", bitIndex)
+	}
 }
 
 func FuzzParseHeader(f *testing.F) {

@@ -86,7 +86,7 @@ func (c *serverConnection) serveCall(ctx context.Context, header frameHeader) er
 	if header.messageSize+header.bodySize > int64(c.reader.Buffered()) {
 		c.setReadTimeout(c.progressTimeout)
 	}
-	message, err := c.readBuffer(header.messageSize)
+	message, err := c.readMessage(header)
 	if err != nil {
 		return err
 	}

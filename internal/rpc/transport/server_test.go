@@ -18,7 +18,9 @@ import (
 
 // encodeRequest returns a header and a CBOR null message, without the body that it declares.
 func encodeRequest(methodID uint8, bodySize int64) []byte {
-	return append(frameHeader{methodID: methodID, messageSize: 1, bodySize: bodySize}.appendTo(nil), 0xf6)
+	header, message := frameHeader{methodID: methodID, messageSize: 1, bodySize: bodySize}, []byte{0xf6}
+	header.checksum = header.computeChecksum(nil, message)
+	return append(header.appendTo(nil), message...)
 }
 
 func TestOversizedRequestGetsItsError(t *testing.T) {
