@@ -63,7 +63,7 @@ type Scheduler struct {
 
 	// commitMutex is held from the start of a command until it is applied, so each command is built on
 	// the result of the last. It is locked before mutex.
-	commitMutex sync.Mutex
+	commitMutex wait.Mutex
 	// commitErr is the first failure of the log. The command may still commit, so the term must end.
 	commitErr error
 
