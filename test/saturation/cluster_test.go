@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+	"github.com/bellhaven-photos/bellstore/test/memnet"
 )
 
 const (
@@ -36,7 +37,7 @@ const (
 type cluster struct {
 	t       *testing.T
 	random  *rand.Rand
-	network network
+	network *memnet.Network
 	servers []*server
 	readers []*router.Reader
 	volumes map[clustermap.VolumeID]*volume
@@ -44,7 +45,7 @@ type cluster struct {
 }
 
 type server struct {
-	machine *machine
+	machine *memnet.Machine
 	node    *node.Node
 	members *journalsync.Table
 	service *photoservice.Service
@@ -53,13 +54,13 @@ type server struct {
 // startCluster must be called in a synctest bubble.
 func startCluster(t *testing.T, serverCount int, seed uint64, config photoservice.Config) *cluster {
 	t.Cleanup(func() { time.Sleep(drainTimeout) })
-	c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), network: network{}, volumes: map[clustermap.VolumeID]*volume{}}
+	c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), network: memnet.New(), volumes: map[clustermap.VolumeID]*volume{}}
 	clusterMap := clustermap.NewMap()
 	for index := range serverCount {
 		c.startServer(index, clusterMap, config)
 	}
 	for index := range serverCount / serversPerReader {
-		client := transport.NewClient(transport.ClientConfig{DialContext: c.network.addMachine(fmt.Sprint("reader", index), 2*serverBytesPerSecond).dial})
+		client := transport.NewClient(transport.ClientConfig{DialContext: c.network.AddMachine(fmt.Sprint("reader", index), 2*serverBytesPerSecond).Dial})
 		t.Cleanup(client.Close)
 		c.readers = append(c.readers, router.New(router.Config{Transport: client, Map: clusterMap, Bootstrap: func() []string { return nil }}))
 	}
@@ -75,8 +76,8 @@ func (c *cluster) startServer(index int, clusterMap *clustermap.Map, config phot
 	if index%slowServerInterval == 1 {
 		bytesPerSecond /= 2
 	}
-	s := &server{machine: c.network.addMachine(fmt.Sprintf("server%d:1", index), bytesPerSecond)}
-	s.node = nodetest.StartOnNetwork(c.t, s.machine, transport.ClientConfig{DialContext: s.machine.dial}, memfs.New(), clusterMap)
+	s := &server{machine: c.network.AddMachine(fmt.Sprintf("server%d:1", index), bytesPerSecond)}
+	s.node = nodetest.StartOnNetwork(c.t, s.machine.Listen(), transport.ClientConfig{DialContext: s.machine.Dial}, memfs.New(), clusterMap)
 	var err error
 	s.members, err = journalsync.Open(s.node)
 	require.NoError(c.t, err)
@@ -125,4 +126,4 @@ func killServer(s *server) {
 	nodetest.Stop(s.node)
 }
 
-func pauseServer(s *server) { s.machine.isPaused.Store(true) }
+func pauseServer(s *server) { s.machine.Pause() }

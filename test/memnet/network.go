@@ -1,0 +1,70 @@
+// Package memnet is an in-memory network for tests under testing/synctest. Its streams are reliable and ordered, as TCP's are.
+package memnet
+
+import (
+	"sync"
+	"time"
+)
+
+// packetCost is the time that each end spends on a segment, besides that of its bytes.
+const packetCost = 80 * time.Microsecond
+
+// Network maps addresses to machines. It is safe for concurrent use.
+type Network struct {
+	// mutex guards the fields below, and each machine's idleTime and listener.
+	mutex     sync.Mutex
+	machines  map[string]*Machine
+	isBlocked func(sender, receiver string) bool
+	// blockedSegments is in the order of sending.
+	blockedSegments []segment
+}
+
+type segment struct {
+	sender, receiver *Machine
+	size             int
+	onDelivered      func()
+}
+
+// New returns a network without machines.
+func New() *Network { return &Network{machines: map[string]*Machine{}} }
+
+// AddMachine gives address to a new machine. The previous one keeps its connections.
+func (n *Network) AddMachine(address string, bytesPerSecond int) *Machine {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.machines[address] = &Machine{network: n, address: address, bytesPerSecond: bytesPerSecond}
+	return n.machines[address]
+}
+
+// SetPartition delays the segments between two addresses until isBlocked is replaced. Nil blocks none.
+func (n *Network) SetPartition(isBlocked func(sender, receiver string) bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	retransmitted := n.blockedSegments
+	n.isBlocked, n.blockedSegments = isBlocked, nil
+	for _, next := range retransmitted {
+		n.transmitSegment(next)
+	}
+}
+
+// transmitSegment needs n.mutex.
+func (n *Network) transmitSegment(sent segment) {
+	if n.isBlocked != nil && n.isBlocked(sent.sender.address, sent.receiver.address) {
+		n.blockedSegments = append(n.blockedSegments, sent)
+		return
+	}
+	sent.sender.queueSegment(sent.size, func() {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		sent.receiver.queueSegment(sent.size, sent.onDelivered)
+	})
+}
+
+func (n *Network) findListener(address string) *listener {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if machine := n.machines[address]; machine != nil {
+		return machine.listener
+	}
+	return nil
+}
