@@ -3,7 +3,6 @@ package faults
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -13,8 +12,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
-	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/test/diskfiles"
 )
 
 // disk is the data directories of one server.
@@ -24,18 +23,8 @@ type disk struct {
 	paths  []string
 }
 
-// listFiles returns the paths of the files in subdirectory whose names match pattern.
-func (d disk) listFiles(subdirectory datadir.Subdirectory, pattern string) (paths []string) {
-	for _, root := range d.paths {
-		directory := filepath.Join(root, string(subdirectory))
-		names, _ := d.fs.ListDirectory(directory) // A failed directory has no files.
-		for _, name := range names {
-			if isMatch, _ := filepath.Match(pattern, name); isMatch {
-				paths = append(paths, filepath.Join(directory, name))
-			}
-		}
-	}
-	return paths
+func (d disk) listFiles(subdirectory datadir.Subdirectory, pattern string) []string {
+	return diskfiles.Disks{FS: d.fs, Paths: d.paths}.ListFiles(subdirectory, pattern)
 }
 
 func (c *cluster) getDisk(server *localcluster.Node) disk {
@@ -63,20 +52,6 @@ func (d disk) flipByte(t testing.TB, path string, offset int64) {
 	require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
 }
 
-func (d disk) verifyShard(path string) error {
-	file, err := shard.Open(d.fs, path)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	defer file.Close()
-	err = file.VerifySize()
-	bodySize := file.Header.GetBodySize(file.Header.ShardIndex)
-	for offset := int64(0); offset < bodySize && err == nil; offset += shard.ChunkSize {
-		err = file.VerifyBlocks(offset, min(shard.ChunkSize, bodySize-offset))
-	}
-	return err
-}
-
 // checkRedundancy returns nil if the cluster is healthy and idle, and its disks hold exactly the files
 // that the placements need, with every shard intact.
 func (c *cluster) checkRedundancy() error {
@@ -94,42 +69,9 @@ func (c *cluster) checkRedundancy() error {
 	}
 	var failures error
 	for _, running := range disks {
-		failures = errors.Join(failures, running.checkFiles(placements))
+		var id clustermap.ServerID
+		failures = errors.Join(failures, id.UnmarshalText([]byte(running.server.ID)))
+		failures = errors.Join(failures, diskfiles.Disks{FS: running.fs, Paths: running.paths}.CheckFiles(id, placements))
 	}
 	return failures
-}
-
-func (d disk) checkFiles(placements []*clustermap.Placement) (failures error) {
-	obsoletePaths := slices.Concat(d.listFiles(datadir.Shards, "*"), d.listFiles(datadir.Replicas, "*"), d.listFiles(datadir.Journals, "*"+vfs.TemporarySuffix))
-	expectFile := func(subdirectory datadir.Subdirectory, pattern string) {
-		paths := d.listFiles(subdirectory, pattern)
-		if len(paths) != 1 {
-			failures = errors.Join(failures, fmt.Errorf("%s has %d files %s, expected 1", d.server.Name(), len(paths), pattern))
-		} else if subdirectory == datadir.Shards {
-			failures = errors.Join(failures, d.verifyShard(paths[0]))
-		}
-		obsoletePaths = slices.DeleteFunc(obsoletePaths, func(path string) bool { return slices.Contains(paths, path) })
-	}
-	var id clustermap.ServerID
-	failures = id.UnmarshalText([]byte(d.server.ID))
-	for _, placement := range placements {
-		slot, isMember := placement.FindSlot(id)
-		if isMember {
-			expectFile(datadir.Journals, placement.Volume.String()+".journal")
-		}
-		if isMember && placement.State == clustermap.Sealed {
-			expectFile(datadir.Shards, getShardPattern(placement, slot))
-		}
-		if placement.HasReplica(id) {
-			expectFile(datadir.Replicas, placement.Volume.String()+"-*.log")
-		}
-	}
-	if len(obsoletePaths) > 0 {
-		return errors.Join(failures, fmt.Errorf("obsolete files remain: %v", obsoletePaths))
-	}
-	return failures
-}
-
-func getShardPattern(placement *clustermap.Placement, slot int) string {
-	return fmt.Sprintf("%s-%s-%02d-*.shard", placement.Volume, placement.Generation, slot)
 }

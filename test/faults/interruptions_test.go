@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/test/diskfiles"
 )
 
 // task prepares a filled, writable volume, and returns the command that starts the work under test.
@@ -109,7 +110,7 @@ func TestLastCopyOfAnInterruptedMoveIsKept(t *testing.T) {
 		proxies.setUnreachable()
 
 		waitForRebalance := c.startCommand("rebalance", "--wait")
-		pattern := getShardPattern(v.getPlacement(), 0)
+		pattern := diskfiles.GetShardPattern(v.getPlacement(), 0)
 		c.WaitUntil(func() error {
 			if _, err := os.Stat(lastCopy); err != nil {
 				hasCopy := func(running disk) bool { return len(running.listFiles(datadir.Shards, pattern)) > 0 }
@@ -155,7 +156,7 @@ func TestPausedRepairLeavesNoPartialShard(t *testing.T) {
 	c.Apply(c.Resume, target)
 	c.verifyReadsWithout(slices.Concat(c.Masters(), members[1:5])...)
 	for _, path := range v.listFiles(target, datadir.Shards) {
-		if err := c.getDisk(target).verifyShard(path); path != damagedPath && !errors.Is(err, os.ErrNotExist) {
+		if err := diskfiles.VerifyShard(c.getDisk(target).fs, path); path != damagedPath && !errors.Is(err, os.ErrNotExist) {
 			require.NoError(t, err)
 		}
 	}
