@@ -88,7 +88,11 @@ func (s *simulation) moveQuorumOverlap() {
 	s.isolateAddresses(minority, allTraffic&^heartbeatTraffic)
 	for index, h := range s.listHosts(quorumOverlap) {
 		s.startMove(h.address, targetAddress+index)
-		s.waitForBranch("journal dropped", h, func() { s.restartServer(h, 0) })
+		s.waitForBranch("journal dropped", h, func() {
+			// The list of expected files is lost too, so that only the journal's own file tells of the drop.
+			h.disk.expectedJournal = tombstone.Expectation{}
+			s.restartServer(h, 0)
+		})
 	}
 }
 
