@@ -18,6 +18,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/master"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
@@ -38,6 +39,7 @@ type machine struct {
 	node       *localcluster.Node
 	paths      []string
 	fs         *memfs.FS
+	network    transport.Network
 	stopServer func()
 }
 
@@ -129,7 +131,7 @@ func (m *memoryCluster) startAllNodes() {
 func (m *memoryCluster) launchServers(machines ...*machine) {
 	for _, started := range machines {
 		config := server.Config{
-			FS: started.fs, Directories: started.paths, Listen: started.node.Address, Rack: started.node.Rack,
+			FS: started.fs, Directories: started.paths, Listen: started.node.Address, Rack: started.node.Rack, Network: started.network,
 			Masters: []string{m.masterConfig.Listen}, Logger: m.masterConfig.Logger.With("node", started.node.Name()),
 		}
 		started.stopServer = m.startNode(config.Listen, func(ctx context.Context) error { return server.Run(ctx, config) })

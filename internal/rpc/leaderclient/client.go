@@ -33,6 +33,7 @@ type Client struct {
 
 	mutex     sync.Mutex
 	addresses []string
+	proxies   proxySelector
 }
 
 // New returns a client that starts from addresses, which may name masters or servers.
@@ -91,10 +92,12 @@ func Call[Request, Response any](ctx context.Context, c *Client, method transpor
 		}
 		address := candidates[0]
 		attempted = append(attempted, address)
-		attemptCtx, cancel := c.startAttempt(ctx, address)
-		response, err := method.Call(attemptCtx, c.transport, transport.Peer{Address: address}, request)
-		wasAborted := err != nil && attemptCtx.Err() != nil
-		cancel()
+		if c.transport.IsSuspect(address) {
+			if response := callThroughProxy(ctx, c, method, request); response != nil {
+				return response, nil
+			}
+		}
+		response, wasAborted, err := attemptCall(ctx, c, method, transport.Peer{Address: address}, request)
 		switch {
 		case errors.Is(err, errcode.Unauthorized):
 			refusal = err // The pass continues, because the node may have another cluster's key.
@@ -136,16 +139,19 @@ func (c *Client) recordFailure(address string, err error) {
 	c.moveAddress(address, maxAddressCount)
 }
 
-// startAttempt returns a context that ends when the node on address stops answering probes.
-func (c *Client) startAttempt(ctx context.Context, address string) (context.Context, context.CancelFunc) {
+// attemptCall aborts the call, and marks peer as suspect, when peer stops answering probes.
+func attemptCall[Request, Response any](ctx context.Context, c *Client, method transport.Method[Request, Response], peer transport.Peer, request *Request) (response *Response, wasAborted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
 	go func() {
 		defer cancel()
 		for wait.Sleep(ctx, probeInterval) {
-			if c.transport.Probe(ctx, address, probeTimeout) != nil {
+			if c.transport.Probe(ctx, peer.Address, probeTimeout) != nil && ctx.Err() == nil {
+				c.transport.MarkSuspect(peer.Address)
 				return
 			}
 		}
 	}()
-	return ctx, cancel
+	response, err = method.Call(ctx, c.transport, peer, request)
+	return response, err != nil && ctx.Err() != nil, err
 }

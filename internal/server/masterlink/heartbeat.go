@@ -12,8 +12,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -48,6 +46,8 @@ type Reporter struct {
 	logger         *slog.Logger
 	wakeUp         wait.Signal
 	isClusterEmpty atomic.Bool
+	// responseTime is that of the last response, or nil.
+	responseTime atomic.Pointer[time.Time]
 	// executor is nil unless ServePeers was called.
 	executor *executor
 
@@ -67,15 +67,6 @@ func NewReporter(masters *leaderclient.Client, logger *slog.Logger) *Reporter {
 		masters: masters, logger: logger, wakeUp: wait.NewSignal(), changed: map[clustermap.VolumeID]struct{}{},
 		sequence: initialSequence, acknowledgedSequence: initialSequence,
 	}
-}
-
-// ServePeers makes the server execute the leader's probes and embedded calls, and answer the probes of its
-// peers. Call it before Run.
-func (r *Reporter) ServePeers(n *node.Node) {
-	r.executor = newExecutor(n, r.wakeUp.Notify)
-	protocol.GetBootID.Handle(n.Server, func(context.Context, *transport.Call, *protocol.Empty) (*clustermap.BootID, error) {
-		return new(n.BootID), nil
-	})
 }
 
 // MarkChanged schedules a heartbeat with the report of volume. It never blocks.
@@ -164,6 +155,7 @@ func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request
 	if r.executor != nil {
 		r.executor.startTasks(ctx, response)
 	}
+	r.responseTime.Store(new(time.Now()))
 	r.masters.AddAddresses(response.Masters)
 	r.acknowledgedSequence, r.requestedGap = request.Sequence, response.MinGap
 	r.isClusterEmpty.Store(response.Cluster != 0 && !response.MayHaveVolumes)
