@@ -18,7 +18,7 @@ archives=()
 for architecture in amd64 arm64; do
   name="bellstore-$version-linux-$architecture"
   CGO_ENABLED=0 GOOS=linux GOARCH=$architecture go build -trimpath \
-    -ldflags "-s -w -X $(go list -m)/internal/cli.version=$version" \
+    -ldflags "-s -w -X $(go list -m)/internal/buildinfo.version=$version" \
     -o "$staging_directory/$name/" ./cmd/...
   cp -R README.md deploy docs "$staging_directory/$name/"
   # Fixed metadata makes the archives of one commit identical.

@@ -59,6 +59,22 @@ groups:
           summary: "{{ $value }} servers are down."
           description: "Their shards are rebuilt automatically. Restart or drain them."
 
+      - alert: BellstoreMastersDown
+        expr: max(bellstore_master_masters{state="down"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} masters are down."
+          description: "Repair and new volumes stop without a majority of the masters. Restart or replace those that 'bellstore status' lists as down."
+
+      - alert: BellstoreMastersLagging
+        expr: max(bellstore_master_masters{state="catching_up"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} masters answer, but do not follow the leader's log."
+          description: "Check their logs, their disks and their connections to the other masters."
+
       - alert: BellstoreDiskFailed
         expr: max(bellstore_master_failed_directories) > 0
         for: 5m

@@ -8,19 +8,16 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
 // nodeGroup is the title of the commands that start nodes.
 const nodeGroup = "Nodes:"
-
-// version is set by the linker in release builds.
-var version string
 
 // exitCode is the status of the process. As an error, it ends a command that has printed its result.
 type exitCode int
@@ -78,7 +75,7 @@ func newRootCommand(output *printer) *cobra.Command {
 
 Start a local cluster with "bellstore cluster up".
 Every flag has an environment variable: --key-file is BELLSTORE_KEY_FILE.`,
-		Version:       getVersion(),
+		Version:       buildinfo.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -105,11 +102,4 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 		command.GroupID = title
 		root.AddCommand(command)
 	}
-}
-
-func getVersion() string {
-	if info, isAvailable := debug.ReadBuildInfo(); version == "" && isAvailable {
-		return info.Main.Version
-	}
-	return version
 }

@@ -22,8 +22,9 @@ func newStatusCommand(output *printer) *cobra.Command {
 		Short: "Tell whether the data is safe, and summarize the cluster",
 		Long: `Tell whether the data is safe, and summarize the cluster.
 
-The exit status is 0 with full redundancy, 3 if a volume is degraded or incomplete
-or a server that is not drained is unusable, 4 if a volume is unreadable, and 1 if no leading master answers.`,
+The exit status is 0 with full redundancy, 3 if a volume is degraded or incomplete,
+a master is down, or a server that is not drained is unusable, 4 if a volume is unreadable,
+and 1 if no leading master answers.`,
 		Args: cobra.NoArgs,
 	}
 	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
@@ -39,7 +40,7 @@ or a server that is not drained is unusable, 4 if a volume is unreadable, and 1 
 			return err
 		}
 		verdict, exitError := judgeSafety(status)
-		sections := []string{verdict + "\n", formatSummary(status), formatServers(status.Servers, *maxRowCount),
+		sections := []string{verdict + "\n", formatSummary(status), formatMasters(status.MasterStatuses), formatServers(status.Servers, *maxRowCount),
 			formatFaults(status.Servers, *maxRowCount), formatVolumesAtRisk(status.Volumes), formatTasks(status.Tasks)}
 		sections = slices.DeleteFunc(sections, func(section string) bool { return section == "" })
 		return cmp.Or(output.printResult(status, strings.Join(sections, "\n")), exitError)
@@ -50,6 +51,7 @@ or a server that is not drained is unusable, 4 if a volume is unreadable, and 1 
 // judgeSafety returns the first line of the status, and the exitCode that goes with it or nil.
 func judgeSafety(status *protocol.ClusterStatus) (verdict string, exitError error) {
 	counts, unusableCount := status.VolumeCounts, len(listUnusableServers(status.Servers))
+	downMasterCount := countDownMasters(status.MasterStatuses)
 	switch {
 	case status.Health == protocol.Unreadable:
 		return fmt.Sprintf("UNREADABLE: photos in %s cannot be read until servers return.", formatCount(counts.Unreadable, "volume")), exitUnreadable
@@ -62,6 +64,9 @@ func judgeSafety(status *protocol.ClusterStatus) (verdict string, exitError erro
 	case unusableCount > 0:
 		return fmt.Sprintf("DEGRADED: all data has full redundancy, but the cluster has %s. %s",
 			formatCount(unusableCount, "unusable server"), formatTolerance(status.FailureTolerance)), exitDegraded
+	case downMasterCount > 0:
+		return fmt.Sprintf("DEGRADED: all data has full redundancy, but the leader cannot reach %s. %s",
+			formatCount(downMasterCount, "master"), formatTolerance(status.FailureTolerance)), exitDegraded
 	case counts.Writable+counts.Sealing+counts.Sealed == 0:
 		return "HEALTHY: the cluster has no volumes yet.", nil
 	default:
@@ -92,7 +97,7 @@ func formatSummary(status *protocol.ClusterStatus) string {
 		uploads += "; cannot create more: " + status.PoolFailure
 	}
 	return formatTable([][]any{
-		{"Masters", fmt.Sprintf("%s (leader %s)", strings.Join(status.Masters, ", "), status.Leader)},
+		{"Masters", fmt.Sprintf("%d of %d up (leader %s)", len(status.Masters)-countDownMasters(status.MasterStatuses), len(status.Masters), status.Leader)},
 		{"Servers", fmt.Sprintf("%d of %d live", liveCount, len(status.Servers))},
 		{"Volumes", fmt.Sprintf("%d writable, %d sealing, %d sealed", counts.Writable, counts.Sealing, counts.Sealed)},
 		{"Uploads", uploads},
@@ -140,13 +145,14 @@ func formatServers(servers []protocol.ServerStatus, maxRowCount int) string {
 		if server.Fault == protocol.FaultDown {
 			row = append(row[:len(row)-2], "-", "-")
 		}
+		row = append(row, listInfoCells(server.NodeInfo)...)
 		if state == serverStateUp {
 			normalRows = append(normalRows, row)
 		} else {
 			abnormalRows = append(abnormalRows, row)
 		}
 	}
-	header := [][]any{{"SERVER", "ADDRESS", "RACK", "STATE", "SHARDS", "REPLICAS", "STORED", "FREE"}}
+	header := [][]any{{"SERVER", "ADDRESS", "RACK", "STATE", "SHARDS", "REPLICAS", "STORED", "FREE", "VERSION", "KEY"}}
 	rows := slices.Concat(header, abnormalRows, normalRows)
 	if omittedCount := len(servers) - maxRowCount; omittedCount > 0 {
 		return formatTable(rows[:1+maxRowCount]) + fmt.Sprintf("(%s; raise --limit to list them)\n", formatCount(omittedCount, "more server"))

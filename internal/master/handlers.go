@@ -71,6 +71,7 @@ func (m *master) newRedirect(message string) error {
 func (m *master) handleHeartbeat(current *scheduler.Scheduler, ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
 	response, err := current.HandleHeartbeat(ctx, request)
 	if err == nil {
+		m.monitor.recordServer(request.Server.ID, request.Info)
 		response.Masters = m.consensus.ListMasters()
 		response.MayHaveVolumes = !current.IsSettled() || m.state.Map.CountVolumes() > 0
 		response.IsOutOfSpace = current.IsOutOfSpace()
@@ -82,6 +83,7 @@ func (m *master) getLeaderStatus(current *scheduler.Scheduler, ctx context.Conte
 	status, err := current.GetStatus(ctx, request)
 	if err == nil {
 		status.Leader, status.Masters = m.address, m.consensus.ListMasters()
+		m.monitor.completeStatus(ctx, status)
 	}
 	return status, err
 }

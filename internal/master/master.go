@@ -4,6 +4,7 @@ package master
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,7 @@ type master struct {
 	rendezvous *gossip.Rendezvous
 	// scheduler is nil unless this master is the leader.
 	scheduler atomic.Pointer[scheduler.Scheduler]
+	monitor   *nodeMonitor
 	metrics   *metrics
 }
 
@@ -82,7 +84,7 @@ func runMaster(ctx context.Context, config Config) error {
 	}
 	m.identity.learnFinalCluster(replayed)
 	group, ctx := errgroup.WithContext(ctx)
-	m.metrics = newMetrics(m)
+	m.monitor, m.metrics = newNodeMonitor(m.consensus), newMetrics(m)
 	m.registerMethods(ctx)
 	config.Logger.Info("master is listening", "address", address)
 	group.Go(func() error { return m.server.Serve(listener, m.newHTTPHandler()) })
@@ -108,7 +110,7 @@ func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 	for {
 		incarnation, current := m.state.Incarnation(), scheduler.New(config)
 		m.scheduler.Store(current)
-		err := current.Run(ctx)
+		err := m.runScheduler(ctx, current)
 		m.scheduler.Store(nil)
 		config.IsRecovery = config.IsRecovery && m.state.Incarnation() == incarnation
 		for err != nil && wait.Sleep(ctx, schedulerRestartDelay) {
@@ -124,4 +126,13 @@ func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 			return
 		}
 	}
+}
+
+func (m *master) runScheduler(ctx context.Context, current *scheduler.Scheduler) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	defer cancel()
+	monitor.Go(func() { m.monitor.run(ctx, current) })
+	return current.Run(ctx)
 }

@@ -40,7 +40,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if current == nil || !current.IsSettled() {
 		return
 	}
-	if status, err := current.GetStatus(context.Background(), &protocol.StatusRequest{}); err == nil {
+	if status, err := c.master.getLeaderStatus(current, context.Background(), &protocol.StatusRequest{}); err == nil {
+		gauges.writeMasterGauges(status.MasterStatuses)
 		gauges.writeVolumeGauges(status)
 		gauges.writeServerGauges(status.Servers)
 	}
@@ -57,6 +58,14 @@ func (w gaugeWriter) writeCounts(name, help, label string, counts map[string]int
 	for labelValue, count := range counts {
 		w <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(count), labelValue)
 	}
+}
+
+func (w gaugeWriter) writeMasterGauges(masters []protocol.MasterStatus) {
+	counts := map[string]int{string(protocol.RoleFollower): 0, string(protocol.RoleCatchingUp): 0, string(protocol.RoleDown): 0}
+	for _, master := range masters {
+		counts[string(master.Role)]++
+	}
+	w.writeCounts("masters", "Masters by their state, as the leader sees it.", "state", counts)
 }
 
 func (w gaugeWriter) writeVolumeGauges(status *protocol.ClusterStatus) {

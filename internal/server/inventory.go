@@ -21,6 +21,7 @@ func (s *server) DescribeServer() *protocol.HeartbeatRequest {
 		Traffic:     traffic,
 		Incarnation: s.getHighestIncarnation(),
 		IsReady:     s.isReady(),
+		Info:        protocol.GetNodeInfo(s.Client),
 	}
 }
 

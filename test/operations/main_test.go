@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,10 +53,27 @@ func waitForSuccess(cluster *harness.Cluster, arguments ...string) {
 	})
 }
 
+// waitForFullRedundancy waits until status reports no fault but the masters that the test has stopped.
+func waitForFullRedundancy(cluster *harness.Cluster) {
+	cluster.T.Helper()
+	stoppedCount := len(slices.DeleteFunc(cluster.Masters(), cluster.IsRunning))
+	if stoppedCount == 0 {
+		waitForSuccess(cluster, "status")
+		return
+	}
+	cluster.WaitUntil(func() error {
+		output, _ := cluster.TryCommand("status") // The exit status is 3.
+		if !strings.HasPrefix(output, fmt.Sprintf("DEGRADED: all data has full redundancy, but the leader cannot reach %d master", stoppedCount)) {
+			return fmt.Errorf("status printed %q", output)
+		}
+		return nil
+	})
+}
+
 // verifyFullService checks that the cluster is healthy, takes uploads, deletes and seals, and has every photo.
 func verifyFullService(cluster *harness.Cluster) {
 	cluster.T.Helper()
-	waitForSuccess(cluster, "status")
+	waitForFullRedundancy(cluster)
 	cluster.DeletePhotos(cluster.UploadPhotos(4)[0])
 	cluster.SealAll()
 	cluster.VerifyPhotos(cluster.Servers()...)

@@ -4,18 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/hashicorp/raft"
-
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 const (
 	catchUpInterval = 100 * time.Millisecond
-	stateTimeout    = 500 * time.Millisecond
 	// leaderlessDelay gives the masters that have caught up time to elect a leader among themselves.
 	leaderlessDelay = 4 * electionTimeout
 )
@@ -63,8 +58,8 @@ func (c *catchUp) checkSnapshot(ctx context.Context) error {
 	}
 	// The snapshot is listed first, so that one from this leader is not newer than the leader's reply.
 	snapshots, err := c.storage.List()
-	leader := c.getMasterState(ctx, address)
-	if isListed := err == nil; !isListed || leader == nil || !leader.IsLeader || leader.Term != term {
+	leader, leaderErr := c.GetMasterState(ctx, address)
+	if isKnown := err == nil && leaderErr == nil; !isKnown || !leader.IsLeader || leader.Term != term {
 		return nil
 	}
 	recoveryTerm := leader.LastIndex >> termIndexBits
@@ -158,40 +153,4 @@ func (c *catchUp) followLeader(ctx context.Context, leader *protocol.MasterState
 		}
 		c.targetIndex = leader.LastIndex
 	}
-}
-
-// getMasterStates returns nil for each master that does not answer.
-func (n *Node) getMasterStates(ctx context.Context, addresses []string) []*protocol.MasterState {
-	states := make([]*protocol.MasterState, len(addresses))
-	var calls sync.WaitGroup
-	for index, address := range addresses {
-		calls.Go(func() { states[index] = n.getMasterState(ctx, address) })
-	}
-	calls.Wait()
-	return states
-}
-
-// getMasterState ignores a master of another cluster. One without a cluster ID is an empty peer, unless it leads.
-func (n *Node) getMasterState(ctx context.Context, address string) *protocol.MasterState {
-	ctx, cancel := context.WithTimeout(ctx, stateTimeout)
-	defer cancel()
-	state, err := protocol.GetMasterState.Call(ctx, n.config.Client, transport.Peer{Address: address}, &protocol.Empty{})
-	if err != nil || (state.Cluster != 0 || state.IsLeader) && n.config.CheckCluster(state.Cluster) != nil {
-		return nil
-	}
-	return state
-}
-
-func (n *Node) handleGetMasterState(context.Context, *transport.Call, *protocol.Empty) (*protocol.MasterState, error) {
-	isLeader := n.raft.State() == raft.Leader
-	return &protocol.MasterState{
-		Address:    n.config.Address,
-		Cluster:    n.config.Client.GetCluster(),
-		IsLeader:   isLeader,
-		HasLeader:  n.getLeader() != "",
-		IsCaughtUp: n.IsCaughtUp() || !isLeader && n.gate.isCaughtUp.Load(),
-		LastIndex:  n.raft.LastIndex(),
-		Term:       n.raft.CurrentTerm(),
-		Masters:    n.listVoters(),
-	}, nil
 }

@@ -73,11 +73,14 @@ func (n *Node) requestJoin(ctx context.Context, leader string) {
 
 // handleJoinMasters removes before it adds, so that the quorum never grows to need an empty master.
 func (n *Node) handleJoinMasters(ctx context.Context, _ *transport.Call, request *protocol.JoinMastersRequest) (*protocol.Empty, error) {
-	if n.getMasterState(ctx, request.Address) == nil {
-		return nil, errcode.Unavailable.Errorf("leader cannot reach the advertised address %s", request.Address)
+	if _, err := n.GetMasterState(ctx, request.Address); err != nil {
+		return nil, errcode.Unavailable.Errorf("leader cannot reach the advertised address %s: %v", request.Address, err)
 	}
 	for _, address := range n.listVoters() {
-		if slices.Contains(request.Peers, address) || n.getMasterState(ctx, address) != nil {
+		if slices.Contains(request.Peers, address) {
+			continue
+		}
+		if _, err := n.GetMasterState(ctx, address); err == nil {
 			continue
 		}
 		n.config.Logger.Info("removing a replaced master", "address", address, "replacement", request.Address)

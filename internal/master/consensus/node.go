@@ -139,6 +139,9 @@ func (n *Node) IsCaughtUp() bool {
 	return n.checkedTerm.Load() == n.raft.CurrentTerm() && n.gate.isCaughtUp.Load() && n.getLeader() != ""
 }
 
+// GetLastIndex returns the index of the last entry in the log.
+func (n *Node) GetLastIndex() uint64 { return n.raft.LastIndex() }
+
 // ListMasters returns the addresses of the masters, the leader first if it is known.
 func (n *Node) ListMasters() []string {
 	addresses := n.listVoters()

@@ -116,6 +116,7 @@ type ClusterStatus struct {
 	FailureTolerance int            `json:"failure_tolerance"`
 	Leader           string         `json:"leader"`
 	Masters          []string       `json:"masters"`
+	MasterStatuses   []MasterStatus `json:"master_statuses"`
 	Servers          []ServerStatus `json:"servers"`
 	VolumeCounts     VolumeCounts   `json:"volume_counts"`
 	// PoolFailure is the reason why no further writable volume can be created, or empty.
@@ -151,6 +152,7 @@ type VolumeCounts struct {
 // ServerStatus describes one registered server.
 type ServerStatus struct {
 	clustermap.Server
+	NodeInfo
 	// IsLive is set while the server is usable. Otherwise it has been unusable since FaultTime, or is registering.
 	IsLive      bool        `json:"live"`
 	Fault       ServerFault `json:"fault,omitempty"`

@@ -35,6 +35,7 @@ type HeartbeatRequest struct {
 	ProbeResults []ProbeResult `cbor:"11,keyasint,omitempty"`
 	// Replies answers HeartbeatResponse.Calls.
 	Replies []transport.EmbeddedReply `cbor:"12,keyasint,omitempty"`
+	Info    NodeInfo                  `cbor:"20,keyasint,omitzero"`
 }
 
 // HeartbeatResponse acknowledges a heartbeat.

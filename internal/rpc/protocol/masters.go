@@ -30,6 +30,26 @@ type MasterState struct {
 	Term uint64
 	// Masters is the Raft configuration.
 	Masters []string
+	Info    NodeInfo
+}
+
+// MasterRole is the state of a master as the leader sees it.
+type MasterRole string
+
+// A master is down if it has not answered the leader lately, or belongs to another cluster.
+const (
+	RoleLeader     MasterRole = "leader"
+	RoleFollower   MasterRole = "follower"
+	RoleCatchingUp MasterRole = "catching_up"
+	RoleDown       MasterRole = "down"
+)
+
+// MasterStatus describes one master of the Raft configuration.
+type MasterStatus struct {
+	Address    string     `json:"address"`
+	Role       MasterRole `json:"state"`
+	DownReason string     `json:"down_reason,omitempty"`
+	NodeInfo
 }
 
 // JoinMastersRequest adds a master.

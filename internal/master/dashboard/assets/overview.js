@@ -36,8 +36,9 @@ function createTotal(label, value, detail) {
 
 export function renderOverview(status) {
   renderHealth(status);
+  const downMasters = (status.master_statuses ?? []).filter((master) => master.state === "down").map((master) => `, ${master.address} is down`);
   getElement("connection").textContent =
-    `Leader ${status.leader} · ${formatCount(status.masters.length, "master")} · updated ${formatTime(Date.now())}`;
+    `Leader ${status.leader} · ${formatCount(status.masters.length, "master")}${downMasters.join("")} · updated ${formatTime(Date.now())}`;
   getElement("pool-failure").hidden = !status.pool_failure;
   getElement("pool-failure").textContent =
     `Uploads are accepted by ${formatCount(status.volume_counts.accepting_uploads, "volume")}, and no more can be created: ${status.pool_failure}`;

@@ -1,0 +1,57 @@
+package consensus
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+const stateTimeout = 500 * time.Millisecond
+
+// getMasterStates returns nil for each master that does not answer.
+func (n *Node) getMasterStates(ctx context.Context, addresses []string) []*protocol.MasterState {
+	states := make([]*protocol.MasterState, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() { states[index], _ = n.GetMasterState(ctx, address) })
+	}
+	calls.Wait()
+	return states
+}
+
+// GetMasterState fails for a master of another cluster. One without a cluster ID is an empty peer, unless it leads.
+func (n *Node) GetMasterState(ctx context.Context, address string) (*protocol.MasterState, error) {
+	if address == n.config.Address {
+		return n.handleGetMasterState(ctx, nil, nil)
+	}
+	ctx, cancel := context.WithTimeout(ctx, stateTimeout)
+	defer cancel()
+	state, err := protocol.GetMasterState.Call(ctx, n.config.Client, transport.Peer{Address: address}, &protocol.Empty{})
+	if err == nil && (state.Cluster != 0 || state.IsLeader) {
+		err = n.config.CheckCluster(state.Cluster)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
+func (n *Node) handleGetMasterState(context.Context, *transport.Call, *protocol.Empty) (*protocol.MasterState, error) {
+	isLeader := n.raft.State() == raft.Leader
+	return &protocol.MasterState{
+		Address:    n.config.Address,
+		Cluster:    n.config.Client.GetCluster(),
+		IsLeader:   isLeader,
+		HasLeader:  n.getLeader() != "",
+		IsCaughtUp: n.IsCaughtUp() || !isLeader && n.gate.isCaughtUp.Load(),
+		LastIndex:  n.raft.LastIndex(),
+		Term:       n.raft.CurrentTerm(),
+		Masters:    n.listVoters(),
+		Info:       protocol.GetNodeInfo(n.config.Client),
+	}, nil
+}

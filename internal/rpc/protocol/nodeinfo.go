@@ -1,0 +1,18 @@
+package protocol
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// NodeInfo shows how far an upgrade or a key rotation has come. It is empty for a node that has not reported to the current leader.
+type NodeInfo struct {
+	ProgramVersion string `json:"version,omitempty"`
+	// SigningKeyID is empty without a cluster key.
+	SigningKeyID string `json:"signing_key_id,omitempty"`
+}
+
+// GetNodeInfo describes the node that calls through client.
+func GetNodeInfo(client *transport.Client) NodeInfo {
+	return NodeInfo{ProgramVersion: buildinfo.GetVersion(), SigningKeyID: client.GetSigningKeyID()}
+}
