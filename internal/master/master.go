@@ -69,7 +69,7 @@ func runMaster(ctx context.Context, config Config) error {
 	m.identity.state = m.state
 	m.client = transport.NewClient(transport.ClientConfig{Security: config.Security, GetCluster: m.identity.getCluster, DialContext: config.Network.DialContext})
 	m.server = transport.NewServer(transport.ServerConfig{
-		Security: config.Security, GetCluster: m.identity.getCluster, CheckStreamCaller: m.checkMasterCluster,
+		Security: config.Security, Address: address, GetCluster: m.identity.getCluster, CheckStreamCaller: m.checkMasterCluster,
 		RequireReadToken: config.RequireReadToken, Logger: config.Logger,
 	})
 	defer m.client.Close()
