@@ -66,6 +66,24 @@ Raft takes every snapshot as committed, and the restore of a recovery is not. Tw
 | Choose the index from the clock | Rejected without building: the store still orders snapshots by term |
 | The follower compares its snapshot with each new leader's index, erases its files and restarts in the same process | Built. An empty disk is a case that the design already handles |
 
+## A needless erase and an early catch-up
+
+A review suspected two faults in that comparison. A scripted leader reproduced both (`conflict_test.go`).
+
+| Fault | Fix |
+| --- | --- |
+| Between its election and its restore, a recovering leader still reports the index of the previous recovery. A follower erased a log that was about to be replaced, and the group lost a voter | The follower waits while the leader has not caught up |
+| The comparison is skipped when its call fails, but the catch-up went on, and a snapshot above the leader's log passes its test | A master is caught up only in a term in which the comparison has passed |
+
+Wrong guess: that the follower can wait without limit. The leader commits a barrier before its restore, and this follower may be its only other vote.
+So the follower still erases its log if the recovery takes longer than an election may.
+
+## VerifyLeader
+
+The library counts every reply that arrives after the call, also one to an earlier request. With replies delayed by less than the stream timeout,
+it succeeded after another leader had committed. Tagging the heartbeats in the transport would fix that without a write, but depends on the library's internals.
+A barrier entry cannot be acknowledged before it exists. It costs one commit for each batch of drop orders, which is its only use.
+
 ## A master that returns with a higher term
 
 A master that starts in a partition raises its term to the clock, far above that of a leader whose last recovery is old. The library's leader steps down for that term but does not
@@ -97,7 +115,13 @@ rejected, because a delayed one could then be installed after its successors.
 The third rule first applied to masters that the leader had added too. After all three masters were replaced between two snapshots, the last one got the original
 configuration with the snapshot, and exited in 12 of 12 runs (`TestMastersAreAllReplacedBetweenTwoSnapshots`).
 
-Raft's messages carry no cluster ID, so a master of another cluster on an address that is still in the configuration is not refused.
+That left a master of another cluster on an address that is still in the configuration. Streams now carry the cluster ID, with three refinements:
+
+| Wrong guess | Why | Rule |
+| --- | --- | --- |
+| The state machine knows the ID | After a start it holds only the snapshot, and the first snapshot precedes the choice of the ID | A start replays the stored log on a scratch state |
+| Any mismatch is refused | A leader without volumes replaces its ID, and a follower that missed this could never return | A follower without volumes may learn another ID |
+| A caller without an ID is harmless | An empty master that leads a group of its own would replace the state by an empty one | A master with volumes refuses it. Empty masters get the ID from the servers first |
 
 ## A volume ID that is chosen twice
 

@@ -163,7 +163,7 @@ The three reviews of the new fixes found 5 regressions in them, none of which lo
 
 - Reproduced: a scrub does not detect a log that was replaced by an older copy under a running server. That counts as one old disk.
 - A delayed drop of a log names no version of that log.
-- A lagging master may erase its log needlessly during a recovery, and counts as caught up for about 100 ms before an erase.
+- Reproduced and [fixed](master-recovery.md#a-needless-erase-and-an-early-catch-up): a lagging master erased its log during a recovery, and counted as caught up before an erase.
 
 ## Random faults are not enough
 
