@@ -202,15 +202,16 @@ func (w *swarm) rollBackGroup(first *host) {
 	}
 }
 
-// loseFiles stands for the loss of one data directory, or for damage to a journal.
+// loseFiles stands for the loss of one data directory, or for damage to a journal or a log.
 func (w *swarm) loseFiles(h *host) {
 	if !w.mayLoseData(h) {
 		return
 	}
-	withoutLog, withoutShards, withoutJournal := h.disk, h.disk, h.disk
-	withoutLog.hasLog, withoutLog.logPhotos, withoutShards.shards, withoutJournal.journal = false, 0, nil, tombstone.State{}
+	withoutShards, withoutJournal := h.disk, h.disk
+	withoutShards.shards, withoutJournal.journal = nil, tombstone.State{}
+	withoutLog, withDamagedLog := h.disk.removeLog(), h.disk.damageLog(photoSet(w.random.Uint64()))
 	truncated := h.disk.truncateJournal(w.drawEarlierIndex(len(h.disk.journal.Log.Entries) + 1))
-	w.replaceDisk(h, drawElement(w.simulation, withoutLog, withoutShards, withoutJournal, truncated, disk{}), w.drawDowntime())
+	w.replaceDisk(h, drawElement(w.simulation, withoutLog, withDamagedLog, withoutShards, withoutJournal, truncated, disk{}), w.drawDowntime())
 }
 
 // loseHost destroys h, or replaces its server with a new, empty one at the same address.

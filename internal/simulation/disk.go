@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/replication"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
@@ -77,6 +78,7 @@ type disk struct {
 	journal   tombstone.State
 	hasLog    bool
 	logPhotos photoSet
+	logState  replication.LogState
 	shards    []shardFile
 }
 

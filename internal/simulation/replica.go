@@ -47,6 +47,7 @@ func (s *server) recoverLog() {
 	recovery := replication.NewRecovery(s.id, s)
 	for delay, bootID := minRecoveryRetryDelay, s.logBootID; s.disk.hasLog && s.logBootID == bootID; delay = min(2*delay, maxRecoveryRetryDelay) {
 		if recovery.MergePeers(context.Background()) == nil && s.logBootID == bootID {
+			s.clearLogMark()
 			s.isLogCaughtUp, s.history.needsUploadCheck = true, true
 			s.markReportChanged()
 			s.markBranch("log caught up", s.host)
@@ -114,7 +115,7 @@ func (s *server) listLog(placement *clustermap.Placement) (*protocol.ListNeedles
 
 func (s *server) ListOwnLog() *protocol.ListNeedlesResponse {
 	response := &protocol.ListNeedlesResponse{
-		BootID: s.logBootID, Route: buildRoute(s.getPlacement()), IsCaughtUp: s.isLogCaughtUp,
+		BootID: s.logBootID, Route: buildRoute(s.getPlacement()), IsCaughtUp: s.isLogCaughtUp, IsMarked: s.disk.logState.IsMarked(),
 		HasUploadMark: s.hasUploadMark(), IsJournalCaughtUp: s.IsJournalCaughtUp(),
 	}
 	for key := range s.disk.logPhotos.listKeys() {

@@ -140,7 +140,7 @@ func (s *server) dropFiles(order *protocol.DropOrder) error {
 	s.logEvent("%s: drops shards %v, log %t, journal %t", s.host, order.Shards, order.Replica, order.Journal)
 	s.disk.shards = slices.DeleteFunc(slices.Clone(s.disk.shards), func(file shardFile) bool { return slices.Contains(order.Shards, file.getName()) })
 	if order.Replica && s.GetListedPlacement() == nil {
-		s.disk.hasLog, s.disk.logPhotos, s.logBootID, s.isLogCaughtUp = false, 0, 0, false
+		*s.disk, s.logBootID, s.isLogCaughtUp = s.disk.removeLog(), 0, false
 	}
 	defer s.syncDisk()
 	s.markReportChanged()

@@ -76,6 +76,15 @@ var replicaRules = []rule{
 	{"an incomplete index waits for a replica that is down", "power-loss-with-two-old-disks", assumeFalse("rules/lifecycle/logs.go", "slices.ContainsFunc(p.placement.Replicas, mayReturn)")},
 	{"a journal may lack the upload mark until its catch-up", "three-empty-replicas", assumeFalse("rules/replication/replication.go", "!hasCaughtUpJournal")},
 	{"three lost logs never catch up", "three-empty-replicas", assumeFalse("rules/replication/recovery.go", "mayAllLackAnUpload(append(listings, own))")},
+	{"a lost log is marked", "lost-log-and-two-old-logs", assumeFalse("rules/replication/mark.go", "s.IsDamaged || «s.Revision < s.ExpectedRevision»")},
+	{"a damaged log is marked", "damaged-log-and-two-old-logs", assumeFalse("rules/replication/mark.go", "s.IsDamaged")},
+	{"a log is expected from its first catch-up on", "lost-log-and-two-old-logs", assumeFalse("rules/replication/mark.go", "s.Revision == 0")},
+	{"a replacement has a higher revision", "replaced-log", replaceValue("rules/replication/mark.go", "s.ExpectedRevision + 1", "uint64(1)")},
+	{"a catch-up clears the mark", "replaced-log", replaceValue("rules/replication/mark.go", "s.Revision == 0 || s.Revision < s.ExpectedRevision", "s.ExpectedRevision == 0")},
+	{"a marked log catches up from a caught-up peer", "replaced-log", assumeTrue("rules/replication/recovery.go", "!HasCaughtUpLog(listings)")},
+	{"a recovery counts the mark of its own log", "damaged-log-and-two-old-logs", replaceValue("rules/replication/recovery.go", "append(listings, own)", "listings")},
+	{"a recovery counts the marks of its peers", "damaged-log-and-two-old-logs", replaceValue("rules/replication/recovery.go", "append(«listings», own)", "listings[:0]")},
+	{"an index of a marked log is incomplete", "damaged-log-and-two-old-logs", assumeTrue("rules/replication/replication.go", "!mayAllLackAnUpload(listings)")},
 	{"an index of three lost logs is incomplete", "three-empty-replicas", assumeTrue("rules/replication/replication.go", "!mayAllLackAnUpload(listings)")},
 }
 
