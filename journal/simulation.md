@@ -161,7 +161,7 @@ All four suspicions were real. These findings could lose data or give a wrong an
 The reviews also found stalls: of seals and compactions beside full members, of masters after a bad snapshot, and of uploads beside a hung log.
 The three reviews of the new fixes found 5 regressions in them, none of which lost data. The rate of findings has not fallen, so more probably remain. Open findings and suspicions:
 
-- Reproduced: a scrub does not detect a log that was replaced by an older copy under a running server. That counts as one old disk.
+- Reproduced and [fixed](log-marks.md#a-log-that-is-replaced-under-a-running-server): a scrub did not detect a log that was replaced by an older copy under a running server.
 - A delayed drop of a log names no version of that log.
 - Reproduced and [fixed](master-recovery.md#a-needless-erase-and-an-early-catch-up): a lagging master erased its log during a recovery, and counted as caught up before an erase.
 
@@ -184,7 +184,7 @@ Wrong guess: that a rule whose removal passes 1,000 seeds is covered by the othe
 | Rule | Scenario | Result without it |
 | --- | --- | --- |
 | An encode waits for the freeze | The only live replica is full, so another member encodes; the replica then loses its freeze mark | False not found |
-| A recovery starts after the journal's catch-up | Three empty disks merge before they have the upload mark (over budget) | False not found |
+| Empty logs count as new only after a journal's catch-up | Three empty disks merge before they have the upload mark (over budget) | False not found |
 | A member confirms a delete only after its catch-up | Six former members on old disks confirm under an obsolete epoch (over budget) | Returned delete |
 | A cursor is for one epoch | Six members leave and rejoin with reordered journals; no disk is lost | Returned delete |
 | A generation needs enough reported shards | Five members lose it before the commit, and keep the old one (over budget) | Lost upload |
