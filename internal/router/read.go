@@ -41,7 +41,7 @@ type attemptResult struct {
 }
 
 // Read returns the verified photo id. senderTime is the wall time of a server's HTTP caller in Unix
-// nanoseconds, or zero. It is used only for requests to that server itself.
+// nanoseconds, or zero. A client ignores it, and sends its own time.
 func (r *Reader) Read(ctx context.Context, id photoid.ID, senderTime int64) (*Photo, error) {
 	return r.executeRead(ctx, readOperation{id: id, senderTime: senderTime})
 }
@@ -158,7 +158,7 @@ func (o readOperation) requestRecord(
 		request.SenderTime = o.senderTime
 		return o.config.ReadLocal(ctx, request)
 	}
-	request.SenderTime = sendTime.UnixNano()
+	request.SenderTime = o.selectSenderTime(sendTime)
 	o.requestCount.Add(1)
 	method := protocol.Read
 	method.IsPrompt = !request.Reconstruct
@@ -178,6 +178,15 @@ func (o readOperation) requestRecord(
 		o.viralPhotos.addPhoto(o.id)
 	}
 	return record, nil
+}
+
+// selectSenderTime returns the time of a request to another process. A server's own clock may have been
+// frozen together with the receiver's, so it can only make the time of its caller later.
+func (o readOperation) selectSenderTime(sendTime time.Time) int64 {
+	if o.config.ServerID != 0 && o.senderTime == 0 {
+		return 0
+	}
+	return max(o.senderTime, sendTime.UnixNano())
 }
 
 func (o readOperation) reportCorruption(peer transport.Peer) {

@@ -41,8 +41,8 @@ type PhotoRequest struct {
 // ReadRequest asks for one photo.
 type ReadRequest struct {
 	ID photoid.ID `cbor:"1,keyasint"`
-	// SenderTime is a wall time in Unix nanoseconds, read by another process than the receiver after
-	// the read started. Zero makes the receiver wait for a sync.
+	// SenderTime is a wall time in Unix nanoseconds, read by a client after the read started.
+	// Zero makes the receiver wait for a sync.
 	SenderTime int64 `cbor:"2,keyasint,omitempty"`
 	// Reconstruct asks a member that lacks the photo to act as its reconstruction coordinator.
 	Reconstruct bool `cbor:"3,keyasint,omitempty"`

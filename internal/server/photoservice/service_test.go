@@ -117,11 +117,20 @@ func TestServerNeverSuppliesItsOwnTimeToItself(t *testing.T) {
 	}
 	require.EqualValues(t, 2, owner.Service.TakeTraffic().ReadCount)
 	require.Zero(t, owner.Service.TakeTraffic().ReadCount)
+}
 
-	startTime := time.Now().UnixNano()
-	_, err := f.coordinator.Service.Reader().Read(t.Context(), f.id, 0)
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, owner.GetState().LastSenderTime, startTime)
+// The clocks of the gateway and the owner have stopped in one pause, so the caller's time is ahead of both.
+func TestGatewayForwardsTheTimeOfItsCallerAndNeverOnlyItsOwn(t *testing.T) {
+	f := newFixture(t)
+	forwardTime := func(callerTime int64) int64 {
+		_, err := f.coordinator.Service.Reader().Read(t.Context(), f.id, callerTime)
+		require.NoError(t, err)
+		return f.Servers[0].GetState().LastSenderTime
+	}
+	startTime := time.Now()
+	assert.Equal(t, startTime.Add(time.Hour).UnixNano(), forwardTime(startTime.Add(time.Hour).UnixNano()))
+	assert.Zero(t, forwardTime(0), "a request without a time must wait for a sync")
+	assert.GreaterOrEqual(t, forwardTime(12345), startTime.UnixNano(), "a slow clock of the caller must not hide a pause of the owner")
 }
 
 func TestCoordinatorDeclinesOnlyASecondOptionalReconstruction(t *testing.T) {
