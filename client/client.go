@@ -17,7 +17,8 @@ import (
 
 // Config configures a Client.
 type Config struct {
-	// Endpoints lists the host:port addresses of masters or servers. One that answers is enough.
+	// Endpoints lists the host:port addresses of masters or servers. One that answers is enough. If they belong to
+	// different clusters, the client uses the cluster with the most, and an upload fails on a tie.
 	Endpoints []string
 	// Token is a bearer token from "bellstore token". A cluster without a key needs none. It names the
 	// cluster's CA, so a client with a token uses TLS and sends it only to nodes of that cluster.

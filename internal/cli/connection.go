@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
@@ -137,7 +138,21 @@ func (f *connectionFlags) openLeaderClient(ctx context.Context) (leader *leaderc
 		return nil, nil, err
 	}
 	transportClient := transport.NewClient(transport.ClientConfig{Security: getSecurity(config), Token: config.Token})
+	if err := f.pinCluster(ctx, transportClient); err != nil {
+		return nil, nil, err
+	}
 	return leaderclient.New(transportClient, f.endpoints), transportClient.Close, nil
+}
+
+// pinCluster keeps a command from acting on another cluster that has taken an endpoint. It closes connections if it fails.
+func (f *connectionFlags) pinCluster(ctx context.Context, connections *transport.Client) error {
+	cluster, err := runRequest(ctx, f, func(ctx context.Context) (clustermap.ClusterID, error) {
+		return connections.IdentifyCluster(ctx, f.endpoints)
+	})
+	if connections.PinCluster(cluster); err != nil {
+		connections.Close()
+	}
+	return err
 }
 
 // callLeader connects to the leading master for one call.

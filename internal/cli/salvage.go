@@ -97,7 +97,8 @@ func (f *connectionFlags) openNodeClient(ctx context.Context) (*transport.Client
 	if err != nil {
 		return nil, err
 	}
-	return transport.NewClient(transport.ClientConfig{Security: security}), nil
+	connections := transport.NewClient(transport.ClientConfig{Security: security})
+	return connections, f.pinCluster(ctx, connections)
 }
 
 func formatSalvage(result *salvage.Result) string {

@@ -45,6 +45,7 @@ type sharedState struct {
 
 	bootstraps taskGroup[struct{}]
 	seeds      atomic.Pointer[seedList]
+	identified atomic.Pointer[identification]
 }
 
 // New returns a resolver with an empty cache.
@@ -55,6 +56,7 @@ func New(config Config) *Resolver {
 		knownVolumeLimiter:   rate.NewLimiter(searchAnswerRate, searchAnswerBurst),
 		lookupBudget:         peerhealth.NewFailureBudget(maxUnansweredCount, unansweredPerSecond),
 	}
+	shared.identified.Store(new(identification))
 	return shared.Clone()
 }
 

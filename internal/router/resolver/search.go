@@ -134,6 +134,7 @@ func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
 		return nil
 	}
 	addresses := s.config.Bootstrap()
+	s.identifyCluster(addresses, volume)
 	servers := make([]clustermap.Server, len(addresses))
 	for index, address := range addresses {
 		servers[index].Address = address
@@ -141,7 +142,7 @@ func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
 	longest := new(protocol.LookupResponse)
 	bootstrap := &search{request: protocol.LookupRequest{Volume: volume, AllServers: true}}
 	// Until a node has known a volume, any answer may be from another cluster on an old address.
-	needsRoute := volume != 0 && s.config.Transport.GetCluster() == 0
+	needsRoute := volume != 0 && s.getExpectedCluster() == 0
 	bootstrap.handleAnswer = func(response *protocol.LookupResponse) bool {
 		hasRoute := len(response.Placements) > 0
 		if len(response.Servers) > len(longest.Servers) || needsRoute && hasRoute {
@@ -202,11 +203,7 @@ func (s *sharedState) askPeers(ctx context.Context, query *search, peers iter.Se
 		if err != nil {
 			return nil, err
 		}
-		// A cluster without volumes may still change its ID.
-		if len(response.Placements) > 0 {
-			s.config.Transport.PinCluster(response.Cluster)
-		}
-		return response, transport.CheckCluster(s.config.Transport.GetCluster(), response.Cluster)
+		return response, s.acceptAnswer(peer.Address, response)
 	}
 	for response, err := range peerhealth.FanOutLazily(ctx, s.config.Prober, peers, sendLookup) {
 		switch {

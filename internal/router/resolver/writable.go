@@ -59,6 +59,9 @@ func (r *Resolver) RefreshWritable(ctx context.Context) error {
 }
 
 func (r *Resolver) fetchWritable() error {
+	if err := r.requireCluster(); err != nil {
+		return err
+	}
 	query := &search{request: protocol.LookupRequest{Writable: true}}
 	query.handleAnswer = func(response *protocol.LookupResponse) bool {
 		placements := slices.DeleteFunc(response.Placements, func(placement *clustermap.Placement) bool { return placement == nil })

@@ -35,6 +35,7 @@ type outgoingCall struct {
 	// isAbandoned means that the caller has stopped waiting for the reply.
 	isAbandoned     bool
 	hasReplyStarted bool
+	replyCluster    clustermap.ClusterID
 	// A complete reply sets either response and replyBody, or replyErr.
 	response  any
 	replyBody *buffer.Buffer
@@ -129,7 +130,7 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 	if err != nil {
 		return err
 	}
-	call.hasReplyStarted, c.receivedCluster = true, header.cluster
+	call.hasReplyStarted, call.replyCluster, c.receivedCluster = true, header.cluster, header.cluster
 	if err := CheckCluster(c.getCluster.getCluster(), header.cluster); err != nil && !call.negotiatesCluster {
 		return err
 	}
