@@ -41,6 +41,8 @@ type Directory struct {
 	// failed is closed when failure is set.
 	failed    chan struct{}
 	isProbing atomic.Bool
+	// probeMutex serializes probes, which share their file names.
+	probeMutex sync.Mutex
 	// stalledCount is the number of operations that have been running for StallTimeout.
 	stalledCount atomic.Int64
 	// usage is the latest result of GetUsage. It is set if the directory was ever in service.
@@ -102,6 +104,8 @@ func IsResourceError(err error) bool {
 }
 
 func (d *Directory) probe() error {
+	d.probeMutex.Lock()
+	defer d.probeMutex.Unlock()
 	if err := d.checkPresence(); err != nil {
 		return err
 	}
