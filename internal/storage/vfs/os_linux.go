@@ -82,7 +82,14 @@ func (osFS) LockDirectory(path string) (io.Closer, error) {
 	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("directory %s is locked by another process: %w", path, err), directory.Close())
 	}
-	return directory, nil
+	return directoryLock{directory}, nil
+}
+
+type directoryLock struct{ directory *os.File }
+
+// Close unlocks explicitly, because a child process shares the descriptor between its fork and its exec.
+func (l directoryLock) Close() error {
+	return errors.Join(unix.Flock(int(l.directory.Fd()), unix.LOCK_UN), l.directory.Close())
 }
 
 func (osFS) GetUsage(path string) (Usage, error) {
