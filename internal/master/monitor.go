@@ -42,7 +42,7 @@ func (m *nodeMonitor) run(ctx context.Context, current *scheduler.Scheduler) {
 		for _, status := range m.pollMasters(ctx) {
 			if isDown := status.Role == protocol.RoleDown; isDown != wasDown[status.Address] && ctx.Err() == nil {
 				wasDown[status.Address] = isDown
-				if current.RecordEvent(describeMasterChange(status)) != nil {
+				if message, reason := describeMasterChange(status); current.RecordEvent("master", message, reason) != nil {
 					return
 				}
 			}
@@ -56,11 +56,11 @@ func (m *nodeMonitor) run(ctx context.Context, current *scheduler.Scheduler) {
 	}
 }
 
-func describeMasterChange(status protocol.MasterStatus) (kind, message, reason string) {
+func describeMasterChange(status protocol.MasterStatus) (message, reason string) {
 	if status.Role == protocol.RoleDown {
-		return "master", fmt.Sprintf("master %s is down", status.Address), status.DownReason
+		return fmt.Sprintf("master %s is down", status.Address), status.DownReason
 	}
-	return "master", fmt.Sprintf("master %s has returned", status.Address), "it answers the leader"
+	return fmt.Sprintf("master %s has returned", status.Address), "it answers the leader"
 }
 
 // pollMasters returns the status of each master, the leader first.
