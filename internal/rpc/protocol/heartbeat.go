@@ -73,6 +73,8 @@ type VolumeReport struct {
 	HasUploadMark bool `cbor:"7,keyasint,omitempty"`
 	// HasUnreadableLog is set if the server keeps a log file that it could not open or merge.
 	HasUnreadableLog bool `cbor:"8,keyasint,omitempty"`
+	// Salvage is nil unless an operator's command has stored a record on the server.
+	Salvage *SalvageRecord `cbor:"20,keyasint,omitempty"`
 }
 
 // IsEmpty reports whether the server stores nothing of the volume.
@@ -105,6 +107,8 @@ type ShardReport struct {
 	IsVerified bool `cbor:"10,keyasint,omitempty"`
 	// RetainedGenerations is that of the shard's manifest. Their files must be kept.
 	RetainedGenerations []clustermap.Generation `cbor:"11,keyasint,omitempty"`
+	// IsIrreplaceable is set once the server has refused to drop the file, because it may hold photos that the members lack.
+	IsIrreplaceable bool `cbor:"12,keyasint,omitempty"`
 }
 
 // ReplicaReport describes a needle log.

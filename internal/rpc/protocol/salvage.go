@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -16,3 +18,43 @@ type ExportJournalResponse struct {
 	// IsIntact is set if the server has a journal with no known loss of records.
 	IsIntact bool
 }
+
+// RecordSalvage persists a record on a server that has files of the volume. Only an operator's command calls it,
+// so no master can release the files of a retired volume.
+var RecordSalvage = transport.Method[RecordSalvageRequest, Empty]{ID: 83, Name: "RecordSalvage", Scope: auth.ScopeAdmin}
+
+// RecordSalvageRequest replaces the server's record of a volume, unless that covers every file.
+type RecordSalvageRequest struct {
+	Volume clustermap.VolumeID
+	Record SalvageRecord
+}
+
+// SalvageRecord lists the files of one server whose photos a salvage has saved. A nil record covers no file.
+type SalvageRecord struct {
+	Shards []ShardCopy `cbor:"1,keyasint,omitempty"`
+	// LogNeedleCount is that of the log when the salvage read it.
+	LogNeedleCount int64 `cbor:"2,keyasint,omitempty"`
+	// HasIntactJournal is set if the salvage counted the server's journal as intact.
+	HasIntactJournal bool `cbor:"3,keyasint,omitempty"`
+	// CoversAll is set if the salvage lost no photo, or the operator has discarded the rest. It holds for every server.
+	CoversAll bool `cbor:"4,keyasint,omitempty"`
+}
+
+// CoversShard reports whether the salvage has made shard obsolete.
+func (r *SalvageRecord) CoversShard(shard ShardCopy) bool {
+	return r != nil && (r.CoversAll || slices.Contains(r.Shards, shard))
+}
+
+// CoversLog reports whether the salvage has made log, which may be nil, obsolete.
+func (r *SalvageRecord) CoversLog(log *ReplicaReport) bool {
+	return log == nil || r != nil && (r.CoversAll || log.NeedleCount <= r.LogNeedleCount)
+}
+
+// CoversPhotos reports whether the salvage has made every shard and log of report obsolete.
+func (r *SalvageRecord) CoversPhotos(report *VolumeReport) bool {
+	isUncovered := func(shard ShardReport) bool { return !r.CoversShard(shard.ShardCopy) }
+	return !slices.ContainsFunc(report.Shards, isUncovered) && r.CoversLog(report.Replica) && (!report.HasUnreadableLog || r.CoversVolume())
+}
+
+// CoversVolume reports whether every file of the volume is obsolete, journals included.
+func (r *SalvageRecord) CoversVolume() bool { return r != nil && r.CoversAll }
