@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -74,17 +75,18 @@ func TestMarkSurvivesAFailureAtEveryStepOfOpen(t *testing.T) {
 	}
 }
 
-func TestMarkOutlastsOtherNeedlesAndAMergeUntilMarkComplete(t *testing.T) {
+func TestMarkOutlastsOtherNeedlesAndFailsAMergeUntilMarkComplete(t *testing.T) {
 	_, contents := createSyncedLog(t)
-	damaged := openLog(t, createFS(t, contents[:len(contents)-1]))
-	uploadPhotos(t, damaged, []byte("other"))
-	fs, target := createLog(t)
-	require.NoError(t, target.MergeLog(damaged))
+	fs := createFS(t, contents[:len(contents)-1])
+	uploadPhotos(t, openLog(t, fs), []byte("other"))
 	fs = fs.Crash()
-	target = openLog(t, fs)
-	require.True(t, hasLostFrames(target))
+	damaged := openLog(t, fs)
+	require.True(t, hasLostFrames(damaged))
+	_, target := createLog(t)
+	require.ErrorIs(t, target.MergeLog(damaged), errcode.Corrupt)
+	require.Equal(t, readPhotos(t, damaged), readPhotos(t, target))
 
-	require.NoError(t, target.MarkComplete(5))
+	require.NoError(t, damaged.MarkComplete(5))
 	status := openLog(t, fs.Crash()).GetStatus(noSizeLimit)
 	require.False(t, status.HasLostFrames)
 	require.EqualValues(t, 5, status.Revision)

@@ -45,7 +45,7 @@ func (l *Log) AppendRecord(id photoid.ID, record []byte) error {
 }
 
 // MergeLog appends the needles of source that l lacks. It continues after an error, and returns the first.
-// After a success l can replace source, because it also has its revision and its losses.
+// After a success l can replace source, because source has lost no frames and l has its revision.
 func (l *Log) MergeLog(source *Log) (firstErr error) {
 	for _, entry := range source.ListNeedles() {
 		if _, found := l.Find(entry.ID); found {
@@ -61,13 +61,11 @@ func (l *Log) MergeLog(source *Log) (firstErr error) {
 	if firstErr != nil {
 		return firstErr
 	}
-	source.mutex.RLock()
-	merged := source.checkpoint
-	source.mutex.RUnlock()
-	return l.updateCheckpoint(func(current *checkpoint) {
-		current.LostDigest += merged.LostDigest
-		current.Revision = max(current.Revision, merged.Revision)
-	})
+	status := source.GetStatus(0)
+	if status.HasLostFrames {
+		return errcode.Corrupt.Errorf("log of volume %s has lost frames, which cannot be merged", l.identity.Volume)
+	}
+	return l.updateCheckpoint(func(current *checkpoint) { current.Revision = max(current.Revision, status.Revision) })
 }
 
 func (l *Log) readFrame(recordOffset, recordSize int64) (*buffer.Buffer, error) {
