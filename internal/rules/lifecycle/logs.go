@@ -58,7 +58,8 @@ func (p *pass) isLogRedundant(server clustermap.ServerID) bool {
 // needsLogs reports whether the checked logs hold needles that the index lacks. An operator can discard
 // only those that an encode of the same logs has found corrupt.
 func (p *pass) needsLogs() bool {
-	return p.logs.hasMissingNeedles && !(p.isDiscardingOmitted() && p.hasOnlyCorruptNeedlesLeft())
+	areDiscarded := p.isDiscardingOmitted() && p.hasOnlyCorruptNeedlesLeft()
+	return p.logs.hasMissingNeedles && !areDiscarded
 }
 
 // hasOnlyCorruptNeedlesLeft reports whether the index lacks needles of the logs that it was encoded from.
