@@ -49,12 +49,9 @@ func (p *pass) buildDropOrder(report *Report) Order {
 
 func (p *pass) isShardObsolete(server clustermap.ServerID, shard protocol.ShardCopy) bool {
 	if shard.Generation == p.placement.Generation {
-		member := p.getMember(shard.ShardIndex)
-		kept := p.findIntactShard(member, shard.Generation)
-		if kept == nil || !kept.IsVerified {
-			return false
-		}
-		return p.isSurplusCopy(Holder{server, shard.ShardIndex}) || server == member.Server && shard != kept.ShardCopy
+		kept := p.findReplacement(server, shard)
+		isNeeded := kept == nil || !kept.IsVerified
+		return !isNeeded
 	}
 	if p.encodeJob != nil && p.encodeJob.Generation == shard.Generation {
 		return false
@@ -64,6 +61,19 @@ func (p *pass) isShardObsolete(server clustermap.ServerID, shard protocol.ShardC
 	}
 	// While the current files are unreadable, another generation may be the last copy of the photos.
 	return p.decision.Status.Health != protocol.Unreadable
+}
+
+// findReplacement returns the member's intact copy that makes shard on server surplus, or nil.
+func (p *pass) findReplacement(server clustermap.ServerID, shard protocol.ShardCopy) *protocol.ShardReport {
+	if shard.Generation != p.placement.Generation {
+		return nil
+	}
+	member := p.getMember(shard.ShardIndex)
+	kept := p.findIntactShard(member, shard.Generation)
+	if p.isSurplusCopy(Holder{server, shard.ShardIndex}) || server == member.Server && kept != nil && shard != kept.ShardCopy {
+		return kept
+	}
+	return nil
 }
 
 // isSurplusCopy reports whether holder neither holds its slot nor is about to.
@@ -76,10 +86,7 @@ func (p *pass) isSurplusCopy(holder Holder) bool {
 func (p *pass) verifyBeforeDrop() bool {
 	for _, report := range p.reports {
 		for _, shard := range report.Shards {
-			if shard.Generation != p.placement.Generation || !p.isSurplusCopy(Holder{report.Server, shard.ShardIndex}) {
-				continue
-			}
-			if member := p.getMember(shard.ShardIndex); p.hasIntactShard(member) && !p.hasVerifiedShard(member) {
+			if member := p.getMember(shard.ShardIndex); p.findReplacement(report.Server, shard.ShardCopy) != nil && !p.hasVerifiedShard(member) {
 				p.proposeCopy(member, PriorityRequested, "a shard is verified before its surplus copy is dropped")
 				return true
 			}
