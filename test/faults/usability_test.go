@@ -163,8 +163,8 @@ func TestPartitionedLeaderMakesNoServerUnusable(t *testing.T) {
 func TestServerWithNoWritableDiskIsReplaced(t *testing.T) {
 	t.Parallel()
 	m := startMemoryCluster(t, 2)
-	v := m.createSealedVolume()
-	member := v.listMembers()[0]
+	v, writable := m.createSealedVolume(), m.fillVolume()
+	member := excludeNodes(writable.listReplicas(), v.listNonMembers()...)[0]
 	m.findMachine(member).fs.SetHook(func(operation memfs.Operation, _ string) error {
 		if operation == memfs.Write {
 			return syscall.EROFS
@@ -173,6 +173,7 @@ func TestServerWithNoWritableDiskIsReplaced(t *testing.T) {
 	})
 	m.DeletePhotos(v.listLivePhotos(1)...)
 	v.requireReplacement(member, protocol.FaultUnwritable, syscall.EROFS.Error())
+	writable.runOperation("seal")
 	v.runOperation("compact")
 	m.UploadPhotos(photoCount)
 	m.VerifyPhotos(excludeNodes(m.listRunningServers(), member)...)

@@ -21,6 +21,8 @@ const (
 	maxVoteCount = 8 * decisiveMargin
 	// maxProbesPerHeartbeat lets the witnesses keep up while every verdict is in doubt.
 	maxProbesPerHeartbeat = 4
+	// maxWitnessIdleTime bounds the time until a server that reaches no peer has a failed probe.
+	maxWitnessIdleTime = 4 * probeInterval
 	// lateHeartbeatDelay is the time without a heartbeat from which peers are asked whether the server runs.
 	lateHeartbeatDelay = protocol.HeartbeatInterval * 3 / 2
 )
@@ -43,7 +45,9 @@ type reachability struct {
 	requestTime, dueTime time.Time
 	isQueued             bool
 
-	// failedProbes are the latest probes that this server has executed as a witness since one succeeded.
+	// The other fields describe the server as a witness. assignmentTime is when it last got a probe.
+	assignmentTime time.Time
+	// failedProbes has at most decisiveMargin probes of distinct live servers since its last successful one.
 	failedProbes []failedProbe
 	isIsolated   bool
 }
@@ -57,7 +61,7 @@ type failedProbe struct {
 func (s *Server) resetReachability(now time.Time) {
 	s.reachability = reachability{
 		isUnreachable: s.Fault == protocol.FaultUnreachable, isIsolated: s.Fault == protocol.FaultIsolated,
-		resetTime: now, requiredTime: now, isQueued: s.reachability.isQueued,
+		resetTime: now, requiredTime: now, assignmentTime: now, isQueued: s.reachability.isQueued,
 	}
 }
 
@@ -100,8 +104,9 @@ func (r *Registry) TakeProbes(witness clustermap.ServerID, now time.Time) (probe
 		addProbe(target)
 		return true
 	})
-	// A witness whose probes fail gets more, which show whether it reaches any peer.
-	if state := &r.servers[witness].reachability; len(probes) == 0 && (state.isIsolated || len(state.failedProbes) > 0) {
+	state := &r.servers[witness].reachability
+	if len(probes) == 0 && now.Sub(state.assignmentTime) >= state.getMaxIdleTime() {
+		// The iteration starts at a random server.
 		for id, target := range r.servers {
 			if target.IsLive && id != witness {
 				addProbe(target)
@@ -109,7 +114,18 @@ func (r *Registry) TakeProbes(witness clustermap.ServerID, now time.Time) (probe
 			}
 		}
 	}
+	if len(probes) > 0 {
+		state.assignmentTime = now
+	}
 	return probes
+}
+
+// getMaxIdleTime returns the time after which a witness gets a probe that no target needs, to test the witness itself.
+func (s *reachability) getMaxIdleTime() time.Duration {
+	if s.isIsolated || len(s.failedProbes) > 0 {
+		return voteInterval
+	}
+	return maxWitnessIdleTime
 }
 
 func (r *Registry) applyProbeResult(witness *Server, result *protocol.ProbeResult, now time.Time) {
@@ -155,9 +171,10 @@ func (r *Registry) isMajority(count int) bool { return count > max(r.witnessCoun
 // recordFailedProbe finds a witness that reaches no peer. A failure counts once another witness has reached its target.
 func (r *Registry) recordFailedProbe(witness, target *Server, now time.Time) {
 	state := &witness.reachability
+	state.failedProbes = slices.DeleteFunc(state.failedProbes, func(probe failedProbe) bool { return !probe.target.IsLive })
 	isRepeated := slices.ContainsFunc(state.failedProbes, func(probe failedProbe) bool { return probe.target == target })
-	if target.IsLive && !isRepeated {
-		state.failedProbes = append(state.failedProbes[max(len(state.failedProbes)-2*decisiveMargin, 0):], failedProbe{target, now})
+	if target.IsLive && !isRepeated && len(state.failedProbes) < decisiveMargin {
+		state.failedProbes = append(state.failedProbes, failedProbe{target, now})
 	}
 	refutedCount := 0
 	for _, probe := range state.failedProbes {

@@ -65,7 +65,7 @@ func (s *Server) AnswerEmbedded(ctx context.Context, call EmbeddedCall) Embedded
 		reply.Message, err = cbor.Marshal(response)
 	}
 	if err != nil {
-		reply.Error = errcode.Convert(err)
+		reply.Error = s.convertError(frameHeader{}, err)
 	}
 	return reply
 }

@@ -196,12 +196,16 @@ func (c *serverConnection) refuseRequest(header frameHeader, unreadSize int64, c
 }
 
 func (c *serverConnection) writeError(request frameHeader, cause error) error {
+	return c.writeFrame(c.newReplyHeader(kindError, request), c.server.convertError(request, cause), Body{})
+}
+
+func (s *Server) convertError(request frameHeader, cause error) *errcode.Error {
 	reply := errcode.Convert(cause)
 	// These classes describe the caller's own connection, not a call that the handler made.
-	if reply.Code == errcode.Unreachable || reply.Code == errcode.WrongServer && c.server.isTarget(request) {
+	if reply.Code == errcode.Unreachable || reply.Code == errcode.WrongServer && s.isTarget(request) {
 		reply.Code = errcode.Unavailable
 	}
-	return c.writeFrame(c.newReplyHeader(kindError, request), reply, Body{})
+	return reply
 }
 
 func (c *serverConnection) newReplyHeader(kind frameKind, request frameHeader) frameHeader {

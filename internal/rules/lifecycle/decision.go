@@ -36,10 +36,9 @@ type ServerState struct {
 	Rack      string
 }
 
-// canBeRead reports whether the server's reported files can be the sources of a job.
-func (s ServerState) canBeRead() bool {
-	return s.IsLive || s.Fault == protocol.FaultIsolated || s.Fault == protocol.FaultUnwritable
-}
+// canBeRead reports whether the server's reported files can be the sources of a job. An unwritable server
+// serves none, because its directories are out of service.
+func (s ServerState) canBeRead() bool { return s.IsLive || s.Fault == protocol.FaultIsolated }
 
 // Environment is everything outside the volume that a decision depends on.
 type Environment struct {

@@ -9,6 +9,7 @@ const MAX_LABELED_SERVER_COUNT = 48;
 
 // A server has the first state that matches. The order is by severity.
 const STATES = [
+  ...["unreachable", "isolated", "unwritable"].map((name) => ({ name, tone: "critical", matches: (server) => server.fault === name })),
   { name: "down", tone: "critical", matches: (server) => !server.live },
   { name: "failed disk", tone: "warning", matches: (server) => server.directories.some((directory) => directory.failure) },
   { name: "draining", tone: "secondary", matches: (server) => server.draining },
@@ -52,6 +53,7 @@ function createServerDetails(server) {
   const state = getState(server);
   const facts = [server.address, server.rack, formatCount(server.shard_count, "shard"),
     formatCount(server.replica_count, "replica"), `${formatBytes(server.stored_bytes)} stored`];
+  if (server.fault) facts.push(`unusable since ${new Date(server.unusable_since).toLocaleString()}: ${server.fault_reason}`);
   const rows = server.directories.map((directory) => [
     createCode(directory.path),
     formatBytes(directory.capacity_bytes),

@@ -17,10 +17,13 @@ import (
 
 // CreatePEMFile returns the path of a file that holds a self-signed certificate for 127.0.0.1 and its
 // private key. It serves as the certificate, the key and the CA.
-func CreatePEMFile(t testing.TB) string {
+func CreatePEMFile(t testing.TB) string { return CreateExpiringPEMFile(t, time.Hour) }
+
+// CreateExpiringPEMFile is CreatePEMFile for a certificate that is valid for lifetime.
+func CreateExpiringPEMFile(t testing.TB, lifetime time.Duration) string {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
-	template := &x509.Certificate{NotBefore: time.Now(), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template := &x509.Certificate{NotBefore: time.Now(), NotAfter: time.Now().Add(lifetime), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	require.NoError(t, err)
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(privateKey)
