@@ -40,8 +40,8 @@ and 1 if no leading master answers.`,
 			return err
 		}
 		verdict, exitError := judgeSafety(status)
-		sections := []string{verdict + "\n", formatSummary(status), formatMasters(status.MasterStatuses), formatServers(status.Servers, *maxRowCount),
-			formatFaults(status.Servers, *maxRowCount), formatVolumesAtRisk(status.Volumes), formatTasks(status.Tasks)}
+		sections := []string{verdict + "\n", formatRecoverySteps(status, *maxRowCount), formatSummary(status), formatMasters(status.MasterStatuses), formatServers(status.Servers, *maxRowCount),
+			formatFaults(status.Servers, *maxRowCount), formatVolumesAtRisk(status.Volumes), formatOperations(status), formatTasks(status.Tasks)}
 		sections = slices.DeleteFunc(sections, func(section string) bool { return section == "" })
 		return cmp.Or(output.printResult(status, strings.Join(sections, "\n")), exitError)
 	}
@@ -83,12 +83,11 @@ func formatTolerance(failureCount int) string {
 
 func formatSummary(status *protocol.ClusterStatus) string {
 	var liveCount int
-	var storedBytes, freeBytes int64
+	var storedBytes int64
 	for _, server := range status.Servers {
 		if server.IsLive {
 			liveCount++
 			storedBytes += server.StoredBytes
-			freeBytes += sumFreeBytes(server)
 		}
 	}
 	counts := status.VolumeCounts
@@ -101,20 +100,12 @@ func formatSummary(status *protocol.ClusterStatus) string {
 		{"Servers", fmt.Sprintf("%d of %d live", liveCount, len(status.Servers))},
 		{"Volumes", fmt.Sprintf("%d writable, %d sealing, %d sealed", counts.Writable, counts.Sealing, counts.Sealed)},
 		{"Uploads", uploads},
-		{"Photos", fmt.Sprintf("%s in %s, of which %s is deleted and awaits compaction",
-			formatBytes(status.NeedleBytes), formatCount(status.NeedleCount, "photo"), formatBytes(status.GarbageBytes))},
-		{"Disks", fmt.Sprintf("%s stored, %s free", formatBytes(storedBytes), formatBytes(freeBytes))},
+		{"Photos", fmt.Sprintf("%s in %s, and %s of deleted ones that await compaction",
+			markEstimate(formatCount(status.PhotoCount, "live photo"), status.IsPhotoCountEstimated),
+			formatBytes(status.NeedleBytes-status.GarbageBytes), formatBytes(status.GarbageBytes))},
+		{"Disks", fmt.Sprintf("%s stored, %s of raw space free", formatBytes(storedBytes), formatBytes(status.FreeBytes))},
 		{"Tasks", fmt.Sprintf("%d running or queued", status.TaskCount)},
 	})
-}
-
-func sumFreeBytes(server protocol.ServerStatus) (freeBytes int64) {
-	for _, directory := range server.Directories {
-		if directory.Failure == "" {
-			freeBytes += directory.FreeBytes
-		}
-	}
-	return freeBytes
 }
 
 func describeServerState(server protocol.ServerStatus) string {
@@ -123,6 +114,8 @@ func describeServerState(server protocol.ServerStatus) string {
 		return string(cmp.Or(server.Fault, "registering"))
 	case slices.ContainsFunc(server.Directories, func(directory clustermap.DirectoryReport) bool { return directory.Failure != "" }):
 		return "failed disk"
+	case server.IsDrained:
+		return "drained"
 	case server.IsDraining:
 		return "draining"
 	case !server.IsReady:
@@ -141,7 +134,7 @@ func formatServers(servers []protocol.ServerStatus, maxRowCount int) string {
 	for _, server := range servers {
 		state := describeServerState(server)
 		row := []any{server.ID, server.Address, server.Rack, state, server.ShardCount, server.ReplicaCount,
-			formatBytes(server.StoredBytes), formatBytes(sumFreeBytes(server))}
+			formatBytes(server.StoredBytes), formatBytes(server.FreeBytes)}
 		if server.Fault == protocol.FaultDown {
 			row = append(row[:len(row)-2], "-", "-")
 		}
@@ -169,9 +162,9 @@ func formatFaults(servers []protocol.ServerStatus, maxRowCount int) string {
 	if len(servers) == 0 {
 		return ""
 	}
-	rows := [][]any{{"UNUSABLE", "ADDRESS", "SINCE", "REASON"}}
+	rows := [][]any{{"UNUSABLE", "ADDRESS", "SINCE", "REPAIR", "REASON"}}
 	for _, server := range servers[:min(len(servers), maxRowCount)] {
-		rows = append(rows, []any{server.ID, server.Address, server.FaultTime.UTC().Format(time.RFC3339), server.FaultReason})
+		rows = append(rows, []any{server.ID, server.Address, server.FaultTime.UTC().Format(time.RFC3339), formatRepairTime(server.RepairTime), server.FaultReason})
 	}
 	return formatTable(rows)
 }

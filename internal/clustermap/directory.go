@@ -7,4 +7,6 @@ type DirectoryReport struct {
 	FreeBytes     int64  `cbor:"3,keyasint" json:"free_bytes"`
 	// Failure is the error that took the directory out of service, or empty.
 	Failure string `cbor:"4,keyasint,omitempty" json:"failure,omitempty"`
+	// FileSystem is equal for the directories, of any servers, that share their free space. It is empty if unknown.
+	FileSystem string `cbor:"5,keyasint,omitempty" json:"file_system,omitempty"`
 }

@@ -23,6 +23,7 @@ const (
 	photosPath    = "/v1/photos"
 	photoPath     = photosPath + "/{id}"
 	placementPath = photoPath + "/placement"
+	readOperation = "read"
 	// storeTimeout bounds one call of the Store.
 	storeTimeout = 30 * time.Second
 )
@@ -49,6 +50,8 @@ type Config struct {
 	CacheMaxAge time.Duration
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
+	// OnReadError, unless nil, receives the duration and the error of each read that returns no photo.
+	OnReadError func(time.Duration, error)
 }
 
 type photoAPI struct {
@@ -82,7 +85,7 @@ func Register(mux *http.ServeMux, config Config) {
 		}, []string{"operation", "code"}),
 	}
 	mux.Handle("POST "+photosPath, api.wrapHandler("upload", auth.ScopeWrite, api.handleUpload))
-	mux.Handle("GET "+photoPath, api.wrapHandler("read", auth.ScopeRead, withPhotoID(api.handleRead)))
+	mux.Handle("GET "+photoPath, api.wrapHandler(readOperation, auth.ScopeRead, withPhotoID(api.handleRead)))
 	mux.Handle("DELETE "+photoPath, api.wrapHandler("delete", auth.ScopeWrite, withPhotoID(api.handleDelete)))
 	mux.Handle("GET "+placementPath, api.wrapHandler("locate", auth.ScopeRead, withPhotoID(api.handleLocate)))
 	rejectOtherMethods(mux, photosPath, "POST")
@@ -94,7 +97,8 @@ func Register(mux *http.ServeMux, config Config) {
 func (a *photoAPI) wrapHandler(operation string, scope auth.Scope, handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	duration := a.durations.WithLabelValues(operation)
 	return func(writer http.ResponseWriter, request *http.Request) {
-		defer prometheus.NewTimer(duration).ObserveDuration()
+		startTime := time.Now()
+		defer func() { duration.Observe(time.Since(startTime).Seconds()) }()
 		err := a.Authorize(request, scope)
 		if err == nil {
 			err = handle(writer, request)
@@ -107,6 +111,9 @@ func (a *photoAPI) wrapHandler(operation string, scope auth.Scope, handle func(h
 			a.Logger.Error("HTTP request failed", "operation", operation, "error", err)
 		}
 		a.errorCounts.WithLabelValues(operation, string(code)).Inc()
+		if operation == readOperation && a.OnReadError != nil {
+			a.OnReadError(time.Since(startTime), err)
+		}
 		WriteError(writer, err)
 	}
 }

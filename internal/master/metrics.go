@@ -44,6 +44,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		gauges.writeMasterGauges(status.MasterStatuses)
 		gauges.writeVolumeGauges(status)
 		gauges.writeServerGauges(status.Servers)
+		gauges.writeGauge("capacity_bytes", "Raw capacity of the file systems in service on live servers, each counted once.", status.CapacityBytes)
+		gauges.writeGauge("free_bytes", "Raw free space of the file systems in service on live servers, each counted once.", status.FreeBytes)
 	}
 }
 
@@ -94,7 +96,7 @@ func (w gaugeWriter) writeServerGauges(servers []protocol.ServerStatus) {
 	for _, fault := range protocol.ServerFaults {
 		counts[string(fault)] = 0
 	}
-	var unusableCount, failedDirectoryCount, capacityBytes, freeBytes int64
+	var unusableCount, failedDirectoryCount int64
 	for _, server := range servers {
 		if server.IsLive {
 			counts["live"]++
@@ -105,15 +107,10 @@ func (w gaugeWriter) writeServerGauges(servers []protocol.ServerStatus) {
 		for _, directory := range server.Directories {
 			if directory.Failure != "" && server.Fault != protocol.FaultDown {
 				failedDirectoryCount++
-			} else if server.IsLive {
-				capacityBytes += directory.CapacityBytes
-				freeBytes += directory.FreeBytes
 			}
 		}
 	}
 	w.writeCounts("servers", "Servers that are live, or unusable by their fault.", "state", counts)
 	w.writeGauge("unusable_servers", "Servers with any fault that are not drained.", unusableCount)
 	w.writeGauge("failed_directories", "Data directories of running servers that are out of service.", failedDirectoryCount)
-	w.writeGauge("capacity_bytes", "Capacity of the data directories in service on live servers.", capacityBytes)
-	w.writeGauge("free_bytes", "Free space of the data directories in service on live servers.", freeBytes)
 }

@@ -146,6 +146,7 @@ func (s *server) newHTTPHandler(config *Config) http.Handler {
 		CacheMaxAge:  config.CacheMaxAge,
 		Logger:       s.Logger,
 		Metrics:      s.registry,
+		OnReadError:  s.photos.RecordHTTPReadError,
 	})
 	return mux
 }

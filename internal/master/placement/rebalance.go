@@ -78,8 +78,14 @@ func (r *rebalancePlanner) sortTargets() {
 
 // getImbalance returns the distance of a server from its share, in units of the tolerance.
 func (r *rebalancePlanner) getImbalance(candidate *Candidate) float64 {
-	share := r.meanLoad * float64(candidate.CapacityBytes)
-	return (float64(candidate.SlotCount) - share) / max(toleratedSlotCount, share*toleratedLoadFraction)
+	share, tolerance := r.getShare(candidate)
+	return (float64(candidate.SlotCount) - share) / tolerance
+}
+
+// getShare returns the slot count of a server at perfect balance, and the tolerated distance from it.
+func (r *rebalancePlanner) getShare(candidate *Candidate) (share, tolerance float64) {
+	share = r.meanLoad * float64(candidate.CapacityBytes)
+	return share, max(toleratedSlotCount, share*toleratedLoadFraction)
 }
 
 func (r *rebalancePlanner) planMove(placement *clustermap.Placement) (Move, bool) {

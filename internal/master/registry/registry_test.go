@@ -59,13 +59,33 @@ func TestOnlyAnEmptyServerReplacesAnother(t *testing.T) {
 }
 
 func TestTrafficSample(t *testing.T) {
-	registry, request := newLiveRegistry(), newHeartbeat(2, 1, 1)
-	request.Traffic = protocol.TrafficReport{ReadCount: 100, ReadLatencyCounts: []uint64{10: 98, 15: 2}}
+	registry, request, history := newLiveRegistry(), newHeartbeat(2, 1, 1), &SampleHistory{}
+	request.Traffic = protocol.TrafficReport{
+		ReadCount: 100, DegradedReadCount: 30, ReadLatencyCounts: []uint64{10: 98, 15: 2},
+		FailedHTTPLatencyCounts: []uint64{21: 170}, FailedAttemptLatencyCounts: []uint64{19: 400},
+	}
 	registry.ApplyHeartbeat(request, startTime)
-	registry.Traffic.RecordSample(startTime.Add(10 * time.Second))
-	samples := registry.Traffic.ListSamples(5)
+	registry.Traffic.RecordSample(history, startTime.Add(10*time.Second))
+	samples := history.ListSamples(5)
 	require.Len(t, samples, 1)
 	assert.InDelta(t, 10, samples[0].ReadsPerSecond, 0.01)
 	assert.InDelta(t, 0.77, samples[0].ReadP50Milliseconds, 0.01)
 	assert.InDelta(t, 24.58, samples[0].ReadP99Milliseconds, 0.01)
+	assert.InDelta(t, 3, samples[0].DegradedReadsPerSecond, 0.01)
+	assert.InDelta(t, 17, samples[0].FailedHTTPReadsPerSecond, 0.01)
+	assert.InDelta(t, 40, samples[0].FailedAttemptsPerSecond, 0.01)
+	assert.InDelta(t, 2087, samples[0].FailedHTTPP99Milliseconds, 1)
+	assert.InDelta(t, 522, samples[0].FailedAttemptP99Milliseconds, 1)
+}
+
+func TestSampleHistoryMergesInOrderAndKeepsOneHour(t *testing.T) {
+	var samples []protocol.TrafficSample
+	for index := range maxSampleCount + 10 {
+		samples = append(samples, protocol.TrafficSample{Time: startTime.Add(time.Duration(index) * SampleInterval)})
+	}
+	history := &SampleHistory{}
+	history.MergeSamples(samples[500:]...)
+	history.MergeSamples(samples[:600]...)
+	assert.Equal(t, samples[10:], history.ListSamples(len(samples)))
+	assert.Equal(t, samples[701:], history.ListSamplesAfter(samples[700].Time))
 }

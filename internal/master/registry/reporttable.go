@@ -13,7 +13,7 @@ import (
 type packedReport struct {
 	server                                             clustermap.ServerID
 	epoch, leaseEpoch                                  clustermap.Epoch
-	deletedBytes                                       int64
+	deletedBytes, deletedCount                         int64
 	generation                                         clustermap.Generation
 	installID                                          clustermap.InstallID
 	fileBytes, needleCount, needleBytes, excludedBytes int64
@@ -33,7 +33,7 @@ func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packe
 	}
 	return packedReport{
 		server: server, epoch: report.Epoch, leaseEpoch: report.LeaseEpoch, deletedBytes: report.DeletedBytes, hasUploadMark: report.HasUploadMark,
-		generation: shard.Generation, shardIndex: uint8(shard.ShardIndex), installID: shard.InstallID,
+		deletedCount: report.DeletedCount, generation: shard.Generation, shardIndex: uint8(shard.ShardIndex), installID: shard.InstallID,
 		fileBytes: shard.FileBytes, needleCount: shard.NeedleCount, needleBytes: shard.NeedleBytes, excludedBytes: shard.ExcludedBytes,
 		isCorrupt: shard.IsCorrupt, isIncomplete: shard.IsIncomplete, isVerified: shard.IsVerified,
 	}
@@ -47,7 +47,7 @@ func (p *packedReport) unpackReport(volume clustermap.VolumeID, shards []protoco
 		IsCorrupt: p.isCorrupt, IsIncomplete: p.isIncomplete, IsVerified: p.isVerified,
 	}
 	return protocol.VolumeReport{
-		Volume: volume, Epoch: p.epoch, LeaseEpoch: p.leaseEpoch, DeletedBytes: p.deletedBytes, HasUploadMark: p.hasUploadMark, Shards: shards,
+		Volume: volume, Epoch: p.epoch, LeaseEpoch: p.leaseEpoch, DeletedBytes: p.deletedBytes, DeletedCount: p.deletedCount, HasUploadMark: p.hasUploadMark, Shards: shards,
 	}
 }
 

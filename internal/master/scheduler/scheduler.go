@@ -3,6 +3,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ type Config struct {
 	Log        Log
 	Servers    ServerClient
 	Logger     *slog.Logger
+	// Samples receives the traffic samples. If it is nil, they last only as long as the scheduler.
+	Samples *registry.SampleHistory
 }
 
 // Scheduler lives for one term of leadership. It is safe for concurrent use.
@@ -91,16 +94,19 @@ type Scheduler struct {
 	committed chan struct{}
 	// rebalanceTime is the earliest time of the next automatic rebalance.
 	rebalanceTime time.Time
+	// operationBaselines is keyed by the ID of a running operation.
+	operationBaselines map[uint64]operationBaseline
 }
 
 // New returns a scheduler for a master that has just become the leader. Call Run next.
 func New(config Config) *Scheduler {
 	now := time.Now()
+	config.Samples = cmp.Or(config.Samples, &registry.SampleHistory{})
 	s := &Scheduler{
 		config: config, state: config.State, inventories: newInventoryLimiter(),
 		wake: wait.NewSignal(), committed: make(chan struct{}), settled: make(chan struct{}), stopped: make(chan struct{}),
 		volumes: map[clustermap.VolumeID]*volume{}, epochBacklogs: map[clustermap.ServerID]int{},
-		jobs:     newJobQueue(),
+		jobs: newJobQueue(), operationBaselines: map[uint64]operationBaseline{},
 		outboxes: map[clustermap.ServerID]*outbox{}, pendingFences: map[clustermap.ServerID]fenceBatch{},
 		startup: startup{startTime: now, incarnations: lifecycle.IncarnationTracker{NeedsIncarnation: config.IsRecovery}},
 		random:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -200,7 +206,7 @@ func (s *Scheduler) fillBatch(current *batch, isTick bool) {
 	}
 	if isTick {
 		s.expireServers(current.now)
-		s.registry.Traffic.RecordSample(current.now)
+		s.registry.Traffic.RecordSample(s.config.Samples, current.now)
 	}
 	s.applyServerChanges(current)
 	if !s.hasInventories() {

@@ -1,12 +1,14 @@
 package scheduler
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
 // GetStatus implements protocol.GetStatus, except for the addresses of the masters.
@@ -14,25 +16,49 @@ func (s *Scheduler) GetStatus(ctx context.Context, request *protocol.StatusReque
 	if err := s.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
+	status, outages := s.buildStatus(request)
+	status.RecoverySteps = planRecovery(outages)
+	return status, nil
+}
+
+func (s *Scheduler) buildStatus(request *protocol.StatusRequest) (status *protocol.ClusterStatus, outages []volumeOutage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	status := &protocol.ClusterStatus{
-		Health: protocol.Healthy, FailureTolerance: clustermap.ParityShardCount,
-		Servers: s.listServerStatuses(), TaskCount: s.jobs.taskCount, Tasks: s.listTaskStatuses(max(request.MaxTaskCount, 0)),
-		Events: s.state.ListEvents(request.MaxEventCount), Samples: s.registry.Traffic.ListSamples(request.MaxSampleCount),
-		Volumes: s.listWorstVolumes(max(request.MaxVolumeCount, 0)), PoolFailure: s.pool.describeFailure(),
+	status = &protocol.ClusterStatus{
+		Health: protocol.Healthy, FailureTolerance: clustermap.ParityShardCount, Operations: s.listOperationProgress(time.Now()),
+		TaskCount: s.jobs.taskCount, Tasks: s.listTaskStatuses(max(request.MaxTaskCount, 0)), PoolFailure: s.pool.describeFailure(),
+		Events: s.state.ListEvents(request.MaxEventCount), Samples: s.config.Samples.ListSamples(request.MaxSampleCount),
 	}
+	status.Servers = s.listServerStatuses(status.Operations)
+	status.RawSpace = sumLiveSpace(status.Servers)
+	status.Volumes, status.MatchingVolumeCount = s.listVolumePage(request.Volumes, request.MaxVolumeCount)
 	status.VolumeCounts.AcceptingUploads = s.pool.volumeCount
 	for _, entry := range s.volumes {
-		if entry.placement != nil {
-			addVolumeTotals(status, &entry.status)
+		if entry.placement == nil {
+			continue
+		}
+		addVolumeTotals(status, &entry.status)
+		if entry.status.Health == protocol.Unreadable && request.MaxVolumeCount > 0 {
+			outages = append(outages, s.describeOutage(entry))
 		}
 	}
-	return status, nil
+	return status, outages
+}
+
+func sumLiveSpace(servers []protocol.ServerStatus) protocol.RawSpace {
+	var directories []clustermap.DirectoryReport
+	for _, server := range servers {
+		if server.IsLive {
+			directories = append(directories, server.Directories...)
+		}
+	}
+	return protocol.SumRawSpace(directories)
 }
 
 func addVolumeTotals(status *protocol.ClusterStatus, volume *protocol.VolumeStatus) {
 	status.NeedleCount += volume.NeedleCount
+	status.PhotoCount += max(volume.NeedleCount-volume.GarbageCount, 0)
+	status.IsPhotoCountEstimated = status.IsPhotoCountEstimated || volume.IsGarbageCountEstimated
 	status.NeedleBytes += volume.NeedleBytes
 	status.GarbageBytes += volume.GarbageBytes
 	status.FailureTolerance = min(status.FailureTolerance, volume.FailureTolerance)
@@ -63,31 +89,7 @@ func getSeverity(health protocol.Health) int {
 	return slices.Index([]protocol.Health{protocol.Healthy, protocol.Incomplete, protocol.Degraded, protocol.Unreadable}, health)
 }
 
-func compareVolumes(a, b protocol.VolumeStatus) int {
-	return cmp.Or(getSeverity(b.Health)-getSeverity(a.Health), a.FailureTolerance-b.FailureTolerance, cmp.Compare(a.Volume, b.Volume))
-}
-
-// listWorstVolumes trims the candidates as it goes, so a short list does not cost a sort of all volumes.
-func (s *Scheduler) listWorstVolumes(maxCount int) []protocol.VolumeStatus {
-	worst := []protocol.VolumeStatus{}
-	isTrimmed := false
-	for _, entry := range s.volumes {
-		if maxCount == 0 {
-			break
-		}
-		if entry.placement == nil || isTrimmed && compareVolumes(entry.status, worst[maxCount-1]) > 0 {
-			continue
-		}
-		if worst = append(worst, entry.status); len(worst)/2 > maxCount {
-			slices.SortFunc(worst, compareVolumes)
-			worst, isTrimmed = worst[:maxCount], true
-		}
-	}
-	slices.SortFunc(worst, compareVolumes)
-	return worst[:min(len(worst), maxCount)]
-}
-
-func (s *Scheduler) listServerStatuses() []protocol.ServerStatus {
+func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) []protocol.ServerStatus {
 	statuses := []protocol.ServerStatus{}
 	for _, server := range slices.Concat(s.registry.ListServers(), s.registry.ListUnregistered(s.state.ListHolders())) {
 		load := s.state.GetLoad(server.Entry.ID)
@@ -101,12 +103,31 @@ func (s *Scheduler) listServerStatuses() []protocol.ServerStatus {
 		if status.Fault, status.FaultReason = server.GetFault(); status.Fault != protocol.FaultDown {
 			status.StoredBytes = server.Inventory.StoredBytes
 		}
+		status.RawSpace = protocol.SumRawSpace(server.Directories)
+		// A drain ends only after the server has dropped its files.
+		status.IsDrained = server.IsDraining && load.SlotCount == 0 &&
+			!slices.ContainsFunc(operations, func(operation protocol.OperationProgress) bool { return operation.Server == status.ID })
+		if status.Fault != "" && load.SlotCount > 0 {
+			status.RepairTime = s.getRepairTime(server)
+		}
 		if !server.IsLive {
 			status.ShardCount, status.ReplicaCount = load.ShardCount, load.LogCount
 		}
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+// getRepairTime returns when the planner counts an unusable server as lost in every volume.
+func (s *Scheduler) getRepairTime(server *registry.Server) time.Time {
+	if server.IsReplaced {
+		return server.DownTime
+	}
+	repairTime := server.DownTime.Add(lifecycle.GetGracePeriod(server.Fault, s.config.RepairDelay))
+	if repairTime.Before(s.registry.RepairHoldTime) {
+		return s.registry.RepairHoldTime
+	}
+	return repairTime
 }
 
 func (s *Scheduler) listTaskStatuses(maxCount int) []protocol.TaskStatus {

@@ -92,7 +92,30 @@ type StatusRequest struct {
 	MaxTaskCount   int
 	MaxEventCount  int
 	MaxSampleCount int
+	Volumes        VolumeQuery
 }
+
+// VolumeQuery selects and orders ClusterStatus.Volumes. Its zero value lists all, worst first.
+type VolumeQuery struct {
+	// Server, unless zero, selects the volumes of which it is a member or a replica.
+	Server clustermap.ServerID `json:"server"`
+	// IDPart selects the volumes whose hexadecimal ID contains it.
+	IDPart string      `json:"id_part"`
+	Order  VolumeOrder `json:"order"`
+	// Offset is the number of leading volumes to skip.
+	Offset int `json:"offset"`
+}
+
+// VolumeOrder is the sort key of a VolumeQuery.
+type VolumeOrder string
+
+// Volumes are sorted by rising ID, or by falling severity, size or deleted fraction.
+const (
+	OrderByHealth  VolumeOrder = ""
+	OrderByID      VolumeOrder = "id"
+	OrderBySize    VolumeOrder = "size"
+	OrderByGarbage VolumeOrder = "garbage"
+)
 
 // Health answers whether the stored photos are safe.
 type Health string
@@ -125,14 +148,45 @@ type ClusterStatus struct {
 	NeedleCount  int64 `json:"needle_count"`
 	NeedleBytes  int64 `json:"needle_bytes"`
 	GarbageBytes int64 `json:"garbage_bytes"`
-	// Volumes is sorted worst first.
-	Volumes []VolumeStatus `json:"volumes"`
+	// PhotoCount excludes deleted photos. It is estimated while any volume's GarbageCount is.
+	PhotoCount            int64 `json:"photo_count"`
+	IsPhotoCountEstimated bool  `json:"photo_count_estimated"`
+	// RawSpace covers the live servers.
+	RawSpace
+	// Volumes is one page of the MatchingVolumeCount volumes that StatusRequest.Volumes selects.
+	Volumes             []VolumeStatus `json:"volumes"`
+	MatchingVolumeCount int            `json:"matching_volume_count"`
+	// RecoverySteps orders the servers whose return makes volumes readable. It is set only if volumes are requested.
+	RecoverySteps []RecoveryStep `json:"recovery_steps,omitempty"`
+	// Operations lists the running operations.
+	Operations []OperationProgress `json:"operations"`
 	// TaskCount counts running and queued tasks. Tasks lists running ones.
 	TaskCount int          `json:"task_count"`
 	Tasks     []TaskStatus `json:"tasks"`
 	// Events is sorted newest first, and Samples oldest first.
 	Events  []Event         `json:"events,omitempty"`
 	Samples []TrafficSample `json:"samples,omitempty"`
+}
+
+// RecoveryStep names an unusable server, and the number of volumes that stay unreadable once it and the
+// servers of the earlier steps are back with their disks.
+type RecoveryStep struct {
+	Server          clustermap.ServerID `json:"server"`
+	UnreadableCount int                 `json:"unreadable_count"`
+}
+
+// OperationProgress describes a running operation. Its counts are volumes or shard moves.
+type OperationProgress struct {
+	Kind OperationKind `json:"kind"`
+	// Server is the server that a drain empties.
+	Server      clustermap.ServerID `json:"server,omitempty"`
+	IsAutomatic bool                `json:"automatic"`
+	DoneCount   int                 `json:"done_count"`
+	TotalCount  int                 `json:"total_count"`
+	// IsTotalEstimated is set for a rebalance that plans its moves in rounds.
+	IsTotalEstimated bool `json:"total_estimated"`
+	// RemainingSeconds extrapolates the rate under the current leader. It is zero while that is unknown.
+	RemainingSeconds int64 `json:"remaining_seconds,omitempty"`
 }
 
 // VolumeCounts counts volumes by state and by health.
@@ -158,8 +212,13 @@ type ServerStatus struct {
 	Fault       ServerFault `json:"fault,omitempty"`
 	FaultReason string      `json:"fault_reason,omitempty"`
 	FaultTime   time.Time   `json:"unusable_since,omitzero"`
-	IsReady     bool        `json:"ready"`
-	IsDraining  bool        `json:"draining"`
+	// RepairTime is when the repair of an unusable server's volumes is due. Those with few shards left are repaired earlier.
+	RepairTime time.Time `json:"repair_time,omitzero"`
+	IsReady    bool      `json:"ready"`
+	// IsDraining is set while the server takes no new shards, and IsDrained once it also holds none.
+	IsDraining bool `json:"draining"`
+	IsDrained  bool `json:"drained"`
+	RawSpace
 	// ShardCount and ReplicaCount count the files that a live server reports, and those that the placements
 	// assign to any other. StoredBytes is zero for a server that is down.
 	ShardCount   int                          `json:"shard_count"`
@@ -182,10 +241,17 @@ type VolumeStatus struct {
 	NeedleCount      int64 `json:"needle_count"`
 	NeedleBytes      int64 `json:"needle_bytes"`
 	GarbageBytes     int64 `json:"garbage_bytes"`
+	// GarbageCount is the deleted part of NeedleCount. A shard records only the bytes of the tombstones that its
+	// encoder applied, so the count is estimated if the volume has tombstones from before and after that.
+	GarbageCount            int64 `json:"garbage_count"`
+	IsGarbageCountEstimated bool  `json:"garbage_count_estimated,omitempty"`
 	// IsIncomplete is set if the sealed index may lack acknowledged photos.
 	IsIncomplete bool `json:"incomplete,omitempty"`
 	// WaitReason is the condition that unfinished work on the volume waits for, or empty.
 	WaitReason string `json:"wait_reason,omitempty"`
+	// Members, in shard order, and Replicas are set only in ClusterStatus.Volumes.
+	Members  []clustermap.ServerID `json:"members,omitempty"`
+	Replicas []clustermap.ServerID `json:"replicas,omitempty"`
 }
 
 // TaskStatus describes the work in progress on one volume.
@@ -205,15 +271,4 @@ type Event struct {
 	Volume  clustermap.VolumeID `json:"volume,omitempty"`
 	Message string              `json:"message"`
 	Reason  string              `json:"reason"`
-}
-
-// TrafficSample is the traffic of all servers in one sampling interval.
-type TrafficSample struct {
-	Time                     time.Time `json:"time"`
-	ReadsPerSecond           float64   `json:"reads_per_second"`
-	UploadsPerSecond         float64   `json:"uploads_per_second"`
-	DeletesPerSecond         float64   `json:"deletes_per_second"`
-	ReconstructionsPerSecond float64   `json:"reconstructions_per_second"`
-	ReadP50Milliseconds      float64   `json:"read_p50_ms"`
-	ReadP99Milliseconds      float64   `json:"read_p99_ms"`
 }

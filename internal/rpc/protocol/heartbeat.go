@@ -69,6 +69,8 @@ type VolumeReport struct {
 	DeletedBytes int64          `cbor:"4,keyasint,omitempty"`
 	Shards       []ShardReport  `cbor:"5,keyasint,omitempty"`
 	Replica      *ReplicaReport `cbor:"6,keyasint,omitempty"`
+	// DeletedCount is the number of tombstones.
+	DeletedCount int64 `cbor:"20,keyasint,omitempty"`
 	// HasUploadMark is set if the volume is known to have acknowledged an upload.
 	HasUploadMark bool `cbor:"7,keyasint,omitempty"`
 	// HasUnreadableLog is set if the server keeps a log file that it could not open or merge.
@@ -130,4 +132,10 @@ type TrafficReport struct {
 	ReconstructionCounts map[clustermap.VolumeID]uint64 `cbor:"4,keyasint,omitempty"`
 	// ReadLatencyCounts[i] counts the reads whose duration in microseconds has bit length i.
 	ReadLatencyCounts []uint64 `cbor:"5,keyasint,omitempty"`
+	// DegradedReadCount is the part of ReadCount that a coordinator served, from its cache or not.
+	DegradedReadCount uint64 `cbor:"6,keyasint,omitempty"`
+	// FailedHTTPLatencyCounts covers the HTTP reads that ended in a server error. FailedAttemptLatencyCounts
+	// covers the error replies to Read, after which the reader may succeed on another server.
+	FailedHTTPLatencyCounts    []uint64 `cbor:"7,keyasint,omitempty"`
+	FailedAttemptLatencyCounts []uint64 `cbor:"8,keyasint,omitempty"`
 }

@@ -31,6 +31,8 @@ var (
 	ReportCorruption = transport.Method[PhotoRequest, Empty]{ID: 5, Name: "ReportCorruption", Scope: auth.ScopeRead}
 	// CancelUpload makes one member persist a cancellation. A server that is no member replies errcode.Moved.
 	CancelUpload = transport.Method[CancelUploadRequest, Empty]{ID: 6, Name: "CancelUpload", Scope: auth.ScopeWrite}
+	// HasTombstone tells whether the member's journal has a tombstone of the photo. It checks no lease.
+	HasTombstone = transport.Method[PhotoRequest, bool]{ID: 7, Name: "HasTombstone", Scope: auth.ScopeShards}
 )
 
 // PhotoRequest names one photo.

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -179,7 +180,10 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 		NeedleCount: generation.NeedleCount, NeedleBytes: generation.NeedleBytes, IsIncomplete: generation.IsIncomplete,
 	}
 	for _, report := range v.reports {
-		status.GarbageBytes = max(status.GarbageBytes, report.DeletedBytes-generation.ExcludedBytes)
+		if garbageBytes := report.DeletedBytes - generation.ExcludedBytes; garbageBytes > status.GarbageBytes {
+			status.GarbageBytes, status.IsGarbageCountEstimated = garbageBytes, generation.ExcludedBytes > 0
+			status.GarbageCount = int64(math.Round(float64(report.DeletedCount) * float64(garbageBytes) / float64(report.DeletedBytes)))
+		}
 		if !report.hasLog() {
 			continue
 		}

@@ -23,16 +23,22 @@ func (p *pass) isUrgent() bool {
 	return p.liveSlotCount <= urgentSurvivorCount || p.decision.Status.ReplicaCount == 1
 }
 
+// GetGracePeriod returns how long a server with fault is given to return, which is at most delay.
+func GetGracePeriod(fault protocol.ServerFault, delay time.Duration) time.Duration {
+	// A directory stays out of service until its server restarts.
+	if fault == protocol.FaultUnwritable {
+		return 0
+	}
+	return delay
+}
+
 // isLost reports whether server is unusable and is no longer given time to return.
 func (p *pass) isLost(server clustermap.ServerID, gracePeriod time.Duration) bool {
 	state := p.GetServer(server)
 	if state.IsLive {
 		return false
 	}
-	// A directory stays out of service until its server restarts.
-	if state.Fault == protocol.FaultUnwritable {
-		gracePeriod = 0
-	}
+	gracePeriod = GetGracePeriod(state.Fault, gracePeriod)
 	return state.IsReplaced || p.hasReached(p.RepairHoldTime) && (p.isUrgent() || p.hasReached(state.DownTime.Add(gracePeriod)))
 }
 

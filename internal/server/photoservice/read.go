@@ -70,13 +70,10 @@ func (s *Service) readLocal(ctx context.Context, request *protocol.ReadRequest) 
 func (s *Service) serveRead(ctx context.Context, request *protocol.ReadRequest) (record, error) {
 	startTime := time.Now()
 	found, err := s.findRecord(ctx, request)
-	if request.Reconstruct && !request.IsHedge && !errors.Is(err, errDeclined) {
-		s.traffic.degradedReads.Inc()
-	}
+	s.traffic.recordRead(ctx, request, time.Since(startTime), found.getSize(), err)
 	if err != nil {
 		return record{}, s.attachRoute(request.ID.Volume, err)
 	}
-	s.traffic.recordRead(time.Since(startTime), found.getSize())
 	return found, nil
 }
 

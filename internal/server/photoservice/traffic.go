@@ -1,6 +1,8 @@
 package photoservice
 
 import (
+	"context"
+	"errors"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -10,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
@@ -18,14 +21,34 @@ const latencyBucketCount = 28
 
 // traffic counts requests twice: in totals for Prometheus, and since the last heartbeat for the master.
 type traffic struct {
-	degradedReads, reconstructions, cacheHits, shardReadBytes, servedBytes prometheus.Counter
-	readDuration                                                           prometheus.Histogram
+	degradedReads, degradedReplies, reconstructions, cacheHits, shardReadBytes, servedBytes prometheus.Counter
 
-	latencyCounts [latencyBucketCount]atomic.Uint64
-	deleteCount   atomic.Uint64
+	servedReads, failedAttempts, failedHTTPReads latencyHistogram
+	degradedReplyCount, deleteCount              atomic.Uint64
 
 	mutex                sync.Mutex
 	reconstructionCounts map[clustermap.VolumeID]uint64
+}
+
+type latencyHistogram struct {
+	exported prometheus.Observer
+	counts   [latencyBucketCount]atomic.Uint64
+}
+
+func (h *latencyHistogram) recordDuration(duration time.Duration) {
+	h.exported.Observe(duration.Seconds())
+	h.counts[min(bits.Len64(uint64(duration.Microseconds())), latencyBucketCount-1)].Add(1)
+}
+
+// takeCounts returns the counts since its last call, without trailing zeros.
+func (h *latencyHistogram) takeCounts() (counts []uint64, totalCount uint64) {
+	allCounts := make([]uint64, latencyBucketCount)
+	for index := range allCounts {
+		if allCounts[index] = h.counts[index].Swap(0); allCounts[index] > 0 {
+			counts, totalCount = allCounts[:index+1], totalCount+allCounts[index]
+		}
+	}
+	return counts, totalCount
 }
 
 func newTraffic(registerer prometheus.Registerer) *traffic {
@@ -33,25 +56,65 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
+	failedDurations := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "bellstore_failed_read_duration_seconds",
+		Help:    "Time until a read failed. Kind http is a whole HTTP read. Kind attempt is an error reply to any reader, which may retry.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
+	}, []string{"kind"})
 	return &traffic{
 		degradedReads:   newCounter("bellstore_degraded_reads_total", "Reads that asked a coordinator in place of the owner. Hedges of photos up to 4 MiB are not counted."),
+		degradedReplies: newCounter("bellstore_degraded_replies_total", "Degraded reads that succeeded, cache hits included."),
 		reconstructions: newCounter("bellstore_reconstructions_total", "Photos decoded from 10 shards for reads."),
 		cacheHits:       newCounter("bellstore_reconstruction_cache_hits_total", "Reads answered from the reconstruction cache."),
 		shardReadBytes:  newCounter("bellstore_shard_read_bytes_total", "Bytes of shards and logs read for reads and reconstructions."),
 		servedBytes:     newCounter("bellstore_served_bytes_total", "Bytes of needle records returned to readers."),
-		readDuration: factory.NewHistogram(prometheus.HistogramOpts{
+		servedReads: latencyHistogram{exported: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "bellstore_read_duration_seconds",
 			Help:    "Time from the arrival of a successful read until its reply is ready to send.",
 			Buckets: prometheus.ExponentialBuckets(25e-6, 4, 9),
-		}),
+		})},
+		failedAttempts:       latencyHistogram{exported: failedDurations.WithLabelValues("attempt")},
+		failedHTTPReads:      latencyHistogram{exported: failedDurations.WithLabelValues("http")},
 		reconstructionCounts: map[clustermap.VolumeID]uint64{},
 	}
 }
 
-func (t *traffic) recordRead(duration time.Duration, size int64) {
+// isReadFailure excludes the errors that answer a read, blame the request, or only route it.
+func isReadFailure(err error) bool {
+	switch errcode.Classify(err) {
+	case errcode.NotFound, errcode.InvalidArgument, errcode.Unauthorized, errcode.TooLarge, errcode.Moved:
+		return false
+	default:
+		return !errors.Is(err, errDeclined)
+	}
+}
+
+// recordRead counts one reply to request, with a record of size bytes or with err.
+func (t *traffic) recordRead(ctx context.Context, request *protocol.ReadRequest, duration time.Duration, size int64, err error) {
+	isDegraded := request.Reconstruct && !request.IsHedge && !errors.Is(err, errDeclined)
+	if isDegraded {
+		t.degradedReads.Inc()
+	}
+	if err != nil {
+		// A reader cancels its other attempts when one succeeds.
+		if isReadFailure(err) && !errors.Is(ctx.Err(), context.Canceled) {
+			t.failedAttempts.recordDuration(duration)
+		}
+		return
+	}
 	t.servedBytes.Add(float64(size))
-	t.readDuration.Observe(duration.Seconds())
-	t.latencyCounts[min(bits.Len64(uint64(duration.Microseconds())), latencyBucketCount-1)].Add(1)
+	t.servedReads.recordDuration(duration)
+	if isDegraded {
+		t.degradedReplies.Inc()
+		t.degradedReplyCount.Add(1)
+	}
+}
+
+// RecordHTTPReadError counts an HTTP read that ended with err after duration, unless err is the fault of the request.
+func (s *Service) RecordHTTPReadError(duration time.Duration, err error) {
+	if isReadFailure(err) {
+		s.traffic.failedHTTPReads.recordDuration(duration)
+	}
 }
 
 func (t *traffic) recordReconstruction(volume clustermap.VolumeID) {
@@ -64,14 +127,10 @@ func (t *traffic) recordReconstruction(volume clustermap.VolumeID) {
 // TakeTraffic returns the counts since its last call. UploadCount is zero.
 func (s *Service) TakeTraffic() protocol.TrafficReport {
 	t := s.traffic
-	report := protocol.TrafficReport{DeleteCount: t.deleteCount.Swap(0)}
-	counts := make([]uint64, latencyBucketCount)
-	for index := range counts {
-		if counts[index] = t.latencyCounts[index].Swap(0); counts[index] > 0 {
-			report.ReadCount += counts[index]
-			report.ReadLatencyCounts = counts[:index+1]
-		}
-	}
+	report := protocol.TrafficReport{DeleteCount: t.deleteCount.Swap(0), DegradedReadCount: t.degradedReplyCount.Swap(0)}
+	report.ReadLatencyCounts, report.ReadCount = t.servedReads.takeCounts()
+	report.FailedAttemptLatencyCounts, _ = t.failedAttempts.takeCounts()
+	report.FailedHTTPLatencyCounts, _ = t.failedHTTPReads.takeCounts()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	report.ReconstructionCounts, t.reconstructionCounts = t.reconstructionCounts, map[clustermap.VolumeID]uint64{}

@@ -187,7 +187,7 @@ func (s *Set) Inspect() []clustermap.DirectoryReport {
 		}
 		directory.RunCheck(func() { directory.ReportError(errors.Join(directory.updateUsage(), directory.checkPresence())) })
 		usage := directory.usage.Load()
-		reports[index].CapacityBytes, reports[index].FreeBytes = usage.CapacityBytes, usage.FreeBytes
+		reports[index].CapacityBytes, reports[index].FreeBytes, reports[index].FileSystem = usage.CapacityBytes, usage.FreeBytes, usage.FileSystem
 	}
 	return reports
 }

@@ -97,7 +97,20 @@ func (osFS) GetUsage(path string) (Usage, error) {
 	if err := unix.Statfs(path, &stat); err != nil {
 		return Usage{}, &os.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	return Usage{CapacityBytes: int64(stat.Blocks) * stat.Frsize, FreeBytes: int64(stat.Bavail) * stat.Frsize}, nil
+	return Usage{CapacityBytes: int64(stat.Blocks) * stat.Frsize, FreeBytes: int64(stat.Bavail) * stat.Frsize, FileSystem: identifyFileSystem(path)}, nil
+}
+
+var readKernelBootID = sync.OnceValues(func() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") })
+
+// identifyFileSystem joins the kernel's boot ID and the device number. Containers on one machine share both,
+// whereas the UUID of a file system is also equal on the machines that were cloned from one image.
+func identifyFileSystem(path string) string {
+	var stat unix.Stat_t
+	bootID, err := readKernelBootID()
+	if err != nil || unix.Stat(path, &stat) != nil {
+		return ""
+	}
+	return fmt.Sprintf("%s/%d:%d", bytes.TrimSpace(bootID), unix.Major(stat.Dev), unix.Minor(stat.Dev))
 }
 
 // throttles maps the number of a device to its *Throttle.

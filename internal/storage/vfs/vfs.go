@@ -89,6 +89,8 @@ func (f directReadFile) ReadAt(destination []byte, offset int64) (int, error) {
 type Usage struct {
 	CapacityBytes int64
 	FreeBytes     int64
+	// FileSystem identifies the file system among those of all machines, or is empty.
+	FileSystem string
 }
 
 // Section is a byte range of an open file. Reading it fails if the file is closed first.

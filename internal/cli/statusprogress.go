@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// findServerAddress returns the ID of a server whose address is unknown.
+func findServerAddress(servers []protocol.ServerStatus, id clustermap.ServerID) string {
+	if index := slices.IndexFunc(servers, func(server protocol.ServerStatus) bool { return server.ID == id && server.Address != "" }); index >= 0 {
+		return servers[index].Address
+	}
+	return id.String()
+}
+
+func formatRecoverySteps(status *protocol.ClusterStatus, maxRowCount int) string {
+	if status.Health != protocol.Unreadable {
+		return ""
+	}
+	warning := "Do not erase or replace the disks of unusable servers: they hold the only copies of the missing shards.\n"
+	if len(status.RecoverySteps) == 0 {
+		return warning
+	}
+	rows := [][]any{{"BRING BACK FIRST", "UNREADABLE VOLUMES AFTERWARDS"}}
+	for _, step := range status.RecoverySteps[:min(len(status.RecoverySteps), maxRowCount)] {
+		rows = append(rows, []any{findServerAddress(status.Servers, step.Server), step.UnreadableCount})
+	}
+	return warning + formatTable(rows)
+}
+
+func formatRepairTime(repairTime time.Time) string {
+	switch delay := time.Until(repairTime).Round(time.Second); {
+	case repairTime.IsZero():
+		return "not needed"
+	case delay > 0:
+		return "starts within " + delay.String()
+	default:
+		return "due"
+	}
+}
+
+func formatOperations(status *protocol.ClusterStatus) string {
+	if len(status.Operations) == 0 {
+		return ""
+	}
+	rows := [][]any{{"OPERATION", "PROGRESS", "TIME LEFT"}}
+	for _, operation := range status.Operations {
+		name, timeLeft := string(operation.Kind), "unknown"
+		if operation.Server != 0 {
+			name += " " + findServerAddress(status.Servers, operation.Server)
+		} else if operation.IsAutomatic {
+			name += " (automatic)"
+		}
+		if operation.RemainingSeconds > 0 {
+			timeLeft = "about " + (time.Duration(operation.RemainingSeconds) * time.Second).String()
+		}
+		total := markEstimate(fmt.Sprint(operation.TotalCount), operation.IsTotalEstimated)
+		rows = append(rows, []any{name, fmt.Sprintf("%d of %s", operation.DoneCount, total), timeLeft})
+	}
+	return formatTable(rows)
+}
+
+func markEstimate(text string, isEstimate bool) string {
+	if isEstimate {
+		return "about " + text
+	}
+	return text
+}
