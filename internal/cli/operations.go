@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/salvage"
 )
 
 // operationParser fills request from the positional arguments and flags of its command.
@@ -97,8 +98,8 @@ func newDrainCommand(output *printer) *cobra.Command {
 }
 
 func newRetireCommand(output *printer) *cobra.Command {
-	command := &cobra.Command{Use: "retire VOLUME...", Short: "Delete every file of salvaged volumes", Args: cobra.MinimumNArgs(1)}
-	isForced := command.Flags().Bool("discard-unsalvaged", false, "also retire a volume below 10 members that was not salvaged, and lose all of its photos")
+	command := &cobra.Command{Use: "retire VOLUME...", Short: "Delete the files whose photos a salvage has saved", Args: cobra.MinimumNArgs(1)}
+	isForced := command.Flags().Bool("discard-unsalvaged", false, "also delete the files that no salvage has read, and lose their photos")
 	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) (err error) {
 		request.IsForced = *isForced
 		request.Volumes, err = parseVolumeIDs(arguments)
@@ -136,6 +137,10 @@ func attachOperation(command *cobra.Command, output *printer, parse operationPar
 		status, err := runRequest(command.Context(), connection, func(ctx context.Context) (*protocol.OperationStatus, error) {
 			return leaderclient.StartOperation(ctx, leader, request)
 		})
+		if err == nil && request.Kind == protocol.OperationRetire && request.IsForced {
+			salvager := &salvage.Salvager{Client: leader.GetTransport(), Leader: leader, Timeout: connection.timeout}
+			err = salvager.DiscardVolumes(command.Context(), request.Volumes)
+		}
 		if err == nil && *shouldWait && !status.IsDone {
 			progress := output.startProgress(command.Name())
 			showProgress := func(status *protocol.OperationStatus) {

@@ -3,6 +3,7 @@ package salvage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 
 // Salvager salvages volumes into one directory.
 type Salvager struct {
-	// Client must authenticate as a node, because listings and tombstones hold cookies.
+	// Client must authenticate as a node for SalvageVolume, because listings and tombstones hold cookies.
 	Client *transport.Client
 	Leader *leaderclient.Client
 	// OutputDirectory must exist. It gets one subdirectory per volume.
@@ -68,7 +69,20 @@ func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID
 	if err != nil {
 		return nil, err
 	}
-	return result, s.commitOperation(ctx, protocol.OperationFinishSalvage, volume)
+	if err := s.storeRecords(ctx, volume, servers, func(server clustermap.ServerID) protocol.SalvageRecord { return found.GetRecord(server, result) }); err != nil {
+		return nil, err
+	}
+	return result, s.finishSalvage(ctx, volume)
+}
+
+// finishSalvage waits for the heartbeats that carry the records, without which the leader replies errcode.Conflict.
+func (s *Salvager) finishSalvage(ctx context.Context, volume clustermap.VolumeID) error {
+	for deadline := time.Now().Add(s.Timeout); ; {
+		err := s.commitOperation(ctx, protocol.OperationFinishSalvage, volume)
+		if !errors.Is(err, errcode.Conflict) || time.Now().After(deadline) || !wait.Sleep(ctx, protocol.HeartbeatInterval/10) {
+			return err
+		}
+	}
 }
 
 func (s *Salvager) commitOperation(ctx context.Context, kind protocol.OperationKind, volume clustermap.VolumeID) error {
@@ -82,15 +96,9 @@ func (s *Salvager) commitOperation(ctx context.Context, kind protocol.OperationK
 func (s *Salvager) fetchFencedPlacement(ctx context.Context, volume clustermap.VolumeID) (*clustermap.Placement, []clustermap.Server, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	status, err := leaderclient.Call(ctx, s.Leader, protocol.GetStatus, &protocol.StatusRequest{})
+	servers, err := s.listLiveServers(ctx)
 	if err != nil {
 		return nil, nil, err
-	}
-	var servers []clustermap.Server
-	for _, server := range status.Servers {
-		if server.IsLive {
-			servers = append(servers, server.Server)
-		}
 	}
 	lookup, err := leaderclient.Call(ctx, s.Leader, protocol.Lookup, &protocol.LookupRequest{Volume: volume})
 	if err != nil {

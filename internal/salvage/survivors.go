@@ -6,16 +6,12 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
-
-const maxConcurrentExportCount = 32
 
 // Survivors is the union of what the live servers store of a fenced volume.
 type Survivors struct {
@@ -25,6 +21,8 @@ type Survivors struct {
 	shardHolders map[clustermap.Generation][]protocol.ShardHolder
 	// intactJournalCount counts the last members that have persisted the fence in an intact journal.
 	intactJournalCount int
+	// records describes the files that each server has offered.
+	records map[clustermap.ServerID]protocol.SalvageRecord
 }
 
 // fenceServers persists the fenced placement on servers and merges their journals. Every one must reply:
@@ -32,29 +30,36 @@ type Survivors struct {
 func (s *Salvager) fenceServers(ctx context.Context, placement *clustermap.Placement, servers []clustermap.Server) (*Survivors, error) {
 	found := &Survivors{Placement: placement}
 	var mutex sync.Mutex
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(maxConcurrentExportCount)
-	for _, server := range servers {
-		calls.Go(func() error {
-			response, tombstones, err := s.exportJournal(ctx, server, placement)
-			if err != nil {
-				return fmt.Errorf("fence server %s: %w", server.ID, err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			found.AddServer(server, response, tombstones)
-			return nil
-		})
-	}
-	if err := calls.Wait(); err != nil {
+	err := callServers(ctx, servers, func(ctx context.Context, server clustermap.Server) error {
+		response, tombstones, err := s.exportJournal(ctx, server, placement)
+		if err != nil {
+			return fmt.Errorf("fence server %s: %w", server.ID, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		found.AddServer(server, response, tombstones)
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	return found, found.CheckJournals()
 }
 
+// GetRecord returns the record of a server for a salvage that has saved what the survivors hold.
+func (s *Survivors) GetRecord(server clustermap.ServerID, result *Result) protocol.SalvageRecord {
+	record := s.records[server]
+	record.CoversAll = len(result.Lost) == 0 && !result.IsIncomplete
+	return record
+}
+
 // CheckJournals returns an error unless Tombstones holds every delete that was or will be acknowledged.
 func (s *Survivors) CheckJournals() error {
 	if s.intactJournalCount < clustermap.MinIntactJournalCount {
+		if s.Placement.State == clustermap.Retired {
+			return errcode.InvalidArgument.Errorf("volume %s is retired, and only %d live members keep an intact journal, expected %d",
+				s.Placement.Volume, s.intactJournalCount, clustermap.MinIntactJournalCount)
+		}
 		return errcode.Unavailable.Errorf("%d live members have an intact journal, and salvage needs %d to exclude every deleted photo",
 			s.intactJournalCount, clustermap.MinIntactJournalCount)
 	}
@@ -78,18 +83,24 @@ func (s *Salvager) exportJournal(ctx context.Context, server clustermap.Server, 
 func (s *Survivors) AddServer(server clustermap.Server, response *protocol.ExportJournalResponse, tombstones []tombstone.Tombstone) {
 	report := &response.Report
 	s.Tombstones.Apply(tombstone.Update{Tombstones: tombstones})
+	var record protocol.SalvageRecord
 	if report.Replica != nil {
+		record.LogNeedleCount = report.Replica.NeedleCount
 		s.logHolders = append(s.logHolders, protocol.ShardHolder{Server: server})
 	}
 	if s.shardHolders == nil {
-		s.shardHolders = map[clustermap.Generation][]protocol.ShardHolder{}
+		s.shardHolders, s.records = map[clustermap.Generation][]protocol.ShardHolder{}, map[clustermap.ServerID]protocol.SalvageRecord{}
 	}
 	for _, shard := range report.Shards {
+		record.Shards = append(record.Shards, shard.ShardCopy)
 		s.shardHolders[shard.Generation] = append(s.shardHolders[shard.Generation], protocol.ShardHolder{Server: server, ShardIndex: shard.ShardIndex})
 	}
 	// A journal that was lost on one disk with the shard starts again as intact, and is complete only after a lease.
-	mayBeRecreated := s.Placement.Generation != 0 && len(report.Shards) == 0 && report.LeaseEpoch == clustermap.Epoch{}
+	wasIntact := report.Salvage != nil && report.Salvage.HasIntactJournal // A retirement has dropped its shard.
+	mayBeRecreated := s.Placement.Generation != 0 && len(report.Shards) == 0 && !wasIntact && report.LeaseEpoch == clustermap.Epoch{}
 	if response.IsIntact && !mayBeRecreated && report.Epoch == s.Placement.Epoch && slices.Contains(s.Placement.Members[:], server.ID) {
 		s.intactJournalCount++
+		record.HasIntactJournal = true
 	}
+	s.records[server.ID] = record
 }

@@ -30,11 +30,7 @@ func (s *server) ListVolumes() []clustermap.VolumeID {
 }
 
 func (s *server) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport {
-	report := protocol.VolumeReport{Volume: volume}
-	s.members.FillReport(&report)
-	s.replicas.FillReport(&report)
-	s.shards.FillReport(&report)
-	return report
+	return s.drops.BuildReport(volume)
 }
 
 func (s *server) JoinCluster(cluster clustermap.ClusterID) error {

@@ -16,9 +16,6 @@ func (s *server) registerOrders() {
 	protocol.ApplyPlacement.Handle(s.Server, func(_ context.Context, _ *transport.Call, order *protocol.Order) (*protocol.Empty, error) {
 		return nil, s.applyOrder(order, nil)
 	})
-	protocol.Drop.Handle(s.Server, func(_ context.Context, _ *transport.Call, order *protocol.DropOrder) (*protocol.Empty, error) {
-		return nil, s.applyOrder(&order.Order, func() error { return s.dropFiles(order) })
-	})
 	protocol.ExportJournal.Handle(s.Server, s.handleExportJournal)
 	// A job only adds files, so it may outlast a fence.
 	protocol.RunJob.Handle(s.Server, func(ctx context.Context, _ *transport.Call, job *protocol.Job) (*protocol.JobStatus, error) {
@@ -72,32 +69,4 @@ func (s *server) applyOrder(order *protocol.Order, action func() error) error {
 		}
 		return action()
 	})
-}
-
-func (s *server) dropFiles(order *protocol.DropOrder) error {
-	volume := order.Route.Placement.Volume
-	if err := lifecycle.CheckDropOrder(s.ID, order, s.BuildReport(volume)); err != nil {
-		return err
-	}
-	defer s.MarkChanged(volume)
-	s.Logger.Info("dropping files", "volume", volume, "shards", order.Shards, "replica", order.Replica, "unreadable_log", order.UnreadableLog, "journal", order.Journal)
-	for _, shardCopy := range order.Shards {
-		if err := s.shards.Drop(volume, shardCopy); err != nil {
-			return err
-		}
-	}
-	if order.Replica {
-		if err := s.replicas.Drop(volume); err != nil {
-			return err
-		}
-	}
-	if order.UnreadableLog {
-		if err := s.replicas.DropUnreadableFiles(volume); err != nil {
-			return err
-		}
-	}
-	if order.Journal {
-		return s.members.DropJournal(volume)
-	}
-	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/filedrop"
 	"github.com/bellhaven-photos/bellstore/internal/server/gossip"
 	"github.com/bellhaven-photos/bellstore/internal/server/journalsync"
 	"github.com/bellhaven-photos/bellstore/internal/server/masterlink"
@@ -44,6 +45,7 @@ type server struct {
 	replicas *replica.Store
 	shards   *shardstore.Store
 	jobs     *shardjob.Runner
+	drops    *filedrop.Service
 	photos   *photoservice.Service
 	// closers run in reverse order.
 	closers []func() error
@@ -124,6 +126,7 @@ func (s *server) openServices(config *Config) (err error) {
 		return err
 	}
 	s.members.ExpectJournals(s.shards.ListVolumes())
+	s.drops = filedrop.Open(filedrop.Config{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards, ApplyOrder: s.applyOrder})
 	s.jobs = shardjob.New(s.Node, s.shards, s.members, s.replicas)
 	s.closers = append(s.closers, s.shards.Close, adaptCloser(s.jobs.Close))
 	photoConfig := photoservice.Config{ReconstructionCacheSize: config.ReconstructionCacheSize, GetMasters: s.masters.Addresses}

@@ -160,7 +160,14 @@ func newShardReport(generation clustermap.Generation, shardIndex int) protocol.S
 	}
 }
 
-func (s *lightServer) handleDrop(_ context.Context, _ *transport.Call, order *protocol.DropOrder) (*protocol.Empty, error) {
+func (s *lightServer) handleDrop(_ context.Context, _ *transport.Call, orders *[]protocol.DropOrder) (*protocol.Empty, error) {
+	for _, order := range *orders {
+		s.dropFiles(&order)
+	}
+	return nil, nil
+}
+
+func (s *lightServer) dropFiles(order *protocol.DropOrder) {
 	s.applyPlacement(order.Route.Placement)
 	s.editVolume(order.Route.Placement.Volume, func(volume *lightVolume) bool {
 		volume.shards = slices.DeleteFunc(slices.Clone(volume.shards), func(shard protocol.ShardReport) bool {
@@ -171,7 +178,6 @@ func (s *lightServer) handleDrop(_ context.Context, _ *transport.Call, order *pr
 		}
 		return true
 	})
-	return nil, nil
 }
 
 func (s *lightServer) DescribeServer() *protocol.HeartbeatRequest {

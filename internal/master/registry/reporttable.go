@@ -24,11 +24,11 @@ type packedReport struct {
 }
 
 func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packedReport {
-	if len(report.Shards) != 1 || report.Replica != nil || report.HasUnreadableLog {
+	if len(report.Shards) != 1 || report.Replica != nil || report.Salvage != nil || report.HasUnreadableLog {
 		return packedReport{server: server, isOverflow: true}
 	}
 	shard := &report.Shards[0]
-	if len(shard.RetainedGenerations) > 0 || uint(shard.ShardIndex) >= clustermap.ShardCount {
+	if len(shard.RetainedGenerations) > 0 || shard.IsIrreplaceable || uint(shard.ShardIndex) >= clustermap.ShardCount {
 		return packedReport{server: server, isOverflow: true}
 	}
 	return packedReport{

@@ -154,8 +154,17 @@ func (c *fakeCluster) ApplyPlacement(ctx context.Context, peer transport.Peer, o
 	return c.callServer(ctx, peer, order, time.Millisecond, func(*fakeServer) error { return nil })
 }
 
-// Drop also asserts that no needed file is removed.
-func (c *fakeCluster) Drop(ctx context.Context, peer transport.Peer, order *protocol.DropOrder) error {
+func (c *fakeCluster) Drop(ctx context.Context, peer transport.Peer, orders []protocol.DropOrder) (err error) {
+	for index := range orders {
+		if dropErr := c.dropFiles(ctx, peer, &orders[index]); dropErr != nil {
+			err = dropErr
+		}
+	}
+	return err
+}
+
+// dropFiles also asserts that no needed file is removed.
+func (c *fakeCluster) dropFiles(ctx context.Context, peer transport.Peer, order *protocol.DropOrder) error {
 	return c.callServer(ctx, peer, &order.Order, time.Millisecond, func(server *fakeServer) error {
 		placement := order.Route.Placement
 		volume := server.editVolume(placement.Volume)

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"slices"
 
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -21,6 +20,9 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 		if err != nil {
 			return err
 		}
+		if err := lifecycle.CheckSalvageRecords(record.Placement, request, s.registry.GetReports(record.Volume), s.registry.GetServerState); err != nil {
+			return err
+		}
 		if placement != record.Placement {
 			if s.getVolume(record.Volume).isAdopting {
 				return errcode.Unavailable.Errorf("a server has a newer placement of volume %s than the masters", record.Volume)
@@ -29,7 +31,7 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 			next.Placement, current.records[record.Volume] = placement, &next
 			current.addEvent(string(request.Kind), record.Volume, "the volume is "+placement.State.String(), "operator request")
 		}
-		if placement.State == clustermap.Retired {
+		if request.Kind == protocol.OperationRetire {
 			current.addIntent(operation, record.Volume, lifecycle.Intent{})
 		} else {
 			operation.DoneCount++

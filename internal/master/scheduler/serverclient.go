@@ -15,7 +15,7 @@ type ServerClient interface {
 	Fence(ctx context.Context, peer transport.Peer, request *protocol.FenceRequest) (*protocol.FenceResponse, error)
 	ApplyPlacement(ctx context.Context, peer transport.Peer, order *protocol.Order) error
 	RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error)
-	Drop(ctx context.Context, peer transport.Peer, order *protocol.DropOrder) error
+	Drop(ctx context.Context, peer transport.Peer, orders []protocol.DropOrder) error
 	ListNeedles(ctx context.Context, peer transport.Peer, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error)
 	// ExchangeCalls takes the replies in a heartbeat of server, and returns the calls for the response.
 	ExchangeCalls(server clustermap.ServerID, replies []transport.EmbeddedReply) []transport.EmbeddedCall
@@ -61,8 +61,8 @@ func (c networkClient) RunJob(ctx context.Context, peer transport.Peer, job *pro
 	return callServer(ctx, c, protocol.RunJob, peer, job)
 }
 
-func (c networkClient) Drop(ctx context.Context, peer transport.Peer, order *protocol.DropOrder) error {
-	_, err := callServer(ctx, c, protocol.Drop, peer, order)
+func (c networkClient) Drop(ctx context.Context, peer transport.Peer, orders []protocol.DropOrder) error {
+	_, err := callServer(ctx, c, protocol.Drop, peer, &orders)
 	return err
 }
 

@@ -43,6 +43,9 @@ func New(client *transport.Client, addresses []string) *Client {
 	return c
 }
 
+// GetTransport returns the client that carries the calls.
+func (c *Client) GetTransport() *transport.Client { return c.transport }
+
 // Addresses returns the known addresses, the presumed leader first.
 func (c *Client) Addresses() []string {
 	c.mutex.Lock()

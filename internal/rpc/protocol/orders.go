@@ -25,8 +25,9 @@ var (
 	// RunJob starts a job unless its ID is known, and waits up to JobPollTimeout for it to end. The
 	// error of a failed job is the error of the call.
 	RunJob = transport.Method[Job, JobStatus]{ID: 53, Name: "RunJob", Scope: auth.ScopeNode}
-	// Drop removes files. It is errcode.Conflict if the server has a newer placement than the order's.
-	Drop = transport.Method[DropOrder, Empty]{ID: 54, Name: "Drop", Scope: auth.ScopeNode}
+	// Drop proposes to erase files of several volumes. The server erases only those that it can verify as
+	// redundant, and its error lists the reasons for the others.
+	Drop = transport.Method[[]DropOrder, Empty]{ID: 54, Name: "Drop", Scope: auth.ScopeNode}
 )
 
 // FenceRequest fences a server for all of its volumes.
@@ -62,6 +63,13 @@ type DropOrder struct {
 	UnreadableLog bool
 	// Journal removes the journal of a former member that has no other file of the volume.
 	Journal bool
+	// DiscardsOmitted is set during an acknowledge operation. It releases the damaged files of photos that the index omits.
+	DiscardsOmitted bool
+}
+
+// IsEmpty reports whether o names no file.
+func (o *DropOrder) IsEmpty() bool {
+	return len(o.Shards) == 0 && !o.Replica && !o.UnreadableLog && !o.Journal
 }
 
 // JobKind selects what a Job does.

@@ -51,6 +51,9 @@ func (p *pass) encodeDecodableNeedles() bool {
 // no longer needed.
 func (p *pass) recoverOmittedNeedles() bool {
 	if len(p.describeGeneration().RetainedGenerations) == 0 {
+		if report := p.findIrreplaceableShard(); report != nil {
+			p.waitFor("server %s keeps a shard of another generation, with photos that the index lacks", report.Server)
+		}
 		return false
 	}
 	switch {
@@ -86,6 +89,9 @@ func (p *pass) isDiscardingOmitted() bool {
 
 // keepsDamagedFiles reports whether files are kept because they may hold needles that the index omits.
 func (p *pass) keepsDamagedFiles() bool {
+	if p.decision.Status.IsIncomplete && p.findIrreplaceableShard() != nil {
+		return true
+	}
 	return len(p.describeGeneration().RetainedGenerations) > 0 || p.logs.hasMissingNeedles && p.decision.Status.ReplicaCount > 0 ||
 		p.decision.Status.IsIncomplete && slices.ContainsFunc(p.reports, func(report *Report) bool { return report.HasUnreadableLog })
 }

@@ -116,6 +116,15 @@ type Order struct {
 	Replica       bool
 	UnreadableLog bool
 	Journal       bool
+	// DiscardsOmitted is set during an acknowledge operation.
+	DiscardsOmitted bool
+}
+
+// BuildDropOrder returns the message of an OrderDrop, for which common holds the route of o.Placement.
+func (o *Order) BuildDropOrder(common protocol.Order) protocol.DropOrder {
+	return protocol.DropOrder{
+		Order: common, Shards: o.Shards, Replica: o.Replica, UnreadableLog: o.UnreadableLog, Journal: o.Journal, DiscardsOmitted: o.DiscardsOmitted,
+	}
 }
 
 // Priority ranks jobs. A lower value runs first.

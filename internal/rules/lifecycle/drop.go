@@ -2,10 +2,14 @@ package lifecycle
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
+
+// keptFileRetryInterval is the time between orders for files that a server has refused to drop.
+const keptFileRetryInterval = time.Minute
 
 // dropObsoleteFiles reports whether a live server has obsolete files. It orders their removal once a
 // quorum has had a lease under an epoch of this incarnation. Under an older incarnation, a placement
@@ -17,12 +21,36 @@ func (p *pass) dropObsoleteFiles() (hasObsoleteFiles bool) {
 		if len(order.Shards) == 0 && !order.Replica && !order.UnreadableLog && !order.Journal {
 			continue
 		}
-		hasObsoleteFiles = hasObsoleteFiles || index < len(p.reports)
+		interval := keptFileRetryInterval
+		if !isRefused(&order, report) {
+			hasObsoleteFiles, interval = hasObsoleteFiles || index < len(p.reports), orderRetryInterval
+		}
 		if p.hasOwnEpoch() && p.requireLeaseQuorum() {
-			p.sendOrder(order)
+			p.repeatOrder(order, interval)
 		}
 	}
 	return hasObsoleteFiles
+}
+
+// isRefused reports whether order names only shards that the server has kept, and the journal that they keep.
+// Such files may stay for good, so no other work waits for them.
+func isRefused(order *Order, report *Report) bool {
+	isDroppable := func(shard protocol.ShardReport) bool {
+		return !shard.IsIrreplaceable && slices.Contains(order.Shards, shard.ShardCopy)
+	}
+	return len(order.Shards) > 0 && !slices.ContainsFunc(report.Shards, isDroppable) && !order.Replica && !order.UnreadableLog && !order.DiscardsOmitted
+}
+
+// findIrreplaceableShard returns a report with a shard of another generation that its server has kept, or nil.
+func (p *pass) findIrreplaceableShard() *Report {
+	for _, report := range p.reports {
+		for _, shard := range report.Shards {
+			if shard.IsIrreplaceable && shard.Generation != p.placement.Generation {
+				return report
+			}
+		}
+	}
+	return nil
 }
 
 func (p *pass) waitForDrops() {
@@ -33,7 +61,7 @@ func (p *pass) waitForDrops() {
 }
 
 func (p *pass) buildDropOrder(report *Report) Order {
-	order := Order{Kind: OrderDrop, Server: report.Server}
+	order := Order{Kind: OrderDrop, Server: report.Server, DiscardsOmitted: p.isDiscardingOmitted()}
 	for _, shard := range report.Shards {
 		if p.isShardObsolete(report.Server, shard.ShardCopy) {
 			order.Shards = append(order.Shards, shard.ShardCopy)

@@ -14,7 +14,7 @@ const orderRetryInterval = time.Second
 
 type sentOrder struct {
 	Order
-	retryTime time.Time
+	sendTime time.Time
 }
 
 // fenceProgress holds the fence responses for one incarnation and one committed placement.
@@ -62,24 +62,27 @@ func (p *Planner) RecordFence(order *Order, response *protocol.FenceResponse) (n
 }
 
 // sendOrder puts order into the decision, unless an equal one was sent within orderRetryInterval.
-func (p *pass) sendOrder(order Order) {
+func (p *pass) sendOrder(order Order) { p.repeatOrder(order, orderRetryInterval) }
+
+// repeatOrder puts order into the decision, unless an equal one was sent within interval.
+func (p *pass) repeatOrder(order Order, interval time.Duration) {
 	order.Volume, order.Incarnation, order.Placement = p.record.Volume, p.Incarnation, p.placement
 	for _, sent := range p.sentOrders {
 		isEqual := sent.Kind == order.Kind && sent.Server == order.Server && sent.Incarnation == order.Incarnation &&
-			getEpoch(sent.Placement) == getEpoch(order.Placement) &&
+			getEpoch(sent.Placement) == getEpoch(order.Placement) && sent.DiscardsOmitted == order.DiscardsOmitted &&
 			sent.Replica == order.Replica && sent.UnreadableLog == order.UnreadableLog && sent.Journal == order.Journal && slices.Equal(sent.Shards, order.Shards)
-		if isEqual && !p.hasReached(sent.retryTime) {
+		if isEqual && !p.hasReached(sent.sendTime.Add(interval)) {
 			return
 		}
 	}
 	p.sentOrders = slices.DeleteFunc(p.sentOrders, func(sent sentOrder) bool { return sent.Kind == order.Kind && sent.Server == order.Server })
-	p.sentOrders = append(p.sentOrders, sentOrder{order, p.Now.Add(orderRetryInterval)})
+	p.sentOrders = append(p.sentOrders, sentOrder{order, p.Now})
 	p.decision.Orders = append(p.decision.Orders, order)
-	p.wakeAt(p.Now.Add(orderRetryInterval))
+	p.wakeAt(p.Now.Add(interval))
 }
 
 func (p *pass) hasRecentOrders() bool {
-	return len(p.sentOrders) > 0 && !p.hasReached(p.sentOrders[len(p.sentOrders)-1].retryTime)
+	return len(p.sentOrders) > 0 && !p.hasReached(p.sentOrders[len(p.sentOrders)-1].sendTime.Add(orderRetryInterval))
 }
 
 // adoptPlacement commits a placement that a server holds and the log lacks.

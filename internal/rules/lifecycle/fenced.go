@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -19,9 +20,6 @@ var fencedStates = map[protocol.OperationKind]clustermap.State{
 // it has no members that could grant a lease or confirm a delete.
 func FencePlacement(current *clustermap.Placement, request *protocol.Operation, incarnation uint64, getServer func(clustermap.ServerID) ServerState) (*clustermap.Placement, error) {
 	state := fencedStates[request.Kind]
-	if current.State == clustermap.Retired && state != clustermap.Retired {
-		return nil, errcode.InvalidArgument.Errorf("volume %s is retired, and its files are deleted", current.Volume)
-	}
 	if current.State >= state {
 		return current, nil
 	}
@@ -50,31 +48,80 @@ func checkFenceRequest(placement *clustermap.Placement, request *protocol.Operat
 	return nil
 }
 
-// planFencedVolume keeps every file until the volume is retired, and then drops all of them. The drops
-// need no lease quorum, because a fenced volume never has members again.
+// CheckSalvageRecords refuses to finish a salvage, or to retire a salvaged volume, while a live server reports
+// photos that no salvage has read. With the files that a retirement would drop, they may decode further ones.
+func CheckSalvageRecords(current *clustermap.Placement, request *protocol.Operation, reports []Report, getServer func(clustermap.ServerID) ServerState) error {
+	isFinishing := request.Kind == protocol.OperationFinishSalvage && current.IsFenced()
+	isRetiring := request.Kind == protocol.OperationRetire && current.State == clustermap.Salvaged && !request.IsForced
+	view := newInventory(current, reports, getServer)
+	if !isFinishing && !isRetiring || view.isSalvageExhaustive() {
+		return nil
+	}
+	for _, report := range view.reports {
+		files := report.VolumeReport
+		files.HasUnreadableLog = files.HasUnreadableLog && isRetiring // No salvage can read it.
+		if !report.Salvage.CoversPhotos(&files) {
+			return errcode.Conflict.Errorf("volume %s: %s", current.Volume, describeUnsalvagedFiles(report))
+		}
+	}
+	return nil
+}
+
+func describeUnsalvagedFiles(report *Report) string {
+	return fmt.Sprintf("server %s holds files that no salvage has read: repeat bellstore salvage, or lose their photos with retire --discard-unsalvaged", report.Server)
+}
+
+func (v *inventory) isSalvageExhaustive() bool {
+	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.Salvage.CoversVolume() })
+}
+
+// planFencedVolume keeps every file until the volume is retired.
 func (p *pass) planFencedVolume() {
-	isRetired := p.placement.State == clustermap.Retired
+	isRetired, hasPendingDrops := false, false
 	switch p.placement.State {
 	case clustermap.Salvaging:
 		p.waitFor("bellstore salvage has not finished")
 	case clustermap.Salvaged:
 		p.waitFor("bellstore retire has not been run")
-	default:
-		for _, report := range p.reports {
-			order := Order{Kind: OrderDrop, Server: report.Server, Replica: true, UnreadableLog: true, Journal: true}
-			for _, shard := range report.Shards {
-				order.Shards = append(order.Shards, shard.ShardCopy)
-			}
-			p.sendOrder(order)
-			p.waitFor("server %s has not dropped its files", report.Server)
-		}
+	case clustermap.Retired:
+		isRetired, hasPendingDrops = true, p.dropRetiredFiles()
+	case clustermap.Writable, clustermap.Sealing, clustermap.Sealed:
 	}
 	for _, intent := range p.record.Intents {
 		awaitsDrops := intent.Kind == protocol.OperationRetire || intent.Kind == protocol.OperationDrain
 		if !isRetired || !awaitsDrops {
 			p.failIntent(intent, fmt.Sprintf("the volume is %s", p.placement.State))
-		} else if len(p.reports) == 0 {
+		} else if !hasPendingDrops {
 			p.endIntent(intent, Outcome{})
 		}
 	}
+}
+
+// dropRetiredFiles proposes every file, and reports whether a drop is awaited. It needs no lease quorum, because
+// a fenced volume never has members again. A server without a record may find an exhaustive one on a peer.
+func (p *pass) dropRetiredFiles() (hasPendingDrops bool) {
+	for _, report := range p.reports {
+		order := Order{Kind: OrderDrop, Server: report.Server, Replica: true, UnreadableLog: true, Journal: true}
+		for _, shard := range report.Shards {
+			order.Shards = append(order.Shards, shard.ShardCopy)
+		}
+		hasPhotos := len(report.Shards) > 0 || report.Replica != nil || report.HasUnreadableLog
+		interval := orderRetryInterval
+		switch {
+		case p.isSalvageExhaustive() || hasPhotos && report.Salvage.CoversPhotos(&report.VolumeReport):
+			hasPendingDrops = true
+			p.waitFor("server %s has not dropped its files", report.Server)
+		case hasPhotos:
+			hasPendingDrops = true
+			if p.waitFor("%s", describeUnsalvagedFiles(report)); len(p.record.Intents) == 0 {
+				interval = keptFileRetryInterval
+			}
+		case report.Salvage != nil:
+			continue // The journal stays for a later salvage.
+		default:
+			interval = keptFileRetryInterval
+		}
+		p.repeatOrder(order, interval)
+	}
+	return hasPendingDrops
 }

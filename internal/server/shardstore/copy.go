@@ -21,6 +21,8 @@ type storedCopy struct {
 	// isCorrupt is never cleared: a repair installs another copy.
 	isCorrupt  atomic.Bool
 	isVerified atomic.Bool
+	// isIrreplaceable is set once the verification of a drop has found needles that the members may lack.
+	isIrreplaceable atomic.Bool
 	// isClaimed is set by the one drop or adoption that may remove or rename the file.
 	isClaimed atomic.Bool
 }
@@ -36,7 +38,7 @@ func (c *storedCopy) closeFile() {
 func (c *storedCopy) buildReport() protocol.ShardReport {
 	report := protocol.ShardReport{
 		ShardCopy: protocol.ShardCopy{Generation: c.name.Generation, ShardIndex: c.name.ShardIndex, InstallID: c.name.InstallID},
-		IsCorrupt: c.isCorrupt.Load(),
+		IsCorrupt: c.isCorrupt.Load(), IsIrreplaceable: c.isIrreplaceable.Load(),
 	}
 	if c.file == nil {
 		return report

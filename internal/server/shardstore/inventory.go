@@ -113,8 +113,7 @@ func (s *Store) forgetDirectory(directory *datadir.Directory) {
 
 // Drop durably removes one copy. It does nothing if the copy does not exist, or is being dropped or adopted.
 func (s *Store) Drop(volume clustermap.VolumeID, shardCopy protocol.ShardCopy) error {
-	name := shard.Name{Volume: volume, Generation: shardCopy.Generation, ShardIndex: shardCopy.ShardIndex, InstallID: shardCopy.InstallID}
-	stored := findCopy(s.listCopies(volume), name)
+	stored := s.getCopy(volume, shardCopy)
 	if stored == nil || !stored.isClaimed.CompareAndSwap(false, true) {
 		return nil
 	}

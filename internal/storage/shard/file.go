@@ -79,6 +79,16 @@ func (f *File) FindNeedle(id photoid.ID) (entry IndexEntry, found bool, err erro
 	return f.index.Find(id)
 }
 
+// ListNeedleIDs returns the IDs of the index in the order of photoid.Compare.
+func (f *File) ListNeedleIDs() ([]photoid.ID, error) {
+	entries, err := f.index.ListEntries()
+	ids := make([]photoid.ID, len(entries))
+	for index, entry := range entries {
+		ids[index] = entry.ID
+	}
+	return ids, err
+}
+
 // HasChecksumMismatch reports whether the index has the key and the cookie of id with another checksum.
 func (f *File) HasChecksumMismatch(id photoid.ID) bool { return f.index.HasChecksumMismatch(id) }
 

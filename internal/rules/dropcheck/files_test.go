@@ -1,0 +1,138 @@
+package dropcheck
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+)
+
+// The simulation drives this package too. These tests cover the damage that it does not model.
+
+const (
+	formerMember      clustermap.ServerID   = 100
+	currentGeneration clustermap.Generation = 9
+)
+
+var (
+	indexedNeedle, unindexedNeedle = photoid.ID{Key: 1}, photoid.ID{Key: 2}
+	oldShard                       = protocol.ShardCopy{Generation: 8, InstallID: 1}
+)
+
+// fixture is a former member of a sealed volume, whose members have indexed indexedNeedle.
+type fixture struct {
+	order             protocol.DropOrder
+	report            protocol.VolumeReport
+	memberShard       protocol.ShardReport
+	memberCount       int
+	needles           []photoid.ID
+	indexErr          error
+	areNeedlesCorrupt bool
+	tombstones        tombstone.Contents
+	mergeCount        int
+}
+
+func (f *fixture) ListShardNeedles(protocol.ShardCopy) ([]photoid.ID, error) {
+	return f.needles, f.indexErr
+}
+func (f *fixture) ListLogNeedles() []photoid.ID      { return f.needles }
+func (f *fixture) IsLogNeedleIntact(photoid.ID) bool { return !f.areNeedlesCorrupt }
+func (f *fixture) GetTombstones() tombstone.Log      { return f.tombstones.Log }
+
+func (f *fixture) FindMissingNeedles(_ context.Context, _ clustermap.ServerID, request *protocol.FindMissingNeedlesRequest) (*protocol.FindMissingNeedlesResponse, error) {
+	return ClassifyNeedles(request.Needles, []photoid.ID{indexedNeedle}, func(photoid.ID) bool { return false }), nil
+}
+
+func (f *fixture) MergeTombstones(_ context.Context, servers []clustermap.ServerID, _ []tombstone.Tombstone) []clustermap.ServerID {
+	return servers[:min(f.mergeCount, len(servers))]
+}
+
+func selectFiles(changes ...func(*fixture)) (*fixture, Verdict) {
+	placement := &clustermap.Placement{State: clustermap.Sealed, Generation: currentGeneration}
+	for slot := range placement.Members {
+		placement.Members[slot] = clustermap.ServerID(slot + 1)
+	}
+	f := &fixture{memberCount: clustermap.QuorumSize, needles: []photoid.ID{indexedNeedle}}
+	f.order.Route, f.memberShard.Generation = &clustermap.Route{Placement: placement}, currentGeneration
+	for _, change := range changes {
+		change(f)
+	}
+	verification := NewVerification(formerMember, &f.order, f.report)
+	for slot, member := range placement.Members[:f.memberCount] {
+		f.memberShard.ShardIndex = slot
+		verification.AddEvidence(member, &protocol.DropEvidence{Placement: placement, Report: protocol.VolumeReport{Shards: []protocol.ShardReport{f.memberShard}}})
+	}
+	return f, verification.SelectFiles(context.Background(), f)
+}
+
+func dropShard(f *fixture) {
+	f.order.Shards, f.report.Shards = []protocol.ShardCopy{oldShard}, []protocol.ShardReport{{ShardCopy: oldShard}}
+}
+func dropLog(f *fixture)           { f.order.Replica = true }
+func dropUnreadableLog(f *fixture) { f.order.UnreadableLog = true }
+func dropJournal(f *fixture) {
+	f.order.Journal = true
+	f.tombstones.Apply(tombstone.Update{Tombstones: []tombstone.Tombstone{tombstone.New(unindexedNeedle, 100)}})
+}
+func addUnindexedNeedle(f *fixture) { f.needles = append(f.needles, unindexedNeedle) }
+func markIncomplete(f *fixture)     { f.memberShard.IsIncomplete = true }
+func discardOmitted(f *fixture)     { f.order.DiscardsOmitted = true }
+func corruptNeedles(f *fixture)     { f.areNeedlesCorrupt = true }
+func corruptIndex(f *fixture)       { f.indexErr = errcode.Corrupt }
+func failIndexRead(f *fixture)      { f.indexErr = errcode.Unavailable }
+func retainShard(f *fixture) {
+	f.memberShard.RetainedGenerations = []clustermap.Generation{oldShard.Generation}
+}
+func stopMember(f *fixture)    { f.memberCount-- }
+func mergeOnQuorum(f *fixture) { f.mergeCount = clustermap.QuorumSize }
+func failOneMerge(f *fixture)  { f.mergeCount-- }
+
+func TestFileIsErasedOnlyWithItsEvidence(t *testing.T) {
+	type changes = []func(*fixture)
+	for name, testCase := range map[string]struct {
+		changes  changes
+		isErased bool
+	}{
+		"indexed shard":                          {changes{dropShard}, true},
+		"indexed shard with nine witnesses":      {changes{dropShard, stopMember}, false},
+		"shard with an unacknowledged needle":    {changes{dropShard, addUnindexedNeedle}, true},
+		"shard with an omitted needle":           {changes{dropShard, addUnindexedNeedle, markIncomplete}, false},
+		"discarded shard":                        {changes{dropShard, addUnindexedNeedle, markIncomplete, discardOmitted}, true},
+		"discarded shard that is retained":       {changes{dropShard, markIncomplete, discardOmitted, retainShard}, false},
+		"corrupt index":                          {changes{dropShard, corruptIndex}, true},
+		"corrupt index of an incomplete volume":  {changes{dropShard, corruptIndex, markIncomplete}, false},
+		"index that fails temporarily":           {changes{dropShard, failIndexRead}, false},
+		"indexed log":                            {changes{dropLog}, true},
+		"discarded log with an intact needle":    {changes{dropLog, addUnindexedNeedle, markIncomplete, discardOmitted}, false},
+		"log with a corrupt needle":              {changes{dropLog, addUnindexedNeedle, corruptNeedles}, false},
+		"discarded log with a corrupt needle":    {changes{dropLog, addUnindexedNeedle, corruptNeedles, discardOmitted}, true},
+		"unreadable log":                         {changes{dropUnreadableLog}, true},
+		"unreadable log of an incomplete volume": {changes{dropUnreadableLog, markIncomplete}, false},
+		"discarded unreadable log":               {changes{dropUnreadableLog, markIncomplete, discardOmitted}, true},
+		"journal merged by a quorum":             {changes{dropJournal, mergeOnQuorum}, true},
+		"journal merged by nine members":         {changes{dropJournal, mergeOnQuorum, failOneMerge}, false},
+		"journal beside a shard that stays":      {changes{dropJournal, mergeOnQuorum, dropShard, retainShard}, false},
+	} {
+		_, verdict := selectFiles(testCase.changes...)
+		assert.Equal(t, testCase.isErased, !verdict.Approved.IsEmpty(), name)
+		assert.Equal(t, testCase.isErased, verdict.Refusal == nil, "%s: %v", name, verdict.Refusal)
+	}
+}
+
+func TestVerdictExpiresWithTheLocalState(t *testing.T) {
+	f, verdict := selectFiles(dropLog)
+	placement := f.order.Route.Placement
+	sibling := *placement
+	slices.Reverse(sibling.Members[:])
+	assert.NoError(t, verdict.CheckCurrent(formerMember, placement, f.report, len(f.needles)))
+	assert.ErrorIs(t, verdict.CheckCurrent(formerMember, placement, f.report, len(f.needles)+1), errcode.Conflict)
+	assert.ErrorIs(t, verdict.CheckCurrent(formerMember, &sibling, f.report, len(f.needles)), errcode.Conflict)
+	assert.ErrorIs(t, verdict.CheckCurrent(formerMember, nil, protocol.VolumeReport{Epoch: clustermap.Epoch{Counter: 1}}, len(f.needles)), errcode.Conflict)
+}

@@ -1,0 +1,62 @@
+package salvage
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+const maxConcurrentCallCount = 32
+
+// DiscardVolumes tells the live servers that the operator gives up every photo of retired volumes.
+func (s *Salvager) DiscardVolumes(ctx context.Context, volumes []clustermap.VolumeID) error {
+	servers, err := s.listLiveServers(ctx)
+	for index := 0; index < len(volumes) && err == nil; index++ {
+		err = s.storeRecords(ctx, volumes[index], servers, func(clustermap.ServerID) protocol.SalvageRecord { return protocol.SalvageRecord{CoversAll: true} })
+	}
+	return err
+}
+
+func (s *Salvager) listLiveServers(ctx context.Context) (servers []clustermap.Server, err error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	status, err := leaderclient.Call(ctx, s.Leader, protocol.GetStatus, &protocol.StatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	for _, server := range status.Servers {
+		if server.IsLive {
+			servers = append(servers, server.Server)
+		}
+	}
+	return servers, nil
+}
+
+// storeRecords bypasses the masters, so that a server need not trust one before it erases a retired volume.
+func (s *Salvager) storeRecords(ctx context.Context, volume clustermap.VolumeID, servers []clustermap.Server, getRecord func(clustermap.ServerID) protocol.SalvageRecord) error {
+	return callServers(ctx, servers, func(ctx context.Context, server clustermap.Server) error {
+		ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+		defer cancel()
+		request := &protocol.RecordSalvageRequest{Volume: volume, Record: getRecord(server.ID)}
+		if _, err := protocol.RecordSalvage.Call(ctx, s.Client, transport.Peer{Address: server.Address, ID: server.ID}, request); err != nil {
+			return fmt.Errorf("store the salvage record of volume %s on server %s: %w; repeat the command", volume, server.ID, err)
+		}
+		return nil
+	})
+}
+
+// callServers stops at the first error.
+func callServers(ctx context.Context, servers []clustermap.Server, call func(context.Context, clustermap.Server) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxConcurrentCallCount)
+	for _, server := range servers {
+		calls.Go(func() error { return call(ctx, server) })
+	}
+	return calls.Wait()
+}

@@ -1,0 +1,62 @@
+package filedrop
+
+import (
+	"context"
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/dropcheck"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+)
+
+func (s *Service) handleGetDropEvidence(_ context.Context, _ *transport.Call, volumes *[]clustermap.VolumeID) (*[]protocol.DropEvidence, error) {
+	return new(s.buildEvidence(*volumes)), nil
+}
+
+func (s *Service) buildEvidence(volumes []clustermap.VolumeID) (evidence []protocol.DropEvidence) {
+	for _, volume := range volumes {
+		// The order of these three reads matches that of eraseFiles.
+		placement := s.Members.GetPlacement(volume)
+		if erasure, found := s.erasures.Load(volume); found && !dropcheck.IsSamePlacement(erasure.(*clustermap.Placement), placement) {
+			continue
+		}
+		evidence = append(evidence, protocol.DropEvidence{
+			Placement: placement, Report: s.buildReportWithoutLogs(volume), TombstoneDigest: s.Members.GetJournalState(volume).Log.Digest,
+		})
+	}
+	return evidence
+}
+
+func (s *Service) handleFindMissingNeedles(_ context.Context, _ *transport.Call, request *protocol.FindMissingNeedlesRequest) (*protocol.FindMissingNeedlesResponse, error) {
+	stored, err := s.listStoredNeedles(request.Volume, request.Generation)
+	if err != nil {
+		return nil, err
+	}
+	isDeleted, _ := s.Members.SnapshotTombstones(request.Volume)
+	return dropcheck.ClassifyNeedles(request.Needles, stored, isDeleted), nil
+}
+
+// listStoredNeedles returns the sorted needles of the index of generation, or of the logs if that is zero.
+func (s *Service) listStoredNeedles(volume clustermap.VolumeID, generation clustermap.Generation) ([]photoid.ID, error) {
+	if generation != 0 {
+		return s.Shards.ListGenerationNeedles(volume, generation)
+	}
+	if err := s.Replicas.CheckLoaded(); err != nil {
+		return nil, err
+	}
+	return slices.SortedFunc(slices.Values(s.Replicas.ListNeedleIDs(volume)), photoid.Compare), nil
+}
+
+func (s *Service) handleMergeTombstones(_ context.Context, call *transport.Call, volume *clustermap.VolumeID) (*protocol.Empty, error) {
+	if call.Body == nil {
+		return nil, nil
+	}
+	tombstones, err := tombstone.DecodeList(call.Body.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	return nil, s.Members.MergeTombstones(*volume, tombstones)
+}
