@@ -23,6 +23,11 @@ func (h *Health) UnmarshalCBOR(encoded []byte) error {
 	return decodeEnum(h, encoded, Healthy, Incomplete, Degraded, Unreadable)
 }
 
+// UnmarshalCBOR refuses an unknown fault.
+func (f *ServerFault) UnmarshalCBOR(encoded []byte) error {
+	return decodeEnum(f, encoded, ServerFaults...)
+}
+
 // decodeEnum also accepts the empty string, which is the encoding of an unset field and selects no action.
 func decodeEnum[Enum ~string](target *Enum, encoded []byte, known ...Enum) error {
 	var value string

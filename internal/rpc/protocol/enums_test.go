@@ -29,6 +29,8 @@ func TestUnknownEnumValuesFailToDecode(t *testing.T) {
 	require.ErrorContains(t, reencodeMessage(t, Job{Kind: "encodd"}), `invalid protocol.JobKind "encodd"`)
 	require.NoError(t, reencodeMessage(t, Operation{Kind: OperationFinishSalvage}))
 	require.ErrorContains(t, reencodeMessage(t, Operation{Kind: "retird"}), `invalid protocol.OperationKind "retird"`)
+	require.NoError(t, reencodeMessage(t, FaultIsolated))
+	require.ErrorContains(t, reencodeMessage(t, ServerFault("dowm")), `invalid protocol.ServerFault "dowm"`)
 	require.NoError(t, reencodeMessage(t, VolumeStatus{Health: Degraded}))
 	require.ErrorContains(t, reencodeMessage(t, VolumeStatus{Health: "healthx"}), `invalid protocol.Health "healthx"`)
 }
