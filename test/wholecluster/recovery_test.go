@@ -1,0 +1,150 @@
+package wholecluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/test/diskfiles"
+)
+
+const (
+	// recoveryTimeout exceeds the longest interval at which the leader repeats a step.
+	recoveryTimeout = 8 * time.Minute
+	pollInterval    = 100 * time.Millisecond
+	// observationDuration is the time for which a cluster that need not recover is watched for wrong answers and drops.
+	observationDuration = 8 * time.Second
+)
+
+// waitUntil ends the case if check keeps failing.
+func (c *cluster) waitUntil(description string, check func() error) {
+	for startTime := time.Now(); ; time.Sleep(max(pollInterval, time.Since(startTime)/20)) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if c.t.Failed() || time.Since(startTime) > recoveryTimeout {
+			c.runLocked(func() {
+				c.reportViolation("no recovery: waited %s until %s: %v", time.Since(startTime), description, err)
+			})
+			c.t.FailNow()
+		}
+	}
+}
+
+func callLeader[Request, Response any](c *cluster, method transport.Method[Request, Response], request *Request) (*Response, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
+	defer cancel()
+	return leaderclient.Call(ctx, c.leader, method, request)
+}
+
+func (c *cluster) fetchStatus() (*protocol.ClusterStatus, error) {
+	return callLeader(c, protocol.GetStatus, &protocol.StatusRequest{MaxVolumeCount: math.MaxInt16, MaxTaskCount: 1, MaxEventCount: 1, MaxSampleCount: 1})
+}
+
+// fetchPlacement asks the leader.
+func (c *cluster) fetchPlacement(volume clustermap.VolumeID) (*clustermap.Route, error) {
+	response, err := callLeader(c, protocol.Lookup, &protocol.LookupRequest{Volume: volume})
+	if err != nil || len(response.Placements) == 0 {
+		return nil, errors.Join(err, fmt.Errorf("the leader has no placement of volume %s", volume))
+	}
+	return &clustermap.Route{Placement: response.Placements[0], Servers: response.Servers}, nil
+}
+
+// checkRedundancy returns the placements if the cluster is idle, and its disks hold exactly the files that they need.
+func (c *cluster) checkRedundancy() (placements []*clustermap.Placement, err error) {
+	status, err := c.fetchStatus()
+	if err != nil {
+		return nil, err
+	}
+	if status.TaskCount > 0 || status.VolumeCounts.AcceptingUploads < 2 {
+		return nil, fmt.Errorf("%d tasks remain, and %d volumes accept uploads: %+v", status.TaskCount, status.VolumeCounts.AcceptingUploads, status.Tasks)
+	}
+	for _, volume := range status.Volumes {
+		if volume.Health != protocol.Healthy && (volume.Health != protocol.Incomplete || !c.mayBeIncomplete()) || volume.State == clustermap.Sealing {
+			return nil, fmt.Errorf("volume is not healthy: %+v", volume)
+		}
+	}
+	for _, volume := range status.Volumes {
+		route, err := c.fetchPlacement(volume.Volume)
+		if err != nil {
+			return nil, err
+		}
+		if placement := route.Placement; placement.MoveTarget != 0 || placement.State != clustermap.Writable && len(placement.Replicas) > 0 {
+			return nil, fmt.Errorf("volume has unfinished work: %+v", placement)
+		}
+		placements = append(placements, route.Placement)
+	}
+	for _, server := range c.servers {
+		index := slices.IndexFunc(status.Servers, func(listed protocol.ServerStatus) bool { return listed.IsLive && listed.Address == server.address })
+		if index < 0 || !status.Servers[index].IsReady {
+			return nil, fmt.Errorf("%s is not live and ready", server.name)
+		}
+		err = errors.Join(err, diskfiles.Disks{FS: server.fs, Paths: dataDirectories}.CheckFiles(status.Servers[index].ID, placements))
+	}
+	return placements, err
+}
+
+// mayBeIncomplete reports whether a seal may have run while no log could prove that it had every photo.
+func (c *cluster) mayBeIncomplete() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return countFaulty(c.servers, unreadable|permanentFaults) > 0 && countFaulty(c.servers, allFaults) >= clustermap.ReplicaCount
+}
+
+// waitForRecovery waits for full redundancy, and then forgets the faults.
+func (c *cluster) waitForRecovery() (placements []*clustermap.Placement) {
+	c.waitUntil("the cluster has full redundancy", func() (err error) {
+		placements, err = c.checkRedundancy()
+		return err
+	})
+	c.logger.Info("simulation: recovered")
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, server := range c.servers {
+		server.faults = 0
+	}
+	for _, updated := range c.photos {
+		updated.replicas, updated.hasCopy = c.findReplicas(updated.id.Volume), false
+	}
+	c.recoveryTime = time.Now()
+	return placements
+}
+
+// canRecover reports whether the permanent faults are within the tolerance of every volume.
+func (c *cluster) canRecover() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !slices.ContainsFunc(c.photos, func(checked *photo) bool { return !c.isWithinTolerance(checked, permanentFaults) })
+}
+
+// finishFaults ends the temporary faults, and requires what the permanent ones allow.
+func (c *cluster) finishFaults() {
+	c.readAllPhotos()
+	c.endFaults()
+	if c.canRecover() {
+		c.scrubDamage()
+		c.waitForRecovery()
+	} else {
+		time.Sleep(observationDuration)
+		if *runsPending {
+			c.checkCopies()
+		}
+	}
+	c.readAllPhotos()
+}
+
+// scrubDamage finds the flipped bits that no read has met, without waiting for the periodic scrub.
+func (c *cluster) scrubDamage() {
+	if c.hasFlippedBits {
+		c.waitUntil("a scrub succeeds", func() error { return c.runOperation(protocol.Operation{Kind: protocol.OperationScrub, All: true}) })
+		c.hasFlippedBits = false
+	}
+}
