@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -43,6 +44,14 @@ func (m *Map) GetServer(id ServerID) (server Server, found bool) {
 	defer m.mutex.RUnlock()
 	server, found = m.servers[id]
 	return server, found
+}
+
+// CheckBoot fails if the address book has a later boot of server id than the one with version.
+func (m *Map) CheckBoot(id ServerID, version uint64) error {
+	if known, _ := m.GetServer(id); known.Version > version {
+		return fmt.Errorf("the process of server %s is superseded by a later start on %s", id, known.Address)
+	}
+	return nil
 }
 
 // ListServers returns the address book in no particular order.

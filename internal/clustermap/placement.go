@@ -144,7 +144,7 @@ type Server struct {
 	ID      ServerID `cbor:"1,keyasint" json:"id"`
 	Address string   `cbor:"2,keyasint" json:"address"`
 	Rack    string   `cbor:"3,keyasint,omitempty" json:"rack"`
-	// Version orders the entries of one ID. Only the server itself raises it.
+	// Version orders the entries, and the boots, of one ID. Only the server itself raises it, with each start.
 	Version uint64 `cbor:"4,keyasint,omitempty" json:"-"`
 }
 

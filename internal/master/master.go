@@ -67,7 +67,7 @@ func runMaster(ctx context.Context, config Config) error {
 	}
 	m := &master{config: config, address: address, state: masterstate.New(), rendezvous: gossip.NewRendezvous()}
 	m.identity.state = m.state
-	m.client = transport.NewClient(transport.ClientConfig{Security: config.Security, GetCluster: m.identity.getCluster, DialContext: config.Network.DialContext})
+	m.client = transport.NewClient(transport.ClientConfig{CheckBoot: m.state.Map.CheckBoot, Security: config.Security, GetCluster: m.identity.getCluster, DialContext: config.Network.DialContext})
 	m.server = transport.NewServer(transport.ServerConfig{
 		Security: config.Security, Address: address, GetCluster: m.identity.getCluster, CheckStreamCaller: m.checkMasterCluster,
 		RequireReadToken: config.RequireReadToken, Logger: config.Logger,

@@ -86,7 +86,10 @@ func (s *server) openNode(config *Config) error {
 	if err != nil {
 		return err
 	}
-	client := transport.NewClient(transport.ClientConfig{Security: config.Security, GetCluster: directories.Cluster, DialContext: config.Network.DialContext})
+	clusterMap := clustermap.NewMap()
+	client := transport.NewClient(transport.ClientConfig{
+		Security: config.Security, GetCluster: directories.Cluster, CheckBoot: clusterMap.CheckBoot, DialContext: config.Network.DialContext,
+	})
 	s.closers = append(s.closers, directories.Close, adaptCloser(client.Close))
 	s.masters = leaderclient.New(client, config.Masters)
 	s.reporter = masterlink.NewReporter(s.masters, config.Logger)
@@ -94,13 +97,14 @@ func (s *server) openNode(config *Config) error {
 		ID:          directories.ServerID(),
 		BootID:      clustermap.NewRandomID[clustermap.BootID](),
 		Directories: directories,
-		Map:         clustermap.NewMap(),
+		Map:         clusterMap,
 		Client:      client,
 		Server: transport.NewServer(transport.ServerConfig{
 			Security:         config.Security,
 			Address:          config.Advertise,
 			ID:               directories.ServerID(),
 			GetCluster:       directories.Cluster,
+			GetBoot:          func() (uint64, bool) { return s.Boot.GetVersion() },
 			RequireReadToken: config.RequireReadToken,
 			MaxBodySize:      config.MaxPhotoSize + needle.MaxHeaderSize,
 			Logger:           config.Logger,
@@ -157,7 +161,7 @@ func (s *server) newHTTPHandler(config *Config) http.Handler {
 // isReady needs no complete map: one that has a volume also names servers, which a search asks for the others.
 func (s *server) isReady() bool {
 	canRoute := s.Map.CountVolumes() > 0 || s.reporter.IsClusterEmpty()
-	return canRoute && s.Directories.Cluster() != 0 && s.members.IsReady() && s.replicas.CheckLoaded() == nil
+	return canRoute && s.Boot.CheckCurrent() == nil && s.Directories.Cluster() != 0 && s.members.IsReady() && s.replicas.CheckLoaded() == nil
 }
 
 func (s *server) serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
@@ -169,6 +173,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 	for _, run := range []func(context.Context){s.Directories.Run, s.gossip.Run, s.members.Run, s.shards.Run} {
 		loops.Go(func() { run(loopCtx) })
 	}
+	reportCtx, stopReports := context.WithCancel(loopCtx)
+	loops.Go(func() { s.watchBoot(loopCtx, stopReports) })
 	failures := make(chan error, 2)
 	// Full logs take seconds to scan, and shards, leases and deletes do not need them.
 	loops.Go(func() {
@@ -176,8 +182,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 			failures <- err
 			return
 		}
-		loops.Go(func() { s.replicas.Run(loopCtx) })
-		s.reporter.Run(loopCtx, s)
+		loops.Go(func() { s.replicas.Run(reportCtx) })
+		s.reporter.Run(reportCtx, s)
 	})
 	loops.Go(func() {
 		masterlink.FollowMap(loopCtx, s.Client, s.masters, maptransfer.Receiver{Map: s.Map})

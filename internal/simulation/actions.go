@@ -55,6 +55,7 @@ var lossFaults = []action{
 	{300 * time.Millisecond, 5 * time.Second, (*swarm).rollBackDisk},
 	{2 * time.Second, 12 * time.Second, (*swarm).rollBackGroup},
 	{500 * time.Millisecond, 8 * time.Second, (*swarm).loseFiles},
+	{500 * time.Millisecond, 8 * time.Second, (*swarm).cloneServer},
 	{time.Second, 12 * time.Second, (*swarm).loseHost},
 	{time.Second, 8 * time.Second, (*swarm).loseShard},
 	{2 * time.Second, 12 * time.Second, (*swarm).loseShardGroup},
@@ -89,8 +90,8 @@ func (w *swarm) readPhotos(*host) {
 		senderTime = 0
 	}
 	w.startRead(drawElement(w.simulation, w.hosts[:]...), senderTime)
-	for _, h := range w.hosts {
-		if h.server != nil && h.server.listMissingTombstones() != 0 && w.drawBool(0.2) {
+	for _, h := range w.listRunningHosts() {
+		if h.server != nil && (h == w.twin || h.server.listMissingTombstones() != 0) && w.drawBool(0.2) {
 			w.startRead(h, senderTime)
 		}
 	}
@@ -98,7 +99,7 @@ func (w *swarm) readPhotos(*host) {
 
 func (w *swarm) deletePhoto(*host) {
 	if keys := slices.Collect((w.history.uploaded &^ w.history.deleted &^ permanentPhotos).listKeys()); len(keys) > 0 {
-		w.startDelete(drawElement(w.simulation, w.hosts[:]...), drawElement(w.simulation, keys...))
+		w.startDelete(drawElement(w.simulation, w.listRunningHosts()...), drawElement(w.simulation, keys...))
 	}
 }
 

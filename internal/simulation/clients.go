@@ -12,7 +12,13 @@ func (s *simulation) readClientClock() int64 {
 }
 
 func (s *simulation) startUpload() {
-	primary := s.hosts[0].server
+	s.startUploadOn(s.hosts[0].server)
+	if s.twin != nil && getAddress(s.twin.id) == 0 {
+		s.startUploadOn(s.twin.server)
+	}
+}
+
+func (s *simulation) startUploadOn(primary *server) {
 	if primary == nil || !primary.disk.hasLog {
 		return
 	}
@@ -55,7 +61,7 @@ func (s *simulation) acknowledgeDelete(key photoid.Key, branch string, coordinat
 	s.logEvent("delete of photo %d is acknowledged", key)
 	s.markBranch(branch, coordinator)
 	s.checkSalvagedPhotos()
-	for _, h := range s.hosts {
+	for _, h := range s.listRunningHosts() {
 		if h.server != nil && h.server.listMissingTombstones() != 0 {
 			s.startRead(h, s.readClientClock())
 		}
@@ -74,6 +80,7 @@ func (s *simulation) startRead(h *host, senderTime int64) {
 		}
 	}
 	target.schedule(0, func() {
+		target.checkAbsence()
 		switch read, verdict := target.checkLease(senderTime); verdict {
 		case lease.Allowed:
 			checkJournal()

@@ -80,6 +80,7 @@ type disk struct {
 	logPhotos photoSet
 	logState  replication.LogState
 	shards    []shardFile
+	addresses []clustermap.Server
 }
 
 func (d *disk) listTombstones() (photos photoSet) {
@@ -103,6 +104,8 @@ type host struct {
 	// server is nil while the host is down.
 	server      *server
 	isDestroyed bool
+	// twins lists the processes that have run beside a later start on this host.
+	twins []*server
 	// isFull makes the server report no free space.
 	isFull bool
 	// placementStallEnd is the time until which the server persists no placement from a poll or its reply.

@@ -47,6 +47,9 @@ func (s *simulation) replaceDisk(h *host, contents disk, downtime time.Duration)
 
 // wipeHost replaces the server of h by a new, empty one.
 func (s *simulation) wipeHost(h *host, downtime time.Duration) {
+	if s.twin != nil && s.twin.id == h.id {
+		s.stopTwin()
+	}
 	s.replaceDisk(h, disk{}, downtime)
 	h.id, h.snapshots, h.hasJoinedCluster = h.id+serverIDStride, []disk{{}}, false
 }

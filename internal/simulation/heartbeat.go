@@ -29,7 +29,7 @@ func (s *server) markReportChanged() {
 func (s *server) sendHeartbeats() {
 	var acknowledgedSequence uint64
 	target := s.findLeader()
-	for sequence := uint64(1); ; sequence++ {
+	for sequence := uint64(1); s.boot.CheckCurrent() == nil; sequence++ {
 		request := s.buildHeartbeat(sequence, acknowledgedSequence)
 		s.isReportChanged = false
 		needsInventory, err := s.sendHeartbeat(target, request)
@@ -46,6 +46,7 @@ func (s *server) sendHeartbeats() {
 			s.waitForSignal(&s.reportWakeup, protocol.HeartbeatInterval-minHeartbeatGap)
 		}
 	}
+	s.restartWhenAlone()
 }
 
 func (s *server) findLeader() *leader {
@@ -64,6 +65,9 @@ func (s *server) sendHeartbeat(target *leader, request *protocol.HeartbeatReques
 			target.dispatch(func() { reply(target.handleHeartbeat(request), nil) })
 		}
 	}, func(response bool, callErr error) {
+		if registered := target.registry.GetServer(s.id); callErr == nil && registered != nil {
+			s.addressBook.MergeServers(registered.Entry) // This stands for the map stream.
+		}
 		needsInventory, err = response, callErr
 		s.resumeTask(waiting)
 	})
@@ -73,7 +77,7 @@ func (s *server) sendHeartbeat(target *leader, request *protocol.HeartbeatReques
 
 func (s *server) buildHeartbeat(sequence, baseSequence uint64) *protocol.HeartbeatRequest {
 	request := &protocol.HeartbeatRequest{
-		Server: clustermap.Server{ID: s.id, Address: s.host.advertisedAddress}, BootID: s.bootID,
+		Server: s.boot.RefreshEntry(), BootID: s.bootID,
 		Sequence: sequence, BaseSequence: baseSequence, Directories: directories, Incarnation: s.getHighestIncarnation(),
 	}
 	if s.host.isFull {

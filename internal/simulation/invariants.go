@@ -28,7 +28,7 @@ func (w *writeHistory) recordDisk(h *host) {
 		}
 		w.epochSlots[placement.Epoch] |= slots
 	}
-	w.fences[h.address] = max(w.fences[h.address], h.disk.fence)
+	w.fences[getAddress(h.id)] = max(w.fences[getAddress(h.id)], h.disk.fence)
 	for _, file := range h.disk.shards {
 		w.generationShards[file.generation] |= 1 << file.shardIndex
 	}

@@ -96,7 +96,10 @@ type catalog struct {
 }
 
 func (e *execution) listLogs() ([]*protocol.ListNeedlesResponse, error) {
-	listLog := func(source *server) (*protocol.ListNeedlesResponse, error) { return source.listLog(e.placement) }
+	if err := e.confirmBoots(e.placement); err != nil {
+		return nil, err
+	}
+	listLog := func(source *server) (*protocol.ListNeedlesResponse, error) { return source.listLog(e.job.Route) }
 	probes, err := callServers(e.process, listServerIDs(e.job.Sources), listingMethod, listLog)
 	if err != nil {
 		return nil, err

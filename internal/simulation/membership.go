@@ -28,6 +28,7 @@ func (s *server) persistReceived(route *clustermap.Route, tombstones []tombstone
 	var placement *clustermap.Placement
 	if route != nil {
 		placement = route.Placement
+		s.addressBook.MergeServers(route.Servers...)
 	}
 	s.appendUpdate(s.member.PlanUpdate(volumeID, placement, tombstones))
 }

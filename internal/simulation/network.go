@@ -150,13 +150,27 @@ func exchangeMessages[Response any](caller *process, address int, m method, rece
 
 // startCall runs handle in the process that server id has when the request arrives.
 func startCall[Response any](caller *process, id clustermap.ServerID, m method, handle func(*server, replyFunc[Response]), finish replyFunc[Response]) {
-	exchangeMessages(caller, getAddress(id), m, func(reply replyFunc[Response]) {
-		if target := caller.findServer(id); target != nil {
-			target.dispatch(func() { handle(target, reply) })
-		} else {
-			reply(*new(Response), errUnreachable)
+	type versionedResponse struct {
+		response Response
+		version  uint64
+	}
+	h := caller.selectHost(id)
+	exchangeMessages(caller, h.address, m, func(reply replyFunc[versionedResponse]) {
+		target := h.server
+		if target == nil || target.id != id || target.isStopped || target.boot.CheckCurrent() != nil {
+			reply(versionedResponse{}, errUnreachable)
+			return
 		}
-	}, finish)
+		target.dispatch(func() {
+			handle(target, func(response Response, err error) { reply(versionedResponse{response, target.getVersion()}, err) })
+		})
+	}, func(received versionedResponse, err error) {
+		if received.version != 0 && caller.checkReplier(id, received.version) != nil {
+			caller.markBranch("reply of an earlier boot refused", nil)
+			received, err = versionedResponse{}, errUnreachable
+		}
+		finish(received.response, err)
+	})
 }
 
 // callServers calls ids concurrently, and suspends the current task until each call has ended. The

@@ -87,13 +87,14 @@ func (s *server) persistDeltas(deltas []protocol.JournalDelta) (hasWritten bool)
 }
 
 func (s *server) handleSync(request *protocol.SyncRequest) *protocol.SyncResponse {
+	s.addressBook.MergeServers(request.Sender)
 	for _, query := range request.Queries {
 		if query.Volume == volumeID {
 			s.persistPolled(query.Route, nil)
 		}
 	}
 	defer s.performActions()
-	response := s.member.AnswerPoll(request, s.readWallClock())
+	response := s.member.AnswerPoll(request, s.readWallClock(), s.readClock())
 	response.Fence = s.disk.fence
 	s.checkGrants(request.Sender.ID, response.Deltas)
 	return response

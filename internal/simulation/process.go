@@ -3,6 +3,8 @@ package simulation
 import (
 	"iter"
 	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 )
 
 const (
@@ -40,6 +42,8 @@ type process struct {
 	// frozenDuration is the true time that the monotonic clock has missed, up to resumeTime.
 	frozenDuration time.Duration
 	isStopped      bool
+	// addressBook is nil unless the process is a server.
+	addressBook *clustermap.Map
 	// checkState, if set, checks the process after each of its events.
 	checkState func()
 }

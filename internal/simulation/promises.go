@@ -88,7 +88,7 @@ func (s *simulation) checkUploads() {
 	// inLogs[i] holds the photos that are in more than i logs.
 	var inLogs [clustermap.ReplicaCount]photoSet
 	for _, h := range s.hosts[:clustermap.ReplicaCount] {
-		if missing := live &^ h.disk.logPhotos; missing != 0 && h.server != nil && h.server.isLogCaughtUp {
+		if missing := live &^ h.disk.logPhotos; missing != 0 && h.server != nil && h.server.isLogCaughtUp && !h.server.hasLaterTwin() {
 			s.reportViolation(FalseNotFound, "the log on %s has caught up without photos %s", h, missing)
 		}
 		for index := len(inLogs) - 1; index > 0; index-- {

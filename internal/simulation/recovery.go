@@ -33,6 +33,7 @@ func (s *simulation) requireProgress(problem string, isDone func() bool) {
 // stopFaults heals the network and the clocks. Stopped and paused processes return by themselves.
 func (s *simulation) stopFaults() {
 	s.logEvent("faults stop")
+	s.stopTwin()
 	s.healNetwork()
 	s.network, s.onBranch, s.clientClockOffset = network{}, nil, 0
 	for _, h := range s.hosts {
@@ -104,6 +105,8 @@ func (s *simulation) findMissingRedundancy() string {
 	switch {
 	case placement == nil:
 		return "the masters have no placement"
+	case s.twin != nil:
+		return "two processes run with one ID"
 	case placement.MoveTarget != 0 || placement.State != clustermap.Writable && len(placement.Replicas) > 0:
 		return "a move or a seal is unfinished"
 	}

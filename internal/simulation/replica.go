@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -77,7 +78,7 @@ func (s *server) storeUpload() photoSet {
 	s.appendNeedles(photo)
 	s.markBranch("needle appended", s.host)
 	freezeMarks, err := callServers(s.process, s.getPlacement().Replicas[1:], replicateMethod, func(secondary *server) (*clustermap.Route, error) {
-		if err := secondary.checkWritable(); err != nil {
+		if err := cmp.Or(secondary.checkWritable(), secondary.addressBook.CheckBoot(s.id, s.getVersion())); err != nil {
 			secondary.markBranch("needle refused by secondary", secondary.host)
 			return buildRoute(secondary.getPlacement()), err
 		}
@@ -104,8 +105,8 @@ func (s *server) storeUploadMark() {
 	}
 }
 
-func (s *server) listLog(placement *clustermap.Placement) (*protocol.ListNeedlesResponse, error) {
-	s.persistReceived(buildRoute(placement), nil)
+func (s *server) listLog(route *clustermap.Route) (*protocol.ListNeedlesResponse, error) {
+	s.persistReceived(route, nil)
 	if !s.disk.hasLog {
 		return nil, errNoLog
 	}
@@ -151,17 +152,25 @@ func (s *server) IsJournalCaughtUp() bool { return s.member.GetStatus(volumeID).
 
 func (s *server) SyncJournal(context.Context) error { return s.acquireLease(0) }
 
+func (s *server) ConfirmBoots(_ context.Context, placement *clustermap.Placement) error {
+	return s.confirmBoots(placement)
+}
+
 func (s *server) ApplyFreezeMark(route *clustermap.Route) error {
 	s.persistReceived(route, nil)
 	return nil
 }
 
 func (s *server) ProbeLog(_ context.Context, peer clustermap.ServerID, placement *clustermap.Placement) (*protocol.ListNeedlesResponse, error) {
-	return callServer(s.process, peer, probeMethod, func(target *server) (*protocol.ListNeedlesResponse, error) { return target.listLog(placement) })
+	return callServer(s.process, peer, probeMethod, func(target *server) (*protocol.ListNeedlesResponse, error) {
+		return target.listLog(s.addressBook.BuildRoute(placement))
+	})
 }
 
 func (s *server) ListNeedles(_ context.Context, peer clustermap.ServerID, placement *clustermap.Placement) (*protocol.ListNeedlesResponse, error) {
-	return callServer(s.process, peer, listingMethod, func(target *server) (*protocol.ListNeedlesResponse, error) { return target.listLog(placement) })
+	return callServer(s.process, peer, listingMethod, func(target *server) (*protocol.ListNeedlesResponse, error) {
+		return target.listLog(s.addressBook.BuildRoute(placement))
+	})
 }
 
 func (s *server) CopyNeedles(_ context.Context, peer clustermap.ServerID, needles []protocol.NeedleSummary) error {

@@ -75,6 +75,13 @@ var Directed = []Scenario{
 	{"reused-replica-address", runReusedReplicaAddress},
 	{"power-loss-with-two-old-disks", runPowerLossWithTwoOldDisks},
 
+	{"delete-beside-a-twin", runDeleteBesideATwin},
+	{"delete-beside-a-twin-after-restarts", runDeleteBesideATwinAfterRestarts},
+	{"delete-confirmed-by-a-twin", runDeleteConfirmedByATwin},
+	{"twin-after-a-full-restart", runTwinAfterAFullRestart},
+	{"uploads-through-a-twin", runUploadsThroughATwin},
+	{"seal-from-a-twin", runSealFromATwin},
+
 	{"encodes-with-members-down", runEncodesWithMembersDown},
 	{"corruption-after-a-degraded-seal", runCorruptionAfterDegradedSeal},
 	{"old-log-with-members-down", runOldLogWithMembersDown},
@@ -153,7 +160,7 @@ func (s *simulation) waitForBranch(branch string, subject *host, intercept func(
 
 // readFromAll makes each server sync, which also keeps its lease warm afterwards.
 func (s *simulation) readFromAll() {
-	for _, h := range s.hosts {
+	for _, h := range s.listRunningHosts() {
 		s.startRead(h, 0)
 	}
 	s.driver.sleep(settleDuration)

@@ -68,6 +68,7 @@ func runDeleteDuringMove(s *simulation) {
 
 // runDeleteAfterMove deletes a photo on all members while a former member still has its lease.
 func runDeleteAfterMove(s *simulation) {
+	s.driver.sleep(2 * lease.Duration) // Members that have just started confirm no quick delete.
 	s.readFromAll()
 	s.isolateAddresses(staleMember, allTraffic)
 	s.moveAndWait(staleAddress)

@@ -18,6 +18,7 @@ type server struct {
 	disk   *disk
 	id     clustermap.ServerID
 	bootID clustermap.BootID
+	boot   *lease.Boot
 
 	journal    tombstone.Contents
 	tombstones photoSet
@@ -70,7 +71,8 @@ func (s *simulation) startServer(h *host) {
 		pollers: map[clustermap.ServerID]*poller{}, isShardIntact: map[clustermap.InstallID]bool{}, jobs: map[uint64]*execution{},
 	}
 	h.server, started.checkState = started, started.checkDeletes
-	started.member = lease.NewMember(h.id, started.bootID, buildRoute)
+	started.startBoot()
+	started.member = lease.NewMember(started.boot, buildRoute)
 	started.member.LoadJournal(started.journal.State)
 	started.member.LoadJournal(tombstone.State{Placement: idlePlacement})
 	started.performActions()

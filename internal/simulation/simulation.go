@@ -77,10 +77,13 @@ type simulation struct {
 	driver  *process
 	network network
 	hosts   [hostCount]*host
-	masters masterGroup
-	history history
-	writes  writeHistory
-	budget  lossBudget
+	// twin is nil unless two processes run with one ID. If twinSharesAddress is set, a call reaches either.
+	twin              *host
+	twinSharesAddress bool
+	masters           masterGroup
+	history           history
+	writes            writeHistory
+	budget            lossBudget
 	// clientClockOffset is the error of the wall clock that stamps reads.
 	clientClockOffset time.Duration
 	// onBranch, if set, is called for each branch that runs. subject may be nil.
@@ -133,6 +136,9 @@ func (s *simulation) markBranch(branch string, subject *host) {
 		s.logEvent("%s: %s", subject, branch)
 	}
 	if s.onBranch != nil {
+		if subject != nil {
+			subject = s.hosts[getAddress(subject.id)] // Faults apply to the host of a twin.
+		}
 		s.onBranch(branch, subject)
 	}
 }

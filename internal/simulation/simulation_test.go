@@ -41,6 +41,7 @@ var rareBranches = []string{
 	"seal event", "move event", "repair event", "compact event", "recover event", "rebuild job finished", "scrub job finished",
 	"fence raised", "drop order refused", "deposed leader sent an order", "deposed leader stopped by the log",
 	"second master group committed", "order refused by fence", "loss budget renewed",
+	"server cloned", "boot superseded", "reply of an earlier boot refused", "stale log checked absence",
 }
 
 func TestMain(m *testing.M) {

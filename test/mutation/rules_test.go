@@ -3,7 +3,7 @@ package mutation_test
 import "slices"
 
 // promiseRules are the rules without which the simulation breaks a promise.
-var promiseRules = slices.Concat(leaseRules, lostJournalRules, olderEpochRules, deleteRules, replicaRules, lifecycleRules, moveRules, masterRecoveryRules, salvageRules)
+var promiseRules = slices.Concat(leaseRules, bootRules, lostJournalRules, olderEpochRules, deleteRules, replicaRules, lifecycleRules, moveRules, masterRecoveryRules, salvageRules)
 
 // oneTombstonePerResponse makes deltas partial, because a run has few tombstones.
 var oneTombstonePerResponse = replaceValue("rules/lease/answer.go", ":= «maxTombstonesPerResponse»", "1")

@@ -30,7 +30,7 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 		server = r.registerServer(request, now)
 	}
 	isSameBoot := server.bootID == request.BootID
-	if isSameBoot && request.Sequence <= server.sequence {
+	if isSameBoot && request.Sequence <= server.sequence || server.Supersedes(request.Server) {
 		return false
 	}
 	server.heartbeatTime = now
@@ -55,6 +55,9 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 	r.updateUsability(server, now)
 	return false
 }
+
+// Supersedes reports whether s has a later boot than entry, which learns of it from the map stream.
+func (s *Server) Supersedes(entry clustermap.Server) bool { return s.Entry.Version > entry.Version }
 
 func (r *Registry) registerServer(request *protocol.HeartbeatRequest, now time.Time) *Server {
 	server := &Server{Server: masterstate.Server{Entry: request.Server}}

@@ -46,6 +46,9 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest, cluster c
 	defer s.mutex.Unlock()
 	s.observeIncarnation(request.Incarnation)
 	server := s.registry.GetServer(request.Server.ID)
+	if server != nil && server.Supersedes(request.Server) {
+		return &protocol.HeartbeatResponse{Cluster: cluster} // The probes and orders are for the later boot.
+	}
 	if server == nil || !server.IsLive || server.Entry != request.Server {
 		s.wake.Notify()
 	}

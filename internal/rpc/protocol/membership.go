@@ -56,6 +56,8 @@ type SyncResponse struct {
 	Deltas    []JournalDelta `cbor:"3,keyasint,omitempty"`
 	// Fence is the lowest master incarnation whose orders the responder accepts.
 	Fence uint64 `cbor:"4,keyasint,omitempty"`
+	// Successor is a later entry of the sender's ID. The response is then no grant.
+	Successor *clustermap.Server `cbor:"5,keyasint,omitempty"`
 }
 
 // JournalDelta answers a JournalQuery.
@@ -91,4 +93,11 @@ type TombstoneResponse struct {
 	Route *clustermap.Route `cbor:"3,keyasint,omitempty"`
 	// HaveOlderLeasesExpired is set if the responder first had a lease under Epoch at least one lease duration ago.
 	HaveOlderLeasesExpired bool `cbor:"4,keyasint,omitempty"`
+	// Pollers is nil if the responder cannot name one process for each server that may hold its grants.
+	Pollers *Pollers `cbor:"5,keyasint,omitempty"`
+}
+
+// Pollers holds the members that have polled a server within the last lease duration.
+type Pollers struct {
+	BootIDs map[clustermap.ServerID]clustermap.BootID `cbor:"1,keyasint"`
 }

@@ -27,6 +27,9 @@ var Replicate = transport.Method[ReplicateRequest, Empty]{ID: 33, Name: "Replica
 type ReplicateRequest struct {
 	ID          photoid.ID `cbor:"1,keyasint"`
 	ContentType string     `cbor:"2,keyasint"`
+	// Primary and PrimaryVersion name the boot of the sender.
+	Primary        clustermap.ServerID `cbor:"3,keyasint"`
+	PrimaryVersion uint64              `cbor:"4,keyasint"`
 }
 
 // FetchNeedleRequest names a range of a needle record. A Length of zero selects the whole record.

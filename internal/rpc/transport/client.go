@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -34,6 +35,8 @@ type ClientConfig struct {
 	Token string
 	// GetCluster is set in a node. A client without it has no cluster until PinCluster.
 	GetCluster ClusterFunc
+	// CheckBoot, if set, refuses the reply of a server whose process has been superseded.
+	CheckBoot func(server clustermap.ServerID, version uint64) error
 	// DialContext defaults to that of a net.Dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 }

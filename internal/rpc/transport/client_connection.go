@@ -49,6 +49,7 @@ type clientConnection struct {
 	credential auth.Credential
 	liveness   livenessMonitor
 	getCluster ClusterFunc
+	checkBoot  func(clustermap.ServerID, uint64) error
 	// sentCluster and receivedCluster are those of the last request and reply.
 	sentCluster, receivedCluster clustermap.ClusterID
 	// isUrgent reserves the connection for urgent methods.
@@ -76,7 +77,7 @@ func (c *Client) dialConnection(ctx context.Context, address string, isStream bo
 		return nil, err
 	}
 	dialed := &clientConnection{connection: newConnection(stream, socket), signingKeyID: signingKeyID, liveness: newLivenessMonitor(socket)}
-	dialed.getCluster = c.GetCluster
+	dialed.getCluster, dialed.checkBoot = c.GetCluster, c.config.CheckBoot
 	stopAbort := context.AfterFunc(ctx, dialed.abort)
 	err = dialed.authenticate(ctx, c.config)
 	if err == nil && isStream {
@@ -117,6 +118,17 @@ func (c *clientConnection) exchangeFrames(ctx context.Context, call *outgoingCal
 	return c.readReply(ctx, call)
 }
 
+// checkReplier runs when the reply arrives, so it applies what the caller has learned during the call.
+func (c *clientConnection) checkReplier(call *outgoingCall, reply frameHeader) error {
+	if err := CheckCluster(c.getCluster.getCluster(), reply.cluster); err != nil && !call.negotiatesCluster {
+		return err
+	}
+	if c.checkBoot == nil || reply.bootVersion == 0 {
+		return nil
+	}
+	return c.checkBoot(call.peer.ID, reply.bootVersion)
+}
+
 func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) error {
 	if c.isTokenReplyPending {
 		c.isTokenReplyPending = false
@@ -131,7 +143,7 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 		return err
 	}
 	call.hasReplyStarted, call.replyCluster, c.receivedCluster = true, header.cluster, header.cluster
-	if err := CheckCluster(c.getCluster.getCluster(), header.cluster); err != nil && !call.negotiatesCluster {
+	if err := c.checkReplier(call, header); err != nil {
 		return err
 	}
 	if call.window != nil {

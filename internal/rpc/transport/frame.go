@@ -42,8 +42,10 @@ type frameHeader struct {
 	kind     frameKind
 	methodID uint8
 	// timeout is zero if the caller has no deadline.
-	timeout     time.Duration
+	timeout time.Duration
+	// target is in a request and bootVersion in a reply, at the same offset.
 	target      clustermap.ServerID
+	bootVersion uint64
 	messageSize int64
 	bodySize    int64
 	// cluster is that of the sender, or zero if it has none.
@@ -56,7 +58,7 @@ func (h frameHeader) appendTo(destination []byte) []byte {
 	milliseconds := (min(h.timeout, maxTimeout) + time.Millisecond - 1) / time.Millisecond
 	destination = append(destination, frameMarker, wireVersion, byte(h.kind), h.methodID)
 	destination = binary.LittleEndian.AppendUint32(destination, uint32(milliseconds))
-	destination = binary.LittleEndian.AppendUint64(destination, uint64(h.target))
+	destination = binary.LittleEndian.AppendUint64(destination, uint64(h.target)|h.bootVersion)
 	destination = binary.LittleEndian.AppendUint32(destination, uint32(h.messageSize))
 	destination = binary.LittleEndian.AppendUint32(destination, uint32(h.bodySize))
 	destination = binary.LittleEndian.AppendUint64(destination, uint64(h.cluster))
@@ -73,16 +75,21 @@ func parseHeader(encoded *[headerSize]byte) (frameHeader, error) {
 	if encoded[0] != frameMarker || encoded[1] != wireVersion || frameKind(encoded[2]) > kindError {
 		return frameHeader{}, fmt.Errorf("frame prefix %x is not bellstore wire version %d", encoded[:3], wireVersion)
 	}
-	return frameHeader{
+	header := frameHeader{
 		kind:        frameKind(encoded[2]),
 		methodID:    encoded[3],
 		timeout:     time.Duration(binary.LittleEndian.Uint32(encoded[4:])) * time.Millisecond,
-		target:      clustermap.ServerID(binary.LittleEndian.Uint64(encoded[8:])),
 		messageSize: int64(binary.LittleEndian.Uint32(encoded[16:])),
 		bodySize:    int64(binary.LittleEndian.Uint32(encoded[20:])),
 		cluster:     clustermap.ClusterID(binary.LittleEndian.Uint64(encoded[24:])),
 		checksum:    binary.LittleEndian.Uint32(encoded[headerSize-checksum.Size:]),
-	}, nil
+	}
+	if field := binary.LittleEndian.Uint64(encoded[8:]); header.kind == kindRequest {
+		header.target = clustermap.ServerID(field)
+	} else {
+		header.bootVersion = field
+	}
+	return header, nil
 }
 
 // frameEncoder is the pooled scratch space of one outgoing frame, so an idle connection holds none.

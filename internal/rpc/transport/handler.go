@@ -16,8 +16,16 @@ type methodHandler struct {
 	invoke            func(ctx context.Context, call *Call, message []byte) (response any, err error)
 }
 
+func (s *Server) getBoot() (version uint64, isSuperseded bool) {
+	if s.config.GetBoot == nil {
+		return 0, false
+	}
+	return s.config.GetBoot()
+}
+
 func (s *Server) isTarget(header frameHeader) bool {
-	return header.target == 0 || header.target == s.config.ID
+	_, isSuperseded := s.getBoot()
+	return header.target == 0 || header.target == s.config.ID && !isSuperseded
 }
 
 // selectHandler makes every check that needs only the header, before any payload is buffered.
@@ -26,6 +34,8 @@ func (s *Server) selectHandler(header frameHeader, caller identity) (*methodHand
 	switch {
 	case header.kind != kindRequest:
 		return nil, errcode.InvalidArgument.Errorf("frame kind %d is not a request", header.kind)
+	case !s.isTarget(header) && header.target == s.config.ID:
+		return nil, errcode.WrongServer.Errorf("the request for server %v reached a superseded process", header.target)
 	case !s.isTarget(header):
 		return nil, errcode.WrongServer.Errorf("the request for server %v reached server %v", header.target, s.config.ID)
 	case handler == nil:

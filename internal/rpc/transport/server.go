@@ -38,7 +38,9 @@ type ServerConfig struct {
 	// Address is the advertised one, which the derived certificates name.
 	Address string
 	// ID is zero on a master.
-	ID         clustermap.ServerID
+	ID clustermap.ServerID
+	// GetBoot is nil on a master. A superseded server answers only the requests that name no server.
+	GetBoot    func() (version uint64, isSuperseded bool)
 	GetCluster ClusterFunc
 	// CheckStreamCaller, if set, replaces CheckCluster for streams. It runs before each transfer.
 	CheckStreamCaller func(caller clustermap.ClusterID) error

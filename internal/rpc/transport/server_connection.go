@@ -209,5 +209,9 @@ func (s *Server) convertError(request frameHeader, cause error) *errcode.Error {
 }
 
 func (c *serverConnection) newReplyHeader(kind frameKind, request frameHeader) frameHeader {
-	return frameHeader{kind: kind, methodID: request.methodID, cluster: c.server.config.GetCluster.getCluster()}
+	reply := frameHeader{kind: kind, methodID: request.methodID, cluster: c.server.config.GetCluster.getCluster()}
+	if request.target != 0 && request.target == c.server.config.ID {
+		reply.bootVersion, _ = c.server.getBoot()
+	}
+	return reply
 }

@@ -9,12 +9,18 @@ import (
 // maxTombstonesPerResponse limits the tombstones of one response to 256 KiB.
 const maxTombstonesPerResponse = 16384
 
-// AnswerPoll answers a poll, after the caller has tried to persist the routes of its queries.
-func (m *Member) AnswerPoll(request *protocol.SyncRequest, wallTime int64) *protocol.SyncResponse {
+// AnswerPoll answers a poll, after the caller has merged its sender into the address book and tried to
+// persist the routes of its queries.
+func (m *Member) AnswerPoll(request *protocol.SyncRequest, wallTime int64, now Instant) *protocol.SyncResponse {
 	response := &protocol.SyncResponse{WallTime: wallTime}
+	if known, _ := m.boot.addressBook.GetServer(request.Sender.ID); known.Version > request.Sender.Version {
+		response.Successor = &known
+		return response
+	}
 	if p := m.peers[request.Sender.ID]; p != nil {
 		isEqual := p.digest == request.Digest
 		m.observePoll(p, request, isEqual)
+		p.recordPoller(request.BootID, now)
 		if isEqual && !p.hasUnsettledLink(func(l *link) bool { return !l.volume.isCaughtUp }) {
 			response.GrantsAll = true
 			return response
@@ -41,7 +47,7 @@ func (m *Member) observePoll(p *peer, request *protocol.SyncRequest, isEqual boo
 	if mayLackVolumes || p.isFailing {
 		m.actions.PollPeers = append(m.actions.PollPeers, p.id)
 	}
-	p.bootID, p.isFailing = request.BootID, false
+	p.isFailing = false
 	for index := range request.Queries {
 		query := &request.Queries[index]
 		if query.IsAwaited {

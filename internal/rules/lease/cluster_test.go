@@ -48,7 +48,7 @@ func buildRoute(placement *clustermap.Placement) *clustermap.Route {
 func newCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t, placement: &clustermap.Placement{Volume: testVolume}}
 	for index := range spareIndex + 1 {
-		member := NewMember(clustermap.ServerID(index+1), 1, buildRoute)
+		member := c.newMember(clustermap.ServerID(index+1), 1)
 		c.servers = append(c.servers, &testServer{Member: member, journals: map[clustermap.VolumeID]*tombstone.Contents{}})
 	}
 	c.lastBootID = 1
@@ -59,6 +59,10 @@ func newCluster(t *testing.T) *testCluster {
 	})
 	c.deliverPolls()
 	return c
+}
+
+func (c *testCluster) newMember(id clustermap.ServerID, bootID clustermap.BootID) *Member {
+	return NewMember(NewBoot(clustermap.NewMap(), clustermap.Server{ID: id}, bootID, c.getWallTime), buildRoute)
 }
 
 // commitEpoch tells the first server alone of a new placement.
@@ -92,7 +96,7 @@ func stallDisks(servers []*testServer) {
 func (c *testCluster) restartServers(servers ...*testServer) {
 	for _, server := range servers {
 		c.lastBootID++
-		server.Member = NewMember(server.id, c.lastBootID, buildRoute)
+		server.Member = c.newMember(server.id, c.lastBootID)
 		for _, journal := range server.journals {
 			server.LoadJournal(journal.State)
 		}
@@ -152,7 +156,8 @@ func (c *testCluster) answerPoll(sender, receiver *testServer, poll *Poll) (deli
 	for _, query := range poll.Request.Queries {
 		receiver.persistUpdate(query.Volume, query.Route, nil)
 	}
-	response := receiver.AnswerPoll(poll.Request, c.getWallTime()+int64(receiver.clockSkew))
+	receiver.boot.addressBook.MergeServers(poll.Request.Sender)
+	response := receiver.AnswerPoll(poll.Request, c.getWallTime()+int64(receiver.clockSkew), c.now)
 	return func() {
 		previousCount := c.tombstoneCount
 		for _, delta := range response.Deltas {

@@ -52,6 +52,7 @@ type Round struct {
 	startTime Instant
 	// earlier holds the confirmations received before startTime, and replies those of this round.
 	earlier, replies       confirmations
+	pollers                map[clustermap.ServerID]*protocol.Pollers
 	repeatedSlots          slotSet
 	haveOlderLeasesExpired bool
 }
@@ -87,6 +88,7 @@ func (d *Deletion) Advance(now Instant) Step {
 	var round *Round
 	if now >= d.nextRoundTime {
 		round = &Round{Placement: d.placement, IsRepeat: d.nextRoundTime != 0, startTime: now, earlier: maps.Clone(d.bootIDs), replies: confirmations{}}
+		round.pollers = map[clustermap.ServerID]*protocol.Pollers{}
 		d.nextRoundTime = now + roundInterval
 	}
 	return Step{Round: round, WakeTime: min(d.nextRoundTime, d.deadline)}
@@ -106,7 +108,7 @@ func (d *Deletion) HandleReply(round *Round, server clustermap.ServerID, respons
 		d.nextRoundTime = 0
 	}
 
-	round.replies[server] = response.BootID
+	round.replies[server], round.pollers[server] = response.BootID, response.Pollers
 	round.haveOlderLeasesExpired = round.haveOlderLeasesExpired || response.HaveOlderLeasesExpired
 	if bootID, found := round.earlier[server]; found && bootID == response.BootID {
 		slot, _ := d.placement.FindSlot(server)
@@ -118,7 +120,7 @@ func (d *Deletion) HandleReply(round *Round, server clustermap.ServerID, respons
 	if d.quorumRound == nil {
 		d.quorumRound = round
 	}
-	if round.haveOlderLeasesExpired && round.replies.hasEveryHolder(d.placement) {
+	if round.haveOlderLeasesExpired && round.replies.hasEveryHolder(d.placement) && round.excludesOtherBoots() {
 		d.isConfirmedByAll = true
 	}
 }

@@ -1,7 +1,7 @@
 // Package lease holds the decisions of the sync, lease and delete protocol (docs/deletes.md).
 //
 // Its two state machines, Member and Deletion, do no I/O, read no clock and are deterministic.
-// Neither is safe for concurrent use.
+// Neither is safe for concurrent use. Boot decides which of the processes with one server ID is current.
 package lease
 
 import (

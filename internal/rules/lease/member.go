@@ -13,6 +13,7 @@ import (
 // The routes and tombstones of every received message are handled first, in three steps: PlanUpdate,
 // a durable write of its result, and ObserveJournal. Member therefore only sees durable state.
 type Member struct {
+	boot       *Boot
 	id         clustermap.ServerID
 	bootID     clustermap.BootID
 	buildRoute func(*clustermap.Placement) *clustermap.Route
@@ -25,6 +26,8 @@ type Member struct {
 	actions      Actions
 	// pendingFence is the fence that must be durable before a volume catches up, or zero.
 	pendingFence uint64
+	// isSuperseded is set once the process has left its volumes to a later boot.
+	isSuperseded bool
 }
 
 // Actions lists what the caller must do after an event. Entries may repeat.
@@ -62,9 +65,9 @@ func (s Status) GetMemberEpoch(self clustermap.ServerID, slot int) clustermap.Ep
 }
 
 // NewMember returns a member with no volumes. buildRoute adds addresses to an outgoing placement.
-func NewMember(id clustermap.ServerID, bootID clustermap.BootID, buildRoute func(*clustermap.Placement) *clustermap.Route) *Member {
+func NewMember(boot *Boot, buildRoute func(*clustermap.Placement) *clustermap.Route) *Member {
 	return &Member{
-		id: id, bootID: bootID, buildRoute: buildRoute, nextSequence: 1,
+		boot: boot, id: boot.RefreshEntry().ID, bootID: boot.id, buildRoute: buildRoute, nextSequence: 1,
 		volumes: map[clustermap.VolumeID]*volume{},
 		peers:   map[clustermap.ServerID]*peer{},
 	}
@@ -175,6 +178,7 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool) {
 	}
 	v.links = nil
 	slot, isMember := v.Placement.FindSlot(m.id)
+	isMember = isMember && !m.isSuperseded
 	if isMember != v.isMember || slot != v.slot {
 		v.slot, v.isMember, v.isCaughtUp, v.leaseExpiry = slot, isMember, false, 0
 		v.joinSequence = m.nextSequence
@@ -223,6 +227,7 @@ func (m *Member) ConfirmTombstone(request *protocol.TombstoneRequest, now Instan
 	if v != nil && v.isCaughtUp {
 		response.Epoch = v.Placement.Epoch
 		response.HaveOlderLeasesExpired = v.hasLeasedEpoch() && now >= v.leaseEpochStart+Duration
+		response.Pollers = v.listPollers(now)
 	}
 	return response
 }

@@ -25,9 +25,12 @@ const (
 
 // peer is another server that shares, or once shared, a volume with this one.
 type peer struct {
-	id     clustermap.ServerID
-	bootID clustermap.BootID
-	links  []*link
+	id    clustermap.ServerID
+	links []*link
+	// bootID is that of the peer's last poll. The grants to it end at grantExpiry, and those to any other
+	// process of the peer at otherBootGrantExpiry.
+	bootID                            clustermap.BootID
+	grantExpiry, otherBootGrantExpiry Instant
 	// digest is the sum of the digests of the volumes of links.
 	digest uint64
 	// sharedGrant is the last grant for all volumes. It covers the links that existed at its poll.
@@ -46,7 +49,6 @@ type peer struct {
 
 // Poll is a poll in flight. It ends with one call of FinishPoll or FailPoll.
 type Poll struct {
-	// Request lacks the address of Sender, which the caller adds.
 	Request *protocol.SyncRequest
 
 	peer      *peer
@@ -96,11 +98,11 @@ func (m *Member) getDueTime(p *peer, now Instant) Instant {
 // StartPoll returns the poll to send to a peer that Actions.PollPeers has named. If none is due, it
 // returns nil and the time of the next one. The caller calls it again after each poll has ended.
 func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant) {
-	p := m.peers[id]
+	p, self := m.peers[id], m.refreshBoot()
 	if dueTime := m.getDueTime(p, now); dueTime > now {
 		return nil, dueTime
 	}
-	request := &protocol.SyncRequest{Sender: clustermap.Server{ID: m.id}, BootID: m.bootID, Digest: p.digest}
+	request := &protocol.SyncRequest{Sender: self, BootID: m.bootID, Digest: p.digest}
 	poll := &Poll{Request: request, peer: p, sequence: m.nextSequence, startTime: now}
 	m.nextSequence++
 	p.isPolling = true
@@ -152,6 +154,12 @@ func (l *link) queueQuery() { l.priority, l.peer.isSettled = max(l.priority, bac
 
 // FinishPoll ends a poll with its response. The caller has persisted each delta or removed it.
 func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Instant) {
+	if response.Successor != nil {
+		m.boot.addressBook.MergeServers(*response.Successor)
+		m.FailPoll(poll, now)
+		m.refreshBoot()
+		return
+	}
 	p := poll.peer
 	p.isPolling, p.isFailing = false, false
 	received := grant{sequence: poll.sequence, expiry: poll.startTime + grantLifetime, wallTime: response.WallTime}

@@ -174,6 +174,7 @@ func (m *Member) updateCatchUp(v *volume) {
 	if !merged.isQuorum() || intact.countSlots() < clustermap.MinIntactJournalCount {
 		return
 	}
+	m.boot.establish()
 	v.isCaughtUp = true
 	if v.Condition == tombstone.Damaged {
 		m.actions.MarkIntact = append(m.actions.MarkIntact, v.id)

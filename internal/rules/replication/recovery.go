@@ -19,6 +19,8 @@ type Replica interface {
 	IsJournalCaughtUp() bool
 	// SyncJournal returns once a quorum has granted polls that started after the call.
 	SyncJournal(ctx context.Context) error
+	// ConfirmBoots completes a lease.BootQuery. The calls to superseded processes of the peers then fail.
+	ConfirmBoots(ctx context.Context, placement *clustermap.Placement) error
 	// ApplyFreezeMark persists the committed route of a peer, which may be nil.
 	ApplyFreezeMark(route *clustermap.Route) error
 
@@ -35,6 +37,8 @@ type Replica interface {
 type Recovery struct {
 	self    clustermap.ServerID
 	replica Replica
+	// hasConfirmedBoots stays true, because any later boot of a peer lists this log before it takes uploads.
+	hasConfirmedBoots bool
 	// copiedBootIDs holds the last log of each peer that was copied while another peer was down.
 	copiedBootIDs map[clustermap.ServerID]clustermap.BootID
 }
@@ -58,6 +62,12 @@ func (r *Recovery) MergePeers(ctx context.Context) error {
 	placement := r.replica.GetListedPlacement()
 	if placement == nil || !r.replica.IsJournalCaughtUp() {
 		return errNotListed
+	}
+	if !r.hasConfirmedBoots {
+		if err := r.replica.ConfirmBoots(ctx, placement); err != nil {
+			return err
+		}
+		r.hasConfirmedBoots = true
 	}
 	sources, err := r.probePeers(ctx, placement)
 	if err != nil {

@@ -13,17 +13,20 @@ import (
 const duplicateTimeout = 250 * time.Millisecond
 
 // CheckDuplicate fails if a server with this ID answers on its previous address, as after a copy of its disks.
-// A delete would reach one of the two, and the other would keep its lease. It must be called before Run,
-// which persists the new address, and before the server accepts calls.
+// The start would supersede that server. It must be called before Run, which announces the new boot, and
+// before the server accepts calls.
 func (s *Service) CheckDuplicate(ctx context.Context) error {
 	if s.previousAddress == "" {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, duplicateTimeout)
+	callCtx, cancel := context.WithTimeout(ctx, duplicateTimeout)
 	defer cancel()
 	peer, request := transport.Peer{Address: s.previousAddress, ID: s.node.ID}, &protocol.AddressExchange{}
-	if _, err := protocol.ExchangeAddresses.Call(ctx, s.node.Client, peer, request); err == nil {
+	if _, err := protocol.ExchangeAddresses.Call(callCtx, s.node.Client, peer, request); err == nil {
 		return fmt.Errorf("server %s is already running on %s: stop it, or start this server on empty directories", peer.ID, peer.Address)
+	}
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("the start was canceled during the check for server %s on %s: %w", peer.ID, peer.Address, err)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -17,8 +18,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
-	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
-	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -35,39 +34,29 @@ const (
 	maxConcurrentExchanges = 2048
 )
 
-var peersFile = datadir.StateFile{Name: "peers", Format: fileheader.Format{Magic: "BELLPEER", Version: 1}}
-
-type storedPeers struct {
-	Servers []clustermap.Server `cbor:"1,keyasint"`
-	Masters []string            `cbor:"2,keyasint"`
-}
-
 // Service keeps a server's address book current and persisted.
 type Service struct {
 	node    *node.Node
 	masters *leaderclient.Client
-	// self is the server's true entry, apart from its version.
-	self   clustermap.Server
-	stored storedPeers
+	stored  atomic.Pointer[storedPeers]
+	// writeSlot serializes the writes of the peers file.
+	writeSlot *semaphore.Weighted
 	// previousAddress is set if the server was last known on another address.
 	previousAddress string
-	// wasCorrected is set when an exchange changes the entry of a third server.
+	// wasCorrected is set when an exchange changes the address of a third server.
 	wasCorrected atomic.Bool
 	wakeUp       wait.Signal
 }
 
-// Open loads the persisted peers and enters the server into n.Map with address and rack.
+// Open loads the persisted peers, and starts the boot of n with address and rack.
 func Open(n *node.Node, masters *leaderclient.Client, address, rack string) *Service {
-	service := &Service{node: n, masters: masters, self: clustermap.Server{ID: n.ID, Address: address, Rack: rack}, wakeUp: wait.NewSignal()}
-	if err := n.Directories.ReadState(peersFile, &service.stored); err != nil {
-		n.Logger.Debug("starting without persisted peers", "error", err)
-	}
-	n.Map.MergeServers(service.stored.Servers...)
-	masters.AddAddresses(service.stored.Masters)
-	if previous := n.Self().Address; previous != address {
+	service := &Service{node: n, masters: masters, writeSlot: semaphore.NewWeighted(1), wakeUp: wait.NewSignal()}
+	service.loadPeers()
+	if previous := n.GetPeer(n.ID).Address; previous != address {
 		service.previousAddress = previous
 	}
-	service.mergeServers(nil)
+	n.StartBoot(address, rack)
+	protocol.ConfirmBoots.Handle(n.Server, service.handleConfirmBoots)
 	protocol.ExchangeAddresses.Handle(n.Server, service.handleExchange)
 	return service
 }
@@ -82,13 +71,15 @@ func (s *Service) Run(ctx context.Context) {
 			round = 0
 		}
 		isFast := round < fastRoundCount
-		s.mergeServers(nil)
+		s.node.Boot.RefreshEntry()
 		servers := s.node.Map.ListServers()
 		digest := computeDigest(servers)
 		for _, address := range s.chooseAddresses(servers, isFast, announced) {
 			exchanges.Go(func() error { return s.exchangeWith(ctx, address, digest) })
 		}
-		s.persistPeers(servers)
+		if err := s.persistPeers(ctx); err != nil {
+			s.node.Logger.Debug("cannot persist peers", "error", err)
+		}
 		if wait.Sleep(ctx, fastInterval) && !isFast {
 			s.wakeUp.Wait(ctx, steadyInterval-fastInterval)
 		}
@@ -171,36 +162,14 @@ func buildResponse(request *protocol.AddressExchange, servers []clustermap.Serve
 func (s *Service) mergeReceived(servers []clustermap.Server) {
 	isCorrection := len(servers) > 1 && slices.ContainsFunc(servers, func(server clustermap.Server) bool {
 		known, _ := s.node.Map.GetServer(server.ID)
-		return server.Version > known.Version
+		return server.Version > known.Version && server.Address != known.Address
 	})
-	s.mergeServers(servers)
+	s.node.Map.MergeServers(servers...)
+	s.node.Boot.RefreshEntry()
 	if isCorrection {
 		s.wasCorrected.Store(true)
 		s.wakeUp.Notify()
 	}
-}
-
-// mergeServers merges entries, then raises the server's own above any that contradicts it. The wall
-// clock makes it unlikely that a server with an old disk uses a version twice.
-func (s *Service) mergeServers(servers []clustermap.Server) {
-	s.node.Map.MergeServers(servers...)
-	if known := s.node.Self(); known.Address != s.self.Address || known.Rack != s.self.Rack {
-		corrected := s.self
-		corrected.Version = max(known.Version+1, uint64(time.Now().UnixMicro()))
-		s.node.Map.MergeServers(corrected)
-	}
-}
-
-func (s *Service) persistPeers(servers []clustermap.Server) {
-	current := storedPeers{Servers: servers, Masters: slices.Sorted(slices.Values(s.masters.Addresses()))}
-	if computeDigest(current.Servers) == computeDigest(s.stored.Servers) && slices.Equal(current.Masters, s.stored.Masters) {
-		return
-	}
-	if err := s.node.Directories.WriteState(peersFile, current); err != nil {
-		s.node.Logger.Debug("cannot persist peers", "error", err)
-		return
-	}
-	s.stored = current
 }
 
 // computeDigest is independent of the order of servers. Their IDs are random, so no hash is needed.

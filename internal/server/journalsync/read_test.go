@@ -18,7 +18,7 @@ func startUnansweredRead() (*Table, lease.Read) {
 	for slot := range placement.Members {
 		placement.Members[slot] = clustermap.ServerID(slot + 1)
 	}
-	member := lease.NewMember(placement.Members[0], 1, nil)
+	member := lease.NewMember(lease.NewBoot(clustermap.NewMap(), clustermap.Server{ID: placement.Members[0]}, 1, time.Now().UnixNano), nil)
 	member.LoadJournal(tombstone.State{Placement: placement})
 	read, _ := member.StartRead(testVolume, 0, 0)
 	member.TakeActions()

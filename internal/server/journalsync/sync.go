@@ -43,7 +43,6 @@ func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
 			continue
 		}
 		t.metrics.polls.Inc()
-		poll.Request.Sender = t.node.Self()
 		sendTime := time.Now()
 		response, err := t.sendPoll(peer, poll.Request)
 		if err != nil {
@@ -159,7 +158,7 @@ func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protoc
 	// is, this server polls the sender, which then polls back.
 	t.runWrites(writes)
 	var response *protocol.SyncResponse
-	t.applyEvent(func() { response = t.member.AnswerPoll(request, time.Now().UnixNano()) })
+	t.applyEvent(func() { response = t.member.AnswerPoll(request, time.Now().UnixNano(), t.readClock()) })
 	response.Fence = t.node.Directories.Fence()
 	return response, nil
 }

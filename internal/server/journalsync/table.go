@@ -66,7 +66,7 @@ func Open(n *node.Node) (*Table, error) {
 		node: n, journals: journals, metrics: newMetrics(n.Metrics), startTime: time.Now(),
 		syncErrorLog:    rate.Sometimes{Interval: time.Minute},
 		started:         make(chan struct{}),
-		member:          lease.NewMember(n.ID, n.BootID, n.Map.BuildRoute),
+		member:          lease.NewMember(n.Boot, n.Map.BuildRoute),
 		pollers:         map[clustermap.ServerID]wait.Signal{},
 		readWakeups:     map[clustermap.VolumeID]chan struct{}{},
 		deletes:         map[photoid.ID]*pendingDelete{},

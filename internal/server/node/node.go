@@ -9,13 +9,16 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
 
 // Node is one running storage server. Its fields do not change.
 type Node struct {
-	ID          clustermap.ServerID
-	BootID      clustermap.BootID
+	ID     clustermap.ServerID
+	BootID clustermap.BootID
+	// Boot is set by StartBoot.
+	Boot        *lease.Boot
 	Directories *datadir.Set
 	// Map is the routing cache. Membership never follows from it.
 	Map       *clustermap.Map
@@ -34,8 +37,5 @@ func (n *Node) GetPeer(id clustermap.ServerID) transport.Peer {
 	return transport.Peer{Address: server.Address, ID: id}
 }
 
-// Self returns the node's own address book entry.
-func (n *Node) Self() clustermap.Server {
-	server, _ := n.Map.GetServer(n.ID)
-	return server
-}
+// Self returns the entry of this process. Map holds a later one if the process is superseded.
+func (n *Node) Self() clustermap.Server { return n.Boot.RefreshEntry() }

@@ -92,6 +92,10 @@ func (c *recoveringLog) SyncJournal(ctx context.Context) error {
 	return c.members.AcquireLease(ctx, c.replica.volume, 0)
 }
 
+func (c *recoveringLog) ConfirmBoots(ctx context.Context, placement *clustermap.Placement) error {
+	return c.node.ConfirmBoots(ctx, placement)
+}
+
 func (c *recoveringLog) ApplyFreezeMark(route *clustermap.Route) error {
 	return c.applyFreezeMark(route)
 }

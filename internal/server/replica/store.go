@@ -3,6 +3,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -65,7 +66,7 @@ type replica struct {
 	// listing locks it, so it includes every upload that passed the check.
 	barrier sync.RWMutex
 	// caughtUp is closed once the log holds every acknowledged upload. That stays true, because each
-	// later acknowledgement needs this log.
+	// later acknowledgement needs this log or that of a later boot.
 	caughtUp            chan struct{}
 	isRecoveryStarted   atomic.Bool
 	isSizeReportPending atomic.Bool
@@ -146,7 +147,8 @@ func (s *Store) Find(id photoid.ID) (vfs.Section, error) {
 				return record, nil
 			}
 		}
-		if isCaughtUp && s.isOpen(r) {
+		// A later boot of this server may have taken the needle. A quorum then refuses the sync.
+		if isCaughtUp && s.isOpen(r) && s.members.AcquireLease(context.Background(), id.Volume, 0) == nil {
 			return vfs.Section{}, errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
 		}
 	} else if !s.requestLog(id.Volume) {

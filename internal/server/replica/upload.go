@@ -197,7 +197,7 @@ func (r *replica) waitUntilCaughtUp(ctx context.Context) bool {
 func (s *Store) replicateNeedle(ctx context.Context, secondary transport.Peer, header needle.Header, content []byte) error {
 	callCtx, cancel := context.WithTimeout(ctx, getTransferTimeout(int64(len(content))))
 	defer cancel()
-	request := &protocol.ReplicateRequest{ID: header.ID, ContentType: header.ContentType}
+	request := &protocol.ReplicateRequest{ID: header.ID, ContentType: header.ContentType, Primary: s.node.ID, PrimaryVersion: s.node.Self().Version}
 	startTime := time.Now()
 	_, reply, err := protocol.Replicate.CallWithBody(callCtx, s.node.Client, secondary, request, transport.Body{Parts: [][]byte{content}})
 	if err == nil {
@@ -242,6 +242,10 @@ func (s *Store) appendAsSecondary(ctx context.Context, request *protocol.Replica
 		return err
 	}
 	return s.appendIfWritable(ctx, slot, request.ID.Volume, func(r *replica, _ int64) error {
+		// A later boot of the primary names itself before it lists this log, which takes the barrier.
+		if err := s.node.Map.CheckBoot(request.Primary, request.PrimaryVersion); err != nil {
+			return errcode.Unavailable.Errorf("%v", err)
+		}
 		if _, found := r.log.Find(request.ID); found {
 			return nil
 		}

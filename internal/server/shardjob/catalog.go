@@ -48,6 +48,9 @@ type catalog struct {
 // buildCatalog freezes and lists the logs on the sources of the job. shardHolders are the preferred
 // sources of the placement's generation.
 func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.ShardHolder) (*catalog, error) {
+	if err := e.node.ConfirmBoots(ctx, e.placement); err != nil {
+		return nil, err
+	}
 	logs, err := e.listLogs(ctx)
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
@@ -57,7 +58,10 @@ func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.
 		Metrics:     prometheus.NewRegistry(),
 		MarkChanged: func(clustermap.VolumeID) {},
 	}
-	clusterMap.MergeServers(clustermap.Server{ID: started.ID, Address: listener.Addr().String(), Version: started.Self().Version + 1})
+	started.StartBoot(listener.Addr().String(), "")
+	protocol.ConfirmBoots.Handle(started.Server, func(_ context.Context, _ *transport.Call, request *protocol.BootRequest) (*protocol.BootResponse, error) {
+		return started.Boot.AnswerQuery(request), nil
+	})
 	go func() { _ = started.Server.Serve(listener, http.NotFoundHandler()) }()
 	t.Cleanup(func() { Stop(started) })
 	return started

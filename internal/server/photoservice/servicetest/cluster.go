@@ -126,7 +126,8 @@ func (c *Cluster) NewReader() *router.Reader {
 
 // AnnounceAddress gives moved a new address in every map.
 func (c *Cluster) AnnounceAddress(moved *Server, address string) {
-	entry := clustermap.Server{ID: moved.Node.ID, Address: address, Version: moved.Node.Self().Version + 1}
+	known, _ := moved.Node.Map.GetServer(moved.Node.ID)
+	entry := clustermap.Server{ID: moved.Node.ID, Address: address, Version: known.Version + 1}
 	c.publishDelta(&clustermap.Delta{Servers: []clustermap.Server{entry}}, c.Servers)
 }
 
