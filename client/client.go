@@ -6,10 +6,10 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"net/http"
 	"strings"
 	"sync/atomic"
 
+	"github.com/bellhaven-photos/bellstore/internal/contenttype"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -105,7 +105,7 @@ func (c *Client) Put(ctx context.Context, content []byte, contentType string) (I
 		return ID{}, ErrClosed
 	}
 	if contentType = strings.TrimSpace(contentType); contentType == "" {
-		contentType = http.DetectContentType(content)
+		contentType = contenttype.Detect(content, "")
 	}
 	id, err := c.reader.Upload(ctx, content, contentType)
 	return ID{id}, convertError(err)

@@ -2,52 +2,44 @@ package cli
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
-	"sort"
 	"strings"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
-// manifest is an append-only file of "ID<TAB>path" lines. A nil *manifest is empty and records nothing.
+// manifestKind says what follows the ID in the lines of a manifest.
+type manifestKind int
+
+const (
+	// pathManifest has paths. They match together with the checksum in the ID, so a changed file is uploaded again.
+	pathManifest manifestKind = iota
+	// keyManifest has the keys of --from-urls. They match alone, so a resumed run downloads nothing twice.
+	keyManifest
+)
+
+// manifest is an append-only file of "ID<TAB>name" lines. A nil *manifest is empty and records nothing.
 type manifest struct {
 	file             *os.File
+	kind             manifestKind
 	workingDirectory string
-	// entries indexes the lines of earlier runs, sorted by checksum and path hash. Of the lines with one ID, it has the last.
-	entries []manifestEntry
-	// checksumMutexes guard isAssigned of the entries, by their checksum.
-	checksumMutexes [256]sync.Mutex
-}
-
-// manifestEntry locates a line in the file. It has the content checksum that every ID carries, so a changed
-// file is uploaded again.
-type manifestEntry struct {
-	checksum, pathHash uint32
-	cookie             uint64
-	offset             int64
-	length             int32
-	// isAssigned is set once the line is known to belong to an existing file.
-	isAssigned bool
-}
-
-func (e *manifestEntry) compareKey(contentChecksum, pathHash uint32) int {
-	return cmp.Or(cmp.Compare(e.checksum, contentChecksum), cmp.Compare(e.pathHash, pathHash))
+	// The indexes cover the lines of earlier runs. Only a pathManifest has byID and unassigned. The latter has
+	// the lines, by checksum, that are not yet known to belong to an existing file.
+	byName, byID, unassigned *lineIndex
 }
 
 // openManifest reads and locks the manifest at path, creating it if necessary. It returns nil for "".
-func openManifest(path string) (*manifest, error) {
+func openManifest(path string, kind manifestKind) (*manifest, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -60,10 +52,9 @@ func openManifest(path string) (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &manifest{file: file, workingDirectory: workingDirectory}
+	m := &manifest{file: file, kind: kind, workingDirectory: workingDirectory}
 	if err := m.loadUploads(); err != nil {
-		file.Close()
-		return nil, fmt.Errorf("manifest %s: %w", quoteIfNeeded(path), err)
+		return nil, errors.Join(fmt.Errorf("manifest %s: %w", quoteIfNeeded(path), err), m.closeFiles())
 	}
 	return m, nil
 }
@@ -72,79 +63,106 @@ func (m *manifest) loadUploads() error {
 	if err := unix.Flock(int(m.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return fmt.Errorf("locked by another put command: %w", err)
 	}
+	info, err := m.file.Stat()
+	if err != nil {
+		return err
+	}
+	indexes := []**lineIndex{&m.byName}
+	if m.kind == pathManifest {
+		indexes = append(indexes, &m.byID, &m.unassigned)
+	}
+	for _, index := range indexes {
+		if *index, err = newLineIndex(filepath.Dir(m.file.Name()), info.Size()/photoid.TextSize); err != nil {
+			return err
+		}
+	}
+	err = m.indexLines()
+	for _, index := range indexes {
+		err = errors.Join(err, (*index).finishWrites())
+	}
+	return err
+}
+
+func (m *manifest) indexLines() error {
 	scanner := bufio.NewScanner(m.file)
 	scanner.Split(scanLinesWithEnds)
 	var offset int64
-	for lineNumber := 1; scanner.Scan(); lineNumber++ {
+	isTerminated := true
+	for lineNumber := 1; scanner.Scan() && scanner.Err() == nil; lineNumber++ {
 		text := scanner.Text()
-		if line, err := parseManifestLine(text); err == nil {
-			m.entries = append(m.entries, manifestEntry{
-				checksum: line.fields.Checksum, pathHash: m.hashPath(line.path), cookie: line.fields.Cookie, offset: offset, length: int32(len(text)),
-			})
-		} else if !truncatedIDPattern.MatchString(text) {
-			return errcode.InvalidArgument.Errorf(`line %d is not of the form "ID<TAB>path"`, lineNumber)
+		line, err := parseManifestLine(text)
+		if err != nil && !truncatedIDPattern.MatchString(text) {
+			return errcode.InvalidArgument.Errorf(`line %d is not of the form "ID<TAB>path" or "ID<TAB>KEY"`, lineNumber)
+		}
+		if isTerminated = strings.ContainsAny(text, "\r\n"); !isTerminated && err == nil && m.kind == keyManifest {
+			// A key that a crash has cut short may be another key, which would then map to the wrong photo.
+			return m.file.Truncate(offset)
+		}
+		if err == nil {
+			m.indexLine(line, lineRange{offset, uint32(len(text))})
 		}
 		offset += int64(len(text))
 	}
-	if err := scanner.Err(); err != nil {
-		return err
-	}
-	slices.SortFunc(m.entries, func(a, b manifestEntry) int {
-		return cmp.Or(cmp.Compare(a.cookie, b.cookie), cmp.Compare(b.offset, a.offset))
-	})
-	m.entries = slices.CompactFunc(m.entries, func(a, b manifestEntry) bool { return a.cookie == b.cookie && a.checksum == b.checksum })
-	slices.SortFunc(m.entries, func(a, b manifestEntry) int {
-		return cmp.Or(a.compareKey(b.checksum, b.pathHash), cmp.Compare(b.offset, a.offset))
-	})
-	return m.terminateLastLine()
-}
-
-// terminateLastLine keeps the next line apart from one that a crash left incomplete.
-func (m *manifest) terminateLastLine() error {
-	info, err := m.file.Stat()
-	if err != nil || info.Size() == 0 {
-		return err
-	}
-	var lastByte [1]byte
-	if _, err := m.file.ReadAt(lastByte[:], info.Size()-1); err != nil || lastByte[0] == '\n' {
+	if err := scanner.Err(); err != nil || isTerminated {
 		return err
 	}
 	return m.appendLine("")
 }
 
-// normalizePath also removes surrounding spaces, which a line cannot tell from padding.
-func (m *manifest) normalizePath(path string) string {
-	if path = strings.TrimSpace(path); !filepath.IsAbs(path) {
-		path = filepath.Join(m.workingDirectory, path)
+func (m *manifest) indexLine(line manifestLine, location lineRange) {
+	m.byName.addLine(m.buildNameKey(line.name, line.fields.Checksum), location)
+	if m.kind == pathManifest {
+		m.byID.addLine(line.id.String(), location)
+		m.unassigned.addLine(fmt.Sprint(line.fields.Checksum), location)
 	}
-	return filepath.Clean(path)
 }
 
-func (m *manifest) hashPath(path string) uint32 {
-	return checksum.Compute([]byte(m.normalizePath(path)))
+// buildNameKey removes the spaces around a path, which a line cannot tell from padding.
+func (m *manifest) buildNameKey(name string, contentChecksum uint32) string {
+	if m.kind == keyManifest {
+		return name
+	}
+	if name = strings.TrimSpace(name); !filepath.IsAbs(name) {
+		name = filepath.Join(m.workingDirectory, name)
+	}
+	return fmt.Sprint(contentChecksum, ":", filepath.Clean(name))
 }
 
-func (m *manifest) readLine(entry *manifestEntry) (manifestLine, error) {
-	text := make([]byte, entry.length)
-	if _, err := m.file.ReadAt(text, entry.offset); err != nil {
+func (m *manifest) readLine(location lineRange) (manifestLine, error) {
+	text := make([]byte, location.length)
+	if _, err := m.file.ReadAt(text, location.offset); err != nil {
 		return manifestLine{}, err
 	}
 	return parseManifestLine(string(text))
 }
 
-// findByPath returns the ID under which an earlier run uploaded content with this checksum from path.
-func (m *manifest) findByPath(path string, contentChecksum uint32) (id client.ID, found bool, err error) {
+// readCurrentLine also reports whether the line is the last with its ID. A rename supersedes the earlier ones.
+func (m *manifest) readCurrentLine(location lineRange) (line manifestLine, isCurrent bool, err error) {
+	if line, err = m.readLine(location); err != nil || m.kind == keyManifest {
+		return line, err == nil, err
+	}
+	_, err = m.byID.searchLines(line.id.String(), func(other lineRange) (lineVerdict, error) {
+		if isCurrent = other == location; isCurrent {
+			return lineVerdict{isMatch: true}, nil
+		}
+		otherLine, err := m.readLine(other)
+		return lineVerdict{isMatch: otherLine.id == line.id}, err
+	})
+	return line, isCurrent, err
+}
+
+// findByName returns the ID under which an earlier run uploaded name. A keyManifest ignores contentChecksum.
+func (m *manifest) findByName(name string, contentChecksum uint32) (id client.ID, found bool, err error) {
 	if m == nil {
 		return id, false, nil
 	}
-	pathHash := m.hashPath(path)
-	index := sort.Search(len(m.entries), func(index int) bool { return m.entries[index].compareKey(contentChecksum, pathHash) >= 0 })
-	for ; index < len(m.entries) && m.entries[index].compareKey(contentChecksum, pathHash) == 0; index++ {
-		if line, err := m.readLine(&m.entries[index]); err != nil || m.normalizePath(line.path) == m.normalizePath(path) {
-			return line.id, err == nil, err
-		}
-	}
-	return id, false, nil
+	key := m.buildNameKey(name, contentChecksum)
+	found, err = m.byName.searchLines(key, func(location lineRange) (lineVerdict, error) {
+		line, isCurrent, err := m.readCurrentLine(location)
+		id = line.id
+		return lineVerdict{isMatch: isCurrent && m.buildNameKey(line.name, line.fields.Checksum) == key}, err
+	})
+	return id, found, err
 }
 
 // findRenamed returns the ID of a line whose path no longer has its content, and whose photo passes isEqual.
@@ -153,36 +171,25 @@ func (m *manifest) findRenamed(contentChecksum uint32, isEqual func(client.ID) (
 	if m == nil {
 		return id, false, nil
 	}
-	mutex := &m.checksumMutexes[int(contentChecksum)%len(m.checksumMutexes)]
-	mutex.Lock()
-	defer mutex.Unlock()
-	index := sort.Search(len(m.entries), func(index int) bool { return m.entries[index].checksum >= contentChecksum })
-	for ; index < len(m.entries) && m.entries[index].checksum == contentChecksum; index++ {
-		entry := &m.entries[index]
-		if entry.isAssigned {
-			continue
+	found, err = m.unassigned.searchLines(fmt.Sprint(contentChecksum), func(location lineRange) (lineVerdict, error) {
+		line, isCurrent, err := m.readCurrentLine(location)
+		if err != nil || !isCurrent || hasChecksum(line.name, line.fields.Checksum) {
+			return lineVerdict{removesLine: true}, err
 		}
-		line, err := m.readLine(entry)
-		if err != nil {
-			return id, false, err
-		}
-		if entry.isAssigned = hasChecksum(line.path, contentChecksum); entry.isAssigned {
-			continue
-		}
-		if entry.isAssigned, err = isEqual(line.id); entry.isAssigned || err != nil {
-			return line.id, entry.isAssigned, err
-		}
-	}
-	return id, false, nil
+		id = line.id
+		isMatch, err := isEqual(id)
+		return lineVerdict{isMatch: isMatch, removesLine: isMatch}, err
+	})
+	return id, found, err
 }
 
-// hasChecksum reports whether path is a readable regular file with the expected checksum.
+// hasChecksum reports whether path is a readable regular file with the expected checksum. No photo is empty.
 func hasChecksum(path string, expected uint32) bool {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() > needle.MaxContentSize {
 		return false
 	}
 	content, err := os.ReadFile(path)
-	return err == nil && checksum.Compute(content) == expected
+	return err == nil && len(content) > 0 && checksum.Compute(content) == expected
 }
 
 // appendLine is safe for concurrent use: os.File serializes whole writes.
@@ -198,5 +205,9 @@ func (m *manifest) Close() error {
 	if m == nil {
 		return nil
 	}
-	return errors.Join(m.file.Sync(), vfs.OS.SyncDirectory(filepath.Dir(m.file.Name())), m.file.Close())
+	return errors.Join(m.file.Sync(), vfs.OS.SyncDirectory(filepath.Dir(m.file.Name())), m.closeFiles())
+}
+
+func (m *manifest) closeFiles() error {
+	return errors.Join(m.file.Close(), m.byName.Close(), m.byID.Close(), m.unassigned.Close())
 }

@@ -3,8 +3,6 @@ package cli
 import (
 	"bytes"
 	"regexp"
-	"strconv"
-	"strings"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -13,28 +11,23 @@ import (
 // truncatedIDPattern matches a blank line, or one that a crash cut off within its ID.
 var truncatedIDPattern = regexp.MustCompile(`^[\s\x{feff}]*[[:alnum:]]{0,31}[\s\x00]*$`)
 
-// manifestLine is one "ID<TAB>path" line.
+// manifestLine is one "ID<TAB>name" line. The name is a path or a key.
 type manifestLine struct {
 	id     client.ID
 	fields photoid.ID
-	path   string
+	name   string
 }
 
-func formatManifestLine(id client.ID, path string) string {
-	return id.String() + "\t" + quoteIfNeeded(path)
+func formatManifestLine(id client.ID, name string) string {
+	return id.String() + "\t" + quoteIfNeeded(name)
 }
 
-// parseManifestLine ignores padding, and the columns after the path. A path with a tab is always quoted.
+// parseManifestLine ignores the columns after the name.
 func parseManifestLine(text string) (line manifestLine, err error) {
-	// An editor may add a byte order mark, and a power loss may leave NUL bytes.
-	idText, path, _ := strings.Cut(strings.Trim(text, "\ufeff\x00 \t"), "\t")
-	path, _, _ = strings.Cut(strings.TrimSpace(path), "\t")
-	line.path = strings.TrimSpace(path)
-	if unquoted, err := strconv.Unquote(line.path); err == nil && line.path[0] == '"' {
-		line.path = unquoted
-	}
-	if line.fields, err = photoid.Parse(idText); err == nil {
-		line.id, err = client.ParseID(idText)
+	cells := append(splitCells(text), "", "")
+	line.name = cells[1]
+	if line.fields, err = photoid.Parse(cells[0]); err == nil {
+		line.id, err = client.ParseID(cells[0])
 	}
 	return line, err
 }

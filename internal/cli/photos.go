@@ -18,27 +18,32 @@ import (
 const maxConcurrentDeleteCount = 32
 
 // photoAction is the body of a command whose arguments are photo IDs.
-type photoAction func(ctx context.Context, connection *connectionFlags, store *client.Client, ids []client.ID) error
+type photoAction func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error
 
 // attachPhotoAction makes command parse all of its arguments, connect with scope, and run action.
 func attachPhotoAction(command *cobra.Command, scope auth.Scope, action photoAction) *cobra.Command {
 	connection := addConnectionFlags(command.Flags(), defaultPhotoTimeout)
 	command.ValidArgsFunction = cobra.NoFileCompletions
-	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
-		ids := make([]client.ID, len(arguments))
-		for index, argument := range arguments {
-			if ids[index], err = client.ParseID(argument); err != nil {
-				return fmt.Errorf("argument %d: %w", index+1, err)
-			}
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		input, err := parseIDArguments(arguments, command.InOrStdin())
+		if err != nil {
+			return err
 		}
 		store, err := connection.openPhotoClient(command.Context(), scope)
 		if err != nil {
 			return err
 		}
 		defer store.Close()
-		return action(command.Context(), connection, store, ids)
+		return action(command.Context(), connection, store, input)
 	}
 	return command
+}
+
+func (i idInput) getSingleID() (client.ID, error) {
+	if len(i.ids) != 1 {
+		return client.ID{}, errcode.InvalidArgument.Errorf("expected exactly one photo ID as an argument")
+	}
+	return i.ids[0], nil
 }
 
 // getResult is the JSON form of a photo. It has either Path or Content.
@@ -51,17 +56,40 @@ type getResult struct {
 }
 
 func newGetCommand(output *printer) *cobra.Command {
-	command := &cobra.Command{Use: "get ID [-o FILE]", Short: "Download a photo", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:   "get (ID [-o FILE] | --output-directory DIR (ID... | -))",
+		Short: "Download photos",
+		Long: `Download one photo, or with --output-directory any number. "-" reads one ID per line from standard input.
+
+Each file in the directory is named by its ID. One that has the right checksum already is not downloaded again.`,
+		Example: "  bellstore list | bellstore get --output-directory backup -",
+		Args:    cobra.MinimumNArgs(1),
+	}
 	path := command.Flags().StringP("output", "o", "", "write the photo to this `file` instead of standard output")
-	return attachPhotoAction(command, auth.ScopeShards, func(ctx context.Context, connection *connectionFlags, store *client.Client, ids []client.ID) error {
-		if *path == "" && !output.isJSON && isTerminal(output.stdout) {
+	export := &exporter{output: output}
+	command.Flags().StringVar(&export.directoryPath, "output-directory", "", "write each photo to a file in this `directory`")
+	command.Flags().BoolVar(&export.ignoresMissing, "ignore-missing", false, "with --output-directory, skip the photos that are deleted or were never stored")
+	concurrency := addConcurrencyFlag(command.Flags(), defaultConcurrency, "downloads")
+	return attachPhotoAction(command, auth.ScopeShards, func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error {
+		export.getPhoto = func(ctx context.Context, id client.ID) (*client.Photo, error) {
+			return runRequest(ctx, connection, func(ctx context.Context) (*client.Photo, error) { return store.Get(ctx, id) })
+		}
+		id, err := input.getSingleID()
+		switch {
+		case export.directoryPath != "" && *path != "":
+			return errcode.InvalidArgument.Errorf("--output and --output-directory exclude each other")
+		case export.directoryPath != "":
+			return export.exportPhotos(ctx, input, *concurrency)
+		case err != nil:
+			return fmt.Errorf("%w, or --output-directory", err)
+		case *path == "" && !output.isJSON && isTerminal(output.stdout):
 			return errcode.InvalidArgument.Errorf("standard output is a terminal: use -o FILE, or -o - to print the photo anyway")
 		}
-		photo, err := runRequest(ctx, connection, func(ctx context.Context) (*client.Photo, error) { return store.Get(ctx, ids[0]) })
+		photo, err := export.getPhoto(ctx, id)
 		if err != nil {
 			return err
 		}
-		return writePhoto(output, ids[0], photo, *path)
+		return writePhoto(output, id, photo, *path)
 	})
 }
 
@@ -100,26 +128,29 @@ func writeOutputFile(path string, content []byte) error {
 }
 
 func newDeleteCommand(output *printer) *cobra.Command {
-	command := &cobra.Command{Use: "delete ID...", Short: "Delete photos", Args: cobra.MinimumNArgs(1)}
-	return attachPhotoAction(command, auth.ScopeWrite, func(ctx context.Context, connection *connectionFlags, store *client.Client, ids []client.ID) error {
+	command := &cobra.Command{Use: "delete (ID... | -)", Short: "Delete photos", Args: cobra.MinimumNArgs(1)}
+	return attachPhotoAction(command, auth.ScopeWrite, func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error {
 		batch := startBatch(ctx, output, "delete", maxConcurrentDeleteCount)
-		batch.totalCount.Store(int64(len(ids)))
-		for index, id := range ids {
-			batch.runItem(fmt.Sprintf("argument %d", index+1), func(ctx context.Context) error {
+		batch.readIDs(input, func(item string, id client.ID) {
+			batch.runItem(item, func(ctx context.Context) error {
 				if _, err := runRequest(ctx, connection, func(ctx context.Context) (any, error) { return nil, store.Delete(ctx, id) }); err != nil {
 					return err
 				}
 				return output.printResult(map[string]any{"id": id, "deleted": true}, "Deleted "+id.String())
 			})
-		}
+		})
 		return batch.waitForItems()
 	})
 }
 
 func newLocateCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{Use: "locate ID", Short: "Show the volume and the servers that hold a photo", Args: cobra.ExactArgs(1)}
-	return attachPhotoAction(command, auth.ScopeRead, func(ctx context.Context, connection *connectionFlags, store *client.Client, ids []client.ID) error {
-		placement, err := runRequest(ctx, connection, func(ctx context.Context) (*client.Placement, error) { return store.Locate(ctx, ids[0]) })
+	return attachPhotoAction(command, auth.ScopeRead, func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error {
+		id, err := input.getSingleID()
+		if err != nil {
+			return err
+		}
+		placement, err := runRequest(ctx, connection, func(ctx context.Context) (*client.Placement, error) { return store.Locate(ctx, id) })
 		if err != nil {
 			return err
 		}

@@ -8,11 +8,9 @@ import (
 	"fmt"
 	"io"
 	"mime"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -20,28 +18,28 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/contenttype"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
-const (
-	defaultPutConcurrency = 32
-	maxPutConcurrency     = 1024
-	// maxBufferedBytes bounds the file contents in memory. A larger file is uploaded alone.
-	maxBufferedBytes = 128 << 20
-)
+// maxBufferedBytes bounds the file contents in memory. A larger file is uploaded alone.
+const maxBufferedBytes = 128 << 20
 
-// putResult is the JSON form of an uploaded file.
+// putResult is the JSON form of an upload. It has either Path or Key.
 type putResult struct {
 	ID   client.ID `json:"id"`
-	Path string    `json:"path"`
+	Path string    `json:"path,omitempty"`
+	Key  string    `json:"key,omitempty"`
 	Size int       `json:"size"`
 	// IsResumed is set if the ID comes from the manifest.
 	IsResumed bool `json:"resumed,omitempty"`
-	// isListed is set if the manifest has the ID with this path.
+	// isListed is set if the manifest has the ID with this path or key.
 	isListed bool
 }
+
+func (r *putResult) getName() string { return cmp.Or(r.Path, r.Key) }
 
 // uploader is one run of the put command.
 type uploader struct {
@@ -59,22 +57,23 @@ type uploader struct {
 
 func newPutCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "put PATH...",
-		Short: "Upload files and directories",
+		Use:   "put (PATH... | --from-urls FILE)",
+		Short: "Upload files, directories or URLs",
 		Long: `Upload files and directories, and print one "ID<TAB>path" line per file.
+With --from-urls, read "KEY<TAB>URL" lines, and print one "ID<TAB>KEY" line per photo.
 
-A file that fails is reported on standard error, and the others continue.
-With --manifest, repeating the command uploads only the files that are missing or changed.`,
-		Example: "  bellstore put --manifest uploaded.tsv photos/",
-		Args:    cobra.MinimumNArgs(1),
+An item that fails is reported on standard error, and the others continue.
+With --manifest, repeating the command uploads only the items that are missing, and the files that have changed.`,
+		Example: "  bellstore put --manifest uploaded.tsv photos/\n  bellstore put --manifest new-ids.tsv --from-urls urls.tsv",
 	}
 	connection := addConnectionFlags(command.Flags(), defaultPhotoTimeout)
-	manifestPath := command.Flags().String("manifest", "", "append each upload to this `file`, and skip the files that it lists")
-	concurrency := command.Flags().Int("concurrency", defaultPutConcurrency, "number of parallel uploads")
+	manifestPath := command.Flags().String("manifest", "", "append each upload to this `file`, and skip the items that it lists")
+	urlFilePath := command.Flags().String("from-urls", "", "download the photos that this `file` lists; - is standard input")
+	concurrency := addConcurrencyFlag(command.Flags(), defaultConcurrency, "uploads")
 
 	command.RunE = func(_ *cobra.Command, paths []string) error {
-		if *concurrency < 1 || *concurrency > maxPutConcurrency {
-			return errcode.InvalidArgument.Errorf("--concurrency is %d, but must be from 1 to %d", *concurrency, maxPutConcurrency)
+		if (len(paths) == 0) == (*urlFilePath == "") {
+			return errcode.InvalidArgument.Errorf("expected either PATH arguments or --from-urls")
 		}
 		store, err := connection.openPhotoClient(command.Context(), auth.ScopeWrite)
 		if err != nil {
@@ -91,12 +90,23 @@ With --manifest, repeating the command uploads only the files that are missing o
 		u.getPhoto = func(ctx context.Context, id client.ID) (*client.Photo, error) {
 			return runRequest(ctx, connection, func(ctx context.Context) (*client.Photo, error) { return store.Get(ctx, id) })
 		}
-		if u.manifest, err = openManifest(*manifestPath); err != nil {
+		kind, upload := pathManifest, func() error { return u.uploadPaths(command.Context(), paths, *concurrency) }
+		if *urlFilePath != "" {
+			kind, upload = keyManifest, func() error {
+				return u.uploadURLFile(command.Context(), *urlFilePath, command.InOrStdin(), *concurrency, connection.timeout)
+			}
+		}
+		if u.manifest, err = openManifest(*manifestPath, kind); err != nil {
 			return err
 		}
-		return errors.Join(u.uploadPaths(command.Context(), paths, *concurrency), u.manifest.Close())
+		return errors.Join(upload(), u.manifest.Close())
 	}
 	return command
+}
+
+func (u *uploader) startUploads(ctx context.Context, concurrency int) {
+	u.memory = semaphore.NewWeighted(maxBufferedBytes)
+	u.batch = startBatch(ctx, u.output, "put", concurrency)
 }
 
 func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency int) error {
@@ -105,8 +115,7 @@ func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency 
 	if u.manifest != nil {
 		u.excludeOutput(u.manifest.file)
 	}
-	u.memory = semaphore.NewWeighted(maxBufferedBytes)
-	u.batch = startBatch(ctx, u.output, "put", concurrency)
+	u.startUploads(ctx, concurrency)
 	if u.batch.progress != nil {
 		go walkFiles(u.batch.stopContext, paths, func(string, error) { u.batch.totalCount.Add(1) })
 	}
@@ -147,31 +156,35 @@ func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo
 	}
 	result := putResult{Path: path, Size: len(content)}
 	if err := u.resumeUpload(ctx, &result, content); err != nil {
-		// A new upload is left to the user, because it would restore a photo that was deleted on purpose.
-		return fmt.Errorf("check the ID in the manifest: %w (if it was deleted or belongs to another cluster, remove its line to upload the file)", err)
+		return describeResumeFailure(err)
 	}
 	if !result.IsResumed {
-		if result.ID, err = u.putPhoto(ctx, content, detectContentType(path, content)); err != nil {
+		if result.ID, err = u.putPhoto(ctx, content, contenttype.Detect(content, mime.TypeByExtension(filepath.Ext(path)))); err != nil {
 			return err
 		}
 	}
-	if err := u.recordUpload(result); err != nil {
-		// A photo whose ID is lost can be neither read nor deleted, so no further upload may start.
-		err = fmt.Errorf("record photo ID: %w", err)
-		u.batch.stop(err)
+	return u.recordUpload(result)
+}
+
+// describeResumeFailure leaves a new upload to the user, because it would restore a photo that was deleted on purpose.
+func describeResumeFailure(err error) error {
+	return fmt.Errorf("check the ID in the manifest: %w (if it was deleted or belongs to another cluster, remove its line to upload it again)", err)
+}
+
+// resumeByName completes result if the manifest has its path or key, and checks that the photo still exists.
+func (u *uploader) resumeByName(ctx context.Context, result *putResult, contentChecksum uint32) (err error) {
+	if result.ID, result.isListed, err = u.manifest.findByName(result.getName(), contentChecksum); err != nil || !result.isListed {
 		return err
 	}
-	return nil
+	metadata, err := u.getMetadata(ctx, result.ID)
+	result.IsResumed, result.Size = true, metadata.Size
+	return err
 }
 
 // resumeUpload completes result if an earlier run has uploaded the file, from this path or before a rename.
 func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content []byte) (err error) {
 	contentChecksum := checksum.Compute(content)
-	if result.ID, result.isListed, err = u.manifest.findByPath(result.Path, contentChecksum); err != nil {
-		return err
-	}
-	if result.IsResumed = result.isListed; result.isListed {
-		_, err = u.getMetadata(ctx, result.ID)
+	if err := u.resumeByName(ctx, result, contentChecksum); err != nil || result.IsResumed {
 		return err
 	}
 	result.ID, result.IsResumed, err = u.manifest.findRenamed(contentChecksum, func(id client.ID) (bool, error) {
@@ -186,22 +199,17 @@ func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content 
 }
 
 func (u *uploader) recordUpload(result putResult) (err error) {
-	line := formatManifestLine(result.ID, result.Path)
+	line := formatManifestLine(result.ID, result.getName())
 	if !result.isListed {
 		err = u.manifest.appendLine(line)
 	}
-	if !utf8.ValidString(result.Path) { // JSON would replace the invalid bytes.
-		result.Path = quoteIfNeeded(result.Path)
+	if !utf8.ValidString(result.getName()) { // JSON would replace the invalid bytes.
+		result.Path, result.Key = quoteIfNeeded(result.Path), quoteIfNeeded(result.Key)
 	}
-	return errors.Join(err, u.output.printResult(result, line))
-}
-
-// detectContentType trusts an image signature first, because extensions are often wrong, and then the
-// extension, because HEIC, AVIF and SVG have no signature that net/http knows.
-func detectContentType(path string, content []byte) string {
-	sniffedType := http.DetectContentType(content)
-	if strings.HasPrefix(sniffedType, "image/") {
-		return sniffedType
+	if err = errors.Join(err, u.output.printResult(result, line)); err != nil {
+		// A photo whose ID is lost is an orphan, so no further upload may start.
+		err = fmt.Errorf("record photo ID: %w", err)
+		u.batch.stop(err)
 	}
-	return cmp.Or(mime.TypeByExtension(filepath.Ext(path)), sniffedType)
+	return err
 }

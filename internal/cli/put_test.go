@@ -40,6 +40,10 @@ type putOutcome struct {
 
 // runPut uploads root to a fake store. beforeUpload, if not nil, decides the result of each upload.
 func runPut(ctx context.Context, root string, beforeUpload func(uploadNumber uint64) error) putOutcome {
+	return runUploader(pathManifest, beforeUpload, func(u *uploader) error { return u.uploadPaths(ctx, []string{root}, testConcurrency) })
+}
+
+func runUploader(kind manifestKind, beforeUpload func(uploadNumber uint64) error, upload func(*uploader) error) putOutcome {
 	var stdout, stderr strings.Builder
 	var uploadCount atomic.Uint64
 	u := &uploader{output: &printer{stdout: &stdout, stderr: &stderr}}
@@ -58,8 +62,8 @@ func runPut(ctx context.Context, root string, beforeUpload func(uploadNumber uin
 		return &client.Photo{Content: content.([]byte)}, nil
 	}
 	var err error
-	if u.manifest, err = openManifest(testManifestPath); err == nil {
-		err = errors.Join(u.uploadPaths(ctx, []string{root}, testConcurrency), u.manifest.Close())
+	if u.manifest, err = openManifest(testManifestPath, kind); err == nil {
+		err = errors.Join(upload(u), u.manifest.Close())
 	}
 	return putOutcome{slices.Sorted(strings.Lines(stdout.String())), stderr.String(), int(uploadCount.Load()), err}
 }
@@ -147,10 +151,10 @@ func TestPutResumesAfterARename(t *testing.T) {
 	for _, text := range renamed.lines {
 		line, err := parseManifestLine(text)
 		require.NoError(t, err)
-		expected, err := os.ReadFile(line.path)
+		expected, err := os.ReadFile(line.name)
 		require.NoError(t, err)
 		stored, _ := storedPhotos.Load(line.id)
-		assert.Equal(t, expected, stored, line.path)
+		assert.Equal(t, expected, stored, line.name)
 		ids[line.id] = true
 	}
 	assert.Len(t, ids, 6, "each file has its own ID")
@@ -225,7 +229,7 @@ func FuzzManifestLine(f *testing.F) {
 		line, err := parseManifestLine(text)
 		require.NoError(t, err)
 		require.Equal(t, id, line.id)
-		require.Equal(t, strings.TrimSpace(path), strings.TrimSpace(line.path))
+		require.Equal(t, strings.TrimSpace(path), strings.TrimSpace(line.name))
 		_, err = parseManifestLine(id.String() + "\t" + path)
 		require.NoError(t, err)
 	})

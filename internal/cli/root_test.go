@@ -35,7 +35,7 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 	for commandLine, expectedText := range map[string]string{
 		"statsu":                   "Did you mean",
 		"cluster down":             "unknown command",
-		"get":                      "accepts 1 arg",
+		"get":                      "requires at least 1 arg",
 		"get abc":                  "photo ID has 3 characters",
 		"seal":                     "either --all or",
 		"seal --all 0000000a":      "either --all or",
@@ -45,7 +45,7 @@ func TestUsageErrorsNameTheCause(t *testing.T) {
 		"rebalance --fraction 5":   "from 0 to 1",
 		"rebalance --fraction NaN": "from 0 to 1",
 		"check-stop":               "at least one SERVER",
-		"put --concurrency 0 a":    "--concurrency is 0",
+		"put --concurrency 0 a":    `"0" for "--concurrency"`,
 		"status --endpoints host":  "not HOST:PORT",
 		"status --timeout -1s":     "nonnegative duration",
 		"cluster up --racks 0":     "--racks is 0",

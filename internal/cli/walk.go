@@ -3,11 +3,15 @@ package cli
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 )
+
+// directoryChunkLength is the number of entries of one directory that are in memory.
+const directoryChunkLength = 1024
 
 // walkFiles calls visit for everything below roots that is not a directory, and with an error for each
 // directory that cannot be listed, until ctx ends. A symbolic link to a directory is followed only if it
@@ -29,13 +33,22 @@ func walkEntry(ctx context.Context, path string, isDirectory bool, visit func(pa
 		visit(path, nil)
 		return
 	}
-	entries, err := os.ReadDir(path)
+	directory, err := os.Open(path)
 	if err != nil {
 		visit(path, err)
+		return
 	}
+	defer directory.Close()
 	prefix := strings.TrimRight(path, string(filepath.Separator)) + string(filepath.Separator)
-	for _, entry := range entries {
-		walkEntry(ctx, prefix+entry.Name(), entry.IsDir(), visit)
+	for err == nil && ctx.Err() == nil {
+		var entries []os.DirEntry
+		entries, err = directory.ReadDir(directoryChunkLength)
+		for _, entry := range entries {
+			walkEntry(ctx, prefix+entry.Name(), entry.IsDir(), visit)
+		}
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		visit(path, err)
 	}
 }
 

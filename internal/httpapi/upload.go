@@ -10,6 +10,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/contenttype"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
@@ -143,7 +144,12 @@ func (u *upload) readPart(part *multipart.Part, bufferLimit int64) error {
 	if err != nil {
 		return err
 	}
-	if err := u.readContent(part, bufferLimit, part.Header.Get("Content-Type")); err != nil {
+	// Browsers and curl send this type for a file whose extension they do not know.
+	declaredType := part.Header.Get("Content-Type")
+	if declaredType == contenttype.Unknown {
+		declaredType = ""
+	}
+	if err := u.readContent(part, bufferLimit, declaredType); err != nil {
 		return err
 	}
 	return digests.verifyContent(u.content.Bytes)
@@ -162,7 +168,7 @@ func (u *upload) readContent(source io.Reader, bufferLimit int64, declaredType s
 	case int64(len(u.content.Bytes)) > u.maxSize:
 		return &http.MaxBytesError{Limit: u.maxSize}
 	case u.contentType == "":
-		u.contentType = http.DetectContentType(u.content.Bytes)
+		u.contentType = contenttype.Detect(u.content.Bytes, "")
 	}
 	return nil
 }

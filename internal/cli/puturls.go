@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+// uploadURLFile uploads the "KEY<TAB>URL" lines of the file at path, or of standardInput.
+func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput io.Reader, concurrency int, timeout time.Duration) error {
+	input, isRegularFile := standardInput, false
+	if path != standardInputArgument {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		input, isRegularFile = file, err == nil && info.Mode().IsRegular()
+	}
+	u.startUploads(ctx, concurrency)
+	if u.batch.progress != nil && isRegularFile {
+		go u.countLines(path)
+	}
+	source := newDownloader(u.memory, concurrency, timeout)
+	defer source.client.CloseIdleConnections()
+	u.batch.readLines(input, func(line inputLine) {
+		key, location, err := parseURLLine(line)
+		if err != nil {
+			u.batch.recordResult(line.getItemName(), err)
+			return
+		}
+		// A key may itself be a signed URL.
+		keyPrefix, _, _ := strings.Cut(key, "?")
+		u.batch.runItem(fmt.Sprintf("%s (%s)", line.getItemName(), keyPrefix), func(ctx context.Context) error {
+			return u.uploadURL(ctx, source, key, location)
+		})
+	})
+	return u.batch.waitForItems()
+}
+
+// countLines gives the progress bar its total, which is only an estimate.
+func (u *uploader) countLines(path string) {
+	if file, err := os.Open(path); err == nil {
+		defer file.Close()
+		for range scanInput(u.batch.stopContext, file) {
+			u.batch.totalCount.Add(1)
+		}
+	}
+}
+
+// parseURLLine ignores the columns after the URL.
+func parseURLLine(line inputLine) (key string, location *url.URL, err error) {
+	if len(line.cells) < 2 || line.cells[0] == "" {
+		return "", nil, errcode.InvalidArgument.Errorf(`expected "KEY<TAB>URL", with a tab between the two`)
+	}
+	location, err = parseSourceURL(line.cells[1])
+	return strings.TrimSpace(line.cells[0]), location, err
+}
+
+func (u *uploader) uploadURL(ctx context.Context, source *downloader, key string, location *url.URL) (err error) {
+	result := putResult{Key: key}
+	if err := u.resumeByName(ctx, &result, 0); err != nil {
+		return describeResumeFailure(err)
+	}
+	if !result.IsResumed {
+		photo, err := source.downloadPhoto(u.batch.stopContext, location)
+		if err != nil {
+			return err
+		}
+		defer u.memory.Release(photo.reservedBytes)
+		result.Size = len(photo.content)
+		if result.ID, err = u.putPhoto(ctx, photo.content, photo.contentType); err != nil {
+			return err
+		}
+	}
+	return u.recordUpload(result)
+}
