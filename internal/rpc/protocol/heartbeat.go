@@ -121,6 +121,8 @@ type ReplicaReport struct {
 	IsCaughtUp bool `cbor:"3,keyasint,omitempty"`
 	// NeedsSeal is set if the log is full or can take no more appends.
 	NeedsSeal bool `cbor:"4,keyasint,omitempty"`
+	// IsMarked is set if the log has not caught up since the server detected a loss.
+	IsMarked bool `cbor:"5,keyasint,omitempty"`
 }
 
 // TrafficReport counts the requests that a server has answered since its previous heartbeat.

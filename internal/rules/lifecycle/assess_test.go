@@ -21,3 +21,10 @@ func TestMissingLogsMatterOnlyAfterAnUpload(t *testing.T) {
 	report.HasUploadMark = true
 	require.Equal(t, protocol.Unreadable, AssessVolume(placement, []Report{report}, getLiveServer).Health)
 }
+
+func TestMarkedLogDegradesItsVolume(t *testing.T) {
+	f := newFixture(t, clustermap.Writable)
+	require.Equal(t, protocol.Healthy, f.planAfter(0).Status.Health)
+	f.editReport(f.record.Placement.Replicas[0]).Replica.IsMarked = true
+	require.Equal(t, protocol.Degraded, f.planAfter(0).Status.Health)
+}

@@ -130,6 +130,10 @@ func (v *inventory) hasUploadMark() bool {
 	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasUploadMark })
 }
 
+func (v *inventory) hasMarkedLog() bool {
+	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.Replica != nil && report.Replica.IsMarked })
+}
+
 // listCopies returns the shards of the current generation in reports that match, on members or elsewhere.
 func (v *inventory) listCopies(reports []*Report, matches func(*protocol.ShardReport) bool) []Holder {
 	var copies []Holder
@@ -202,7 +206,7 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 			// The replicas of a new volume report their logs a moment later, and have no photo to lack.
 			replicaCount = v.liveReplicaCount
 		}
-		isFullyRedundant = status.MemberCount == clustermap.ShardCount && replicaCount >= clustermap.ReplicaCount
+		isFullyRedundant = status.MemberCount == clustermap.ShardCount && replicaCount >= clustermap.ReplicaCount && !v.hasMarkedLog()
 		status.FailureTolerance = min(status.MemberCount-clustermap.QuorumSize, replicaCount-1)
 	}
 	if status.FailureTolerance < 0 {

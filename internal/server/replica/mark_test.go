@@ -80,6 +80,7 @@ func TestMarkedLogAndTwoOldLogsProveNoAbsence(t *testing.T) {
 			c.requireDoubt(photos)
 			c.restartServer(2, c.snapshotDisk(2))
 			c.requireDoubt(photos)
+			require.True(t, c.getReport(2).IsMarked)
 		})
 	}
 }

@@ -172,6 +172,7 @@ func (s *Store) FillReport(report *protocol.VolumeReport) {
 		status, needsSeal := s.getStatus(r)
 		report.Replica = &protocol.ReplicaReport{
 			FileBytes: status.FileBytes, NeedleCount: int64(status.NeedleCount), IsCaughtUp: isCaughtUp, NeedsSeal: needsSeal,
+			IsMarked: !isCaughtUp && s.getLogState(r).IsMarked(),
 		}
 	} else if s.requestLog(report.Volume) {
 		report.Replica = &protocol.ReplicaReport{}
