@@ -69,7 +69,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := s.openNode(&config); err != nil {
 		return err
 	}
-	if err := s.gossip.CheckDuplicate(ctx); err != nil {
+	if s.gossip, err = gossip.Open(ctx, s.Node, s.masters, config.Advertise, config.Rack); err != nil {
 		return err
 	}
 	if err := s.openServices(&config); err != nil {
@@ -115,7 +115,6 @@ func (s *server) openNode(config *Config) error {
 		MarkChanged: s.reporter.MarkChanged,
 	}
 	s.reporter.OnResponse = func(response *protocol.HeartbeatResponse) { s.Map.IsOutOfSpace.Store(response.IsOutOfSpace) }
-	s.gossip = gossip.Open(s.Node, s.masters, config.Advertise, config.Rack)
 	return nil
 }
 

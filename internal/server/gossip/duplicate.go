@@ -12,10 +12,9 @@ import (
 // duplicateTimeout is short, because a silent previous address delays the start by that much.
 const duplicateTimeout = 250 * time.Millisecond
 
-// CheckDuplicate fails if a server with this ID answers on its previous address, as after a copy of its disks.
-// The start would supersede that server. It must be called before Run, which announces the new boot, and
-// before the server accepts calls.
-func (s *Service) CheckDuplicate(ctx context.Context) error {
+// checkDuplicate fails if a server with this ID answers on its previous address, as after a copy of its disks.
+// The start would supersede that server. It must precede the new boot, after which the client refuses its replies.
+func (s *Service) checkDuplicate(ctx context.Context) error {
 	if s.previousAddress == "" {
 		return nil
 	}

@@ -48,17 +48,20 @@ type Service struct {
 	wakeUp       wait.Signal
 }
 
-// Open loads the persisted peers, and starts the boot of n with address and rack.
-func Open(n *node.Node, masters *leaderclient.Client, address, rack string) *Service {
+// Open loads the persisted peers, and starts the boot of n with address and rack unless the server is already running.
+func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, address, rack string) (*Service, error) {
 	service := &Service{node: n, masters: masters, writeSlot: semaphore.NewWeighted(1), wakeUp: wait.NewSignal()}
 	service.loadPeers()
 	if previous := n.GetPeer(n.ID).Address; previous != address {
 		service.previousAddress = previous
 	}
+	if err := service.checkDuplicate(ctx); err != nil {
+		return nil, err
+	}
 	n.StartBoot(address, rack)
 	protocol.ConfirmBoots.Handle(n.Server, service.handleConfirmBoots)
 	protocol.ExchangeAddresses.Handle(n.Server, service.handleExchange)
-	return service
+	return service, nil
 }
 
 // Run exchanges addresses with other servers until ctx ends.

@@ -15,15 +15,23 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
-func openService(n *node.Node, address string) *Service {
-	return Open(n, leaderclient.New(n.Client, nil), address, "")
+func openService(t *testing.T, n *node.Node) *Service {
+	service, err := Open(t.Context(), n, leaderclient.New(n.Client, nil), n.Self().Address, "")
+	require.NoError(t, err)
+	return service
 }
 
 func TestCanceledDuplicateCheckFailsTheStart(t *testing.T) {
-	original := nodetest.Start(t, memfs.New(), clustermap.NewMap())
-	// The copy has the original's ID and address book, and another address.
-	service := openService(original, "127.0.0.1:1")
-	require.ErrorContains(t, service.CheckDuplicate(t.Context()), "is already running")
+	disk := memfs.New()
+	original := nodetest.Start(t, disk, clustermap.NewMap())
+	require.NoError(t, openService(t, original).persistPeers(t.Context()))
+	copied := nodetest.Start(t, disk.Crash(), clustermap.NewMap())
+	startCopy := func(ctx context.Context) error {
+		copied.Map = clustermap.NewMap()
+		_, err := Open(ctx, copied, leaderclient.New(copied.Client, nil), copied.Self().Address, "")
+		return err
+	}
+	require.ErrorContains(t, startCopy(t.Context()), "is already running")
 
 	ctx, cancel := context.WithCancel(t.Context())
 	protocol.ExchangeAddresses.Handle(original.Server, func(callCtx context.Context, _ *transport.Call, _ *protocol.AddressExchange) (*protocol.AddressExchange, error) {
@@ -31,18 +39,18 @@ func TestCanceledDuplicateCheckFailsTheStart(t *testing.T) {
 		<-callCtx.Done()
 		return nil, callCtx.Err()
 	})
-	require.ErrorIs(t, service.CheckDuplicate(ctx), context.Canceled)
-	require.NoError(t, service.CheckDuplicate(t.Context()), "a silent original must not prevent the start")
+	require.ErrorIs(t, startCopy(ctx), context.Canceled)
+	require.NoError(t, startCopy(t.Context()), "a silent original must not prevent the start")
 }
 
 func TestConfirmedBootSurvivesAPowerLoss(t *testing.T) {
 	disk, claim := memfs.New(), clustermap.Server{ID: 7, Address: "replica", Version: 3}
 	member := nodetest.Start(t, disk, clustermap.NewMap())
-	_, err := openService(member, member.Self().Address).handleConfirmBoots(t.Context(), nil, &protocol.BootRequest{Claim: &claim})
+	_, err := openService(t, member).handleConfirmBoots(t.Context(), nil, &protocol.BootRequest{Claim: &claim})
 	require.NoError(t, err)
 
 	member = nodetest.Start(t, disk.Crash(), clustermap.NewMap())
-	response, err := openService(member, member.Self().Address).handleConfirmBoots(t.Context(), nil, &protocol.BootRequest{Replicas: []clustermap.ServerID{claim.ID}})
+	response, err := openService(t, member).handleConfirmBoots(t.Context(), nil, &protocol.BootRequest{Replicas: []clustermap.ServerID{claim.ID}})
 	require.NoError(t, err)
 	require.Equal(t, []clustermap.Server{claim}, response.Replicas)
 }
