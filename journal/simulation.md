@@ -155,7 +155,7 @@ All four suspicions were real. These findings could lose data or give a wrong an
 | A volume is created with the ID of one that is unreported after a rebuild (collision forced) | 14 shards dropped | No volume is created while half of the holders are unreported |
 | Another cluster's master takes a replaced master's address | It receives acknowledged uploads | The map stream names its cluster |
 | A master with another group's log joins | The state is replaced | It refuses to start, unless its address is still in the configuration |
-| A cloned server runs beside its original | 15 of 16 deleted photos are returned | The clone refuses to start if the original answers |
+| A cloned server runs beside its original | 15 of 16 deleted photos are returned | The later boot [supersedes](identity.md) the earlier one |
 | Salvage reads only the current generation | A recoverable photo is omitted | It reads every generation |
 
 The reviews also found stalls: of seals and compactions beside full members, of masters after a bad snapshot, and of uploads beside a hung log.

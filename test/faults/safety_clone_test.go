@@ -16,13 +16,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
-// The copy starts while the original is down, and the original then restarts on its own address.
-func TestSafetyClonedServerGivesNoWrongAnswer(t *testing.T) {
-	t.Parallel()
-	c := startDefaultCluster(t, localcluster.Config{})
-	v := c.fillVolume()
-	original := v.listReplicas()[0]
-	c.Apply(c.Kill, original)
+// startClone starts a server on a copy of the disk of original and on a new address, and waits until it is ready.
+func (c *cluster) startClone(t *testing.T, original *localcluster.Node) (*localcluster.Node, *localcluster.Process) {
 	clone := &localcluster.Node{Directory: filepath.Join(t.TempDir(), "clone")}
 	require.NoError(t, os.CopyFS(clone.Directory, os.DirFS(original.Directory)))
 	clone.Address, _ = c.AllocateAddress()
@@ -35,6 +30,17 @@ func TestSafetyClonedServerGivesNoWrongAnswer(t *testing.T) {
 		status, _, _ := c.SendRequest(clone, http.MethodGet, "/readyz", nil)
 		return status == http.StatusOK
 	})
+	return clone, process
+}
+
+// The copy starts while the original is down, and the original then restarts on its own address.
+func TestSafetyClonedServerGivesNoWrongAnswer(t *testing.T) {
+	t.Parallel()
+	c := startDefaultCluster(t, localcluster.Config{})
+	v := c.fillVolume()
+	original := v.listReplicas()[0]
+	c.Apply(c.Kill, original)
+	clone, _ := c.startClone(t, original)
 	c.RestartNodes(original)
 	time.Sleep(5 * time.Second)
 
@@ -71,4 +77,30 @@ func TestSafetyClonedServerGivesNoWrongAnswer(t *testing.T) {
 	}
 	t.Logf("status: %s", c.getStatusLine())
 	assert.Zero(t, returnedCount, "reads that returned one of 10 deleted photos")
+}
+
+func TestPausedServerIsSupersededWithoutAMasterAndReturnsAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := startDefaultCluster(t, localcluster.Config{})
+	v := c.fillVolume()
+	original := v.listReplicas()[0]
+	c.Apply(c.Kill, c.Masters()...)
+	c.Apply(c.Pause, original)
+	_, cloneProcess := c.startClone(t, original)
+	uploaded := c.UploadPhotos(100)
+	c.DeletePhotos(v.photos[0])
+
+	c.Apply(c.Resume, original)
+	require.Zero(t, c.countStatuses(original, uploaded)[http.StatusNotFound])
+	require.Zero(t, c.countStatuses(original, v.photos[:1])[http.StatusOK])
+	c.waitForCondition("the original is not ready", func() bool {
+		status, _, _ := c.SendRequest(original, http.MethodGet, "/readyz", nil)
+		return status == http.StatusServiceUnavailable
+	})
+	c.VerifyPhotos(original)
+
+	require.NoError(t, cloneProcess.Kill())
+	c.Apply(c.Terminate, original)
+	c.RestartNodes(append(c.Masters(), original)...)
+	c.VerifyPhotos(c.Servers()...)
 }
