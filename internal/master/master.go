@@ -12,7 +12,9 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/master/consensus"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
@@ -39,6 +41,7 @@ type master struct {
 	scheduler atomic.Pointer[scheduler.Scheduler]
 	monitor   *nodeMonitor
 	metrics   *metrics
+	samples   registry.SampleHistory
 }
 
 // Run serves until ctx ends.
@@ -86,6 +89,8 @@ func runMaster(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	m.monitor, m.metrics = newNodeMonitor(m.consensus), newMetrics(m)
 	m.registerMethods(ctx)
+	protocol.ListSamples.Handle(m.server, m.handleListSamples)
+	group.Go(func() error { m.copySamples(ctx); return nil })
 	config.Logger.Info("master is listening", "address", address)
 	group.Go(func() error { return m.server.Serve(listener, m.newHTTPHandler()) })
 	group.Go(func() error {
@@ -104,7 +109,7 @@ func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 			LeaseDuration: lease.Duration, RepairDelay: m.config.RepairDelay, ScrubInterval: m.config.ScrubInterval,
 			GarbageThreshold: m.config.GarbageThreshold, MaxGarbageAge: m.config.MaxGarbageAge,
 		},
-		VolumeSize: m.config.VolumeSize, IsRecovery: isRecovery,
+		VolumeSize: m.config.VolumeSize, Samples: &m.samples, IsRecovery: isRecovery,
 		State: m.state, Log: m.consensus, Servers: scheduler.NewServerClient(m.client), Logger: m.config.Logger,
 	}
 	for {

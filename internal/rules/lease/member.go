@@ -52,6 +52,7 @@ type Status struct {
 	// LeaseEpoch is the highest epoch under which the process has had a lease.
 	LeaseEpoch   clustermap.Epoch
 	DeletedBytes int64
+	DeletedCount int64
 }
 
 // GetMemberEpoch returns the epoch under which server self holds slot, or zero if it does not or has not caught up.
@@ -86,7 +87,7 @@ func (m *Member) GetStatus(id clustermap.VolumeID) Status {
 	if v == nil || v.Condition == tombstone.Dropped {
 		return Status{}
 	}
-	return Status{Placement: v.Placement, IsCaughtUp: v.isCaughtUp, LeaseEpoch: v.leaseEpoch, DeletedBytes: v.Log.DeletedBytes}
+	return Status{Placement: v.Placement, IsCaughtUp: v.isCaughtUp, LeaseEpoch: v.leaseEpoch, DeletedBytes: v.Log.DeletedBytes, DeletedCount: int64(len(v.Log.Entries))}
 }
 
 // IsCaughtUp reports whether the server has caught up on every volume of which it is a member.
