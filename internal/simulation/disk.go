@@ -80,6 +80,7 @@ type disk struct {
 	logPhotos photoSet
 	logState  replication.LogState
 	shards    []shardFile
+	salvage   *protocol.SalvageRecord
 	addresses []clustermap.Server
 }
 

@@ -93,7 +93,7 @@ func (s *server) buildHeartbeat(sequence, baseSequence uint64) *protocol.Heartbe
 }
 
 func (s *server) buildReport() protocol.VolumeReport {
-	report := protocol.VolumeReport{Volume: volumeID, HasUploadMark: s.hasUploadMark()}
+	report := protocol.VolumeReport{Volume: volumeID, HasUploadMark: s.hasUploadMark(), Salvage: s.disk.salvage}
 	if status := s.member.GetStatus(volumeID); status.Placement != nil {
 		report.Epoch, report.LeaseEpoch, report.DeletedBytes = status.Placement.Epoch, status.LeaseEpoch, status.DeletedBytes
 	}
@@ -106,7 +106,7 @@ func (s *server) buildReport() protocol.VolumeReport {
 		report.Shards = append(report.Shards, protocol.ShardReport{
 			ShardCopy: file.getName(), NeedleCount: file.photos.countPhotos(), NeedleBytes: file.photos.countPhotos() * recordSize,
 			ExcludedBytes: file.excludedBytes, IsIncomplete: file.isIncomplete, IsVerified: isIntact, IsCorrupt: isChecked && !isIntact,
-			RetainedGenerations: file.listRetainedGenerations(),
+			RetainedGenerations: file.listRetainedGenerations(), IsIrreplaceable: s.isShardIrreplaceable[file.installID],
 		})
 	}
 	return report

@@ -32,7 +32,8 @@ func (l *leader) sendOrder(order *lifecycle.Order) {
 		case lifecycle.OrderPush:
 			reply(nil, target.applyOrder(&common))
 		case lifecycle.OrderDrop:
-			reply(nil, target.dropFiles(&protocol.DropOrder{Order: common, Shards: order.Shards, Replica: order.Replica, Journal: order.Journal}))
+			target.startDrop(new(order.BuildDropOrder(common)))
+			reply(nil, nil)
 		}
 	}, func(response *protocol.FenceResponse, _ error) {
 		if response != nil {

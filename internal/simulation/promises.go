@@ -27,13 +27,18 @@ type history struct {
 	staleRanges [maxPhotoCount][]reconstruct.Range
 	// needsUploadCheck is set by each change that checkUploads depends on.
 	needsUploadCheck bool
-	waitReason       string
+	// hasWrongPlacements ends the checks after each event.
+	hasWrongPlacements bool
+	waitReason         string
 }
 
 func (h *history) listLivePhotos() photoSet { return h.uploaded &^ h.mayBeDeleted }
 
 // checkPromises follows each event of p.
 func (s *simulation) checkPromises(p *process) {
+	if s.history.hasWrongPlacements {
+		return
+	}
 	if p.checkState != nil && !p.isStopped && !p.isPaused() {
 		p.checkState()
 	}

@@ -23,6 +23,9 @@ func (l *leader) commitFence() bool {
 	next, request := l.state, l.masters.fenceRequest
 	l.masters.fenceRequest = nil
 	fenced, err := lifecycle.FencePlacement(next.record.Placement, request, next.incarnation, l.registry.GetServerState)
+	if err == nil {
+		err = lifecycle.CheckSalvageRecords(next.record.Placement, request, l.registry.GetReports(volumeID), l.registry.GetServerState)
+	}
 	if err != nil {
 		l.logEvent("leader refuses %s: %v", request.Kind, err)
 		return true
@@ -37,7 +40,8 @@ type exportedJournal struct {
 	tombstones []tombstone.Tombstone
 }
 
-// salvageVolume counts every photo without a merged tombstone as saved, whichever shards survive.
+// salvageVolume counts every photo without a merged tombstone as saved, whichever shards survive. Its records
+// cover only the files of the live servers.
 func (s *simulation) salvageVolume() (isFinished bool) {
 	if !s.requestFence(protocol.OperationSalvage, clustermap.Salvaging) {
 		return false
@@ -66,7 +70,21 @@ func (s *simulation) salvageVolume() (isFinished bool) {
 		}
 	}
 	s.checkSalvagedPhotos()
+	s.storeRecords(liveIDs, func(id clustermap.ServerID) protocol.SalvageRecord {
+		return survivors.GetRecord(id, &salvage.Result{IsIncomplete: true})
+	})
 	return s.requestFence(protocol.OperationFinishSalvage, clustermap.Salvaged)
+}
+
+// storeRecords returns once the heartbeats of a healthy network have carried the records.
+func (s *simulation) storeRecords(ids []clustermap.ServerID, getRecord func(clustermap.ServerID) protocol.SalvageRecord) {
+	_, _ = callServers(s.newProcess(s.newMachine(masterAddress)), ids, listingMethod, func(target *server) (struct{}, error) {
+		target.disk.salvage = new(getRecord(target.id))
+		target.syncDisk()
+		target.markReportChanged()
+		return struct{}{}, nil
+	})
+	s.driver.sleep(minHeartbeatGap + settleDuration)
 }
 
 func (s *simulation) checkSalvagedPhotos() {
@@ -79,5 +97,9 @@ func (s *simulation) checkSalvagedPhotos() {
 func (s *simulation) retireVolume() {
 	s.requireProgress("the salvage has not finished", s.salvageVolume)
 	s.history.mayBeLost = ^photoSet(0)
-	s.requireProgress("the volume is not retired", func() bool { return s.requestFence(protocol.OperationRetire, clustermap.Retired) })
+	s.requireProgress("the volume is not retired", func() bool {
+		// As after a salvage that has lost no photo. The other servers learn of it from this one.
+		s.storeRecords([]clustermap.ServerID{s.masters.getPlacement().Members[clustermap.ShardCount-1]}, func(clustermap.ServerID) protocol.SalvageRecord { return protocol.SalvageRecord{CoversAll: true} })
+		return s.requestFence(protocol.OperationRetire, clustermap.Retired)
+	})
 }

@@ -118,6 +118,11 @@ var Directed = []Scenario{
 	{"drop-by-older-masters", runDropByOlderMasters},
 	{"epoch-during-an-encode", runEpochDuringEncode},
 
+	{"wrong-master", runWrongMaster},
+	{"crossed-drop-orders", runCrossedDropOrders},
+	{"delayed-log-drop", runDelayedLogDrop},
+	{"retirement-after-servers-return", runRetirementAfterServersReturn},
+
 	{"salvage-with-lost-journals", runSalvageWithLostJournals},
 	{"salvage-with-former-members", runSalvageWithFormerMembers},
 	{"premature-salvage", runPrematureSalvage},

@@ -34,6 +34,16 @@ func runAcknowledgedLoss(s *simulation) {
 	} else {
 		s.requireProgress("the retained generation is not dropped", func() bool { return len(s.hosts[0].disk.shards) == 1 })
 	}
+	// The shard that returns with the discarded photo stays until the operator repeats the command.
+	s.healNetwork()
+	s.requireWithin(recoveryTimeout, func() string {
+		if len(s.hosts[0].disk.shards) > 1 {
+			return "a generation is still retained"
+		}
+		return ""
+	})
+	s.driver.sleep(taskDuration)
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationAcknowledge})
 }
 
 // runRetainedGenerationUnderRandomFaults lets the member of runUndecodablePhoto return during the workload.

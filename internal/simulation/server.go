@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -34,6 +33,8 @@ type server struct {
 
 	// isShardIntact holds the result of the last read or write of each shard file by this process.
 	isShardIntact map[clustermap.InstallID]bool
+	// isShardIrreplaceable marks the shard files whose drop this process has refused for their photos.
+	isShardIrreplaceable map[clustermap.InstallID]bool
 	// transfers lists the manifests of the shards that this process has started to receive.
 	transfers []manifest
 	jobs      map[uint64]*execution
@@ -69,6 +70,7 @@ func (s *simulation) startServer(h *host) {
 		bootID: drawID[clustermap.BootID](s), logBootID: drawID[clustermap.BootID](s),
 		journal: journal, tombstones: h.disk.listTombstones(),
 		pollers: map[clustermap.ServerID]*poller{}, isShardIntact: map[clustermap.InstallID]bool{}, jobs: map[uint64]*execution{},
+		isShardIrreplaceable: map[clustermap.InstallID]bool{},
 	}
 	h.server, started.checkState = started, started.checkDeletes
 	started.startBoot()
@@ -129,31 +131,4 @@ func (s *server) applyOrder(order *protocol.Order) error {
 	}
 	s.persistReceived(order.Route, nil)
 	return nil
-}
-
-func (s *server) dropFiles(order *protocol.DropOrder) error {
-	if err := s.applyOrder(&order.Order); err != nil {
-		return err
-	}
-	if err := lifecycle.CheckDropOrder(s.id, order, s.buildReport()); err != nil {
-		s.markBranch("drop order refused", s.host)
-		return err
-	}
-	s.logEvent("%s: drops shards %v, log %t, journal %t", s.host, order.Shards, order.Replica, order.Journal)
-	s.disk.shards = slices.DeleteFunc(slices.Clone(s.disk.shards), func(file shardFile) bool { return slices.Contains(order.Shards, file.getName()) })
-	if order.Replica && s.GetListedPlacement() == nil {
-		*s.disk, s.logBootID, s.isLogCaughtUp = s.disk.removeLog(), 0, false
-	}
-	defer s.syncDisk()
-	s.markReportChanged()
-	if !order.Journal || s.journal.Placement == nil {
-		return nil
-	}
-	dropped, err := s.journal.PlanDrop(s.id)
-	if err == nil {
-		s.journal, s.droppedTombstones = tombstone.Contents{State: dropped}, s.history.deleted
-		s.observeJournal()
-		s.markBranch("journal dropped", s.host)
-	}
-	return err
 }

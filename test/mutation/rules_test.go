@@ -3,7 +3,7 @@ package mutation_test
 import "slices"
 
 // promiseRules are the rules without which the simulation breaks a promise.
-var promiseRules = slices.Concat(leaseRules, bootRules, lostJournalRules, olderEpochRules, deleteRules, replicaRules, lifecycleRules, moveRules, masterRecoveryRules, salvageRules)
+var promiseRules = slices.Concat(leaseRules, bootRules, lostJournalRules, olderEpochRules, deleteRules, replicaRules, lifecycleRules, moveRules, masterRecoveryRules, salvageRules, dropRules)
 
 // oneTombstonePerResponse makes deltas partial, because a run has few tombstones.
 var oneTombstonePerResponse = replaceValue("rules/lease/answer.go", ":= «maxTombstonesPerResponse»", "1")
@@ -101,13 +101,13 @@ var lifecycleRules = []rule{
 	{"each encode has a unique generation", "", replaceValue("rules/lifecycle/seal.go", "Uint64N(«maxGenerationIncrement»)", "uint64(1)")},
 	{"a shard counts only for its own generation", "rollbacks-before-a-commit", assumeFalse("rules/lifecycle/inventory.go", "shard.Generation != generation")},
 	{"replicas stay listed until every shard exists", "corruption-after-a-degraded-seal", earlyReplicaRemoval},
-	{"a log is dropped only while every shard is intact", "corruption-before-a-log-drop", earlyLogDrop},
-	{"a log is compared with the index before its drop", "two-old-logs", assumeTrue("rules/lifecycle/drop.go", "p.isLogRedundant(report.Server)")},
+	{"a log is dropped only while every shard is intact", "corruption-before-a-log-drop", withTrustingServer(earlyLogDrop)},
+	{"a log is compared with the index before its drop", "two-old-logs", withTrustingServer(assumeTrue("rules/lifecycle/drop.go", "p.isLogRedundant(report.Server)"))},
 	{"unindexed needles are encoded again", "two-old-logs", assumeFalse("rules/lifecycle/logs.go", "p.encodeMissingNeedles(logs)")},
-	{"an uncommitted generation is not dropped", "", assumeFalse("rules/lifecycle/drop.go", "p.encodeJob.Generation == shard.Generation")},
-	{"a drop needs a lease quorum", "placement-on-one-member", assumeTrue("rules/lifecycle/drop.go", "p.requireLeaseQuorum()")},
-	{"a server refuses a drop order of an older epoch", "delayed-drop-order", assumeFalse("rules/lifecycle/ordercheck.go", "report.Epoch.IsAfter(placement.Epoch)")},
-	{"a server refuses to drop its last intact shard", "corruption-before-a-duplicate-drop", assumeFalse("rules/lifecycle/ordercheck.go", "dropsNeededShard && !keepsNeededShard")},
+	{"an uncommitted generation is not dropped", "", withTrustingServer(assumeFalse("rules/lifecycle/drop.go", "p.encodeJob.Generation == shard.Generation"))},
+	{"a drop needs a lease quorum", "placement-on-one-member", withTrustingServer(assumeTrue("rules/lifecycle/drop.go", "p.requireLeaseQuorum()"))},
+	{"a server refuses a drop order of an older epoch", "delayed-drop-order", withTrustingServer(assumeFalse("rules/lifecycle/ordercheck.go", "report.Epoch.IsAfter(placement.Epoch)"))},
+	{"a server refuses to drop its last intact shard", "corruption-before-a-duplicate-drop", withTrustingServer(assumeFalse("rules/lifecycle/ordercheck.go", "dropsNeededShard && !keepsNeededShard"))},
 	{"a shard outside its slot is adopted", "shard-outside-its-slot", assumeFalse("rules/lifecycle/repair.go", "|| «len(p.listIntactCopies(slot)) > 0»")},
 	{"logs replace an undecodable generation", "corruption-after-a-degraded-seal", assumeFalse("rules/lifecycle/repair.go", "len(logs) > 0")},
 	{"lost shards are repaired", "", assumeFalse("rules/lifecycle/repair.go", "p.restoreShards()")},
@@ -127,7 +127,7 @@ var moveRules = []rule{
 	{"a move copies before it adds the target", "damaged-move-target", assumeTrue("rules/lifecycle/move.go", "case «!p.isSealed()»:")},
 	{"a server holds one slot", "two-moves-to-one-target", assumeTrue("rules/lifecycle/target.go", "!p.placement.HasMember(server)")},
 	{"a move waits for a lease on the target", "isolated-move-target", assumeTrue("rules/lifecycle/move.go", "p.hasLease(target)")},
-	{"a source stays until the target has verified its shard", "corrupt-move-target", assumeFalse("rules/lifecycle/drop.go", "!kept.IsVerified")},
+	{"a source stays until the target has verified its shard", "corrupt-move-target", withTrustingServer(assumeFalse("rules/lifecycle/drop.go", "!kept.IsVerified"))},
 	{"a restarted target verifies its shard again", "restarted-move-target", assumeFalse("rules/lifecycle/pass.go", "p.verifyBeforeDrop()")},
 }
 
@@ -142,7 +142,7 @@ var masterRecoveryRules = []rule{
 	{"a move needs an epoch of the current incarnation", "sibling-moves", assumeTrue("rules/lifecycle/move.go", "p.hasOwnEpoch()")},
 	{"a compaction needs an epoch of the current incarnation", "drop-by-older-masters", earlyEncode},
 	{"a generation is committed under the epoch of its job", "epoch-during-an-encode", assumeFalse("rules/lifecycle/seal.go", "job.Placement.Epoch != p.placement.Epoch")},
-	{"a shard counts only on a member that has an epoch of this incarnation", "drop-on-unfenced-members", assumeTrue("rules/lifecycle/inventory.go", "v.getReport(holder.Server).Epoch.Incarnation >= epoch.Incarnation")},
+	{"a shard counts only on a member that has an epoch of this incarnation", "drop-on-unfenced-members", withTrustingServer(assumeTrue("rules/lifecycle/inventory.go", "v.getReport(holder.Server).Epoch.Incarnation >= epoch.Incarnation"))},
 	{"catch-up restores the fence", "fence-lost-in-two-rollbacks", assumeFalse("rules/lease/member.go", "response.Fence > ownFence")},
 	{"a drop needs an epoch of the current incarnation", "placement-on-one-member", assumeTrue("rules/lifecycle/drop.go", "if «p.hasOwnEpoch()» &&")},
 }
@@ -155,9 +155,9 @@ var salvageRules = []rule{
 	{"a salvage does not count a recreated journal", "salvage-with-lost-journals", assumeTrue("salvage/survivors.go", "!mayBeRecreated")},
 	{"a salvage does not count a former member", "salvage-with-former-members", assumeTrue("salvage/survivors.go", "slices.Contains(s.Placement.Members[:], server.ID)")},
 	{"a salvage merges the journals", "salvage-with-former-members", replaceValue("salvage/survivors.go", "Tombstones: «tombstones»", "nil")},
-	{"only a started salvage can finish", "premature-salvage", assumeFalse("rules/lifecycle/fenced.go", "placement.State != clustermap.Salvaging")},
+	{"only a started salvage can finish", "premature-salvage", withTrustingServer(assumeFalse("rules/lifecycle/fenced.go", "placement.State != clustermap.Salvaging"), uncheckedSalvageRecords)},
 	{"only a salvaged volume is retired", "premature-salvage", assumeFalse("rules/lifecycle/fenced.go", "placement.State != clustermap.Salvaged")},
-	{"files stay until the volume is retired", "premature-salvage", replaceValue("rules/lifecycle/fenced.go", "switch «p.placement.State» {", "clustermap.Retired")},
+	{"files stay until the volume is retired", "premature-salvage", withTrustingServer(replaceValue("rules/lifecycle/fenced.go", "switch «p.placement.State» {", "clustermap.Retired"))},
 	{"a retired volume drops its files", "premature-salvage", assumeFalse("rules/lifecycle/pass.go", "p.placement.IsFenced()")},
 }
 
@@ -175,7 +175,7 @@ var invariantRules = []rule{
 	{"a recovery merges the freeze marks", "freeze-on-one-replica", skipCall("rules/replication/recovery.go", "r.replica.ApplyFreezeMark(listing.Route)")},
 	{"an unconfirmed freeze lasts a lease duration", "isolated-primary", assumeFalse("rules/lifecycle/seal.go", "&& «isUnconfirmed»")},
 	{"an epoch needs leases under the previous one", "repairs-without-a-quorum", assumeFalse("rules/lifecycle/epoch.go", "!p.requireLeaseQuorum()")},
-	{"an old generation stays while the new one is unreadable", "unreadable-compaction", assumeTrue("rules/lifecycle/drop.go", "p.decision.Status.Health != protocol.Unreadable")},
+	{"an old generation stays while the new one is unreadable", "unreadable-compaction", withTrustingServer(assumeTrue("rules/lifecycle/drop.go", "p.decision.Status.Health != protocol.Unreadable"))},
 	{"a move ends if the target loses its copy", "damaged-move-target", assumeFalse("rules/lifecycle/move.go", "p.isSealed() && !p.hasIntactShard(target)")},
 	{"a move target verifies its shard after a restart", "damaged-move-target", assumeFalse("rules/lifecycle/move.go", "«!p.hasVerifiedShard(target)»:")},
 	{"an incarnation is unique", "repeated-master-recovery", replaceValue("rules/lifecycle/incarnation.go", "Uint64N(«1<<incarnationRandomBits»)", "uint64(1)")},
