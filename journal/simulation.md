@@ -162,7 +162,7 @@ The reviews also found stalls: of seals and compactions beside full members, of 
 The three reviews of the new fixes found 5 regressions in them, none of which lost data. The rate of findings has not fallen, so more probably remain. Open findings and suspicions:
 
 - Reproduced and [fixed](log-marks.md#a-log-that-is-replaced-under-a-running-server): a scrub did not detect a log that was replaced by an older copy under a running server.
-- A delayed drop of a log names no version of that log.
+- Reproduced and [fixed](verified-drops.md): a delayed drop of a log named no version of that log (`delayed-log-drop`).
 - Reproduced and [fixed](master-recovery.md#a-needless-erase-and-an-early-catch-up): a lagging master erased its log during a recovery, and counted as caught up before an erase.
 
 ## Random faults are not enough
