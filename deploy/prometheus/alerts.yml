@@ -51,13 +51,13 @@ groups:
           summary: "{{ $value }} volumes are degraded, and redundancy has been reduced for 2 hours."
           description: "'bellstore status' lists what each volume is waiting for."
 
-      - alert: BellstoreServersDown
-        expr: max(bellstore_master_servers{state="down"}) > 0
+      - alert: BellstoreServersUnusable
+        expr: max(bellstore_master_unusable_servers) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} servers are down."
-          description: "Their shards are rebuilt automatically. Restart or drain them."
+          summary: "{{ $value }} servers are down, unreachable, isolated or unwritable."
+          description: "'bellstore status' gives the reason. Their shards are rebuilt automatically. Fix or drain them."
 
       - alert: BellstoreMastersDown
         expr: max(bellstore_master_masters{state="down"}) > 0
