@@ -23,6 +23,9 @@ type Config struct {
 	// Token is a bearer token from "bellstore token". A cluster without a key needs none. It names the
 	// cluster's CA, so a client with a token uses TLS and sends it only to nodes of that cluster.
 	Token string
+	// GetToken, if not nil, renews the token in the background, after half of its remaining lifetime. After an
+	// error, the client keeps its token and tries again. If Token is empty, New calls GetToken for the first one.
+	GetToken func(context.Context) (string, error)
 	// TLS, if not nil, verifies the nodes instead of the token's CA. Beyond loopback, a client without a
 	// token needs it, with the output of "bellstore ca" in RootCAs.
 	TLS *tls.Config
@@ -58,8 +61,16 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, convertError(err)
 	}
+	if config.GetToken != nil && strings.TrimSpace(config.Token) == "" {
+		if config.Token, err = tokenSource(config.GetToken).requestToken(context.Background()); err != nil {
+			return nil, convertError(err)
+		}
+	}
 	security := transport.Security{TLS: config.TLS, InsecureCleartext: config.InsecureCleartext}
 	connections := transport.NewClient(transport.ClientConfig{Security: security, Token: config.Token})
+	if config.GetToken != nil {
+		go tokenSource(config.GetToken).runRenewals(connections, config.Token)
+	}
 	client := &Client{
 		reader:    router.New(router.Config{Transport: connections, Bootstrap: func() []string { return endpoints }}),
 		transport: connections,

@@ -34,12 +34,12 @@ func newTokenCommand(output *printer) *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	keyFile := command.Flags().String("key-file", "", "cluster key `file`")
-	scopeName := command.Flags().String("scope", "", "read, write, shards or admin")
+	scopeName := command.Flags().String("scope", "", "read, upload, write, shards or admin")
 	var lifetime time.Duration
 	addDurationFlag(command.Flags(), &lifetime, "lifetime", defaultTokenLifetime, "time until the token expires")
 	requireFlags(command, "key-file", "scope")
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("scope",
-		cobra.FixedCompletions([]string{"read", "write", "shards", "admin"}, cobra.ShellCompDirectiveNoFileComp)))
+		cobra.FixedCompletions([]string{"read", "upload", "write", "shards", "admin"}, cobra.ShellCompDirectiveNoFileComp)))
 
 	command.RunE = func(*cobra.Command, []string) error {
 		scope, err := auth.ParseScope(*scopeName)

@@ -26,7 +26,7 @@ const (
 	// defaultAdminTimeout covers a leader election, and defaultPhotoTimeout the transfer of a large photo.
 	defaultAdminTimeout = 10 * time.Second
 	defaultPhotoTimeout = time.Minute
-	// commandTokenLifetime outlasts any one command, such as the drain of a full server.
+	// commandTokenLifetime outlasts any operation, such as the drain of a full server. Photo commands renew it.
 	commandTokenLifetime = 7 * 24 * time.Hour
 )
 
@@ -64,7 +64,8 @@ func (f *connectionFlags) buildConfig(ctx context.Context, scope auth.Scope) (co
 		return config, errcode.InvalidArgument.Errorf("--timeout must be positive")
 	}
 	if config.Token == "" && f.keyFile != "" {
-		if config.Token, err = issueToken(f.keyFile, scope, commandTokenLifetime); err != nil {
+		config.GetToken = func(context.Context) (string, error) { return issueToken(f.keyFile, scope, commandTokenLifetime) }
+		if config.Token, err = config.GetToken(ctx); err != nil {
 			return config, err
 		}
 	}

@@ -82,6 +82,7 @@ func addServerTuningFlags(flags *pflag.FlagSet, config *server.Config) {
 	addSizeFlag(flags, &config.MaxPhotoSize, "max-photo-size", server.DefaultMaxPhotoSize, "largest accepted upload")
 	addSizeFlag(flags, &config.ReconstructionCacheSize, "reconstruction-cache-size", server.DefaultReconstructionCacheSize, "memory for reconstructed photos on each server")
 	addDurationFlag(flags, &config.CacheMaxAge, "cache-max-age", 0, "time for which HTTP caches may serve a photo, even a deleted one, without revalidation")
+	flags.Var((*originListValue)(&config.CORSOrigins), "cors-origins", "web origins whose pages may call the photo API, such as https://photos.example.com, or *")
 }
 
 func newMasterCommand(output *printer) *cobra.Command {

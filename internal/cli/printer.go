@@ -36,6 +36,14 @@ func (p *printer) printResult(value any, text string) error {
 	return p.writeLine(p.stdout, value, text)
 }
 
+// printLines prints the results that writeLine has formatted.
+func (p *printer) printLines(lines []byte) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, err := p.stdout.Write(lines)
+	return err
+}
+
 func (p *printer) printError(err error) { p.printItemError("", err) }
 
 // printItemError reports the failure of one item of a batch, such as a file.

@@ -6,6 +6,8 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -84,7 +86,7 @@ func Register(mux *http.ServeMux, config Config) {
 			Help: "Photo API requests that failed, by error class.",
 		}, []string{"operation", "code"}),
 	}
-	mux.Handle("POST "+photosPath, api.wrapHandler("upload", auth.ScopeWrite, api.handleUpload))
+	mux.Handle("POST "+photosPath, api.wrapHandler("upload", auth.ScopeUpload, api.handleUpload))
 	mux.Handle("GET "+photoPath, api.wrapHandler(readOperation, auth.ScopeRead, withPhotoID(api.handleRead)))
 	mux.Handle("DELETE "+photoPath, api.wrapHandler("delete", auth.ScopeWrite, withPhotoID(api.handleDelete)))
 	mux.Handle("GET "+placementPath, api.wrapHandler("locate", auth.ScopeRead, withPhotoID(api.handleLocate)))
@@ -118,9 +120,20 @@ func (a *photoAPI) wrapHandler(operation string, scope auth.Scope, handle func(h
 	}
 }
 
+// extensionPattern matches the file extensions that may follow an ID. deploy/nginx repeats it.
+var extensionPattern = regexp.MustCompile(`^[A-Za-z0-9]{1,8}$`)
+
+// trimExtension lets a URL end in a name such as ID.jpg. The extension does not affect the response.
+func trimExtension(name string) string {
+	if id, extension, found := strings.Cut(name, "."); found && extensionPattern.MatchString(extension) {
+		return id
+	}
+	return name
+}
+
 func withPhotoID(handle func(http.ResponseWriter, *http.Request, photoid.ID) error) func(http.ResponseWriter, *http.Request) error {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		id, err := photoid.Parse(request.PathValue("id"))
+		id, err := photoid.Parse(trimExtension(request.PathValue("id")))
 		if err != nil {
 			return err
 		}

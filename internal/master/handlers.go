@@ -26,6 +26,7 @@ const watchPeriodPerServer = 400 * time.Microsecond
 // registerMethods registers the RPC handlers. Long polls return when processCtx ends.
 func (m *master) registerMethods(processCtx context.Context) {
 	protocol.Lookup.Handle(m.server, m.handleLookup)
+	protocol.ListVolumes.Handle(m.server, m.handleListVolumes)
 	mapSender := maptransfer.NewSender(m.state.Map)
 	protocol.WatchMap.Handle(m.server, func(ctx context.Context, call *transport.Call, cursor *clustermap.Cursor) (*protocol.Empty, error) {
 		if err := m.waitForMapChanges(processCtx, *cursor); err != nil {
@@ -101,6 +102,16 @@ func (m *master) handleLookup(_ context.Context, call *transport.Call, request *
 	m.metrics.lookupCount.Inc()
 	response := request.Select(m.state.Map)
 	response.Cluster = m.state.Cluster()
+	response.Servers = m.rendezvous.CompleteServers(cmp.Or(response.Cluster, call.GetCluster()), response.Servers)
+	return response, nil
+}
+
+// handleListVolumes confirms the leadership before it reads the map, because a deposed leader lacks the newest volumes.
+func (m *master) handleListVolumes(_ context.Context, call *transport.Call, _ *protocol.Empty) (*protocol.ListVolumesResponse, error) {
+	current := m.scheduler.Load()
+	isComplete := current != nil && current.IsSettled() && m.consensus.VerifyLeader() == nil
+	response := protocol.NewListVolumesResponse(m.state.Cluster(), m.state.Map, m.consensus.ListMasters())
+	response.IsComplete = isComplete
 	response.Servers = m.rendezvous.CompleteServers(cmp.Or(response.Cluster, call.GetCluster()), response.Servers)
 	return response, nil
 }

@@ -75,8 +75,8 @@ func (r *Reader) runCancellation(view resolver.View, request *protocol.CancelUpl
 	}
 }
 
-// sendCancellation calls every member of view, and reports whether cancellationCopyCount have confirmed.
-// The other calls continue after it has returned.
+// sendCancellation calls every member of view, and reports whether cancellationCopyCount have confirmed, or have
+// refused the token, as they do with the upload scope. The other calls continue after it has returned.
 func (r *Reader) sendCancellation(ctx context.Context, view resolver.View, request *protocol.CancelUploadRequest) bool {
 	members := view.ListMembers()
 	results := make(chan error, len(members))
@@ -88,12 +88,14 @@ func (r *Reader) sendCancellation(ctx context.Context, view resolver.View, reque
 			results <- err
 		}()
 	}
-	copyCount := 0
+	var copyCount, refusalCount int
 	for range members {
-		if <-results == nil {
+		if err := <-results; err == nil {
 			copyCount++
+		} else if errors.Is(err, errcode.Unauthorized) {
+			refusalCount++
 		}
-		if copyCount == cancellationCopyCount {
+		if max(copyCount, refusalCount) == cancellationCopyCount {
 			return true
 		}
 	}

@@ -34,7 +34,9 @@ type Config struct {
 	// ReconstructionCacheSize bounds the cache of reconstructed photos in bytes. Zero disables it.
 	ReconstructionCacheSize int64
 	// CacheMaxAge is how long an HTTP cache may serve a photo without revalidating it.
-	CacheMaxAge      time.Duration
+	CacheMaxAge time.Duration
+	// CORSOrigins is a result of httpapi.ParseOrigins.
+	CORSOrigins      []string
 	Network          transport.Network
 	Security         transport.Security
 	RequireReadToken bool

@@ -16,6 +16,9 @@ func (s *server) registerRouting() {
 		response.Cluster = s.Directories.Cluster()
 		return response, nil
 	})
+	protocol.ListVolumes.Handle(s.Server, func(context.Context, *transport.Call, *protocol.Empty) (*protocol.ListVolumesResponse, error) {
+		return protocol.NewListVolumesResponse(s.Directories.Cluster(), s.Map, s.masters.Addresses()), nil
+	})
 	protocol.GetMap.Handle(s.Server, maptransfer.NewSender(s.Map).HandleRequest)
 	redirectToMasters(s, protocol.GetStatus)
 	redirectToMasters(s, protocol.StartOperation)

@@ -22,6 +22,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/filedrop"
 	"github.com/bellhaven-photos/bellstore/internal/server/gossip"
 	"github.com/bellhaven-photos/bellstore/internal/server/journalsync"
+	"github.com/bellhaven-photos/bellstore/internal/server/listing"
 	"github.com/bellhaven-photos/bellstore/internal/server/masterlink"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
@@ -132,6 +133,7 @@ func (s *server) openServices(config *Config) (err error) {
 	s.drops = filedrop.Open(filedrop.Config{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards, ApplyOrder: s.applyOrder})
 	s.jobs = shardjob.New(s.Node, s.shards, s.members, s.replicas)
 	s.closers = append(s.closers, s.shards.Close, adaptCloser(s.jobs.Close))
+	(&listing.Service{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards}).Register()
 	photoConfig := photoservice.Config{ReconstructionCacheSize: config.ReconstructionCacheSize, GetMasters: s.masters.Addresses}
 	if s.photos, err = photoservice.New(s.Node, s.members, s.replicas, s.shards, photoConfig); err != nil {
 		return err
@@ -154,7 +156,7 @@ func (s *server) newHTTPHandler(config *Config) http.Handler {
 		Metrics:      s.registry,
 		OnReadError:  s.photos.RecordHTTPReadError,
 	})
-	return mux
+	return httpapi.AllowOrigins(mux, config.CORSOrigins)
 }
 
 // isReady needs no complete map: one that has a volume also names servers, which a search asks for the others.

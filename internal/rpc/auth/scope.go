@@ -15,7 +15,10 @@ const (
 	ScopePublic Scope = "public"
 	// ScopeRead reads photos and the map. Anonymous callers have it unless reads require a token.
 	ScopeRead Scope = "read"
-	// ScopeWrite uploads and deletes photos. It includes ScopeRead.
+	// ScopeUpload uploads photos. It includes ScopeRead. It cannot cancel an upload, because a server cannot
+	// tell whether the uploader has received the acknowledgement.
+	ScopeUpload Scope = "upload"
+	// ScopeWrite deletes photos and cancels uploads. It includes ScopeUpload.
 	ScopeWrite Scope = "write"
 	// ScopeShards reads raw shard ranges, which expose other photos. It includes ScopeRead.
 	ScopeShards Scope = "shards"
@@ -28,20 +31,20 @@ const (
 // ParseScope returns the token scope that text names. It ignores letter case and surrounding white space.
 func ParseScope(text string) (Scope, error) {
 	switch scope := Scope(strings.ToLower(strings.TrimSpace(text))); scope {
-	case ScopeRead, ScopeWrite, ScopeShards, ScopeAdmin:
+	case ScopeRead, ScopeUpload, ScopeWrite, ScopeShards, ScopeAdmin:
 		return scope, nil
 	}
-	return "", errcode.InvalidArgument.Errorf("scope %q is not one of read, write, shards, admin", text)
+	return "", errcode.InvalidArgument.Errorf("scope %q is not one of read, upload, write, shards, admin", text)
 }
 
 // Includes reports whether a holder of s may perform an operation that needs required.
 func (s Scope) Includes(required Scope) bool {
 	switch {
-	case required == ScopePublic, s == ScopeNode:
+	case required == ScopePublic, s == ScopeNode, s == ScopeWrite && required == ScopeUpload:
 		return true
 	case s == ScopeAdmin:
 		return required != ScopeNode
-	case s == ScopeRead, s == ScopeWrite, s == ScopeShards:
+	case s == ScopeRead, s == ScopeUpload, s == ScopeWrite, s == ScopeShards:
 		return required == s || required == ScopeRead
 	}
 	return false

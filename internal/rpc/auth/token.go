@@ -2,6 +2,7 @@ package auth
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -47,13 +48,28 @@ func (k *Keyring) IssueToken(scope Scope, lifetime time.Duration) (string, error
 	return token.SignedString(key.secret)
 }
 
+// readClaims does not verify token. The claims of a malformed one are zero.
+func readClaims(token string) (claims tokenClaims) {
+	if _, _, err := jwt.NewParser().ParseUnverified(strings.TrimSpace(token), &claims); err != nil {
+		return tokenClaims{}
+	}
+	return claims
+}
+
 // ReadFingerprint returns the CA that token names, by which its holder authenticates the nodes.
 func ReadFingerprint(token string) (_ Fingerprint, found bool) {
-	var claims tokenClaims
-	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil || len(claims.Authority) != len(Fingerprint{}) {
-		return Fingerprint{}, false
+	if authority := readClaims(token).Authority; len(authority) == len(Fingerprint{}) {
+		return Fingerprint(authority), true
 	}
-	return Fingerprint(claims.Authority), true
+	return Fingerprint{}, false
+}
+
+// ReadExpiry returns the time at which token claims to expire, or the zero time if it is malformed.
+func ReadExpiry(token string) time.Time {
+	if expiry := readClaims(token).ExpiresAt; expiry != nil {
+		return expiry.Time
+	}
+	return time.Time{}
 }
 
 // VerifyToken checks the signature and the expiry of token. Its error never quotes the token.

@@ -44,7 +44,7 @@ func (s *Server) AuthorizeHTTP(request *http.Request, scope auth.Scope) error {
 		if crossOriginProtection.Check(request) != nil {
 			return errcode.Unauthorized.Errorf("a node without a cluster key refuses a %s from a web page of another origin", request.Method)
 		}
-		if scope == auth.ScopeWrite && mayUseDNSRebinding(request) {
+		if (scope == auth.ScopeUpload || scope == auth.ScopeWrite) && mayUseDNSRebinding(request) {
 			return errcode.Unauthorized.Errorf("a node without a cluster key refuses a %s from a web page on a host name without HTTPS", request.Method)
 		}
 		return nil

@@ -44,7 +44,8 @@ type ClientConfig struct {
 // Client makes calls over pooled connections. It is safe for concurrent use.
 type Client struct {
 	config ClientConfig
-	dialer *Dialer
+	// dialer has the current token.
+	dialer atomic.Pointer[Dialer]
 	// ctx ends when the client is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -56,7 +57,8 @@ type Client struct {
 // NewClient returns a client, which the caller must close.
 func NewClient(config ClientConfig) *Client {
 	dialer := NewDialer(config)
-	client := &Client{config: dialer.config, dialer: dialer}
+	client := &Client{config: dialer.config}
+	client.dialer.Store(dialer)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	go func() {
 		for wait.Sleep(client.ctx, expiryInterval) {
@@ -70,6 +72,13 @@ func NewClient(config ClientConfig) *Client {
 func (c *Client) Close() {
 	c.cancel()
 	c.removeEndpoints(func(*endpoint) bool { return true })
+}
+
+// SetToken makes later calls use token, and its CA, on new connections. Calls in flight finish with the old one.
+func (c *Client) SetToken(token string) {
+	config := c.config
+	config.Token = token
+	c.dialer.Store(NewDialer(config))
 }
 
 // GetContext returns a context that ends when the client is closed.

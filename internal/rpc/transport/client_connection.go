@@ -44,7 +44,7 @@ type outgoingCall struct {
 
 type clientConnection struct {
 	connection
-	signingKeyID string
+	credentialID string
 	// credential is set if both sides have proved a cluster key.
 	credential auth.Credential
 	liveness   livenessMonitor
@@ -65,21 +65,22 @@ type clientConnection struct {
 func (c *Client) dialConnection(ctx context.Context, address string, isStream bool) (*clientConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	// If the key changes during the handshakes, the pool must discard the connection.
-	signingKeyID := c.config.getSigningKeyID()
+	// If the key or the token changes during the handshakes, the pool must discard the connection.
+	dialer := c.dialer.Load()
+	credentialID := dialer.getCredentialID()
 	socket, err := c.config.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	socket = wrapSocket(socket)
-	stream, err := c.dialer.secureSocket(ctx, socket, address)
+	stream, err := dialer.secureSocket(ctx, socket, address)
 	if err != nil {
 		return nil, err
 	}
-	dialed := &clientConnection{connection: newConnection(stream, socket), signingKeyID: signingKeyID, liveness: newLivenessMonitor(socket)}
+	dialed := &clientConnection{connection: newConnection(stream, socket), credentialID: credentialID, liveness: newLivenessMonitor(socket)}
 	dialed.getCluster, dialed.checkBoot = c.GetCluster, c.config.CheckBoot
 	stopAbort := context.AfterFunc(ctx, dialed.abort)
-	err = dialed.authenticate(ctx, c.config)
+	err = dialed.authenticate(ctx, dialer.config)
 	if err == nil && isStream {
 		_, err = openStreamMethod.callOnConnection(ctx, dialed, nil)
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -32,6 +33,9 @@ func NewDialer(config ClientConfig) *Dialer {
 	}
 	return &Dialer{config: config, sessions: tls.NewLRUClientSessionCache(maxSessionCount)}
 }
+
+// getCredentialID changes when the signing key or the token does.
+func (d *Dialer) getCredentialID() string { return cmp.Or(d.config.getSigningKeyID(), d.config.Token) }
 
 // DialContext serves as the DialContext, or the DialTLSContext, of an http.Transport.
 func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {

@@ -78,7 +78,7 @@ func newEndpoint() *endpoint {
 func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *outgoingCall) (_ *clientConnection, isPooled bool, _ error) {
 	var timeout <-chan time.Time
 	for {
-		if pooled := target.takeConnection(c.config.getSigningKeyID(), call.isUrgent); pooled != nil {
+		if pooled := target.takeConnection(c.dialer.Load().getCredentialID(), call.isUrgent); pooled != nil {
 			return pooled, true, nil
 		}
 		if timeout == nil {
@@ -141,8 +141,8 @@ func (c *Client) dialInSlot(ctx context.Context, target *endpoint, call *outgoin
 }
 
 // takeConnection returns an idle connection, or nil. It discards those that authenticated with another
-// key than signingKeyID, because a key rotation is about to revoke them.
-func (e *endpoint) takeConnection(signingKeyID string, isUrgent bool) *clientConnection {
+// credential, because a key rotation is about to revoke it, or it is about to expire.
+func (e *endpoint) takeConnection(credentialID string, isUrgent bool) *clientConnection {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for index, pooled := range slices.Backward(e.idle) {
@@ -150,7 +150,7 @@ func (e *endpoint) takeConnection(signingKeyID string, isUrgent bool) *clientCon
 			continue
 		}
 		e.idle = slices.Delete(e.idle, index, index+1)
-		if pooled.signingKeyID == signingKeyID {
+		if pooled.credentialID == credentialID {
 			return pooled
 		}
 		pooled.abort()

@@ -65,7 +65,7 @@ func (s *Server) getSizeLimits(scope auth.Scope) (messageLimit, bodyLimit int64)
 		return maxPayloadSize, max(s.config.MaxBodySize, minNodeBodyLimit)
 	case auth.ScopeAdmin:
 		return maxPayloadSize, s.config.MaxBodySize
-	case auth.ScopeWrite:
+	case auth.ScopeUpload, auth.ScopeWrite:
 		return maxClientMessageSize, s.config.MaxBodySize
 	}
 	return maxClientMessageSize, 0

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+// ListEntry describes a live photo.
+type ListEntry struct {
+	ID ID `json:"id"`
+	// Size is the length of the content in bytes.
+	Size int `json:"size"`
+}
+
+// ListVolumes returns the hexadecimal IDs of all volumes, in order. It needs the admin scope.
+func (c *Client) ListVolumes(ctx context.Context) ([]string, error) {
+	if c.original.isClosed.Load() {
+		return nil, ErrClosed
+	}
+	volumes, err := c.reader.ListVolumes(ctx)
+	names := make([]string, len(volumes))
+	for index, volume := range volumes {
+		names[index] = volume.String()
+	}
+	return names, convertError(err)
+}
+
+// List yields each live photo of volumes, or of all volumes, exactly once. It needs the admin scope.
+//
+// It includes every photo whose upload was acknowledged before the iteration began, unless a delete was sent. It omits
+// every photo whose delete was acknowledged before the listing of its volume began. Other uploads and deletes
+// may or may not show.
+//
+// A volume that cannot be listed completely yields an error after its known photos, and the iteration continues with
+// the next volume. The listing is complete only if it has yielded no error.
+func (c *Client) List(ctx context.Context, volumes ...string) iter.Seq2[ListEntry, error] {
+	return func(yield func(ListEntry, error) bool) {
+		selected, err := c.selectVolumes(ctx, volumes)
+		if err != nil {
+			yield(ListEntry{}, err)
+			return
+		}
+		for _, volume := range selected {
+			for photo, err := range c.reader.ListPhotos(ctx, volume) {
+				if !yield(ListEntry{ID{photo.ID}, int(photo.ContentSize)}, convertError(err)) || err != nil && ctx.Err() != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (c *Client) selectVolumes(ctx context.Context, names []string) ([]clustermap.VolumeID, error) {
+	if c.original.isClosed.Load() {
+		return nil, ErrClosed
+	}
+	if len(names) == 0 {
+		volumes, err := c.reader.ListVolumes(ctx)
+		return volumes, convertError(err)
+	}
+	volumes := make([]clustermap.VolumeID, len(names))
+	for index, name := range names {
+		if err := volumes[index].UnmarshalText([]byte(name)); err != nil {
+			return nil, convertError(errcode.InvalidArgument.Errorf("%v", err))
+		}
+	}
+	slices.Sort(volumes)
+	return slices.Compact(volumes), nil
+}

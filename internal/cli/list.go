@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+)
+
+const defaultListConcurrency = 4
+
+func newListCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "list [VOLUME...]",
+		Short: "List the live photos",
+		Long: `Print one "ID<TAB>size" line per live photo, of all volumes or of the given ones.
+
+A volume that cannot be listed completely is reported on standard error, and the command fails.
+With --output, the file appears only once it is complete, and repeating an interrupted command resumes it.`,
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	connection := addConnectionFlags(command.Flags(), defaultPhotoTimeout)
+	path := command.Flags().StringP("output", "o", "", "write the listing to this `file` instead of standard output")
+	concurrency := addConcurrencyFlag(command.Flags(), defaultListConcurrency, "volumes")
+
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		volumes, err := normalizeVolumes(arguments)
+		if err != nil {
+			return err
+		}
+		store, err := connection.openPhotoClient(command.Context(), auth.ScopeAdmin)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		file, err := openListFile(*path, fmt.Sprint("json=", output.isJSON, " volumes=", volumes))
+		if err != nil {
+			return err
+		}
+		defer file.closeFiles()
+		if len(volumes) == 0 {
+			if volumes, err = runRequest(command.Context(), connection, store.ListVolumes); err != nil {
+				return err
+			}
+		}
+		if volumes, err = file.selectRemaining(volumes); err != nil {
+			return err
+		}
+		batch := startBatch(command.Context(), output, "list", *concurrency)
+		batch.totalCount.Store(int64(len(volumes)))
+		for _, volume := range volumes {
+			batch.runItem("volume "+volume, func(context.Context) error { return listVolume(batch, store, volume, file) })
+		}
+		if err := batch.waitForItems(); err != nil {
+			return fmt.Errorf("%w; the listing is incomplete", err)
+		}
+		return file.commit()
+	}
+	return command
+}
+
+// normalizeVolumes returns each volume once, in the form of client.ListVolumes.
+func normalizeVolumes(arguments []string) (volumes []string, err error) {
+	for _, argument := range arguments {
+		var volume clustermap.VolumeID
+		if err := volume.UnmarshalText([]byte(argument)); err != nil {
+			return nil, errcode.InvalidArgument.Errorf("%v", err)
+		}
+		volumes = append(volumes, volume.String())
+	}
+	slices.Sort(volumes)
+	return slices.Compact(volumes), nil
+}
+
+// listVolume buffers the lines of volume, whose photo count is limited. Standard output also gets those of a
+// volume that has failed, so that its known photos can be exported.
+func listVolume(batch *batch, store *client.Client, volume string, file *listFile) (listErr error) {
+	var lines bytes.Buffer
+	for entry, err := range store.List(batch.stopContext, volume) {
+		if err == nil {
+			err = batch.output.writeLine(&lines, entry, entry.ID.String()+"\t"+strconv.Itoa(entry.Size))
+		}
+		listErr = errors.Join(listErr, err)
+	}
+	var err error
+	if file == nil {
+		err = batch.output.printLines(lines.Bytes())
+	} else if listErr == nil {
+		err = file.appendVolume(volume, lines.Bytes())
+	}
+	if err != nil {
+		batch.stop(err)
+	}
+	return errors.Join(listErr, err)
+}

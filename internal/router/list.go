@@ -1,0 +1,170 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// listRetryWindow is the time for which a listing retries one step. It covers the catch-up after a restart.
+	listRetryWindow   = 10 * time.Second
+	listRetryInterval = 200 * time.Millisecond
+	listCallTimeout   = 3 * time.Second
+	// maxSizeReadCount bounds the header reads of one page, each of which may be a reconstruction.
+	maxSizeReadCount = 4
+)
+
+var errIncompleteListing = errors.New("no member has a complete index or a caught-up log, so photos may be missing")
+
+// volumeListing is one call of ListPhotos.
+type volumeListing struct {
+	*Reader
+	volume clustermap.VolumeID
+	// acceptsIncomplete is set once a retry window has passed without a complete page.
+	acceptsIncomplete bool
+	mayLackPhotos     bool
+}
+
+// ListPhotos yields the photos of volume in the order of photoid.Compare. That order holds in every log and
+// generation, so any member can continue after any other. An error is the last element.
+func (r *Reader) ListPhotos(ctx context.Context, volume clustermap.VolumeID) iter.Seq2[protocol.ListedPhoto, error] {
+	return func(yield func(protocol.ListedPhoto, error) bool) {
+		listing := &volumeListing{Reader: r, volume: volume}
+		if err := listing.visitPhotos(ctx, func(photo protocol.ListedPhoto) bool { return yield(photo, nil) }); err != nil {
+			yield(protocol.ListedPhoto{}, describeFailure(ctx, "list volume "+volume.String(), err))
+		}
+	}
+}
+
+func (l *volumeListing) visitPhotos(ctx context.Context, visit func(protocol.ListedPhoto) bool) error {
+	for shardIndex := range clustermap.DataShardCount {
+		for start := new(photoid.ID{Volume: l.volume, Key: photoid.NewKey(shardIndex, 0)}); start != nil; {
+			page, err := l.fetchPage(ctx, *start)
+			if err == nil {
+				err = l.readMissingSizes(ctx, page.Photos)
+			}
+			if err != nil {
+				return err
+			}
+			for _, photo := range page.Photos {
+				if photo.ContentSize != 0 && !visit(photo) {
+					return nil
+				}
+			}
+			start = page.Next
+		}
+	}
+	if l.mayLackPhotos {
+		return errIncompleteListing
+	}
+	return nil
+}
+
+// fetchPage returns a complete page or, after the retry window, the longest incomplete one.
+func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*protocol.ListPhotosResponse, error) {
+	for deadline := time.Now().Add(listRetryWindow); ; {
+		view := l.Routes().GetView(l.volume)
+		if view.Placement != nil && view.Placement.State == clustermap.Retired {
+			return &protocol.ListPhotosResponse{}, nil
+		}
+		page, failure := l.askMembers(ctx, view, start)
+		isLate := time.Now().After(deadline)
+		switch {
+		case page != nil && page.IsComplete:
+			return page, nil
+		case page != nil && (isLate || l.acceptsIncomplete):
+			// A volume that never took an upload is empty, whatever has happened to its logs.
+			l.acceptsIncomplete, l.mayLackPhotos = true, l.mayLackPhotos || page.HasUploadMark || len(page.Photos) > 0
+			return page, nil
+		case isFinal(failure):
+			return nil, failure
+		}
+		// The servers may not have heard of a volume that the leader has just created.
+		refreshErr := l.refreshRoute(ctx, view.Placement)
+		if isLate || isFinal(refreshErr) && !errors.Is(refreshErr, resolver.ErrUnknownVolume) || refreshErr != nil && !wait.Sleep(ctx, listRetryInterval) {
+			return nil, cmp.Or(failure, refreshErr, errNoMember)
+		}
+	}
+}
+
+// refreshRoute also finds the retirement of a fenced volume, for which the resolver starts no search.
+func (l *volumeListing) refreshRoute(ctx context.Context, failed *clustermap.Placement) error {
+	if failed != nil && failed.IsFenced() {
+		if route, err := l.resolver.FetchRoute(ctx, l.volume); err == nil && route.Placement.Epoch.IsAfter(failed.Epoch) {
+			return nil
+		}
+	}
+	return l.resolver.StartRefresh(l.volume, failed).Wait(ctx)
+}
+
+// askMembers tries the servers that hold the needles first, because only they know the sizes.
+func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, start photoid.ID) (longest *protocol.ListPhotosResponse, failure error) {
+	peers := view.AppendSources(nil, start.Key)
+	isSource := func(peer transport.Peer) bool { return slices.Contains(peers, peer) }
+	peers = append(peers, slices.DeleteFunc(view.RankCoordinators(start.Key), isSource)...)
+	for _, peer := range l.prober.SortSuspectsLast(peers) {
+		page, err := callForListing(ctx, l.config.Transport, protocol.ListPhotos, peer, &protocol.ListPhotosRequest{Start: start, SenderTime: time.Now().UnixNano()})
+		switch {
+		case err == nil && page.IsComplete:
+			return page, nil
+		case err == nil && (longest == nil || len(page.Photos) > len(longest.Photos)):
+			longest = page
+		case isFinal(err) || ctx.Err() != nil:
+			return nil, err
+		case err != nil:
+			failure = cmp.Or(failure, err)
+			l.resolver.ApplyCorrection(view.Placement, peer, err)
+		}
+	}
+	return longest, failure
+}
+
+// callForListing marks a peer that does not reply, so that it delays only one page.
+func callForListing[Request, Response any](
+	ctx context.Context, client *transport.Client, method transport.Method[Request, Response], peer transport.Peer, request *Request,
+) (*Response, error) {
+	callCtx, cancel := context.WithTimeout(ctx, listCallTimeout)
+	defer cancel()
+	response, err := method.Call(callCtx, client, peer, request)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		client.MarkSuspect(peer.Address)
+	}
+	return response, err
+}
+
+// readMissingSizes leaves the size of a photo at zero only if it is proved to be deleted or absent.
+func (l *volumeListing) readMissingSizes(ctx context.Context, photos []protocol.ListedPhoto) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxSizeReadCount)
+	for index, photo := range photos {
+		if photo.ContentSize != 0 {
+			continue
+		}
+		reads.Go(func() error {
+			for deadline := time.Now().Add(listRetryWindow); ; {
+				header, err := l.ReadHeader(ctx, photo.ID, 0)
+				if photos[index].ContentSize = header.ContentSize; err == nil || errors.Is(err, errcode.NotFound) {
+					return nil
+				}
+				if isFinal(err) || time.Now().After(deadline) || !wait.Sleep(ctx, listRetryInterval) {
+					return err
+				}
+			}
+		})
+	}
+	return reads.Wait()
+}

@@ -1,0 +1,146 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+// maxVolumeListCount bounds the replies in flight, each of which names every volume.
+const maxVolumeListCount = 64
+
+// volumeSearch merges the volumes that nodes know.
+type volumeSearch struct {
+	transport *transport.Client
+
+	mutex   sync.Mutex
+	volumes map[clustermap.VolumeID]bool
+	masters []string
+	servers map[clustermap.ServerID]clustermap.Server
+	// hasAnswered has an entry for each peer that was asked. Only an answer to a peer with an ID counts for a server.
+	hasAnswered map[transport.Peer]bool
+	isComplete  bool
+	failure     error
+}
+
+// ListVolumes returns, in order, a set of volumes that holds every upload acknowledged before the call.
+func (r *Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error) {
+	for deadline := time.Now().Add(listRetryWindow); ; {
+		search := &volumeSearch{
+			transport: r.config.Transport, masters: slices.Clone(r.config.Bootstrap()),
+			volumes: map[clustermap.VolumeID]bool{}, servers: map[clustermap.ServerID]clustermap.Server{}, hasAnswered: map[transport.Peer]bool{},
+		}
+		for _, server := range r.Routes().ListServers() {
+			search.servers[server.ID] = server
+		}
+		for peers := search.selectPeers(); len(peers) > 0 && !search.isComplete; peers = search.selectPeers() {
+			search.askPeers(ctx, peers)
+		}
+		err := search.checkCompleteness()
+		if err == nil {
+			return slices.Sorted(maps.Keys(search.volumes)), nil
+		}
+		if isFinal(err) || time.Now().After(deadline) || !wait.Sleep(ctx, listRetryInterval) {
+			return nil, describeFailure(ctx, "list volumes", err)
+		}
+	}
+}
+
+// selectPeers returns the masters and bootstrap addresses that were not asked, or else such servers.
+func (s *volumeSearch) selectPeers() (peers []transport.Peer) {
+	addPeer := func(peer transport.Peer) {
+		if _, wasAsked := s.hasAnswered[peer]; !wasAsked && peer.Address != "" {
+			s.hasAnswered[peer], peers = false, append(peers, peer)
+		}
+	}
+	for _, address := range s.masters {
+		addPeer(transport.Peer{Address: address})
+	}
+	if len(peers) == 0 {
+		for _, server := range s.servers {
+			addPeer(transport.Peer{Address: server.Address, ID: server.ID})
+		}
+	}
+	return peers
+}
+
+func (s *volumeSearch) askPeers(ctx context.Context, peers []transport.Peer) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var calls errgroup.Group
+	calls.SetLimit(maxVolumeListCount)
+	for _, peer := range peers {
+		calls.Go(func() error {
+			response, err := callForListing(ctx, s.transport, protocol.ListVolumes, peer, &protocol.Empty{})
+			if s.recordResult(peer, response, err) {
+				cancel()
+			}
+			return nil
+		})
+	}
+	_ = calls.Wait() // No call returns an error.
+}
+
+func (s *volumeSearch) recordResult(peer transport.Peer, response *protocol.ListVolumesResponse, err error) (isComplete bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil {
+		// A cluster without volumes may still change its ID.
+		if len(response.Volumes) > 0 {
+			s.transport.PinCluster(response.Cluster)
+		}
+		err = transport.CheckCluster(s.transport.GetCluster(), response.Cluster)
+	}
+	if err != nil {
+		if s.failure == nil || errors.Is(err, errcode.Unauthorized) {
+			s.failure = err
+		}
+		return s.isComplete
+	}
+	// A leader without volumes may be a new cluster's, or may have lost its disk while the servers are down.
+	s.hasAnswered[peer], s.isComplete = true, s.isComplete || response.IsComplete && len(response.Volumes) > 0
+	for _, volume := range response.Volumes {
+		s.volumes[volume] = true
+	}
+	for _, server := range response.Servers {
+		if known, found := s.servers[server.ID]; !found || known.Address == "" || server.Version > known.Version {
+			s.servers[server.ID] = server
+		}
+	}
+	for _, address := range response.Masters {
+		if !slices.Contains(s.masters, address) {
+			s.masters = append(s.masters, address)
+		}
+	}
+	return s.isComplete
+}
+
+// checkCompleteness relies on the lease that an upload needs: a quorum of members has persisted its volume.
+func (s *volumeSearch) checkCompleteness() error {
+	answerCount := 0
+	for _, server := range s.servers {
+		if s.hasAnswered[transport.Peer{Address: server.Address, ID: server.ID}] {
+			answerCount++
+		}
+	}
+	switch {
+	case s.isComplete, len(s.volumes) > 0 && answerCount >= clustermap.QuorumSize && len(s.servers)-answerCount < clustermap.QuorumSize:
+		return nil
+	case answerCount == 0 && s.failure != nil && len(s.servers) == 0:
+		return s.failure
+	}
+	return errcode.Unavailable.Errorf("no leading master has confirmed the volumes, and only %d of %d known servers have answered: %v",
+		answerCount, len(s.servers), cmp.Or(s.failure, errors.New("the cluster may have no volume yet")))
+}

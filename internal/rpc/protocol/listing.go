@@ -1,0 +1,73 @@
+package protocol
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+var (
+	// ListPhotos returns a page of a volume's undeleted photos. Any member with a lease answers.
+	ListPhotos = transport.Method[ListPhotosRequest, ListPhotosResponse]{ID: 90, Name: "ListPhotos", Scope: auth.ScopeAdmin}
+	// ListVolumes returns the volumes in the map of a server or a master.
+	ListVolumes = transport.Method[Empty, ListVolumesResponse]{ID: 91, Name: "ListVolumes", Scope: auth.ScopeAdmin}
+)
+
+// ListPhotosRequest selects the photos in the volume and the data shard of Start that do not sort before it.
+type ListPhotosRequest struct {
+	Start photoid.ID `cbor:"1,keyasint"`
+	// SenderTime has the same meaning as in ReadRequest.
+	SenderTime int64 `cbor:"2,keyasint,omitempty"`
+}
+
+// ListPhotosResponse holds the first of the selected photos, sorted by photoid.Compare.
+type ListPhotosResponse struct {
+	Photos []ListedPhoto `cbor:"1,keyasint,omitempty"`
+	// Next is the Start of the next page, or nil at the end of the data shard.
+	Next *photoid.ID `cbor:"2,keyasint,omitempty"`
+	// IsComplete is set if the page is from a complete index or a caught-up log.
+	IsComplete bool `cbor:"3,keyasint,omitempty"`
+	// HasUploadMark is set if the volume is known to have acknowledged an upload.
+	HasUploadMark bool `cbor:"4,keyasint,omitempty"`
+}
+
+// ListedPhoto describes one photo.
+type ListedPhoto struct {
+	_  struct{} `cbor:",toarray"`
+	ID photoid.ID
+	// ContentSize is zero if the server cannot read the needle's header. No index has it.
+	ContentSize uint32
+}
+
+// ListVolumesResponse holds the volumes that a node knows, and the nodes that may know others.
+type ListVolumesResponse struct {
+	Cluster clustermap.ClusterID `cbor:"1,keyasint,omitempty"`
+	// Volumes includes the retired ones.
+	Volumes []clustermap.VolumeID `cbor:"2,keyasint,omitempty"`
+	// IsComplete is set by a master that was the settled leader after the request arrived.
+	IsComplete bool `cbor:"3,keyasint,omitempty"`
+	// Servers has the address book, and an entry without an address for each other member of a volume.
+	Servers []clustermap.Server `cbor:"4,keyasint,omitempty"`
+	Masters []string            `cbor:"5,keyasint,omitempty"`
+}
+
+// NewListVolumesResponse describes clusterMap.
+func NewListVolumesResponse(cluster clustermap.ClusterID, clusterMap *clustermap.Map, masters []string) *ListVolumesResponse {
+	snapshot := clusterMap.GetSnapshot()
+	response := &ListVolumesResponse{Cluster: cluster, Servers: snapshot.Servers, Masters: masters}
+	isListed := map[clustermap.ServerID]bool{}
+	for _, server := range snapshot.Servers {
+		isListed[server.ID] = true
+	}
+	for _, placement := range snapshot.Placements {
+		response.Volumes = append(response.Volumes, placement.Volume)
+		for _, member := range placement.Holders() {
+			if !isListed[member] {
+				isListed[member] = true
+				response.Servers = append(response.Servers, clustermap.Server{ID: member})
+			}
+		}
+	}
+	return response
+}

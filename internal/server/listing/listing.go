@@ -1,0 +1,127 @@
+// Package listing answers the requests for the undeleted photos of a volume.
+package listing
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/journalsync"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/server/replica"
+	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+const (
+	maxPageLength = 8192
+	// maxPageDuration ends a page early, because each photo may cost a disk read.
+	maxPageDuration = 250 * time.Millisecond
+)
+
+// Service answers protocol.ListPhotos.
+type Service struct {
+	Node     *node.Node
+	Members  *journalsync.Table
+	Replicas *replica.Store
+	Shards   *shardstore.Store
+}
+
+// needleSource is a range of an index or a log.
+type needleSource struct {
+	ids        []photoid.ID
+	isComplete bool
+	// getRecord returns the record of ids[index].
+	getRecord func(index int) (vfs.Section, error)
+}
+
+// Register adds the handler to the server of s.Node.
+func (s *Service) Register() {
+	protocol.ListPhotos.Handle(s.Node.Server, func(ctx context.Context, _ *transport.Call, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
+		response, err := s.listPage(ctx, request)
+		if err != nil && !errors.Is(err, errcode.Overloaded) {
+			failure := errcode.Convert(err)
+			failure.Route = s.Node.Map.GetRoute(request.Start.Volume)
+			return nil, failure
+		}
+		return response, err
+	})
+}
+
+// listPage checks the lease and then the journal, both after the request has arrived, as a read does.
+func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
+	volume := request.Start.Volume
+	dropCount := s.Members.CountJournalDrops(volume)
+	if err := s.Members.AcquireLease(ctx, volume, request.SenderTime); err != nil {
+		return nil, err
+	}
+	isGarbage, _ := s.Members.SnapshotTombstones(volume)
+	response := &protocol.ListPhotosResponse{HasUploadMark: s.Members.HasUploadMark(volume)}
+	placement := s.Node.Map.GetPlacement(volume)
+	if s.Members.CountJournalDrops(volume) != dropCount || placement == nil {
+		return nil, errcode.NoLease.Errorf("server %s dropped its journal of volume %s during the listing", s.Node.ID, volume)
+	}
+	release, err := s.Node.Admission.Admit(ctx, admission.DirectRead, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	source := s.selectSource(request.Start, placement.Generation)
+	response.IsComplete = source.isComplete
+	startTime := time.Now()
+	for index, id := range source.ids {
+		if index == maxPageLength || index > 0 && time.Since(startTime) > maxPageDuration {
+			response.Next = &id
+			break
+		}
+		if !isGarbage(id) {
+			response.Photos = append(response.Photos, protocol.ListedPhoto{ID: id, ContentSize: source.readContentSize(index)})
+		}
+	}
+	return response, nil
+}
+
+// selectSource prefers a complete source, and then the index. A server with neither has an empty, incomplete one.
+func (s *Service) selectSource(start photoid.ID, generation clustermap.Generation) needleSource {
+	// One further needle is the start of the next page.
+	entries, isIndexComplete, indexErr := s.Shards.ListEntriesFrom(start, generation, maxPageLength+1)
+	if !isIndexComplete {
+		if ids, isComplete := s.Replicas.ListIDsFrom(start, maxPageLength+1); isComplete || indexErr != nil {
+			return needleSource{ids, isComplete, func(index int) (vfs.Section, error) { return s.Replicas.Find(ids[index]) }}
+		}
+	}
+	source := needleSource{isComplete: isIndexComplete, getRecord: func(index int) (vfs.Section, error) {
+		location := protocol.NeedleLocation{Generation: generation, Offset: entries[index].Offset, RecordSize: entries[index].RecordSize}
+		if section, err := s.Shards.GetSection(start.Volume, start.Key.ShardIndex(), location); err == nil {
+			return section, nil
+		}
+		return s.Replicas.Find(entries[index].ID)
+	}}
+	for _, entry := range entries {
+		source.ids = append(source.ids, entry.ID)
+	}
+	return source
+}
+
+// readContentSize returns zero after any failure. The caller then reads the header as a client, which recovers it.
+func (s needleSource) readContentSize(index int) uint32 {
+	section, err := s.getRecord(index)
+	if err != nil {
+		return 0
+	}
+	section.Length = min(section.Length, needle.MaxHeaderSize)
+	record, err := section.Read()
+	if err != nil {
+		return 0
+	}
+	defer record.Release()
+	header, _ := needle.VerifyHeader(s.ids[index], record.Bytes)
+	return header.ContentSize
+}
