@@ -52,7 +52,7 @@ func TestDeleteSurvivesAPowerLossWithFourOldDisks(t *testing.T) {
 		require.Zero(t, table.GetMemberEpoch(testVolume, slot+1))
 		report := protocol.VolumeReport{Volume: testVolume}
 		table.FillReport(&report)
-		require.Equal(t, protocol.VolumeReport{Volume: testVolume, Epoch: c.placement.Epoch, LeaseEpoch: c.placement.Epoch, DeletedBytes: 100}, report)
+		require.Equal(t, protocol.VolumeReport{Volume: testVolume, Epoch: c.placement.Epoch, LeaseEpoch: c.placement.Epoch, DeletedBytes: 100, DeletedCount: 1}, report)
 		isDeleted, deletedBytes := table.SnapshotTombstones(testVolume)
 		require.True(t, isDeleted(testPhoto))
 		require.EqualValues(t, 100, deletedBytes)
