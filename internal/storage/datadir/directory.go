@@ -41,6 +41,10 @@ type Directory struct {
 	// failed is closed when failure is set.
 	failed    chan struct{}
 	isProbing atomic.Bool
+	// isExhausted is set if the last probe ran out of space. usage shows neither a quota nor a lack of inodes.
+	isExhausted atomic.Bool
+	// hasSpaceError makes the next Inspect start a probe, so a full disk gets at most one for each heartbeat.
+	hasSpaceError atomic.Bool
 	// probeMutex serializes probes, which share their file names.
 	probeMutex sync.Mutex
 	// stalledCount is the number of operations that have been running for StallTimeout.
@@ -74,6 +78,8 @@ func (d *Directory) IsFailed() bool { return d.failure.Load() != nil }
 func (d *Directory) ReportError(err error) {
 	if isDeviceError(err) {
 		d.startProbe()
+	} else if isSpaceError(err) {
+		d.hasSpaceError.Store(true)
 	}
 }
 
@@ -88,10 +94,13 @@ func (d *Directory) startProbe() {
 }
 
 func (d *Directory) runProbe() {
-	if err := d.RunOperation(d.probe); isDeviceError(err) {
+	err := d.RunOperation(d.probe)
+	if d.isExhausted.Store(isSpaceError(err)); isDeviceError(err) {
 		d.markFailed(err)
 	}
 }
+
+func isSpaceError(err error) bool { return err != nil && errcode.Classify(err) == errcode.OutOfSpace }
 
 // isDeviceError reports whether err may come from a failed device rather than an exhausted resource.
 func isDeviceError(err error) bool {

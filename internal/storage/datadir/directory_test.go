@@ -1,7 +1,9 @@
 package datadir
 
 import (
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +23,35 @@ func TestConcurrentProbesKeepADirectoryInService(t *testing.T) {
 	}
 	probes.Wait()
 	require.False(t, directory.IsFailed())
+}
+
+// statfs(2) shows neither a user's quota nor, in its free blocks, a lack of inodes.
+func TestDirectoryThatRefusesWritesForLackOfSpaceReportsNoFreeSpace(t *testing.T) {
+	for _, errno := range []error{syscall.EDQUOT, syscall.ENOSPC} {
+		fs := memfs.New()
+		set := openSet(t, fs, "/exhausted", "/other")
+		exhausted := set.List()[0]
+		fs.SetHook(func(operation memfs.Operation, path string) error {
+			if operation == memfs.Create && strings.HasPrefix(path, exhausted.Path) {
+				return errno
+			}
+			return nil
+		})
+		exhausted.ReportError(errno)
+		set.Inspect()
+		set.probes.Wait()
+		require.False(t, exhausted.IsFailed())
+		require.Zero(t, set.Inspect()[0].FreeBytes)
+		for range 50 {
+			chosen, err := set.Choose(0)
+			require.NoError(t, err)
+			require.Equal(t, "/other", chosen.Path)
+		}
+
+		set.probes.Wait()
+		fs.SetHook(nil)
+		set.Inspect()
+		set.probes.Wait()
+		require.Positive(t, set.Inspect()[0].FreeBytes)
+	}
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
 // The reserve is a file without meaning that holds space. A server must persist a new epoch before it
@@ -22,7 +20,7 @@ const (
 func (d *Directory) RunEssentialWrite(write func() error) error {
 	return d.RunOperation(func() error {
 		err := write()
-		for err != nil && errcode.Classify(err) == errcode.OutOfSpace && d.shrinkReserve() {
+		for isSpaceError(err) && d.shrinkReserve() {
 			err = write()
 		}
 		return err

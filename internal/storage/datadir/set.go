@@ -153,14 +153,14 @@ func (s *Set) OnFailure(handler func(*Directory)) {
 }
 
 // Choose returns a random directory with room for a file of size bytes, weighted by free space.
-// A stalled directory has the lowest weight.
+// A stalled or exhausted directory has the lowest weight.
 func (s *Set) Choose(size int64) (*Directory, error) {
 	var chosen *Directory
 	var totalWeight int64
 	for _, directory := range s.List() {
 		directory.RunCheck(func() { directory.ReportError(directory.updateUsage()) })
 		weight := directory.usage.Load().FreeBytes - size
-		if directory.isStalled() {
+		if directory.isStalled() || directory.isExhausted.Load() {
 			weight = min(weight, 1)
 		}
 		if weight > 0 {
@@ -188,6 +188,12 @@ func (s *Set) Inspect() []clustermap.DirectoryReport {
 		directory.RunCheck(func() { directory.ReportError(errors.Join(directory.updateUsage(), directory.checkPresence())) })
 		usage := directory.usage.Load()
 		reports[index].CapacityBytes, reports[index].FreeBytes, reports[index].FileSystem = usage.CapacityBytes, usage.FreeBytes, usage.FileSystem
+		if directory.isExhausted.Load() {
+			reports[index].FreeBytes = 0
+		}
+		if directory.hasSpaceError.Swap(false) || directory.isExhausted.Load() {
+			directory.startProbe()
+		}
 	}
 	return reports
 }
