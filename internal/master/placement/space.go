@@ -20,6 +20,14 @@ type VolumeUsage struct {
 	NeedleBytes int64
 }
 
+// getFinalSize returns the size that the volume may grow to.
+func (v VolumeUsage) getFinalSize() int64 {
+	if v.Placement.State == clustermap.Writable {
+		return max(v.NeedleBytes, v.Placement.SizeLimit)
+	}
+	return v.NeedleBytes
+}
+
 // estimateShardSize adds a tenth for the index, the checksums and uneven data shards.
 func estimateShardSize(volumeSize int64) int64 {
 	size := volumeSize / clustermap.DataShardCount
@@ -32,7 +40,7 @@ func estimateShardSize(volumeSize int64) int64 {
 func (p *Policy) PlanSpace(volumes []VolumeUsage) {
 	var largestSize, maxStoredBytes, totalCapacity, maxCapacity, liveCount int64
 	for _, volume := range volumes {
-		largestSize = max(largestSize, volume.NeedleBytes, volume.Placement.SizeLimit)
+		largestSize = max(largestSize, volume.getFinalSize())
 	}
 	for _, candidate := range p.candidates {
 		if candidate.IsLive {
@@ -59,12 +67,10 @@ func (p *Policy) PlanSpace(volumes []VolumeUsage) {
 
 // reserveSpace subtracts what an unsealed volume has yet to write.
 func (p *Policy) reserveSpace(volume VolumeUsage) {
-	finalSize := volume.NeedleBytes
-	if volume.Placement.State == clustermap.Writable {
-		finalSize = max(finalSize, volume.Placement.SizeLimit)
-	} else if volume.Placement.State != clustermap.Sealing {
+	if volume.Placement.State > clustermap.Sealing {
 		return
 	}
+	finalSize := volume.getFinalSize()
 	for _, id := range volume.Placement.Members {
 		if member := p.byID[id]; member != nil {
 			if member.headroom -= estimateShardSize(finalSize); volume.Placement.HasReplica(id) {

@@ -86,3 +86,14 @@ func TestFullClusterKeepsRoomToCompactAndRepair(t *testing.T) {
 		})
 	}
 }
+
+func TestSizeLimitOfASealedVolumeReservesNoSpace(t *testing.T) {
+	candidates := buildCandidates(clustermap.ShardCount, 4)
+	for index := range candidates {
+		candidates[index].FreeBytes, candidates[index].CapacityBytes, candidates[index].DirectoryCount = 5e9, 5e9, 1
+	}
+	policy := NewPolicy(candidates, rand.New(rand.NewPCG(1, 1)))
+	policy.PlanSpace([]VolumeUsage{{Placement: &clustermap.Placement{State: clustermap.Sealed, SizeLimit: 30e9}, NeedleBytes: 1e6}})
+	_, err := policy.ChooseVolume(30e9)
+	require.NoError(t, err)
+}
