@@ -50,12 +50,16 @@ func checkFenceRequest(placement *clustermap.Placement, request *protocol.Operat
 
 // CheckSalvageRecords refuses to finish a salvage, or to retire a salvaged volume, while a live server reports
 // photos that no salvage has read. With the files that a retirement would drop, they may decode further ones.
+// So a retirement also waits for the unusable servers that still send heartbeats, which a salvage skips.
 func CheckSalvageRecords(current *clustermap.Placement, request *protocol.Operation, reports []Report, getServer func(clustermap.ServerID) ServerState) error {
 	isFinishing := request.Kind == protocol.OperationFinishSalvage && current.IsFenced()
 	isRetiring := request.Kind == protocol.OperationRetire && current.State == clustermap.Salvaged && !request.IsForced
 	view := newInventory(current, reports, getServer)
 	if !isFinishing && !isRetiring || view.isSalvageExhaustive() {
 		return nil
+	}
+	if isRetiring {
+		view.reports = append(view.listReadableReports(), view.unreachableReports...)
 	}
 	for _, report := range view.reports {
 		files := report.VolumeReport

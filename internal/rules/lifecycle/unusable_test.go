@@ -261,3 +261,34 @@ func TestTombstonesWithDifferentSizesDoNotRepeatACompaction(t *testing.T) {
 	f.reports[1].DeletedBytes = 1
 	assert.Equal(t, 1, countJobs(f.runFor(10*time.Minute, 0, returnNoError), protocol.JobEncode))
 }
+
+func TestIncompleteIndexKeepsEveryLogWhileALiveOneCannotBeChecked(t *testing.T) {
+	f := newFixture(t, clustermap.Sealing)
+	f.runJob(protocol.JobEncode, protocol.JobStatus{})
+	f.reports[0].Shards[0].IsIncomplete = true
+	f.runFor(15*time.Minute, 2, returnNoError)
+	assert.NotEmpty(t, f.record.Placement.Replicas)
+	assert.True(t, f.editReport(1).hasLog() && f.editReport(2).hasLog())
+}
+
+// A salvage skips an unusable server, whose parity shard decodes photos only with the shards that a retirement drops.
+func TestRetirementIsRefusedWhileAnUnusableServerReportsUnsalvagedShards(t *testing.T) {
+	const parityHolder = clustermap.ShardCount
+	for fault, isRefused := range map[protocol.ServerFault]bool{protocol.FaultUnreachable: true, protocol.FaultIsolated: true, protocol.FaultDown: false} {
+		f := newFixture(t, clustermap.Sealed)
+		f.stopServers(1, 2, 3, 4)
+		f.setFault(parityHolder, fault)
+		for index := range f.reports {
+			if report := &f.reports[index]; report.Server != parityHolder {
+				report.Salvage = &protocol.SalvageRecord{Shards: []protocol.ShardCopy{report.Shards[0].ShardCopy}}
+			}
+		}
+		f.record.Placement.State = clustermap.Salvaged
+		checkOperation := func(operation protocol.Operation) error {
+			return CheckSalvageRecords(f.record.Placement, &operation, f.reports, f.environment.GetServer)
+		}
+		assert.Equal(t, isRefused, checkOperation(protocol.Operation{Kind: protocol.OperationRetire}) != nil, fault)
+		assert.NoError(t, checkOperation(protocol.Operation{Kind: protocol.OperationRetire, IsForced: true}), fault)
+		assert.NoError(t, checkOperation(protocol.Operation{Kind: protocol.OperationFinishSalvage}), fault)
+	}
+}
