@@ -55,6 +55,9 @@ func judgeSafety(status *protocol.ClusterStatus) (verdict string, exitError erro
 	switch {
 	case status.Health == protocol.Unreadable:
 		return fmt.Sprintf("UNREADABLE: photos in %s cannot be read until servers return.", formatCount(counts.Unreadable, "volume")), exitUnreadable
+	case status.Health == protocol.Degraded && counts.MayLackPhotos > 0:
+		return fmt.Sprintf("DEGRADED: %s may lack photos, and redundancy is reduced in %s. %s",
+			formatCount(counts.MayLackPhotos, "volume"), formatCount(counts.Degraded, "volume"), formatTolerance(status.FailureTolerance)), exitDegraded
 	case status.Health == protocol.Degraded:
 		return fmt.Sprintf("DEGRADED: all data is readable, with reduced redundancy in %s. %s",
 			formatCount(counts.Degraded, "volume"), formatTolerance(status.FailureTolerance)), exitDegraded

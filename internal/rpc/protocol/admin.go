@@ -197,6 +197,8 @@ type VolumeCounts struct {
 	Incomplete int `json:"incomplete"`
 	Degraded   int `json:"degraded"`
 	Unreadable int `json:"unreadable"`
+	// MayLackPhotos counts the volumes with that field. Incomplete omits those that are also degraded.
+	MayLackPhotos int `json:"may_lack_photos"`
 	// AcceptingUploads counts the writable volumes with a quorum, three live replicas and space.
 	AcceptingUploads int `json:"accepting_uploads"`
 	// BySurvivingShards[i] counts the sealed volumes with i intact shards on live servers.
@@ -247,6 +249,8 @@ type VolumeStatus struct {
 	IsGarbageCountEstimated bool  `json:"garbage_count_estimated,omitempty"`
 	// IsIncomplete is set if the sealed index may lack acknowledged photos.
 	IsIncomplete bool `json:"incomplete,omitempty"`
+	// MayLackPhotos is set, whatever the Health, while a loss of photos is possible and has not been acknowledged.
+	MayLackPhotos bool `json:"may_lack_photos,omitempty"`
 	// WaitReason is the condition that unfinished work on the volume waits for, or empty.
 	WaitReason string `json:"wait_reason,omitempty"`
 	// Members, in shard order, and Replicas are set only in ClusterStatus.Volumes.

@@ -28,3 +28,20 @@ func TestMarkedLogDegradesItsVolume(t *testing.T) {
 	f.editReport(f.record.Placement.Replicas[0]).Replica.IsMarked = true
 	require.Equal(t, protocol.Degraded, f.planAfter(0).Status.Health)
 }
+
+func TestDegradedVolumeReportsThatItMayLackPhotos(t *testing.T) {
+	f := newFixture(t, clustermap.Writable)
+	f.editReport(1).Replica.IsMarked, f.editReport(1).Replica.IsCaughtUp = true, false
+	require.False(t, f.planAfter(0).Status.MayLackPhotos, "the other logs have caught up")
+	f.editReport(2).Replica.IsCaughtUp, f.editReport(3).Replica.IsCaughtUp = false, false
+	require.True(t, f.planAfter(0).Status.MayLackPhotos)
+
+	f = newFixture(t, clustermap.Sealed)
+	f.reports[0].Shards[0].IsIncomplete, f.reports[0].HasUploadMark = true, true
+	f.stopServers(5)
+	status := f.planAfter(0).Status
+	require.Equal(t, protocol.Degraded, status.Health)
+	require.True(t, status.MayLackPhotos)
+	f.record.AcknowledgedGeneration = f.record.Placement.Generation
+	require.False(t, f.planAfter(0).Status.MayLackPhotos)
+}

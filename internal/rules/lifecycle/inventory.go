@@ -134,6 +134,10 @@ func (v *inventory) hasMarkedLog() bool {
 	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.Replica != nil && report.Replica.IsMarked })
 }
 
+func (v *inventory) hasCaughtUpLog() bool {
+	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.hasLog() && report.Replica.IsCaughtUp })
+}
+
 // listCopies returns the shards of the current generation in reports that match, on members or elsewhere.
 func (v *inventory) listCopies(reports []*Report, matches func(*protocol.ShardReport) bool) []Holder {
 	var copies []Holder
@@ -200,7 +204,10 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 	// With an incomplete index, some photos may exist only in the logs.
 	isFullyRedundant := status.ShardCount == clustermap.ShardCount && (!generation.IsIncomplete || len(v.placement.Replicas) == 0)
 	status.FailureTolerance = status.ShardCount - clustermap.DataShardCount
+	// A volume whose replica died at its creation has an incomplete index too, but no photo to lack.
+	status.MayLackPhotos = status.IsIncomplete && v.hasUploadMark()
 	if !v.isSealed() {
+		status.MayLackPhotos = v.hasMarkedLog() && !v.hasCaughtUpLog()
 		replicaCount := status.ReplicaCount
 		if status.NeedleCount == 0 && !v.hasUploadMark() {
 			// The replicas of a new volume report their logs a moment later, and have no photo to lack.
@@ -213,8 +220,7 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 		status.Health = protocol.Unreadable
 	} else if !isFullyRedundant {
 		status.Health = protocol.Degraded
-	} else if status.IsIncomplete && v.hasUploadMark() {
-		// A volume whose replica died at its creation has an incomplete index too, but no photo to lack.
+	} else if status.MayLackPhotos {
 		status.Health = protocol.Incomplete
 	}
 	return status

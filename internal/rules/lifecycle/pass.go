@@ -21,8 +21,10 @@ type pass struct {
 func (p *pass) planVolume() {
 	if p.placement != nil {
 		p.decision.Status = p.getStatus()
-		if p.decision.Status.Health == protocol.Incomplete && p.isLossAcknowledged() {
-			p.decision.Status.Health = protocol.Healthy
+		if status := &p.decision.Status; status.MayLackPhotos && p.isLossAcknowledged() {
+			if status.MayLackPhotos = false; status.Health == protocol.Incomplete {
+				status.Health = protocol.Healthy
+			}
 		}
 		p.decision.AcceptsUploads = p.canAcceptUploads()
 	}
