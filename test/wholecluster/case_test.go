@@ -18,10 +18,10 @@ import (
 type testCase struct {
 	Seed      uint64
 	Operation string
-	// ReplicaDamage is applied to the last two replicas before the operation, so that the primary's log is the only one.
-	ReplicaDamage damageKind
-	CallFault     *callFault
-	Damage        *damage
+	// Precondition is a key of preconditions, or empty.
+	Precondition string
+	CallFault    *callFault
+	Damage       *damage
 	// Victims is a key of victimSelectors, for Damage.
 	Victims      string
 	MasterDamage *masterDamage
@@ -45,8 +45,8 @@ var victimSelectors = map[string]func(roles) []*node{
 
 func (tc *testCase) String() string {
 	name := tc.Operation
-	if tc.ReplicaDamage != "" {
-		name += "-after-" + string(tc.ReplicaDamage)
+	if tc.Precondition != "" {
+		name += "-" + tc.Precondition
 	}
 	switch {
 	case tc.Operation == "":
@@ -73,12 +73,10 @@ func (c *cluster) runSweepCase(tc *testCase, loaded *image) (result caseResult) 
 		volume = c.sealedVolume
 	}
 	roles := c.fetchRoles(volume)
-	runOperation := func() error {
-		if tc.ReplicaDamage != "" {
-			c.applyDamage(damage{Kind: tc.ReplicaDamage}, volume, roles.members[1:clustermap.ReplicaCount], backups)
-		}
-		return running.run(c, roles)
+	if tc.Precondition != "" {
+		preconditions[tc.Precondition](c, roles, backups)
 	}
+	runOperation := func() error { return running.run(c, roles) }
 	switch {
 	case tc.CallFault != nil:
 		listVictims := c.armCallFault(tc.CallFault, roles)

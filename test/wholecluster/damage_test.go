@@ -233,6 +233,15 @@ func (c *cluster) editFile(applied damage, victim *node, path string) (hasChange
 	return hasChanged
 }
 
+// mountDisks needs c.mutex.
+func (n *node) mountDisks() {
+	for _, directory := range n.unmountedPaths {
+		n.fs.MoveDirectory(getDetachedPath(directory), directory)
+		n.fs.SetMounted(directory, true)
+	}
+	n.unmountedPaths = nil
+}
+
 func getDetachedPath(directory string) string { return "/unmounted-" + filepath.Base(directory) }
 
 func (c *cluster) newServerDisks() *memfs.FS {
@@ -260,11 +269,7 @@ func (c *cluster) endFaults() {
 	c.runLocked(func() {
 		for _, server := range faulty {
 			server.fs.SetCapacity(memfs.DefaultCapacity)
-			for _, directory := range server.unmountedPaths {
-				server.fs.MoveDirectory(getDetachedPath(directory), directory)
-				server.fs.SetMounted(directory, true)
-			}
-			server.unmountedPaths = nil
+			server.mountDisks()
 		}
 	})
 	c.replaceUnidentifiedDisks(faulty)

@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
 
 const (
@@ -57,23 +59,32 @@ func getNameHash(tc *testCase) uint32 { return crc32.ChecksumIEEE([]byte(tc.Stri
 
 // listCallCases fails each call that an operation makes, and cuts the power before each that changes the disk.
 func listCallCases(t *testing.T, runner *runner) (cases []testCase) {
-	calls := make([][]tracedCall, len(operations))
-	var traces sync.WaitGroup
-	for index, traced := range operations {
+	var bases []testCase
+	for _, traced := range operations {
 		if !isPending(traced.name) {
-			traces.Go(func() { calls[index] = traceOperation(t, runner, traced.name) })
+			bases = append(bases, testCase{Operation: traced.name})
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(preconditions)) {
+		bases = append(bases, testCase{Operation: "start", Precondition: name})
+	}
+	calls := make([][]tracedCall, len(bases))
+	var traces sync.WaitGroup
+	for index, base := range bases {
+		traces.Go(func() { calls[index] = traceOperation(t, runner, base) })
+	}
 	traces.Wait()
-	for index, traced := range operations {
-		assert.True(t, len(calls[index]) > 0 || isPending(traced.name), "disk calls of %s", traced.name)
+	for index, tc := range bases {
+		assert.NotEmpty(t, calls[index], "disk calls of %s", &tc)
 		for _, target := range calls[index] {
+			// A precondition changes only the files of the writable volume, and matters only if the primary fails too.
+			isAffected := strings.HasPrefix(target.File, "writable") || target.File == string(datadir.Replicas)
+			if tc.Precondition != "" && (!isAffected || target.Role != "primary" && target.Role != anyRole) {
+				continue
+			}
 			for _, fault := range listCallFaults(target) {
-				cases = append(cases, testCase{Operation: traced.name, CallFault: &fault})
-				isPrimaryStart := traced.name == "start" && target.Role == "primary" && !strings.HasPrefix(target.File, "sealed")
-				if isPrimaryStart && !strings.HasPrefix(target.File, "other") {
-					cases = append(cases, testCase{Operation: traced.name, CallFault: &fault, ReplicaDamage: rollBack})
-				}
+				tc.CallFault = &fault
+				cases = append(cases, tc)
 			}
 		}
 	}
@@ -81,10 +92,11 @@ func listCallCases(t *testing.T, runner *runner) (cases []testCase) {
 }
 
 // traceOperation returns the calls that every trace has, for each role and for anyRole.
-func traceOperation(t *testing.T, runner *runner, name string) (calls []tracedCall) {
+func traceOperation(t *testing.T, runner *runner, base testCase) (calls []tracedCall) {
 	counts := map[tracedCall]int{}
 	for seed := range uint64(traceCount) {
-		for _, traced := range runner.runCase(t, testCase{Operation: name, Seed: seed}).Calls {
+		base.Seed = seed
+		for _, traced := range runner.runCase(t, base).Calls {
 			counts[traced]++
 		}
 	}
@@ -145,7 +157,7 @@ func listDamageCases() (cases []testCase) {
 				cases = append(cases, testCase{Operation: interrupted.name, Damage: &applied, Victims: victims})
 			}
 			if interrupted.name == "start" && (applied.File == logKind.name || applied.File == "") {
-				cases = append(cases, testCase{Operation: interrupted.name, Damage: &applied, Victims: "first", ReplicaDamage: rollBack})
+				cases = append(cases, testCase{Operation: interrupted.name, Damage: &applied, Victims: "first", Precondition: "on-old-replicas"})
 			}
 		}
 	}
