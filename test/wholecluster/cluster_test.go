@@ -59,14 +59,14 @@ type cluster struct {
 	hasReserves atomic.Bool
 
 	// mutex guards the fields below, and those of each node and photo. It is never held while simulated time passes.
-	mutex            sync.Mutex
-	masters, servers []*node
-	clones           []*node
-	machines         []*memnet.Machine
-	photos           []*photo
-	salvagedVolume   clustermap.VolumeID
-	violationCount   int
-	hasFlippedBits   bool
+	mutex                              sync.Mutex
+	masters, servers                   []*node
+	clones                             []*node
+	machines                           []*memnet.Machine
+	photos                             []*photo
+	salvagedVolume, acknowledgedVolume clustermap.VolumeID
+	violationCount                     int
+	hasFlippedBits                     bool
 	// recoveryTime is when the cluster was last found with full redundancy.
 	recoveryTime time.Time
 }

@@ -18,6 +18,9 @@ import (
 // operationTimeout ends the wait for an operation that a fault blocks. The leader continues it.
 const operationTimeout = 8 * time.Second
 
+// acknowledgement gives up the photos that cannot be read at that time, so it is not combined with further damage.
+const acknowledgement = "acknowledge"
+
 // operation is the work during which a fault is injected.
 type operation struct {
 	name string
@@ -39,6 +42,7 @@ var operations = []operation{
 		return c.runOperation(protocol.Operation{Kind: protocol.OperationScrub, Volumes: []clustermap.VolumeID{c.writableVolume, c.sealedVolume}})
 	}},
 	{"salvage", true, (*cluster).salvageVolume},
+	{acknowledgement, true, (*cluster).acknowledgeLoss},
 }
 
 func findOperation(name string) operation {
@@ -122,29 +126,47 @@ func (c *cluster) repairShard(roles roles) error {
 	return fmt.Errorf("%s has no shard after %s", victim.name, operationTimeout)
 }
 
-// salvageVolume salvages a volume while 5 members are down, and retires it after their return.
+// salvageVolume salvages a volume while 5 members are down, and again after their return. It then retires it.
 func (c *cluster) salvageVolume(roles roles) error {
 	const downDetectionDuration = 3500 * time.Millisecond
 	absent := roles.members[clustermap.QuorumSize-clustermap.ParityShardCount-1:][:clustermap.ParityShardCount+1]
 	c.runLocked(func() { c.salvagedVolume = roles.volume })
 	c.stopNodes(kill, absent...)
 	time.Sleep(downDetectionDuration)
+	c.recordCopies()
+	err := c.savePhotos(roles.volume)
+	c.startNodes(absent...)
+	time.Sleep(time.Second)
+	// The members that have returned hold photos that were not saved, so this must erase nothing.
+	_ = c.runOnVolume(protocol.OperationRetire, roles.volume)
+	return errors.Join(err, c.savePhotos(roles.volume), c.runOnVolume(protocol.OperationRetire, roles.volume))
+}
+
+func (c *cluster) savePhotos(volume clustermap.VolumeID) error {
 	ctx, cancel := context.WithTimeout(c.ctx, operationTimeout)
 	defer cancel()
 	salvager := salvage.Salvager{Client: c.connections, Leader: c.leader, OutputDirectory: c.t.TempDir(), Timeout: requestTimeout, OnProgress: func(_, _ int64) {}}
-	c.recordCopies()
 	deleted := c.listDeletedPhotos()
-	result, err := salvager.SalvageVolume(ctx, roles.volume)
+	result, err := salvager.SalvageVolume(ctx, volume)
 	c.logger.Info("simulation: salvage", "result", result, "error", err)
-	c.checkSalvagedPhotos(filepath.Join(salvager.OutputDirectory, roles.volume.String()), deleted)
-	c.startNodes(absent...)
-	time.Sleep(time.Second)
-	// The leader may refuse, because the members that have returned hold photos that were not saved.
-	_ = c.runOnVolume(protocol.OperationRetire, roles.volume)
+	c.checkSalvagedPhotos(filepath.Join(salvager.OutputDirectory, volume.String()), deleted)
 	if err == nil && result.SavedCount == 0 {
 		return errors.New("the salvage saved no photo")
 	}
 	return err
+}
+
+// acknowledgeLoss corrupts one photo in each of 5 data shards at the same offset, and then accepts their loss.
+func (c *cluster) acknowledgeLoss(roles roles) error {
+	c.applyDamage(damage{flipBit, shardKind.name, "record-content", true}, roles.volume, victimSelectors["five"](roles), nil)
+	_ = c.runOnVolume(protocol.OperationScrub, roles.volume) // It cannot repair the damage.
+	for deadline := time.Now().Add(operationTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if status, err := c.fetchStatus(); err == nil && status.VolumeCounts.Incomplete > 0 {
+			break
+		}
+	}
+	c.runLocked(func() { c.acknowledgedVolume = roles.volume })
+	return c.runOperation(protocol.Operation{Kind: protocol.OperationAcknowledge, Volumes: []clustermap.VolumeID{roles.volume}, IsForced: true})
 }
 
 func (c *cluster) listDeletedPhotos() []*photo {

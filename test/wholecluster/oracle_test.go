@@ -123,12 +123,13 @@ func (c *cluster) checkRead(checked *photo, source string, isRouted bool, gatewa
 	name := fmt.Sprintf("photo %s through %s", checked.id.Redacted(), source)
 	isPromised := isRouted && !checked.isDeleteInvoked && !startTime.Before(c.recoveryTime) &&
 		c.isWithinTolerance(checked, allFaults) && (gateway == nil || gateway.getOriginal().faults == 0)
+	isLossAcknowledged := checked.id.Volume == c.acknowledgedVolume && !checked.hasCopy
 	switch {
 	case err == nil && !bytes.Equal(content, checked.content):
 		c.reportViolation("wrong bytes: %s", name)
 	case err == nil && wasDeleted && !c.mayForgetDeletes():
 		c.reportViolation("returned delete: %s", name)
-	case errors.Is(err, errcode.NotFound) && !checked.isDeleteInvoked && !mayForgetUpload(checked):
+	case errors.Is(err, errcode.NotFound) && !checked.isDeleteInvoked && !mayForgetUpload(checked) && !isLossAcknowledged:
 		c.reportViolation("false not found: %s: %v", name, err)
 	case err != nil && isPromised:
 		c.reportViolation("failed read: %s after %s: %v", name, time.Since(startTime), err)

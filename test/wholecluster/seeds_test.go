@@ -53,8 +53,10 @@ type randomRun struct {
 	roles   []roles
 	backups map[*node]*memfs.FS
 	// victims are the only servers with faults of their own.
-	victims  []*node
-	hasFired atomic.Bool
+	victims []*node
+	// drainedAddress is the only server that is drained, so that 14 others remain.
+	drainedAddress string
+	hasFired       atomic.Bool
 }
 
 // randomFaults has repeated entries for weight.
@@ -68,7 +70,7 @@ func (c *cluster) runRandomCase(loaded *image) caseResult {
 	c.repairDelay = chooseElement(c, []time.Duration{time.Second, defaultRepairDelay, master.DefaultRepairDelay})
 	c.startFromImage(loaded)
 	r := &randomRun{cluster: c, image: loaded, backups: c.backUpServers(), roles: []roles{c.fetchRoles(c.writableVolume), c.fetchRoles(c.sealedVolume)}}
-	r.victims = r.chooseVictims()
+	r.victims, r.drainedAddress = r.chooseVictims(), chooseElement(c, c.servers).address
 	c.sendWrites()
 	// A subset of the faults lets rare combinations recur within one run.
 	enabledFaults := chooseSubset(c, randomFaults)
@@ -113,7 +115,7 @@ func (r *randomRun) runRandomWork() {
 	var target string
 	r.runLocked(func() { target = chooseElement(r.cluster, roles.outsiders).address })
 	request := protocol.Operation{Volumes: []clustermap.VolumeID{roles.volume}}
-	switch r.random.IntN(12) {
+	switch r.random.IntN(13) {
 	case 0, 1:
 		request.Kind = protocol.OperationSeal
 	case 2, 3:
@@ -124,6 +126,8 @@ func (r *randomRun) runRandomWork() {
 		request.Kind = protocol.OperationScrub
 	case 6:
 		request = protocol.Operation{Kind: protocol.OperationRebalance, Fraction: 0.2}
+	case 7:
+		request = protocol.Operation{Kind: protocol.OperationDrain, Server: r.drainedAddress}
 	default:
 		r.sendWrites()
 		return

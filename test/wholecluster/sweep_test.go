@@ -152,6 +152,9 @@ func listDamages(isSealed bool) (damages []damage) {
 
 func listDamageCases() (cases []testCase) {
 	for _, interrupted := range operations {
+		if interrupted.name == acknowledgement {
+			continue
+		}
 		for _, applied := range listDamages(interrupted.usesSealedVolume) {
 			for _, victims := range listVictimNames(interrupted, applied) {
 				cases = append(cases, testCase{Operation: interrupted.name, Damage: &applied, Victims: victims})
