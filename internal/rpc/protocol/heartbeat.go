@@ -70,7 +70,7 @@ type VolumeReport struct {
 	Shards       []ShardReport  `cbor:"5,keyasint,omitempty"`
 	Replica      *ReplicaReport `cbor:"6,keyasint,omitempty"`
 	// DeletedCount is the number of tombstones.
-	DeletedCount int64 `cbor:"20,keyasint,omitempty"`
+	DeletedCount int64 `cbor:"9,keyasint,omitempty"`
 	// HasUploadMark is set if the volume is known to have acknowledged an upload.
 	HasUploadMark bool `cbor:"7,keyasint,omitempty"`
 	// HasUnreadableLog is set if the server keeps a log file that it could not open or merge.
