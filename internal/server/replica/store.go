@@ -147,14 +147,18 @@ func (s *Store) Find(id photoid.ID) (vfs.Section, error) {
 				return record, nil
 			}
 		}
-		// A later boot of this server may have taken the needle. A quorum then refuses the sync.
-		if isCaughtUp && s.isOpen(r) && s.members.AcquireLease(context.Background(), id.Volume, 0) == nil {
+		if isCaughtUp && s.isCurrentLog(r) {
 			return vfs.Section{}, errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
 		}
 	} else if !s.requestLog(id.Volume) {
 		return vfs.Section{}, s.attachRoute(id.Volume, s.newNoLogError(id.Volume))
 	}
 	return vfs.Section{}, s.attachRoute(id.Volume, s.newRecoveringError(id.Volume))
+}
+
+// isCurrentLog waits for a sync, which a quorum refuses if a later boot of this server may have taken uploads.
+func (s *Store) isCurrentLog(r *replica) bool {
+	return s.isOpen(r) && s.members.AcquireLease(context.Background(), r.volume, 0) == nil
 }
 
 // ListVolumes returns the volumes that have a log, readable or not. A volume may appear twice.
