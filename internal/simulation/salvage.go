@@ -99,7 +99,8 @@ func (s *simulation) retireVolume() {
 	s.history.mayBeLost = ^photoSet(0)
 	s.requireProgress("the volume is not retired", func() bool {
 		// As after a salvage that has lost no photo. The other servers learn of it from this one.
-		s.storeRecords([]clustermap.ServerID{s.masters.getPlacement().Members[clustermap.ShardCount-1]}, func(clustermap.ServerID) protocol.SalvageRecord { return protocol.SalvageRecord{CoversAll: true} })
-		return s.requestFence(protocol.OperationRetire, clustermap.Retired)
+		last := s.hosts[getAddress(s.masters.getPlacement().Members[clustermap.ShardCount-1])]
+		s.storeRecords([]clustermap.ServerID{last.id}, func(clustermap.ServerID) protocol.SalvageRecord { return protocol.SalvageRecord{CoversAll: true} })
+		return last.disk.salvage.CoversVolume() && s.requestFence(protocol.OperationRetire, clustermap.Retired)
 	})
 }

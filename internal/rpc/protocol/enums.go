@@ -28,6 +28,11 @@ func (f *ServerFault) UnmarshalCBOR(encoded []byte) error {
 	return decodeEnum(f, encoded, ServerFaults...)
 }
 
+// UnmarshalCBOR refuses an unknown role.
+func (r *MasterRole) UnmarshalCBOR(encoded []byte) error {
+	return decodeEnum(r, encoded, RoleLeader, RoleFollower, RoleCatchingUp, RoleDown)
+}
+
 // decodeEnum also accepts the empty string, which is the encoding of an unset field and selects no action.
 func decodeEnum[Enum ~string](target *Enum, encoded []byte, known ...Enum) error {
 	var value string

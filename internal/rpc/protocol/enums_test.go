@@ -31,6 +31,10 @@ func TestUnknownEnumValuesFailToDecode(t *testing.T) {
 	require.ErrorContains(t, reencodeMessage(t, Operation{Kind: "retird"}), `invalid protocol.OperationKind "retird"`)
 	require.NoError(t, reencodeMessage(t, FaultIsolated))
 	require.ErrorContains(t, reencodeMessage(t, ServerFault("dowm")), `invalid protocol.ServerFault "dowm"`)
+	require.NoError(t, reencodeMessage(t, FaultIsolated))
+	require.Error(t, reencodeMessage(t, ServerFault("isolatee")))
+	require.NoError(t, reencodeMessage(t, RoleCatchingUp))
+	require.Error(t, reencodeMessage(t, MasterRole("leades")))
 	require.NoError(t, reencodeMessage(t, VolumeStatus{Health: Degraded}))
 	require.ErrorContains(t, reencodeMessage(t, VolumeStatus{Health: "healthx"}), `invalid protocol.Health "healthx"`)
 }

@@ -117,8 +117,8 @@ func (v *Verification) selectSalvagedFiles(verdict *Verdict, server Server) {
 		}
 	}
 	verdict.LogNeedleCount = len(server.ListLogNeedles())
-	approved.Replica = v.order.Replica && approveCoveredFile("the log", record.CoversLog(v.report.Replica))
-	approved.UnreadableLog = v.order.UnreadableLog && approveCoveredFile("the unreadable log", record.CoversVolume())
+	approved.Replica = v.order.Replica && v.report.Replica != nil && approveCoveredFile("the log", record.CoversLog(v.report.Replica))
+	approved.UnreadableLog = v.order.UnreadableLog && v.report.HasUnreadableLog && approveCoveredFile("the unreadable log", record.CoversVolume())
 	approved.Journal = v.order.Journal && approveCoveredFile("the journal", record.CoversVolume())
 }
 

@@ -61,7 +61,12 @@ func CheckSalvageRecords(current *clustermap.Placement, request *protocol.Operat
 	if isRetiring {
 		view.reports = append(view.listReadableReports(), view.unreachableReports...)
 	}
-	for _, report := range view.reports {
+	checked := view.reports
+	if isRetiring {
+		// A salvage reads only the live servers, but the others keep their files too.
+		checked = slices.Concat(checked, view.sourceReports, view.unreachableReports)
+	}
+	for _, report := range checked {
 		files := report.VolumeReport
 		files.HasUnreadableLog = files.HasUnreadableLog && isRetiring // No salvage can read it.
 		if !report.Salvage.CoversPhotos(&files) {
@@ -120,9 +125,7 @@ func (p *pass) dropRetiredFiles() (hasPendingDrops bool) {
 			if p.waitFor("%s", describeUnsalvagedFiles(report)); len(p.record.Intents) == 0 {
 				interval = keptFileRetryInterval
 			}
-		case report.Salvage != nil:
-			continue // The journal stays for a later salvage.
-		default:
+		default: // The journal stays for a later salvage, unless a peer has an exhaustive record.
 			interval = keptFileRetryInterval
 		}
 		p.repeatOrder(order, interval)
