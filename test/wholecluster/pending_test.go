@@ -8,7 +8,7 @@ import (
 var (
 	runsPending = flag.Bool("pending", false, "also inject the faults whose fixes are still being written")
 	// pendingCases matches the names of the cases with those faults.
-	pendingCases = regexp.MustCompile(`^salvage|clone|lose-file-identity|^start[^/]*/.*(open|stat|read)-\w+\.journal-\d/all`)
+	pendingCases = regexp.MustCompile(`lose-file-identity|^start[^/]*/.*(open|stat|read)-\w+\.journal-\d/all`)
 )
 
 func isPending(name string) bool { return !*runsPending && pendingCases.MatchString(name) }

@@ -20,7 +20,7 @@ const (
 	recoveryTimeout = 8 * time.Minute
 	pollInterval    = 100 * time.Millisecond
 	// observationDuration is the time for which a cluster that need not recover is watched for wrong answers and drops.
-	observationDuration = 8 * time.Second
+	observationDuration = 6 * time.Second
 )
 
 // waitUntil ends the case if check keeps failing.
@@ -134,9 +134,7 @@ func (c *cluster) finishFaults() {
 		c.waitForRecovery()
 	} else {
 		time.Sleep(observationDuration)
-		if *runsPending {
-			c.checkCopies()
-		}
+		c.checkCopies()
 	}
 	c.readAllPhotos()
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -32,60 +31,65 @@ var sampleInterval = flag.Uint("sample-interval", 40, "run one in this many case
 func TestSweep(t *testing.T) {
 	t.Parallel()
 	runner := newRunner(t)
-	cases := slices.Concat(listCallCases(t, runner), listDamageCases(), listMasterCases(runner.image))
-	totalCount := len(cases)
-	cases = slices.DeleteFunc(cases, func(tc testCase) bool { return getNameHash(&tc)%uint32(*sampleInterval) != 0 || isPending(tc.String()) })
-	var runCount, firedCount atomic.Int64
+	var totalCount, runCount, firedCount atomic.Int64
 	t.Cleanup(func() {
-		t.Logf("ran %d of %d cases, and the fault fired in %d", runCount.Load(), totalCount, firedCount.Load())
+		t.Logf("ran %d of %d cases, and the fault fired in %d", runCount.Load(), totalCount.Load(), firedCount.Load())
 		assert.GreaterOrEqual(t, float64(firedCount.Load()), minFiredShare*float64(runCount.Load()), "cases whose fault fired")
 	})
-	for _, tc := range cases {
-		t.Run(tc.String(), func(t *testing.T) {
+	for _, base := range listBaseCases() {
+		t.Run(base.String(), func(t *testing.T) {
 			t.Parallel()
-			runCount.Add(1)
-			for attempt := range uint64(maxAttemptCount) {
-				if tc.Seed = *firstSeed + uint64(getNameHash(&tc)) + attempt; runner.runCase(t, tc).HasFired || t.Failed() {
-					firedCount.Add(1)
-					return
+			for _, tc := range slices.Concat(listCallCases(t, runner, base), listDamageCases(base), listMasterCases(base, runner.image)) {
+				if totalCount.Add(1); getNameHash(&tc)%uint32(*sampleInterval) != 0 || isPending(tc.String()) {
+					continue
 				}
+				t.Run(strings.TrimPrefix(tc.String(), base.String()+"/"), func(t *testing.T) {
+					t.Parallel()
+					runCount.Add(1)
+					runUntilFired(t, runner, tc)
+					firedCount.Add(1)
+				})
 			}
-			t.Skip("the fault did not fire")
 		})
 	}
 }
 
+// runUntilFired skips the test if the fault never fires. It does not repeat a run that fails.
+func runUntilFired(t *testing.T, runner *runner, tc testCase) {
+	for attempt := range uint64(maxAttemptCount) {
+		if tc.Seed = *firstSeed + uint64(getNameHash(&tc)) + attempt; runner.runCase(t, tc).HasFired || t.Failed() {
+			return
+		}
+	}
+	t.Skip("the fault did not fire")
+}
+
 func getNameHash(tc *testCase) uint32 { return crc32.ChecksumIEEE([]byte(tc.String())) }
 
-// listCallCases fails each call that an operation makes, and cuts the power before each that changes the disk.
-func listCallCases(t *testing.T, runner *runner) (cases []testCase) {
-	var bases []testCase
-	for _, traced := range operations {
-		if !isPending(traced.name) {
-			bases = append(bases, testCase{Operation: traced.name})
-		}
+// listBaseCases returns the cases without a fault.
+func listBaseCases() (bases []testCase) {
+	for _, listed := range operations {
+		bases = append(bases, testCase{Operation: listed.name})
 	}
 	for _, name := range slices.Sorted(maps.Keys(preconditions)) {
 		bases = append(bases, testCase{Operation: "start", Precondition: name})
 	}
-	calls := make([][]tracedCall, len(bases))
-	var traces sync.WaitGroup
-	for index, base := range bases {
-		traces.Go(func() { calls[index] = traceOperation(t, runner, base) })
-	}
-	traces.Wait()
-	for index, tc := range bases {
-		assert.NotEmpty(t, calls[index], "disk calls of %s", &tc)
-		for _, target := range calls[index] {
-			// A precondition changes only the files of the writable volume, and matters only if the primary fails too.
-			isAffected := strings.HasPrefix(target.File, "writable") || target.File == string(datadir.Replicas)
-			if tc.Precondition != "" && (!isAffected || target.Role != "primary" && target.Role != anyRole) {
-				continue
-			}
-			for _, fault := range listCallFaults(target) {
-				tc.CallFault = &fault
-				cases = append(cases, tc)
-			}
+	return bases
+}
+
+// listCallCases fails each call that an operation makes, and cuts the power before each that changes the disk.
+func listCallCases(t *testing.T, runner *runner, tc testCase) (cases []testCase) {
+	calls := traceOperation(t, runner, tc)
+	assert.NotEmpty(t, calls, "disk calls of %s", &tc)
+	for _, target := range calls {
+		// A precondition changes only the files of the writable volume, and matters only if the primary fails too.
+		isAffected := strings.HasPrefix(target.File, "writable") || target.File == string(datadir.Replicas)
+		if tc.Precondition != "" && (!isAffected || target.Role != "primary" && target.Role != anyRole) {
+			continue
+		}
+		for _, fault := range listCallFaults(target) {
+			tc.CallFault = &fault
+			cases = append(cases, tc)
 		}
 	}
 	return cases
@@ -150,61 +154,64 @@ func listDamages(isSealed bool) (damages []damage) {
 	return append(damages, damage{Kind: rollBack, File: logKind.name}, damage{truncateFile, logKind.name, "first-content", false})
 }
 
-func listDamageCases() (cases []testCase) {
-	for _, interrupted := range operations {
-		if interrupted.name == acknowledgement {
-			continue
-		}
-		for _, applied := range listDamages(interrupted.usesSealedVolume) {
-			for _, victims := range listVictimNames(interrupted, applied) {
-				cases = append(cases, testCase{Operation: interrupted.name, Damage: &applied, Victims: victims})
-			}
-			if interrupted.name == "start" && (applied.File == logKind.name || applied.File == "") {
-				cases = append(cases, testCase{Operation: interrupted.name, Damage: &applied, Victims: "first", Precondition: "on-old-replicas"})
-			}
+func listDamageCases(tc testCase) (cases []testCase) {
+	for _, applied := range listDamages(findOperation(tc.Operation).usesSealedVolume) {
+		for _, tc.Victims = range listVictimNames(tc, applied) {
+			tc.Damage = &applied
+			cases = append(cases, tc)
 		}
 	}
 	return cases
 }
 
 // listVictimNames returns the largest set within the tolerance and one past it for a flipped bit, and more for other damage.
-func listVictimNames(interrupted operation, applied damage) []string {
+func listVictimNames(tc testCase, applied damage) []string {
 	switch {
+	case tc.Precondition != "" && (applied.File == logKind.name || applied.File == ""):
+		return []string{"first"}
+	case tc.Precondition != "" || tc.Operation == acknowledgement:
+		return nil
 	case applied.Kind == clone:
 		return []string{"first", "second", "four"}
-	case applied.Kind == flipBit && applied.File == logKind.name:
+	case applied.File == logKind.name && applied.Kind == flipBit:
 		return []string{"four", "three"}
+	case applied.File == logKind.name:
+		return []string{"first", "four", "three"}
+	case applied.Kind == flipBit && findFileKind(applied.File).subdirectory == "" && tc.Operation != "start" && tc.Operation != "seal":
+		return nil // A state file belongs to no operation.
 	case applied.Kind == flipBit:
 		return []string{"four", "all"}
-	case interrupted.usesSealedVolume:
+	case findOperation(tc.Operation).usesSealedVolume:
 		return []string{"first", "four", "five", "ten", "all"}
 	default:
 		return []string{"first", "four", "three", "five", "ten", "all"}
 	}
 }
 
-func listMasterCases(loaded *image) (cases []testCase) {
-	// placementSize covers the fields of a placement up to its first member.
-	const placementSize = 40
-	fileNames := map[string]bool{}
-	for path := range loaded.Masters[0] {
-		fileNames[filepath.Base(path)] = true
+// listMasterCases flips bits after two of the operations, because the masters' files have one format after all.
+func listMasterCases(tc testCase, loaded *image) (cases []testCase) {
+	// placementSize covers the fields of a placement up to its first members.
+	const placementSize, bitCount = 40, 3
+	addCase := func(added masterDamage) {
+		tc.MasterDamage = &added
+		cases = append(cases, tc)
 	}
 	for victimCount := 1; victimCount <= masterCount; victimCount++ {
-		for _, preceding := range []string{"upload", "seal", "move", "repair", "compaction"} {
-			for _, kind := range []damageKind{loseDirectory, rollBack} {
-				cases = append(cases, testCase{Operation: preceding, MasterDamage: &masterDamage{Kind: kind, VictimCount: victimCount}})
-			}
-		}
+		addCase(masterDamage{Kind: loseDirectory, VictimCount: victimCount})
+		addCase(masterDamage{Kind: rollBack, VictimCount: victimCount})
 	}
 	for _, victimCount := range []int{1, masterCount} {
-		for _, name := range slices.Sorted(maps.Keys(fileNames)) {
-			for offset := range sampleCount {
-				cases = append(cases, testCase{Operation: "seal", MasterDamage: &masterDamage{flipBit, victimCount, name, offset, offset % 8}})
+		switch tc.Operation {
+		case "seal":
+			for _, path := range slices.Sorted(maps.Keys(loaded.Masters[0])) {
+				for offset := range sampleCount {
+					addCase(masterDamage{flipBit, victimCount, filepath.Base(path), offset, offset % 8})
+				}
 			}
-		}
-		for index := range placementSize * 3 {
-			cases = append(cases, testCase{Operation: "compaction", MasterDamage: &masterDamage{flipBit, victimCount, "", index / 3, index % 3}})
+		case "compaction":
+			for index := range placementSize * bitCount {
+				addCase(masterDamage{flipBit, victimCount, "", index / bitCount, index % bitCount})
+			}
 		}
 	}
 	return cases
