@@ -45,8 +45,8 @@ type diskHook func(server *node, operation memfs.Operation, path string) error
 func (c *cluster) setDiskHook(hook diskHook) { c.diskHook.Store(&hook) }
 
 func (c *cluster) interceptCall(server *node, operation memfs.Operation, path string) error {
-	if filepath.Base(path) == "reserve" && !c.hasReserves.Load() {
-		return syscall.ENOSPC
+	if operation == memfs.Create && filepath.Base(path) == "reserve" && !c.hasReserves.Load() {
+		return syscall.EMFILE // A server draws no conclusion from this error.
 	}
 	if hook := c.diskHook.Load(); hook != nil {
 		return (*hook)(server, operation, path)

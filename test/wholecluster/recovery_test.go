@@ -64,8 +64,9 @@ func (c *cluster) checkRedundancy() (placements []*clustermap.Placement, err err
 	if err != nil {
 		return nil, err
 	}
+	status.Volumes = slices.DeleteFunc(status.Volumes, c.isLostEmptyVolume)
 	if status.TaskCount > 0 || status.VolumeCounts.AcceptingUploads < 2 {
-		return nil, fmt.Errorf("%d tasks remain, and %d volumes accept uploads: %+v", status.TaskCount, status.VolumeCounts.AcceptingUploads, status.Tasks)
+		return nil, fmt.Errorf("%d tasks remain, and %d volumes accept uploads: %+v %s", status.TaskCount, status.VolumeCounts.AcceptingUploads, status.Tasks, status.PoolFailure)
 	}
 	for _, volume := range status.Volumes {
 		if volume.Health != protocol.Healthy && (volume.Health != protocol.Incomplete || !c.mayBeIncomplete()) || volume.State == clustermap.Sealing {
@@ -90,6 +91,16 @@ func (c *cluster) checkRedundancy() (placements []*clustermap.Placement, err err
 		err = errors.Join(err, diskfiles.Disks{FS: server.fs, Paths: dataDirectories}.CheckFiles(status.Servers[index].ID, placements))
 	}
 	return placements, err
+}
+
+// isLostEmptyVolume reports whether the faults have taken all replicas of a volume without photos. That exceeds
+// its tolerance, and it stays unreadable until an operator retires it.
+func (c *cluster) isLostEmptyVolume(volume protocol.VolumeStatus) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hasPhotos := slices.ContainsFunc(c.photos, func(listed *photo) bool { return listed.id.Volume == volume.Volume })
+	return !hasPhotos && volume.State == clustermap.Sealing && volume.MemberCount == clustermap.ShardCount && volume.ReplicaCount == 0 &&
+		countFaulty(c.servers, permanentFaults) >= clustermap.ReplicaCount
 }
 
 // mayBeIncomplete reports whether a seal may have run while no log could prove that it had every photo.
