@@ -1,0 +1,217 @@
+package bulk
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/test/harness"
+)
+
+func requireListing(cluster *harness.Cluster, expected []*harness.Photo, arguments ...string) {
+	cluster.T.Helper()
+	require.Equal(cluster.T, buildListing(expected), parseTable(cluster.T, cluster.RunCommand(append([]string{"list"}, arguments...)...)))
+}
+
+func decodeID(photo *harness.Photo) photoid.ID {
+	id, _ := photoid.Parse(photo.ID.String())
+	return id
+}
+
+func selectVolumeOf(photo *harness.Photo, photos []*harness.Photo) []*harness.Photo {
+	return slices.DeleteFunc(slices.Clone(photos), func(other *harness.Photo) bool { return decodeID(other).Volume != decodeID(photo).Volume })
+}
+
+func listReplicas(cluster *harness.Cluster, photo *harness.Photo) []*localcluster.Node {
+	addresses := cluster.Locate(photo).Replicas
+	return slices.DeleteFunc(cluster.ListMembers(photo), func(node *localcluster.Node) bool { return !slices.Contains(addresses, node.Address) })
+}
+
+func TestListIsExactDuringSealsMovesAndCompactions(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, localcluster.Config{})
+	requireListing(cluster, nil)
+	photos := cluster.UploadPhotos(400)
+	for _, operation := range []string{"seal --all", "rebalance --fraction 0.3", "compact --all"} {
+		cluster.DeletePhotos(photos[:20]...)
+		photos = photos[20:]
+		result := make(chan error, 1)
+		go func() {
+			_, err := cluster.TryCommand(append(strings.Fields(operation), "--wait")...)
+			result <- err
+		}()
+		for isDone := false; !isDone; {
+			isDone = len(result) > 0
+			requireListing(cluster, photos)
+		}
+		require.NoError(t, <-result)
+	}
+	volume := decodeID(photos[0]).Volume.String()
+	requireListing(cluster, selectVolumeOf(photos[0], photos), volume, strings.ToUpper(volume))
+}
+
+func TestListContinuesAfterItsVolumeIsSealedMovedAndCompacted(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, localcluster.Config{})
+	photos := cluster.UploadPhotos(400)
+	photos = selectVolumeOf(photos[0], photos)
+	cluster.DeletePhotos(photos[0])
+	steps := []func(){
+		cluster.SealAll,
+		func() {
+			cluster.MoveShard(photos[1], 9, cluster.ListServersExcept(cluster.ListMembers(photos[1])...)[0])
+		},
+		func() {
+			cluster.RunCommand("compact", "--all", "--wait")
+			cluster.Apply(cluster.Kill, cluster.FindServer(cluster.Locate(photos[1]).Members[8].Server))
+		},
+	}
+	var lines strings.Builder
+	for entry, err := range cluster.Client.List(t.Context(), decodeID(photos[0]).Volume.String()) {
+		require.NoError(t, err)
+		fmt.Fprintf(&lines, "%s\t%d\n", entry.ID, entry.Size)
+		if len(steps) > 0 && decodeID(&harness.Photo{ID: entry.ID}).Key.ShardIndex() >= 3-len(steps) {
+			steps[0]()
+			steps = steps[1:]
+		}
+	}
+	require.Empty(t, steps)
+	require.Equal(t, buildListing(photos[1:]), parseTable(t, lines.String()))
+}
+
+func TestListWithFourServersDownAndNoMaster(t *testing.T) {
+	cluster, photos := harness.StartSealed(t, localcluster.Config{}, 200)
+	unsealed := cluster.UploadPhotos(1)
+	failed := listReplicas(cluster, unsealed[0])[:2]
+	failed = append(failed, cluster.ListServersExcept(listReplicas(cluster, unsealed[0])...)[:2]...)
+	cluster.Apply(cluster.Kill, append(cluster.Masters(), failed[1:]...)...)
+	cluster.Apply(cluster.Pause, failed[0])
+	cluster.DeletePhotos(photos[:20]...)
+	requireListing(cluster, slices.Concat(photos[20:], unsealed))
+
+	// The members that missed the deletes return, and others fail.
+	cluster.Apply(cluster.Resume, failed[0])
+	cluster.RestartNodes(failed[1:]...)
+	cluster.Apply(cluster.Kill, cluster.ListServersExcept(append(failed, listReplicas(cluster, unsealed[0])...)...)[:4]...)
+	requireListing(cluster, slices.Concat(photos[20:], unsealed))
+
+	running := slices.DeleteFunc(slices.Clone(cluster.Servers()), func(node *localcluster.Node) bool { return !cluster.IsRunning(node) })
+	cluster.Apply(cluster.Kill, running[:6]...)
+	output, err := cluster.TryCommand("list")
+	require.ErrorContains(t, err, "only 6 of 16 known servers")
+	require.Empty(t, output)
+}
+
+func TestListNeedsALease(t *testing.T) {
+	cluster, photos := harness.StartSealed(t, localcluster.Config{}, 50)
+	members := cluster.ListMembers(photos[0])
+	cluster.Apply(cluster.Kill, members[0])
+	cluster.DeletePhotos(photos[0])
+	// The owner has the photo and lacks its tombstone.
+	cluster.Apply(cluster.Kill, cluster.ListServersExcept(members[0])...)
+	cluster.Apply(cluster.Restart, members[0])
+	output, err := cluster.TryCommand("list", decodeID(photos[0]).Volume.String())
+	require.ErrorContains(t, err, "the listing is incomplete")
+	require.Empty(t, output)
+}
+
+func TestListFailsForAMarkedLogAndAnIncompleteIndex(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, localcluster.Config{MasterCount: 1})
+	photos := cluster.UploadPhotos(1)
+	replicas, volume := listReplicas(cluster, photos[0]), decodeID(photos[0]).Volume.String()
+	// The delete of another photo takes long enough for the upload mark to spread.
+	cluster.DeletePhotos(cluster.UploadPhotos(1)...)
+	cluster.Apply(cluster.Kill, append(cluster.Masters(), replicas...)...)
+	for _, replica := range replicas[1:] {
+		paths, err := filepath.Glob(filepath.Join(replica.Directory, string(datadir.Replicas), volume+"*"))
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		require.NoError(t, os.Remove(paths[0]))
+	}
+	cluster.RestartNodes(replicas...)
+	requireFailure := func() {
+		output, err := cluster.TryCommand("list", volume)
+		require.ErrorContains(t, err, "photos may be missing")
+		require.Equal(t, buildListing(photos), parseTable(t, output), "the known photos")
+	}
+	requireFailure()
+	cluster.RestartNodes(cluster.Masters()...)
+	cluster.RunCommand("seal", volume, "--wait")
+	requireFailure()
+}
+
+func TestListFileResumesAfterAFailureAndAKill(t *testing.T) {
+	cluster, photos := harness.StartSealed(t, localcluster.Config{ServerCount: 18}, 200)
+	// Five members of the last volume stop, so its listing stalls.
+	last := slices.MaxFunc(photos, func(a, b *harness.Photo) int { return int(decodeID(a).Volume) - int(decodeID(b).Volume) })
+	failed := cluster.ListMembers(last)[:5]
+	cluster.Apply(cluster.Kill, failed...)
+	path := filepath.Join(t.TempDir(), "live.tsv")
+	_, err := cluster.TryCommand("list", "--output", path, "--concurrency", "32")
+	require.ErrorContains(t, err, "volume "+decodeID(last).Volume.String())
+	require.NoFileExists(t, path)
+
+	// A kill can leave lines that the progress does not cover, and half a record.
+	for suffix, text := range map[string]string{".partial": last.ID.String() + "\t1\n", ".progress": decodeID(last).Volume.String() + " 4"} {
+		require.NoError(t, os.WriteFile(path+suffix, []byte(readFile(t, path+suffix)+text), 0o600))
+	}
+	cluster.RestartNodes(failed...)
+	cluster.RunCommand("list", "--output", path)
+	require.Equal(t, buildListing(photos), parseTable(t, readFile(t, path)))
+	require.NoFileExists(t, path+".progress")
+
+	cluster.DeletePhotos(photos[0])
+	cluster.RunCommand("list", "--output", path)
+	require.Equal(t, buildListing(photos[1:]), parseTable(t, readFile(t, path)), "a finished listing is not resumed")
+}
+
+func TestListOmitsCanceledUploadsAndPagesThroughALargeVolume(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, localcluster.Config{MasterCount: 1})
+	canceled := cluster.UploadPhotos(1)[0]
+	connections := transport.NewClient(transport.ClientConfig{})
+	defer connections.Close()
+	for _, member := range cluster.ListMembers(canceled) {
+		_, err := protocol.CancelUpload.Call(t.Context(), connections, transport.Peer{Address: member.Address}, &protocol.CancelUploadRequest{ID: decodeID(canceled), RecordSize: 100})
+		require.NoError(t, err)
+	}
+	// A data shard gets more photos than a page holds.
+	listed := make([]string, 85_000)
+	primary, content := transport.Peer{Address: cluster.Locate(canceled).Replicas[0]}, []byte{0}
+	var uploads errgroup.Group
+	uploads.SetLimit(128)
+	for index := range listed {
+		uploads.Go(func() error {
+			request := &protocol.UploadRequest{Volume: decodeID(canceled).Volume, ContentType: "image/png", Checksum: checksum.Compute(content)}
+			response, _, err := protocol.Upload.CallWithBody(t.Context(), connections, primary, request, transport.Body{Parts: [][]byte{content}})
+			if err == nil {
+				listed[index] = response.ID.String()
+			}
+			return err
+		})
+	}
+	require.NoError(t, uploads.Wait())
+	slices.Sort(listed)
+	for _, changeState := range []func(){func() {}, cluster.SealAll} {
+		changeState()
+		require.True(t, slices.Equal(listed, slices.Sorted(maps.Keys(parseTable(t, cluster.RunCommand("list"))))))
+	}
+	for _, err := range cluster.Client.List(t.Context(), "volume") {
+		require.ErrorIs(t, err, client.ErrInvalidArgument)
+	}
+}
