@@ -11,6 +11,27 @@ groups:
           summary: "{{ $value }} volumes are unreadable."
           description: "Restart the servers that 'bellstore status' lists as down. Do not erase their disks."
 
+      - alert: BellstoreHTTPReadsFailing
+        expr: >-
+          sum(rate(bellstore_failed_read_duration_seconds_count{kind="http"}[2m]))
+          / sum(rate(bellstore_http_request_duration_seconds_count{operation="read"}[2m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the HTTP reads fail."
+          description: "'bellstore status' lists unreadable volumes and the servers to bring back. Without any, look for overload."
+
+      # A Go client's read fails in the client, so the servers see only its attempts.
+      - alert: BellstoreReadAttemptsFailing
+        expr: >-
+          sum(rate(bellstore_failed_read_duration_seconds_count{kind="attempt"}[2m]))
+          / (sum(rate(bellstore_failed_read_duration_seconds_count{kind="attempt"}[2m])) + sum(rate(bellstore_read_duration_seconds_count[2m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Servers answer {{ $value | humanizePercentage }} of the read attempts with an error."
+          description: "Readers retry on other servers, and may fail. Check 'bellstore status', and the application's errors."
+
       - alert: BellstoreNoRedundancy
         expr: max(bellstore_master_failure_tolerance) == 0 and max(bellstore_master_degraded_volumes) > 0
         for: 1m

@@ -12,6 +12,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
 	"github.com/bellhaven-photos/bellstore/internal/master/dashboard"
 	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -137,6 +139,14 @@ func (m *master) newHTTPHandler() http.Handler {
 	mux := httpapi.NewMux(m.metrics.registry, m.isReady)
 	httpapi.RegisterCertificateExpiry(m.metrics.registry, m.config.Security.GetSecondsUntilExpiry)
 	httpapi.RegisterProfiler(mux, m.server.AuthorizeHTTP)
-	dashboard.Register(mux, dashboard.Config{GetStatus: m.getStatus, Map: m.state.Map, Authorize: m.server.AuthorizeHTTP})
+	reader := router.New(router.Config{Transport: m.client, Bootstrap: m.consensus.ListMasters})
+	dashboard.Register(mux, dashboard.Config{
+		GetStatus: m.getStatus, Map: m.state.Map, ReadHeader: reader.ReadHeader, HasTombstone: m.hasTombstone, Authorize: m.server.AuthorizeHTTP,
+	})
 	return mux
+}
+
+func (m *master) hasTombstone(ctx context.Context, member transport.Peer, id photoid.ID) (bool, error) {
+	hasTombstone, err := protocol.HasTombstone.Call(ctx, m.client, member, &protocol.PhotoRequest{ID: id})
+	return err == nil && *hasTombstone, err
 }

@@ -2,14 +2,12 @@ package dashboard
 
 import (
 	"context"
-	"io"
+	"encoding/json"
 	"net/http"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
@@ -40,25 +38,15 @@ func (c *Config) newEndpoint(query func(*http.Request) (any, error)) http.Handle
 	}
 }
 
+// fetchStatus takes a protocol.VolumeQuery, as JSON, from the optional parameter volumes.
 func (c *Config) fetchStatus(request *http.Request) (any, error) {
 	ctx, cancel := context.WithTimeout(request.Context(), statusTimeout)
 	defer cancel()
-	return c.GetStatus(ctx, new(statusLimits))
-}
-
-// locatePhoto takes the photo ID from the request body, which keeps it out of URLs and access logs.
-func (c *Config) locatePhoto(request *http.Request) (any, error) {
-	text, err := io.ReadAll(request.Body)
-	if err != nil {
-		return nil, errcode.InvalidArgument.Errorf("read photo ID: %v", err)
+	statusRequest := statusLimits
+	if query := request.URL.Query().Get("volumes"); query != "" {
+		if err := json.Unmarshal([]byte(query), &statusRequest.Volumes); err != nil {
+			return nil, errcode.InvalidArgument.Errorf("parse parameter volumes: %v", err)
+		}
 	}
-	id, err := photoid.Parse(string(text))
-	if err != nil {
-		return nil, err
-	}
-	route := c.Map.GetRoute(id.Volume)
-	if route == nil {
-		return nil, errcode.Unavailable.Errorf("volume %s is not in this master's map", id.Volume)
-	}
-	return router.BuildPlacement(id, route), nil
+	return c.GetStatus(ctx, &statusRequest)
 }

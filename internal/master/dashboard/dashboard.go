@@ -8,8 +8,11 @@ import (
 	"path"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
 // Path is the URL path of the page.
@@ -29,7 +32,11 @@ type Config struct {
 	// GetStatus returns the leader's status, also on a follower.
 	GetStatus func(context.Context, *protocol.StatusRequest) (*protocol.ClusterStatus, error)
 	Map       *clustermap.Map
-	Authorize func(*http.Request, auth.Scope) error
+	// ReadHeader reads a photo's header as any client would.
+	ReadHeader func(ctx context.Context, id photoid.ID, senderTime int64) (needle.Header, error)
+	// HasTombstone calls protocol.HasTombstone on member.
+	HasTombstone func(ctx context.Context, member transport.Peer, id photoid.ID) (bool, error)
+	Authorize    func(*http.Request, auth.Scope) error
 }
 
 // Register adds the dashboard to mux at Path. The static files hold no cluster data and are public.

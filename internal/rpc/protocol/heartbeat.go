@@ -69,7 +69,7 @@ type VolumeReport struct {
 	DeletedBytes int64          `cbor:"4,keyasint,omitempty"`
 	Shards       []ShardReport  `cbor:"5,keyasint,omitempty"`
 	Replica      *ReplicaReport `cbor:"6,keyasint,omitempty"`
-	// DeletedCount is the number of tombstones.
+	// DeletedCount is the number of tombstones of photos and of canceled uploads.
 	DeletedCount int64 `cbor:"9,keyasint,omitempty"`
 	// HasUploadMark is set if the volume is known to have acknowledged an upload.
 	HasUploadMark bool `cbor:"7,keyasint,omitempty"`

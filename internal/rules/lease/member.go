@@ -87,7 +87,7 @@ func (m *Member) GetStatus(id clustermap.VolumeID) Status {
 	if v == nil || v.Condition == tombstone.Dropped {
 		return Status{}
 	}
-	return Status{Placement: v.Placement, IsCaughtUp: v.isCaughtUp, LeaseEpoch: v.leaseEpoch, DeletedBytes: v.Log.DeletedBytes, DeletedCount: int64(len(v.Log.Entries))}
+	return Status{Placement: v.Placement, IsCaughtUp: v.isCaughtUp, LeaseEpoch: v.leaseEpoch, DeletedBytes: v.Log.DeletedBytes, DeletedCount: v.Log.DeletedCount}
 }
 
 // IsCaughtUp reports whether the server has caught up on every volume of which it is a member.

@@ -128,7 +128,7 @@ func (c *Contents) addTombstone(tombstone Tombstone) {
 	}
 	c.Log.Entries = append(c.Log.Entries, tombstone)
 	c.Log.Digest += tombstone.computeHash()
-	c.Log.DeletedBytes += int64(tombstone.RecordSize)
+	c.Log.addToTotals(tombstone, 1)
 	*bucket = uint32(len(c.Log.Entries))
 }
 

@@ -12,6 +12,8 @@ type Log struct {
 	Digest uint64
 	// DeletedBytes is the sum of the record sizes of Entries.
 	DeletedBytes int64
+	// DeletedCount is the number of Entries that have the size of a needle.
+	DeletedCount int64
 }
 
 // ListPrefixDigests returns the input of another server's FindCommonPrefix.
@@ -44,8 +46,15 @@ func (l Log) FindCommonPrefix(otherLength int, otherDigests []uint64) int {
 func (l Log) getPrefix(length int) Log {
 	for _, removed := range l.Entries[length:] {
 		l.Digest -= removed.computeHash()
-		l.DeletedBytes -= int64(removed.RecordSize)
+		l.addToTotals(removed, -1)
 	}
 	l.Entries = l.Entries[:length]
 	return l
+}
+
+func (l *Log) addToTotals(tombstone Tombstone, sign int64) {
+	l.DeletedBytes += sign * int64(tombstone.RecordSize)
+	if tombstone.RecordSize > UnknownRecordSize {
+		l.DeletedCount += sign
+	}
 }

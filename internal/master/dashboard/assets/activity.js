@@ -1,25 +1,49 @@
-import { buildFilter, createBadge, createCode, createElement, createTable, getElement, replaceContent } from "./dom.js";
-import { formatInteger, formatPercent, formatTime } from "./format.js";
+import { createBadge, createElement, createTable, getElement, updateContent } from "./dom.js";
+import { filterByText } from "./filter.js";
+import { formatDuration, formatInteger, formatPercent, formatTime, markEstimate } from "./format.js";
+import { createServerLink, linkServers } from "./serverstate.js";
+import { createVolumeLink } from "./volumes.js";
 
-export function renderTasks({ tasks, task_count: taskCount }) {
-  const rows = tasks.map((task) => [
-    formatTime(task.start_time),
-    createBadge(task.kind, "accent"),
-    createCode(task.volume),
-    [createElement("progress", { value: task.done_bytes, max: task.total_bytes || 1 }), formatPercent(task.done_bytes, task.total_bytes)],
-    createElement("p", { class: "muted" }, task.reason),
-  ]);
-  getElement("task-count").textContent = `${formatInteger(taskCount)} running or queued`;
-  replaceContent(getElement("tasks"), createTable(["Started", "Kind", "Volume", "Progress", "Reason"], rows, "No running tasks."));
+const createProgress = (done, total) => createElement("progress", { value: done, max: total || 1 });
+
+export function renderOperations(status) {
+  const rows = status.operations.map((operation, index) => ({
+    key: index,
+    cells: [
+      [createBadge(operation.kind, "secondary"), " ", operation.server ? createServerLink(status, operation.server) : operation.automatic ? "automatic" : ""],
+      [createProgress(operation.done_count, operation.total_count),
+        `${formatInteger(operation.done_count)} of ${markEstimate(formatInteger(operation.total_count), operation.total_estimated)}`],
+      operation.remaining_seconds ? `about ${formatDuration(operation.remaining_seconds)}` : "unknown",
+    ],
+  }));
+  updateContent(getElement("operations"), ...(rows.length > 0 ? [createTable(["Operation", "Progress", "Time left"], rows)] : []));
 }
 
-export function renderEvents({ events }) {
-  const matchesFilter = buildFilter("event-filter");
-  const rows = events.filter((event) => matchesFilter(event.volume, event.kind, event.message, event.reason)).map((event) => [
-    formatTime(event.time),
-    createBadge(event.kind),
-    createCode(event.volume ?? ""),
-    [createElement("p", {}, event.message), createElement("p", { class: "muted" }, event.reason)],
-  ]);
-  replaceContent(getElement("events"), createTable(["Time", "Kind", "Volume", "Change and reason"], rows, "No events."));
+export function renderTasks(status) {
+  const rows = status.tasks.map((task) => ({
+    key: task.volume,
+    cells: [
+      formatTime(task.start_time),
+      createBadge(task.kind, "accent"),
+      createVolumeLink(task.volume),
+      [createProgress(task.done_bytes, task.total_bytes), formatPercent(task.done_bytes, task.total_bytes)],
+      createElement("p", { class: "muted" }, ...linkServers(status, task.reason)),
+    ],
+  }));
+  updateContent(getElement("task-count"), `${formatInteger(status.task_count)} running or queued`);
+  updateContent(getElement("tasks"), createTable(["Started", "Kind", "Volume", "Progress", "Reason"], rows, "No running tasks."));
+}
+
+export function renderEvents(status) {
+  const events = status.events.map((event) => ({
+    ...event,
+    lines: [createElement("p", {}, ...linkServers(status, event.message)), createElement("p", { class: "muted" }, ...linkServers(status, event.reason))],
+  }));
+  // The lines name a server by its address, and the original text by its ID.
+  const listFields = (event) => [event.volume, event.kind, event.message, event.reason, ...event.lines.map((line) => line.textContent)];
+  const rows = filterByText(getElement("event-filter").value, events, listFields).map((event) => ({
+    key: `${event.time} ${event.volume} ${event.message}`,
+    cells: [formatTime(event.time), createBadge(event.kind), event.volume ? createVolumeLink(event.volume) : "", event.lines],
+  }));
+  updateContent(getElement("events"), createTable(["Time", "Kind", "Volume", "Change and reason"], rows, "No events."));
 }

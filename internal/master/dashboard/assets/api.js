@@ -21,12 +21,13 @@ async function fetchJSON(path, options = {}) {
   throw response.status === 401 ? new UnauthorizedError(message) : new Error(message);
 }
 
-export async function fetchStatus() {
-  const status = await fetchJSON("api/status");
+export async function fetchStatus(volumeQuery) {
+  const status = await fetchJSON(`api/status?${new URLSearchParams({ volumes: JSON.stringify(volumeQuery) })}`);
   // Go encodes an empty list as null, or omits it.
-  for (const key of ["masters", "servers", "volumes", "tasks", "events", "samples"]) status[key] ??= [];
+  for (const key of ["master_statuses", "servers", "volumes", "recovery_steps", "operations", "tasks", "events", "samples"]) status[key] ??= [];
   for (const server of status.servers) server.directories ??= [];
+  status.serversByID = new Map(status.servers.map((server) => [server.id, server]));
   return status;
 }
 
-export const fetchPlacement = (photoID) => fetchJSON("api/placement", { method: "POST", body: photoID });
+export const fetchLocation = (photoID) => fetchJSON("api/placement", { method: "POST", body: photoID });

@@ -1,31 +1,48 @@
 import { createElement, createEmptyMessage, createLegendEntry, createSVGElement, getElement } from "./dom.js";
-import { formatCompact, formatTime } from "./format.js";
+import { formatCompact, formatTime, getPercentage } from "./format.js";
 
 const HEIGHT = 140;
 const PLOT = { left: 42, top: 8, bottom: HEIGHT - 20 };
+// A longer interval between two samples had no leader, and is left blank.
+const MAX_SAMPLE_GAP_MS = 15000;
 
 const CHARTS = [
   {
     id: "request-chart",
-    title: "Requests/s",
+    title: "Successful requests/s",
+    caption: "Replies of all servers. A decode rebuilds one photo from 10 shards.",
     series: [
-      { key: "reads_per_second", label: "reads", tone: "accent" },
-      { key: "uploads_per_second", label: "uploads", tone: "ok" },
-      { key: "deletes_per_second", label: "deletes", tone: "secondary" },
+      { label: "reads", tone: "accent", getValue: (sample) => sample.reads_per_second },
+      { label: "uploads", tone: "ok", getValue: (sample) => sample.uploads_per_second },
+      { label: "deletes", tone: "secondary", getValue: (sample) => sample.deletes_per_second },
+      { label: "decodes", tone: "warning", getValue: (sample) => sample.reconstructions_per_second },
+    ],
+  },
+  {
+    id: "failure-chart",
+    title: "Failed reads/s",
+    caption: "Attempts are error replies to any reader, Go clients too. A retry may succeed.",
+    series: [
+      { label: "HTTP reads", tone: "critical", getValue: (sample) => sample.failed_http_reads_per_second },
+      { label: "attempts", tone: "warning", getValue: (sample) => sample.failed_attempts_per_second },
     ],
   },
   {
     id: "latency-chart",
     title: "Read latency (ms)",
+    caption: "Measured in the servers. The time until a failure is a p99.",
     series: [
-      { key: "read_p50_ms", label: "p50", tone: "accent" },
-      { key: "read_p99_ms", label: "p99", tone: "secondary" },
+      { label: "served p50", tone: "accent", getValue: (sample) => sample.read_p50_ms },
+      { label: "served p99", tone: "secondary", getValue: (sample) => sample.read_p99_ms },
+      { label: "failed HTTP", tone: "critical", getValue: (sample) => sample.failed_http_p99_ms },
+      { label: "failed attempt", tone: "warning", getValue: (sample) => sample.failed_attempt_p99_ms },
     ],
   },
   {
-    id: "reconstruction-chart",
-    title: "Reconstructions/s",
-    series: [{ key: "reconstructions_per_second", label: "photos", tone: "warning" }],
+    id: "degraded-chart",
+    title: "Degraded reads (%)",
+    caption: "Share that another member served for the owner, cache hits included.",
+    series: [{ label: "degraded", tone: "warning", getValue: (sample) => getPercentage(sample.degraded_reads_per_second, sample.reads_per_second) }],
   },
 ];
 
@@ -40,11 +57,21 @@ function createLabel(x, y, anchor, text) {
   return createSVGElement("text", { x, y, "text-anchor": anchor }, text);
 }
 
+// Returns the indexes of times, in runs without a gap.
+function splitAtGaps(times) {
+  const runs = [];
+  times.forEach((time, index) => {
+    if (index === 0 || time - times[index - 1] > MAX_SAMPLE_GAP_MS) runs.push([]);
+    runs.at(-1).push(index);
+  });
+  return runs;
+}
+
 // Returns the plot of samples. It calls showSample with the sample under the pointer.
 function createPlot(chart, samples, width, showSample) {
   const times = samples.map((sample) => Date.parse(sample.time));
   const xValues = times.map((time) => PLOT.left + ((width - PLOT.left) * (time - times[0])) / (times.at(-1) - times[0] || 1));
-  const maximum = chooseAxisMaximum(Math.max(...samples.flatMap((sample) => chart.series.map(({ key }) => sample[key]))));
+  const maximum = chooseAxisMaximum(Math.max(...samples.flatMap((sample) => chart.series.map(({ getValue }) => getValue(sample)))));
   const scaleY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / maximum;
 
   const plot = createSVGElement("svg", { class: "chart", viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": chart.title });
@@ -52,11 +79,13 @@ function createPlot(chart, samples, width, showSample) {
     const y = scaleY(tick);
     plot.append(createSVGElement("line", { x1: PLOT.left, x2: width, y1: y, y2: y }), createLabel(PLOT.left - 8, y + 4, "end", formatCompact(tick)));
   }
-  for (const { key, tone } of chart.series) {
-    const points = samples.map((sample, index) => `${xValues[index]},${scaleY(sample[key])}`).join(" ");
-    plot.append(
-      createSVGElement("polygon", { class: tone, points: `${PLOT.left},${PLOT.bottom} ${points} ${width},${PLOT.bottom}` }),
-      createSVGElement("polyline", { class: tone, points }));
+  for (const indexes of splitAtGaps(times)) {
+    for (const { getValue, tone } of chart.series) {
+      const points = indexes.map((index) => `${xValues[index]},${scaleY(getValue(samples[index]))}`).join(" ");
+      plot.append(
+        createSVGElement("polygon", { class: tone, points: `${xValues[indexes[0]]},${PLOT.bottom} ${points} ${xValues[indexes.at(-1)]},${PLOT.bottom}` }),
+        createSVGElement("polyline", { class: tone, points }));
+    }
   }
   const cursor = createSVGElement("line", { class: "cursor", y1: PLOT.top, y2: PLOT.bottom });
   const cursorTime = createLabel(width, HEIGHT - 3, "end", "");
@@ -79,9 +108,10 @@ export function renderCharts({ samples }) {
     const legend = createElement("div", { class: "legend" });
     const header = createElement("header", {}, createElement("h2", {}, chart.title), legend);
     const showSample = (sample) =>
-      legend.replaceChildren(...chart.series.map(({ key, label, tone }) => createLegendEntry(label, formatCompact(sample[key]), tone)));
+      legend.replaceChildren(...chart.series.map(({ getValue, label, tone }) => createLegendEntry(label, formatCompact(getValue(sample)), tone)));
     const panel = getElement(chart.id);
     const width = panel.clientWidth - 2 * parseFloat(getComputedStyle(panel).paddingLeft);
-    panel.replaceChildren(header, samples.length < 2 ? createEmptyMessage("Collecting samples…") : createPlot(chart, samples, width, showSample));
+    const plot = samples.length < 2 ? createEmptyMessage("Collecting samples…") : createPlot(chart, samples, width, showSample);
+    panel.replaceChildren(header, plot, createElement("p", { class: "caption" }, chart.caption));
   }
 }

@@ -7,7 +7,8 @@ const dateFormat = new Intl.DateTimeFormat("en", { month: "short", day: "numeric
 export const formatInteger = (value) => integerFormat.format(value);
 export const formatCompact = (value) => compactFormat.format(value);
 export const formatCount = (count, noun) => `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;
-export const formatPercent = (part, total) => `${total > 0 ? Math.round((100 * part) / total) : 0}%`;
+export const getPercentage = (part, total) => (total > 0 ? (100 * part) / total : 0);
+export const formatPercent = (part, total) => `${Math.round(getPercentage(part, total))}%`;
 
 export function formatBytes(byteCount) {
   const rounded = Number(byteCount.toPrecision(3));
@@ -21,3 +22,11 @@ export function formatTime(timestamp) {
   const isToday = time.toDateString() === new Date().toDateString();
   return isToday ? timeFormat.format(time) : `${dateFormat.format(time)} ${timeFormat.format(time)}`;
 }
+
+export function formatDuration(seconds) {
+  if (seconds < 90) return `${Math.max(Math.round(seconds), 0)} s`;
+  if (seconds < 90 * 60) return `${Math.round(seconds / 60)} min`;
+  return seconds < 48 * 3600 ? `${Math.round(seconds / 3600)} h` : `${Math.round(seconds / 86400)} days`;
+}
+
+export const markEstimate = (text, isEstimate) => (isEstimate ? `about ${text}` : text);

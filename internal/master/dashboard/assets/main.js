@@ -1,25 +1,57 @@
-import { renderEvents, renderTasks } from "./activity.js";
+import { renderEvents, renderOperations, renderTasks } from "./activity.js";
 import { UnauthorizedError, clearToken, fetchStatus, hasToken, setToken } from "./api.js";
 import { renderCharts } from "./charts.js";
-import { getElement } from "./dom.js";
+import { getElement, updateContent } from "./dom.js";
+import { formatTime } from "./format.js";
+import { renderMasters, suggestOtherMasters } from "./masters.js";
 import { renderOverview, renderVerdict } from "./overview.js";
-import { locatePhoto } from "./placement.js";
-import { renderServers } from "./servers.js";
-import { renderVolumes } from "./volumes.js";
+import { endSearchIfCleared, refreshSearch, renderPlacement, startSearch } from "./placement.js";
+import { renderServers, serverActions } from "./servers.js";
+import { getVolumeQuery, renderVolumes, volumeActions } from "./volumes.js";
 
 const REFRESH_INTERVAL_MS = 2000;
+// An action changes the view, and may return the ID of an element to scroll to.
+const ACTIONS = { ...serverActions, ...volumeActions };
 const mainElement = document.querySelector("main");
+const volumeQueryChanges = new EventTarget();
 
-function renderStatus(status) {
-  mainElement.hidden = false;
-  mainElement.classList.remove("stale");
-  for (const render of [renderOverview, renderCharts, renderServers, renderVolumes, renderTasks, renderEvents]) render(status);
-  getElement("server-filter").oninput = () => renderServers(status);
-  getElement("event-filter").oninput = () => renderEvents(status);
+let latestStatus = null;
+let requestedVolumeQuery = null;
+
+const hasVolumeQueryChanged = () => JSON.stringify(getVolumeQuery()) !== JSON.stringify(requestedVolumeQuery);
+
+// Renders the panels that the user can change between two polls.
+function renderPanels() {
+  for (const render of [renderServers, renderEvents, renderPlacement]) render(latestStatus);
+  if (hasVolumeQueryChanged()) volumeQueryChanges.dispatchEvent(new Event("change"));
+  else renderVolumes(latestStatus);
 }
 
-function waitForEvent(target, type) {
-  return new Promise((resolve) => target.addEventListener(type, resolve, { once: true }));
+function renderStatus(status) {
+  latestStatus = status;
+  mainElement.hidden = false;
+  document.body.classList.remove("stale");
+  updateContent(getElement("connection"), `updated ${formatTime(Date.now())}`);
+  for (const render of [renderMasters, renderOverview, renderCharts, renderOperations, renderTasks, renderPanels]) render(status);
+}
+
+function renderFailure(error) {
+  document.body.classList.add("stale");
+  renderVerdict("critical", "Status unknown", `The status request failed: ${error.message}`, latestStatus ? [suggestOtherMasters(latestStatus)] : []);
+}
+
+async function updateSearch() {
+  await refreshSearch();
+  if (latestStatus) renderPlacement(latestStatus);
+}
+
+// Resolves on the next event, or after timeoutMs if that is given.
+function waitForEvent(target, type, timeoutMs) {
+  const signal = timeoutMs && AbortSignal.timeout(timeoutMs);
+  return new Promise((resolve) => {
+    target.addEventListener(type, resolve, { once: true, signal });
+    signal?.addEventListener("abort", resolve);
+  });
 }
 
 async function promptForToken(error) {
@@ -39,21 +71,37 @@ async function promptForToken(error) {
 async function pollStatus() {
   for (;;) {
     try {
-      renderStatus(await fetchStatus());
+      requestedVolumeQuery = getVolumeQuery();
+      renderStatus(await fetchStatus(requestedVolumeQuery));
     } catch (error) {
       if (error instanceof UnauthorizedError) {
         await promptForToken(error);
         continue;
       }
-      mainElement.classList.add("stale");
-      renderVerdict("critical", "Status unknown", `The status request failed: ${error.message}`);
+      renderFailure(error);
     }
-    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+    // The read of an unreadable photo takes seconds, and must not delay the next status.
+    updateSearch();
+    if (!hasVolumeQueryChanged()) await waitForEvent(volumeQueryChanges, "change", REFRESH_INTERVAL_MS);
     // A background tab puts no load on the leader.
     if (document.hidden) await waitForEvent(document, "visibilitychange");
   }
 }
 
+mainElement.addEventListener("click", (event) => {
+  const button = event.target.closest("[data-action]");
+  if (!button) return;
+  const targetID = ACTIONS[button.dataset.action](button.value);
+  renderPanels();
+  if (targetID) getElement(targetID).scrollIntoView({ block: "nearest" });
+});
+getElement("volume-filter").addEventListener("input", () => volumeActions.pageVolumes(0));
+getElement("photo-id").addEventListener("input", endSearchIfCleared);
+mainElement.addEventListener("input", renderPanels);
+getElement("locate").addEventListener("submit", () => {
+  startSearch();
+  renderPanels();
+  updateSearch();
+});
 document.addEventListener("submit", (event) => event.preventDefault());
-getElement("locate").addEventListener("submit", locatePhoto);
 pollStatus();

@@ -1,25 +1,65 @@
-import { fetchPlacement } from "./api.js";
-import { createBadge, createCode, createElement, createTable, getElement } from "./dom.js";
+import { fetchLocation } from "./api.js";
+import { createBadge, createElement, getElement, updateContent } from "./dom.js";
+import { formatTime } from "./format.js";
+import { createMemberTable, linkServers } from "./serverstate.js";
+import { createVolumeLink } from "./volumes.js";
 
-function createRoleBadges(placement, member) {
-  const badges = [];
-  if (member.shard_index === placement.shard_index) badges.push(createBadge("photo's shard", "accent"), " ");
-  if (placement.replicas?.includes(member.address)) badges.push(createBadge("replica", "ok"));
-  return badges;
+const VERDICTS = {
+  readable: { label: "Readable", tone: "ok", meaning: "A server has just answered a read of this photo's header." },
+  deleted: { label: "Deleted", tone: "neutral", meaning: "This photo was deleted, or its upload was canceled." },
+  unknown_id: { label: "No such photo", tone: "warning", meaning: "The ID is mistyped, or belongs to another cluster." },
+  absent: { label: "Not found", tone: "warning", meaning: "This photo was deleted or never stored." },
+  unreadable: { label: "Unreadable", tone: "critical", meaning: "The read has failed, so this photo may exist." },
+};
+
+// The latest search, as {photoID, isPending, result}. Its result is {time, location} or {error}.
+let search = null;
+
+// Accepts an ID, or a photo's URL with any query string, fragment or file extension.
+function extractPhotoID(text) {
+  const path = text.trim().split(/[?#]/)[0].replace(/(\/placement)?\/*$/, "");
+  return path.split("/").at(-1).replace(/\.\w+$/, "");
 }
 
-export async function locatePhoto() {
-  const container = getElement("placement");
-  // A pasted photo URL works too.
-  const photoID = getElement("photo-id").value.split("/").at(-1);
-  try {
-    const placement = await fetchPlacement(photoID);
-    const rows = placement.members.map((member) =>
-      [member.shard_index, createCode(member.server), member.address, createRoleBadges(placement, member)]);
-    container.replaceChildren(
-      createElement("p", {}, "Volume ", createCode(placement.volume), ` is ${placement.state}. The ID names shard ${placement.shard_index}.`),
-      createTable(["Shard", "Server", "Address", "Role"], rows, "No members."));
-  } catch (error) {
-    container.replaceChildren(createElement("p", { class: "error" }, error.message));
-  }
+export function startSearch() {
+  search = { photoID: extractPhotoID(getElement("photo-id").value) };
+}
+
+// An empty input ends the search, and with it the periodic reads.
+export function endSearchIfCleared() {
+  if (getElement("photo-id").value === "") search = null;
+}
+
+// Repeats the search, unless its last request is pending.
+export async function refreshSearch() {
+  const current = search;
+  if (!current || current.isPending) return;
+  current.isPending = true;
+  current.result = await fetchLocation(current.photoID).then((location) => ({ time: Date.now(), location }), (error) => ({ error }));
+  current.isPending = false;
+}
+
+function createPlacement(status, placement) {
+  const replicas = placement.replicas.map((address) =>
+    placement.members.find((member) => member.address === address)?.server ?? status.servers.find((server) => server.address === address)?.id);
+  return [
+    createElement("p", {}, "Volume ", createVolumeLink(placement.volume), ` is ${placement.state}. The ID names shard ${placement.shard_index}.`),
+    createMemberTable(status, placement.members.map((member) => member.server), replicas.filter(Boolean), placement.shard_index),
+  ];
+}
+
+function createResult(status, result) {
+  if (!result) return [createElement("p", { class: "muted" }, "Reading…")];
+  if (result.error) return [createElement("p", { class: "error" }, result.error.message)];
+  const { verdict, reason, placement } = result.location;
+  const { label, tone, meaning } = VERDICTS[verdict];
+  return [
+    createElement("p", { role: "status" }, createBadge(label, tone), ` ${meaning}`),
+    createElement("p", { class: "muted" }, `Checked at ${formatTime(result.time)}: `, ...linkServers(status, reason)),
+    ...(placement ? createPlacement(status, placement) : []),
+  ];
+}
+
+export function renderPlacement(status) {
+  updateContent(getElement("placement"), ...(search ? createResult(status, search.result) : []));
 }

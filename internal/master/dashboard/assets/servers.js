@@ -1,95 +1,112 @@
-import { sumCapacity, sumStoredBytes } from "./capacity.js";
 import {
-  buildFilter, createBadge, createCode, createElement, createEmptyMessage, createLegendEntry, createTable, getElement, replaceContent,
+  createAction, createCode, createElement, createLegendEntry, createSortHeading, createTable, getElement, updateContent,
 } from "./dom.js";
-import { formatBytes, formatCount, formatInteger, formatPercent } from "./format.js";
-
-// With more servers than this, each is drawn as a small square without a label.
-const MAX_LABELED_SERVER_COUNT = 48;
-
-// A server has the first state that matches. The order is by severity.
-const STATES = [
-  ...["unreachable", "isolated", "unwritable"].map((name) => ({ name, tone: "critical", matches: (server) => server.fault === name })),
-  { name: "down", tone: "critical", matches: (server) => !server.live },
-  { name: "failed disk", tone: "warning", matches: (server) => server.directories.some((directory) => directory.failure) },
-  { name: "draining", tone: "secondary", matches: (server) => server.draining },
-  { name: "catching up", tone: "accent", matches: (server) => !server.ready },
-  { name: "up", tone: "ok", matches: () => true },
-];
+import { filterByName } from "./filter.js";
+import { formatBytes, formatCount, formatInteger, formatPercent, getPercentage } from "./format.js";
+import { STATES, createServerLink, createStateBadge, describeState, getServerName, getState } from "./serverstate.js";
 
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
-const getState = (server) => STATES.find((state) => state.matches(server));
-const countDownServers = (servers) => servers.filter((server) => !server.live).length;
+const compareAddresses = (a, b) => compareNames(a.address, b.address);
+const getUsage = (server) => getPercentage(server.capacity_bytes - server.free_bytes, server.capacity_bytes);
+const countUnusableServers = (servers) => servers.filter((server) => !server.live).length;
+export const sumStoredBytes = (servers) => servers.reduce((sum, server) => sum + server.stored_bytes, 0);
 
-let selectedServerID = null;
+// A server that is down reports nothing, so its last figures are not shown as current.
+const showIfReported = (server, text) => (server.fault === "down" ? "–" : text);
 
-function createServerButton(server, isCompact) {
+// A column without getSortKey is not sortable.
+const COLUMNS = [
+  { label: "Server", getSortKey: getServerName, createCell: (server, status) => createServerLink(status, server.id) },
+  { label: "Rack", getSortKey: (server) => server.rack ?? "", createCell: (server) => server.rack ?? "" },
+  { label: "State", getSortKey: (server) => STATES.indexOf(getState(server)), createCell: createStateBadge },
+  { label: "Shards", getSortKey: (server) => server.shard_count, createCell: (server) => formatInteger(server.shard_count) },
+  { label: "Stored", getSortKey: (server) => server.stored_bytes, createCell: (server) => showIfReported(server, formatBytes(server.stored_bytes)) },
+  { label: "Disk used", getSortKey: getUsage, createCell: (server) => showIfReported(server, formatPercent(getUsage(server), 100)) },
+  { label: "Reason", createCell: (server) => (describeState(server) ? createElement("p", { class: "muted" }, describeState(server)) : "") },
+];
+
+const view = { selectedID: null, sortLabel: "State", isDescending: false };
+
+export const serverActions = {
+  openServer(id) {
+    view.selectedID = id;
+    return "server-details";
+  },
+  closeServer() {
+    view.selectedID = null;
+  },
+  sortServers(label) {
+    view.isDescending = label === view.sortLabel && !view.isDescending;
+    view.sortLabel = label;
+  },
+};
+
+function createTile(server, isMatch) {
   const state = getState(server);
-  const { usedBytes, totalBytes } = sumCapacity([server]);
-  const fill = formatPercent(usedBytes, totalBytes);
-  const button = createElement("button", {
-    id: `server-${server.id}`,
+  const description = `${getServerName(server)}: ${state.name}`;
+  const tile = createElement("button", {
+    "data-key": server.id,
+    "data-action": "openServer",
     value: server.id,
-    class: `server ${state.tone}`,
-    title: `${server.address}: ${state.name}, ${fill} full`,
-    "aria-pressed": server.id === selectedServerID,
+    class: `server ${state.tone}${isMatch ? "" : " filtered"}`,
+    title: description,
+    "aria-label": description,
+    "aria-pressed": server.id === view.selectedID,
   });
-  button.style.setProperty("--fill", fill);
-  if (!isCompact) {
-    button.append(server.address, createElement("small", {}, `${state.name} · ${formatCount(server.shard_count, "shard")}`));
-  }
-  return button;
+  tile.style.setProperty("--fill", `${Math.round(getUsage(server))}%`);
+  return tile;
 }
 
-function createRack(name, servers, isCompact) {
-  servers.sort((a, b) => compareNames(a.address, b.address));
-  const summary = `${servers.length - countDownServers(servers)}/${servers.length} live · ${formatBytes(sumStoredBytes(servers))}`;
-  return createElement("div", { class: "rack" },
+// The totals cover the whole rack, whatever the filter.
+function createRack(name, servers, matches) {
+  const summary = `${servers.length - countUnusableServers(servers)}/${servers.length} live · ${formatBytes(sumStoredBytes(servers))}`;
+  return createElement("div", { class: "rack", "data-key": name },
     createElement("header", {}, createElement("h3", {}, name || "(no rack)"), createElement("span", { class: "muted" }, summary)),
-    createElement("div", { class: "rack-servers" }, ...servers.map((server) => createServerButton(server, isCompact))));
+    createElement("div", { class: "rack-servers" }, ...servers.toSorted(compareAddresses).map((server) => createTile(server, matches.has(server)))));
+}
+
+function createServerTable(status, servers) {
+  const { getSortKey } = COLUMNS.find((column) => column.label === view.sortLabel);
+  const compareKeys = (a, b) => (typeof a === "string" ? compareNames(a, b) : a - b);
+  const rows = servers
+    .toSorted((a, b) => compareKeys(getSortKey(a), getSortKey(b)) * (view.isDescending ? -1 : 1) || compareAddresses(a, b))
+    .map((server) => ({ key: server.id, cells: COLUMNS.map((column) => column.createCell(server, status)) }));
+  const headings = COLUMNS.map(({ label, getSortKey: isSortable }) =>
+    (isSortable ? createSortHeading(label, "sortServers", label, label === view.sortLabel, view.isDescending) : label));
+  return createTable(headings, rows, "No servers.");
 }
 
 function createServerDetails(server) {
-  const state = getState(server);
-  const facts = [server.address, server.rack, formatCount(server.shard_count, "shard"),
-    formatCount(server.replica_count, "replica"), `${formatBytes(server.stored_bytes)} stored`];
-  if (server.fault) facts.push(`unusable since ${new Date(server.unusable_since).toLocaleString()}: ${server.fault_reason}`);
-  const rows = server.directories.map((directory) => [
-    createCode(directory.path),
-    formatBytes(directory.capacity_bytes),
-    formatBytes(directory.free_bytes),
-    directory.failure ? createElement("p", { class: "error" }, directory.failure) : "in service",
-  ]);
+  const facts = [server.rack, formatCount(server.shard_count, "shard"), formatCount(server.replica_count, "replica"), server.version];
+  const rows = server.directories.map((directory) => ({
+    key: directory.path,
+    cells: [createCode(directory.path), formatBytes(directory.capacity_bytes), formatBytes(directory.free_bytes),
+      directory.failure ? createElement("p", { class: "error" }, directory.failure) : showIfReported(server, "in service")],
+  }));
   return [
-    createElement("p", {}, createBadge(state.name, state.tone), " ", createCode(server.id), ` · ${facts.join(" · ")}`),
-    createTable(["Directory", "Capacity", "Free", "State"], rows, "This server has reported no directories."),
+    createElement("header", {}, createElement("h3", {}, getServerName(server), " ", createStateBadge(server)),
+      createAction("listServerVolumes", server.id, "List its volumes"), createAction("closeServer", "", "Close")),
+    createElement("p", { class: "muted" }, createCode(server.id), ` · ${facts.filter(Boolean).join(" · ")}`),
+    createElement("p", {}, describeState(server)),
+    createTable(["Directory", "Raw capacity", "Raw free", "State"], rows, "This server has reported no directories."),
   ];
 }
 
 export function renderServers(status) {
   const serversByState = Map.groupBy(status.servers, getState);
-  replaceContent(getElement("server-legend"), ...STATES.filter((state) => serversByState.has(state))
+  updateContent(getElement("server-legend"), ...STATES.filter((state) => serversByState.has(state))
     .map((state) => createLegendEntry(state.name, formatInteger(serversByState.get(state).length), state.tone)));
 
-  const matchesFilter = buildFilter("server-filter");
-  const servers = status.servers.filter((server) => matchesFilter(server.id, server.address, server.rack, getState(server).name));
-  const isCompact = servers.length > MAX_LABELED_SERVER_COUNT;
-  // The compact list may scroll, so it starts with the racks that have the most servers down.
-  const racks = [...Map.groupBy(servers, (server) => server.rack)]
-    .sort(([nameA, a], [nameB, b]) => (isCompact && countDownServers(b) - countDownServers(a)) || compareNames(nameA, nameB))
-    .map(([name, members]) => createRack(name, members, isCompact));
+  const matches = new Set(filterByName(getElement("server-filter").value, status.servers,
+    (server) => [server.id, server.address, server.rack, getState(server).name]));
+  const racks = [...Map.groupBy(status.servers, (server) => server.rack ?? "")]
+    .filter(([, servers]) => servers.some((server) => matches.has(server)))
+    // The list may scroll, so it starts with the racks that have the most servers out of service.
+    .sort(([nameA, a], [nameB, b]) => countUnusableServers(b) - countUnusableServers(a) || compareNames(nameA, nameB))
+    .map(([name, servers]) => createRack(name, servers, matches));
+  updateContent(getElement("racks"), ...racks);
+  updateContent(getElement("servers"), createServerTable(status, [...matches]));
 
-  const container = getElement("racks");
-  container.classList.toggle("compact", isCompact);
-  replaceContent(container, ...(racks.length > 0 ? racks : [createEmptyMessage("No servers.")]));
-  container.onclick = (event) => {
-    const button = event.target.closest(".server");
-    if (!button) return;
-    selectedServerID = button.value === selectedServerID ? null : button.value;
-    getSelection().removeAllRanges();
-    renderServers(status);
-  };
-
-  const selectedServer = status.servers.find((server) => server.id === selectedServerID);
-  replaceContent(getElement("server-details"), ...(selectedServer ? createServerDetails(selectedServer) : []));
+  const selectedServer = status.serversByID.get(view.selectedID);
+  updateContent(getElement("server-details"), ...(selectedServer ? createServerDetails(selectedServer) : []));
 }

@@ -1,0 +1,20 @@
+# Scrapes one cluster, and loads alerts.yml from this directory. List every master and server.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: bellstore
+    # /metrics needs no token. A cluster without a key takes "scheme: http" and no tls_config.
+    scheme: https
+    tls_config:
+      # The output of "bellstore ca --key-file cluster.key".
+      ca_file: /etc/bellstore/ca.crt
+    static_configs:
+      - targets: [master1.example:9300, master2.example:9300, master3.example:9300]
+        labels: {role: master}
+      - targets: [server1.example:9310, server2.example:9310]
+        labels: {role: server}

@@ -1,0 +1,63 @@
+package scheduler
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func TestDrainReportsProgressAndEndsAsDrained(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		member := c.listPlacements(clustermap.Sealed)[0].Members[0]
+		isDrained := func() bool {
+			return slices.ContainsFunc(c.getStatus().Servers, func(server protocol.ServerStatus) bool { return server.IsDrained })
+		}
+		c.mutex.Lock()
+		c.jobDuration = 10 * time.Second
+		c.mutex.Unlock()
+		id := c.startOperation(protocol.Operation{Kind: protocol.OperationDrain, Server: member.String()})
+		var progress protocol.OperationProgress
+		c.waitUntil(time.Minute, "estimate", func() bool {
+			progress = c.getStatus().Operations[0]
+			return progress.RemainingSeconds > 0
+		})
+		assert.Equal(t, member, progress.Server)
+		assert.False(t, isDrained())
+		assert.Equal(t, c.waitForOperation(id).DoneCount, progress.TotalCount)
+		assert.Empty(t, c.getStatus().Operations)
+		assert.True(t, isDrained())
+	})
+}
+
+func TestVolumePagesCoverTheMatchingVolumesInOrder(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		var expected, actual []clustermap.VolumeID
+		for _, placement := range slices.Concat(c.listPlacements(clustermap.Sealed), c.listPlacements(clustermap.Writable)) {
+			if placement.HasMember(1) {
+				expected = append(expected, placement.Volume)
+			}
+		}
+		slices.Sort(expected)
+		getPage := func(query protocol.VolumeQuery) *protocol.ClusterStatus {
+			status, err := c.leader.Load().GetStatus(t.Context(), &protocol.StatusRequest{MaxVolumeCount: 2, Volumes: query})
+			require.NoError(t, err)
+			return status
+		}
+		for offset := 0; offset < 30; offset += 2 {
+			status := getPage(protocol.VolumeQuery{Server: 1, Order: protocol.OrderByID, Offset: offset})
+			assert.Equal(t, len(expected), status.MatchingVolumeCount)
+			for _, volume := range status.Volumes {
+				assert.Equal(t, c.getPlacement(volume.Volume).Members[:], volume.Members)
+				actual = append(actual, volume.Volume)
+			}
+		}
+		assert.Equal(t, expected, actual)
+		assert.Equal(t, 1, getPage(protocol.VolumeQuery{IDPart: expected[0].String()}).MatchingVolumeCount)
+	})
+}
