@@ -41,6 +41,8 @@ type Config struct {
 	Phases   []string
 	// Concurrency is the number of operations in flight in the load, the warm-up, the peak measurement and the audit.
 	Concurrency int
+	// Rate, unless zero, replaces the rate of the workload's traffic, so that two builds get the same load.
+	Rate float64
 	// HistoryPath, if set, receives the history.
 	HistoryPath string
 	Logger      *slog.Logger
@@ -76,17 +78,19 @@ func (c *Config) validate() error {
 	workload.CheckRange(p, "--concurrency", c.Concurrency, 1, workload.MaxConcurrency)
 	workload.CheckRange(p, "--driver-count", c.Partition.Count, 1, c.Workload.Dataset.PhotoCount)
 	workload.CheckRange(p, "--driver-index", c.Partition.Index, 0, c.Partition.Count-1)
+	workload.CheckRange(p, "--rate", c.Rate, 0, workload.MaxRate)
 	p.CheckCondition(!c.WarmsUp || c.TrafficStart != 0, "--warm-up needs --start-at")
 	if !c.isRemote() {
 		p.CheckCondition(c.Binary != "", "give --bellstore to start a cluster, or --endpoints to use an existing one")
 		p.CheckCondition(c.Partition.Count == 1 && c.hasPhase(PhaseLoad), "a new cluster needs the load phase and a single driver")
 		return errors.Join(*p...)
 	}
-	needsProcesses := slices.ContainsFunc(c.Workload.Faults, func(fault workload.Fault) bool { return fault.Action != workload.MoveShards })
+	needsProcesses := slices.ContainsFunc(c.Workload.Faults, func(fault workload.Fault) bool { return !fault.IsJob() })
 	p.CheckCondition(!needsProcesses || !c.hasPhase(PhaseTraffic),
-		"with --endpoints, move_pieces is the only possible fault; apply the others externally and give their log to 'bellbench check'")
+		"with --endpoints, only the actions move_pieces, seal, compact, scrub and await_repair are possible; apply the others externally and give their log to 'bellbench check'")
 	p.CheckCondition(c.Partition.Count == 1 || c.Workload.Traffic.LoadFraction == 0,
 		"several drivers cannot measure the healthy peak together; set traffic.rate_per_s or traffic.closed_loop_concurrency")
+	p.CheckCondition(len(c.Workload.Background) == 0, "background streams need a local cluster, not --endpoints")
 	isComplete := c.hasPhase(PhaseLoad) && c.hasPhase(PhaseTraffic) && c.hasPhase(PhaseAudit)
 	p.CheckCondition(c.DatasetPath != "" || isComplete || slices.Equal(c.Phases, []string{PhaseSeal}),
 		"--dataset is required to run the load, traffic and audit phases separately")

@@ -22,6 +22,7 @@ type Report struct {
 	AuditedCount    int                       `json:"audited_count"`
 	PhaseSeconds    map[string]history.Figure `json:"phase_seconds,omitempty"`
 	HealthyPeakRate history.Figure            `json:"healthy_peak_reads_per_s,omitempty"`
+	OfferedRate     history.Figure            `json:"offered_per_s,omitempty"`
 	// Traffic is nil if the traffic phase did not run.
 	Traffic *TrafficReport `json:"traffic,omitempty"`
 }
@@ -34,6 +35,7 @@ type TrafficReport struct {
 	Uploads history.Latency           `json:"uploads"`
 	Deletes history.Latency           `json:"deletes"`
 	Faults  []FaultReport             `json:"faults"`
+	Jobs    []JobReport               `json:"jobs,omitempty"`
 	history.Timeline
 }
 
@@ -52,7 +54,11 @@ func BuildReport(h *history.History, spec *workload.Workload, clockSkew time.Dur
 		Name: spec.Name, HasPassed: true, Failures: []string{}, Verdict: checker.CheckPromises(),
 		ErrorSamples: h.ErrorSamples, PhotoCount: len(h.Photos), AuditedCount: len(h.AuditReads),
 	}
-	for _, violation := range report.Verdict.ListViolations() {
+	violations := report.Verdict.ListViolations()
+	if spec.Expect.AllowsOverload {
+		violations = report.Verdict.ListSafetyViolations()
+	}
+	for _, violation := range violations {
 		report.addFailure("%s", violation)
 	}
 	if h.Traffic.Duration() == 0 {
@@ -95,6 +101,10 @@ func buildTrafficReport(h *history.History, checker *history.Checker, windowSeco
 	addQuotient("shard_bytes_per_byte_served", history.ShardReadBytes, h.Counters[history.ServedBytes])
 	addQuotient("reconstructions", history.Reconstructions, 1)
 	addQuotient("master_lookups", history.MasterLookups, 1)
+	addQuotient(DeviceReadsFigure, history.DeviceReads, readCount)
+	addQuotient(PeakMemoryFigure, history.PeakServerBytes, 1<<20)
+	report.Figures[SlowReadsFigure] = history.Figure(checker.CountSlowReads())
+	report.addInterference(h, checker)
 	return report
 }
 

@@ -37,6 +37,9 @@ func (r *TrafficReport) writeText(table io.Writer) {
 	for _, fault := range r.Faults {
 		fmt.Fprintf(table, "at %.1f s: %s %s\n", fault.OffsetSeconds, fault.Action, strings.Join(fault.Nodes, " "))
 	}
+	for _, job := range r.Jobs {
+		fmt.Fprintf(table, "at %.1f s: %s\n", job.OffsetSeconds, job)
+	}
 	writeRow := func(label string, latency history.Latency) {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%.2f\t%.2f\t%.2f\n",
 			label, latency.Count, latency.FailedCount, latency.P50Milliseconds, latency.P99Milliseconds, latency.MaxMilliseconds)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/bench/history"
+	"github.com/bellhaven-photos/bellstore/internal/bench/resources"
 	"github.com/bellhaven-photos/bellstore/internal/bench/target"
 	"github.com/bellhaven-photos/bellstore/internal/bench/traffic"
 	"github.com/bellhaven-photos/bellstore/internal/bench/workload"
@@ -20,12 +21,14 @@ import (
 // runner holds the state that the phases share.
 type runner struct {
 	Config
-	// cluster is nil for an existing cluster.
-	cluster    *localcluster.Cluster
-	connection *target.Connection
-	driver     traffic.Driver
-	histories  []*history.History
-	peakRate   float64
+	// cluster and limits are nil for an existing cluster.
+	limits                *resources.Limits
+	cluster               *localcluster.Cluster
+	connection            *target.Connection
+	driver                traffic.Driver
+	streams               []*stream
+	histories             []*history.History
+	peakRate, offeredRate float64
 	// recoveryError fails the run without hiding the verdict on its history.
 	recoveryError error
 }
@@ -80,14 +83,13 @@ func (r *runner) runLocal(ctx context.Context) (report *Report, err error) {
 	if !r.KeepsData {
 		defer os.RemoveAll(r.Directory)
 	}
-	size := r.Workload.Cluster
-	r.Logger.Info("starting cluster", "servers", size.ServerCount, "directory", r.Directory)
-	r.cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: r.Binary, Directory: r.Directory, BasePort: r.BasePort,
-		ServerCount: size.ServerCount, RackCount: size.RackCount, VolumeSize: size.VolumeMiB << 20, RepairDelay: size.RepairDelay.Duration(),
-		MasterArguments: r.MasterArguments, ServerArguments: r.ServerArguments,
-	})
-	if err != nil {
+	clusterConfig := r.buildClusterConfig()
+	if r.limits, err = resources.Limit(r.Workload.Cluster, &clusterConfig); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.limits.Close()) }()
+	r.Logger.Info("starting cluster", "servers", clusterConfig.ServerCount, "directory", r.Directory)
+	if r.cluster, err = localcluster.Start(ctx, clusterConfig); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close()) }()
@@ -96,6 +98,25 @@ func (r *runner) runLocal(ctx context.Context) (report *Report, err error) {
 	}
 	defer r.connection.Close()
 	return r.runPhases(ctx)
+}
+
+func (r *runner) buildClusterConfig() localcluster.Config {
+	size := r.Workload.Cluster
+	config := localcluster.Config{
+		Binary: r.Binary, Directory: r.Directory, BasePort: r.BasePort,
+		ServerCount: size.ServerCount, RackCount: size.RackCount, VolumeSize: size.VolumeMiB << 20, RepairDelay: size.RepairDelay.Duration(),
+		MasterArguments: r.MasterArguments, ServerArguments: r.ServerArguments,
+	}
+	if size.CacheFraction > 0 {
+		cacheBytes := size.CacheFraction * float64(r.driver.Catalog.SumSizes(r.Workload.Dataset.PhotoCount))
+		config.ServerArguments = slices.Concat([]string{FormatCacheArgument(cacheBytes, size.ServerCount)}, r.ServerArguments)
+	}
+	return config
+}
+
+// FormatCacheArgument returns the flag that divides totalBytes of cache among serverCount servers.
+func FormatCacheArgument(totalBytes float64, serverCount int) string {
+	return fmt.Sprintf("--reconstruction-cache-size=%.0f", totalBytes/float64(serverCount))
 }
 
 // CreateDataDirectory creates a new directory in parent, so that removing it removes no other data.
@@ -112,6 +133,7 @@ func CreateDataDirectory(parent string) (string, error) {
 
 func (r *runner) runPhases(ctx context.Context) (*Report, error) {
 	r.driver.Store = r.connection.OpenStore(r.Workload.Traffic)
+	r.createStreams()
 	phases := map[string]func(context.Context) error{
 		PhaseLoad: r.loadDataset, PhaseSeal: r.connection.SealVolumes, PhaseTraffic: r.runTraffic, PhaseAudit: r.auditPhotos,
 	}
@@ -132,11 +154,18 @@ func (r *runner) runPhases(ctx context.Context) (*Report, error) {
 		phaseSeconds[phase] = history.Figure(time.Since(start).Seconds())
 	}
 	report := BuildReport(r.mergeHistories(), r.Workload, 0)
-	report.PhaseSeconds, report.HealthyPeakRate = phaseSeconds, history.Figure(r.peakRate)
+	report.PhaseSeconds, report.HealthyPeakRate, report.OfferedRate = phaseSeconds, history.Figure(r.peakRate), history.Figure(r.offeredRate)
 	if r.recoveryError != nil {
 		report.addFailure("recovery after the faults: %v", r.recoveryError)
 	}
 	return report, r.saveFiles()
+}
+
+// newDriver returns a driver of catalog that uses the interface of the traffic.
+func (r *runner) newDriver(catalog *traffic.Catalog) *traffic.Driver {
+	driver := r.driver
+	driver.Catalog = catalog
+	return &driver
 }
 
 func (r *runner) mergeHistories() *history.History {
@@ -158,13 +187,25 @@ func (r *runner) loadDataset(ctx context.Context) error {
 	if maxBytes > 0 && r.driver.Catalog.CountPhotosWithin(maxBytes, photoCount) < photoCount {
 		return fmt.Errorf("%d photos exceed expect.max_total_photo_bytes %d", photoCount, maxBytes)
 	}
+	if err := r.loadStreamDatasets(ctx); err != nil {
+		return err
+	}
 	return r.driver.LoadDataset(ctx, photoCount)
 }
 
 func (r *runner) auditPhotos(ctx context.Context) error {
-	audit, err := r.driver.AuditPhotos(ctx)
-	if err == nil {
+	catalogs := []*traffic.Catalog{r.driver.Catalog}
+	for _, stream := range r.streams {
+		if stream.Dataset != nil {
+			catalogs = append(catalogs, stream.driver.Catalog)
+		}
+	}
+	for _, catalog := range catalogs {
+		audit, err := r.newDriver(catalog).AuditPhotos(ctx)
+		if err != nil {
+			return err
+		}
 		r.histories = append(r.histories, audit)
 	}
-	return err
+	return nil
 }

@@ -16,14 +16,20 @@ import (
 )
 
 const (
-	// The warm-up opens connections and fills the readers' map caches before the peak is measured.
-	warmUpDuration = time.Second
-	peakDuration   = 3 * time.Second
+	peakDuration = 3 * time.Second
 	// preparationDuration is the time allowed for the first metrics sample and disk scan.
 	preparationDuration = 500 * time.Millisecond
 )
 
 func (r *runner) runTraffic(ctx context.Context) error {
+	if err := r.prepareDataset(ctx); err != nil {
+		return err
+	}
+	if r.limits != nil {
+		if err := r.limits.StartColdMode(); err != nil {
+			return err
+		}
+	}
 	plan := r.buildPlan()
 	r.driver.Store = r.connection.OpenStore(plan.Traffic)
 	if plan.LoadFraction > 0 {
@@ -32,6 +38,8 @@ func (r *runner) runTraffic(ctx context.Context) error {
 		}
 		plan.Rate = plan.LoadFraction * r.peakRate
 	}
+	plan.Rate = cmp.Or(r.Rate/float64(r.Partition.Count), plan.Rate)
+	r.offeredRate = plan.Rate
 	plan.Start = cmp.Or(r.TrafficStart, history.Now().Add(preparationDuration))
 	if lateness := history.Now().Sub(plan.Start); lateness > 0 {
 		return fmt.Errorf("--start-at passed %s ago", lateness)
@@ -48,6 +56,16 @@ func (r *runner) runTraffic(ctx context.Context) error {
 	return r.recordTrafficWithFaults(ctx, plan)
 }
 
+func (r *runner) prepareDataset(ctx context.Context) error {
+	preparation := r.Workload.Preparation
+	if preparation.UploadCount > 0 {
+		if err := r.driver.LoadDataset(ctx, r.Workload.Dataset.PhotoCount+preparation.UploadCount); err != nil {
+			return err
+		}
+	}
+	return r.driver.DeletePhotos(ctx, preparation.DeleteCount)
+}
+
 // buildPlan returns this driver's share of the traffic.
 func (r *runner) buildPlan() traffic.Plan {
 	driverCount := r.Partition.Count
@@ -60,7 +78,7 @@ func (r *runner) buildPlan() traffic.Plan {
 }
 
 func (r *runner) measurePeak(ctx context.Context, plan traffic.Plan) error {
-	for _, duration := range []time.Duration{warmUpDuration, peakDuration} {
+	for _, duration := range []time.Duration{plan.WarmUp.Duration(), peakDuration} {
 		probe := traffic.NewReadPlan(plan.Popularity, duration, r.Concurrency)
 		probe.RangeReadFraction = plan.RangeReadFraction
 		recorded, err := r.runUnmeasuredReads(ctx, probe)
@@ -103,7 +121,19 @@ func (r *runner) recordTrafficWithFaults(ctx context.Context, plan traffic.Plan)
 		SnapshotDirectory: filepath.Join(r.Directory, "snapshots"),
 		FindHottest:       func() (traffic.Reference, error) { return r.driver.Catalog.FindHottest(plan.Popularity) },
 	})
+	if r.limits != nil {
+		if err := r.limits.ResetUsage(r.cluster); err != nil {
+			return err
+		}
+	}
 	var faults sync.WaitGroup
+	for _, stream := range r.streams {
+		faults.Go(func() {
+			if err := r.runStream(ctx, stream, plan); err != nil {
+				cancel(err)
+			}
+		})
+	}
 	faults.Go(func() {
 		if err := injector.ApplyFaults(ctx, plan.GetInterval(), r.Workload.Faults); err != nil {
 			cancel(err)
@@ -116,6 +146,16 @@ func (r *runner) recordTrafficWithFaults(ctx context.Context, plan traffic.Plan)
 		return context.Cause(ctx)
 	}
 	clusterHistory := &history.History{Counters: meter.TakeSample(ctx)}
+	for _, stream := range r.streams {
+		r.histories = append(r.histories, stream.recorded)
+	}
+	if r.limits != nil {
+		usage, err := r.limits.GetUsage(r.cluster)
+		if err = errors.Join(err, r.limits.StopColdMode()); err != nil {
+			return err
+		}
+		clusterHistory.Counters.Add(usage)
+	}
 	clusterHistory.FaultLog, r.recoveryError = injector.RecoverCluster(ctx)
 	r.histories = append(r.histories, clusterHistory)
 	return context.Cause(ctx)

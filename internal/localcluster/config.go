@@ -54,6 +54,8 @@ type Config struct {
 	Environment []string
 	// CommandPrefix precedes Binary. It must exec its arguments, as taskset does.
 	CommandPrefix []string
+	// GetServerPrefix, if set, returns a further such prefix for one server.
+	GetServerPrefix func(*Node) []string
 }
 
 // normalize applies the defaults, validates the values, and makes the paths absolute so that a node's
@@ -95,6 +97,9 @@ func (c *Config) buildArgv(node *Node, masterAddresses []string) []string {
 	}
 	masters := strings.Join(masterAddresses, ",")
 	if node.Role == RoleServer {
+		if c.GetServerPrefix != nil {
+			argv = slices.Concat(c.GetServerPrefix(node), argv)
+		}
 		if c.GetServerArguments != nil {
 			argv = append(argv, c.GetServerArguments(node)...)
 		}

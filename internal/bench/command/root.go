@@ -30,7 +30,7 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	}
 	root.PersistentFlags().Bool("json", false, "print the report as JSON")
 	logger := slog.New(slog.NewTextHandler(stderr, nil))
-	root.AddCommand(newRunCommand(logger), newCheckCommand(), newCompareCommand(logger))
+	root.AddCommand(newRunCommand(logger), newSuiteCommand(logger), newCheckCommand(), newCompareCommand(logger))
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)

@@ -28,6 +28,7 @@ func newRunCommand(logger *slog.Logger) *cobra.Command {
 	flags.IntVar(&config.BasePort, "base-port", 0, "first port of the cluster (default: any free ports)")
 	flags.StringSliceVar(&config.Phases, "phases", bench.AllPhases, "phases to run")
 	flags.IntVar(&config.Concurrency, "concurrency", defaultConcurrency, "operations in flight in the load, the warm-up, the peak measurement and the audit")
+	flags.Float64Var(&config.Rate, "rate", 0, "operations per second of all drivers together (default: the workload's)")
 	flags.StringVar(&config.HistoryPath, "history", "", "write the history to this `file`")
 	flags.StringSliceVar(&config.Remote.Endpoints, "endpoints", nil, "addresses of the masters or servers of an existing cluster")
 	flags.StringVar(&config.Remote.Token, "token", "", "admin token of that cluster (default: $BELLSTORE_TOKEN)")

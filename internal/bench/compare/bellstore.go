@@ -3,17 +3,14 @@ package compare
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/bench"
 	"github.com/bellhaven-photos/bellstore/internal/bench/fault"
 	"github.com/bellhaven-photos/bellstore/internal/bench/history"
-	"github.com/bellhaven-photos/bellstore/internal/bench/poll"
 	"github.com/bellhaven-photos/bellstore/internal/bench/target"
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 // cacheFraction is the share of the dataset that all reconstruction caches hold under faults. With the
@@ -34,7 +31,7 @@ func startBellstore(ctx context.Context, config *Config, directory string) (*bel
 			Binary: config.Binary, Directory: directory, BasePort: config.BasePort, ServerCount: config.ServerCount, RackCount: config.getRackCount(),
 			MasterArguments: config.MasterArguments, ServerArguments: config.ServerArguments,
 		},
-		cacheArgument: fmt.Sprintf("--reconstruction-cache-size=%.0f", cacheFraction*float64(config.DatasetBytes)/float64(config.ServerCount)),
+		cacheArgument: bench.FormatCacheArgument(cacheFraction*float64(config.DatasetBytes), config.ServerCount),
 	}
 	return s, s.startCluster(ctx, s.defaults)
 }
@@ -48,7 +45,7 @@ func (s *bellstoreSystem) startCluster(ctx context.Context, config localcluster.
 		return errors.Join(err, cluster.Close())
 	}
 	s.cluster = cluster
-	if err := s.waitUntilIdle(ctx); err != nil {
+	if err := s.WaitUntilIdle(ctx); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	return nil
@@ -121,26 +118,8 @@ func (s *bellstoreSystem) restartMasters() (err error) {
 
 // RepairShards only observes: the master repairs by itself. Like the peer's, the interval covers the
 // shards of sealed volumes, and not the replicas of writable ones.
-func (s *bellstoreSystem) RepairShards(ctx context.Context) (interval history.Interval, err error) {
-	// The start is the time of the last status without a repair, so polling never shortens the interval.
-	interval.Start = history.Now()
-	if err := s.waitForStatus(ctx, "start a repair", func(status *protocol.ClusterStatus) bool {
-		hasNoticed := slices.ContainsFunc(status.Servers, func(server protocol.ServerStatus) bool { return !server.IsLive })
-		hasStarted := hasNoticed && (len(status.Tasks) > 0 || hasAllShards(status))
-		if !hasStarted {
-			interval.Start = history.Now()
-		}
-		return hasStarted
-	}); err != nil {
-		return interval, err
-	}
-	err = s.waitForStatus(ctx, "finish the repair", hasAllShards)
-	interval.End = history.Now()
-	return interval, err
-}
-
-func hasAllShards(status *protocol.ClusterStatus) bool {
-	return status.VolumeCounts.BySurvivingShards[clustermap.ShardCount] == status.VolumeCounts.Sealed
+func (s *bellstoreSystem) RepairShards(ctx context.Context) (history.Interval, error) {
+	return s.WaitForRepair(ctx, 0)
 }
 
 func (s *bellstoreSystem) RestoreServers(ctx context.Context) error {
@@ -153,22 +132,5 @@ func (s *bellstoreSystem) RestoreServers(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.waitUntilIdle(ctx)
-}
-
-func (s *bellstoreSystem) waitUntilIdle(ctx context.Context) error {
-	return s.waitForStatus(ctx, "become healthy and idle", func(status *protocol.ClusterStatus) bool {
-		hasAbsentServer := slices.ContainsFunc(status.Servers, func(server protocol.ServerStatus) bool { return !server.IsLive || !server.IsReady })
-		return !hasAbsentServer && status.Health == protocol.Healthy && status.TaskCount == 0
-	})
-}
-
-func (s *bellstoreSystem) waitForStatus(ctx context.Context, description string, isReached func(*protocol.ClusterStatus) bool) error {
-	return poll.WaitUntil(ctx, maxTaskDuration, func() error {
-		status, err := s.GetStatus(ctx)
-		if err != nil || isReached(status) {
-			return err
-		}
-		return fmt.Errorf("the cluster did not %s: it is %s with %d tasks", description, status.Health, status.TaskCount)
-	})
+	return s.WaitUntilIdle(ctx)
 }

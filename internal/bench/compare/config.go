@@ -56,12 +56,6 @@ var (
 	AllPopularities = []string{workload.Uniform, workload.Zipf}
 
 	allSystems = []string{Peer, Bellstore, Nginx}
-	// photoSizes has a mean of 298 KB.
-	photoSizes = []workload.SizeRange{
-		{Weight: 60, MinBytes: 50_000, MaxBytes: 200_000},
-		{Weight: 33, MinBytes: 200_001, MaxBytes: 600_000},
-		{Weight: 7, MinBytes: 600_001, MaxBytes: 2_000_000},
-	}
 )
 
 const (

@@ -60,7 +60,7 @@ func newTrial(config *Config, result *Result, started system) *trial {
 	if t.bellstore == nil {
 		t.Measures = slices.DeleteFunc(slices.Clone(t.Measures), func(measure string) bool { return slices.Contains(selfMeasures, measure) })
 	}
-	t.driver = traffic.Driver{Catalog: traffic.NewCatalog(seed, photoSizes, traffic.SingleDriver), BatchConcurrency: config.Concurrency}
+	t.driver = traffic.Driver{Catalog: traffic.NewCatalog(seed, workload.DefaultSizes, traffic.SingleDriver), BatchConcurrency: config.Concurrency}
 	t.photoCount = t.driver.Catalog.CountPhotosWithin(config.DatasetBytes, math.MaxInt32)
 	t.openStore(workload.InterfaceClient, false)
 	return t

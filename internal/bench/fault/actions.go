@@ -20,7 +20,7 @@ const locateTimeout = 10 * time.Second
 
 func (i *Injector) selectNodes(ctx context.Context, fault workload.Fault) (nodes []*localcluster.Node, err error) {
 	switch {
-	case fault.Action == workload.MoveShards:
+	case fault.IsJob():
 		return nil, nil
 	case !fault.IsServerFault():
 		return i.Cluster.Masters(), nil
@@ -74,10 +74,10 @@ func (i *Injector) listHoldersOfHottest(ctx context.Context) (nodes []*localclus
 }
 
 func (i *Injector) applyAction(ctx context.Context, fault workload.Fault, nodes []*localcluster.Node) (err error) {
-	switch fault.Action {
-	case workload.MoveShards:
-		i.moves.Go(func() error { return i.Connection.MoveShards(ctx, fault.Fraction) })
-	case workload.SwapAddresses:
+	switch {
+	case fault.IsJob():
+		i.startJob(ctx, fault)
+	case fault.Action == workload.SwapAddresses:
 		err = i.rotateAddresses(ctx, nodes)
 	default:
 		for _, node := range nodes {

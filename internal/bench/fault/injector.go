@@ -29,7 +29,7 @@ const (
 
 // Config holds what an Injector acts on.
 type Config struct {
-	// Cluster is nil for a cluster on other machines, which allows only workload.MoveShards.
+	// Cluster is nil for a cluster on other machines, which allows only jobs.
 	Cluster           *localcluster.Cluster
 	Connection        *target.Connection
 	Meter             *target.Meter
@@ -50,7 +50,10 @@ type Injector struct {
 	// lastOutages holds the latest outage of each node, which may have ended.
 	lastOutages map[*localcluster.Node]*outage
 	pausedNodes map[*localcluster.Node]bool
-	moves       errgroup.Group
+	// jobs runs the goroutines that fill jobRecords.
+	jobs       errgroup.Group
+	jobRecords []*history.Job
+	trafficEnd history.Time
 }
 
 // NewInjector returns an injector for a cluster whose nodes are all running.
@@ -73,6 +76,7 @@ func (i *Injector) ApplyFaults(ctx context.Context, interval history.Interval, f
 	var scans sync.WaitGroup
 	defer scans.Wait()
 	defer stopScans()
+	i.trafficEnd = interval.End
 	i.disks.scanDisks()
 	scans.Go(func() {
 		for len(faults) > 0 && wait.Sleep(scanContext, scanInterval) {
@@ -112,7 +116,7 @@ func (i *Injector) applyFault(ctx context.Context, fault workload.Fault) error {
 	return err
 }
 
-// RecoverCluster resumes and restarts every node, waits for them and for the moves, and returns the log.
+// RecoverCluster resumes and restarts every node, waits for them and for the jobs, and returns the log.
 func (i *Injector) RecoverCluster(ctx context.Context) (history.FaultLog, error) {
 	// Without this scan, a shard that is repaired after the restarts would be dated within the traffic.
 	i.disks.scanDisks()
@@ -129,7 +133,10 @@ func (i *Injector) RecoverCluster(ctx context.Context) (history.FaultLog, error)
 		err = errors.Join(err, outage.readiness.Wait())
 		log.Outages = append(log.Outages, outage.getRecord())
 	}
-	err = errors.Join(err, i.moves.Wait())
+	err = errors.Join(err, i.jobs.Wait())
+	for _, job := range i.jobRecords {
+		log.Jobs = append(log.Jobs, *job)
+	}
 	i.disks.scanDisks()
 	log.Files = slices.Clone(i.disks.files)
 	return log, err

@@ -25,7 +25,7 @@ func TestShardWrittenDuringTheRecoveryIsDatedAtItsStart(t *testing.T) {
 
 		time.Sleep(scanInterval)
 		recoveryStart := history.Now()
-		injector.moves.Go(func() error {
+		injector.jobs.Go(func() error {
 			time.Sleep(scanInterval)
 			return os.WriteFile(filepath.Join(shardDirectory, "00000001-0000000000000001-3-0.shard"), nil, 0o600)
 		})

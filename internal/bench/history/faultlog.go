@@ -16,6 +16,19 @@ type FaultLog struct {
 	Faults  []Fault
 	Outages []Outage
 	Files   []File
+	Jobs    []Job
+}
+
+// Job is work beside the traffic: a task of the cluster, or a background stream of operations.
+type Job struct {
+	// Interval ends with the traffic if IsUnfinished is set.
+	Interval
+	Name         string
+	IsUnfinished bool
+	// Rate is in MB of new shard files per second for a task, and in successful operations per second for a stream.
+	Rate float64
+	// OperationCount and FailedCount are zero for a task.
+	OperationCount, FailedCount int
 }
 
 // Fault is one injected action.

@@ -89,7 +89,7 @@ type Photo struct {
 // Counter names an amount that is summed over drivers.
 type Counter string
 
-// The counters cover the traffic interval. The last four come from the nodes' metrics.
+// The counters cover the traffic interval. Those from ServerCPUSeconds on are measured by one driver.
 const (
 	FailedUploads     Counter = "failed_uploads"
 	FailedDeletes     Counter = "failed_deletes"
@@ -101,6 +101,8 @@ const (
 	Reconstructions   Counter = "reconstructions"
 	ShardReadBytes    Counter = "shard_read_bytes"
 	MasterLookups     Counter = "master_lookups"
+	DeviceReads       Counter = "device_reads"
+	PeakServerBytes   Counter = "peak_server_bytes"
 )
 
 // Counters holds the measured counters. One that was not measured is absent.
@@ -147,6 +149,7 @@ func Merge(histories ...*History) *History {
 		merged.Faults = append(merged.Faults, h.Faults...)
 		merged.Outages = append(merged.Outages, h.Outages...)
 		merged.Files = append(merged.Files, h.Files...)
+		merged.Jobs = append(merged.Jobs, h.Jobs...)
 		merged.Counters.Add(h.Counters)
 		merged.ErrorSamples = append(merged.ErrorSamples, h.ErrorSamples...)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -26,6 +27,13 @@ func (f Figure) MarshalJSON() ([]byte, error) {
 		return json.Marshal(text)
 	}
 	return []byte(text), nil
+}
+
+// UnmarshalJSON is the inverse of MarshalJSON.
+func (f *Figure) UnmarshalJSON(encoded []byte) error {
+	value, err := strconv.ParseFloat(strings.Trim(string(encoded), `"`), 64)
+	*f = Figure(value)
+	return err
 }
 
 // Latency summarizes a set of operations. A failed one is infinitely slow.
@@ -149,14 +157,30 @@ func (c *Checker) BuildTimeline(windowSeconds int) (timeline Timeline) {
 	return timeline
 }
 
-// GetGoodput returns the exact reads per second that ended within the traffic interval and within the
-// maximum read duration.
-func (c *Checker) GetGoodput() float64 {
-	count := 0
+// CountSlowReads counts the exact reads of the traffic that exceeded the maximum read duration. Unlike the
+// promise, it grants no extra time after a relocation.
+func (c *Checker) CountSlowReads() (count int) {
 	for _, read := range c.history.Reads {
-		if read.Outcome == Exact && c.history.Traffic.Contains(read.End()) && read.End().Sub(read.Start) <= c.options.MaxReadDuration {
+		if read.Outcome != Exact || !c.history.Traffic.Contains(read.Start) || read.End().Sub(read.Start) <= c.options.MaxReadDuration {
+			continue
+		}
+		if photo := c.photos[read.PhotoIndex]; photo == nil || !c.isExempt(read, photo) {
 			count++
 		}
 	}
-	return float64(count) / c.history.Traffic.Duration().Seconds()
+	return count
+}
+
+// GetGoodput is GetGoodputIn for the whole traffic.
+func (c *Checker) GetGoodput() float64 { return c.GetGoodputIn(c.history.Traffic) }
+
+// GetGoodputIn returns the exact reads per second that ended within interval and within the maximum read duration.
+func (c *Checker) GetGoodputIn(interval Interval) float64 {
+	count := 0
+	for _, read := range c.history.Reads {
+		if read.Outcome == Exact && interval.Contains(read.End()) && read.End().Sub(read.Start) <= c.options.MaxReadDuration {
+			count++
+		}
+	}
+	return float64(count) / interval.Duration().Seconds()
 }

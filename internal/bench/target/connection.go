@@ -103,6 +103,11 @@ func (c *Connection) SealVolumes(ctx context.Context) error {
 	return c.runOperation(ctx, protocol.Operation{Kind: protocol.OperationSeal, All: true})
 }
 
+// CompactVolumes rewrites every sealed volume that has deleted photos.
+func (c *Connection) CompactVolumes(ctx context.Context) error {
+	return c.runOperation(ctx, protocol.Operation{Kind: protocol.OperationCompact, All: true})
+}
+
 // ScrubVolumes verifies every volume.
 func (c *Connection) ScrubVolumes(ctx context.Context) error {
 	return c.runOperation(ctx, protocol.Operation{Kind: protocol.OperationScrub, All: true})

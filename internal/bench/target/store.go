@@ -17,7 +17,7 @@ const photosPath = "/v1/photos"
 
 // OpenStore returns the interface that settings select. Each reader starts with an empty map cache.
 func (c *Connection) OpenStore(settings workload.Traffic) traffic.Store {
-	httpStore := &httpStore{connection: c, hasTimeHeader: settings.HasTimeHeader}
+	httpStore := &httpStore{connection: c, hasTimeHeader: settings.HasTimeHeader, usesOneServer: settings.UsesOneServer}
 	if settings.Interface == workload.InterfaceHTTP {
 		return httpStore
 	}
@@ -26,6 +26,14 @@ func (c *Connection) OpenStore(settings workload.Traffic) traffic.Store {
 		store.readers = append(store.readers, c.Photos.Clone())
 	}
 	return store
+}
+
+func (c *Connection) listServers(usesOneServer bool) []string {
+	addresses := c.addresses.Load().servers
+	if usesOneServer {
+		return addresses[:min(1, len(addresses))]
+	}
+	return addresses
 }
 
 func parseReference(text string) (traffic.Reference, error) {
@@ -75,14 +83,14 @@ func (s *clientStore) Delete(ctx context.Context, readerIndex int, photo traffic
 	return s.getReader(readerIndex).Delete(ctx, id)
 }
 
-// httpStore sends each request to a random server.
+// httpStore sends each request to a random server, or to the first.
 type httpStore struct {
-	connection    *Connection
-	hasTimeHeader bool
+	connection                   *Connection
+	hasTimeHeader, usesOneServer bool
 }
 
 func (s *httpStore) newRequest(method, path string) httpstore.Request {
-	return httpstore.Request{Method: method, Addresses: s.connection.addresses.Load().servers, Path: path}
+	return httpstore.Request{Method: method, Addresses: s.connection.listServers(s.usesOneServer), Path: path}
 }
 
 func (s *httpStore) Put(ctx context.Context, _ int, content []byte) (traffic.Reference, error) {

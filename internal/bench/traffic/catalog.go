@@ -51,6 +51,24 @@ func NewCatalog(seed uint64, sizes []workload.SizeRange, partition Partition) *C
 	return &Catalog{generator: newContentGenerator(seed, sizes), partition: partition, nextIndex: uint32(partition.Index)}
 }
 
+// streamIndexBase is above the photo indexes of any main dataset, and streamIndexCount is the range of each stream.
+const streamIndexBase, streamIndexCount = 1 << 31, 1 << 27
+
+// NewStreamCatalog returns an empty catalog whose photo indexes differ from those of the main dataset and of other streams.
+func NewStreamCatalog(seed uint64, sizes []workload.SizeRange, streamIndex int) *Catalog {
+	catalog := NewCatalog(seed, sizes, SingleDriver)
+	catalog.nextIndex = streamIndexBase + uint32(streamIndex)*streamIndexCount
+	return catalog
+}
+
+// SumSizes returns the total size of the first photoCount photos of all drivers.
+func (c *Catalog) SumSizes(photoCount int) (bytes int64) {
+	for index := range photoCount {
+		bytes += int64(c.generator.getContent(uint32(index)).getSize())
+	}
+	return bytes
+}
+
 func (c *Catalog) isOwned(e *entry) bool {
 	return int(e.Photo.Index)%c.partition.Count == c.partition.Index
 }

@@ -76,16 +76,18 @@ func (w *Workload) validate() error {
 	CheckRange(p, "cluster.racks", w.Cluster.RackCount, 1, w.Cluster.ServerCount)
 	CheckRange(p, "cluster.volume_mib", w.Cluster.VolumeMiB, 1, maxVolumeMiB)
 	CheckRange(p, "cluster.repair_delay_s", w.Cluster.RepairDelay, 0, maxSeconds)
+	CheckRange(p, "cluster.cache_fraction", w.Cluster.CacheFraction, 0, 1)
+	CheckRange(p, "cluster.cores", w.Cluster.CoreCount, 0, math.MaxInt)
+	CheckRange(p, "cluster.page_cache_mib", w.Cluster.PageCacheMiB, 0, maxVolumeMiB)
+	CheckRange(p, "cluster.disk_reads_per_s", w.Cluster.DiskReadRate, 0, MaxRate)
 
-	CheckRange(p, "dataset.image_count", w.Dataset.PhotoCount, 1, maxPhotoCount)
-	p.CheckCondition(slices.ContainsFunc(w.Dataset.Sizes, func(size SizeRange) bool { return size.Weight > 0 }), "dataset.sizes needs a range with a positive weight")
-	for index, size := range w.Dataset.Sizes {
-		prefix := fmt.Sprintf("dataset.sizes[%d].", index)
-		CheckRange(p, prefix+"weight", size.Weight, 0, maxWeight)
-		CheckRange(p, prefix+"min_bytes", size.MinBytes, 1, maxPhotoBytes)
-		CheckRange(p, prefix+"max_bytes", size.MaxBytes, size.MinBytes, maxPhotoBytes)
+	CheckRange(p, "the length of background", len(w.Background), 0, maxStreamCount)
+	w.Dataset.validate(p, "dataset")
+	CheckRange(p, "preparation.upload_count", w.Preparation.UploadCount, 0, maxPhotoCount)
+	CheckRange(p, "preparation.delete_count", w.Preparation.DeleteCount, 0, w.Dataset.PhotoCount)
+	for index, stream := range w.Background {
+		w.validateStream(p, fmt.Sprintf("background[%d].", index), stream)
 	}
-
 	w.validateTraffic(p)
 	for index := range w.Faults {
 		w.validateFault(p, w.Faults[index], w.Faults[:index])
@@ -99,16 +101,38 @@ func (w *Workload) validate() error {
 	return errors.Join(*p...)
 }
 
+func (d *Dataset) applyDefaults() {
+	if d.Sizes == nil {
+		d.Sizes = DefaultSizes
+	}
+}
+
+func (d *Dataset) validate(p *ProblemList, name string) {
+	CheckRange(p, name+".image_count", d.PhotoCount, 1, maxPhotoCount)
+	p.CheckCondition(slices.ContainsFunc(d.Sizes, func(size SizeRange) bool { return size.Weight > 0 }), "%s.sizes needs a range with a positive weight", name)
+	for index, size := range d.Sizes {
+		prefix := fmt.Sprintf("%s.sizes[%d].", name, index)
+		CheckRange(p, prefix+"weight", size.Weight, 0, maxWeight)
+		CheckRange(p, prefix+"min_bytes", size.MinBytes, 1, maxPhotoBytes)
+		CheckRange(p, prefix+"max_bytes", size.MaxBytes, size.MinBytes, maxPhotoBytes)
+	}
+}
+
+func checkLoad(p *ProblemList, prefix string, loadFraction, rate float64, concurrency int) {
+	CheckRange(p, prefix+"load_fraction_of_healthy_peak", loadFraction, 0, maxLoadFraction)
+	CheckRange(p, prefix+"rate_per_s", rate, 0, MaxRate)
+	CheckRange(p, prefix+"closed_loop_concurrency", concurrency, 0, MaxConcurrency)
+	loads := slices.DeleteFunc([]float64{loadFraction, rate, float64(concurrency)}, func(load float64) bool { return load == 0 })
+	p.CheckCondition(len(loads) == 1, "%s needs exactly one of load_fraction_of_healthy_peak, rate_per_s and closed_loop_concurrency", strings.TrimSuffix(prefix, "."))
+}
+
 func (w *Workload) validateTraffic(p *ProblemList) {
 	traffic, popularity := w.Traffic, w.Traffic.Popularity
 	CheckRange(p, "traffic.duration_s", traffic.Duration, 0.1, maxSeconds)
+	CheckRange(p, "traffic.warm_up_s", traffic.WarmUp, 0.1, maxSeconds)
 	CheckRange(p, "traffic.readers", traffic.ReaderCount, 1, MaxReaderCount)
 	p.CheckChoice("traffic.interface", traffic.Interface, InterfaceClient, InterfaceHTTP)
-	CheckRange(p, "traffic.load_fraction_of_healthy_peak", traffic.LoadFraction, 0, maxLoadFraction)
-	CheckRange(p, "traffic.rate_per_s", traffic.Rate, 0, MaxRate)
-	CheckRange(p, "traffic.closed_loop_concurrency", traffic.Concurrency, 0, MaxConcurrency)
-	loads := slices.DeleteFunc([]float64{traffic.LoadFraction, traffic.Rate, float64(traffic.Concurrency)}, func(load float64) bool { return load == 0 })
-	p.CheckCondition(len(loads) == 1, "traffic needs exactly one of load_fraction_of_healthy_peak, rate_per_s and closed_loop_concurrency")
+	checkLoad(p, "traffic.", traffic.LoadFraction, traffic.Rate, traffic.Concurrency)
 	CheckRange(p, "traffic.read_weight", traffic.ReadWeight, 0, maxWeight)
 	CheckRange(p, "traffic.upload_weight", traffic.UploadWeight, 0, maxWeight)
 	CheckRange(p, "traffic.delete_weight", traffic.DeleteWeight, 0, maxWeight)
@@ -126,7 +150,7 @@ func (w *Workload) validateFault(p *ProblemList, fault Fault, earlierFaults []Fa
 	prefix := fmt.Sprintf("fault at %v s: ", fault.Offset)
 	CheckRange(p, prefix+"at_s", fault.Offset, 0, w.Traffic.Duration)
 	p.CheckChoice(prefix+"action", fault.Action, Kill, Restart, RestartNewAddress, SwapAddresses, Pause, Resume,
-		WipeDisk, SnapshotDisk, RestoreDisk, CorruptShard, MoveShards, KillMaster, RestartMaster)
+		WipeDisk, SnapshotDisk, RestoreDisk, CorruptShard, MoveShards, KillMaster, RestartMaster, Seal, Compact, Scrub, AwaitRepair)
 	p.CheckChoice(prefix+"select", cmp.Or(fault.Selector, SelectRandom), SelectRandom, SelectRack, SelectHottest, SelectPrevious)
 	CheckRange(p, prefix+"count", fault.Count, 0, w.Cluster.ServerCount)
 	CheckRange(p, prefix+"fraction", fault.Fraction, 0, 1)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -19,13 +20,16 @@ func (s Seconds) Duration() time.Duration { return time.Duration(float64(s) * fl
 
 // Workload is one file. docs/benchmarking.md describes each field.
 type Workload struct {
-	Name    string  `json:"name"`
-	Seed    uint64  `json:"seed"`
-	Cluster Cluster `json:"cluster"`
-	Dataset Dataset `json:"dataset"`
-	Traffic Traffic `json:"traffic"`
-	Faults  []Fault `json:"faults"`
-	Expect  Expect  `json:"expect"`
+	Name        string      `json:"name"`
+	Seed        uint64      `json:"seed"`
+	Cluster     Cluster     `json:"cluster"`
+	Dataset     Dataset     `json:"dataset"`
+	Preparation Preparation `json:"preparation"`
+	Traffic     Traffic     `json:"traffic"`
+	Faults      []Fault     `json:"faults"`
+	// Background runs beside Traffic.
+	Background []Stream `json:"background"`
+	Expect     Expect   `json:"expect"`
 }
 
 // Cluster is the size of the local cluster.
@@ -35,12 +39,32 @@ type Cluster struct {
 	VolumeMiB   int64 `json:"volume_mib"`
 	// RepairDelay keeps the master's default when zero.
 	RepairDelay Seconds `json:"repair_delay_s"`
+	// CacheFraction, unless zero, is the share of the dataset that all reconstruction caches hold together.
+	CacheFraction float64 `json:"cache_fraction"`
+	// CoreCount, unless zero, pins the nodes to that many cores, and the driver to the others.
+	CoreCount int `json:"cores"`
+	// PageCacheMiB and DiskReadRate limit each server during the traffic phase, unless they are zero.
+	PageCacheMiB int64 `json:"page_cache_mib"`
+	DiskReadRate int   `json:"disk_reads_per_s"`
 }
 
 // Dataset describes the photos that are uploaded before the traffic.
 type Dataset struct {
 	PhotoCount int         `json:"image_count"`
 	Sizes      []SizeRange `json:"sizes"`
+}
+
+// DefaultSizes has a mean of 298 KB.
+var DefaultSizes = []SizeRange{
+	{Weight: 60, MinBytes: 50_000, MaxBytes: 200_000},
+	{Weight: 33, MinBytes: 200_001, MaxBytes: 600_000},
+	{Weight: 7, MinBytes: 600_001, MaxBytes: 2_000_000},
+}
+
+// Preparation holds the writes between the seal and the traffic, which give a seal or a compaction its work.
+type Preparation struct {
+	UploadCount int `json:"upload_count"`
+	DeleteCount int `json:"delete_count"`
 }
 
 // SizeRange is a weighted, inclusive range of uniformly distributed photo sizes.
@@ -63,6 +87,10 @@ type Traffic struct {
 	Interface   string  `json:"interface"`
 	// HasTimeHeader adds Bellstore-Time to HTTP reads, as a reverse proxy does.
 	HasTimeHeader bool `json:"time_header"`
+	// UsesOneServer sends every HTTP request to the first server.
+	UsesOneServer bool `json:"one_server"`
+	// WarmUp precedes the measurement of the healthy peak.
+	WarmUp Seconds `json:"warm_up_s"`
 
 	LoadFraction float64 `json:"load_fraction_of_healthy_peak"`
 	Rate         float64 `json:"rate_per_s"`
@@ -106,6 +134,10 @@ const (
 	MoveShards        = "move_pieces"
 	KillMaster        = "kill_master"
 	RestartMaster     = "restart_master"
+	Seal              = "seal"
+	Compact           = "compact"
+	Scrub             = "scrub"
+	AwaitRepair       = "await_repair"
 )
 
 // The selectors of a Fault.
@@ -126,9 +158,14 @@ type Fault struct {
 	Fraction float64 `json:"fraction"`
 }
 
+// IsJob reports whether the action starts or observes work of the cluster, and so needs no access to its processes.
+func (f Fault) IsJob() bool {
+	return slices.Contains([]string{MoveShards, Seal, Compact, Scrub, AwaitRepair}, f.Action)
+}
+
 // IsServerFault reports whether the action applies to selected servers.
 func (f Fault) IsServerFault() bool {
-	return f.Action != MoveShards && f.Action != KillMaster && f.Action != RestartMaster
+	return !f.IsJob() && f.Action != KillMaster && f.Action != RestartMaster
 }
 
 // Expect holds the limits of a run.
@@ -139,13 +176,15 @@ type Expect struct {
 	MaxDeletedFraction       float64 `json:"max_deleted_fraction"`
 	WindowSeconds            int     `json:"window_s"`
 	MaxReadMilliseconds      float64 `json:"max_relocation_read_ms"`
+	// AllowsOverload reports failed and slow reads without failing the run.
+	AllowsOverload bool `json:"allow_overload"`
 }
 
 // NewDefault returns the values of the fields that a file omits.
 func NewDefault() *Workload {
 	return &Workload{
 		Cluster: Cluster{ServerCount: 16, RackCount: 4, VolumeMiB: 256},
-		Traffic: Traffic{ReaderCount: 1, Interface: InterfaceClient, Popularity: Popularity{Kind: Uniform, Exponent: 0.99}},
+		Traffic: Traffic{ReaderCount: 1, WarmUp: 1, Interface: InterfaceClient, Popularity: Popularity{Kind: Uniform, Exponent: 0.99}},
 		Expect:  Expect{MaxDeletedFraction: 0.3, WindowSeconds: 10, MaxReadMilliseconds: 2000},
 	}
 }
@@ -177,7 +216,9 @@ func Parse(content []byte) (*Workload, error) {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return nil, errors.New("unexpected text after the JSON object")
 	}
+	workload.Dataset.applyDefaults()
 	workload.normalizeFaults()
+	workload.normalizeStreams()
 	if err := workload.validate(); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,9 @@ const workloadDirectory = "../../../workloads/"
 func TestShippedWorkloadsAreValid(t *testing.T) {
 	paths, err := filepath.Glob(workloadDirectory + "*.json")
 	require.NoError(t, err)
+	suitePaths, err := filepath.Glob(workloadDirectory + "*/*.json")
+	paths = append(paths, suitePaths...)
+	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		workload, err := Load(path)
