@@ -1,0 +1,74 @@
+package mutation_test
+
+import (
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// diskBug is a fixed bug, the edits that bring it back, and a -test.run pattern of the sweep's cases that find it.
+type diskBug struct {
+	name, cases string
+	edits       []edit
+}
+
+var diskBugs = []diskBug{
+	{
+		"an unreadable log counts as empty", "on-old-replicas/persistent-EACCES/open-writable.log-1/primary",
+		assumeFalse("rules/replication/replication.go", "listing.IsMarked"),
+	},
+	{
+		"a restart forgets the damage of a log", "^scrub$/flip-log-first-(id|salt)/stopped/three",
+		assumeFalse("rules/replication/mark.go", "return «s.IsDamaged» ||"),
+	},
+	{
+		"a lost journal counts as empty", "^(upload|scrub)$/^lose-journal$/stopped/all",
+		assumeTrue("storage/tombstone/copies.go", "len(copies) == 0 && «!expected.IsRecorded»"),
+	},
+	{
+		"an unmounted disk counts as wiped", "^upload$/^unmount$/stopped/(five|ten)",
+		assumeFalse("storage/datadir/mounts.go", "len(expected) > len(current)"),
+	},
+	{
+		"a clone and its original both answer", "^(upload|delete)$/clone/stopped",
+		slices.Concat(assumeFalse("rules/lease/boot.go", "if «b.isEstablished» {"), assumeFalse("rules/replication/recovery.go", "!r.hasConfirmedBoots")),
+	},
+	{
+		"a retirement erases unsalvaged shards", "^salvage$/^lose-file-peers$/stopped/first",
+		assumeTrue("rpc/protocol/salvage.go", "r != nil && (r.CoversAll || slices.Contains(r.Shards, shard))"),
+	},
+	{
+		"a delete with a wrong checksum erases the photo", "^seal$/^unmount(-log)?$/stopped/three",
+		assumeFalse("storage/tombstone/tombstone.go", "recordSize == UnknownRecordSize"),
+	},
+	{
+		"a lack of descriptors replaces the journals", "^start$/^EMFILE$/open-sealed.journal-1/all",
+		assumeFalse("storage/tombstone/file.go", "datadir.IsResourceError(err)"),
+	},
+	{
+		"a log that cannot be merged is ignored", "with-two-logs/ENOSPC/writable.log/primary",
+		assumeFalse("server/replica/files.go", "«file.unmergedLog != nil» && !file.isLost()"),
+	},
+}
+
+var sweepViolationPattern = regexp.MustCompile(`violation: .*`)
+
+func TestSweepFindsEachDiskBug(t *testing.T) {
+	mutations := map[string][]edit{}
+	for _, bug := range diskBugs {
+		mutations[bug.name] = bug.edits
+	}
+	binary := buildBinary(t, "./test/wholecluster", mutations, "test", "-c", "-vet=off")
+	for _, bug := range diskBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			output, err := newMutantCommand(t, bug.name, binary, "-test.run", "TestSweep/"+bug.cases, "-test.parallel", "1", "-test.failfast",
+				"-sample-interval", "1", "-repeat-count", "3").CombinedOutput()
+			require.Error(t, err, "the sweep passes with the bug: %s", output)
+			require.Regexp(t, sweepViolationPattern, string(output))
+			t.Logf("%s", sweepViolationPattern.Find(output))
+		})
+	}
+}
