@@ -96,7 +96,7 @@ func (d *Directory) startProbe() {
 func (d *Directory) runProbe() {
 	err := d.RunOperation(d.probe)
 	if d.isExhausted.Store(isSpaceError(err)); isDeviceError(err) {
-		d.markFailed(err)
+		d.MarkFailed(err)
 	}
 }
 
@@ -160,7 +160,8 @@ func (d *Directory) mayHaveVolumeFiles() bool {
 	})
 }
 
-func (d *Directory) markFailed(err error) {
+// MarkFailed takes the directory out of service until the next start.
+func (d *Directory) MarkFailed(err error) {
 	if !d.failure.CompareAndSwap(nil, &err) {
 		return
 	}

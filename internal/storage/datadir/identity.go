@@ -132,7 +132,7 @@ func (s *Set) loadIdentity() error {
 		case errors.Is(err, fileheader.ErrUnsupportedVersion), IsResourceError(err):
 			return err
 		case err != nil && !errors.Is(err, os.ErrNotExist):
-			directory.markFailed(err)
+			directory.MarkFailed(err)
 			continue
 		case err == nil:
 			ownedPaths[stored.Server] = append(ownedPaths[stored.Server], directory.Path)
@@ -147,7 +147,13 @@ func (s *Set) loadIdentity() error {
 	if len(ownedPaths) > 1 {
 		return newForeignDirectoryError(ownedPaths)
 	}
-	if len(copies) == 0 {
+	// A new ID would disown the files, and could join another cluster.
+	for _, directory := range s.List() {
+		if len(ownedPaths) == 0 && directory.mayHaveVolumeFiles() {
+			directory.MarkFailed(fmt.Errorf("data directory %s has files of volumes, but no %s file: restore it, or empty the directory", directory.Path, identityFile.Name))
+		}
+	}
+	if len(s.List()) == 0 {
 		return fmt.Errorf("no data directory is usable: %w", *s.directories[0].failure.Load())
 	}
 	merged.Server = cmp.Or(merged.Server, clustermap.NewRandomID[clustermap.ServerID]())

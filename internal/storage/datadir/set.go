@@ -74,7 +74,7 @@ func (s *Set) openDirectories() error {
 		if errors.Is(err, syscall.EWOULDBLOCK) || IsResourceError(err) {
 			return err
 		} else if err != nil {
-			directory.markFailed(err)
+			directory.MarkFailed(err)
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"encoding/hex"
+	"errors"
 	"log/slog"
 	"strings"
 	"syscall"
@@ -124,4 +125,13 @@ func TestSubdirectoryThatRefusesNewFilesFailsTheProbe(t *testing.T) {
 		return nil
 	})
 	requireOutOfService(t, set)
+}
+
+func TestVolumeFilesWithoutAnIdentityMakeNoNewServer(t *testing.T) {
+	fs := memfs.New()
+	set := openSet(t, fs, "/a")
+	require.NoError(t, errors.Join(vfs.ReplaceFile(fs, "/a/replicas/file.log", nil), set.Close(), fs.Remove("/a/identity")))
+	_, err := Open(fs, []string{"/a"}, logger)
+	require.ErrorContains(t, err, "/a has files of volumes")
+	require.NotContains(t, fs.ListPaths(), "/a/identity")
 }

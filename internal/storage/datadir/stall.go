@@ -83,5 +83,5 @@ func (d *Directory) watchStalledOperation(done <-chan struct{}) {
 		case <-time.After(StallTimeout):
 		}
 	}
-	d.markFailed(fmt.Errorf("an operation has not returned after %s", hangTimeout))
+	d.MarkFailed(fmt.Errorf("an operation has not returned after %s", hangTimeout))
 }
