@@ -32,31 +32,35 @@ type decodedCopy struct {
 	layout fileLayout
 	// tail holds the records that follow the synced size, unless layout is zero.
 	tail []byte
+	// readErr is the reason why some bytes are missing.
+	readErr error
 }
 
-// readCopy decodes the file in directory. The bytes that cannot be read count as damage.
-func (f *journalFile) readCopy(directory *datadir.Directory) (decodedCopy, error) {
-	encoded, err := vfs.ReadFile(f.directories.FS, f.getPath(directory))
-	if datadir.IsResourceError(err) {
-		return decodedCopy{}, err
+// readCopy decodes one file. The bytes that cannot be read count as damage.
+func (f *journalFile) readCopy(source location) (decodedCopy, error) {
+	encoded, readErr := vfs.ReadFile(f.directories.FS, source.path)
+	if datadir.IsResourceError(readErr) {
+		return decodedCopy{}, readErr
 	}
-	directory.ReportError(err)
+	source.directory.ReportError(readErr)
 	contents, layout, err := f.decodeFile(encoded)
-	return decodedCopy{contents, layout, encoded[layout.fileSize:]}, err
+	return decodedCopy{contents, layout, encoded[layout.fileSize:], readErr}, err
 }
 
-// removeCopy may fail without harm: the next start merges the copies.
-func (f *journalFile) removeCopy(directory *datadir.Directory) {
-	if directory != nil && directory != f.directory && !directory.IsFailed() {
-		path := f.getPath(directory)
-		directory.ReportError(directory.RunOperation(func() error { return f.directories.FS.Remove(path) }))
+func (f *journalFile) getLocation(directory *datadir.Directory) location {
+	return location{directory, f.getPath(directory)}
+}
+
+// removeCopy keeps the current file.
+func (f *journalFile) removeCopy(old location) {
+	if old != f.getLocation(f.directory) {
+		old.remove(f.directories.FS)
 	}
 }
 
-func (f *journalFile) syncCopy(directory *datadir.Directory) error {
-	path := f.getPath(directory)
-	return directory.RunEssentialWrite(func() error {
-		file, err := f.directories.FS.Open(path)
+func (f *journalFile) syncCopy(source location) error {
+	return source.directory.RunEssentialWrite(func() error {
+		file, err := f.directories.FS.Open(source.path)
 		if err != nil {
 			return err
 		}
@@ -78,7 +82,7 @@ func (f *journalFile) checkState(expected State) error {
 	}
 	defer file.Close()
 	file.DropCache()
-	stored, err := f.readCopy(f.directory)
+	stored, err := f.readCopy(f.getLocation(f.directory))
 	if err == nil && (stored.layout != f.layout || len(stored.tail) > 0 ||
 		stored.Log.Digest != expected.Log.Digest || stored.Placement.Epoch != expected.Placement.Epoch) {
 		return errcode.Corrupt.Errorf("journal file of volume %s differs from memory", f.volume)
@@ -150,7 +154,9 @@ func (f *journalFile) replaceContents(state State) (err error) {
 	if err := f.writeCopy(chosen, state); err != nil {
 		return err
 	}
-	f.removeCopy(previous)
+	if previous != nil {
+		f.removeCopy(f.getLocation(previous))
+	}
 	return nil
 }
 

@@ -35,7 +35,7 @@ func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
 	revisions := directories.ListExpectedFiles(datadir.Journals)
 	for volume := range revisions {
 		if files[volume] == nil {
-			files[volume] = []*datadir.Directory{}
+			files[volume] = []location{}
 		}
 	}
 	var loads errgroup.Group
@@ -51,29 +51,40 @@ func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
 	return store, nil
 }
 
-func (s *Store) findFiles() (map[clustermap.VolumeID][]*datadir.Directory, error) {
-	locations := map[clustermap.VolumeID][]*datadir.Directory{}
+func (s *Store) findFiles() (map[clustermap.VolumeID][]location, error) {
+	locations := map[clustermap.VolumeID][]location{}
 	err := s.directories.WalkFiles(datadir.Journals, func(directory *datadir.Directory, name string) {
 		var volume clustermap.VolumeID
-		if volume.UnmarshalText([]byte(strings.TrimSuffix(name, fileSuffix))) == nil && name == volume.String()+fileSuffix {
-			locations[volume] = append(locations[volume], directory)
+		originalName, _, _ := strings.Cut(name, unreadSuffix)
+		if volume.UnmarshalText([]byte(strings.TrimSuffix(originalName, fileSuffix))) == nil && originalName == volume.String()+fileSuffix {
+			locations[volume] = append(locations[volume], location{directory, directory.Join(datadir.Journals, name)})
 		}
 	})
 	return locations, err
 }
 
 // loadJournal merges the copies of a journal. There are several if a directory has returned, and none if one is lost.
-func (s *Store) loadJournal(volume clustermap.VolumeID, locations []*datadir.Directory, expected Expectation) error {
+func (s *Store) loadJournal(volume clustermap.VolumeID, locations []location, expected Expectation) error {
 	journal := s.GetOrCreate(volume, Intact)
 	var first decodedCopy
 	var copies []Copy
-	for index, directory := range locations {
-		stored, err := journal.file.readCopy(directory)
+	var readLocations, unreadLocations []location
+	for _, source := range locations {
+		stored, err := journal.file.readCopy(source)
 		if err != nil {
-			return fmt.Errorf("read %s: %w", journal.file.getPath(directory), err)
+			return fmt.Errorf("read %s: %w", source.path, err)
 		}
-		if copies = append(copies, stored.Copy); index == 0 {
-			first, journal.file.directory, journal.file.layout = stored, directory, stored.layout
+		if stored.readErr == nil {
+			readLocations = append(readLocations, source)
+		} else {
+			s.logger.Error("journal cannot be read, and is kept until its replacement has caught up", "error", stored.readErr)
+			if !source.isSetAside() {
+				source.setAside(s.directories.FS, stored.readErr)
+			}
+			unreadLocations = append(unreadLocations, source)
+		}
+		if copies = append(copies, stored.Copy); journal.file.directory == nil && stored.readErr == nil && !source.isSetAside() {
+			first, journal.file.directory, journal.file.layout = stored, source.directory, stored.layout
 		}
 	}
 	merged := MergeCopies(copies, expected)
@@ -92,13 +103,16 @@ func (s *Store) loadJournal(volume clustermap.VolumeID, locations []*datadir.Dir
 	if err := journal.Append(Update{}); err != nil {
 		s.logger.Error("cannot rewrite a recovered journal", "error", err)
 		// Grants rely on the loaded records, and a killed process may have left some of them unsynced.
-		for _, directory := range locations {
-			directory.ReportError(journal.file.syncCopy(directory))
+		for _, source := range readLocations {
+			source.directory.ReportError(journal.file.syncCopy(source))
 		}
 		return nil
 	}
-	for _, directory := range locations {
-		journal.file.removeCopy(directory)
+	if merged.Condition == Intact {
+		readLocations = append(readLocations, unreadLocations...)
+	}
+	for _, source := range readLocations {
+		journal.file.removeCopy(source)
 	}
 	return nil
 }
