@@ -44,12 +44,8 @@ var diskBugs = []diskBug{
 		assumeFalse("storage/tombstone/tombstone.go", "recordSize == UnknownRecordSize"),
 	},
 	{
-		"a lack of descriptors replaces the journals", "^start$/^EMFILE$/open-sealed.journal-1/all",
-		assumeFalse("storage/tombstone/file.go", "datadir.IsResourceError(err)"),
-	},
-	{
-		"a log that cannot be merged is ignored", "with-two-logs/ENOSPC/writable.log/primary",
-		assumeFalse("server/replica/files.go", "«file.unmergedLog != nil» && !file.isLost()"),
+		"an unreadable journal is replaced", "^start$/^EIO$/open-sealed.journal-1/all",
+		assumeFalse("storage/tombstone/store.go", "if «!source.isSetAside()» {"),
 	},
 }
 
@@ -65,7 +61,7 @@ func TestSweepFindsEachDiskBug(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			output, err := newMutantCommand(t, bug.name, binary, "-test.run", "TestSweep/"+bug.cases, "-test.parallel", "1", "-test.failfast",
-				"-sample-interval", "1", "-repeat-count", "3").CombinedOutput()
+				"-sample-interval", "1", "-repeat-count", "3", "-recovery-timeout", "20s").CombinedOutput()
 			require.Error(t, err, "the sweep passes with the bug: %s", output)
 			require.Regexp(t, sweepViolationPattern, string(output))
 			t.Logf("%s", sweepViolationPattern.Find(output))

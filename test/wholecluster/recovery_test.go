@@ -3,6 +3,7 @@ package wholecluster
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"slices"
@@ -16,12 +17,13 @@ import (
 )
 
 const (
-	// recoveryTimeout exceeds the longest interval at which the leader repeats a step.
-	recoveryTimeout = 8 * time.Minute
-	pollInterval    = 100 * time.Millisecond
+	pollInterval = 100 * time.Millisecond
 	// observationDuration is the time for which a cluster that need not recover is watched for wrong answers and drops.
 	observationDuration = 6 * time.Second
 )
+
+// The default exceeds the longest interval at which the leader repeats a step.
+var recoveryTimeout = flag.Duration("recovery-timeout", 8*time.Minute, "simulated time within which the cluster must recover")
 
 // waitUntil ends the case if check keeps failing.
 func (c *cluster) waitUntil(description string, check func() error) {
@@ -30,7 +32,7 @@ func (c *cluster) waitUntil(description string, check func() error) {
 		if err == nil {
 			return
 		}
-		if c.t.Failed() || time.Since(startTime) > recoveryTimeout {
+		if c.t.Failed() || time.Since(startTime) > *recoveryTimeout {
 			c.runLocked(func() {
 				c.reportViolation("no recovery: waited %s until %s: %v", time.Since(startTime), description, err)
 			})

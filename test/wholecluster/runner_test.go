@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"flag"
-	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -84,7 +83,7 @@ func (r *runner) runProcess(t *testing.T, tc *testCase) (result caseResult) {
 	defer os.RemoveAll(directory)
 	sent := request{Case: tc, ImagePath: r.imagePath, Directory: directory}
 	encoded, _ := json.Marshal(sent) // Every field has a JSON form.
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestCase$", "-test.timeout="+caseTimeout.String(), fmt.Sprint("-pending=", *runsPending))
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestCase$", "-test.timeout="+caseTimeout.String(), "-recovery-timeout="+recoveryTimeout.String())
 	command.Env = append(os.Environ(), requestVariable+"="+string(encoded), "TMPDIR="+directory, "GOMAXPROCS=1", "GOGC=400")
 	if testing.CoverMode() != "" {
 		command.Args = append(command.Args, "-test.gocoverdir="+directory)

@@ -144,9 +144,6 @@ func (r *randomRun) damageVictims() {
 	kind := chooseElement(r.cluster, []damageKind{flipBit, flipBit, truncateFile, loseFile, loseDirectory, unmount, rollBack, rollBack, clone})
 	applied := chooseElement(r.cluster, slices.DeleteFunc(damages, func(candidate damage) bool { return candidate.Kind != kind }))
 	victims := chooseSubset(r.cluster, r.victims)
-	if isPending(applied.String()) {
-		return
-	}
 	if kind == clone {
 		victims = victims[:1]
 	}

@@ -40,7 +40,7 @@ func TestSweep(t *testing.T) {
 		t.Run(base.String(), func(t *testing.T) {
 			t.Parallel()
 			for _, tc := range slices.Concat(listCallCases(t, runner, base), listDamageCases(base), listMasterCases(base, runner.image)) {
-				if totalCount.Add(1); getNameHash(&tc)%uint32(*sampleInterval) != 0 || isPending(tc.String()) {
+				if totalCount.Add(1); getNameHash(&tc)%uint32(*sampleInterval) != 0 {
 					continue
 				}
 				t.Run(strings.TrimPrefix(tc.String(), base.String()+"/"), func(t *testing.T) {
