@@ -70,12 +70,11 @@ func (s *Salvager) exportJournal(ctx context.Context, server clustermap.Server, 
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	peer := transport.Peer{Address: server.Address, ID: server.ID}
-	response, body, err := protocol.ExportJournal.CallWithBody(ctx, s.Client, peer, &clustermap.Route{Placement: placement}, transport.Body{})
-	if err != nil || body == nil {
-		return response, nil, err
+	response, err := protocol.ExportJournal.Call(ctx, s.Client, peer, &clustermap.Route{Placement: placement})
+	if err != nil {
+		return nil, nil, err
 	}
-	defer body.Release()
-	tombstones, err := tombstone.DecodeList(body.Bytes)
+	tombstones, err := tombstone.DecodeList(response.Tombstones)
 	return response, tombstones, err
 }
 

@@ -39,7 +39,7 @@ func (s *server) handleFence(_ context.Context, _ *transport.Call, request *prot
 	return response, nil
 }
 
-func (s *server) handleExportJournal(_ context.Context, call *transport.Call, route *clustermap.Route) (*protocol.ExportJournalResponse, error) {
+func (s *server) handleExportJournal(_ context.Context, _ *transport.Call, route *clustermap.Route) (*protocol.ExportJournalResponse, error) {
 	if err := s.replicas.LoadLogs(); err != nil {
 		return nil, err
 	}
@@ -48,8 +48,9 @@ func (s *server) handleExportJournal(_ context.Context, call *transport.Call, ro
 	}
 	report := s.BuildReport(route.Placement.Volume)
 	journal := s.members.GetJournalState(report.Volume)
-	call.Reply.Parts = [][]byte{tombstone.EncodeList(journal.Log.Entries)}
-	return &protocol.ExportJournalResponse{Report: report, IsIntact: journal.Placement != nil && journal.Condition == tombstone.Intact}, nil
+	return &protocol.ExportJournalResponse{
+		Report: report, IsIntact: journal.Placement != nil && journal.Condition == tombstone.Intact, Tombstones: tombstone.EncodeList(journal.Log.Entries),
+	}, nil
 }
 
 // applyOrder persists the order's placement and then runs action, if any, with no fence in between.

@@ -2,11 +2,13 @@
 package maptransfer
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
@@ -49,13 +51,26 @@ func encodeDelta(delta *clustermap.Delta) ([]byte, error) {
 		translateIdentifiers(&copies[index], getIndex)
 		packed.Delta.Placements[index] = &copies[index]
 	}
-	return cbor.Marshal(&packed)
+	encoded, err := cbor.Marshal(&packed)
+	if err != nil {
+		return nil, err
+	}
+	return appendChecksum(encoded), nil
+}
+
+// appendChecksum is needed because the checksum of a frame omits its body.
+func appendChecksum(encoded []byte) []byte {
+	return binary.BigEndian.AppendUint32(encoded, checksum.Compute(encoded))
 }
 
 // DecodeDelta decodes the reply body of a protocol.MapMethod. The result does not refer to encoded.
 func DecodeDelta(encoded []byte) (*clustermap.Delta, error) {
+	size := len(encoded) - checksum.Size
+	if size < 0 || checksum.Compute(encoded[:size]) != binary.BigEndian.Uint32(encoded[size:]) {
+		return nil, errcode.Corrupt.Errorf("map delta of %d bytes fails its checksum", len(encoded))
+	}
 	var packed packedDelta
-	if err := deltaDecoder.Unmarshal(encoded, &packed); err != nil {
+	if err := deltaDecoder.Unmarshal(encoded[:size], &packed); err != nil {
 		return nil, errcode.Corrupt.Errorf("decode map delta: %v", err)
 	}
 	if slices.Contains(packed.Delta.Placements, nil) {

@@ -2,6 +2,7 @@ package maptransfer
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -50,8 +52,22 @@ func TestInvalidPlacementsAreCorrupt(t *testing.T) {
 	for _, placement := range []*clustermap.Placement{nil, {Replicas: []clustermap.ServerID{1}}} {
 		encoded, err := cbor.Marshal(packedDelta{clustermap.Delta{Placements: []*clustermap.Placement{placement}}, []uint64{5}})
 		require.NoError(t, err)
-		_, err = DecodeDelta(encoded)
+		_, err = DecodeDelta(appendChecksum(encoded))
 		require.ErrorIs(t, err, errcode.Corrupt)
+	}
+}
+
+// A wrong version of a server's entry would supersede its running process.
+func TestEveryFlippedBitOfADeltaIsDetected(t *testing.T) {
+	delta := newDelta(1, 2)
+	delta.Servers = delta.Servers[:2]
+	encoded, err := encodeDelta(delta)
+	require.NoError(t, err)
+	for bitIndex := range 8 * len(encoded) {
+		damaged := slices.Clone(encoded)
+		damaged[bitIndex/8] ^= 1 << (bitIndex % 8)
+		_, err := DecodeDelta(damaged)
+		require.ErrorIs(t, err, errcode.Corrupt, "bit %d", bitIndex)
 	}
 }
 
@@ -97,9 +113,9 @@ func FuzzDecodeDelta(f *testing.F) {
 	seed.Servers = seed.Servers[:2]
 	encoded, err := encodeDelta(seed)
 	require.NoError(f, err)
-	f.Add(encoded)
+	f.Add(encoded[:len(encoded)-checksum.Size])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		delta, err := DecodeDelta(encoded)
+		delta, err := DecodeDelta(appendChecksum(slices.Clone(encoded)))
 		if err != nil {
 			require.ErrorIs(t, err, errcode.Corrupt)
 			return

@@ -13,9 +13,9 @@ var (
 	GetDropEvidence = transport.Method[[]clustermap.VolumeID, []DropEvidence]{ID: 80, Name: "GetDropEvidence", Scope: auth.ScopeNode}
 	// FindMissingNeedles compares needles with the server's journal, and with its index or its log.
 	FindMissingNeedles = transport.Method[FindMissingNeedlesRequest, FindMissingNeedlesResponse]{ID: 81, Name: "FindMissingNeedles", Scope: auth.ScopeNode}
-	// MergeTombstones takes the encoded tombstones of a former member as its body, and returns once they are
-	// durable. It is errcode.Conflict unless the server is a member of the volume.
-	MergeTombstones = transport.Method[clustermap.VolumeID, Empty]{ID: 82, Name: "MergeTombstones", Scope: auth.ScopeNode}
+	// MergeTombstones returns once the tombstones of a former member are durable.
+	// It is errcode.Conflict unless the server is a member of the volume.
+	MergeTombstones = transport.Method[MergeTombstonesRequest, Empty]{ID: 82, Name: "MergeTombstones", Scope: auth.ScopeNode}
 )
 
 // DropEvidence describes what one server's disks hold of a volume.
@@ -41,4 +41,11 @@ type FindMissingNeedlesResponse struct {
 	Missing []photoid.ID
 	// StoredCount counts the needles that the index or the log lists.
 	StoredCount int
+}
+
+// MergeTombstonesRequest holds the journal of a former member.
+type MergeTombstonesRequest struct {
+	Volume clustermap.VolumeID
+	// Tombstones is a result of tombstone.EncodeList.
+	Tombstones []byte
 }

@@ -8,15 +8,17 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
-// ExportJournal persists a committed route, and then replies with the volume's encoded tombstones as its
-// body. Any server answers, member or not.
+// ExportJournal persists a committed route, and then replies with the volume's tombstones.
+// Any server answers, member or not.
 var ExportJournal = transport.Method[clustermap.Route, ExportJournalResponse]{ID: 55, Name: "ExportJournal", Scope: auth.ScopeNode}
 
-// ExportJournalResponse precedes the tombstones.
+// ExportJournalResponse describes one server's files of a volume.
 type ExportJournalResponse struct {
 	Report VolumeReport
 	// IsIntact is set if the server has a journal with no known loss of records.
 	IsIntact bool
+	// Tombstones is a result of tombstone.EncodeList.
+	Tombstones []byte
 }
 
 // RecordSalvage persists a record on a server that has files of the volume. Only an operator's command calls it,

@@ -9,7 +9,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
@@ -88,13 +87,12 @@ func (f volumeFiles) FindMissingNeedles(ctx context.Context, server clustermap.S
 func (f volumeFiles) MergeTombstones(ctx context.Context, servers []clustermap.ServerID, tombstones []tombstone.Tombstone) []clustermap.ServerID {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	body := transport.Body{Parts: [][]byte{tombstone.EncodeList(tombstones)}}
+	request := &protocol.MergeTombstonesRequest{Volume: f.volume, Tombstones: tombstone.EncodeList(tombstones)}
 	merged := make([]clustermap.ServerID, len(servers))
 	var calls sync.WaitGroup
 	for index, server := range servers {
 		calls.Go(func() {
-			if _, reply, err := protocol.MergeTombstones.CallWithBody(ctx, f.Node.Client, f.Node.GetPeer(server), &f.volume, body); err == nil {
-				reply.Release()
+			if _, err := protocol.MergeTombstones.Call(ctx, f.Node.Client, f.Node.GetPeer(server), request); err == nil {
 				merged[index] = server
 			}
 		})

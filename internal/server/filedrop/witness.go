@@ -50,13 +50,10 @@ func (s *Service) listStoredNeedles(volume clustermap.VolumeID, generation clust
 	return slices.SortedFunc(slices.Values(s.Replicas.ListNeedleIDs(volume)), photoid.Compare), nil
 }
 
-func (s *Service) handleMergeTombstones(_ context.Context, call *transport.Call, volume *clustermap.VolumeID) (*protocol.Empty, error) {
-	if call.Body == nil {
-		return nil, nil
-	}
-	tombstones, err := tombstone.DecodeList(call.Body.Bytes)
+func (s *Service) handleMergeTombstones(_ context.Context, _ *transport.Call, request *protocol.MergeTombstonesRequest) (*protocol.Empty, error) {
+	tombstones, err := tombstone.DecodeList(request.Tombstones)
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.Members.MergeTombstones(*volume, tombstones)
+	return nil, s.Members.MergeTombstones(request.Volume, tombstones)
 }
