@@ -1,0 +1,39 @@
+# A second reading of the safety mechanisms
+
+## Problem
+
+Verified drops, loss marks, boot identity, usable servers, the derived CA and space planning were built side by side, each with its own tests.
+A reader who had written none of them looked at the sequences in which two meet. Each finding has a test that failed before its fix.
+
+## Findings
+
+| Where | Sequence | Fix |
+| --- | --- | --- |
+| Usable servers and retirement | A salvage skips an unreachable server. `retire` saw only live reports, and dropped the shards with which that server's parity decodes | It also waits for the servers that only send heartbeats |
+| Boots and listings | A superseded process has a warm lease for up to 2 s. Its log's listing counted as complete, without the later boot's photos | The listing waits for a sync, as a 404 does |
+| Boots and the map stream | A delta is a frame's body, which had no checksum. A wrong version in it supersedes a running server | A delta ends in a checksum. Tombstone lists moved into the messages, which have one |
+| Usable servers and space | A directory over its quota, or without inodes, stored nothing and reported ample space | It reports none while its probe runs out of space |
+| Space and upgrades | A sealed volume's size limit set the compaction reserve. One almost empty volume of 30 GB refused all uploads on disks of 5 GB | Only a writable volume counts with its limit |
+| Marks and `status` | "All data is readable" was printed beside a marked log, or an incomplete volume that was also degraded | The verdict counts the volumes that may lack photos |
+
+## Refuted
+
+| Suspicion | Why it does not happen |
+| --- | --- |
+| A power loss marks a log | A checkpoint is written after the sync that it describes, so it can only lag |
+| A drop is verified before the logs are loaded | Every order waits for the load |
+| Deletes of one photo with many checksums grow the journal | A delete repeats the tombstone that it finds |
+| The needle list of a full log exceeds a message | Nodes may send 1 GiB |
+| A token reaches a node before it is authenticated | It is written after the TLS handshake, which checks the CA's fingerprint |
+| Removing the wait for the journal's catch-up from a recovery breaks a promise | The listings carry that state now, and have their own mutation. The old mutation survives, so it was rightly removed |
+
+## Left as it is
+
+These come from reading, and were not reproduced.
+
+- One lost log and a restart of all three replicas ends as `incomplete`. The members know each replica's last boot, which would expose a disk from
+  before that boot, but not a snapshot taken during it. Storing each log's digest at a clean stop would be exact, and cover only planned stops.
+- A clone that advertises the address of its running original passes the duplicate check and supersedes it. The ID is unusable until the original restarts.
+- If the only holder of an unacknowledged tombstone checks a log and is then lost before a sync, the leader orders the log's drop and its server refuses.
+  Compactions and moves of that volume wait until another leader repeats the check.
+- A quota that still admits the probe's small file is not seen. The planner then avoids the server only after a job has failed there.
