@@ -38,6 +38,8 @@ const (
 	Conflict Code = "conflict"
 	// Overloaded means that a queue or a budget is full. The caller must not escalate to costlier work.
 	Overloaded Code = "overloaded"
+	// Busy means that the server has done no work, because another can probably do it sooner.
+	Busy Code = "busy"
 	// OutOfSpace means that a disk is full.
 	OutOfSpace Code = "out_of_space"
 	// Unreachable means that the caller's own connection to the peer failed.

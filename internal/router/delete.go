@@ -31,7 +31,7 @@ func (r *Reader) Delete(ctx context.Context, id photoid.ID) error {
 	ctx, cancel := applyDefaultTimeout(ctx, defaultDeleteTimeout)
 	defer cancel()
 	isAttempted := map[transport.Peer]bool{}
-	isCandidate := func(peer transport.Peer) bool { return !isAttempted[peer] && !r.prober.IsSuspect(peer.Address) }
+	isCandidate := func(peer transport.Peer) bool { return !isAttempted[peer] && !r.planner.Peers.IsSilent(peer.Address) }
 	retryCount := 0
 	var failure error
 	for startTime := time.Now(); ctx.Err() == nil && time.Since(startTime) < deleteRetryWindow; {
@@ -44,7 +44,7 @@ func (r *Reader) Delete(ctx context.Context, id photoid.ID) error {
 			}
 			if isAttempted[members[index]] = true; errors.Is(failure, errcode.Unreachable) {
 				retryCount++
-				r.probeMembers(view)
+				r.watchMembers(view)
 			}
 			continue
 		}

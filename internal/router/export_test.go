@@ -1,4 +1,4 @@
 package router
 
 // DrainHedgeBudget empties the budget for the rest of a test.
-func (r *Reader) DrainHedgeBudget() { r.hedges.SpendBudget(1, 1<<40) }
+func (r *Reader) DrainHedgeBudget() { r.planner.Budget.Spend(1 << 40) }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 )
 
@@ -83,7 +82,7 @@ func TestStalledDisksAreHedgedWithNoBudget(t *testing.T) {
 }
 
 func TestLargePhotoIsHedgedOnlyIfItsOwnerStallsOrIsSilent(t *testing.T) {
-	f := newFixture(t, 14, protocol.MaxHedgedRecordSize)
+	f := newFixture(t, 14, 4<<20)
 	f.Servers[0].UpdateState(func(state *servicetest.State) { state.DiskDelay = 400 * time.Millisecond })
 	require.NoError(t, f.readFirstPhoto())
 	require.EqualValues(t, 2, f.reader.GetCounters().RequestCount, "one hedge is sent and refused")

@@ -116,7 +116,8 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 	peers := view.AppendSources(nil, start.Key)
 	isSource := func(peer transport.Peer) bool { return slices.Contains(peers, peer) }
 	peers = append(peers, slices.DeleteFunc(view.RankCoordinators(start.Key), isSource)...)
-	for _, peer := range l.prober.SortSuspectsLast(peers) {
+	isSilent := func(peer transport.Peer) bool { return l.planner.Peers.IsSilent(peer.Address) }
+	for _, peer := range append(slices.DeleteFunc(slices.Clone(peers), isSilent), slices.DeleteFunc(peers, func(peer transport.Peer) bool { return !isSilent(peer) })...) {
 		page, err := callForListing(ctx, l.config.Transport, protocol.ListPhotos, peer, &protocol.ListPhotosRequest{Start: start, SenderTime: time.Now().UnixNano()})
 		switch {
 		case err == nil && page.IsComplete:
@@ -141,7 +142,7 @@ func callForListing[Request, Response any](
 	defer cancel()
 	response, err := method.Call(callCtx, client, peer, request)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		client.MarkSuspect(peer.Address)
+		client.Peers.MarkFailed(peer.Address)
 	}
 	return response, err
 }

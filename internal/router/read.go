@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -19,7 +18,11 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
-const corruptionReportTimeout = 5 * time.Second
+const (
+	corruptionReportTimeout = 5 * time.Second
+	// meanSizeDivisor is the inverse weight of one sample in the mean size.
+	meanSizeDivisor = 64
+)
 
 // readOperation holds the arguments of one call of Read or ReadHeader.
 type readOperation struct {
@@ -27,17 +30,9 @@ type readOperation struct {
 	id           photoid.ID
 	senderTime   int64
 	isHeaderOnly bool
-	startTime    time.Time
-	// isSlotReleased is set once the read no longer counts toward the window.
-	isSlotReleased *atomic.Bool
-}
-
-// attemptResult is the outcome of an attempt that was chosen from placement.
-type attemptResult struct {
-	attempt
-	placement *clustermap.Placement
-	photo     *Photo
-	err       error
+	// arrivalTime precedes the wait for slot, and startTime follows it.
+	arrivalTime, startTime time.Time
+	slot                   *readSlot
 }
 
 // Read returns the verified photo id. senderTime is the wall time of a server's HTTP caller in Unix
@@ -62,120 +57,130 @@ func (r *Reader) executeRead(ctx context.Context, operation readOperation) (*Pho
 	if err := validateID(id); err != nil {
 		return nil, err
 	}
-	if err := r.readWindow.AcquireSlot(ctx); errors.Is(err, errcode.Overloaded) {
+	operation.Reader, operation.arrivalTime = r, time.Now()
+	var err error
+	if operation.slot, err = r.admitRead(ctx); errors.Is(err, errcode.Overloaded) {
 		return nil, err
 	} else if err != nil {
 		return nil, describeFailure(ctx, "read photo "+id.Redacted(), err)
 	}
-	operation.Reader, operation.startTime, operation.isSlotReleased = r, time.Now(), new(atomic.Bool)
-	defer func() { operation.releaseSlot(time.Since(operation.startTime)) }()
+	defer operation.slot.release()
+	operation.startTime = time.Now()
 	view := r.Routes().GetView(id.Volume)
-	sources := view.AppendSources(make([]transport.Peer, 0, resolver.MaxSourceCount), id.Key)
-	first, found := operation.chooseFirstAttempt(view, sources)
-	if found && !operation.isHeaderOnly && r.viralPhotos.hasPhoto(id) {
-		first = operation.spreadViralRead(first, view, sources)
-	}
+	route := readState{view: view, sources: view.AppendSources(make([]transport.Peer, 0, resolver.MaxSourceCount), id.Key)}
+	first, found := operation.chooseFirstOption(view, route.sources)
 	// A local disk read cannot be cancelled, so it must not block the caller's goroutine.
-	if !found || first.peer.ID == r.config.ServerID {
-		return newRecovery(operation, make(chan *attemptResult)).run(ctx)
+	if !found || first.Address == "" {
+		recovery := operation.newRecovery(ctx)
+		if found {
+			recovery.addSources(view, view)
+			recovery.Start(first)
+		}
+		return recovery.run()
 	}
-	return operation.readInline(ctx, view.Placement, first, first.newRequest(id, sources))
-}
-
-func (o readOperation) releaseSlot(holdTime time.Duration) {
-	if !o.isSlotReleased.Swap(true) {
-		o.readWindow.ReleaseSlot(holdTime)
-	}
+	return operation.readInline(ctx, route, first)
 }
 
 // readInline makes the first attempt on the caller's goroutine. If the reply is late, a timer starts the recovery
 // beside it, and the end of the recovery cancels the request.
-func (o readOperation) readInline(ctx context.Context, placement *clustermap.Placement, first attempt, request *protocol.ReadRequest) (*Photo, error) {
+func (o readOperation) readInline(ctx context.Context, route readState, option readOption) (*Photo, error) {
 	inlineCtx, cancelInline := context.WithCancel(ctx)
 	defer cancelInline()
-	results := make(chan *attemptResult)
-	var hedged struct {
-		sync.WaitGroup
-		// transfer is that of first. It shares the allocation.
-		transfer peerhealth.Transfer
+	var shared struct {
+		first    readAttempt
+		once     sync.Once
+		recovery *recovery
+		done     sync.WaitGroup
 		photo    *Photo
 		err      error
 	}
-	hedged.transfer.StartTime = o.startTime
-	hedged.Add(1)
-	timer := time.AfterFunc(o.hedges.GetProbeDelay(), func() {
-		defer hedged.Done()
+	shared.first.Option, shared.first.Transfer.StartTime = option, o.startTime
+	getRecovery := func() *recovery {
+		shared.once.Do(func() {
+			shared.recovery = o.newRecovery(ctx)
+			shared.recovery.addSources(route.view, route.view)
+			shared.recovery.Adopt(&shared.first)
+		})
+		return shared.recovery
+	}
+	shared.done.Add(1)
+	timer := time.AfterFunc(attempt.GetWatchDelay(option.Estimate), func() {
+		defer shared.done.Done()
 		defer cancelInline()
-		recovery := newRecovery(o, results)
-		recovery.recordStart(first, &hedged.transfer)
-		hedged.photo, hedged.err = recovery.run(ctx)
+		shared.photo, shared.err = getRecovery().run()
 	})
 
-	photo, err := o.requestPhoto(inlineCtx, first.peer, request, &hedged.transfer)
-	if !timer.Stop() {
-		deliverResult(inlineCtx, results, &attemptResult{first, placement, photo, err})
-		hedged.Wait()
-		return hedged.photo, hedged.err
+	result := readResult{Attempt: &shared.first}
+	result.Value, result.Err = o.runAttempt(inlineCtx, &shared.first, route)
+	switch {
+	case !timer.Stop():
+		getRecovery().Deliver(result)
+		shared.done.Wait()
+		return shared.photo, shared.err
+	case result.Err == nil || isFinal(result.Err):
+		o.planner.Budget.RecordUseful(shared.first.Transfer.GetSize())
+		return result.Value.photo, result.Err
 	}
-	if err == nil || isFinal(err) {
-		return photo, err
-	}
-	recovery := newRecovery(o, results)
-	recovery.recordStart(first, &hedged.transfer)
-	recovery.recordFailure(&attemptResult{first, placement, nil, err})
-	return recovery.run(ctx)
+	getRecovery().recordResult(result)
+	return getRecovery().run()
 }
 
-func deliverResult(ctx context.Context, results chan<- *attemptResult, result *attemptResult) {
-	select {
-	case results <- result:
-	case <-ctx.Done():
-		result.photo.Release()
-	}
-}
+func (s *sharedState) getMeanSize() int { return int(s.meanSize.Load()) }
 
-// requestPhoto sends one read request and verifies the reply.
-func (o readOperation) requestPhoto(ctx context.Context, peer transport.Peer, request *protocol.ReadRequest, transfer *peerhealth.Transfer) (photo *Photo, err error) {
-	sendTime := time.Now()
-	request.IsHeaderOnly = o.isHeaderOnly
-	record, err := o.requestRecord(ctx, peer, request, sendTime, transfer)
+// runAttempt returns a verified photo.
+func (o readOperation) runAttempt(ctx context.Context, started *readAttempt, route readState) (result reply, err error) {
+	result.placement = route.view.Placement
+	request := &protocol.ReadRequest{ID: o.id, IsHeaderOnly: o.isHeaderOnly, MaxDuration: started.MaxDuration}
+	if started.IsHedge {
+		if o.hedgeCount.Add(1); route.recordSize == 0 {
+			request.MaxRecordSize = attempt.MaxCost / clustermap.DataShardCount
+		}
+	}
+	switch started.Key.kind {
+	case localTarget:
+		result.photo, err = o.reconstructPhoto(ctx, route.view)
+		return result, err
+	case coordinatorTarget:
+		// A reader's estimates cannot show what other readers have just asked of a coordinator.
+		request.MayDecline = !route.hasFailure
+		if request.Reconstruct, request.KnownSources = true, route.sources; len(route.sources) == 0 {
+			request.KnownSources = []transport.Peer{{}} // An empty list would turn redirects off.
+		}
+	case directTarget:
+	}
+	record, err := o.requestRecord(ctx, started, request)
 	if err == nil {
-		photo, err = o.verifyRecord(record)
+		size, meanSize := int64(len(record.Bytes)), o.meanSize.Load()
+		if result.photo, err = o.verifyRecord(record); err == nil && !o.isHeaderOnly {
+			o.meanSize.Store(meanSize + (size-meanSize)/meanSizeDivisor)
+		}
 	}
-	if err == nil && !o.isHeaderOnly && (!request.Reconstruct || o.viralPhotos.hasPhoto(o.id)) {
-		o.hedges.RecordSuccess(time.Since(sendTime), len(photo.Content))
-	} else if errors.Is(err, errcode.Corrupt) {
-		go o.reportCorruption(peer)
+	if errors.Is(err, errcode.Corrupt) {
+		go o.reportCorruption(started.Key.peer)
 	}
-	return photo, err
+	return result, err
 }
 
-func (o readOperation) requestRecord(
-	ctx context.Context, peer transport.Peer, request *protocol.ReadRequest, sendTime time.Time, transfer *peerhealth.Transfer,
-) (*buffer.Buffer, error) {
-	if o.config.ReadLocal != nil && peer.ID == o.config.ServerID {
+func (o readOperation) requestRecord(ctx context.Context, started *readAttempt, request *protocol.ReadRequest) (*buffer.Buffer, error) {
+	if started.Address == "" {
 		// A server's own clock cannot show that the server was frozen.
 		request.SenderTime = o.senderTime
 		return o.config.ReadLocal(ctx, request)
 	}
-	request.SenderTime = o.selectSenderTime(sendTime)
+	request.SenderTime = o.selectSenderTime(time.Now())
 	o.requestCount.Add(1)
-	method := protocol.Read
+	method, peer := protocol.Read, started.Key.peer
 	method.IsPrompt = !request.Reconstruct
-	response, record, err := method.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{ReplyProgress: &transfer.ReceivedBytes})
+	response, record, err := method.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{ReplyTransfer: &started.Transfer})
 	if err != nil {
 		return nil, err
 	}
 	o.resolver.FollowMap(peer, response)
-	o.config.Transport.SetReportedDelay(peer.Address, response.PollDelay)
 	for _, id := range response.LatePeers {
-		o.prober.VerifyHint(o.Routes().GetPeer(id).Address)
+		o.planner.VerifyHint(o.Routes().GetPeer(id).Address)
 	}
-	if response.IsCacheable {
-		o.cachedPhotos.addPhoto(o.id)
-	}
-	if response.IsViral {
-		o.viralPhotos.addPhoto(o.id)
+	if response.IsPopular {
+		o.popularPhotos.addPhoto(o.id)
 	}
 	return record, nil
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,21 +15,11 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-)
-
-// The number of reads, outliers excluded, and of uploads that a reader and its clones run at once.
-const (
-	minWindowSize     = 128
-	windowSizePerCore = 16
-	// minServerWindowSize is the size to which a server's window shrinks while most requests are slow.
-	minServerWindowSize = 16
-	// clientUploadWindowSize admits the highest --concurrency of "bellstore put".
-	clientUploadWindowSize = 1024
 )
 
 // Config configures a Reader. A client sets only Transport and Bootstrap.
@@ -58,18 +47,17 @@ type Reader struct {
 // sharedState is common to a reader and its clones.
 type sharedState struct {
 	config        Config
-	prober        *peerhealth.Prober
-	hedges        *peerhealth.Policy
+	planner       *attempt.Planner
 	readWindow    *admission.Window
 	uploadWindow  *admission.Window
 	reconstructor *reconstruct.Reconstructor
-	// viralPhotos were reported as viral by a server, and cachedPhotos as cacheable by a coordinator.
-	viralPhotos, cachedPhotos photoSet
+	// popularPhotos were reported as such by a server.
+	popularPhotos photoSet
+	// meanSize is the moving average of the sizes of the records that were read.
+	meanSize atomic.Int64
 	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
 	excludedVolumes sync.Map
 	uploadFailures  uploadFailures
-	// recoveryCount is the number of recoveries in progress.
-	recoveryCount atomic.Int64
 	// cancellationCount is the number of upload attempts that are being canceled.
 	cancellationCount atomic.Int64
 
@@ -79,25 +67,27 @@ type sharedState struct {
 // New returns a reader with an empty cache. It does not use the network.
 func New(config Config) *Reader {
 	readWindow, uploadWindow := newWindows(config)
-	prober := peerhealth.NewProber(config.Transport)
+	planner := &attempt.Planner{Peers: config.Transport.Peers}
 	return &Reader{
 		sharedState: &sharedState{
 			config:         config,
-			prober:         prober,
-			hedges:         peerhealth.NewPolicy(),
+			planner:        planner,
 			readWindow:     readWindow,
 			uploadWindow:   uploadWindow,
 			uploadFailures: uploadFailures{servers: map[clustermap.ServerID]serverFailures{}},
-			reconstructor:  reconstruct.New(reconstruct.Config{Transport: config.Transport, Prober: prober}),
+			reconstructor:  reconstruct.New(reconstruct.Config{Transport: config.Transport, Planner: planner}),
 		},
-		resolver: resolver.New(resolver.Config{Transport: config.Transport, Prober: prober, Bootstrap: config.Bootstrap, Map: config.Map}),
+		resolver: resolver.New(resolver.Config{Transport: config.Transport, Planner: planner, Bootstrap: config.Bootstrap, Map: config.Map}),
 	}
 }
 
-// Clone returns a reader with an empty cache. It shares the connections, suspect marks, budgets and counters.
+// Clone returns a reader with an empty cache. It shares the connections, the peer table, budgets and counters.
 func (r *Reader) Clone() *Reader {
 	return &Reader{sharedState: r.sharedState, resolver: r.resolver.Clone()}
 }
+
+// Planner returns the attempt planner, which all operations of the process must share.
+func (r *Reader) Planner() *attempt.Planner { return r.planner }
 
 // Routes returns the reader's cache.
 func (r *Reader) Routes() *resolver.Cache { return r.resolver.Routes }
@@ -162,13 +152,4 @@ func applyDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Co
 		return context.WithCancel(ctx)
 	}
 	return context.WithTimeout(ctx, timeout)
-}
-
-// newWindows gives a client fixed windows, because its latency may be distance and not queueing.
-func newWindows(config Config) (reads, uploads *admission.Window) {
-	size := max(minWindowSize, windowSizePerCore*runtime.GOMAXPROCS(0))
-	if config.ReadLocal == nil {
-		return admission.NewWindow(size), admission.NewWindow(clientUploadWindowSize)
-	}
-	return admission.NewAdaptiveWindow(minServerWindowSize, size), admission.NewAdaptiveWindow(minServerWindowSize, size)
 }

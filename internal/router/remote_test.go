@@ -26,7 +26,7 @@ func newRemoteFixture(t *testing.T, roundTripTime time.Duration) *fixture {
 	master := servicetest.StartProxy(t)
 	master.ForwardWithDelay(f.ListMasters()[0], roundTripTime)
 	endpoints := []string{servicetest.StartProxy(t).Address, servicetest.StartProxy(t).Address, master.Address}
-	connections := transport.NewClient(transport.ClientConfig{Token: servicetest.RemoteToken})
+	connections := transport.NewClient(transport.ClientConfig{Token: servicetest.RemoteToken, Security: transport.Security{InsecureCleartext: true}})
 	t.Cleanup(connections.Close)
 	f.reader = router.New(router.Config{Transport: connections, Bootstrap: func() []string { return endpoints }})
 	return f

@@ -171,7 +171,7 @@ func (u *upload) waitForVolume(ctx context.Context, deadline time.Time) (resolve
 
 // chooseVolume returns a random usable volume of the lowest cost.
 func (u *upload) chooseVolume() (chosen resolver.View, found bool) {
-	isSuspect := func(peer transport.Peer) bool { return u.prober.IsSuspect(peer.Address) }
+	isSilent := func(peer transport.Peer) bool { return u.planner.Peers.IsSilent(peer.Address) }
 	placements := u.resolver.ListWritable()
 	var lowestCost int
 	for _, index := range rand.Perm(len(placements)) {
@@ -183,7 +183,7 @@ func (u *upload) chooseVolume() (chosen resolver.View, found bool) {
 		view := resolver.View{Placement: placement, Addresses: u.Routes()}
 		replicas := view.ListReplicas()
 		_, isExcluded := u.excludedVolumes.Load(placement.Volume)
-		if isExcluded || len(replicas) != clustermap.ReplicaCount || slices.ContainsFunc(replicas, isSuspect) {
+		if isExcluded || len(replicas) != clustermap.ReplicaCount || slices.ContainsFunc(replicas, isSilent) {
 			continue
 		}
 		if chosen, lowestCost, found = view, cost, true; cost == 0 {

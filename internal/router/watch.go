@@ -2,15 +2,18 @@ package router
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
+	// The interval between two tries of an upload or a delete doubles from minRetryInterval to maxRetryInterval.
+	minRetryInterval = 25 * time.Millisecond
+	maxRetryInterval = 200 * time.Millisecond
 	// watchInterval is the time between two probes of a server that is working on an upload or a delete.
 	watchInterval = 200 * time.Millisecond
 	// watchTimeout is the probe timeout of a first attempt. Each retry adds as much, so that a
@@ -37,17 +40,20 @@ func (s *sharedState) callWatched(ctx context.Context, peers []transport.Peer, r
 func (s *sharedState) waitForSilence(ctx context.Context, peers []transport.Peer, timeout time.Duration) error {
 	for {
 		for _, peer := range peers {
-			// A refused connection is not silence: a server that is shutting down finishes its requests.
 			// If its host has lost the connection of the call, the transport fails the call.
-			receivedBytes := s.config.Transport.GetReceivedBytes(peer.Address)
-			err := s.config.Transport.Probe(ctx, peer.Address, timeout)
-			if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && s.config.Transport.GetReceivedBytes(peer.Address) == receivedBytes {
-				s.config.Transport.MarkSuspect(peer.Address)
+			if s.planner.Peers.Watch(peer.Address); s.planner.Peers.GetSilenceDuration(peer.Address) >= timeout {
 				return errcode.Unreachable.Errorf("server %s did not answer a probe within %v", peer.Address, timeout)
 			}
 		}
-		if !wait.Sleep(ctx, watchInterval) {
+		if !wait.Sleep(ctx, watchInterval/2) {
 			return ctx.Err()
 		}
+	}
+}
+
+// watchMembers finds the silent members together, because failures are correlated.
+func (s *sharedState) watchMembers(view resolver.View) {
+	for _, member := range view.ListMembers() {
+		s.planner.Peers.Watch(member.Address)
 	}
 }

@@ -9,37 +9,25 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
-const (
-	// statTimeout bounds the search for a member that can look a needle up.
-	statTimeout = time.Second
-	// maxLeaselessCount is the number of reconstructions without a lease that run at once. When a cluster
-	// loses its leases every read needs one, and their ranges must not delay the polls that restore them.
-	maxLeaselessCount = 8
-	// leaselessQueueTimeout is the longest wait for one of those slots.
-	leaselessQueueTimeout = 250 * time.Millisecond
-	// Reconstructions without a lease that fail, or take longer than slowLeaselessDuration, suggest that
-	// overload has cost the leases. These bound their burst and their rate.
-	maxLeaselessFailureCount   = 64
-	leaselessFailuresPerSecond = 1
-	slowLeaselessDuration      = 500 * time.Millisecond
-)
+// statTimeout bounds the search for a member that can look a needle up.
+const statTimeout = time.Second
 
 // Config configures a Reconstructor.
 type Config struct {
 	Transport *transport.Client
-	Prober    *peerhealth.Prober
+	Planner   *attempt.Planner
 	// ServerID is the server that the reconstructor runs in, or zero in a client.
 	ServerID clustermap.ServerID
 	// ReadLocalRange replaces protocol.ReadRange for the shard of ServerID.
@@ -47,20 +35,10 @@ type Config struct {
 }
 
 // Reconstructor is safe for concurrent use.
-type Reconstructor struct {
-	config          Config
-	hedges          *peerhealth.Policy
-	leaselessSlots  *semaphore.Weighted
-	leaselessBudget *peerhealth.FailureBudget
-}
+type Reconstructor struct{ config Config }
 
 // New returns a reconstructor.
-func New(config Config) *Reconstructor {
-	return &Reconstructor{
-		config: config, hedges: peerhealth.NewPolicy(), leaselessSlots: semaphore.NewWeighted(maxLeaselessCount),
-		leaselessBudget: peerhealth.NewFailureBudget(maxLeaselessFailureCount, leaselessFailuresPerSecond),
-	}
-}
+func New(config Config) *Reconstructor { return &Reconstructor{config} }
 
 // Request names the needle to reconstruct.
 type Request struct {
@@ -74,33 +52,37 @@ type Request struct {
 
 // ReconstructRecord returns the verified needle record. A tombstone on any source is errcode.NotFound.
 func (r *Reconstructor) ReconstructRecord(ctx context.Context, request Request) (*buffer.Buffer, error) {
-	if request.HasLease {
-		return r.decodeRecord(ctx, request)
+	if !request.HasLease {
+		// When an overload has cost a cluster its leases, every read needs a reconstruction, and their ranges
+		// would delay the polls that restore the leases.
+		if err := r.CheckDuration(request, min(int(request.Location.RecordSize), windowBytes), attempt.StallTimeout); err != nil {
+			return nil, errcode.Unavailable.Errorf("reconstruct without a lease: %v", err)
+		}
 	}
-	queueCtx, cancel := context.WithTimeout(ctx, leaselessQueueTimeout)
-	defer cancel()
-	if err := r.leaselessSlots.Acquire(queueCtx, 1); err != nil {
-		return nil, errcode.Unavailable.Errorf("wait for one of %d slots for reconstruction without a lease: %v", maxLeaselessCount, err)
+	record := buffer.Get(int(request.Location.RecordSize))
+	// Sources skip their checksums at first, so that they can use sendfile.
+	err := r.decodeRecord(ctx, request, record.Bytes, false)
+	if errors.Is(err, errcode.Corrupt) {
+		err = r.decodeRecord(ctx, request, record.Bytes, true)
 	}
-	defer r.leaselessSlots.Release(1)
-	if !r.leaselessBudget.StartAttempt() {
-		return nil, errcode.Unavailable.Errorf("%d recent reconstructions without a lease failed or were slow", maxLeaselessFailureCount)
+	if err != nil {
+		record.Release()
+		return nil, err
 	}
-	startTime := time.Now()
-	record, err := r.decodeRecord(ctx, request)
-	if (err == nil || errors.Is(err, errcode.NotFound)) && time.Since(startTime) < slowLeaselessDuration {
-		r.leaselessBudget.RefundAttempt()
-	}
-	return record, err
+	return record, nil
 }
 
-func (r *Reconstructor) decodeRecord(ctx context.Context, request Request) (*buffer.Buffer, error) {
-	record, err := newCollector(r, request, false).collectRecord(ctx)
-	if errors.Is(err, errcode.Corrupt) {
-		// Sources skip their checksums at first, so that they can use sendfile.
-		return newCollector(r, request, true).collectRecord(ctx)
+// decodeRecord returns errcode.Corrupt only if the decoded record fails verification.
+func (r *Reconstructor) decodeRecord(ctx context.Context, request Request, record []byte, shouldVerify bool) error {
+	offset := request.Location.Offset
+	for stripe := range slices.Chunk(record, stripeSize) {
+		if err := r.decodeStripe(ctx, request, offset, stripe, shouldVerify); err != nil {
+			return err
+		}
+		offset += stripeSize
 	}
-	return record, err
+	_, _, err := needle.Verify(request.ID, record)
+	return err
 }
 
 // FindNeedle asks the other members and replicas for the location of id. If needsIndex is set, it
@@ -113,11 +95,11 @@ func (r *Reconstructor) FindNeedle(ctx context.Context, id photoid.ID, view reso
 		peers = view.RankCoordinators(id.Key)
 	}
 	peers = slices.DeleteFunc(view.AppendSources(peers, id.Key), func(peer transport.Peer) bool { return peer.ID == r.config.ServerID })
-	sendStat := func(ctx context.Context, peer transport.Peer) (*protocol.NeedleLocation, error) {
+	sendStat := func(ctx context.Context, peer transport.Peer, _ *peertable.Transfer) (*protocol.NeedleLocation, error) {
 		return protocol.Stat.Call(ctx, r.config.Transport, peer, &protocol.PhotoRequest{ID: id})
 	}
 	var firstErr error
-	for location, err := range peerhealth.FanOut(ctx, r.config.Prober, r.config.Prober.SortSuspectsLast(peers), sendStat) {
+	for location, err := range attempt.FanOut(ctx, r.config.Planner, slices.Values(peers), 0, sendStat) {
 		switch {
 		case errors.Is(err, errcode.NotFound), errors.Is(err, errcode.Unauthorized):
 			return protocol.NeedleLocation{}, err

@@ -8,7 +8,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
@@ -31,8 +31,9 @@ func TestReconstructionReadsTenRangesOrNone(t *testing.T) {
 	cluster := servicetest.Start(t, 14)
 	id := cluster.CreateSealedVolume(3000)[0].ID
 	connections := cluster.Master.Client
-	reconstructor := reconstruct.New(reconstruct.Config{Transport: connections, Prober: peerhealth.NewProber(connections)})
-	reconstructor.DrainHedgeBudget()
+	planner := &attempt.Planner{Peers: connections.Peers}
+	planner.Budget.Spend(1 << 40)
+	reconstructor := reconstruct.New(reconstruct.Config{Transport: connections, Planner: planner})
 	view := resolver.NewView(cluster.Master.Map.GetRoute(id.Volume))
 	location, err := reconstructor.FindNeedle(t.Context(), id, view, true)
 	require.NoError(t, err)
@@ -45,7 +46,7 @@ func TestReconstructionReadsTenRangesOrNone(t *testing.T) {
 
 	for _, server := range cluster.Servers[:5] {
 		server.Proxy.RejectConnections()
-		connections.MarkSuspect(server.Proxy.Address)
+		connections.Peers.MarkFailed(server.Proxy.Address)
 	}
 	_, err = reconstructor.ReconstructRecord(t.Context(), request)
 	require.ErrorIs(t, err, errcode.Unavailable)

@@ -2,58 +2,84 @@ package reconstruct
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
-type sourceState uint8
-
 const (
-	sourceUnused sourceState = iota
-	sourcePending
-	// sourceSlow is pending too, but a spare replaces it.
-	sourceSlow
-	sourceFinished
+	// stripeSize bounds the bytes of one range, and so the memory of a reconstruction beside its result.
+	stripeSize = 2 << 20
+	// A reconstruction requests windowBytes at once, but at least minWindow ranges. More would only queue
+	// on its own link, ahead of the server's other traffic.
+	windowBytes = 1 << 20
+	minWindow   = 3
 )
 
 // source is one holder of a shard. During a move two sources have the same shardIndex.
 type source struct {
 	peer       transport.Peer
 	shardIndex int
-	cost       time.Duration
-
-	state sourceState
-	peerhealth.Transfer
-	// contents is set once the source has returned its range.
-	contents *buffer.Buffer
 }
 
-// rankSources returns the holders in order of preference: the local one, the others by delay with ties
-// in random order, and last the needle's own shard, whose holder has already failed the reader.
-func (r *Reconstructor) rankSources(request Request) []*source {
-	sources := make([]*source, 0, clustermap.ShardCount+1)
+func getWindow(rangeSize int) int {
+	return min(max(windowBytes/max(rangeSize, 1), minWindow), clustermap.DataShardCount)
+}
+
+// GetMemorySize returns the bytes that the reconstruction of a record holds.
+func GetMemorySize(recordSize int) int64 {
+	return int64(recordSize + clustermap.DataShardCount*min(recordSize, stripeSize))
+}
+
+// EstimateDuration returns the time to reconstruct size bytes, if one source delivers that many in sourceDuration.
+func EstimateDuration(sourceDuration time.Duration, size int) time.Duration {
+	return sourceDuration * clustermap.DataShardCount / time.Duration(getWindow(size))
+}
+
+// rankSources returns the holders in order of preference: the local one, the others by their estimates for size
+// bytes with ties in random order, and last the needle's own shard, whose holder has already failed the reader.
+func (r *Reconstructor) rankSources(request Request, size int) []attempt.Option[source] {
+	options := make([]attempt.Option[source], 0, clustermap.ShardCount+1)
 	for shardIndex, id := range request.View.Placement.Holders() {
-		holder := &source{peer: request.View.Addresses.GetPeer(id), shardIndex: shardIndex}
-		switch {
-		case holder.peer.Address == "":
-			continue
-		case shardIndex == request.ID.Key.ShardIndex():
-			holder.cost = math.MaxInt64
-		case id == r.config.ServerID:
-			holder.cost = math.MinInt64
-		default:
-			holder.cost = r.config.Transport.EstimateDelay(holder.peer.Address)
+		peer := request.View.Addresses.GetPeer(id)
+		option := attempt.Option[source]{Key: source{peer, shardIndex}, Cost: attempt.GetCost(1, size)}
+		if id != r.config.ServerID {
+			option.Address, option.Estimate = peer.Address, r.config.Planner.Peers.EstimateCompletion(peer.Address, size)
 		}
-		sources = append(sources, holder)
+		if peer.Address != "" {
+			options = append(options, option)
+		}
 	}
-	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(a.cost, b.cost) })
-	return sources
+	getRank := func(option attempt.Option[source]) int {
+		if option.Key.shardIndex == request.ID.Key.ShardIndex() {
+			return 1
+		}
+		return min(len(option.Address), 1) - 1
+	}
+	rand.Shuffle(len(options), func(i, j int) { options[i], options[j] = options[j], options[i] })
+	slices.SortStableFunc(options, func(a, b attempt.Option[source]) int {
+		return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a.Estimate, b.Estimate))
+	})
+	return options
+}
+
+// CheckDuration returns errcode.Overloaded if the 10 fastest sources are not expected to deliver size bytes of
+// request within maxDuration. Optional work thus uses only spare capacity. Zero is no limit.
+func (r *Reconstructor) CheckDuration(request Request, size int, maxDuration time.Duration) error {
+	if maxDuration == 0 {
+		return nil
+	}
+	options := slices.DeleteFunc(r.rankSources(request, size), func(option attempt.Option[source]) bool { return r.config.Planner.Peers.IsSilent(option.Address) })
+	if len(options) < clustermap.DataShardCount {
+		return describeFailure(request, nil)
+	}
+	if estimate := EstimateDuration(options[clustermap.DataShardCount-1].Estimate, size); estimate > maxDuration {
+		return errcode.Overloaded.Errorf("the sources are busy: a reconstruction would take %v, and helps only within %v", estimate, maxDuration)
+	}
+	return nil
 }

@@ -24,7 +24,7 @@ func (s *sharedState) identifyCluster(endpoints []string, volume clustermap.Volu
 	}
 	timeout := 2 * bootstrapTimeout
 	if volume != 0 {
-		timeout = s.config.Prober.GetSilenceTimeout()
+		timeout = s.config.Planner.Peers.GetSilenceTimeout("")
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()

@@ -48,7 +48,7 @@ func (r *Resolver) refreshRoute(volume clustermap.VolumeID, failed *clustermap.P
 	}
 	failedMembers := view.ListMembers()
 	hasChanged, areMapsPartial := false, true
-	query := &search{request: protocol.LookupRequest{Volume: volume}, acceptsBootstrapRoute: true}
+	query := &search{request: protocol.LookupRequest{Volume: volume, OmitsAddressBook: failed == nil}, acceptsBootstrapRoute: true}
 	query.handleAnswer = func(response *protocol.LookupResponse) bool {
 		areMapsPartial = areMapsPartial && response.IsMapPartial
 		if route := extractRoute(volume, response); route != nil {

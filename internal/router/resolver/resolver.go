@@ -10,14 +10,14 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 // Config configures a Resolver.
 type Config struct {
 	Transport *transport.Client
-	Prober    *peerhealth.Prober
+	Planner   *attempt.Planner
 	// Bootstrap returns the addresses, of masters or servers, to ask when the known servers do not answer.
 	Bootstrap func() []string
 	// Map is the map of the server that the resolver runs in, or nil in a client.
@@ -41,11 +41,12 @@ type sharedState struct {
 	counters counters
 	// Searches for unknown volumes have their own limiter, so that invented IDs cannot delay recovery.
 	unknownVolumeLimiter, knownVolumeLimiter *rate.Limiter
-	lookupBudget                             *peerhealth.FailureBudget
 
 	bootstraps taskGroup[struct{}]
 	seeds      atomic.Pointer[seedList]
-	identified atomic.Pointer[identification]
+	// knownAddresses is a recent copy of the addresses in Config.Map.
+	knownAddresses atomic.Pointer[seedList]
+	identified     atomic.Pointer[identification]
 }
 
 // New returns a resolver with an empty cache.
@@ -54,7 +55,6 @@ func New(config Config) *Resolver {
 		config:               config,
 		unknownVolumeLimiter: rate.NewLimiter(searchAnswerRate, searchAnswerBurst),
 		knownVolumeLimiter:   rate.NewLimiter(searchAnswerRate, searchAnswerBurst),
-		lookupBudget:         peerhealth.NewFailureBudget(maxUnansweredCount, unansweredPerSecond),
 	}
 	shared.identified.Store(new(identification))
 	return shared.Clone()
@@ -63,7 +63,7 @@ func New(config Config) *Resolver {
 // Clone returns a resolver with an empty cache. It shares the counters, the rate limits and the
 // result of the bootstrap.
 func (s *sharedState) Clone() *Resolver {
-	return &Resolver{sharedState: s, Routes: NewCache(s.config.Map, s.config.Prober.IsSuspect)}
+	return &Resolver{sharedState: s, Routes: NewCache(s.config.Map, s.config.Planner.Peers.IsSilent)}
 }
 
 // ApplyCorrection updates the cache from the error of a call to peer, which was chosen from placement.

@@ -12,7 +12,8 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -27,12 +28,6 @@ const (
 	// minEarlyBootstrapInterval replaces it before knownServerTimeout: servers that were just listed and
 	// are all silent are more likely distant or busy than gone.
 	minEarlyBootstrapInterval = 5 * time.Second
-
-	// A fan-out may always send freeLookupCount lookups. Further ones that get no reply are limited per
-	// process: each costs a new connection, and under overload every search would reach every server.
-	freeLookupCount     = 5
-	maxUnansweredCount  = 1000
-	unansweredPerSecond = 20
 )
 
 // seedList is the immutable result of a bootstrap.
@@ -67,16 +62,21 @@ type search struct {
 // bootstrap addresses list. It returns an error if no server answered.
 func (r *Resolver) runSearch(ctx context.Context, s *search) error {
 	var peers []transport.Peer
-	// One answer ends most searches, and listing 300 servers costs more than that call.
+	// A few answers end most searches, and listing 300 servers costs more than those calls.
+	sample := s.preferred
+	if len(sample) == 0 {
+		sample = r.sampleServers()
+	}
 	knownPeers := func(yield func(transport.Peer) bool) {
-		var first transport.Peer
-		if len(s.preferred) == 0 {
-			if first = r.chooseSeed(); first.Address != "" && !yield(first) {
+		for _, peer := range sample {
+			if !yield(transport.Peer{Address: peer.Address}) {
 				return
 			}
 		}
-		peers = listPeers(s.preferred, append(r.Routes.ListServers(), r.getSeeds()...))
-		r.orderPeers(peers)(func(peer transport.Peer) bool { return peer == first || yield(peer) })
+		if peers == nil {
+			peers = listPeers(sample, append(r.Routes.ListServers(), r.getSeeds()...))
+		}
+		slices.Values(peers)(yield)
 	}
 	r.askKnownPeers(ctx, s, knownPeers)
 	if !s.isDone {
@@ -96,7 +96,7 @@ func (r *Resolver) runSearch(ctx context.Context, s *search) error {
 func (r *Resolver) askKnownPeers(ctx context.Context, s *search, peers iter.Seq[transport.Peer]) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silenceTimer := time.AfterFunc(r.config.Prober.GetSilenceTimeout(), func() {
+	silenceTimer := time.AfterFunc(r.config.Planner.Peers.GetSilenceTimeout(""), func() {
 		if s.hasAnswer.Load() || r.hasBootstrappedWithin(minEarlyBootstrapInterval) {
 			return
 		}
@@ -122,7 +122,7 @@ func (r *Resolver) askSeeds(ctx context.Context, s *search) error {
 	}
 	if !s.isDone {
 		peers := listPeers(listPeers(nil, r.getSeeds()), r.Routes.ListServers())
-		r.askPeers(ctx, s, r.orderPeers(peers), bootstrapTimeout, &r.counters.lookupCount)
+		r.askPeers(ctx, s, slices.Values(peers), bootstrapTimeout, &r.counters.lookupCount)
 	}
 	return err
 }
@@ -152,7 +152,7 @@ func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
 		// A node that has started on an empty disk knows too few servers to end the search.
 		return len(longest.Servers) >= clustermap.ShardCount && !needsRoute
 	}
-	s.askPeers(context.Background(), bootstrap, s.orderPeers(listPeers(nil, servers)), bootstrapTimeout, &s.counters.bootstrapCount)
+	s.askPeers(context.Background(), bootstrap, slices.Values(listPeers(nil, servers)), bootstrapTimeout, &s.counters.bootstrapCount)
 	if len(longest.Servers) == 0 {
 		return bootstrap.describeFailure("no endpoint returned a server list")
 	}
@@ -172,40 +172,35 @@ func (s *sharedState) getSeeds() []clustermap.Server {
 	return nil
 }
 
-// chooseSeed returns a random server of the bootstrap, or the zero value if that one is suspect.
-func (s *sharedState) chooseSeed() (peer transport.Peer) {
-	if seeds := s.getSeeds(); len(seeds) > 0 {
-		if address := seeds[rand.N(len(seeds))].Address; !s.config.Prober.IsSuspect(address) {
-			peer.Address = address
+// sampleServers returns a few random servers of the map or of the bootstrap, in constant time.
+func (s *sharedState) sampleServers() (sample []transport.Peer) {
+	servers := s.getSeeds()
+	if s.config.Map != nil {
+		known := s.knownAddresses.Load()
+		if known == nil || time.Since(known.fetchTime) > minBootstrapInterval {
+			known = &seedList{response: &protocol.LookupResponse{Servers: s.config.Map.ListServers()}, fetchTime: time.Now()}
+			s.knownAddresses.Store(known)
 		}
+		servers = known.response.Servers
 	}
-	return peer
-}
-
-func (s *sharedState) orderPeers(peers []transport.Peer) iter.Seq[transport.Peer] {
-	return slices.Values(s.config.Prober.SortSuspectsLast(peers))
+	for range min(len(servers), 2*sampleSize) {
+		sample = append(sample, transport.Peer{Address: servers[rand.N(len(servers))].Address})
+	}
+	return sample
 }
 
 func (s *sharedState) askPeers(ctx context.Context, query *search, peers iter.Seq[transport.Peer], timeout time.Duration, requestCount *atomic.Uint64) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var lookupCount atomic.Int64
-	sendLookup := func(ctx context.Context, peer transport.Peer) (*protocol.LookupResponse, error) {
-		isCharged := lookupCount.Add(1) > freeLookupCount
-		if isCharged && !s.lookupBudget.StartAttempt() {
-			return nil, errcode.Unavailable.Errorf("%d recent lookups got no reply", maxUnansweredCount)
-		}
+	sendLookup := func(ctx context.Context, peer transport.Peer, _ *peertable.Transfer) (*protocol.LookupResponse, error) {
 		requestCount.Add(1)
 		response, err := protocol.Lookup.Call(ctx, s.config.Transport, peer, &query.request)
-		if isCharged && ctx.Err() == nil && !errors.Is(err, errcode.Unauthorized) {
-			s.lookupBudget.RefundAttempt()
-		}
 		if err != nil {
 			return nil, err
 		}
 		return response, s.acceptAnswer(peer.Address, response)
 	}
-	for response, err := range peerhealth.FanOutLazily(ctx, s.config.Prober, peers, sendLookup) {
+	for response, err := range attempt.FanOut(ctx, s.config.Planner, peers, 0, sendLookup) {
 		switch {
 		case err == nil:
 			s.counters.addMapBytes(response)

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -28,7 +28,7 @@ func TestSilentServersStartAnEarlyBootstrapOnlyIfTheirListIsOld(t *testing.T) {
 			}})
 			startTime := time.Now()
 			var delays []time.Duration
-			resolver := New(Config{Transport: connections, Prober: peerhealth.NewProber(connections), Bootstrap: func() []string {
+			resolver := New(Config{Transport: connections, Planner: &attempt.Planner{Peers: connections.Peers}, Bootstrap: func() []string {
 				delays = append(delays, time.Since(startTime))
 				return []string{"master:1"}
 			}})

@@ -17,6 +17,16 @@ type Task struct {
 	Err error
 }
 
+// IsDone reports whether the task has finished.
+func (t *Task) IsDone() bool {
+	select {
+	case <-t.Done:
+		return true
+	default:
+		return false
+	}
+}
+
 // Wait returns the error of the task, or that of ctx if it ends first.
 func (t *Task) Wait(ctx context.Context) error {
 	select {

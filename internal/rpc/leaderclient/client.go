@@ -95,7 +95,7 @@ func Call[Request, Response any](ctx context.Context, c *Client, method transpor
 		}
 		address := candidates[0]
 		attempted = append(attempted, address)
-		if c.transport.IsSuspect(address) {
+		if c.transport.Peers.IsSilent(address) {
 			if response := callThroughProxy(ctx, c, method, request); response != nil {
 				return response, nil
 			}
@@ -150,7 +150,7 @@ func attemptCall[Request, Response any](ctx context.Context, c *Client, method t
 		defer cancel()
 		for wait.Sleep(ctx, probeInterval) {
 			if c.transport.Probe(ctx, peer.Address, probeTimeout) != nil && ctx.Err() == nil {
-				c.transport.MarkSuspect(peer.Address)
+				c.transport.Peers.MarkFailed(peer.Address)
 				return
 			}
 		}

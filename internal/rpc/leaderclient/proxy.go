@@ -33,7 +33,7 @@ func (c *Client) chooseProxy() (proxy transport.Peer) {
 	defer c.mutex.Unlock()
 	if c.proxies.current.Address == "" && c.proxies.listPeers != nil && time.Now().After(c.proxies.retryTime) {
 		c.proxies.retryTime = time.Now().Add(proxyRetryInterval)
-		if peers := slices.DeleteFunc(c.proxies.listPeers(), func(peer transport.Peer) bool { return c.transport.IsSuspect(peer.Address) }); len(peers) > 0 {
+		if peers := slices.DeleteFunc(c.proxies.listPeers(), func(peer transport.Peer) bool { return c.transport.Peers.IsSilent(peer.Address) }); len(peers) > 0 {
 			c.proxies.current = peers[rand.N(len(peers))]
 		}
 	}
@@ -59,7 +59,7 @@ func callThroughProxy[Request, Response any](ctx context.Context, c *Client, met
 // Forward sends request once, to the presumed leader and through no proxy.
 func Forward[Request, Response any](ctx context.Context, c *Client, method transport.Method[Request, Response], request *Request) (*Response, error) {
 	addresses := c.Addresses()
-	if len(addresses) == 0 || c.transport.IsSuspect(addresses[0]) {
+	if len(addresses) == 0 || c.transport.Peers.IsSilent(addresses[0]) {
 		return nil, errcode.Unavailable.Errorf("the proxy does not reach the leader either")
 	}
 	response, _, err := attemptCall(ctx, c, method, transport.Peer{Address: addresses[0]}, request)

@@ -51,17 +51,17 @@ type ReadRequest struct {
 	// KnownSources lists the owners and replicas that the caller has tried or skipped. A coordinator
 	// that knows another one replies errcode.Moved. If it is empty, the coordinator never redirects.
 	KnownSources []transport.Peer `cbor:"4,keyasint,omitempty"`
-	// IsHedge means that a responsive server is working on the same read, and that the caller does not know the
-	// record's size. One larger than MaxHedgedRecordSize is then refused with errcode.TooLarge and its size.
-	IsHedge bool `cbor:"5,keyasint,omitempty"`
+	// MaxDuration is nonzero if the read is optional. A coordinator that expects a reconstruction to take longer
+	// replies errcode.Overloaded.
+	MaxDuration time.Duration `cbor:"8,keyasint,omitempty"`
+	// MaxRecordSize is nonzero in a hedge whose caller does not know the size. A larger record is refused with
+	// errcode.TooLarge and its size, for which the caller then plans anew.
+	MaxRecordSize int `cbor:"9,keyasint,omitempty"`
+	// MayDecline lets a coordinator that is reconstructing another photo reply errcode.Busy.
+	MayDecline bool `cbor:"7,keyasint,omitempty"`
 	// IsHeaderOnly lets the receiver reply with a prefix of the record that holds the needle header.
 	IsHeaderOnly bool `cbor:"6,keyasint,omitempty"`
-	// MayDecline lets a coordinator that is reconstructing another photo reply errcode.Overloaded at once.
-	MayDecline bool `cbor:"7,keyasint,omitempty"`
 }
-
-// MaxHedgedRecordSize is the size in bytes above which the transfer itself may explain a slow read.
-const MaxHedgedRecordSize = 4 << 20
 
 // ReadResponse precedes a needle record.
 type ReadResponse struct {
@@ -69,15 +69,11 @@ type ReadResponse struct {
 	MapCursor clustermap.Cursor `cbor:"1,keyasint"`
 	// VolumeCount is the size of the server's map, from which a reader estimates the cost of fetching it.
 	VolumeCount int `cbor:"2,keyasint,omitempty"`
-	// IsViral means that the photo gets most of the server's reads and fits a coordinator's cache, so
-	// the caller may spread its reads over the members.
-	IsViral bool `cbor:"3,keyasint,omitempty"`
+	// IsPopular means that the photo fits a coordinator's cache, and gets most of the server's reads or is in its cache.
+	// The caller may then spread its reads over the members.
+	IsPopular bool `cbor:"3,keyasint,omitempty"`
 	// LatePeers lists servers that have yet to answer a poll. The caller may probe them before it needs them.
 	LatePeers []clustermap.ServerID `cbor:"4,keyasint,omitempty"`
-	// PollDelay is the mean round trip of the server's polls, by which the caller ranks coordinators.
-	PollDelay time.Duration `cbor:"5,keyasint,omitempty"`
-	// IsCacheable is set by a coordinator whose cache can keep the record.
-	IsCacheable bool `cbor:"6,keyasint,omitempty"`
 }
 
 // UploadRequest precedes the content of a photo.

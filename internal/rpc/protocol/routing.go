@@ -14,14 +14,14 @@ type MapMethod = transport.Method[clustermap.Cursor, Empty]
 var (
 	// Lookup is answered from the local map by servers and by every master. A master counts it in
 	// bellstore_master_lookups_total.
-	Lookup = transport.Method[LookupRequest, LookupResponse]{ID: 10, Name: "Lookup", Scope: auth.ScopeRead}
+	Lookup = transport.Method[LookupRequest, LookupResponse]{ID: 10, Name: "Lookup", Scope: auth.ScopeRead, IsPrompt: true}
 	// GetMap returns a server's map changes after a cursor, without waiting.
 	GetMap = MapMethod{ID: 11, Name: "GetMap", Scope: auth.ScopeRead}
 	// WatchMap is the map stream: a master that follows a leader, or is one, replies when it has changes
 	// after the cursor, or with an empty delta after WatchMapTimeout.
 	WatchMap = MapMethod{ID: 12, Name: "WatchMap", Scope: auth.ScopeNode}
 	// ExchangeAddresses merges address book entries between a server and another node.
-	ExchangeAddresses = transport.Method[AddressExchange, AddressExchange]{ID: 13, Name: "ExchangeAddresses", Scope: auth.ScopeNode, SkipsSuspectMark: true}
+	ExchangeAddresses = transport.Method[AddressExchange, AddressExchange]{ID: 13, Name: "ExchangeAddresses", Scope: auth.ScopeNode, SkipsFailureMark: true}
 )
 
 // WatchMapTimeout is the longest time that a master holds a WatchMap request.
@@ -35,6 +35,8 @@ type LookupRequest struct {
 	Writable bool `cbor:"2,keyasint,omitempty"`
 	// AllServers selects the whole address book, also if Volume is known.
 	AllServers bool `cbor:"3,keyasint,omitempty"`
+	// OmitsAddressBook selects no entry if Volume is unknown, so that an invented ID costs the same in any cluster.
+	OmitsAddressBook bool `cbor:"4,keyasint,omitempty"`
 }
 
 // LookupResponse holds the selected placements that the node knows. Servers holds the entries that
@@ -62,6 +64,9 @@ func (r *LookupRequest) Select(clusterMap *clustermap.Map) *LookupResponse {
 		return &LookupResponse{Placements: []*clustermap.Placement{route.Placement}, Servers: route.Servers}
 	}
 	isMapPartial := clusterMap.Cursor() == clustermap.Cursor{} || clusterMap.CountVolumes() == 0
+	if r.OmitsAddressBook {
+		return &LookupResponse{IsMapPartial: isMapPartial}
+	}
 	return &LookupResponse{Servers: clusterMap.ListServers(), IsMapPartial: isMapPartial}
 }
 

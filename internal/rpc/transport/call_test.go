@@ -56,7 +56,7 @@ func TestUnreadableSectionIsAnErrorReply(t *testing.T) {
 			require.ErrorIs(t, err, expected)
 			_, _, err = echoMethod.CallWithBody(t.Context(), client, server.peer, nil, body)
 			require.ErrorIs(t, err, expected)
-			require.False(t, client.IsSuspect(server.peer.Address))
+			require.False(t, client.Peers.IsSilent(server.peer.Address))
 			file.Close()
 		}
 	}
@@ -127,13 +127,13 @@ func TestCancellationAbortsTheCallWithoutAMark(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
 	ctx, cancel := context.WithCancel(t.Context())
 	unblock, result := server.startBlockedCall(ctx, client, Body{})
-	require.Equal(t, 1, client.GetLoad(server.peer.Address))
+	require.Equal(t, 1, client.Peers.CountCalls(server.peer.Address))
 	cancel()
 	err := <-result
 	require.ErrorIs(t, err, context.Canceled)
 	require.ErrorIs(t, err, errcode.Unavailable)
-	require.False(t, client.IsSuspect(server.peer.Address))
-	require.Zero(t, client.GetLoad(server.peer.Address))
+	require.False(t, client.Peers.IsSilent(server.peer.Address))
+	require.Zero(t, client.Peers.CountCalls(server.peer.Address))
 	close(unblock)
 	require.NoError(t, server.callEcho(t.Context(), client), "the late reply must not reach the next call")
 }
@@ -151,9 +151,9 @@ func TestRestartedServerIsRedialedAndProbed(t *testing.T) {
 
 	require.NoError(t, server.Shutdown(t.Context()))
 	require.ErrorIs(t, server.callEcho(t.Context(), client), errcode.Unreachable)
-	require.True(t, client.IsSuspect(address))
+	require.True(t, client.Peers.IsSilent(address))
 	startServerAt(t, newEchoServer(ServerConfig{}), address)
-	require.Eventually(t, func() bool { return !client.IsSuspect(address) }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return !client.Peers.IsSilent(address) }, testTimeout, pollInterval)
 }
 
 func TestUnusedAddressExpires(t *testing.T) {
@@ -162,9 +162,9 @@ func TestUnusedAddressExpires(t *testing.T) {
 	require.NoError(t, server.callEcho(t.Context(), client))
 	require.NoError(t, server.Shutdown(t.Context()))
 	target := client.findEndpoint(address)
-	client.MarkSuspect(address)
+	client.Peers.MarkFailed(address)
 	for range 3 {
-		require.True(t, client.IsSuspect(address))
+		require.True(t, client.Peers.IsSilent(address))
 		client.removeEndpoints((*endpoint).expireIdle)
 	}
 	require.Nil(t, target.takeConnection("", false))

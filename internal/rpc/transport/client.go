@@ -11,18 +11,11 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
-	// firstProbeDelay is short, because reads avoid a server that was only late until its mark clears.
-	firstProbeDelay = 20 * time.Millisecond
-	probeInterval   = 500 * time.Millisecond
-	probeTimeout    = time.Second
-	// While no caller asks about a suspect address, its probes slow down from probeInterval to
-	// maxProbeInterval as its mark ages. That exceeds the interval of polls, whose failures then replace them.
-	maxProbeInterval = 1500 * time.Millisecond
-	markAgeDivisor   = 4
 	// expiryInterval is the least time after which an unused connection or address is dropped.
 	expiryInterval = 30 * time.Second
 	// keepAliveDelay exceeds the lifetime of an idle connection, so that a pool sends no TCP keep-alives.
@@ -43,6 +36,9 @@ type ClientConfig struct {
 
 // Client makes calls over pooled connections. It is safe for concurrent use.
 type Client struct {
+	// Peers learns of every call.
+	Peers *peertable.Table
+
 	config ClientConfig
 	// dialer has the current token.
 	dialer atomic.Pointer[Dialer]
@@ -60,8 +56,10 @@ func NewClient(config ClientConfig) *Client {
 	client := &Client{config: dialer.config}
 	client.dialer.Store(dialer)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
+	client.Peers = peertable.New(client.ctx, client.sendProbe)
 	go func() {
 		for wait.Sleep(client.ctx, expiryInterval) {
+			client.Peers.RemoveUnused()
 			client.removeEndpoints((*endpoint).expireIdle)
 		}
 	}()
@@ -107,64 +105,17 @@ func (c *Client) getOrCreateEndpoint(address string) *endpoint {
 	return value.(*endpoint)
 }
 
-// GetLoad returns the number of calls in flight to address.
-func (c *Client) GetLoad(address string) int {
-	if target := c.findEndpoint(address); target != nil {
-		return int(target.callCount.Load())
-	}
-	return 0
-}
-
-// GetReceivedBytes returns a counter that changes whenever a call receives part of a reply from address.
-func (c *Client) GetReceivedBytes(address string) uint64 {
-	if target := c.findEndpoint(address); target != nil {
-		return target.receivedBytes.Load()
-	}
-	return 0
-}
-
-// IsSuspect reports whether address was marked and has not replied since. A mark never blocks a call.
-func (c *Client) IsSuspect(address string) bool {
-	target := c.findEndpoint(address)
-	if target == nil || !target.isSuspect.Load() {
-		return false
-	}
-	target.wasUsed.Store(true)
-	target.isInDemand.Store(true)
-	return true
-}
-
-// MarkSuspect marks address until a probe or any other call gets a reply from it.
-func (c *Client) MarkSuspect(address string) {
-	target := c.getOrCreateEndpoint(address)
-	target.wasUsed.Store(true)
-	if target.markSuspect() {
-		go c.probeUntilReply(target, address)
-	}
-}
-
-// probeUntilReply also runs in an idle process, whose next operation would otherwise avoid a server that
-// returned long ago. Probes do not count as use, so they end when target expires.
-func (c *Client) probeUntilReply(target *endpoint, address string) {
-	markTime := time.Now()
-	for delay := firstProbeDelay; wait.Sleep(c.ctx, delay) && target.continueProbing(); delay = probeInterval {
-		interval := min(time.Since(markTime)/markAgeDivisor, maxProbeInterval)
-		isDue := target.isInDemand.Swap(false) || time.Since(*target.failureTime.Load()) >= interval
-		if isDue && c.probeEndpoint(c.ctx, target, address, probeTimeout) != nil {
-			target.recordFailure()
-		}
-	}
-}
-
 // Probe checks that a node on address replies within timeout.
 func (c *Client) Probe(ctx context.Context, address string, timeout time.Duration) error {
-	return c.probeEndpoint(ctx, c.getOrCreateEndpoint(address), address, timeout)
-}
-
-func (c *Client) probeEndpoint(ctx context.Context, target *endpoint, address string, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	call := outgoingCall{methodID: probeMethod.ID, peer: Peer{Address: address}, response: new(struct{})}
+	return c.sendProbe(ctx, address)
+}
+
+// sendProbe does not count as use of the peer's entry, so the probes of an unused address end when it expires.
+func (c *Client) sendProbe(ctx context.Context, address string) error {
+	target := c.getOrCreateEndpoint(address)
+	call := outgoingCall{methodID: probeMethod.ID, peer: Peer{Address: address}, entry: c.Peers.GetProbedPeer(address), response: new(struct{})}
 	if err := c.sendCall(ctx, target, &call); err != nil {
 		return classifyFailure(ctx, probeMethod.Name, address, err)
 	}
@@ -190,8 +141,9 @@ func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {
 	}
 	target := c.getOrCreateEndpoint(call.peer.Address)
 	target.wasUsed.Store(true)
-	target.callCount.Add(1)
-	defer target.callCount.Add(-1)
+	call.entry = c.Peers.GetPeer(call.peer.Address)
+	call.entry.StartCall()
+	defer call.entry.FinishCall()
 	err := c.sendCall(ctx, target, call)
 	if err == nil {
 		return call.replyErr
@@ -200,8 +152,8 @@ func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {
 		// The handshake has failed, so a node of another cluster may have taken the server's address.
 		err = errcode.Unreachable.Errorf("call %s on %s: %v", call.methodName, call.peer.Address, err)
 	}
-	if err = classifyFailure(ctx, call.methodName, call.peer.Address, err); errors.Is(err, errcode.Unreachable) && !call.skipsSuspectMark {
-		c.MarkSuspect(call.peer.Address)
+	if err = classifyFailure(ctx, call.methodName, call.peer.Address, err); errors.Is(err, errcode.Unreachable) && !call.skipsFailureMark {
+		c.Peers.MarkFailed(call.peer.Address)
 	}
 	return err
 }
@@ -212,10 +164,10 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 		return err
 	}
 	if call.isPrompt && !call.isUrgent {
-		if err := target.window.startCall(ctx); err != nil {
+		if err := call.entry.AcquireSlot(ctx); err != nil {
 			return err
 		}
-		defer target.window.finishCall()
+		defer call.entry.ReleaseSlot()
 	}
 	acquired, isPooled, err := c.acquireConnection(ctx, target, call)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 )
 
 // dialTimeout bounds the TCP, TLS and authentication handshakes together.
@@ -23,15 +24,16 @@ type outgoingCall struct {
 	methodName        string
 	isUrgent          bool
 	isPrompt          bool
-	skipsSuspectMark  bool
+	skipsFailureMark  bool
 	negotiatesCluster bool
 	peer              Peer
 	request           any
 	body              Body
 
-	// window, if not nil, records the time from sendTime to the start of the reply.
-	window   *congestionWindow
-	sendTime time.Time
+	// entry is nil in a handshake.
+	entry *peertable.Peer
+	// sendTime is the result of peertable.Peer.RecordRequest, or zero.
+	sendTime time.Duration
 	// isAbandoned means that the caller has stopped waiting for the reply.
 	isAbandoned     bool
 	hasReplyStarted bool
@@ -147,8 +149,11 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 	if err := c.checkReplier(call, header); err != nil {
 		return err
 	}
-	if call.window != nil {
-		call.window.recordReply(call.sendTime)
+	if call.entry != nil {
+		call.entry.RecordReply()
+	}
+	if call.sendTime != 0 {
+		call.entry.RecordDelay(call.sendTime)
 	}
 	if call.isAbandoned && header.messageSize+header.bodySize > maxDrainSize {
 		return errReplyTooLargeToDrain
@@ -173,6 +178,15 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 		if err := admission.ReserveBuffer(ctx, header.bodySize); err != nil {
 			return err
 		}
+	}
+	if c.transfer = call.body.ReplyTransfer; c.transfer != nil {
+		c.transfer.RecordStart(header.bodySize)
+		// It may share an allocation with the caller's photo, which a pooled connection would retain.
+		defer func(startTime time.Time) {
+			if c.transfer = nil; err == nil {
+				call.entry.RecordBody(header.bodySize, time.Since(startTime))
+			}
+		}(time.Now())
 	}
 	call.replyBody, err = c.readBuffer(header.bodySize)
 	return err

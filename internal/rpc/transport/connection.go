@@ -8,11 +8,11 @@ import (
 	"io"
 	"net"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 )
 
 const (
@@ -36,10 +36,10 @@ type connection struct {
 	progressTimeout time.Duration
 	// receivedBytes counts the bytes since the read deadline was set.
 	receivedBytes int
-	// endpointBytes, if not nil, totals the bytes of all of a client's connections to one address.
-	endpointBytes *atomic.Uint64
-	// replyProgress is the Body.ReplyProgress of a client's current call.
-	replyProgress *atomic.Uint64
+	// entry is that of the address of a client's connection, once it is used for a call.
+	entry *peertable.Peer
+	// transfer is set while a client receives the body of a reply.
+	transfer *peertable.Transfer
 }
 
 // sendError is a failure of the sender's own message or file, not of the connection.
@@ -62,11 +62,11 @@ func (c *connection) Read(destination []byte) (int, error) {
 	}
 	count, err := c.reader.Read(destination)
 	c.receivedBytes += count
-	if c.endpointBytes != nil {
-		c.endpointBytes.Add(uint64(count))
+	if c.entry != nil && count > 0 {
+		c.entry.RecordBytes()
 	}
-	if c.replyProgress != nil {
-		c.replyProgress.Add(uint64(count))
+	if c.transfer != nil && count > 0 {
+		c.transfer.RecordBytes(count)
 	}
 	return count, err
 }

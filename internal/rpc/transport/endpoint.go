@@ -33,24 +33,15 @@ var errReplyTooLargeToDrain = errors.New("the reply to an abandoned call costs m
 
 // endpoint is a client's state for one address.
 type endpoint struct {
-	callCount     atomic.Int64
-	receivedBytes atomic.Uint64
-	reportedDelay atomic.Int64
-	isSuspect     atomic.Bool
 	// wasDialFast is set if the last dial succeeded within slowDialDuration.
 	wasDialFast atomic.Bool
-	// isInDemand is set if a caller has seen the suspect mark since the last probe started.
-	isInDemand atomic.Bool
-	// failureTime is that of the last mark or failed probe.
-	failureTime atomic.Pointer[time.Time]
 	// wasUsed is cleared once per expiryInterval.
 	wasUsed    atomic.Bool
-	window     *congestionWindow
 	drainCount atomic.Int64
 
 	dialSlots chan struct{}
-	// singleDialSlot replaces dialSlots while the address is suspect. In an overload, every client
-	// suspects most servers at once, and its searches then call all of them. A node also uses it unless
+	// singleDialSlot replaces dialSlots while the address is silent. In an overload, every client
+	// finds most servers silent at once, and its searches then call all of them. A node also uses it unless
 	// wasDialFast. A client does not, because its slow dials may be distance and not queueing.
 	singleDialSlot chan struct{}
 	// priorityDialSlots serves urgent calls and probes. One that waited behind the dials of an outage would
@@ -61,15 +52,14 @@ type endpoint struct {
 
 	mutex sync.Mutex
 	// idle is a stack, so the connections that a burst added stay unused and expire.
-	idle      []*clientConnection
-	isProbing bool
-	isClosed  bool
+	idle     []*clientConnection
+	isClosed bool
 }
 
 func newEndpoint() *endpoint {
 	return &endpoint{
-		window: newCongestionWindow(), connectionReturned: wait.NewSignal(),
-		dialSlots: make(chan struct{}, maxDialCount), singleDialSlot: make(chan struct{}, 1), priorityDialSlots: make(chan struct{}, maxDialCount),
+		connectionReturned: wait.NewSignal(),
+		dialSlots:          make(chan struct{}, maxDialCount), singleDialSlot: make(chan struct{}, 1), priorityDialSlots: make(chan struct{}, maxDialCount),
 	}
 }
 
@@ -105,7 +95,7 @@ func (e *endpoint) selectDialSlots(call *outgoingCall, isNode bool) (slots chan 
 		return e.priorityDialSlots, nil
 	case call.methodID == probeMethod.ID:
 		return e.priorityDialSlots, e.connectionReturned
-	case e.isSuspect.Load(), isNode && !e.wasDialFast.Load():
+	case call.entry.IsSilent(), isNode && !e.wasDialFast.Load():
 		return e.singleDialSlot, e.connectionReturned
 	}
 	return e.dialSlots, e.connectionReturned
@@ -173,15 +163,13 @@ func (e *endpoint) returnConnection(used *clientConnection) {
 // exchangeFrames runs call on active, and then returns active to the pool or closes it.
 func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection, call *outgoingCall) error {
 	stopInterrupt := context.AfterFunc(ctx, func() { _ = active.SetDeadline(time.Unix(0, 1)) })
-	active.endpointBytes, active.replyProgress, active.isUrgent = &e.receivedBytes, call.body.ReplyProgress, call.isUrgent
+	active.entry, active.isUrgent = call.entry, call.isUrgent
 	if call.isPrompt {
-		call.window, call.sendTime = e.window, time.Now()
-		e.window.recordRequest(call.sendTime)
+		call.sendTime = call.entry.RecordRequest()
 	}
 	active.liveness.startCall()
 	err := active.exchangeFrames(ctx, call)
 	active.liveness.finishCall()
-	active.replyProgress = nil // The counter may share an allocation with the caller's photo, which a pooled connection would retain.
 	switch {
 	case stopInterrupt() && err == nil && !active.isBroken:
 		e.returnConnection(active)
@@ -190,16 +178,13 @@ func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection,
 	default:
 		active.abort()
 	}
-	if err == nil {
-		e.isSuspect.Store(false)
-	}
 	return err
 }
 
 // drainReply discards the reply to call, and then returns active to the pool or closes it.
 func (e *endpoint) drainReply(active *clientConnection, call outgoingCall) {
 	defer e.drainCount.Add(-1)
-	call.isAbandoned, call.response = true, new(any)
+	call.isAbandoned, call.response, call.body = true, new(any), Body{}
 	active.setReadTimeout(drainTimeout)
 	if e.drainCount.Add(1) > maxDrainCount || active.readReply(context.Background(), &call) != nil {
 		active.abort()
@@ -207,9 +192,6 @@ func (e *endpoint) drainReply(active *clientConnection, call outgoingCall) {
 		call.replyBody.Release()
 		active.clearDeadlines()
 		e.returnConnection(active)
-	}
-	if call.hasReplyStarted {
-		e.isSuspect.Store(false)
 	}
 }
 
@@ -225,7 +207,7 @@ func (e *endpoint) expireIdle() (isUnused bool) {
 		}
 		return isExpired
 	})
-	return !e.wasUsed.Swap(false) && e.callCount.Load() == 0
+	return !e.wasUsed.Swap(false) && len(e.idle) == 0
 }
 
 func (e *endpoint) closeIdle() {
@@ -244,22 +226,3 @@ func (e *endpoint) close() {
 	e.mutex.Unlock()
 	e.closeIdle()
 }
-
-// markSuspect reports whether the caller must probe the address until continueProbing returns false.
-func (e *endpoint) markSuspect() (mustProbe bool) {
-	e.recordFailure()
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.isSuspect.Store(true)
-	mustProbe, e.isProbing = !e.isProbing, true
-	return mustProbe
-}
-
-func (e *endpoint) continueProbing() bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.isProbing = e.isSuspect.Load() && !e.isClosed
-	return e.isProbing
-}
-
-func (e *endpoint) recordFailure() { e.failureTime.Store(new(time.Now())) }

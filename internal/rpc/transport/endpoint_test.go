@@ -12,6 +12,8 @@ import (
 	"weak"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 )
 
 func TestUrgentMethodsAndProbesHaveTheirOwnDialSlots(t *testing.T) {
@@ -50,10 +52,18 @@ func TestAbandonedDialJoinsPool(t *testing.T) {
 	require.NotNil(t, target.takeConnection(client.config.getSigningKeyID(), false))
 }
 
-func TestSuspectAddressHasOneDialSlot(t *testing.T) {
+// holdProbes marks address as silent, and keeps the probes that would clear the mark from dialing.
+func holdProbes(client *Client, address string) {
+	for range maxDialCount {
+		client.getOrCreateEndpoint(address).priorityDialSlots <- struct{}{}
+	}
+	client.Peers.MarkFailed(address)
+}
+
+func TestSilentAddressHasOneDialSlot(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
 	target := client.getOrCreateEndpoint(server.peer.Address)
-	target.isSuspect.Store(true)
+	holdProbes(client, server.peer.Address)
 	target.singleDialSlot <- struct{}{}
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
@@ -73,7 +83,7 @@ func TestNodeHasOneDialSlotUnlessItsLastDialWasFast(t *testing.T) {
 	}})
 	target := client.getOrCreateEndpoint(server.peer.Address)
 	countSlots := func(isNode bool) int {
-		slots, _ := target.selectDialSlots(&outgoingCall{methodID: echoMethod.ID}, isNode)
+		slots, _ := target.selectDialSlots(&outgoingCall{methodID: echoMethod.ID, entry: client.Peers.GetPeer(server.peer.Address)}, isNode)
 		return cap(slots)
 	}
 	require.Equal(t, 1, countSlots(true))
@@ -91,10 +101,10 @@ func TestLateReplyKeepsItsConnectionAndClearsTheMark(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)
 	target := client.findEndpoint(server.peer.Address)
-	target.isSuspect.Store(true) // MarkSuspect would start a probe, which also clears the mark.
+	holdProbes(client, server.peer.Address)
 	close(unblock)
 
-	require.Eventually(t, func() bool { return !target.isSuspect.Load() }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return !client.Peers.GetPeer(server.peer.Address).IsSilent() }, testTimeout, time.Millisecond)
 	for range maxDialCount {
 		target.dialSlots <- struct{}{}
 	}
@@ -103,24 +113,24 @@ func TestLateReplyKeepsItsConnectionAndClearsTheMark(t *testing.T) {
 
 func TestProbeRateOfAnOldMarkFollowsDemand(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const address = "dead:1"
+		const address, probeInterval, maxProbeInterval = "dead:1", 500 * time.Millisecond, 1500 * time.Millisecond
 		var dialCount atomic.Int64
 		client := newTestClient(t, ClientConfig{DialContext: func(context.Context, string, string) (net.Conn, error) {
 			dialCount.Add(1)
 			return nil, syscall.ECONNREFUSED
 		}})
-		client.MarkSuspect(address)
-		time.Sleep(markAgeDivisor * maxProbeInterval)
+		client.Peers.MarkFailed(address)
+		time.Sleep(4 * maxProbeInterval)
 		dialCount.Store(0)
 		time.Sleep(3 * maxProbeInterval)
 		require.EqualValues(t, 3, dialCount.Swap(0))
 		for range 5 {
-			client.MarkSuspect(address)
+			client.Peers.MarkFailed(address)
 			time.Sleep(2 * probeInterval)
 		}
 		require.Zero(t, dialCount.Load(), "failed calls replace the probes")
 		for range 100 {
-			require.True(t, client.IsSuspect(address))
+			require.True(t, client.Peers.IsSilent(address))
 			time.Sleep(probeInterval / 10)
 		}
 		require.EqualValues(t, 10, dialCount.Load())
@@ -129,21 +139,20 @@ func TestProbeRateOfAnOldMarkFollowsDemand(t *testing.T) {
 
 func TestIdleClientClearsTheMarkOfAResponsiveServer(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
-	client.MarkSuspect(server.peer.Address)
-	target := client.findEndpoint(server.peer.Address)
-	require.Eventually(t, func() bool { return !target.isSuspect.Load() }, testTimeout, pollInterval)
+	client.Peers.MarkFailed(server.peer.Address)
+	require.Eventually(t, func() bool { return !client.Peers.GetPeer(server.peer.Address).IsSilent() }, testTimeout, pollInterval)
 }
 
 func TestPooledConnectionDoesNotRetainTheProgressCounter(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
 	owner := new(struct {
-		progress atomic.Uint64
+		progress peertable.Transfer
 		photo    [1024]byte
 	})
-	_, body, err := echoMethod.CallWithBody(t.Context(), client, server.peer, new("text"), Body{ReplyProgress: &owner.progress})
+	_, body, err := echoMethod.CallWithBody(t.Context(), client, server.peer, new("text"), Body{Parts: [][]byte{{1}}, ReplyTransfer: &owner.progress})
 	require.NoError(t, err)
 	body.Release()
-	require.NotZero(t, owner.progress.Load())
+	require.NotZero(t, owner.progress.GetSize())
 	reference := weak.Make(owner)
 	runtime.GC()
 	require.True(t, reference.Value() == nil, "the counter is still reachable")

@@ -3,11 +3,11 @@ package transport
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -22,8 +22,8 @@ type Method[Request, Response any] struct {
 	// IsPrompt means that an idle server replies at once, so that the delay of a reply measures its load.
 	// That delay limits the calls in flight, unless the method is urgent.
 	IsPrompt bool
-	// SkipsSuspectMark is for calls to arbitrary peers: an unreachable one is not marked, and so not probed.
-	SkipsSuspectMark bool
+	// SkipsFailureMark is for calls to arbitrary peers: an unreachable one is not marked, and so not probed.
+	SkipsFailureMark bool
 	// NegotiatesCluster leaves the comparison of the cluster IDs to the handler, which may replace an unused one.
 	NegotiatesCluster bool
 }
@@ -42,8 +42,8 @@ type Body struct {
 	Section vfs.Section
 	// BeforeSend, if set, is called each time a request is about to be written, and may change the request.
 	BeforeSend func()
-	// ReplyProgress, if set, counts the bytes of a request's reply as they arrive.
-	ReplyProgress *atomic.Uint64
+	// ReplyTransfer, if set, follows the body of a request's reply, which is then a sample of the peer's rate.
+	ReplyTransfer *peertable.Transfer
 	// Release, if set, is called once when the transport no longer needs the body, sent or not.
 	Release func()
 }
@@ -92,7 +92,7 @@ func (m Method[Request, Response]) CallWithBody(ctx context.Context, client *Cli
 	defer body.release()
 	response := new(Response)
 	call := outgoingCall{
-		methodID: m.ID, methodName: m.Name, isUrgent: m.IsUrgent, isPrompt: m.IsPrompt, skipsSuspectMark: m.SkipsSuspectMark,
+		methodID: m.ID, methodName: m.Name, isUrgent: m.IsUrgent, isPrompt: m.IsPrompt, skipsFailureMark: m.SkipsFailureMark,
 		negotiatesCluster: m.NegotiatesCluster, peer: peer, request: request, body: body, response: response,
 	}
 	if err := client.executeCall(ctx, &call); err != nil {

@@ -16,9 +16,9 @@ func TestUnreachablePeerIsMarkedUnlessTheMethodSkipsTheMark(t *testing.T) {
 	client, peer := newTestClient(t, ClientConfig{}), Peer{Address: listener.Addr().String()}
 	for _, skipsMark := range []bool{true, false} {
 		method := echoMethod
-		method.SkipsSuspectMark = skipsMark
+		method.SkipsFailureMark = skipsMark
 		_, err := method.Call(t.Context(), client, peer, new(string))
 		require.ErrorIs(t, err, errcode.Unreachable)
-		require.Equal(t, !skipsMark, client.IsSuspect(peer.Address))
+		require.Equal(t, !skipsMark, client.Peers.IsSilent(peer.Address))
 	}
 }

@@ -43,14 +43,12 @@ func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
 			continue
 		}
 		t.metrics.polls.Inc()
-		sendTime := time.Now()
 		response, err := t.sendPoll(peer, poll.Request)
 		if err != nil {
 			t.metrics.pollFailures.Inc()
 			t.applyEvent(func() { t.member.FailPoll(poll, t.readClock()) })
 			continue
 		}
-		t.recordPollDelay(time.Since(sendTime))
 		t.restoreFence(response)
 		t.finishPoll(poll, response)
 	}

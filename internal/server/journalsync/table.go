@@ -31,7 +31,6 @@ type Table struct {
 	metrics   metrics
 	startTime time.Time
 	isReady   atomic.Bool
-	pollDelay atomic.Int64
 	// latePeers is replaced with mutex held.
 	latePeers atomic.Pointer[[]clustermap.ServerID]
 	// syncErrorLog limits the messages about a full disk, which every poll would repeat.

@@ -22,7 +22,7 @@ func executeProbe(ctx context.Context, client *transport.Client, probe protocol.
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	address := probe.Target.Address
-	receivedBytes := client.GetReceivedBytes(address)
+	startTime := time.Now()
 	pooledCall := time.AfterFunc(pooledProbeDelay, func() { _ = client.Probe(ctx, address, probeTimeout) })
 	defer pooledCall.Stop()
 	bootID, err := protocol.GetBootID.CallOnNewConnection(ctx, client, probe.Target, nil)
@@ -30,7 +30,7 @@ func executeProbe(ctx context.Context, client *transport.Client, probe protocol.
 	switch {
 	case err == nil:
 		return protocol.ProbeResult{Probe: probe, BootID: *bootID}
-	case isNetworkError && networkErr.Timeout() && client.GetReceivedBytes(address) > receivedBytes:
+	case isNetworkError && networkErr.Timeout() && client.Peers.GetQuietDuration(address) < time.Since(startTime):
 		return protocol.ProbeResult{Probe: probe}
 	}
 	return protocol.ProbeResult{Probe: probe, Failure: err.Error()}

@@ -11,9 +11,10 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
@@ -26,7 +27,7 @@ const (
 	minTransferRate    = 1 << 20
 )
 
-var errDeclined = errcode.Overloaded.Errorf("the coordinator is reconstructing another photo")
+var errBusy = errcode.Busy.Errorf("the coordinator is reconstructing another photo")
 
 // coordinateRead returns the verified record of a photo whose direct sources have failed the caller.
 // leaseErr is nil or errcode.NoLease.
@@ -40,7 +41,7 @@ func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequ
 		return s.readWithoutLease(ctx, request, view, leaseErr)
 	}
 	if contents := s.cache.findRecord(id); contents != nil {
-		if err := checkHedgeSize(request, int64(len(contents.Bytes))); err != nil {
+		if err := checkRecordSize(request, int64(len(contents.Bytes))); err != nil {
 			contents.Release()
 			return nil, err
 		}
@@ -50,8 +51,9 @@ func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequ
 		return contents, nil
 	}
 	location, err := s.findNeedle(ctx, id, view)
+	fetch := reconstruct.Request{ID: id, View: view, Location: location, HasLease: true}
 	if err == nil {
-		err = checkHedgeSize(request, int64(location.RecordSize))
+		err = s.checkOptionalRead(request, fetch)
 	}
 	if err != nil {
 		return nil, err
@@ -59,10 +61,18 @@ func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequ
 	return s.cache.loadRecord(ctx, id, func() (*buffer.Buffer, error) {
 		defer s.fetchCount.Add(-1)
 		if s.fetchCount.Add(1) > 1 && request.MayDecline {
-			return nil, errDeclined
+			return nil, errBusy
 		}
-		return s.fetchRecord(reconstruct.Request{ID: id, View: view, Location: location, HasLease: true})
+		return s.fetchRecord(fetch)
 	})
+}
+
+// checkOptionalRead refuses an optional read that is larger or slower than its caller has planned for.
+func (s *Service) checkOptionalRead(request *protocol.ReadRequest, fetch reconstruct.Request) error {
+	if err := checkRecordSize(request, int64(fetch.Location.RecordSize)); err != nil || len(fetch.View.Placement.Replicas) > 0 {
+		return err
+	}
+	return s.reconstructor.CheckDuration(fetch, int(fetch.Location.RecordSize), request.MaxDuration)
 }
 
 // readWithoutLease uses neither the cache nor another read's reconstruction: the journals of 10 members
@@ -72,10 +82,11 @@ func (s *Service) readWithoutLease(ctx context.Context, request *protocol.ReadRe
 	if err != nil {
 		return nil, leaseErr
 	}
-	if err := checkHedgeSize(request, int64(location.RecordSize)); err != nil {
+	fetch := reconstruct.Request{ID: request.ID, View: view, Location: location}
+	if err := checkRecordSize(request, int64(location.RecordSize)); err != nil {
 		return nil, err
 	}
-	contents, err := s.reconstructRecord(ctx, reconstruct.Request{ID: request.ID, View: view, Location: location})
+	contents, err := s.reconstructRecord(ctx, fetch)
 	if errors.Is(err, errcode.Unavailable) {
 		return nil, leaseErr
 	}
@@ -107,10 +118,10 @@ func (s *Service) fetchRecord(request reconstruct.Request) (contents *buffer.Buf
 	return contents, err
 }
 
-// admitTransfer bounds the memory and the time of receiving copyCount ranges of location.
-func (s *Service) admitTransfer(ctx context.Context, location protocol.NeedleLocation, copyCount int64) (_ context.Context, finish func(), err error) {
+// admitTransfer bounds the memory and the time of receiving copyCount ranges of location, which hold memorySize bytes.
+func (s *Service) admitTransfer(ctx context.Context, location protocol.NeedleLocation, copyCount, memorySize int64) (_ context.Context, finish func(), err error) {
 	size := int64(location.RecordSize) * copyCount
-	release, err := s.node.Admission.Admit(ctx, admission.Reconstruction, size)
+	release, err := s.node.Admission.Admit(ctx, admission.Reconstruction, memorySize)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -119,7 +130,7 @@ func (s *Service) admitTransfer(ctx context.Context, location protocol.NeedleLoc
 }
 
 func (s *Service) reconstructRecord(ctx context.Context, request reconstruct.Request) (*buffer.Buffer, error) {
-	ctx, finish, err := s.admitTransfer(ctx, request.Location, clustermap.DataShardCount)
+	ctx, finish, err := s.admitTransfer(ctx, request.Location, clustermap.DataShardCount, reconstruct.GetMemorySize(int(request.Location.RecordSize)))
 	if err != nil {
 		return nil, err
 	}
@@ -135,23 +146,23 @@ func (s *Service) reconstructRecord(ctx context.Context, request reconstruct.Req
 // fetchFromReplicas serves the bytes of a replica that cannot answer reads itself, because it has no
 // lease or is no longer a member, or that the caller cannot reach.
 func (s *Service) fetchFromReplicas(request reconstruct.Request) (*buffer.Buffer, error) {
-	ctx, finish, err := s.admitTransfer(s.ctx, request.Location, clustermap.ReplicaCount)
+	ctx, finish, err := s.admitTransfer(s.ctx, request.Location, clustermap.ReplicaCount, clustermap.ReplicaCount*int64(request.Location.RecordSize))
 	if err != nil {
 		return nil, err
 	}
 	defer finish()
 	replicas := slices.DeleteFunc(request.View.ListReplicas(), func(peer transport.Peer) bool {
-		return peer.ID == s.node.ID || s.prober.IsSuspect(peer.Address)
+		return peer.ID == s.node.ID || s.node.Client.Peers.IsSilent(peer.Address)
 	})
-	fetchNeedle := func(ctx context.Context, peer transport.Peer) (*buffer.Buffer, error) {
-		_, contents, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, &protocol.FetchNeedleRequest{ID: request.ID}, transport.Body{})
+	fetchNeedle := func(ctx context.Context, peer transport.Peer, transfer *peertable.Transfer) (*buffer.Buffer, error) {
+		_, contents, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, &protocol.FetchNeedleRequest{ID: request.ID}, transport.Body{ReplyTransfer: transfer})
 		if err != nil {
 			return nil, err
 		}
 		s.traffic.shardReadBytes.Add(float64(len(contents.Bytes)))
 		return verifyContents(request.ID, contents)
 	}
-	for contents, err := range peerhealth.FanOut(ctx, s.prober, replicas, fetchNeedle) {
+	for contents, err := range attempt.FanOut(ctx, s.reader.Planner(), slices.Values(replicas), int(request.Location.RecordSize), fetchNeedle) {
 		if err == nil {
 			return contents, nil
 		}

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// A photo is viral once its reads lead all other reads by viralLead. maxLead bounds the number of
+	// A photo is popular once its reads lead all other reads by popularLead. maxLead bounds the number of
 	// other reads after which it no longer is.
-	viralLead = 32
-	maxLead   = 2 * viralLead
+	popularLead = 32
+	maxLead     = 2 * popularLead
 )
 
 // majorityVote finds the photo that gets most of a server's reads, with the Boyer-Moore algorithm.
@@ -20,13 +20,13 @@ type majorityVote struct {
 	lead      atomic.Int32
 }
 
-// recordRead counts a read of id, and reports whether id is viral.
-func (m *majorityVote) recordRead(id photoid.ID) (isViral bool) {
+// recordRead counts a read of id, and reports whether id is popular.
+func (m *majorityVote) recordRead(id photoid.ID) (isPopular bool) {
 	key, lead := uint64(id.Volume)<<32|uint64(id.Key), m.lead.Load()
 	switch {
 	case m.candidate.Load() == key:
 		m.lead.Store(min(lead+1, maxLead))
-		return lead >= viralLead
+		return lead >= popularLead
 	case lead > 0:
 		m.lead.Store(lead - 1)
 	default:

@@ -38,11 +38,10 @@ func (s *Service) handleRead(ctx context.Context, call *transport.Call, request 
 	if call.Reply.Section = found.section; found.contents != nil {
 		call.Reply.Parts, call.Reply.Release = [][]byte{found.contents.Bytes}, found.contents.Release
 	}
-	canRetain := s.cache.canRetain(found.getSize())
-	isViral := !request.IsHeaderOnly && s.popularity.recordRead(request.ID) && canRetain
+	isPopular := request.Reconstruct || !request.IsHeaderOnly && s.popularity.recordRead(request.ID)
 	return &protocol.ReadResponse{
-		MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes(), IsViral: isViral,
-		LatePeers: s.members.ListLatePeers(), PollDelay: s.members.GetPollDelay(), IsCacheable: request.Reconstruct && canRetain,
+		MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes(), IsPopular: isPopular && s.cache.canRetain(found.getSize()),
+		LatePeers: s.members.ListLatePeers(),
 	}, nil
 }
 
@@ -118,7 +117,7 @@ func (s *Service) admitDirectRead(
 	if request.IsHeaderOnly && !request.Reconstruct {
 		section.Length = min(section.Length, needle.MaxHeaderSize)
 	}
-	if err := checkHedgeSize(request, section.Length); err != nil {
+	if err := checkRecordSize(request, section.Length); err != nil {
 		return section, nil, err
 	}
 	if release, err = s.node.Admission.Admit(ctx, admission.DirectRead, section.Length); err == nil {
@@ -142,11 +141,11 @@ func (s *Service) findCopy(id photoid.ID, placement *clustermap.Placement) (vfs.
 	return vfs.Section{}, err
 }
 
-func checkHedgeSize(request *protocol.ReadRequest, recordSize int64) error {
-	if request.IsHedge && recordSize > protocol.MaxHedgedRecordSize {
-		refusal := errcode.Convert(errcode.TooLarge.Errorf("needle %s has %d bytes, which is too large for a hedge", request.ID.Redacted(), recordSize))
-		refusal.RecordSize = int(recordSize)
-		return refusal
+func checkRecordSize(request *protocol.ReadRequest, recordSize int64) error {
+	if request.MaxRecordSize == 0 || recordSize <= int64(request.MaxRecordSize) {
+		return nil
 	}
-	return nil
+	refusal := errcode.Convert(errcode.TooLarge.Errorf("needle %s has %d bytes, and the hedge allows %d", request.ID.Redacted(), recordSize, request.MaxRecordSize))
+	refusal.RecordSize = int(recordSize)
+	return refusal
 }

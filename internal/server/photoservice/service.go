@@ -7,13 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
-	"github.com/bellhaven-photos/bellstore/internal/router/peerhealth"
 	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -30,7 +28,6 @@ type Membership interface {
 	GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch
 	Delete(ctx context.Context, id photoid.ID, recordSize uint32) error
 	CheckJournalCapacity(volume clustermap.VolumeID) error
-	GetPollDelay() time.Duration
 	ListLatePeers() []clustermap.ServerID
 }
 
@@ -64,7 +61,6 @@ type Service struct {
 	shards   Shards
 
 	reader        *router.Reader
-	prober        *peerhealth.Prober
 	reconstructor *reconstruct.Reconstructor
 	traffic       *traffic
 
@@ -81,17 +77,17 @@ type Service struct {
 
 // New registers the service's handlers on n.Server and its metrics on n.Metrics.
 func New(n *node.Node, members Membership, replicas Replicas, shards Shards, config Config) (*Service, error) {
-	s := &Service{node: n, members: members, replicas: replicas, shards: shards, prober: peerhealth.NewProber(n.Client)}
+	s := &Service{node: n, members: members, replicas: replicas, shards: shards}
 	if config.ReconstructionCacheSize < 0 {
 		return nil, fmt.Errorf("reconstruction cache size is %d bytes, expected zero or more", config.ReconstructionCacheSize)
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.traffic = newTraffic(n.Metrics)
 	s.cache = newRecordCache(config.ReconstructionCacheSize, s.traffic.cacheHits)
-	s.reconstructor = reconstruct.New(reconstruct.Config{Transport: n.Client, Prober: s.prober, ServerID: n.ID, ReadLocalRange: s.readLocalRange})
 	s.reader = router.New(router.Config{
 		Transport: n.Client, Bootstrap: config.GetMasters, ServerID: n.ID, Map: n.Map, ReadLocal: s.readLocal,
 	})
+	s.reconstructor = reconstruct.New(reconstruct.Config{Transport: n.Client, Planner: s.reader.Planner(), ServerID: n.ID, ReadLocalRange: s.readLocalRange})
 
 	protocol.Read.Handle(n.Server, s.handleRead)
 	protocol.ReadRange.Handle(n.Server, s.handleReadRange)
@@ -120,7 +116,7 @@ func (s *Service) Close() { s.cancel() }
 
 // attachRoute adds the server's route of volume to an error from which the caller recovers by routing.
 func (s *Service) attachRoute(volume clustermap.VolumeID, err error) error {
-	if err == nil || errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Overloaded) {
+	if err == nil || errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Overloaded) || errors.Is(err, errcode.Busy) {
 		return err
 	}
 	converted := errcode.Convert(err)

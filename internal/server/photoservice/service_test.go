@@ -133,24 +133,27 @@ func TestGatewayForwardsTheTimeOfItsCallerAndNeverOnlyItsOwn(t *testing.T) {
 	assert.GreaterOrEqual(t, forwardTime(12345), startTime.UnixNano(), "a slow clock of the caller must not hide a pause of the owner")
 }
 
-func TestCoordinatorDeclinesOnlyASecondOptionalReconstruction(t *testing.T) {
+func TestBusyCoordinatorRefusesOnlyAnOptionalReconstruction(t *testing.T) {
 	cluster := servicetest.Start(t, 14)
 	photos, coordinator := cluster.CreateSealedVolume(3000), cluster.Servers[13].Node
 	for _, server := range cluster.Servers {
 		server.UpdateState(func(state *servicetest.State) { state.DiskDelay = time.Second })
 	}
-	requestPhoto := func(index int, mayDecline bool) error {
-		request := &protocol.ReadRequest{ID: photos[index].ID, Reconstruct: true, MayDecline: mayDecline}
+	requestPhoto := func(index int, maxDuration time.Duration) error {
+		request := &protocol.ReadRequest{ID: photos[index].ID, Reconstruct: true, MaxDuration: maxDuration}
 		_, err := protocol.Read.Call(t.Context(), cluster.Master.Client, cluster.Master.GetPeer(coordinator.ID), request)
 		return err
 	}
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(func() { assert.NoError(t, requestPhoto(0, true)) })
-	isSource := func(server *servicetest.Server) bool { return coordinator.Client.GetLoad(server.Proxy.Address) > 0 }
+	group.Go(func() { assert.NoError(t, requestPhoto(0, 100*time.Millisecond)) })
+	isSource := func(server *servicetest.Server) bool {
+		return coordinator.Client.Peers.CountCalls(server.Proxy.Address) > 0
+	}
 	require.Eventually(t, func() bool { return slices.ContainsFunc(cluster.Servers, isSource) }, 5*time.Second, time.Millisecond)
-	require.ErrorIs(t, requestPhoto(1, true), errcode.Overloaded)
-	require.NoError(t, requestPhoto(1, false))
+	time.Sleep(200 * time.Millisecond)
+	require.ErrorIs(t, requestPhoto(1, 100*time.Millisecond), errcode.Overloaded)
+	require.NoError(t, requestPhoto(1, 0))
 }
 
 // A failed delete has left its tombstone on 4 members, none of which the coordinator's lease needs.

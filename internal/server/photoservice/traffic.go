@@ -62,7 +62,7 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
 	}, []string{"kind"})
 	return &traffic{
-		degradedReads:   newCounter("bellstore_degraded_reads_total", "Reads that asked a coordinator in place of the owner. Hedges of photos up to 4 MiB are not counted."),
+		degradedReads:   newCounter("bellstore_degraded_reads_total", "Reads that asked a coordinator in place of the owner. Hedges are not counted."),
 		degradedReplies: newCounter("bellstore_degraded_replies_total", "Degraded reads that succeeded, cache hits included."),
 		reconstructions: newCounter("bellstore_reconstructions_total", "Photos decoded from 10 shards for reads."),
 		cacheHits:       newCounter("bellstore_reconstruction_cache_hits_total", "Reads answered from the reconstruction cache."),
@@ -82,22 +82,22 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 // isReadFailure excludes the errors that answer a read, blame the request, or only route it.
 func isReadFailure(err error) bool {
 	switch errcode.Classify(err) {
-	case errcode.NotFound, errcode.InvalidArgument, errcode.Unauthorized, errcode.TooLarge, errcode.Moved:
+	case errcode.NotFound, errcode.InvalidArgument, errcode.Unauthorized, errcode.TooLarge, errcode.Moved, errcode.Busy:
 		return false
 	default:
-		return !errors.Is(err, errDeclined)
+		return true
 	}
 }
 
 // recordRead counts one reply to request, with a record of size bytes or with err.
 func (t *traffic) recordRead(ctx context.Context, request *protocol.ReadRequest, duration time.Duration, size int64, err error) {
-	isDegraded := request.Reconstruct && !request.IsHedge && !errors.Is(err, errDeclined)
+	isDegraded := request.Reconstruct && request.MaxDuration == 0 && !errors.Is(err, errcode.Busy)
 	if isDegraded {
 		t.degradedReads.Inc()
 	}
 	if err != nil {
-		// A reader cancels its other attempts when one succeeds.
-		if isReadFailure(err) && !errors.Is(ctx.Err(), context.Canceled) {
+		// A reader cancels its other attempts when one succeeds, and does not depend on an optional one.
+		if isReadFailure(err) && request.MaxDuration == 0 && !errors.Is(ctx.Err(), context.Canceled) {
 			t.failedAttempts.recordDuration(duration)
 		}
 		return

@@ -84,7 +84,7 @@ func TestSecondaryRollsBackBetweenItsSyncAndTheAcknowledgement(t *testing.T) {
 	waitForUpload := startCall(func() (photoid.ID, error) { return c.uploadPhoto("in flight") })
 	for index := 1; index <= 2; index++ {
 		c.waitUntil(func() bool {
-			return c.getReport(index).NeedleCount == 1 && c.getServer(0).node.Client.GetLoad(c.getPeer(index).Address) == 0
+			return c.getReport(index).NeedleCount == 1 && c.getServer(0).node.Client.Peers.CountCalls(c.getPeer(index).Address) == 0
 		})
 		c.getServer(index).stop()
 	}

@@ -91,7 +91,7 @@ func (s *Store) probeSuspectReplicas(ctx context.Context, id clustermap.VolumeID
 		return err
 	}
 	for _, peer := range s.listPeers(placement) {
-		if s.node.Client.IsSuspect(peer.Address) && s.node.Client.Probe(ctx, peer.Address, baseTransferTimeout) != nil {
+		if s.node.Client.Peers.IsSilent(peer.Address) && s.node.Client.Probe(ctx, peer.Address, baseTransferTimeout) != nil {
 			return errcode.Unavailable.Errorf("replica %s of volume %s is not responding", peer.ID, id)
 		}
 	}
@@ -206,7 +206,7 @@ func (s *Store) replicateNeedle(ctx context.Context, secondary transport.Peer, h
 	}
 	// The caller's deadline may come first. A very short one says nothing about the secondary.
 	if errors.Is(err, context.DeadlineExceeded) && time.Since(startTime) >= minStallDuration {
-		s.node.Client.MarkSuspect(secondary.Address)
+		s.node.Client.Peers.MarkFailed(secondary.Address)
 	}
 	switch failure := errcode.Convert(err); failure.Code {
 	case errcode.Conflict:

@@ -164,7 +164,7 @@ func TestNeedleOfAFailedUploadIsDeleted(t *testing.T) {
 func TestSuspectMarkOnALiveSecondaryFailsNoUpload(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	for range 10 {
-		c.getServer(0).node.Client.MarkSuspect(c.getPeer(2).Address)
+		c.getServer(0).node.Client.Peers.MarkFailed(c.getPeer(2).Address)
 		_, err := c.uploadPhoto("x")
 		require.NoError(t, err)
 	}
@@ -173,7 +173,7 @@ func TestSuspectMarkOnALiveSecondaryFailsNoUpload(t *testing.T) {
 func TestSuspectSecondaryFailsTheUploadBeforeAnyWrite(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	c.getServer(2).stop()
-	c.getServer(0).node.Client.MarkSuspect(c.getPeer(2).Address)
+	c.getServer(0).node.Client.Peers.MarkFailed(c.getPeer(2).Address)
 	c.waitUntil(func() bool {
 		needleCount := c.getReport(0).NeedleCount
 		_, err := c.uploadPhoto("x")

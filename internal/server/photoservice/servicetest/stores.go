@@ -130,8 +130,6 @@ func (m fakeMembership) Delete(ctx context.Context, id photoid.ID, _ uint32) err
 
 func (fakeMembership) CheckJournalCapacity(clustermap.VolumeID) error { return nil }
 
-func (fakeMembership) GetPollDelay() time.Duration { return 0 }
-
 func (fakeMembership) ListLatePeers() []clustermap.ServerID { return nil }
 
 type fakeReplicas struct{ *Server }

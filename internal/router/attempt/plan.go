@@ -1,0 +1,295 @@
+// Package attempt decides which peer an operation asks next, for 1 of n and 10 of 14 alike. Plan holds the
+// rules and does no I/O; Race runs the calls. See docs/read-path.md.
+package attempt
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+const (
+	// An attempt is late once its lag exceeds lateFactor times the estimate of its alternative, and minLag.
+	// While the whole cluster is slow, so are the alternatives, and nothing is late.
+	lateFactor = 4
+	minLag     = 10 * time.Millisecond
+	// A late attempt with a lag of StallTimeout counts as failed. That passes 4 faulty members within 2 seconds.
+	StallTimeout = 450 * time.Millisecond
+	// The delay after an error reply is zero at first, and then doubles from minBackoff to half of StallTimeout.
+	minBackoff = 25 * time.Millisecond
+	// maxSurplusCount bounds the attempts beyond those that are needed. More than a volume may lose share one cause.
+	// Attempts above MaxCost get half as many.
+	maxSurplusCount = clustermap.ParityShardCount
+)
+
+// GetLateTime returns the lag at which an attempt is late, if its alternative has the given estimate.
+func GetLateTime(estimate time.Duration) time.Duration { return max(lateFactor*estimate, minLag) }
+
+// Option is one way to get a result.
+type Option[Key comparable] struct {
+	Key Key
+	// Address is that of the peer that does the work, or empty for work in this process.
+	Address string
+	// Estimate is the expected duration.
+	Estimate time.Duration
+	// Cost is the result of GetCost for all requests that the attempt causes.
+	Cost int
+	// IsLastResort lets the option start at a silent peer if nothing else can, because every mark may be wrong.
+	IsLastResort bool
+}
+
+// Demand is what an operation still needs.
+type Demand[Key comparable] struct {
+	// Count is the number of missing results.
+	Count int
+	// Window, if nonzero, bounds the attempts in flight that are not late.
+	Window int
+	// Options are in order of preference.
+	Options iter.Seq[Option[Key]]
+}
+
+// Policy describes an operation.
+type Policy struct {
+	// Deadline, if nonzero, lets an option be retried. Once a peer has replied with an error, no attempt starts after it.
+	Deadline time.Time
+	// Widens is for small requests of which only a few peers may answer. While the budget lasts, each finished
+	// attempt adds one to the demand, and each late one lateFactor-1.
+	Widens bool
+}
+
+// Status is an attempt in flight as of one decision.
+type Status struct {
+	// IsSilent is set if its peer is.
+	IsSilent bool
+	// Estimate is that of its option.
+	Estimate time.Duration
+	// IdleTime and RemainingTime are those of peertable.Transfer.GetProgress.
+	Age, IdleTime, RemainingTime time.Duration
+}
+
+// getLag returns how far the attempt is behind. One that makes progress must have twice as long to go.
+func (s Status) getLag() time.Duration { return max(s.IdleTime, min(s.Age, s.RemainingTime/2)) }
+
+// Decision is the next step. With neither Start nor WakeTime, only a result or a new option can help.
+type Decision[Key comparable] struct {
+	Start *Option[Key]
+	// MaxDuration is nonzero if Start is optional. The attempt helps only if it takes less.
+	MaxDuration time.Duration
+	// IsHedge is set if Start is optional because enough attempts are in flight.
+	IsHedge bool
+	// WakeTime, if nonzero, is when the decision changes without an event.
+	WakeTime time.Time
+	// IsBlocked is set if the attempts in flight at responsive peers cannot meet the demand, and none starts now.
+	IsBlocked bool
+	// IsFinal is set if no attempt will start any more, whatever the options.
+	IsFinal bool
+}
+
+// Outcome classifies the end of an attempt.
+type Outcome uint8
+
+const (
+	// Succeeded means that the attempt has delivered a result.
+	Succeeded Outcome = iota
+	// Misrouted means that the peer has failed or was the wrong one, so that another is the remedy.
+	Misrouted
+	// Refused means that the peer is overloaded. Every further attempt is optional.
+	Refused
+	// Failed is any other error reply, which other peers may well repeat.
+	Failed
+)
+
+// Classify returns the outcome of an attempt that has ended with err, which may be nil.
+func Classify(err error) Outcome {
+	if err == nil {
+		return Succeeded
+	}
+	switch errcode.Classify(err) {
+	case errcode.Moved, errcode.Busy, errcode.WrongServer, errcode.Unreachable:
+		return Misrouted
+	case errcode.Overloaded, errcode.TooLarge:
+		return Refused
+	default:
+		return Failed
+	}
+}
+
+type optionState struct {
+	attemptCount int
+	isPending    bool
+	// The other fields describe the attempt in flight.
+	startTime time.Time
+	// hedgeDuration is Decision.MaxDuration if the attempt runs beside those that are needed, and otherwise zero.
+	hedgeDuration time.Duration
+	// charge is what it has taken from the budget.
+	charge int
+}
+
+// Plan is the state of one operation. It is not safe for concurrent use.
+type Plan[Key comparable] struct {
+	Policy
+	Budget *Budget
+
+	options       map[Key]optionState
+	finishedCount int
+	backoff       time.Duration
+	// retryTime is the end of the backoff, and hedgeTime that of the pause after a refused hedge.
+	retryTime, hedgeTime time.Time
+	// refusalTime is the start of the first refused attempt that was needed.
+	refusalTime time.Time
+}
+
+// CountAttempts returns the number of attempts at key that have started.
+func (p *Plan[Key]) CountAttempts(key Key) int { return p.options[key].attemptCount }
+
+// WasRefused reports whether an attempt that was needed has ended as Refused.
+func (p *Plan[Key]) WasRefused() bool { return !p.refusalTime.IsZero() }
+
+// RecordStart registers an attempt that Decide has not chosen.
+func (p *Plan[Key]) RecordStart(key Key, startTime time.Time) {
+	p.recordStart(key, optionState{startTime: startTime})
+}
+
+func (p *Plan[Key]) recordStart(key Key, state optionState) {
+	if p.options == nil {
+		p.options = map[Key]optionState{}
+	}
+	state.attemptCount, state.isPending = p.options[key].attemptCount+1, true
+	p.options[key] = state
+}
+
+// RecordEnd registers the end of the attempt at key. A hedge that has succeeded was no waste, and is refunded.
+func (p *Plan[Key]) RecordEnd(now time.Time, key Key, outcome Outcome) {
+	state := p.options[key]
+	p.options[key] = optionState{attemptCount: state.attemptCount}
+	p.finishedCount++
+	switch {
+	case outcome == Succeeded:
+		p.Budget.Spend(-state.charge)
+		return
+	case outcome == Refused && state.hedgeDuration > 0:
+		p.Budget.Spend(-max(state.charge-GetCost(1, 0), 0))
+		p.hedgeTime = now.Add(min(2*state.hedgeDuration, StallTimeout))
+		return
+	case p.Deadline.IsZero() || outcome == Misrouted && state.attemptCount == 1:
+		// Without retries, the number of options bounds the attempts, and nothing needs a backoff.
+		return
+	case outcome == Refused && !p.WasRefused():
+		p.refusalTime = state.startTime
+	}
+	p.retryTime = now.Add(p.backoff)
+	p.backoff = min(max(2*p.backoff, minBackoff), StallTimeout/2)
+}
+
+// Decide returns the next step, and registers it if it is a start. pending describes the attempts in flight.
+func (p *Plan[Key]) Decide(now time.Time, demand Demand[Key], pending []Status, isSilent func(address string) bool) (decision Decision[Key]) {
+	pending = slices.DeleteFunc(pending, func(status Status) bool { return status.IsSilent })
+	isNeeded := len(pending) < demand.Count
+	decision.IsBlocked = isNeeded
+	next, found := p.chooseOption(demand, len(pending), isSilent)
+	if !found {
+		return decision
+	}
+	lateTime, retryTime := GetLateTime(next.Estimate), p.retryTime
+	// A refused attempt counts as a slow one: the alternative starts only when it would be a hedge.
+	if hedgeTime := p.refusalTime.Add(lateTime); p.WasRefused() && hedgeTime.After(retryTime) {
+		retryTime = hedgeTime
+	}
+	if !isNeeded && p.hedgeTime.After(retryTime) {
+		retryTime = p.hedgeTime
+	}
+	switch {
+	case p.backoff > 0 && (now.After(p.Deadline) || retryTime.After(p.Deadline)):
+		decision.IsFinal = true
+		return decision
+	case now.Before(retryTime):
+		decision.WakeTime = retryTime
+		return decision
+	}
+	charge := 0
+	if !isNeeded && p.Budget.CanSpend(now, next.Cost) {
+		charge = next.Cost
+	} else if !isNeeded {
+		lateTime = max(lateTime, StallTimeout)
+	}
+	if delay, isDue := p.getStartDelay(demand, pending, lateTime, next.Cost, charge > 0); !isDue {
+		if decision.IsBlocked = false; delay > 0 {
+			decision.WakeTime = now.Add(max(delay, minLag/lateFactor))
+		}
+		return decision
+	}
+	p.Budget.Spend(charge)
+	state, maxDuration := optionState{startTime: now, charge: charge}, p.getMaxDuration(now, pending, isNeeded)
+	if !isNeeded {
+		state.hedgeDuration = maxDuration
+	}
+	p.recordStart(next.Key, state)
+	return Decision[Key]{Start: &next, MaxDuration: maxDuration, IsHedge: !isNeeded}
+}
+
+// chooseOption returns the first option that may start. It returns none if too few remain to meet the demand,
+// so that an unreadable volume costs no transfer.
+func (p *Plan[Key]) chooseOption(demand Demand[Key], pendingCount int, isSilent func(string) bool) (next Option[Key], found bool) {
+	requiredCount, count := max(demand.Count-pendingCount, 1), 0
+	var lastResort *Option[Key]
+	for option := range demand.Options {
+		switch state := p.options[option.Key]; {
+		case state.isPending || state.attemptCount > 0 && p.Deadline.IsZero():
+		case !isSilent(option.Address):
+			if count++; count == 1 {
+				next = option
+			}
+			if count == requiredCount {
+				return next, true
+			}
+		case lastResort == nil && option.IsLastResort && (pendingCount == 0 || p.Widens):
+			lastResort = new(option)
+		}
+	}
+	if lastResort != nil {
+		return *lastResort, true
+	}
+	return next, false
+}
+
+// getStartDelay reports whether too few of the pending attempts are on time. If not, it returns the least time
+// until one is late, or zero if no further attempt may start.
+func (p *Plan[Key]) getStartDelay(demand Demand[Key], pending []Status, lateTime time.Duration, cost int, hasBudget bool) (delay time.Duration, isDue bool) {
+	timelyCount, surplusCount := 0, len(pending)-demand.Count
+	for _, status := range pending {
+		// A peer that was known to be slow is late only when it stalls. Hedging its ordinary requests would only spread its load tenfold.
+		if lag, lateTime := status.getLag(), max(lateTime, min(lateFactor*status.Estimate, StallTimeout)); lag < lateTime {
+			if timelyCount++; delay == 0 || lateTime-lag < delay {
+				delay = lateTime - lag
+			}
+		}
+	}
+	targetCount := demand.Count
+	switch {
+	case p.Widens && hasBudget:
+		targetCount += p.finishedCount + (lateFactor-1)*(len(p.options)-p.finishedCount-timelyCount)
+	case surplusCount >= maxSurplusCount, surplusCount >= maxSurplusCount/2 && cost > MaxCost:
+		return delay, false
+	case demand.Window > 0:
+		targetCount = min(targetCount, demand.Window)
+	}
+	return delay, timelyCount < targetCount
+}
+
+// getMaxDuration returns half of the time that the operation is expected to take without a new attempt.
+func (p *Plan[Key]) getMaxDuration(now time.Time, pending []Status, isNeeded bool) time.Duration {
+	if isNeeded && !p.WasRefused() {
+		return 0
+	}
+	expected := minLag
+	if isNeeded {
+		expected = max(expected, now.Sub(p.refusalTime))
+	}
+	for _, status := range pending {
+		expected = max(expected, status.IdleTime, status.RemainingTime)
+	}
+	return expected / 2
+}

@@ -1,0 +1,141 @@
+package peertable
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// A probed peer is silent after silenceFactor times its delay without a byte, within these bounds. The
+	// lower one lets a read pass 4 silent servers in turn within 2 seconds.
+	minSilenceTimeout = 200 * time.Millisecond
+	maxSilenceTimeout = 900 * time.Millisecond
+	silenceFactor     = 4
+	// A peer that has sent a byte within QuietTime needs no probe.
+	QuietTime = 25 * time.Millisecond
+	// A silent peer is probed every probeInterval while callers ask about it, and otherwise every
+	// idleProbeInterval. That exceeds the interval of polls, whose failures then replace the probes.
+	probeInterval     = 500 * time.Millisecond
+	idleProbeInterval = 3 * probeInterval
+	probeTimeout      = 2 * probeInterval
+)
+
+// IsSilent reports whether address has failed a call, or has left a probe unanswered, and has not replied since.
+// A slow request alone never makes a peer silent: skipping a busy server would turn each of its reads into 10.
+func (t *Table) IsSilent(address string) bool {
+	peer := t.findPeer(address)
+	if peer == nil || !peer.isSilent.Load() {
+		return false
+	}
+	setFlag(&peer.wasUsed)
+	setFlag(&peer.isInDemand)
+	return true
+}
+
+// GetSilenceDuration returns the time for which probes of address have had neither a reply nor a refusal.
+// A server that shuts down refuses them, and still finishes its requests.
+func (t *Table) GetSilenceDuration(address string) time.Duration {
+	if peer := t.findPeer(address); peer != nil {
+		return peer.getSilenceDuration(t.getTime())
+	}
+	return 0
+}
+
+func (p *Peer) getSilenceDuration(now time.Duration) time.Duration {
+	if probeTime := p.probeTime.Load(); probeTime > p.lastByteTime.Load() {
+		return now - time.Duration(probeTime)
+	}
+	return 0
+}
+
+// GetSilenceTimeout returns the time without a byte after which a probed address is silent.
+func (t *Table) GetSilenceTimeout(address string) time.Duration {
+	now := t.getTime()
+	delay := time.Duration(t.typicalDelay.getValue(now))
+	if peer := t.findPeer(address); peer != nil {
+		peer.mutex.Lock()
+		delay = max(delay, peer.getDelay(now))
+		peer.mutex.Unlock()
+	}
+	return min(max(silenceFactor*delay, minSilenceTimeout), maxSilenceTimeout)
+}
+
+// MarkFailed makes address silent until it replies to a probe or to any other call.
+func (t *Table) MarkFailed(address string) {
+	peer := t.GetPeer(address)
+	peer.recordFailure()
+	peer.startProbes()
+}
+
+// Watch finds out in the background whether address is silent, and reports whether that costs a new probe.
+func (t *Table) Watch(address string) (hasStartedProbe bool) {
+	return t.GetQuietDuration(address) >= QuietTime && t.GetPeer(address).startProbes()
+}
+
+func (p *Peer) recordFailure() {
+	p.failureTime.Store(int64(p.table.getTime()))
+	p.markSilent()
+}
+
+func (p *Peer) markSilent() {
+	if !p.isSilent.Swap(true) {
+		p.table.notifyChange()
+	}
+}
+
+func (p *Peer) startProbes() (hasStarted bool) {
+	if hasStarted = !p.isProbing.Load() && !p.isProbing.Swap(true); hasStarted {
+		go p.runProbes()
+	}
+	return hasStarted
+}
+
+// runProbes is the one probe loop. It ends when the peer is not silent, or has expired. It also runs in an
+// idle process, whose next operation would otherwise avoid a server that returned long ago.
+func (p *Peer) runProbes() {
+	t := p.table
+	if !p.isSilent.Load() {
+		p.startProbe()
+		if wait.Sleep(t.ctx, t.GetSilenceTimeout(p.address)) && p.getSilenceDuration(t.getTime()) > 0 {
+			p.markSilent()
+		}
+	}
+	// The first interval is short, because callers avoid a server that failed only once until it replies.
+	for interval := QuietTime; p.isSilent.Load() && wait.Sleep(t.ctx, interval); interval = probeInterval {
+		if t.findPeer(p.address) != p {
+			return
+		}
+		isDue := p.isInDemand.Swap(false) || interval == QuietTime || t.getTime()-time.Duration(p.failureTime.Load()) >= idleProbeInterval
+		if isDue && p.isSilent.Load() {
+			p.failureTime.Store(int64(t.getTime()))
+			p.startProbe()
+		}
+	}
+	if p.isProbing.Store(false); p.isSilent.Load() && t.ctx.Err() == nil {
+		p.startProbes()
+	}
+}
+
+// startProbe does not wait for the result, so a probe that a partition swallows does not delay the next.
+func (p *Peer) startProbe() {
+	if now := p.table.getTime(); p.getSilenceDuration(now) == 0 {
+		p.probeTime.Store(int64(now))
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(p.table.ctx, probeTimeout)
+		defer cancel()
+		if err := p.table.sendProbe(ctx, p.address); err != nil && !errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			p.probeTime.Store(0)
+			p.recordFailure()
+			p.startProbes()
+		}
+	}()
+}
+
+// GetQuietDuration returns the time since the last byte from address.
+func (t *Table) GetQuietDuration(address string) time.Duration {
+	return t.getTime() - time.Duration(t.GetPeer(address).lastByteTime.Load())
+}

@@ -1,0 +1,59 @@
+package peertable
+
+import (
+	"context"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+// maxQueuedDelay bounds the product of a peer's delay and the calls in its congestion window, and the wait
+// for a slot. With n clients and a service time s, the server's queue settles at sqrt(n * s * maxQueuedDelay).
+const maxQueuedDelay = time.Second
+
+var errCongested = errcode.Overloaded.Errorf("the server is overloaded: the request waited over %v for the replies to earlier ones", maxQueuedDelay)
+
+// AcquireSlot waits until the peer's congestion window admits a call, for which the caller must then call
+// ReleaseSlot. In the peer's own queues, excess reads would delay the polls and the probes until leases expire.
+func (p *Peer) AcquireSlot(ctx context.Context) error {
+	if len(p.queueHead) == 0 && p.tryAcquireSlot() {
+		return nil
+	}
+	timeout := time.After(maxQueuedDelay)
+	select {
+	case p.queueHead <- struct{}{}:
+		defer func() { <-p.queueHead }()
+	case <-timeout:
+		return errCongested
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for !p.tryAcquireSlot() {
+		select {
+		case <-p.slotReleased:
+		case <-timeout:
+			return errCongested
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (p *Peer) tryAcquireSlot() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.slotCount > 0 && time.Duration(p.slotCount)*p.getDelay(p.table.getTime()) >= maxQueuedDelay {
+		return false
+	}
+	p.slotCount++
+	return true
+}
+
+// ReleaseSlot ends a call of AcquireSlot.
+func (p *Peer) ReleaseSlot() {
+	p.mutex.Lock()
+	p.slotCount--
+	p.mutex.Unlock()
+	p.slotReleased.Notify()
+}
