@@ -5,6 +5,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
@@ -65,7 +66,8 @@ type ReadBlocksRequest struct {
 	Offset     int64                 `cbor:"4,keyasint"`
 	Length     int64                 `cbor:"5,keyasint"`
 	// Verify has the same meaning as in ReadRangeRequest.
-	Verify bool `cbor:"6,keyasint,omitempty"`
+	Verify bool              `cbor:"6,keyasint,omitempty"`
+	Class  ioscheduler.Class `cbor:"7,keyasint"`
 }
 
 // ReadBlocksResponse precedes the blocks.
@@ -86,6 +88,7 @@ type WriteBlocksRequest struct {
 	InstallID clustermap.InstallID `cbor:"1,keyasint"`
 	Offset    int64                `cbor:"2,keyasint"`
 	Checksums []byte               `cbor:"3,keyasint"`
+	Class     ioscheduler.Class    `cbor:"4,keyasint"`
 }
 
 // TransferRequest names a transfer.

@@ -2,13 +2,14 @@ package transport
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -49,20 +50,25 @@ func (t *fileTransfer) sendFrame(fileDescriptor uintptr) {
 		t.err = newSectionError(t.section, cmp.Or(err, io.EOF), false)
 		return
 	}
-	// sendfile reads in steps of 64 KiB, which the kernel takes for a sequential scan and follows with
-	// readahead far past the section. This hint makes one read of exactly the section instead.
-	_ = unix.Fadvise(t.fileDescriptor, t.section.Offset, t.section.Length, unix.FADV_WILLNEED)
 	t.connection.extendWriteDeadline()
 	// With MSG_MORE, the header shares a packet with the section.
 	if _, t.err = t.socket.sendAll(nil, t.parts, unix.MSG_MORE); t.err != nil {
 		return
 	}
-	if err := t.socket.raw.Write(t.fillSocket); err != nil {
-		t.err = err
+	for end := t.section.Offset + t.section.Length; ; {
+		t.section.Length = min(end-t.section.Offset, vfs.MaxLoadSize)
+		if err := t.socket.raw.Write(t.fillSocket); err != nil {
+			t.err = err
+		}
+		if t.err != nil || t.section.Offset == end {
+			return
+		}
+		// The first part was loaded before the header. The others cannot be refused, and sendfile reports their errors.
+		_ = vfs.Section{File: t.section.File, Offset: t.section.Offset, Length: end - t.section.Offset, Class: ioscheduler.Required}.Load(context.Background())
 	}
 }
 
-// fillSocket writes until the frame is complete or has failed. It returns false if the socket is full.
+// fillSocket writes until t.section is sent, or has failed. It returns false if the socket is full.
 func (t *fileTransfer) fillSocket(socketDescriptor uintptr) (isDone bool) {
 	for t.section.Length > 0 {
 		err := t.sendSection(int(socketDescriptor))
@@ -79,9 +85,6 @@ func (t *fileTransfer) fillSocket(socketDescriptor uintptr) (isDone bool) {
 
 // sendSection passes an explicit offset, so the file position that all readers share is not used.
 func (t *fileTransfer) sendSection(socketDescriptor int) error {
-	fileReadCount.Add(1)
-	defer fileReadCount.Add(-1)
-	defer t.section.Throttle.RecordRead(time.Now())
 	count, err := unix.Sendfile(socketDescriptor, t.fileDescriptor, &t.section.Offset, int(t.section.Length))
 	if errors.Is(err, unix.EIO) || err == nil && count == 0 {
 		return newSectionError(t.section, cmp.Or(err, io.EOF), true)

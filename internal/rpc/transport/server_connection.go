@@ -152,6 +152,9 @@ func (c *serverConnection) answerRequest(ctx context.Context, request incomingRe
 	response, err := c.server.invokeHandler(ctx, request)
 	defer request.call.Body.Release()
 	defer request.call.Reply.release()
+	if err == nil {
+		err = loadSection(ctx, request.call.Reply.Section)
+	}
 	if err != nil {
 		return c.writeError(request.header, err)
 	}
@@ -173,11 +176,8 @@ func (c *serverConnection) answerRequest(ctx context.Context, request incomingRe
 	return err
 }
 
-// admitReply bounds the memory and the threads that replies hold after their handlers have returned.
+// admitReply bounds the memory that replies hold after their handlers have returned.
 func admitReply(reply Body, reservation *admission.Reservation) error {
-	if reply.Section.Length > 0 && fileReadCount.Load() >= maxFileReadCount {
-		return errcode.Overloaded.Errorf("the server is overloaded: %d reads are waiting for its disks", maxFileReadCount)
-	}
 	if len(reply.Parts) == 0 {
 		return nil
 	}

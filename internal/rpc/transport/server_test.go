@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -65,35 +64,6 @@ func TestUnreadRepliesAreBounded(t *testing.T) {
 	require.ErrorIs(t, err, errcode.Overloaded)
 	_, _, err = echoMethod.CallWithBody(t.Context(), client, server.peer, nil, Body{Parts: [][]byte{make([]byte, 1<<20)}})
 	require.NoError(t, err)
-}
-
-type stalledFile struct {
-	vfs.File
-	resumed chan struct{}
-}
-
-func (f stalledFile) ReadAt(destination []byte, _ int64) (int, error) {
-	<-f.resumed
-	return len(destination), nil
-}
-
-func TestStalledDiskRefusesFurtherReads(t *testing.T) {
-	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
-	file := stalledFile{resumed: make(chan struct{})}
-	server.setReadReply(Body{Section: vfs.Section{File: file, Length: 1}}, nil)
-	callRead := func() error {
-		_, err := readMethod.Call(t.Context(), client, server.peer, nil)
-		return err
-	}
-	var group errgroup.Group
-	for range maxFileReadCount {
-		group.Go(callRead)
-	}
-	require.Eventually(t, func() bool { return fileReadCount.Load() == maxFileReadCount }, testTimeout, pollInterval)
-	require.ErrorIs(t, callRead(), errcode.Overloaded)
-	require.NoError(t, server.callEcho(t.Context(), client))
-	close(file.resumed)
-	require.NoError(t, group.Wait())
 }
 
 func TestStalledClientsAreDisconnected(t *testing.T) {

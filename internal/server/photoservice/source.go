@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -47,6 +48,7 @@ func (s *Service) findRange(request *protocol.ReadRangeRequest) (*protocol.ReadR
 		return nil, vfs.Section{}, err
 	}
 	section, err := s.shards.GetSection(volume, request.ShardIndex, request.Location)
+	section.Class = ioscheduler.RangeRead
 	s.traffic.shardReadBytes.Add(float64(section.Length))
 	return response, section, err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
@@ -76,8 +77,11 @@ func (r *logReader) readRange(ctx context.Context, server clustermap.ServerID, t
 	if server == r.node.ID {
 		// After a local error, the RPC distinguishes a damaged file from a closed one.
 		if section, err := request.FindRange(r.replicas.Find); err == nil {
-			if _, err := section.File.ReadAt(segment, section.Offset); err == nil {
-				return nil
+			section.Class = ioscheduler.Seal
+			if section.Load(ctx) == nil {
+				if _, err := section.File.ReadAt(segment, section.Offset); err == nil {
+					return nil
+				}
 			}
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -58,7 +57,6 @@ func (s *Store) readAnyCopy(selected selector, read func(*storedCopy) error) (er
 // errcode.Moved if there is no such shard, and errcode.NotFound only if id was never stored or is deleted.
 func (s *Store) Find(id photoid.ID, generation clustermap.Generation) (location protocol.NeedleLocation, err error) {
 	err = s.readAnyCopy(selector{volume: id.Volume, generation: generation, isAnyShard: true}, func(stored *storedCopy) error {
-		defer stored.directory.Throttle.RecordRead(time.Now())
 		entry, found, err := stored.file.FindNeedle(id)
 		switch {
 		case err != nil:
@@ -86,7 +84,6 @@ func (s *Store) hasChecksumMismatch(id photoid.ID) bool {
 func (s *Store) GetSection(volume clustermap.VolumeID, shardIndex int, location protocol.NeedleLocation) (section vfs.Section, err error) {
 	err = s.readAnyCopy(selector{volume: volume, generation: location.Generation, shardIndex: shardIndex}, func(stored *storedCopy) (err error) {
 		section, err = stored.file.GetSection(location.Offset, int64(location.RecordSize))
-		section.Throttle = stored.directory.Throttle
 		return err
 	})
 	return section, err
@@ -118,16 +115,14 @@ func (s *Store) getManifest(request *protocol.GetManifestRequest) (manifest *sha
 func (s *Store) getBlocks(ctx context.Context, request *protocol.ReadBlocksRequest) (blocks vfs.Section, checksums []byte, err error) {
 	selected := selector{volume: request.Volume, generation: request.Generation, shardIndex: request.ShardIndex}
 	err = s.readAnyCopy(selected, func(stored *storedCopy) (err error) {
-		if err := stored.directory.Throttle.WaitForStep(ctx); err != nil {
+		if blocks, checksums, err = stored.file.GetBlocks(request.Offset, request.Length); err != nil {
 			return err
 		}
-		if request.Verify {
-			if err := stored.file.VerifyBlocks(request.Offset, request.Length); err != nil {
-				return err
-			}
+		blocks.Class = request.Class
+		if err := blocks.Load(ctx); err != nil || !request.Verify {
+			return err
 		}
-		blocks, checksums, err = stored.file.GetBlocks(request.Offset, request.Length)
-		return err
+		return stored.file.VerifyBlocks(request.Offset, request.Length)
 	})
 	return blocks, checksums, err
 }

@@ -107,17 +107,15 @@ func newEndedTransferError(installID clustermap.InstallID) error {
 
 func (s *Store) writeBlocks(ctx context.Context, request *protocol.WriteBlocksRequest, blocks []byte) error {
 	transfer := s.renewTransfer(request.InstallID)
-	if transfer.stored != nil && len(blocks) > 0 {
-		if err := transfer.stored.directory.Throttle.WaitForStep(ctx); err != nil {
-			return err
-		}
-	}
 	transfer.mutex.RLock()
 	defer transfer.mutex.RUnlock()
 	if transfer.writer == nil {
 		return newEndedTransferError(request.InstallID)
 	}
 	err := transfer.writer.WriteBlocks(request.Offset, blocks, request.Checksums)
+	if err == nil {
+		err = transfer.writer.WriteBack(ctx, request.Class, request.Offset, int64(len(blocks)))
+	}
 	transfer.stored.directory.ReportError(err)
 	return err
 }

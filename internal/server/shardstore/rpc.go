@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
@@ -60,6 +61,7 @@ func (s *Store) FetchManifest(ctx context.Context, server clustermap.ServerID, v
 // FetchBlocks returns verified blocks of the shard that header describes from server, which may be this one.
 func (s *Store) FetchBlocks(ctx context.Context, server clustermap.ServerID, header *shard.Header, offset, length int64) (blocks *buffer.Buffer, err error) {
 	request := protocol.ReadBlocksRequest{Volume: header.Volume, Generation: header.Generation, ShardIndex: header.ShardIndex, Offset: offset, Length: length}
+	request.Class = ioscheduler.GetJobClass(ctx)
 	// The second request makes server verify the range and report a corrupt copy. It follows any
 	// error, because an unreadable sector during sendfile appears as a broken connection.
 	for _, request.Verify = range []bool{false, true} {
@@ -118,7 +120,7 @@ func (t *Transfer) Begin(ctx context.Context) error {
 // overlap. A call with no blocks only postpones the expiry of the transfer.
 func (t *Transfer) WriteBlocks(ctx context.Context, offset int64, blocks []byte) error {
 	n := t.store.node
-	request := &protocol.WriteBlocksRequest{InstallID: t.installID, Offset: offset, Checksums: t.Header.ComputeChecksums(offset, blocks)}
+	request := &protocol.WriteBlocksRequest{InstallID: t.installID, Offset: offset, Checksums: t.Header.ComputeChecksums(offset, blocks), Class: ioscheduler.GetJobClass(ctx)}
 	if t.server == n.ID {
 		return t.annotateError(t.store.writeBlocks(ctx, request, blocks))
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/progress"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
@@ -70,14 +71,11 @@ func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admiss
 	counter.TotalBytes.Add(bodySize)
 	for offset, length := int64(0), int64(0); offset < bodySize; offset += length {
 		length = min(s.node.Admission.GetStepSize(class, shard.ChunkSize), bodySize-offset)
-		if err := stored.directory.Throttle.WaitForStep(ctx); err != nil {
-			return err
-		}
 		finishStep, err := s.node.Admission.PaceStep(ctx, class)
 		if err != nil {
 			return err
 		}
-		err = file.VerifyBlocks(offset, length)
+		err = stored.directory.Scheduler.Run(ctx, ioscheduler.Scrub, func() error { return file.VerifyBlocks(offset, length) })
 		if finishStep(); err != nil {
 			return s.recordError(stored, err)
 		}

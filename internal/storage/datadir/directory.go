@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -31,8 +32,8 @@ const probeFileName = "probe"
 // Directory is one data directory, usually a disk.
 type Directory struct {
 	Path string
-	// Throttle is set if the directory was ever in service.
-	Throttle *vfs.Throttle
+	// Scheduler is set if the directory was ever in service.
+	Scheduler *ioscheduler.Scheduler
 
 	set  *Set
 	lock io.Closer
@@ -199,7 +200,7 @@ func (d *Directory) open() (err error) {
 	if err := d.set.FS.CreateDirectory(d.Path); err != nil {
 		return err
 	}
-	d.Throttle = d.set.FS.GetThrottle(d.Path)
+	d.Scheduler = d.set.FS.GetScheduler(d.Path)
 	if d.lock, err = d.set.FS.LockDirectory(d.Path); err != nil {
 		return err
 	}

@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"io"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -76,7 +78,21 @@ func (f *File) MarkCorrupt() error {
 
 // FindNeedle looks id up in the index.
 func (f *File) FindNeedle(id photoid.ID) (entry IndexEntry, found bool, err error) {
-	return f.index.Find(id)
+	index := f.index
+	index.Pages = lookupReader{f}
+	return index.Find(id)
+}
+
+// lookupReader reads the index for a client, so an overloaded disk may refuse it.
+type lookupReader struct{ *File }
+
+func (r lookupReader) ReadAt(page []byte, offset int64) (int, error) {
+	offset += r.bodyOffset + r.Header.GetDataSize(r.Header.ShardIndex)
+	section := vfs.Section{File: r.file, Offset: offset, Length: int64(len(page)), Class: ioscheduler.IndexRead}
+	if err := section.Load(context.Background()); err != nil {
+		return 0, err
+	}
+	return r.file.ReadAt(page, offset)
 }
 
 // ListNeedleIDs returns the IDs of the index in the order of photoid.Compare.
@@ -149,6 +165,10 @@ func (f *File) VerifyBlocks(offset, length int64) error {
 type paddedFile struct {
 	vfs.File
 	paddingOffset int64
+}
+
+func (f paddedFile) Load(ctx context.Context, class ioscheduler.Class, offset, length int64) error {
+	return vfs.Section{File: f.File, Offset: offset, Length: min(max(f.paddingOffset-offset, 0), length), Class: class}.Load(ctx)
 }
 
 func (f paddedFile) ReadAt(destination []byte, offset int64) (int, error) {

@@ -1,18 +1,20 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"os"
 	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 const bitsPerWord = 64
 
 // Writer fills a temporary file with blocks in any order, and installs it once it has them all.
-// Calls of WriteBlocks may overlap each other, but not Install or Abort.
+// Calls of WriteBlocks and WriteBack may overlap each other, but not Install or Abort.
 type Writer struct {
 	fs   vfs.FS
 	path string
@@ -20,6 +22,8 @@ type Writer struct {
 	// writtenBlocks is a bitmap, so that a repeated write does not count twice.
 	writtenBlocks     []atomic.Uint64
 	missingBlockCount atomic.Int64
+	// writeBackErr fails Install, whose sync may not repeat it.
+	writeBackErr atomic.Pointer[error]
 }
 
 // Create starts the file that Install renames to path. header must be valid.
@@ -65,7 +69,6 @@ func (w *Writer) WriteBlocks(offset int64, blocks, checksums []byte) error {
 	if _, err := file.file.WriteAt(checksums, file.checksumsOffset+getChecksumsSize(offset)); err != nil {
 		return err
 	}
-	file.file.StartWriteback(file.bodyOffset+offset, length)
 	for blockIndex := offset / BlockSize; blockIndex < (offset+length)/BlockSize; blockIndex++ {
 		if mask := uint64(1) << (blockIndex % bitsPerWord); w.writtenBlocks[blockIndex/bitsPerWord].Or(mask)&mask == 0 {
 			w.missingBlockCount.Add(-1)
@@ -74,10 +77,27 @@ func (w *Writer) WriteBlocks(offset int64, blocks, checksums []byte) error {
 	return nil
 }
 
+// WriteBack follows WriteBlocks. If the range reaches the end of a chunk, it sends the file up to there to the device,
+// so that small steps share one operation and Install has little left to write.
+func (w *Writer) WriteBack(ctx context.Context, class ioscheduler.Class, offset, length int64) error {
+	chunkEnd := (offset + length) / ChunkSize * ChunkSize
+	if chunkEnd <= offset {
+		return nil
+	}
+	err := w.file.file.WriteBack(ctx, class, w.file.bodyOffset+chunkEnd)
+	if err != nil {
+		w.writeBackErr.Store(&err)
+	}
+	return err
+}
+
 // Install makes the file durable under its final name and returns it open. After an error, call Abort.
 func (w *Writer) Install() (*File, error) {
 	if count := w.missingBlockCount.Load(); count > 0 {
 		return nil, errcode.Conflict.Errorf("shard %d of volume %s lacks %d blocks", w.file.Header.ShardIndex, w.file.Header.Volume, count)
+	}
+	if err := w.writeBackErr.Load(); err != nil {
+		return nil, *err
 	}
 	if err := vfs.InstallFile(w.fs, w.file.file, w.path+vfs.TemporarySuffix, w.path); err != nil {
 		return nil, err

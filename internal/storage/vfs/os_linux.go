@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -9,11 +10,12 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
-	"syscall"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 )
 
 // Files hold photo cookies, so only their owner may read them.
@@ -36,7 +38,7 @@ func openFile(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{file}, nil
+	return &osFile{File: file, scheduler: getScheduler(file.Stat())}, nil
 }
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
@@ -113,29 +115,16 @@ func identifyFileSystem(path string) string {
 	return fmt.Sprintf("%s/%d:%d", bytes.TrimSpace(bootID), unix.Major(stat.Dev), unix.Minor(stat.Dev))
 }
 
-// throttles maps the number of a device to its *Throttle.
-var throttles sync.Map
-
-func (osFS) GetThrottle(path string) *Throttle { return getThrottle(os.Stat(path)) }
-
-// getThrottle returns an unshared throttle after statErr, which the next use of the file reports.
-func getThrottle(info os.FileInfo, statErr error) *Throttle {
-	if statErr != nil {
-		return NewThrottle()
-	}
-	device := info.Sys().(*syscall.Stat_t).Dev
-	throttle, found := throttles.Load(device)
-	if !found {
-		throttle, _ = throttles.LoadOrStore(device, NewThrottle())
-	}
-	return throttle.(*Throttle)
+type osFile struct {
+	*os.File
+	scheduler *ioscheduler.Scheduler
+	// loadCount is the number of calls of Load that are waiting for the device.
+	loadCount atomic.Int32
 }
-
-type osFile struct{ *os.File }
 
 // callDirect opens a second descriptor, because O_DIRECT on the first would apply to concurrent reads.
 // unix.EINVAL means that nothing was transferred, and that the first descriptor may work.
-func (f osFile) callDirect(operation string, call func(int, []byte, int64) (int, error), data []byte, offset int64) (count int, err error) {
+func (f *osFile) callDirect(operation string, call func(int, []byte, int64) (int, error), data []byte, offset int64) (count int, err error) {
 	err = f.callWithDescriptor(operation, func(descriptor int) error {
 		direct, err := unix.Open("/proc/self/fd/"+strconv.Itoa(descriptor), unix.O_RDWR|unix.O_DIRECT|unix.O_CLOEXEC, 0)
 		if err != nil {
@@ -148,14 +137,14 @@ func (f osFile) callDirect(operation string, call func(int, []byte, int64) (int,
 	return max(count, 0), err
 }
 
-func (f osFile) ReadDirectAt(destination []byte, offset int64) (int, error) {
+func (f *osFile) ReadDirectAt(destination []byte, offset int64) (int, error) {
 	prefixSize := offset % DirectAlignment
 	blocks := buffer.Get(AlignUp(int(prefixSize) + len(destination)))
 	defer blocks.Release()
 	count, err := f.callDirect("pread", unix.Pread, blocks.Bytes, offset-prefixSize)
 	if errors.Is(err, unix.EINVAL) {
 		f.DropCache()
-		return f.ReadAt(destination, offset)
+		return f.File.ReadAt(destination, offset)
 	}
 	if err != nil {
 		return 0, err
@@ -163,52 +152,31 @@ func (f osFile) ReadDirectAt(destination []byte, offset int64) (int, error) {
 	return bytes.NewReader(blocks.Bytes[:count]).ReadAt(destination, prefixSize)
 }
 
-func (f osFile) WriteDirectAt(data []byte, offset int64) error {
-	writtenCount, err := f.callDirect("pwrite", unix.Pwrite, data, offset)
+func (f *osFile) WriteDirectAt(data []byte, offset int64) error {
+	var writtenCount int
+	err := f.scheduler.Run(context.Background(), ioscheduler.Required, func() (err error) {
+		writtenCount, err = f.callDirect("pwrite", unix.Pwrite, data, offset)
+		return err
+	})
 	if err == nil || errors.Is(err, unix.EINVAL) {
 		_, err = f.WriteAt(data[writtenCount:], offset+int64(writtenCount))
 	}
 	return err
 }
 
-func (f osFile) Sync() error {
-	if err := getThrottle(f.Stat()).runWriteback(f.writeBack); err != nil {
-		return err
-	}
-	return f.callWithDescriptor("fdatasync", unix.Fdatasync)
-}
-
-// writeBack waits until the dirty pages have reached the device. A later fdatasync does not repeat its error.
-func (f osFile) writeBack() error {
-	err := f.callWithDescriptor("sync_file_range", func(descriptor int) error {
-		return unix.SyncFileRange(descriptor, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-	})
-	if errors.Is(err, errors.ErrUnsupported) {
-		return nil
-	}
-	return err
-}
-
-func (f osFile) Preallocate(offset, length int64) {
+func (f *osFile) Preallocate(offset, length int64) {
 	// The writes that follow report a full disk.
 	_ = f.callWithDescriptor("fallocate", func(descriptor int) error {
 		return unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	})
 }
 
-func (f osFile) StartWriteback(offset, length int64) {
-	// The Sync that follows reports any write error.
-	_ = f.callWithDescriptor("sync_file_range", func(descriptor int) error {
-		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE)
-	})
-}
-
-func (f osFile) DropCache() {
+func (f *osFile) DropCache() {
 	// It fails only for a closed file, which the read that follows reports.
 	_ = f.callWithDescriptor("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) })
 }
 
-func (f osFile) Size() (int64, error) {
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err
@@ -217,7 +185,7 @@ func (f osFile) Size() (int64, error) {
 }
 
 // callWithDescriptor keeps the descriptor open during call, so a concurrent Close cannot recycle it.
-func (f osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
+func (f *osFile) callWithDescriptor(operation string, call func(descriptor int) error) error {
 	raw, err := f.SyscallConn()
 	if err != nil {
 		return err

@@ -2,13 +2,13 @@
 package vfs
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
-	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 )
 
 // TemporarySuffix ends the name of a file that is not installed yet and can be removed after a restart.
@@ -36,8 +36,8 @@ type FS interface {
 	// LockDirectory takes an exclusive lock, and fails at once if another owner holds it.
 	LockDirectory(path string) (io.Closer, error)
 	GetUsage(path string) (Usage, error)
-	// GetThrottle returns the throttle of the disk that holds path. The Sync of its files obeys it.
-	GetThrottle(path string) *Throttle
+	// GetScheduler returns the scheduler of the disk that holds path. Its files pass their device operations to it.
+	GetScheduler(path string) *ioscheduler.Scheduler
 	// GetMounts describes the mount points for path, which need not exist. With an error, Expected may be incomplete.
 	GetMounts(path string) (Mounts, error)
 	// RecordMountPoint durably adds mountPoint to Mounts.Expected. The record is kept by the host, not under mountPoint.
@@ -50,6 +50,7 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	// ReadDirectAt is ReadAt from the device. It leaves the page cache as it is if the file system supports that.
+	// The caller schedules it.
 	ReadDirectAt(destination []byte, offset int64) (int, error)
 	// WriteDirectAt is WriteAt, but bypasses the page cache if the file system supports that and the write
 	// has DirectAlignment. It still needs a Sync, and must not be concurrent with another write.
@@ -59,8 +60,9 @@ type File interface {
 	Sync() error
 	// Preallocate asks for contiguous space for a range, and leaves the size as it is. It guarantees nothing.
 	Preallocate(offset, length int64)
-	// StartWriteback starts writing a range to the device without waiting. It guarantees nothing.
-	StartWriteback(offset, length int64)
+	// WriteBack sends the contents before endOffset, or all if it is zero, to the device. It makes nothing
+	// durable. A later Sync may not repeat its error.
+	WriteBack(ctx context.Context, class ioscheduler.Class, endOffset int64) error
 	// DropCache evicts the synced contents from the page cache, so that the next read uses the device.
 	DropCache()
 	Truncate(size int64) error
@@ -91,26 +93,6 @@ type Usage struct {
 	FreeBytes     int64
 	// FileSystem identifies the file system among those of all machines, or is empty.
 	FileSystem string
-}
-
-// Section is a byte range of an open file. Reading it fails if the file is closed first.
-type Section struct {
-	File   File
-	Offset int64
-	Length int64
-	// Throttle is set if a client waits for the section. Each read of File is recorded in it.
-	Throttle *Throttle
-}
-
-// Read returns the bytes of s in a pooled buffer.
-func (s Section) Read() (*buffer.Buffer, error) {
-	defer s.Throttle.RecordRead(time.Now())
-	contents := buffer.Get(int(s.Length))
-	if _, err := s.File.ReadAt(contents.Bytes, s.Offset); err != nil {
-		contents.Release()
-		return nil, err
-	}
-	return contents, nil
 }
 
 // ReadFile returns the contents of the file at path.

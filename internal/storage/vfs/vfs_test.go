@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -32,7 +33,7 @@ func TestFileOperations(t *testing.T) {
 		_, err = file.WriteAt([]byte("ab"), 2)
 		require.NoError(t, err)
 		require.NoError(t, file.WriteDirectAt([]byte("cd"), 4))
-		file.StartWriteback(0, 6)
+		require.NoError(t, file.WriteBack(t.Context(), ioscheduler.Seal, 6))
 		require.NoError(t, file.Truncate(5))
 		require.NoError(t, file.Truncate(6))
 		file.Preallocate(0, 1<<20)

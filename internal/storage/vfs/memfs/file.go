@@ -1,10 +1,13 @@
 package memfs
 
 import (
+	"context"
 	"io"
 	"io/fs"
 	"slices"
 	"syscall"
+
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 )
 
 type inode struct {
@@ -114,7 +117,7 @@ func (f *file) Sync() error {
 
 func (f *file) Preallocate(_, _ int64) {}
 
-func (f *file) StartWriteback(_, _ int64) {}
+func (f *file) WriteBack(context.Context, ioscheduler.Class, int64) error { return nil }
 
 func (f *file) DropCache() { _ = f.dropCache() }
 

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -207,5 +208,5 @@ func (f *FS) countFreeBytes() int64 {
 	return max(freeBytes, 0)
 }
 
-// GetThrottle implements vfs.FS. Each call returns a new throttle, which Sync ignores.
-func (*FS) GetThrottle(string) *vfs.Throttle { return vfs.NewThrottle() }
+// GetScheduler implements vfs.FS. Each call returns a new scheduler, which the files do not use.
+func (*FS) GetScheduler(string) *ioscheduler.Scheduler { return ioscheduler.New() }

@@ -1,0 +1,62 @@
+// Package ioscheduler orders the work of a disk, and paces jobs beside foreground work. See "Pacing" in
+// docs/lifecycle.md.
+package ioscheduler
+
+import "context"
+
+// Class is a kind of work. Requests between servers carry its value.
+type Class uint8
+
+// The classes before UrgentRepair are foreground work.
+const (
+	// Read is a photo for which a client waits.
+	Read Class = iota
+	// RangeRead is one of the 10 inputs of a reconstruction.
+	RangeRead
+	// IndexRead precedes a Read.
+	IndexRead
+	// Required is a write, or a read whose caller cannot handle a refusal.
+	Required
+	// UrgentRepair restores data that has little redundancy left.
+	UrgentRepair
+	Repair
+	Seal
+	Move
+	Scrub
+	classCount
+)
+
+// IsJob reports whether c is background work. An unknown value counts as Scrub.
+func (c Class) IsJob() bool { return c >= UrgentRepair }
+
+func (c Class) isClientRead() bool { return c < Required }
+
+// getRank returns the position of c in a disk's queue. A reconstruction waits for the slowest of its ranges, so
+// they are first. A lookup follows the reads, so that an overloaded disk refuses a request before it has cost anything.
+func (c Class) getRank() int {
+	switch c {
+	case RangeRead:
+		return 0
+	case Read:
+		return 1
+	case IndexRead, Required:
+		return 2
+	default:
+		return 3
+	}
+}
+
+type classKey struct{}
+
+// WithJobClass returns a context for the steps of a job of class.
+func WithJobClass(ctx context.Context, class Class) context.Context {
+	return context.WithValue(ctx, classKey{}, class)
+}
+
+// GetJobClass returns the class that WithJobClass has set, or Repair.
+func GetJobClass(ctx context.Context) Class {
+	if class, found := ctx.Value(classKey{}).(Class); found {
+		return class
+	}
+	return Repair
+}

@@ -1,0 +1,155 @@
+package ioscheduler
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+const (
+	// The number of operations in the device adapts between minDepth and maxDepth, so that their mean duration
+	// is targetDuration. The others wait in the scheduler, where they can be reordered and cancelled.
+	minDepth, maxDepth = 4, 64
+	targetDuration     = 25 * time.Millisecond
+	// rankDelay is the time by which each step in rank postpones an operation, so no class can starve another.
+	rankDelay = 100 * time.Millisecond
+	// queueTimeout is the longest wait. A client's read is then refused, and any other operation starts.
+	queueTimeout = 500 * time.Millisecond
+)
+
+var (
+	errOverloaded = errcode.Overloaded.Errorf("the server is overloaded: a read has waited %s for its disk", queueTimeout)
+	errStalled    = errcode.Unavailable.Errorf("the disk has completed no operation for %s", queueTimeout)
+)
+
+// Scheduler admits the operations of one disk to the device. It delays nothing on a disk from which no client has
+// read lately. Page cache hits do not pass it. It is safe for concurrent use.
+type Scheduler struct {
+	pacer *Pacer
+
+	mutex sync.Mutex
+	depth float64
+	// runningCount includes runningOtherCount, the operations that are not clients' reads.
+	runningCount, runningOtherCount int
+	completionCount                 uint64
+	// waiters is sorted by dueTime.
+	waiters []*waiter
+}
+
+type waiter struct {
+	ctx     context.Context
+	class   Class
+	dueTime time.Time
+	// started is closed when the waiter leaves the queue and counts as running.
+	started chan struct{}
+}
+
+// New returns the scheduler of an idle disk.
+func New() *Scheduler { return &Scheduler{pacer: newPacer(maxDiskStepCost), depth: minDepth} }
+
+// IsServingClients reports whether a client's read has used the device lately.
+func (s *Scheduler) IsServingClients() bool { return s.pacer.hasForegroundWork() }
+
+// Run calls operation, which blocks until the device has completed it and must not call Run. It returns an error
+// instead if ctx has ended, or if a client's read has waited for queueTimeout: errcode.Overloaded from a busy
+// disk, and errcode.Unavailable from a stalled one.
+func (s *Scheduler) Run(ctx context.Context, class Class, operation func() error) error {
+	switch {
+	case class.isClientRead():
+		arrivalTime := time.Now()
+		s.pacer.extendForegroundWindow()
+		defer func() { s.pacer.RecordForeground(time.Since(arrivalTime)) }()
+	case class.IsJob():
+		finishStep, err := s.pacer.StartStep(ctx, class)
+		if err != nil {
+			return err
+		}
+		defer finishStep()
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if !s.IsServingClients() {
+		return operation()
+	}
+	if err := s.waitForDevice(ctx, class); err != nil {
+		return err
+	}
+	defer s.finishOperation(class, time.Now())
+	return operation()
+}
+
+// waitForDevice counts the caller as running, unless it returns an error.
+func (s *Scheduler) waitForDevice(ctx context.Context, class Class) error {
+	queued := &waiter{ctx: ctx, class: class, started: make(chan struct{})}
+	queued.dueTime = time.Now().Add(time.Duration(class.getRank()) * rankDelay)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := sort.Search(len(s.waiters), func(index int) bool { return s.waiters[index].dueTime.After(queued.dueTime) })
+	s.waiters = slices.Insert(s.waiters, index, queued)
+	s.startWaiters()
+	completionCount := s.completionCount
+
+	s.mutex.Unlock()
+	select {
+	case <-queued.started:
+	case <-ctx.Done():
+	case <-time.After(queueTimeout):
+	}
+	s.mutex.Lock()
+
+	select {
+	case <-queued.started:
+		return nil
+	default:
+		s.waiters = slices.DeleteFunc(s.waiters, func(other *waiter) bool { return other == queued })
+	}
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case !class.isClientRead():
+		s.addRunning(class, 1)
+		return nil
+	case s.completionCount == completionCount:
+		return errStalled
+	}
+	return errOverloaded
+}
+
+// startWaiters keeps half of the depth for clients' reads, because a write can take much longer than a read.
+func (s *Scheduler) startWaiters() {
+	for index := 0; index < len(s.waiters) && s.runningCount < int(s.depth); {
+		next := s.waiters[index]
+		if next.ctx.Err() != nil || !next.class.isClientRead() && s.runningOtherCount >= int(s.depth)/2 {
+			index++
+			continue
+		}
+		s.waiters = slices.Delete(s.waiters, index, index+1)
+		s.addRunning(next.class, 1)
+		close(next.started)
+	}
+}
+
+func (s *Scheduler) addRunning(class Class, count int) {
+	s.runningCount += count
+	if !class.isClientRead() {
+		s.runningOtherCount += count
+	}
+}
+
+func (s *Scheduler) finishOperation(class Class, startTime time.Time) {
+	headroom := 1 - float64(time.Since(startTime))/float64(targetDuration)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.completionCount++
+	s.addRunning(class, -1)
+	// A short operation is evidence for a greater depth only if the depth is in use.
+	if headroom < 0 || len(s.waiters) > 0 {
+		s.depth = min(max(s.depth+headroom/s.depth, minDepth), maxDepth)
+	}
+	s.startWaiters()
+}

@@ -1,0 +1,55 @@
+package vfs
+
+import (
+	"context"
+	"io"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
+)
+
+const coldFileSize = 8 << 20
+
+// createColdFile returns a file that has its own scheduler and no cached page.
+func createColdFile(t *testing.T) *osFile {
+	created, err := OS.Create(filepath.Join(t.TempDir(), "file"))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, created.Close()) })
+	file := created.(*osFile)
+	file.scheduler = ioscheduler.New()
+	_, err = file.WriteAt(make([]byte, coldFileSize), 0)
+	require.NoError(t, err)
+	require.NoError(t, file.Sync())
+	wasCached := file.isCached(0, coldFileSize)
+	if file.DropCache(); !wasCached || file.isCached(0, 1) {
+		t.Skip("the kernel lacks cachestat, or the file system keeps its files in memory")
+	}
+	return file
+}
+
+func TestOnlyCacheMissPassesScheduler(t *testing.T) {
+	file := createColdFile(t)
+	section := Section{File: file, Offset: 100_000, Length: 300_000}
+	expiredCtx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, section.Load(expiredCtx), context.Canceled)
+	require.False(t, file.isCached(section.Offset, 1))
+	require.NoError(t, section.Load(t.Context()))
+	require.NoError(t, section.Load(expiredCtx))
+	require.ErrorIs(t, Section{File: file, Offset: coldFileSize, Length: 1}.Load(t.Context()), io.EOF)
+}
+
+func TestOnlyJobsReadAhead(t *testing.T) {
+	const length = 128 << 10
+	file := createColdFile(t)
+	for offset := int64(0); offset < 4*length; offset += length {
+		require.NoError(t, Section{File: file, Offset: offset, Length: length}.Load(t.Context()))
+		require.False(t, file.isCached(offset+length, 1))
+	}
+	require.NoError(t, Section{File: file, Offset: 4 * length, Length: length, Class: ioscheduler.Repair}.Load(t.Context()))
+	require.True(t, file.isCached(5*length, 1))
+	require.False(t, file.isCached(4*length+jobReadaheadSize, 1))
+}

@@ -1,0 +1,48 @@
+package vfs
+
+import (
+	"context"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
+)
+
+const (
+	// MaxLoadSize bounds the time for which one read of a large photo occupies the device.
+	MaxLoadSize = 2 << 20
+	// jobReadaheadSize lets several small steps of a job share one operation of the device.
+	jobReadaheadSize = 1 << 20
+)
+
+// Section is a byte range of an open file. Reading it fails if the file is closed first.
+type Section struct {
+	File   File
+	Offset int64
+	Length int64
+	// Class is the class in which Load waits for the disk.
+	Class ioscheduler.Class
+}
+
+// loader is a File that has a page cache.
+type loader interface {
+	Load(ctx context.Context, class ioscheduler.Class, offset, length int64) error
+}
+
+// Load returns once the first MaxLoadSize bytes of s are in the page cache. It fails as a read does, or as
+// ioscheduler.Scheduler.Run does. A caller with a deadline calls it before it reads or sends s.
+func (s Section) Load(ctx context.Context) error {
+	if file, hasCache := s.File.(loader); hasCache {
+		return file.Load(ctx, s.Class, s.Offset, min(s.Length, MaxLoadSize))
+	}
+	return nil
+}
+
+// Read returns the bytes of s in a pooled buffer.
+func (s Section) Read() (*buffer.Buffer, error) {
+	contents := buffer.Get(int(s.Length))
+	if _, err := s.File.ReadAt(contents.Bytes, s.Offset); err != nil {
+		contents.Release()
+		return nil, err
+	}
+	return contents, nil
+}
