@@ -91,6 +91,7 @@ func (c *Config) validate() error {
 	p.CheckCondition(c.Partition.Count == 1 || c.Workload.Traffic.LoadFraction == 0,
 		"several drivers cannot measure the healthy peak together; set traffic.rate_per_s or traffic.closed_loop_concurrency")
 	p.CheckCondition(len(c.Workload.Background) == 0, "background streams need a local cluster, not --endpoints")
+	p.CheckCondition(c.Partition.Count == 1 || c.Workload.Traffic.MinDuration == 0, "traffic.min_duration_s needs a single driver")
 	isComplete := c.hasPhase(PhaseLoad) && c.hasPhase(PhaseTraffic) && c.hasPhase(PhaseAudit)
 	p.CheckCondition(c.DatasetPath != "" || isComplete || slices.Equal(c.Phases, []string{PhaseSeal}),
 		"--dataset is required to run the load, traffic and audit phases separately")

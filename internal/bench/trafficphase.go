@@ -21,6 +21,8 @@ const (
 	preparationDuration = 500 * time.Millisecond
 )
 
+var errJobsEnded = errors.New("every job has ended")
+
 func (r *runner) runTraffic(ctx context.Context) error {
 	if err := r.prepareDataset(ctx); err != nil {
 		return err
@@ -134,12 +136,17 @@ func (r *runner) recordTrafficWithFaults(ctx context.Context, plan traffic.Plan)
 			}
 		})
 	}
+	trafficContext, stopTraffic := context.WithCancelCause(ctx)
+	defer stopTraffic(nil)
 	faults.Go(func() {
-		if err := injector.ApplyFaults(ctx, plan.GetInterval(), r.Workload.Faults); err != nil {
+		earliestEnd := plan.Start.Add(cmp.Or(plan.MinDuration, plan.Duration).Duration())
+		if err := injector.ApplyFaults(ctx, plan.GetInterval(), earliestEnd, r.Workload.Faults); err != nil {
 			cancel(err)
+		} else if plan.MinDuration > 0 {
+			stopTraffic(errJobsEnded)
 		}
 	})
-	if err := r.recordTraffic(ctx, plan); err != nil {
+	if err := r.recordTraffic(trafficContext, plan); err != nil && !errors.Is(err, errJobsEnded) {
 		cancel(err)
 	}
 	if faults.Wait(); ctx.Err() != nil {

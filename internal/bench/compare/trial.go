@@ -1,7 +1,6 @@
 package compare
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -16,12 +15,6 @@ import (
 
 const (
 	zipfExponent = 0.99
-	// The first warm-up of a measure lasts warmUpFactor times Config.Duration, up to maxWarmUpDuration. New processes
-	// and readers need seconds to grow their heaps, connect and fetch maps. See journal/benchmark-method.md.
-	warmUpFactor      = 3
-	maxWarmUpDuration = 6 * time.Second
-	// popularityWarmUpDuration follows a change of the popularity alone.
-	popularityWarmUpDuration = 500 * time.Millisecond
 	// maxTaskDuration bounds a seal, repair or scrub.
 	maxTaskDuration = 10 * time.Minute
 
@@ -155,15 +148,6 @@ func (t *trial) newReadPlan(label label, duration time.Duration, rate float64) t
 	plan := traffic.NewReadPlan(workload.Popularity{Kind: label.popularity, Exponent: zipfExponent}, duration, t.Concurrency)
 	plan.Rate, plan.Seed, plan.ReadableCount = rate, t.random.Uint64(), t.photoCount
 	return plan
-}
-
-func (t *trial) warmUp(ctx context.Context, label label) error {
-	duration := popularityWarmUpDuration
-	if label.popularity == t.Popularities[0] {
-		duration = min(warmUpFactor*t.Duration, maxWarmUpDuration)
-	}
-	_, _, err := t.runTraffic(ctx, label, t.newReadPlan(label, duration, 0))
-	return cmp.Or(err, context.Cause(ctx))
 }
 
 func (t *trial) runTraffic(ctx context.Context, label label, plan traffic.Plan) (*history.History, *history.Checker, error) {

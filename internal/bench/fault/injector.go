@@ -70,8 +70,9 @@ func NewInjector(config Config) *Injector {
 	return injector
 }
 
-// ApplyFaults applies each fault at its offset from interval.Start, and observes the disks until interval.End.
-func (i *Injector) ApplyFaults(ctx context.Context, interval history.Interval, faults []workload.Fault) error {
+// ApplyFaults applies each fault at its offset from interval.Start, and observes the disks until interval.End. It
+// returns earlier, but not before earliestEnd, once every job has ended.
+func (i *Injector) ApplyFaults(ctx context.Context, interval history.Interval, earliestEnd history.Time, faults []workload.Fault) error {
 	scanContext, stopScans := context.WithCancel(ctx)
 	var scans sync.WaitGroup
 	defer scans.Wait()
@@ -95,7 +96,13 @@ func (i *Injector) ApplyFaults(ctx context.Context, interval history.Interval, f
 			return fmt.Errorf("fault %s at %v s: %w", fault.Action, fault.Offset, err)
 		}
 	}
-	wait.Sleep(ctx, interval.End.Sub(history.Now()))
+	wait.Sleep(ctx, earliestEnd.Sub(history.Now()))
+	jobContext, stopWaiting := context.WithCancel(ctx)
+	go func() {
+		_ = i.jobs.Wait() // The group keeps its error for RecoverCluster.
+		stopWaiting()
+	}()
+	wait.Sleep(jobContext, interval.End.Sub(history.Now()))
 	return context.Cause(ctx)
 }
 

@@ -129,6 +129,8 @@ func checkLoad(p *ProblemList, prefix string, loadFraction, rate float64, concur
 func (w *Workload) validateTraffic(p *ProblemList) {
 	traffic, popularity := w.Traffic, w.Traffic.Popularity
 	CheckRange(p, "traffic.duration_s", traffic.Duration, 0.1, maxSeconds)
+	CheckRange(p, "traffic.min_duration_s", traffic.MinDuration, 0, traffic.Duration)
+	p.CheckCondition(traffic.MinDuration == 0 || len(w.Background) == 0, "traffic.min_duration_s cannot be combined with background")
 	CheckRange(p, "traffic.warm_up_s", traffic.WarmUp, 0.1, maxSeconds)
 	CheckRange(p, "traffic.readers", traffic.ReaderCount, 1, MaxReaderCount)
 	p.CheckChoice("traffic.interface", traffic.Interface, InterfaceClient, InterfaceHTTP)

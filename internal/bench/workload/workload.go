@@ -82,7 +82,9 @@ const (
 
 // Traffic describes the operations. Exactly one of LoadFraction, Rate and Concurrency is positive.
 type Traffic struct {
-	Duration    Seconds `json:"duration_s"`
+	Duration Seconds `json:"duration_s"`
+	// MinDuration, unless zero, ends the traffic at that time or when its last job ends, if that is before Duration.
+	MinDuration Seconds `json:"min_duration_s"`
 	ReaderCount int     `json:"readers"`
 	Interface   string  `json:"interface"`
 	// HasTimeHeader adds Bellstore-Time to HTTP reads, as a reverse proxy does.
