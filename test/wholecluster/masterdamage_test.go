@@ -19,7 +19,7 @@ type masterDamage struct {
 	// VictimCount is the number of damaged masters. All masters restart, so any of them may become the leader.
 	VictimCount int
 	// File is the base name of the file with the flipped bit. Offset is then below sampleCount. If File is empty,
-	// Offset counts from each stored copy of the sealed volume's ID, and so selects a field of its placement.
+	// Offset counts from each copy of the sealed volume's ID in the Raft log, and so selects a field of its placement.
 	File             string
 	Offset, BitIndex int
 }
@@ -64,7 +64,7 @@ func (c *cluster) applyMasterDamage(applied *masterDamage, old *image) (hasChang
 func (c *cluster) findMasterOffsets(applied *masterDamage, path string, contents []byte) (offsets []int) {
 	volumeID := binary.BigEndian.AppendUint32(nil, uint32(c.sealedVolume))
 	for offset, value := range contents {
-		if applied.File == "" && bytes.HasPrefix(contents[offset:], volumeID) && offset+applied.Offset < len(contents) {
+		if applied.File == "" && filepath.Ext(path) == ".db" && bytes.HasPrefix(contents[offset:], volumeID) && offset+applied.Offset < len(contents) {
 			offsets = append(offsets, offset+applied.Offset)
 		} else if applied.File == filepath.Base(path) && value != 0 {
 			offsets = append(offsets, offset)
