@@ -48,7 +48,7 @@ func (c *cluster) uploadPhoto(send func(ctx context.Context, content []byte) (ph
 	c.logger.Info("simulation: upload", "photo", id, "error", err)
 	if err == nil {
 		c.runLocked(func() {
-			c.photos = append(c.photos, &photo{id: id, content: content, replicas: c.findReplicas(id.Volume)})
+			c.photos = append(c.photos, &photo{id: id, content: content, replicas: c.findReplicas(id.Volume), uploadTime: time.Now()})
 		})
 	}
 	return err

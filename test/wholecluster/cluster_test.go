@@ -241,6 +241,7 @@ func (c *cluster) stopNodes(mode stopMode, nodes ...*node) {
 	}
 	for _, stopped := range nodes {
 		if stopped.fs != nil {
+			c.recordStop(stopped)
 			stopped.fs.SetHook(nil)
 			stopped.fs = c.copySurvivingState(stopped.fs, mode)
 		}

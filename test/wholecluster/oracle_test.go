@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needlelog"
 )
 
 const (
@@ -43,6 +44,9 @@ type photo struct {
 	isDeleteInvoked, isDeleted bool
 	// replicas is empty if the volume is sealed.
 	replicas []*node
+	// uncheckpointedReplicas stopped so soon after uploadTime that, after a power loss, they may take a damaged copy for a torn one.
+	uncheckpointedReplicas []*node
+	uploadTime             time.Time
 	// hasCopy is set if content was on a disk after the latest fault that exceeded the tolerance.
 	hasCopy bool
 	// isSaved is set once a salvage has written the photo to a file.
@@ -138,9 +142,21 @@ func (c *cluster) checkRead(checked *photo, source string, isRouted bool, gatewa
 	}
 }
 
-// mayForgetUpload reports the undetectable damage to an upload: every log is back in a state from before it.
+// mayForgetUpload reports the undetectable damage to an upload: every log is back in a state from before it,
+// or has a damaged copy that no durable checkpoint covers.
 func mayForgetUpload(checked *photo) bool {
-	return len(checked.replicas) > 0 && countFaulty(checked.replicas, rolledBack) == len(checked.replicas)
+	return len(checked.replicas) > 0 && !slices.ContainsFunc(checked.replicas, func(replica *node) bool {
+		return replica.faults&rolledBack == 0 && (replica.faults&damaged == 0 || !slices.Contains(checked.uncheckpointedReplicas, replica))
+	})
+}
+
+// recordStop needs c.mutex. A process that stops, or whose disk returns errors, may not have synced its checkpoints.
+func (c *cluster) recordStop(server *node) {
+	for _, recorded := range c.photos {
+		if time.Since(recorded.uploadTime) <= needlelog.CheckpointSyncDelay || server.getOriginal().faults&unreadable != 0 {
+			recorded.uncheckpointedReplicas = append(recorded.uncheckpointedReplicas, server.getOriginal())
+		}
+	}
 }
 
 // mayForgetDeletes reports the undetectable damage to a delete: so many journals are back in a state from before

@@ -157,6 +157,9 @@ func (l *Log) syncReservedFrames() error {
 		l.checkpoint.SyncedSize = pending.frame.endOffset()
 	}
 	l.unsynced = slices.Delete(l.unsynced, 0, batchLength)
+	if batchLength > 0 {
+		l.scheduleCheckpointSync()
+	}
 	l.mutex.Unlock()
 	_, _ = l.writeCheckpoint() // The frames are durable, and a failure ends the later appends.
 	l.mutex.Lock()

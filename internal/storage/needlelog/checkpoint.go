@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,6 +22,9 @@ const (
 	checkpointSize   = 4*8 + checksum.Size
 	headerAreaSize   = checkpointOffset + 2*checkpointSize
 
+	// CheckpointSyncDelay is the time after which an idle log syncs its checkpoint.
+	CheckpointSyncDelay = time.Second
+
 	// FirstRevision is the revision of a log that was written without checkpoints.
 	FirstRevision = 1
 	// unknownDigest stands for the needles that a log without a readable checkpoint may have lost.
@@ -28,7 +32,7 @@ const (
 )
 
 // checkpoint describes the durable frames, so that Open can tell lost frames from torn ones. It is written
-// after each sync, and so may be one sync behind after a power loss.
+// after each sync, and so may be one sync behind after a power loss within CheckpointSyncDelay.
 type checkpoint struct {
 	SyncedSize int64
 	// Digest is the sum of the hashes of the distinct IDs before SyncedSize.
@@ -104,12 +108,24 @@ func (l *Log) updateCheckpoint(update func(*checkpoint)) error {
 	if hasChanged, err := l.writeCheckpoint(); !hasChanged {
 		return err
 	}
+	return l.syncCheckpoint()
+}
+
+func (l *Log) syncCheckpoint() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for l.isSyncing {
 		l.syncEnded.Wait()
 	}
 	return l.syncReservedFrames()
+}
+
+// scheduleCheckpointSync is called with the mutex held. Under load, the next append's sync comes first.
+func (l *Log) scheduleCheckpointSync() {
+	if l.checkpointTimer == nil {
+		l.checkpointTimer = time.AfterFunc(CheckpointSyncDelay, func() { _ = l.syncCheckpoint() }) // An error is the log's Failure.
+	}
+	l.checkpointTimer.Reset(CheckpointSyncDelay)
 }
 
 // MarkComplete durably records that the log holds every acknowledged upload, whatever it has lost before.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -106,4 +108,16 @@ func TestLogWithoutACheckpointOpensWholeAndGetsOne(t *testing.T) {
 	fs = fs.Crash()
 	flipByte(t, fs, firstFrameOffset)
 	require.True(t, hasLostFrames(openLog(t, fs)))
+}
+
+func TestDamagedLastFrameOfAnIdleLogIsNotTakenForTorn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs, log := createLog(t)
+		uploadPhotos(t, log, []byte("only"))
+		time.Sleep(2 * CheckpointSyncDelay)
+		entry := log.ListNeedles()[0]
+		fs = fs.Crash()
+		flipByte(t, fs, entry.RecordOffset+int64(entry.RecordSize)-1)
+		require.Len(t, openLog(t, fs).ListNeedles(), 1)
+	})
 }

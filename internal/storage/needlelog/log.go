@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -35,7 +36,8 @@ type Log struct {
 	// index holds synced needles only. Of several frames with one ID it holds the last.
 	index map[indexKey]indexValue
 	// checkpoint describes index.
-	checkpoint checkpoint
+	checkpoint      checkpoint
+	checkpointTimer *time.Timer
 	// size, frameCount, shardBytes and nextSequence include the appends in progress, so concurrent
 	// appends get distinct keys and spread over the shards.
 	size         int64
@@ -125,6 +127,11 @@ func (l *Log) Close() error {
 	if l.file == nil {
 		return nil
 	}
+	l.mutex.Lock()
+	if l.checkpointTimer != nil {
+		l.checkpointTimer.Stop()
+	}
+	l.mutex.Unlock()
 	return l.file.Close()
 }
 
