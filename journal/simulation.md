@@ -18,7 +18,7 @@ go test ./test/mutation
 | Option | Verdict |
 | --- | --- |
 | A second model | Checks the design, and not the code |
-| Whole servers under `testing/synctest` | Not built: the goroutine order is not seeded, so a failure would not replay |
+| Whole servers under `testing/synctest` | Rejected at first, because the goroutine order is not seeded. [Added later](whole-cluster-simulation.md) |
 | The decision code, with the runtime around it replaced | Chosen |
 
 Real: `lease`, `lifecycle`, `registry`, `replication`, `tombstone.Contents`, `salvage.Survivors` and `reconstruct.SelectRanges`. Replica

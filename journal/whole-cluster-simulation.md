@@ -1,0 +1,79 @@
+# Sweeping disk faults through a whole cluster
+
+## Problem
+
+[The first simulation](simulation.md) replaces the storage code and most of the runtime. Reviews kept finding disk bugs in what it replaces,
+one at a time, and several were second holes beside an earlier fix. That page also rejected whole servers under `testing/synctest`, because a failure would not replay exactly.
+That was the wrong trade: a case takes about a second, so it can be repeated, and its log has shown the cause of every finding so far.
+[test/README.md](../test/README.md) has the commands, the faults and the checks.
+
+## Choices
+
+| Question | Chosen | Instead of |
+| --- | --- | --- |
+| Isolation | One process for each case | Many bubbles in one process. A corrupt Raft entry made the old masters panic, and a stopped clock needs a real timeout |
+| Start state | An image of a stopped cluster | A fresh cluster, which needs 2 to 5 simulated seconds more. An image also gives all cases the same files |
+| Naming a call | Operation, kind of file, ordinal on one server, and the server's role | The Nth call. Goroutines reorder calls, and heartbeats add some |
+| Victims | One server of each role, and also all at once | One server only. Redundancy hides its bugs: errors destroy nothing, so even 16 failing servers must recover whole |
+| The masters' disks | Real files on tmpfs | Raft's in-memory stores, which have no bits to flip |
+| A `sync.Mutex` held across a round trip | `wait.Mutex`, for the scheduler's commits | Patching the Go runtime. A goroutine that waits for a `sync.Mutex` stops the fake clock |
+
+The reserve files are left out unless a case fills a disk: 32 MiB of random bytes would be written at each start and copied at each restart.
+The rest of a profile is flat, and mostly RPCs between servers.
+
+Wrong guesses about the checks, each of which failed a correct cluster:
+
+- That every fault within the tolerance heals by itself. A server whose identity files are all damaged refuses to start, so the test replaces its disks, as an operator would.
+- That only volumes with photos have a tolerance. An empty volume that loses all 3 replicas stays unreadable until it is retired.
+- That temporary faults end in a healthy volume. A seal while all 3 logs are unmounted leaves it incomplete.
+
+One wrong guess hid a bug. Flipping a placement's bits in all of a master's files also hit the snapshot, whose checksum stopped the master before it read the log.
+
+## Findings
+
+Each has a directed test that failed before its fix, except where another change fixed it.
+
+| Case | Sequence | Fix |
+| --- | --- | --- |
+| `start/EIO/stat-sealed.journal-1/all` | One failed call while a journal is read made the start replace the intact file by an empty one. On 5 members, the volume lost its quorum for good | The file is set aside, and each later start tries to merge it. Failing the start would cost a whole server for one bad sector |
+| `seal/flip-log-last-content/live/three` | The last photo is damaged in all 3 logs, and gets 503. A power loss seconds later drops the unsynced checkpoints, the frames count as torn, and it gets 404 | An idle log syncs its checkpoint after a second. A second sync before each acknowledgement would close the window, at twice the latency |
+| `seal/lose-file-identity/live/first` | A server without identity files took a new ID and no cluster, ignored its logs, and kept their deleted photos | Such directories stay out of service |
+| `upload/unmount-journal/stopped/three` | A directory returns after its shard was rebuilt. Neither copy was verified, so neither was dropped | A second copy on the member starts a verification too |
+| `salvage` | Two fields of a report had one CBOR key, and the encoder silently omitted both. No salvage could finish | A test checks the keys of every struct |
+| Seed 92 | After a compaction, 6 members return on old disks. The leader still has their old reports, and drops the only copies of some photos | Servers verify drops, which was being built at the time |
+
+Left open: the status says healthy while too few members of a volume have an intact journal.
+
+## Does it find the known bugs?
+
+"Old" is the code of commit 88f8175, with the network hooks. "Mutation" is an edit of the present code in `test/mutation/wholecluster_test.go`, which CI repeats.
+Only the cases of the sweep that match a bug were run, and no random seeds.
+
+| Bug | Found by | Violation | On |
+| --- | --- | --- | --- |
+| A flipped bit in one master's log erases a volume | `compaction/masters-flip-placement/19.2/1`, and others | Failed reads of a volume in state 6; 0 of 14 shards; panics | Old |
+| The only intact log cannot be opened | `start-on-old-replicas/EACCES/open-writable.log-1/primary` | False not found | Old, mutation |
+| Unmounted directories get empty journals | `upload/unmount-journal/stopped/all`, `upload/lose-journal/stopped/all` | Returned delete | Old, mutation |
+| An unmounted disk counts as wiped | `upload/unmount/stopped/ten` | No recovery | Old, mutation |
+| A clone starts while its original is down | `delete/clone/stopped/second` | Returned delete, false not found | Old, mutation |
+| `retire` erases the shards of members that returned | `salvage` | Erased last copy | Old, mutation |
+| A restart turns log damage into 404 | `scrub/flip-log-first-synced-offset/stopped/three` | False not found | Old, mutation |
+| A wrong checksum deletes a photo that no index lists | `seal/unmount-log/stopped/three` | False not found | Mutation |
+
+The disk bugs in the tables of [simulation.md](simulation.md), each with its fix removed from the old code:
+
+| Bug | Result |
+| --- | --- |
+| A start lacks descriptors for the journals | Found: `start/EMFILE/open-sealed.journal-1/all`, failed reads |
+| A start lacks a descriptor for a log, beside two old replicas | Found: `start-on-old-replicas/EMFILE/open-writable.log-1/primary`, false not found |
+| A wrong checksum on an incomplete volume | Found: `acknowledge`, false not found |
+| A clone runs beside its original | Found: `upload/clone/live/first`, false not found and returned deletes |
+| A log is cut one byte before the end of a frame header | **Missed.** Torn writes end at sector boundaries, so it needs one photo size in 512 |
+| A kill before a sync, and then a full disk | **Missed.** It loses only a tombstone that was never acknowledged |
+| The directory sync of a journal's rewrite gets ENOSPC | **Missed.** It needs a second fault, to cause the rewrite |
+| A sync fails while a log opens | **Missed.** It needs a restart, an upload and a power loss after that, in this order |
+| A fence is confirmed on the wrong disk | **Missed.** No client sees it without two groups of masters |
+| ENOSPC while two logs are combined | **Not shown.** The old code fails `start-with-two-logs` before any such fault, and the marks of logs hide the removal from the present code |
+| Salvage reads only the current generation | **Not run.** No case salvages a volume with two generations |
+
+The sweep finds the bugs that need one fault, on any number of servers. It misses those that need a chain of particular faults, so their directed tests stay.
