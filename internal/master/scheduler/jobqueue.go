@@ -68,13 +68,24 @@ func (t *task) isBefore(other *task) bool {
 
 func (t *task) setHeapIndex(index int) { t.heapIndex = index }
 
+// rebuildSlot admits one rebuild at a time. Paced rebuilds share one rate, so together they would all finish last.
+type rebuildSlot struct {
+	executor clustermap.ServerID
+	priority lifecycle.Priority
+}
+
+func (t *task) getRebuildSlot() (slot rebuildSlot, isRebuild bool) {
+	return rebuildSlot{t.job.Executor, t.job.Priority}, t.job.Kind == protocol.JobRebuild
+}
+
 // jobQueue orders tasks and enforces the job limits. A task that meets a busy server waits in that
 // server's set, so it is not examined again until the server finishes a job.
 type jobQueue struct {
-	ready           indexedHeap[*task]
-	blocked         map[clustermap.ServerID]map[*task]struct{}
-	running         map[*task]struct{}
-	serverJobCounts map[clustermap.ServerID]int
+	ready            indexedHeap[*task]
+	blocked          map[clustermap.ServerID]map[*task]struct{}
+	running          map[*task]struct{}
+	serverJobCounts  map[clustermap.ServerID]int
+	usedRebuildSlots map[rebuildSlot]bool
 	// pendingBytes is the space that the running jobs take on each server.
 	pendingBytes map[clustermap.ServerID]int64
 	startLimiter *rate.Limiter
@@ -84,11 +95,12 @@ type jobQueue struct {
 
 func newJobQueue() jobQueue {
 	return jobQueue{
-		blocked:         map[clustermap.ServerID]map[*task]struct{}{},
-		running:         map[*task]struct{}{},
-		serverJobCounts: map[clustermap.ServerID]int{},
-		pendingBytes:    map[clustermap.ServerID]int64{},
-		startLimiter:    rate.NewLimiter(maxJobStartRate, maxJobCounts[lifecycle.PriorityRedundancy]),
+		blocked:          map[clustermap.ServerID]map[*task]struct{}{},
+		running:          map[*task]struct{}{},
+		serverJobCounts:  map[clustermap.ServerID]int{},
+		usedRebuildSlots: map[rebuildSlot]bool{},
+		pendingBytes:     map[clustermap.ServerID]int64{},
+		startLimiter:     rate.NewLimiter(maxJobStartRate, maxJobCounts[lifecycle.PriorityRedundancy]),
 	}
 }
 
@@ -130,6 +142,9 @@ func (q *jobQueue) takeRunnableTask(getServer func(clustermap.ServerID) lifecycl
 // findBlockingServer returns a server whose running jobs leave no job slot or no space for queued, or zero.
 // Jobs that together overfilled a disk would all fail, and could keep a full cluster from compacting.
 func (q *jobQueue) findBlockingServer(queued *task, getServer func(clustermap.ServerID) lifecycle.ServerState) clustermap.ServerID {
+	if slot, isRebuild := queued.getRebuildSlot(); isRebuild && q.usedRebuildSlots[slot] {
+		return slot.executor
+	}
 	for _, server := range queued.servers {
 		if q.serverJobCounts[server] >= maxServerJobCounts[queued.job.Priority] {
 			return server
@@ -146,6 +161,9 @@ func (q *jobQueue) findBlockingServer(queued *task, getServer func(clustermap.Se
 func (q *jobQueue) startTask(started *task) {
 	q.startLimiter.Reserve()
 	q.running[started] = struct{}{}
+	if slot, isRebuild := started.getRebuildSlot(); isRebuild {
+		q.usedRebuildSlots[slot] = true
+	}
 	for _, server := range started.servers {
 		q.serverJobCounts[server]++
 	}
@@ -157,6 +175,9 @@ func (q *jobQueue) startTask(started *task) {
 func (q *jobQueue) finishTask(finished *task) {
 	q.taskCount--
 	delete(q.running, finished)
+	if slot, isRebuild := finished.getRebuildSlot(); isRebuild {
+		delete(q.usedRebuildSlots, slot)
+	}
 	for _, server := range finished.servers {
 		q.serverJobCounts[server]--
 		q.unblockTasks(server)

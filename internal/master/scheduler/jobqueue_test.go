@@ -60,6 +60,27 @@ func TestJobQueueOrdersByRiskThenTrafficWithinServerLimits(t *testing.T) {
 	assert.Equal(t, []clustermap.VolumeID{7}, startRunnable(), "an urgent rebuild does not wait for paced jobs")
 }
 
+func TestJobQueueRunsRebuildsOfOneServerInSequence(t *testing.T) {
+	queue := newJobQueue()
+	addRebuild := func(priority lifecycle.Priority, reconstructionCount uint64) *task {
+		added := newTask(&volume{reconstructionCount: reconstructionCount}, &lifecycle.Job{Kind: protocol.JobRebuild, Executor: 1, Priority: priority})
+		queue.addTask(added)
+		return added
+	}
+	startOnly := func(expected *task) {
+		assert.Same(t, expected, queue.takeRunnableTask(getServerWithTwoShardsFree))
+		queue.startTask(expected)
+		assert.Nil(t, queue.takeRunnableTask(getServerWithTwoShardsFree))
+	}
+	addRebuild(lifecycle.PriorityRedundancy, 2)
+	last, first := addRebuild(lifecycle.PriorityRedundancy, 1), addRebuild(lifecycle.PriorityRedundancy, 3)
+	startOnly(first)
+	startOnly(addRebuild(lifecycle.PriorityUrgent, 0))
+	last.volume.reconstructionCount = 4
+	queue.finishTask(first)
+	startOnly(last)
+}
+
 func TestJobQueueLimitsTheStartRateOfShortJobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := newJobQueue()
