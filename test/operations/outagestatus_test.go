@@ -23,7 +23,7 @@ func waitForDashboardStatus(cluster *harness.Cluster, master *localcluster.Node,
 		status = &protocol.ClusterStatus{}
 		code, body, err := cluster.SendRequest(master, http.MethodGet, "/dashboard/api/status", nil)
 		if err != nil || code != http.StatusOK || json.Unmarshal(body, status) != nil || !matches(status) {
-			return fmt.Errorf("status %d, error %v, photo count %d, samples %+v", code, err, status.PhotoCount, status.Samples)
+			return fmt.Errorf("status %d, error %q, photo count %d, samples %+v", code, fmt.Sprint(err), status.PhotoCount, status.Samples)
 		}
 		return nil
 	})
@@ -58,8 +58,6 @@ func TestStatusCountsLivePhotosAndASharedDiskOnce(t *testing.T) {
 func TestOutageShowsInSamplesThatSurviveAChangeOfLeader(t *testing.T) {
 	cluster, photos := harness.StartSealed(t, localcluster.Config{}, 20)
 	photo, members, leader := photos[0], cluster.ListMembers(photos[0]), findLeader(cluster)
-	ownerIndex := cluster.Locate(photo).ShardIndex
-	members[0], members[ownerIndex] = members[ownerIndex], members[0]
 	survivors := cluster.ListServersExcept(members[:5]...)
 	waitForSample := func(master *localcluster.Node, matches func(protocol.TrafficSample) bool) protocol.TrafficSample {
 		samples := waitForDashboardStatus(cluster, master, func(status *protocol.ClusterStatus) bool { return slices.ContainsFunc(status.Samples, matches) }).Samples
@@ -71,20 +69,21 @@ func TestOutageShowsInSamplesThatSurviveAChangeOfLeader(t *testing.T) {
 	for range readCount {
 		require.NoError(t, cluster.CheckHTTPRead(survivors[0], photo))
 	}
-	assert.Positive(t, cluster.SumCounter("bellstore_reconstruction_cache_hits_total", survivors...))
-	assert.Greater(t, cluster.SumCounter("bellstore_degraded_replies_total", cluster.ListServersExcept(members[0])...), float64(readCount/2))
+	running := cluster.ListServersExcept(members[0])
+	assert.Positive(t, cluster.SumCounter("bellstore_reconstruction_cache_hits_total", running...))
+	assert.Greater(t, cluster.SumCounter("bellstore_degraded_replies_total", running...), float64(readCount/2))
 	degradedSample := waitForSample(leader, func(sample protocol.TrafficSample) bool { return sample.DegradedReadsPerSecond > 0 })
 	assert.Zero(t, degradedSample.FailedHTTPReadsPerSecond)
 
 	cluster.Apply(cluster.Kill, members[1:5]...)
 	cluster.WaitUntil(func() error {
 		if code, _, err := cluster.SendRequest(survivors[0], http.MethodGet, photo.Path(), nil); code != http.StatusServiceUnavailable {
-			return fmt.Errorf("status %d and error %v, expected 503", code, err)
+			return fmt.Errorf("status %d and error %q, expected 503", code, fmt.Sprint(err))
 		}
 		return nil
 	})
 	failedSample := waitForSample(leader, func(sample protocol.TrafficSample) bool { return sample.FailedHTTPReadsPerSecond > 0 })
-	assert.Positive(t, failedSample.FailedHTTPP99Milliseconds)
+	assert.Positive(t, failedSample.FailedHTTPMeanMilliseconds)
 	waitForSample(leader, func(sample protocol.TrafficSample) bool { return sample.FailedAttemptsPerSecond > 0 })
 	_, metrics, err := cluster.SendRequest(survivors[0], http.MethodGet, "/metrics", nil)
 	require.NoError(t, err)

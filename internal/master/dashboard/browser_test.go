@@ -56,7 +56,7 @@ func TestChartsShowFailuresTheirLatencyAndTheDegradedShare(t *testing.T) {
 	master.editStatus(func(status *protocol.ClusterStatus) {
 		status.Samples = append(slices.Clone(status.Samples), protocol.TrafficSample{
 			Time: time.Now().Add(time.Minute), ReadsPerSecond: 370, DegradedReadsPerSecond: 185, ReadP99Milliseconds: 14,
-			FailedHTTPReadsPerSecond: 630, FailedHTTPP99Milliseconds: 2000, FailedAttemptsPerSecond: 900, FailedAttemptP99Milliseconds: 500,
+			FailedHTTPReadsPerSecond: 630, FailedHTTPMeanMilliseconds: 2000, FailedAttemptsPerSecond: 900, FailedAttemptMeanMilliseconds: 500,
 		})
 	})
 	page.waitForText("#failure-chart", "HTTP reads 630attempts 900")

@@ -62,7 +62,8 @@ func TestTrafficSample(t *testing.T) {
 	registry, request, history := newLiveRegistry(), newHeartbeat(2, 1, 1), &SampleHistory{}
 	request.Traffic = protocol.TrafficReport{
 		ReadCount: 100, DegradedReadCount: 30, ReadLatencyCounts: []uint64{10: 98, 15: 2},
-		FailedHTTPLatencyCounts: []uint64{21: 170}, FailedAttemptLatencyCounts: []uint64{19: 400},
+		FailedHTTPReads: protocol.FailureReport{Count: 170, Duration: 340 * time.Second},
+		FailedAttempts:  protocol.FailureReport{Count: 400, Duration: 200 * time.Second},
 	}
 	registry.ApplyHeartbeat(request, startTime)
 	registry.Traffic.RecordSample(history, startTime.Add(10*time.Second))
@@ -74,8 +75,8 @@ func TestTrafficSample(t *testing.T) {
 	assert.InDelta(t, 3, samples[0].DegradedReadsPerSecond, 0.01)
 	assert.InDelta(t, 17, samples[0].FailedHTTPReadsPerSecond, 0.01)
 	assert.InDelta(t, 40, samples[0].FailedAttemptsPerSecond, 0.01)
-	assert.InDelta(t, 2087, samples[0].FailedHTTPP99Milliseconds, 1)
-	assert.InDelta(t, 522, samples[0].FailedAttemptP99Milliseconds, 1)
+	assert.InDelta(t, 2000, samples[0].FailedHTTPMeanMilliseconds, 1)
+	assert.InDelta(t, 500, samples[0].FailedAttemptMeanMilliseconds, 1)
 }
 
 func TestSampleHistoryMergesInOrderAndKeepsOneHour(t *testing.T) {

@@ -14,7 +14,8 @@ const SampleInterval = 5 * time.Second
 type Traffic struct {
 	startTime                                                                   time.Time
 	readCount, degradedReadCount, uploadCount, deleteCount, reconstructionCount uint64
-	servedReads, failedHTTPReads, failedAttempts                                latencyCounts
+	failedHTTPReads, failedAttempts                                             protocol.FailureReport
+	readLatencyCounts                                                           [64]uint64
 }
 
 func (t *Traffic) addReport(report *protocol.TrafficReport) {
@@ -25,9 +26,11 @@ func (t *Traffic) addReport(report *protocol.TrafficReport) {
 	for _, count := range report.ReconstructionCounts {
 		t.reconstructionCount += count
 	}
-	t.servedReads.addCounts(report.ReadLatencyCounts)
-	t.failedHTTPReads.addCounts(report.FailedHTTPLatencyCounts)
-	t.failedAttempts.addCounts(report.FailedAttemptLatencyCounts)
+	for bitLength, count := range report.ReadLatencyCounts {
+		t.readLatencyCounts[min(bitLength, len(t.readLatencyCounts)-1)] += count
+	}
+	t.failedHTTPReads.AddReport(report.FailedHTTPReads)
+	t.failedAttempts.AddReport(report.FailedAttempts)
 }
 
 // RecordSample adds the current interval to history if it is long enough, and starts the next.
@@ -38,42 +41,29 @@ func (t *Traffic) RecordSample(history *SampleHistory, now time.Time) {
 	}
 	history.MergeSamples(protocol.TrafficSample{
 		// The time identifies the sample on every master, so it must survive any encoding.
-		Time:                         now.Truncate(time.Second),
-		ReadsPerSecond:               float64(t.readCount) / seconds,
-		DegradedReadsPerSecond:       float64(t.degradedReadCount) / seconds,
-		FailedHTTPReadsPerSecond:     t.failedHTTPReads.sumCounts() / seconds,
-		FailedAttemptsPerSecond:      t.failedAttempts.sumCounts() / seconds,
-		UploadsPerSecond:             float64(t.uploadCount) / seconds,
-		DeletesPerSecond:             float64(t.deleteCount) / seconds,
-		ReconstructionsPerSecond:     float64(t.reconstructionCount) / seconds,
-		ReadP50Milliseconds:          t.servedReads.estimateMilliseconds(0.5),
-		ReadP99Milliseconds:          t.servedReads.estimateMilliseconds(0.99),
-		FailedHTTPP99Milliseconds:    t.failedHTTPReads.estimateMilliseconds(0.99),
-		FailedAttemptP99Milliseconds: t.failedAttempts.estimateMilliseconds(0.99),
+		Time:                          now.Truncate(time.Second),
+		ReadsPerSecond:                float64(t.readCount) / seconds,
+		DegradedReadsPerSecond:        float64(t.degradedReadCount) / seconds,
+		FailedHTTPReadsPerSecond:      float64(t.failedHTTPReads.Count) / seconds,
+		FailedAttemptsPerSecond:       float64(t.failedAttempts.Count) / seconds,
+		UploadsPerSecond:              float64(t.uploadCount) / seconds,
+		DeletesPerSecond:              float64(t.deleteCount) / seconds,
+		ReconstructionsPerSecond:      float64(t.reconstructionCount) / seconds,
+		ReadP50Milliseconds:           t.estimateReadMilliseconds(0.5),
+		ReadP99Milliseconds:           t.estimateReadMilliseconds(0.99),
+		FailedHTTPMeanMilliseconds:    t.failedHTTPReads.GetMeanMilliseconds(),
+		FailedAttemptMeanMilliseconds: t.failedAttempts.GetMeanMilliseconds(),
 	})
 	*t = Traffic{startTime: now}
 }
 
-// latencyCounts is indexed by the bit length of a duration in microseconds.
-type latencyCounts [64]uint64
-
-func (c *latencyCounts) addCounts(counts []uint64) {
-	for bitLength, count := range counts {
-		c[min(bitLength, len(c)-1)] += count
+// estimateReadMilliseconds interpolates a quantile within its power-of-two bucket.
+func (t *Traffic) estimateReadMilliseconds(quantile float64) float64 {
+	var rank float64
+	for _, count := range t.readLatencyCounts {
+		rank += float64(count) * quantile
 	}
-}
-
-func (c *latencyCounts) sumCounts() (sum float64) {
-	for _, count := range c {
-		sum += float64(count)
-	}
-	return sum
-}
-
-// estimateMilliseconds interpolates a quantile within its power-of-two bucket.
-func (c *latencyCounts) estimateMilliseconds(quantile float64) float64 {
-	rank := c.sumCounts() * quantile
-	for bitLength, count := range c {
+	for bitLength, count := range t.readLatencyCounts {
 		if count > 0 && rank <= float64(count) {
 			return math.Ldexp(1+rank/float64(count), bitLength-1) / 1000
 		}

@@ -136,8 +136,25 @@ type TrafficReport struct {
 	ReadLatencyCounts []uint64 `cbor:"5,keyasint,omitempty"`
 	// DegradedReadCount is the part of ReadCount that a coordinator served, from its cache or not.
 	DegradedReadCount uint64 `cbor:"6,keyasint,omitempty"`
-	// FailedHTTPLatencyCounts covers the HTTP reads that ended in a server error. FailedAttemptLatencyCounts
-	// covers the error replies to Read, after which the reader may succeed on another server.
-	FailedHTTPLatencyCounts    []uint64 `cbor:"7,keyasint,omitempty"`
-	FailedAttemptLatencyCounts []uint64 `cbor:"8,keyasint,omitempty"`
+	// FailedHTTPReads covers the HTTP reads that ended in a server error. FailedAttempts covers the error
+	// replies to Read, after which the reader may succeed on another server.
+	FailedHTTPReads FailureReport `cbor:"7,keyasint,omitzero"`
+	FailedAttempts  FailureReport `cbor:"8,keyasint,omitzero"`
+}
+
+// FailureReport totals failed requests. Most end at a timeout, which a mean shows better than coarse buckets do.
+type FailureReport struct {
+	Count    uint64        `cbor:"1,keyasint"`
+	Duration time.Duration `cbor:"2,keyasint"`
+}
+
+// AddReport adds the totals of other.
+func (r *FailureReport) AddReport(other FailureReport) {
+	r.Count += other.Count
+	r.Duration += other.Duration
+}
+
+// GetMeanMilliseconds returns zero without a failure.
+func (r *FailureReport) GetMeanMilliseconds() float64 {
+	return r.Duration.Seconds() * 1000 / float64(max(r.Count, 1))
 }

@@ -22,33 +22,36 @@ const latencyBucketCount = 28
 // traffic counts requests twice: in totals for Prometheus, and since the last heartbeat for the master.
 type traffic struct {
 	degradedReads, degradedReplies, reconstructions, cacheHits, shardReadBytes, servedBytes prometheus.Counter
+	readDuration                                                                            prometheus.Histogram
 
-	servedReads, failedAttempts, failedHTTPReads latencyHistogram
-	degradedReplyCount, deleteCount              atomic.Uint64
+	failedAttempts, failedHTTPReads failureCounter
+	latencyCounts                   [latencyBucketCount]atomic.Uint64
+	degradedReplyCount, deleteCount atomic.Uint64
 
 	mutex                sync.Mutex
 	reconstructionCounts map[clustermap.VolumeID]uint64
 }
 
-type latencyHistogram struct {
-	exported prometheus.Observer
-	counts   [latencyBucketCount]atomic.Uint64
+type failureCounter struct {
+	durations prometheus.Observer
+	mutex     sync.Mutex
+	report    protocol.FailureReport
 }
 
-func (h *latencyHistogram) recordDuration(duration time.Duration) {
-	h.exported.Observe(duration.Seconds())
-	h.counts[min(bits.Len64(uint64(duration.Microseconds())), latencyBucketCount-1)].Add(1)
+func (c *failureCounter) recordFailure(duration time.Duration) {
+	c.durations.Observe(duration.Seconds())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.report.AddReport(protocol.FailureReport{Count: 1, Duration: duration})
 }
 
-// takeCounts returns the counts since its last call, without trailing zeros.
-func (h *latencyHistogram) takeCounts() (counts []uint64, totalCount uint64) {
-	allCounts := make([]uint64, latencyBucketCount)
-	for index := range allCounts {
-		if allCounts[index] = h.counts[index].Swap(0); allCounts[index] > 0 {
-			counts, totalCount = allCounts[:index+1], totalCount+allCounts[index]
-		}
-	}
-	return counts, totalCount
+// takeReport returns the failures since its last call.
+func (c *failureCounter) takeReport() protocol.FailureReport {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	report := c.report
+	c.report = protocol.FailureReport{}
+	return report
 }
 
 func newTraffic(registerer prometheus.Registerer) *traffic {
@@ -68,13 +71,13 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 		cacheHits:       newCounter("bellstore_reconstruction_cache_hits_total", "Reads answered from the reconstruction cache."),
 		shardReadBytes:  newCounter("bellstore_shard_read_bytes_total", "Bytes of shards and logs read for reads and reconstructions."),
 		servedBytes:     newCounter("bellstore_served_bytes_total", "Bytes of needle records returned to readers."),
-		servedReads: latencyHistogram{exported: factory.NewHistogram(prometheus.HistogramOpts{
+		readDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "bellstore_read_duration_seconds",
 			Help:    "Time from the arrival of a successful read until its reply is ready to send.",
 			Buckets: prometheus.ExponentialBuckets(25e-6, 4, 9),
-		})},
-		failedAttempts:       latencyHistogram{exported: failedDurations.WithLabelValues("attempt")},
-		failedHTTPReads:      latencyHistogram{exported: failedDurations.WithLabelValues("http")},
+		}),
+		failedAttempts:       failureCounter{durations: failedDurations.WithLabelValues("attempt")},
+		failedHTTPReads:      failureCounter{durations: failedDurations.WithLabelValues("http")},
 		reconstructionCounts: map[clustermap.VolumeID]uint64{},
 	}
 }
@@ -98,12 +101,13 @@ func (t *traffic) recordRead(ctx context.Context, request *protocol.ReadRequest,
 	if err != nil {
 		// A reader cancels its other attempts when one succeeds, and does not depend on an optional one.
 		if isReadFailure(err) && request.MaxDuration == 0 && !errors.Is(ctx.Err(), context.Canceled) {
-			t.failedAttempts.recordDuration(duration)
+			t.failedAttempts.recordFailure(duration)
 		}
 		return
 	}
 	t.servedBytes.Add(float64(size))
-	t.servedReads.recordDuration(duration)
+	t.readDuration.Observe(duration.Seconds())
+	t.latencyCounts[min(bits.Len64(uint64(duration.Microseconds())), latencyBucketCount-1)].Add(1)
 	if isDegraded {
 		t.degradedReplies.Inc()
 		t.degradedReplyCount.Add(1)
@@ -113,7 +117,7 @@ func (t *traffic) recordRead(ctx context.Context, request *protocol.ReadRequest,
 // RecordHTTPReadError counts an HTTP read that ended with err after duration, unless err is the fault of the request.
 func (s *Service) RecordHTTPReadError(duration time.Duration, err error) {
 	if isReadFailure(err) {
-		s.traffic.failedHTTPReads.recordDuration(duration)
+		s.traffic.failedHTTPReads.recordFailure(duration)
 	}
 }
 
@@ -128,9 +132,14 @@ func (t *traffic) recordReconstruction(volume clustermap.VolumeID) {
 func (s *Service) TakeTraffic() protocol.TrafficReport {
 	t := s.traffic
 	report := protocol.TrafficReport{DeleteCount: t.deleteCount.Swap(0), DegradedReadCount: t.degradedReplyCount.Swap(0)}
-	report.ReadLatencyCounts, report.ReadCount = t.servedReads.takeCounts()
-	report.FailedAttemptLatencyCounts, _ = t.failedAttempts.takeCounts()
-	report.FailedHTTPLatencyCounts, _ = t.failedHTTPReads.takeCounts()
+	report.FailedAttempts, report.FailedHTTPReads = t.failedAttempts.takeReport(), t.failedHTTPReads.takeReport()
+	counts := make([]uint64, latencyBucketCount)
+	for index := range counts {
+		if counts[index] = t.latencyCounts[index].Swap(0); counts[index] > 0 {
+			report.ReadCount += counts[index]
+			report.ReadLatencyCounts = counts[:index+1]
+		}
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	report.ReconstructionCounts, t.reconstructionCounts = t.reconstructionCounts, map[clustermap.VolumeID]uint64{}

@@ -30,12 +30,12 @@ const CHARTS = [
   {
     id: "latency-chart",
     title: "Read latency (ms)",
-    caption: "Measured in the servers. The time until a failure is a p99.",
+    caption: "Measured in the servers. The time until a failure is a mean.",
     series: [
       { label: "served p50", tone: "accent", getValue: (sample) => sample.read_p50_ms },
       { label: "served p99", tone: "secondary", getValue: (sample) => sample.read_p99_ms },
-      { label: "failed HTTP", tone: "critical", getValue: (sample) => sample.failed_http_p99_ms },
-      { label: "failed attempt", tone: "warning", getValue: (sample) => sample.failed_attempt_p99_ms },
+      { label: "failed HTTP", tone: "critical", getValue: (sample) => sample.failed_http_mean_ms },
+      { label: "failed attempt", tone: "warning", getValue: (sample) => sample.failed_attempt_mean_ms },
     ],
   },
   {

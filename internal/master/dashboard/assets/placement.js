@@ -9,7 +9,7 @@ const VERDICTS = {
   deleted: { label: "Deleted", tone: "neutral", meaning: "This photo was deleted, or its upload was canceled." },
   unknown_id: { label: "No such photo", tone: "warning", meaning: "The ID is mistyped, or belongs to another cluster." },
   absent: { label: "Not found", tone: "warning", meaning: "This photo was deleted or never stored." },
-  unreadable: { label: "Unreadable", tone: "critical", meaning: "The read has failed, so this photo may exist." },
+  unreadable: { label: "Unreadable", tone: "critical", meaning: "The read has failed. The photo may still exist." },
 };
 
 // The latest search, as {photoID, isPending, result}. Its result is {time, location} or {error}.
