@@ -2,20 +2,27 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 
-	"github.com/google/renameio/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
-// temporaryDirectoryName is the subdirectory of an output directory that holds incomplete files.
-const temporaryDirectoryName = ".partial"
+const (
+	// temporaryDirectoryName is the subdirectory of an output directory that holds incomplete files.
+	temporaryDirectoryName = ".partial"
+	// maxPendingSyncCount files wait for their sync beside the downloads, so that they share it.
+	maxPendingSyncCount = 2048
+)
 
 // exporter is one run of "get --output-directory".
 type exporter struct {
@@ -23,6 +30,30 @@ type exporter struct {
 	output         *printer
 	directoryPath  string
 	ignoresMissing bool
+	// transferSlots bounds the photos in memory.
+	transferSlots *semaphore.Weighted
+	syncs         *syncGroup
+}
+
+// syncGroup lets concurrent callers share one sync of the file system of directory.
+type syncGroup struct {
+	directory *os.File
+	// startCount is raised with mutex held, which is released only when that sync has ended.
+	startCount atomic.Int64
+	mutex      sync.Mutex
+	// err is the first failure. The kernel reports each one only once.
+	err error
+}
+
+// syncWrites returns once a sync that started after the call has ended.
+func (g *syncGroup) syncWrites() error {
+	earlierCount := g.startCount.Load()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.err == nil && g.startCount.CompareAndSwap(earlierCount, earlierCount+1) {
+		g.err = unix.Syncfs(int(g.directory.Fd()))
+	}
+	return g.err
 }
 
 // exportResult is the JSON form of an exported photo.
@@ -51,9 +82,12 @@ func (e *exporter) exportPhotos(ctx context.Context, input idInput, concurrency 
 	if err := errors.Join(unix.Flock(int(directory.Fd()), unix.LOCK_SH), os.MkdirAll(e.getTemporaryPath(), 0o700)); err != nil {
 		return fmt.Errorf("prepare %s: %w", quoteIfNeeded(e.directoryPath), err)
 	}
-	batch := startBatch(ctx, e.output, "get", concurrency)
+	e.transferSlots, e.syncs = semaphore.NewWeighted(int64(concurrency)), &syncGroup{directory: directory}
+	batch := startBatch(ctx, e.output, "get", concurrency+maxPendingSyncCount)
 	batch.readIDs(input, func(item string, id client.ID) {
-		batch.runItem(item, func(ctx context.Context) error { return e.exportPhoto(ctx, id) })
+		if e.transferSlots.Acquire(batch.stopContext, 1) == nil {
+			batch.runItem(item, func(ctx context.Context) error { return e.exportPhoto(ctx, id) })
+		}
 	})
 	err = batch.waitForItems()
 	if unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
@@ -62,24 +96,37 @@ func (e *exporter) exportPhotos(ctx context.Context, input idInput, concurrency 
 	return errors.Join(err, directory.Sync())
 }
 
-// exportPhoto keeps an existing file only if it has the checksum in id.
+// exportPhoto releases the transfer slot that its caller has acquired.
 func (e *exporter) exportPhoto(ctx context.Context, id client.ID) error {
+	path := filepath.Join(e.directoryPath, id.String())
+	temporaryPath, err := e.downloadIfNeeded(ctx, id, path)
+	e.transferSlots.Release(1)
+	if err == nil && temporaryPath != "" {
+		if err = e.syncs.syncWrites(); err == nil {
+			err = unix.Rename(temporaryPath, path)
+		}
+	}
+	switch {
+	case errors.Is(err, client.ErrNotFound) && e.ignoresMissing:
+		return nil
+	case err != nil:
+		// The path holds the ID.
+		return stripPath(err)
+	}
+	return e.output.printResult(exportResult{ID: id, Path: path, IsResumed: temporaryPath == ""}, formatManifestLine(id, path))
+}
+
+// downloadIfNeeded returns the unsynced replacement of path, or "" if path has the checksum in id.
+func (e *exporter) downloadIfNeeded(ctx context.Context, id client.ID, path string) (temporaryPath string, err error) {
 	fields, err := photoid.Parse(id.String())
+	if err != nil || hasChecksum(path, fields.Checksum) {
+		return "", err
+	}
+	photo, err := e.getPhoto(ctx, id)
 	if err != nil {
-		return err
+		return "", err
 	}
-	result := exportResult{ID: id, Path: filepath.Join(e.directoryPath, id.String())}
-	if result.IsResumed = hasChecksum(result.Path, fields.Checksum); !result.IsResumed {
-		photo, err := e.getPhoto(ctx, id)
-		if errors.Is(err, client.ErrNotFound) && e.ignoresMissing {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		defer photo.Release()
-		if err := renameio.WriteFile(result.Path, photo.Content, 0o666, renameio.WithTempDir(e.getTemporaryPath())); err != nil {
-			return fmt.Errorf("write to %s: %w", quoteIfNeeded(e.directoryPath), stripPath(err))
-		}
-	}
-	return e.output.printResult(result, formatManifestLine(id, result.Path))
+	defer photo.Release()
+	temporaryPath = filepath.Join(e.getTemporaryPath(), rand.Text())
+	return temporaryPath, os.WriteFile(temporaryPath, photo.Content, 0o666)
 }

@@ -36,6 +36,9 @@ type manifest struct {
 	// The indexes cover the lines of earlier runs. Only a pathManifest has byID and unassigned. The latter has
 	// the lines, by checksum, that are not yet known to belong to an existing file.
 	byName, byID, unassigned *lineIndex
+	// removedLine was the last line of a keyManifest, and had no line end. A key that a crash has cut short may
+	// be another key, so the line counts only once its photo is compared.
+	removedLine manifestLine
 }
 
 // openManifest reads and locks the manifest at path, creating it if necessary. It returns nil for "".
@@ -95,7 +98,7 @@ func (m *manifest) indexLines() error {
 			return errcode.InvalidArgument.Errorf(`line %d is not of the form "ID<TAB>path" or "ID<TAB>KEY"`, lineNumber)
 		}
 		if isTerminated = strings.ContainsAny(text, "\r\n"); !isTerminated && err == nil && m.kind == keyManifest {
-			// A key that a crash has cut short may be another key, which would then map to the wrong photo.
+			m.removedLine = line
 			return m.file.Truncate(offset)
 		}
 		if err == nil {
@@ -181,6 +184,14 @@ func (m *manifest) findRenamed(contentChecksum uint32, isEqual func(client.ID) (
 		return lineVerdict{isMatch: isMatch, removesLine: isMatch}, err
 	})
 	return id, found, err
+}
+
+// getRemovedLine returns the zero value if no line was removed.
+func (m *manifest) getRemovedLine() manifestLine {
+	if m == nil {
+		return manifestLine{}
+	}
+	return m.removedLine
 }
 
 // hasChecksum reports whether path is a readable regular file with the expected checksum. No photo is empty.

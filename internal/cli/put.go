@@ -187,15 +187,17 @@ func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content 
 	if err := u.resumeByName(ctx, result, contentChecksum); err != nil || result.IsResumed {
 		return err
 	}
-	result.ID, result.IsResumed, err = u.manifest.findRenamed(contentChecksum, func(id client.ID) (bool, error) {
-		photo, err := u.getPhoto(ctx, id)
-		if err != nil {
-			return false, err
-		}
-		defer photo.Release()
-		return bytes.Equal(photo.Content, content), nil
-	})
+	result.ID, result.IsResumed, err = u.manifest.findRenamed(contentChecksum, func(id client.ID) (bool, error) { return u.hasContent(ctx, id, content) })
 	return err
+}
+
+func (u *uploader) hasContent(ctx context.Context, id client.ID, content []byte) (bool, error) {
+	photo, err := u.getPhoto(ctx, id)
+	if err != nil {
+		return false, err
+	}
+	defer photo.Release()
+	return bytes.Equal(photo.Content, content), nil
 }
 
 func (u *uploader) recordUpload(result putResult) (err error) {

@@ -24,6 +24,9 @@ func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput
 		info, err := file.Stat()
 		input, isRegularFile = file, err == nil && info.Mode().IsRegular()
 	}
+	if removed := u.manifest.getRemovedLine(); removed.name != "" {
+		u.output.printError(fmt.Errorf("the manifest's last line, for photo %s, had no line end and was removed; it returns if its key's URL has that photo", removed.id.Redacted()))
+	}
 	u.startUploads(ctx, concurrency)
 	if u.batch.progress != nil && isRegularFile {
 		go u.countLines(path)
@@ -57,11 +60,11 @@ func (u *uploader) countLines(path string) {
 
 // parseURLLine ignores the columns after the URL.
 func parseURLLine(line inputLine) (key string, location *url.URL, err error) {
-	if len(line.cells) < 2 || line.cells[0] == "" {
+	if key = strings.TrimSpace(line.cells[0]); key == "" || len(line.cells) < 2 {
 		return "", nil, errcode.InvalidArgument.Errorf(`expected "KEY<TAB>URL", with a tab between the two`)
 	}
 	location, err = parseSourceURL(line.cells[1])
-	return strings.TrimSpace(line.cells[0]), location, err
+	return key, location, err
 }
 
 func (u *uploader) uploadURL(ctx context.Context, source *downloader, key string, location *url.URL) (err error) {
@@ -76,8 +79,16 @@ func (u *uploader) uploadURL(ctx context.Context, source *downloader, key string
 		}
 		defer u.memory.Release(photo.reservedBytes)
 		result.Size = len(photo.content)
-		if result.ID, err = u.putPhoto(ctx, photo.content, photo.contentType); err != nil {
-			return err
+		if removed := u.manifest.getRemovedLine(); removed.name == key {
+			result.ID = removed.id
+			if result.IsResumed, err = u.hasContent(ctx, removed.id, photo.content); err != nil {
+				return describeResumeFailure(err)
+			}
+		}
+		if !result.IsResumed {
+			if result.ID, err = u.putPhoto(ctx, photo.content, photo.contentType); err != nil {
+				return err
+			}
 		}
 	}
 	return u.recordUpload(result)

@@ -147,7 +147,7 @@ func TestPutURLsNeverTakesATruncatedKeyForAnother(t *testing.T) {
 		require.NoError(t, os.WriteFile(testManifestPath, []byte(line[:length]), 0o600))
 		resumed := runPutURLs(t, input)
 		require.Equal(t, map[string]string{"1": "/1", "10": "/10"}, mapKeysToContents(t, resumed), "length %d", length)
-		require.Equal(t, length == len(line), resumed.uploadCount == 1)
+		require.Equal(t, length >= len(line)-1, resumed.uploadCount == 1)
 		require.Equal(t, putOutcome{lines: resumed.lines}, runPutURLs(t, input), "length %d", length)
 	}
 }
