@@ -46,12 +46,17 @@ func (c *cluster) uploadPhoto(send func(ctx context.Context, content []byte) (ph
 	defer cancel()
 	id, err := send(ctx, content)
 	c.logger.Info("simulation: upload", "photo", id, "error", err)
-	if err == nil {
-		c.runLocked(func() {
-			c.photos = append(c.photos, &photo{id: id, content: content, replicas: c.findReplicas(id.Volume), uploadTime: time.Now()})
-		})
+	if err != nil {
+		return err
 	}
-	return err
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	replicas := c.findReplicas(id.Volume)
+	for len(replicas) < clustermap.ReplicaCount {
+		replicas = append(replicas, &node{faults: permanentFaults}) // Its log has disappeared during the upload.
+	}
+	c.photos = append(c.photos, &photo{id: id, content: content, replicas: replicas, uploadTime: time.Now()})
+	return nil
 }
 
 func (c *cluster) uploadToAnyVolume() error {
