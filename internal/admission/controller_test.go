@@ -2,9 +2,11 @@ package admission
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,81 +17,265 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
-func fillShare(t *testing.T, controller *Controller, class Class) {
-	for range 2 {
-		_, err := controller.Admit(t.Context(), class, 1<<40)
-		require.NoError(t, err)
+// The class of newTestController completes one request per millisecond with its minimum of slots.
+const (
+	testClass       = RoutedRead
+	testSlotCount   = 10
+	testServiceTime = 10 * time.Millisecond
+)
+
+func newTestController(maxSlotCount int) *Controller {
+	controller := New(Config{})
+	controller.queues[testClass].configure(classPolicy{"test", testSlotCount, maxSlotCount, maxRoutedWait}, maxServerQueueLength)
+	return controller
+}
+
+func runRequest(ctx context.Context, controller *Controller, serve func()) error {
+	slot, err := controller.Admit(ctx, testClass)
+	if err == nil {
+		serve()
+		slot.Release()
 	}
+	return err
+}
+
+func sleepServiceTime() { time.Sleep(testServiceTime) }
+
+func occupySlots(t *testing.T, controller *Controller, class Class) (slots []*Slot) {
+	for range controller.queues[class].minSlots {
+		slot, err := controller.Admit(t.Context(), class)
+		require.NoError(t, err)
+		slots = append(slots, slot)
+	}
+	return slots
 }
 
 func TestFullClassDoesNotDelayAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := New(Config{})
-		for class := range classCount {
-			start := time.Now()
-			fillShare(t, controller, class)
-			require.Zero(t, time.Since(start), class)
-			_, err := controller.Admit(t.Context(), class, 0)
-			require.ErrorIs(t, err, errcode.Overloaded)
-			require.Equal(t, burstQueueTimeout, time.Since(start))
+		for class := range Peer + 1 {
+			startTime := time.Now()
+			slots := occupySlots(t, controller, class)
+			require.Zero(t, time.Since(startTime), class)
+			if _, err := controller.Admit(t.Context(), class); len(slots) == 0 {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, errcode.Overloaded)
+				require.Equal(t, controller.queues[class].maxWait, time.Since(startTime))
+			}
 		}
 	})
+}
+
+func TestSocketDelayShedsOptionalWorkFirstAndNeverPeers(t *testing.T) {
+	controller := New(Config{})
+	require.NoError(t, controller.CheckSpareCapacity(Read, TargetDelay))
+	require.ErrorIs(t, controller.CheckSpareCapacity(Read, TargetDelay+1), errcode.Overloaded)
+	for _, class := range []Class{Read, Upload, Delete} {
+		_, err := controller.AdmitAfter(t.Context(), class, maxServerWait)
+		require.NoError(t, err)
+		_, err = controller.AdmitAfter(t.Context(), class, maxServerWait+1)
+		require.ErrorIs(t, err, errcode.Overloaded)
+	}
+	_, err := controller.AdmitAfter(t.Context(), Peer, time.Hour)
+	require.NoError(t, err)
+
+	slots := occupySlots(t, controller, Reconstruction)
+	require.ErrorIs(t, controller.CheckSpareCapacity(Reconstruction, 0), errcode.Overloaded)
+	slots[0].Release()
+	require.NoError(t, controller.CheckSpareCapacity(Reconstruction, 0))
 }
 
 func TestFullQueueRefusesAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		controller, start := New(Config{}), time.Now()
-		fillShare(t, controller, Upload)
+		controller, startTime := New(Config{}), time.Now()
+		occupySlots(t, controller, RoutedUpload)
 		ctx, cancel := context.WithCancel(t.Context())
 		var group sync.WaitGroup
-		for range maxQueueLength {
+		for range maxServerQueueLength {
 			group.Go(func() {
-				_, err := controller.Admit(ctx, Upload, 0)
+				_, err := controller.Admit(ctx, RoutedUpload)
 				assert.ErrorIs(t, err, context.Canceled)
 			})
 		}
 		synctest.Wait()
-		_, err := controller.Admit(ctx, Upload, 0)
+		_, err := controller.Admit(ctx, RoutedUpload)
 		require.ErrorIs(t, err, errcode.Overloaded)
-		require.Zero(t, time.Since(start))
+		require.Zero(t, time.Since(startTime))
 		cancel()
+		group.Wait()
+		require.Zero(t, controller.queues[RoutedUpload].waiting.Len())
+	})
+}
+
+// phase records the requests that arrive in one period of constant load.
+type phase struct {
+	requests sync.WaitGroup
+	mutex    sync.Mutex
+	// The latencies are sorted by waitForRequests.
+	successLatencies, refusalLatencies []time.Duration
+}
+
+// offerLoad starts requests with Poisson arrivals, and does not wait for them.
+func offerLoad(requestsPerSecond float64, duration time.Duration, run func() error) *phase {
+	p, random := new(phase), rand.New(rand.NewPCG(1, 2))
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); {
+		time.Sleep(time.Duration(random.ExpFloat64() / requestsPerSecond * float64(time.Second)))
+		p.requests.Go(func() {
+			startTime, latencies := time.Now(), &p.successLatencies
+			if run() != nil {
+				latencies = &p.refusalLatencies
+			}
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			*latencies = append(*latencies, time.Since(startTime))
+		})
+	}
+	return p
+}
+
+func (p *phase) waitForRequests() *phase {
+	p.requests.Wait()
+	slices.Sort(p.successLatencies)
+	slices.Sort(p.refusalLatencies)
+	return p
+}
+
+func getPercentile(sorted []time.Duration, percent int) time.Duration {
+	return sorted[(len(sorted)-1)*percent/100]
+}
+
+func TestOverloadKeepsGoodputRefusesOnArrivalAndRecovers(t *testing.T) {
+	const peakRate, overloadSeconds = 1000, 30
+	for _, loadFactor := range []float64{2, 4} {
+		t.Run(fmt.Sprint(loadFactor), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				controller, backend := newTestController(1000), make(chan struct{}, 1)
+				// The backend completes one request per millisecond, and half as many while its queue is long.
+				run := func() error {
+					return runRequest(t.Context(), controller, func() {
+						startTime := time.Now()
+						backend <- struct{}{}
+						if time.Sleep(time.Millisecond); time.Since(startTime) > 4*TargetDelay {
+							time.Sleep(time.Millisecond)
+						}
+						<-backend
+					})
+				}
+				overload := offerLoad(loadFactor*peakRate, overloadSeconds*time.Second, run)
+				drain := offerLoad(peakRate/2, 3*time.Second, run)
+				normal := offerLoad(peakRate/2, time.Second, run).waitForRequests()
+				drain.waitForRequests()
+				successes, refusals := overload.waitForRequests().successLatencies, overload.refusalLatencies
+				t.Logf("goodput %d/s, p50 %v; refusal p50 %v", len(successes)/overloadSeconds, getPercentile(successes, 50), getPercentile(refusals, 50))
+				require.Greater(t, len(successes), peakRate*overloadSeconds*98/100)
+				require.Less(t, getPercentile(successes, 100), 2*time.Second)
+				require.Less(t, getPercentile(successes, 50), time.Second)
+				require.Zero(t, getPercentile(refusals, 85))
+				require.Empty(t, normal.refusalLatencies)
+				require.Less(t, getPercentile(normal.successLatencies, 99), testServiceTime)
+
+				require.Empty(t, offerLoad(4*peakRate, 300*time.Millisecond, run).waitForRequests().refusalLatencies, "a burst that drains in time")
+			})
+		})
+	}
+}
+
+func TestOnePauseDoesNotRefuseTheBurstAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := newTestController(testSlotCount)
+		for _, slot := range occupySlots(t, controller, testClass) {
+			time.AfterFunc(800*time.Millisecond, slot.Release)
+		}
+		var group sync.WaitGroup
+		startRequests := func(count int) {
+			for range count {
+				group.Go(func() { assert.NoError(t, runRequest(t.Context(), controller, sleepServiceTime)) })
+			}
+		}
+		startRequests(2 * testSlotCount)
+		time.Sleep(801 * time.Millisecond)
+		startRequests(400)
 		group.Wait()
 	})
 }
 
-// simulateLoad offers Poisson arrivals to a class that serves 800 requests per second, and returns
-// the sorted latencies of the admitted requests.
-func simulateLoad(t *testing.T, requestsPerSecond float64, duration time.Duration) (latencies []time.Duration) {
-	const concurrency, serviceTime = 8, 10 * time.Millisecond
-	controller := New(Config{CapacityBytes: concurrency * minCost * 100 / classPolicies[DirectRead].sharePercent})
-	random := rand.New(rand.NewPCG(1, 2))
-	var mutex sync.Mutex
-	var group sync.WaitGroup
-	for end := time.Now().Add(duration); time.Now().Before(end); {
-		time.Sleep(time.Duration(random.ExpFloat64() / requestsPerSecond * float64(time.Second)))
-		group.Go(func() {
-			start := time.Now()
-			if release, err := controller.Admit(t.Context(), DirectRead, 0); err == nil {
-				time.Sleep(serviceTime)
-				release()
-				mutex.Lock()
-				defer mutex.Unlock()
-				latencies = append(latencies, time.Since(start))
-			}
-		})
-	}
-	group.Wait()
-	slices.Sort(latencies)
-	return latencies
+func TestWideClosedLoopRecoversFromAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, startTime := newTestController(testSlotCount), time.Now()
+		for _, slot := range occupySlots(t, controller, testClass) {
+			time.AfterFunc(2*time.Second, slot.Release)
+		}
+		var group sync.WaitGroup
+		var lastRefusalTime atomic.Int64
+		for range 15 * testSlotCount {
+			group.Go(func() {
+				for time.Since(startTime) < 20*time.Second {
+					if runRequest(t.Context(), controller, sleepServiceTime) != nil {
+						lastRefusalTime.Store(int64(time.Since(startTime)))
+						time.Sleep(testServiceTime)
+					}
+				}
+			})
+		}
+		group.Wait()
+		require.NotZero(t, lastRefusalTime.Load())
+		require.Less(t, time.Duration(lastRefusalTime.Load()), 8*time.Second)
+	})
 }
 
-func TestGoodputHoldsAtTwiceThePeak(t *testing.T) {
+func TestSlotCountFollowsTheMedianHoldTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		latencies := simulateLoad(t, 1600, 20*time.Second)
-		goodput, p90 := len(latencies)/20, latencies[len(latencies)*9/10]
-		t.Logf("goodput %d/s, p50 %s, p90 %s", goodput, latencies[len(latencies)/2], p90)
-		require.GreaterOrEqual(t, goodput, 790)
-		require.Less(t, p90, 2*overloadQueueTimeout)
+		const maxSlotCount, slowHoldTime = 8 * testSlotCount, TargetDelay + time.Millisecond
+		controller := newTestController(maxSlotCount)
+		// countInFlight runs a closed loop that cycles through holdTimes, and samples it after 2 seconds.
+		countInFlight := func(holdTimes ...time.Duration) int {
+			var group sync.WaitGroup
+			defer group.Wait()
+			var requestCount, inFlightCount atomic.Int64
+			serve := func() {
+				inFlightCount.Add(1)
+				time.Sleep(holdTimes[int(requestCount.Add(1))%len(holdTimes)])
+				inFlightCount.Add(-1)
+			}
+			endTime := time.Now().Add(3 * time.Second)
+			for range maxSlotCount + testSlotCount {
+				group.Go(func() {
+					for time.Now().Before(endTime) {
+						assert.NoError(t, runRequest(t.Context(), controller, serve))
+					}
+				})
+			}
+			time.Sleep(2*time.Second + time.Microsecond)
+			synctest.Wait()
+			return int(inFlightCount.Load())
+		}
+		require.Equal(t, maxSlotCount, countInFlight(testServiceTime))
+		require.Equal(t, testSlotCount, countInFlight(slowHoldTime))
+		require.Greater(t, countInFlight(testServiceTime, testServiceTime, slowHoldTime), maxSlotCount/2, "a slow minority")
+	})
+}
+
+func TestYieldedRequestsHoldNoSlotAndTheOldestIsCanceled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, startTime := New(Config{}), time.Now()
+		var slots []*Slot
+		var canceledIndexes []int
+		for index := range maxServerQueueLength + 2 {
+			slot, err := controller.Admit(t.Context(), RoutedRead)
+			require.NoError(t, err)
+			slot.Yield(func() { canceledIndexes = append(canceledIndexes, index) })
+			slots = append(slots, slot)
+		}
+		require.Zero(t, time.Since(startTime))
+		require.Equal(t, []int{0, 1}, canceledIndexes)
+		require.ErrorIs(t, slots[1].CheckEviction(), errcode.Overloaded)
+		require.NoError(t, slots[2].CheckEviction())
+		for _, slot := range slots {
+			slot.Release()
+		}
+		require.Zero(t, controller.queues[RoutedRead].yielded.Len())
+		require.Zero(t, controller.queues[RoutedRead].usedCount)
 	})
 }
 
@@ -97,10 +283,10 @@ func BenchmarkAdmit(b *testing.B) {
 	controller, ctx := New(Config{}), b.Context()
 	b.ReportAllocs()
 	for b.Loop() {
-		release, err := controller.Admit(ctx, DirectRead, 300_000)
+		slot, err := controller.Admit(ctx, RoutedRead)
 		if err != nil {
 			b.Fatal(err)
 		}
-		release()
+		slot.Release()
 	}
 }

@@ -67,7 +67,7 @@ func (c *Controller) PaceStep(ctx context.Context, class Class) (finish func(), 
 	if !c.hasForegroundWork() {
 		return func() {}, ctx.Err()
 	}
-	policy, nextStep := c.getPacing(class), c.classes[class].nextStep
+	policy, nextStep := c.getPacing(class), c.nextSteps[class]
 	if err := nextStep.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

@@ -70,7 +70,7 @@ func TestStepsAreSmallOnlyBesideForegroundWork(t *testing.T) {
 		const maxSize = 1 << 20
 		controller := New(Config{})
 		require.EqualValues(t, maxSize, controller.GetStepSize(Seal, maxSize))
-		fillShare(t, controller, DirectRead)
+		occupySlots(t, controller, Append)
 		require.Less(t, controller.GetStepSize(Seal, maxSize), int64(maxSize))
 		time.Sleep(foregroundWindow)
 		require.EqualValues(t, maxSize, controller.GetStepSize(Seal, maxSize))

@@ -34,13 +34,15 @@ const (
 	// DefaultGCPercent and minHeapSize are the runtime's defaults.
 	DefaultGCPercent = 100
 	minHeapSize      = 4 << 20
+	// memoryLimitStep limits the rate of changes of the memory limit.
+	memoryLimitStep = 64 << 20
 )
 
-// Run adjusts GOMAXPROCS, up to its initial value, and GOGC, from minGCPercent, until ctx ends. It leaves
-// a setting alone if its environment variable is set.
-func Run(ctx context.Context, minGCPercent int) {
+// Run adjusts GOMAXPROCS, up to its initial value, GOGC, from minGCPercent, and GOMEMLIMIT, from minMemoryLimit,
+// until ctx ends. It leaves a setting alone if its environment variable is set.
+func Run(ctx context.Context, minGCPercent int, minMemoryLimit int64) {
 	history := usageHistory{maxProcessorCount: runtime.GOMAXPROCS(0), minGCPercent: minGCPercent}
-	appliedGCPercent := DefaultGCPercent
+	appliedGCPercent, appliedMemoryLimit := DefaultGCPercent, int64(math.MaxInt64)
 	for {
 		startTime, startCPUTime := time.Now(), GetProcessCPUTime()
 		if !wait.Sleep(ctx, sampleInterval) {
@@ -50,12 +52,23 @@ func Run(ctx context.Context, minGCPercent int) {
 		if os.Getenv("GOMAXPROCS") == "" {
 			runtime.GOMAXPROCS(history.chooseProcessorCount())
 		}
-		// Unlike GOMAXPROCS, SetGCPercent stops the world even if the value is unchanged.
-		if percent := history.chooseGCPercent(getLiveHeapSize()); percent != appliedGCPercent && os.Getenv("GOGC") == "" {
+		liveHeapSize := getLiveHeapSize()
+		// Unlike GOMAXPROCS, these two stop the world even if the value is unchanged.
+		if limit := chooseMemoryLimit(minMemoryLimit, liveHeapSize); limit != appliedMemoryLimit && os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(limit)
+			appliedMemoryLimit = limit
+		}
+		if percent := history.chooseGCPercent(liveHeapSize); percent != appliedGCPercent && os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(percent)
 			appliedGCPercent = percent
 		}
 	}
+}
+
+// chooseMemoryLimit keeps garbage from doubling a heap that is full of photo buffers. A heap that outgrows minLimit
+// for another reason, such as the indexes of many logs, still gets a quarter of its size for garbage.
+func chooseMemoryLimit(minLimit int64, liveHeapSize uint64) int64 {
+	return max(minLimit, (int64(liveHeapSize+liveHeapSize/4)/memoryLimitStep+1)*memoryLimitStep)
 }
 
 func getLiveHeapSize() uint64 {

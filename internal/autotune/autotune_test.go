@@ -2,6 +2,7 @@ package autotune
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"testing"
@@ -39,7 +40,7 @@ func TestRunShrinksAnIdleProcess(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "4")
 	shortCtx, cancelShort := context.WithTimeout(t.Context(), 2*sampleInterval)
 	defer cancelShort()
-	Run(shortCtx, DefaultGCPercent)
+	Run(shortCtx, DefaultGCPercent, math.MaxInt64)
 	require.Equal(t, 4, runtime.GOMAXPROCS(0))
 
 	t.Setenv("GOMAXPROCS", "")
@@ -47,6 +48,12 @@ func TestRunShrinksAnIdleProcess(t *testing.T) {
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	running.Go(func() { Run(ctx, DefaultGCPercent) })
+	running.Go(func() { Run(ctx, DefaultGCPercent, math.MaxInt64) })
 	require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == 1 }, time.Minute, sampleInterval)
+}
+
+func TestMemoryLimitStaysAboveTheLiveHeap(t *testing.T) {
+	const minLimit = 896 << 20
+	require.EqualValues(t, minLimit, chooseMemoryLimit(minLimit, 640<<20))
+	require.Greater(t, chooseMemoryLimit(minLimit, 4<<30), int64(5<<30))
 }

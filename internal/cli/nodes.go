@@ -2,6 +2,7 @@ package cli
 
 import (
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -109,7 +110,7 @@ func newMasterCommand(output *printer) *cobra.Command {
 		}
 		config.RepairDelay = max(config.RepairDelay, time.Nanosecond) // Zero would select the default.
 		config.RequireReadToken, config.Logger = node.requireReadToken, node.newLogger(output)
-		go autotune.Run(command.Context(), masterGCPercent)
+		go autotune.Run(command.Context(), masterGCPercent, math.MaxInt64)
 		return master.Run(command.Context(), config)
 	}
 	return command
@@ -136,7 +137,7 @@ func newServerCommand(output *printer) *cobra.Command {
 			return err
 		}
 		config.RequireReadToken, config.Logger = node.requireReadToken, node.newLogger(output)
-		go autotune.Run(command.Context(), autotune.DefaultGCPercent)
+		go autotune.Run(command.Context(), autotune.DefaultGCPercent, config.GetMemoryBound())
 		return server.Run(command.Context(), config)
 	}
 	return command

@@ -26,11 +26,10 @@ const (
 	photoPath     = photosPath + "/{id}"
 	placementPath = photoPath + "/placement"
 	readOperation = "read"
-	// storeTimeout bounds one call of the Store.
-	storeTimeout = 30 * time.Second
 )
 
-// Store reaches any photo of the cluster.
+// Store reaches any photo of the cluster. It admits its reads and uploads itself, because only it knows when they
+// wait for something other than this server.
 type Store interface {
 	// Upload must not use content after it returns.
 	Upload(ctx context.Context, content []byte, contentType string) (photoid.ID, error)
@@ -58,8 +57,6 @@ type Config struct {
 
 type photoAPI struct {
 	Config
-	// Slow uploads and slow downloads have separate budgets, so neither can lock out the other.
-	uploadBudget, downloadBudget *admission.Budget
 	// photoHeaders holds the headers that all photo responses share. It is immutable.
 	photoHeaders http.Header
 	durations    *prometheus.HistogramVec
@@ -70,12 +67,9 @@ type photoAPI struct {
 func Register(mux *http.ServeMux, config Config) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	metrics := promauto.With(config.Metrics)
-	budgetSize := admission.GetBudgetSize(config.MaxPhotoSize)
 	api := &photoAPI{
-		Config:         config,
-		uploadBudget:   admission.NewBudget(budgetSize),
-		downloadBudget: admission.NewBudget(budgetSize),
-		photoHeaders:   buildPhotoHeaders(config),
+		Config:       config,
+		photoHeaders: buildPhotoHeaders(config),
 		durations: metrics.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "bellstore_http_request_duration_seconds",
 			Help:    "Duration of photo API requests, including the transfer.",
@@ -141,23 +135,28 @@ func withPhotoID(handle func(http.ResponseWriter, *http.Request, photoid.ID) err
 	}
 }
 
-// callStore runs call under admission. Transfers stay outside it, so a slow client holds no share.
-func (a *photoAPI) callStore(ctx context.Context, class admission.Class, call func(context.Context) error) error {
-	release, err := a.Admission.Admit(ctx, class, 0)
+// callStore runs call with the default timeout, which does not include the transfer to or from the client.
+func callStore(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, admission.DefaultTimeout)
+	defer cancel()
+	return call(ctx)
+}
+
+// admitCall is callStore in a slot of class.
+func (a *photoAPI) admitCall(ctx context.Context, class admission.Class, call func(context.Context) error) error {
+	slot, err := a.Admission.Admit(ctx, class)
 	if err != nil {
 		return err
 	}
-	defer release()
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	return call(ctx)
+	defer slot.Release()
+	return callStore(ctx, call)
 }
 
 func (a *photoAPI) handleDelete(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
 	if err := deleteFieldRules.checkHeader(request.Header); err != nil {
 		return err
 	}
-	err := a.callStore(request.Context(), admission.HTTPWrite, func(ctx context.Context) error {
+	err := a.admitCall(request.Context(), admission.RoutedDelete, func(ctx context.Context) error {
 		return a.Store.Delete(ctx, id)
 	})
 	if err == nil {
@@ -168,7 +167,7 @@ func (a *photoAPI) handleDelete(writer http.ResponseWriter, request *http.Reques
 
 func (a *photoAPI) handleLocate(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
 	var placement *router.Placement
-	err := a.callStore(request.Context(), admission.HTTPRead, func(ctx context.Context) (err error) {
+	err := a.admitCall(request.Context(), admission.RoutedLookup, func(ctx context.Context) (err error) {
 		placement, err = a.Store.Locate(ctx, id)
 		return err
 	})

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 )
 
 // A transfer must advance progressSize bytes per progressTimeout, about 70 kbit/s. Errors from setting a
@@ -17,9 +19,17 @@ const (
 // progressReader extends the read deadline of a request while its body advances.
 type progressReader struct {
 	io.ReadCloser
-	controller *http.ResponseController
+	controller  *http.ResponseController
+	reservation *admission.Reservation
 	// remainingBytes is the number of bytes until the next extension.
 	remainingBytes int
+}
+
+// startUpload returns the body of request, whose read fails if reservation is evicted.
+func startUpload(writer http.ResponseWriter, request *http.Request, reservation *admission.Reservation) io.ReadCloser {
+	controller := http.NewResponseController(writer)
+	reservation.StartTransfer(func() { _ = controller.SetReadDeadline(time.Now()) })
+	return &progressReader{ReadCloser: request.Body, controller: controller, reservation: reservation}
 }
 
 func (r *progressReader) Read(destination []byte) (int, error) {
@@ -27,22 +37,45 @@ func (r *progressReader) Read(destination []byte) (int, error) {
 		r.remainingBytes = progressSize
 		_ = r.controller.SetReadDeadline(time.Now().Add(progressTimeout))
 		// The write deadline runs from the start of the request, and must outlast the upload.
-		_ = r.controller.SetWriteDeadline(time.Now().Add(2*progressTimeout + storeTimeout))
+		_ = r.controller.SetWriteDeadline(time.Now().Add(2*progressTimeout + admission.DefaultTimeout))
+		// The extension may have replaced the deadline of an eviction.
+		if err := r.reservation.CheckEviction(); err != nil {
+			_ = r.controller.SetReadDeadline(time.Now())
+			return 0, err
+		}
 	}
 	count, err := r.ReadCloser.Read(destination)
 	r.remainingBytes -= count
 	return count, err
 }
 
-// writeWithProgress sends content, and extends the write deadline while it advances.
-func writeWithProgress(writer http.ResponseWriter, content []byte) (writtenCount int, err error) {
+// progressWriter extends the write deadline of a response while its body advances.
+type progressWriter struct {
+	http.ResponseWriter
+	controller  *http.ResponseController
+	reservation *admission.Reservation
+}
+
+// startDownload returns a writer that fails if reservation is evicted.
+func startDownload(writer http.ResponseWriter, reservation *admission.Reservation) http.ResponseWriter {
 	controller := http.NewResponseController(writer)
+	reservation.StartTransfer(func() { _ = controller.SetWriteDeadline(time.Now()) })
+	return &progressWriter{ResponseWriter: writer, controller: controller, reservation: reservation}
+}
+
+func (w *progressWriter) Write(content []byte) (writtenCount int, err error) {
 	for chunk := range slices.Chunk(content, progressSize) {
-		_ = controller.SetWriteDeadline(time.Now().Add(progressTimeout))
-		count, err := writer.Write(chunk)
+		_ = w.controller.SetWriteDeadline(time.Now().Add(progressTimeout))
+		// The extension may have replaced the deadline of an eviction.
+		if err := w.reservation.CheckEviction(); err != nil {
+			_ = w.controller.SetWriteDeadline(time.Now())
+			return writtenCount, err
+		}
+		count, err := w.ResponseWriter.Write(chunk)
 		if writtenCount += count; err != nil {
 			return writtenCount, err
 		}
+		w.reservation.RecordProgress(count)
 	}
 	return writtenCount, nil
 }

@@ -67,7 +67,7 @@ func (a *photoAPI) handleRead(writer http.ResponseWriter, request *http.Request,
 		return a.servePhoto(writer, request, id, senderTime)
 	}
 	var header needle.Header
-	err = a.callStore(request.Context(), admission.HTTPRead, func(ctx context.Context) (err error) {
+	err = callStore(request.Context(), func(ctx context.Context) (err error) {
 		header, err = a.Store.ReadHeader(ctx, id, senderTime)
 		return err
 	})
@@ -92,12 +92,14 @@ func isCachedByCaller(request *http.Request, photo needle.Header) bool {
 }
 
 func (a *photoAPI) servePhoto(writer http.ResponseWriter, request *http.Request, id photoid.ID, senderTime int64) error {
-	reservation := a.downloadBudget.NewReservation()
+	reservation := a.Admission.NewReservation(admission.DownloadPool)
 	defer reservation.Release()
 	var photo *router.Photo
-	err := a.callStore(admission.WithReservation(request.Context(), reservation), admission.HTTPRead, func(ctx context.Context) (err error) {
-		photo, err = a.Store.Read(ctx, id, senderTime)
-		return err
+	err := callStore(request.Context(), func(ctx context.Context) error {
+		return reservation.RunCharged(ctx, func(ctx context.Context) (err error) {
+			photo, err = a.Store.Read(ctx, id, senderTime)
+			return err
+		})
 	})
 	if err != nil {
 		return err
@@ -106,10 +108,10 @@ func (a *photoAPI) servePhoto(writer http.ResponseWriter, request *http.Request,
 	if !strings.Contains(request.Header.Get("Range"), ",") {
 		defer photo.Release()
 	}
-	if err := reservation.GrowTo(int64(len(photo.Content))); err != nil {
+	if err := reservation.GrowTo(request.Context(), int64(len(photo.Content))); err != nil {
 		return err
 	}
-	a.writePhoto(writer, request, needle.Header{ID: id, ContentSize: uint32(len(photo.Content)), ContentType: photo.ContentType}, photo.Content)
+	a.writePhoto(startDownload(writer, reservation), request, needle.Header{ID: id, ContentSize: uint32(len(photo.Content)), ContentType: photo.ContentType}, photo.Content)
 	return nil
 }
 
@@ -129,11 +131,11 @@ func (a *photoAPI) writePhoto(writer http.ResponseWriter, request *http.Request,
 	header.Set("Content-Length", size)
 	if request.Method != http.MethodHead {
 		// After a failed write net/http closes the connection, so the client sees a short body.
-		_, _ = writeWithProgress(writer, content)
+		_, _ = writer.Write(content)
 	}
 }
 
-// contentWriter gives http.ServeContent progress deadlines, a pooled copy buffer and JSON errors.
+// contentWriter gives http.ServeContent a pooled copy buffer and JSON errors.
 type contentWriter struct {
 	http.ResponseWriter
 	photoSize string
@@ -165,7 +167,7 @@ func (w *contentWriter) Write(content []byte) (int, error) {
 	if w.hasFailed {
 		return len(content), nil
 	}
-	return writeWithProgress(w.ResponseWriter, content)
+	return w.ResponseWriter.Write(content)
 }
 
 func (w *contentWriter) ReadFrom(source io.Reader) (int64, error) {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -38,13 +39,15 @@ type upload struct {
 
 // handleUpload calls the Store only after the whole request has arrived, so an interrupted upload stores nothing.
 func (a *photoAPI) handleUpload(writer http.ResponseWriter, request *http.Request) error {
-	photo := &upload{maxSize: a.MaxPhotoSize, reservation: a.uploadBudget.NewReservation()}
+	photo := &upload{maxSize: a.MaxPhotoSize, reservation: a.Admission.NewReservation(admission.UploadPool)}
 	defer photo.release()
-	if err := photo.readRequest(writer, request); err != nil {
+	readErr := photo.readRequest(writer, request)
+	// An eviction interrupts the read with a timeout, which is not the client's error.
+	if err := cmp.Or(photo.reservation.FinishTransfer(), readErr); err != nil {
 		return photo.classifyReadError(err)
 	}
 	var id photoid.ID
-	err := a.callStore(request.Context(), admission.HTTPWrite, func(ctx context.Context) (err error) {
+	err := callStore(request.Context(), func(ctx context.Context) (err error) {
 		id, err = a.Store.Upload(ctx, photo.content.Bytes, photo.contentType)
 		return err
 	})
@@ -92,11 +95,11 @@ func (u *upload) readRequest(writer http.ResponseWriter, request *http.Request) 
 	if request.ContentLength >= 0 {
 		bufferLimit = min(bufferLimit, request.ContentLength)
 	}
-	body := io.TeeReader(http.MaxBytesReader(writer, &progressReader{ReadCloser: request.Body, controller: http.NewResponseController(writer)}, maxBodySize), digests)
+	body := io.TeeReader(http.MaxBytesReader(writer, startUpload(writer, request, u.reservation), maxBodySize), digests)
 	if isMultipart {
-		err = u.readMultipart(multipart.NewReader(body, parameters["boundary"]), bufferLimit)
+		err = u.readMultipart(request.Context(), multipart.NewReader(body, parameters["boundary"]), bufferLimit)
 	} else {
-		err = u.readContent(body, bufferLimit, contentType)
+		err = u.readContent(request.Context(), body, bufferLimit, contentType)
 	}
 	if err != nil {
 		return err
@@ -117,7 +120,7 @@ func (u *upload) readRequest(writer http.ResponseWriter, request *http.Request) 
 	return digests.verifyContent(u.content.Bytes)
 }
 
-func (u *upload) readMultipart(parts *multipart.Reader, bufferLimit int64) error {
+func (u *upload) readMultipart(ctx context.Context, parts *multipart.Reader, bufferLimit int64) error {
 	for {
 		part, err := parts.NextPart()
 		isComplete := err == io.EOF //nolint:errorlint // NextPart reports a truncated body as a wrapped io.EOF.
@@ -133,13 +136,13 @@ func (u *upload) readMultipart(parts *multipart.Reader, bufferLimit int64) error
 		case u.content != nil:
 			return errcode.InvalidArgument.Errorf("the multipart body has more than one file; upload one photo per request")
 		}
-		if err := u.readPart(part, bufferLimit); err != nil {
+		if err := u.readPart(ctx, part, bufferLimit); err != nil {
 			return err
 		}
 	}
 }
 
-func (u *upload) readPart(part *multipart.Part, bufferLimit int64) error {
+func (u *upload) readPart(ctx context.Context, part *multipart.Part, bufferLimit int64) error {
 	digests, err := parseContentFields(http.Header(part.Header))
 	if err != nil {
 		return err
@@ -149,17 +152,17 @@ func (u *upload) readPart(part *multipart.Part, bufferLimit int64) error {
 	if declaredType == contenttype.Unknown {
 		declaredType = ""
 	}
-	if err := u.readContent(part, bufferLimit, declaredType); err != nil {
+	if err := u.readContent(ctx, part, bufferLimit, declaredType); err != nil {
 		return err
 	}
 	return digests.verifyContent(u.content.Bytes)
 }
 
-func (u *upload) readContent(source io.Reader, bufferLimit int64, declaredType string) (err error) {
+func (u *upload) readContent(ctx context.Context, source io.Reader, bufferLimit int64, declaredType string) (err error) {
 	if u.contentType, err = parseContentType(declaredType); err != nil {
 		return err
 	}
-	u.content, err = u.reservation.ReadAtMost(source, bufferLimit)
+	u.content, err = u.reservation.ReadAtMost(ctx, source, bufferLimit)
 	switch {
 	case err != nil:
 		return err

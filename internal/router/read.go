@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -32,7 +33,7 @@ type readOperation struct {
 	isHeaderOnly bool
 	// arrivalTime precedes the wait for slot, and startTime follows it.
 	arrivalTime, startTime time.Time
-	slot                   *readSlot
+	slot                   *admission.Slot
 }
 
 // Read returns the verified photo id. senderTime is the wall time of a server's HTTP caller in Unix
@@ -59,12 +60,12 @@ func (r *Reader) executeRead(ctx context.Context, operation readOperation) (*Pho
 	}
 	operation.Reader, operation.arrivalTime = r, time.Now()
 	var err error
-	if operation.slot, err = r.admitRead(ctx); errors.Is(err, errcode.Overloaded) {
+	if operation.slot, err = r.config.Admission.Admit(ctx, admission.RoutedRead); errors.Is(err, errcode.Overloaded) {
 		return nil, err
 	} else if err != nil {
 		return nil, describeFailure(ctx, "read photo "+id.Redacted(), err)
 	}
-	defer operation.slot.release()
+	defer operation.slot.Release()
 	operation.startTime = time.Now()
 	view := r.Routes().GetView(id.Volume)
 	route := readState{view: view, sources: view.AppendSources(make([]transport.Peer, 0, resolver.MaxSourceCount), id.Key)}

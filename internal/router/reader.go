@@ -33,6 +33,8 @@ type Config struct {
 	ServerID clustermap.ServerID
 	// Map is the map of that server.
 	Map *clustermap.Map
+	// Admission is the controller of that server.
+	Admission *admission.Controller
 	// ReadLocal replaces protocol.Read for requests to ServerID.
 	ReadLocal func(context.Context, *protocol.ReadRequest) (*buffer.Buffer, error)
 }
@@ -48,8 +50,6 @@ type Reader struct {
 type sharedState struct {
 	config        Config
 	planner       *attempt.Planner
-	readWindow    *admission.Window
-	uploadWindow  *admission.Window
 	reconstructor *reconstruct.Reconstructor
 	// popularPhotos were reported as such by a server.
 	popularPhotos photoSet
@@ -66,14 +66,14 @@ type sharedState struct {
 
 // New returns a reader with an empty cache. It does not use the network.
 func New(config Config) *Reader {
-	readWindow, uploadWindow := newWindows(config)
+	if config.Admission == nil {
+		config.Admission = admission.New(admission.Config{IsClient: true})
+	}
 	planner := &attempt.Planner{Peers: config.Transport.Peers}
 	return &Reader{
 		sharedState: &sharedState{
 			config:         config,
 			planner:        planner,
-			readWindow:     readWindow,
-			uploadWindow:   uploadWindow,
 			uploadFailures: uploadFailures{servers: map[clustermap.ServerID]serverFailures{}},
 			reconstructor:  reconstruct.New(reconstruct.Config{Transport: config.Transport, Planner: planner}),
 		},
@@ -126,7 +126,7 @@ func validateID(id photoid.ID) error {
 
 // isFinal reports whether no other server would answer differently than err.
 func isFinal(err error) bool {
-	return errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Unauthorized) || errors.Is(err, admission.ErrBudgetExhausted) ||
+	return errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Unauthorized) || errors.Is(err, admission.ErrMemoryExhausted) ||
 		errors.Is(err, errcode.InvalidArgument) || errors.Is(err, resolver.ErrUnknownVolume) || errors.Is(err, resolver.ErrFencedVolume)
 }
 

@@ -98,6 +98,9 @@ func (r *recovery) run() (*Photo, error) {
 			}
 		}
 	}
+	if err := r.slot.CheckEviction(); err != nil {
+		return nil, err
+	}
 	return nil, describeFailure(r.ctx, "read photo "+r.id.Redacted(), cmp.Or(r.failure, r.refreshErr, r.ctx.Err(), errNoMember))
 }
 
@@ -109,7 +112,8 @@ func (r *recovery) advanceRead() bool {
 	decision := r.Advance(attempt.Demand[target]{Count: 1, Options: slices.Values(options)})
 	now := time.Now()
 	if decision.IsBlocked || now.Sub(r.startTime) >= attempt.GetWatchDelay(r.planner.Peers.EstimateCompletion("", r.getMeanSize())*clustermap.ShardCount) {
-		r.slot.yield()
+		// Otherwise the reads of a silent server or an unreadable volume would starve the others.
+		r.slot.Yield(r.cancel)
 	}
 	if !decision.IsBlocked {
 		return true

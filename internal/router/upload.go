@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -68,7 +69,7 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 	deadline := time.Now().Add(uploadRetryWindow)
 	var failure error
 	for attemptCount := 0; attemptCount < minUploadAttemptCount || time.Now().Before(deadline); attemptCount++ {
-		view, err := current.admitUpload(ctx, deadline)
+		view, slot, err := current.admitUpload(ctx, deadline)
 		if err != nil {
 			if failure == nil || errors.Is(err, errcode.OutOfSpace) {
 				failure = err
@@ -77,7 +78,7 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 		}
 		startTime := time.Now()
 		id, err := current.uploadToVolume(ctx, view, failureCounts[errcode.Unreachable])
-		r.uploadWindow.ReleaseSlot(time.Since(startTime))
+		slot.Release()
 		if err == nil || isFinal(err) || errors.Is(err, errcode.TooLarge) {
 			return id, err
 		}
@@ -132,21 +133,21 @@ func (u *upload) uploadToVolume(ctx context.Context, view resolver.View, retryCo
 	return id, err
 }
 
-// admitUpload returns a volume and acquires a slot of uploadWindow. No slot is held during the wait for
-// a volume, which may outlast the window's timeout.
-func (u *upload) admitUpload(ctx context.Context, deadline time.Time) (resolver.View, error) {
-	view, err := u.waitForVolume(ctx, deadline)
+// admitUpload returns a volume and a slot of admission.RoutedUpload. No slot is held during the wait for
+// a volume, which may outlast the queue's delay limit.
+func (u *upload) admitUpload(ctx context.Context, deadline time.Time) (view resolver.View, slot *admission.Slot, err error) {
+	view, err = u.waitForVolume(ctx, deadline)
 	if err == nil {
-		err = u.uploadWindow.AcquireSlot(ctx)
+		slot, err = u.config.Admission.Admit(ctx, admission.RoutedUpload)
 	}
 	if err != nil {
-		return resolver.View{}, err
+		return resolver.View{}, nil, err
 	}
 	// The volume may have become full or suspect during the wait for the slot.
 	if current, found := u.chooseVolume(); found {
-		return current, nil
+		view = current
 	}
-	return view, nil
+	return view, slot, nil
 }
 
 // waitForVolume returns a usable writable volume, refreshing the pool until it has one or deadline passes.

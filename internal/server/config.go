@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
@@ -57,4 +58,10 @@ func (c *Config) normalize() error {
 		return errcode.InvalidArgument.Errorf("requiring read tokens needs a cluster key")
 	}
 	return nil
+}
+
+// GetMemoryBound returns the memory in bytes within which the garbage collector should keep the server. Buffers are
+// up to a quarter larger than their reservations, and as much again is left for connections, jobs and garbage.
+func (c *Config) GetMemoryBound() int64 {
+	return admission.GetMemoryLimit(c.MaxPhotoSize)*3/2 + c.ReconstructionCacheSize
 }

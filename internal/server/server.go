@@ -94,6 +94,7 @@ func (s *server) openNode(config *Config) error {
 	s.closers = append(s.closers, directories.Close, adaptCloser(client.Close))
 	s.masters = leaderclient.New(client, config.Masters)
 	s.reporter = masterlink.NewReporter(s.masters, config.Logger)
+	controller := admission.New(admission.Config{MemoryLimit: admission.GetMemoryLimit(config.MaxPhotoSize)})
 	s.Node = &node.Node{
 		ID:          directories.ServerID(),
 		BootID:      clustermap.NewRandomID[clustermap.BootID](),
@@ -108,9 +109,10 @@ func (s *server) openNode(config *Config) error {
 			GetBoot:          func() (uint64, bool) { return s.Boot.GetVersion() },
 			RequireReadToken: config.RequireReadToken,
 			MaxBodySize:      config.MaxPhotoSize + needle.MaxHeaderSize,
+			Admission:        controller,
 			Logger:           config.Logger,
 		}),
-		Admission:   admission.New(admission.Config{}),
+		Admission:   controller,
 		Logger:      config.Logger,
 		Metrics:     s.registry,
 		MarkChanged: s.reporter.MarkChanged,

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"syscall"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
@@ -34,8 +35,8 @@ func (*connection) writeWithSendfile(*tcpSocket, [][]byte, syscall.Conn, vfs.Sec
 	return errors.ErrUnsupported
 }
 
-type backlogMonitor struct{}
+func (*tcpSocket) limitUnsentBytes() {}
 
-func (*backlogMonitor) checkDelay(net.Conn) error { return nil }
+func (*tcpSocket) getTimeSinceArrival() time.Duration { return 0 }
 
 func getDescriptorLimit() uint64 { return math.MaxUint64 }

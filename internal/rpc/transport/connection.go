@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 )
@@ -36,6 +37,8 @@ type connection struct {
 	progressTimeout time.Duration
 	// receivedBytes counts the bytes since the read deadline was set.
 	receivedBytes int
+	// replyReservation is set while a server sends a reply that holds memory.
+	replyReservation *admission.Reservation
 	// entry is that of the address of a client's connection, once it is used for a call.
 	entry *peertable.Peer
 	// transfer is set while a client receives the body of a reply.
@@ -153,6 +156,9 @@ func (c *connection) writeParts(parts [][]byte) (err error) {
 			c.extendWriteDeadline()
 			if _, err := c.Write(chunk); err != nil {
 				return err
+			}
+			if c.replyReservation != nil {
+				c.replyReservation.RecordProgress(len(chunk))
 			}
 		}
 	}

@@ -58,7 +58,7 @@ func (s *Server) selectHandler(header frameHeader, caller identity) (*methodHand
 	return handler, nil
 }
 
-// getSizeLimits gives read methods no body, so anonymous callers cannot occupy the budget of uploads.
+// getSizeLimits gives read methods no body, so anonymous callers cannot occupy the memory of uploads.
 func (s *Server) getSizeLimits(scope auth.Scope) (messageLimit, bodyLimit int64) {
 	switch scope {
 	case auth.ScopeNode:

@@ -3,7 +3,9 @@ package transport
 
 import (
 	"context"
+	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
@@ -61,9 +63,13 @@ type Call struct {
 	Body *buffer.Buffer
 	// Reply is set by the handler. If the handler fails, it is released and not sent.
 	Reply Body
+	// QueueDelay is the time for which a client's request has waited in its socket. Short ones may count as zero.
+	QueueDelay time.Duration
 
-	connection *serverConnection
-	cluster    clustermap.ClusterID
+	replyReservation *admission.Reservation
+	scope            auth.Scope
+	connection       *serverConnection
+	cluster          clustermap.ClusterID
 }
 
 // Handle registers handler for m, also while server is serving. The handler's context has the

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -47,7 +45,9 @@ type ServerConfig struct {
 	RequireReadToken  bool
 	// MaxBodySize bounds a request body. It defaults to 65 MiB, and is never lower for auth.ScopeNode methods.
 	MaxBodySize int64
-	Logger      *slog.Logger
+	// Admission is the controller of the process. It defaults to a new one.
+	Admission *admission.Controller
+	Logger    *slog.Logger
 }
 
 // Server serves RPC, HTTP and raw streams on one listener.
@@ -57,13 +57,6 @@ type Server struct {
 	progressTimeout time.Duration
 	handlers        [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
 	connections     *connectionSet
-	backlog         backlogMonitor
-	// An upload holds its body while its replicas receive theirs. With one budget for both, servers
-	// that are full of uploads would wait for each other.
-	clientBodies *admission.Budget
-	nodeBodies   *semaphore.Weighted
-	// replyBodies bounds the memory that clients hold by reading their replies slowly.
-	replyBodies *admission.Budget
 
 	listener       atomic.Pointer[net.Listener]
 	httpQueue      *connectionQueue
@@ -78,15 +71,14 @@ type Server struct {
 func NewServer(config ServerConfig) *Server {
 	config.MaxBodySize = cmp.Or(config.MaxBodySize, minNodeBodyLimit)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	budgetSize := admission.GetBudgetSize(config.MaxBodySize)
+	if config.Admission == nil {
+		config.Admission = admission.New(admission.Config{})
+	}
 	s := &Server{
 		config:          config,
 		tlsConfig:       newServerTLSConfig(config),
 		progressTimeout: defaultProgressTimeout,
 		connections:     newConnectionSet(),
-		clientBodies:    admission.NewBudget(budgetSize),
-		replyBodies:     admission.NewBudget(budgetSize),
-		nodeBodies:      semaphore.NewWeighted(budgetSize),
 	}
 	s.acceptCtx, s.stopAccepting = context.WithCancel(context.Background())
 	s.handlerCtx, s.cancelHandlers = context.WithCancel(context.Background())
@@ -147,6 +139,9 @@ func (s *Server) Serve(listener net.Listener, httpHandler http.Handler) error {
 }
 
 func (s *Server) startConnection(socket net.Conn) {
+	if plain, isTCP := socket.(*tcpSocket); isTCP {
+		plain.limitUnsentBytes()
+	}
 	accepted := &serverConnection{connection: newConnection(socket, socket), server: s}
 	accepted.progressTimeout = s.progressTimeout
 	if !s.connections.addConnection(accepted) || s.acceptCtx.Err() != nil {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -21,6 +22,8 @@ type serverConnection struct {
 	// evictionRank is the connectionState plus the time at which it was entered.
 	evictionRank atomic.Int64
 	identity     identity
+	// replyTime is when the previous call ended.
+	replyTime time.Time
 	// challenge is set between GetChallenge and ProveKey.
 	challenge *auth.Challenge
 	// stream is set by OpenStream.
@@ -62,6 +65,7 @@ func (c *serverConnection) serveCalls() error {
 			return err
 		}
 		c.server.connections.setState(c, stateIdle)
+		c.replyTime = time.Now()
 		c.setReadTimeout(idleTimeout)
 	}
 	return nil
@@ -70,9 +74,6 @@ func (c *serverConnection) serveCalls() error {
 // serveCall answers the request that starts with header. It returns an error if c is no longer usable.
 func (c *serverConnection) serveCall(ctx context.Context, header frameHeader) error {
 	handler, err := c.server.selectHandler(header, c.identity)
-	if err == nil && handler.scope == auth.ScopeRead {
-		err = c.server.backlog.checkDelay(c.socket)
-	}
 	if err != nil {
 		return c.refuseRequest(header, header.messageSize+header.bodySize, err)
 	}
@@ -81,7 +82,12 @@ func (c *serverConnection) serveCall(ctx context.Context, header frameHeader) er
 		state = stateNodeRequest
 	}
 	c.server.connections.setState(c, state)
-	ctx, cancel := newCallContext(ctx, header.timeout)
+	call, timeout := &Call{connection: c, cluster: header.cluster, scope: handler.scope}, header.timeout
+	if getClass(handler.scope) != admission.Peer {
+		call.QueueDelay = c.measureQueueDelay()
+		timeout = max(cmp.Or(timeout, admission.DefaultTimeout)-call.QueueDelay, time.Nanosecond)
+	}
+	ctx, cancel := newCallContext(ctx, timeout)
 	defer cancel()
 	if header.messageSize+header.bodySize > int64(c.reader.Buffered()) {
 		c.setReadTimeout(c.progressTimeout)
@@ -91,14 +97,11 @@ func (c *serverConnection) serveCall(ctx context.Context, header frameHeader) er
 		return err
 	}
 	defer message.Release()
-	request := incomingRequest{header: header, handler: handler, message: message.Bytes, call: &Call{connection: c, cluster: header.cluster}}
-	switch {
-	case header.bodySize == 0:
-		return c.answerRequest(ctx, request)
-	case handler.scope == auth.ScopeNode:
-		return c.answerWithNodeBody(ctx, request)
+	request := incomingRequest{header: header, handler: handler, message: message.Bytes, call: call}
+	if header.bodySize > 0 {
+		return c.answerWithBody(ctx, request)
 	}
-	return c.answerWithClientBody(ctx, request)
+	return c.answerRequest(ctx, request)
 }
 
 func newCallContext(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
@@ -115,41 +118,9 @@ type incomingRequest struct {
 	call    *Call
 }
 
-// answerWithNodeBody waits for memory, because a refusal would waste work that another server has admitted.
-func (c *serverConnection) answerWithNodeBody(ctx context.Context, request incomingRequest) (err error) {
-	size := request.header.bodySize
-	if c.server.nodeBodies.Acquire(ctx, size) != nil {
-		return c.refuseRequest(request.header, size, errcode.Overloaded.Errorf("no memory for a request body of %d bytes", size))
-	}
-	defer c.server.nodeBodies.Release(size)
-	c.setReadTimeout(c.progressTimeout)
-	if request.call.Body, err = c.readBuffer(size); err != nil {
-		return err
-	}
-	return c.answerRequest(ctx, request)
-}
-
-// answerWithClientBody reserves memory as the body arrives, because a client may declare it and stall.
-func (c *serverConnection) answerWithClientBody(ctx context.Context, request incomingRequest) (err error) {
-	reservation := c.server.clientBodies.NewReservation()
-	defer reservation.Release()
-	unread := &io.LimitedReader{R: c, N: request.header.bodySize}
-	request.call.Body, err = reservation.ReadAtMost(unread, unread.N)
-	switch {
-	case errors.Is(err, errcode.Overloaded):
-		reservation.Release()
-		return c.refuseRequest(request.header, unread.N, err)
-	case err != nil:
-		return err
-	case unread.N > 0:
-		request.call.Body.Release()
-		return io.ErrUnexpectedEOF
-	}
-	return c.answerRequest(ctx, request)
-}
-
 func (c *serverConnection) answerRequest(ctx context.Context, request incomingRequest) error {
-	response, err := c.server.invokeHandler(ctx, request)
+	defer c.finishReply(request.call)
+	response, err := c.runHandler(ctx, request)
 	defer request.call.Body.Release()
 	defer request.call.Reply.release()
 	if err == nil {
@@ -158,12 +129,8 @@ func (c *serverConnection) answerRequest(ctx context.Context, request incomingRe
 	if err != nil {
 		return c.writeError(request.header, err)
 	}
-	if request.handler.scope != auth.ScopeNode {
-		reservation := c.server.replyBodies.NewReservation()
-		defer reservation.Release()
-		if err := admitReply(request.call.Reply, reservation); err != nil {
-			return c.writeError(request.header, err)
-		}
+	if err := c.admitReply(ctx, request.call); err != nil {
+		return c.writeError(request.header, err)
 	}
 	err = c.writeFrame(c.newReplyHeader(kindResponse, request.header), response, request.call.Reply)
 	local, isLocal := errors.AsType[*sendError](err)
@@ -174,14 +141,6 @@ func (c *serverConnection) answerRequest(ctx context.Context, request incomingRe
 		c.server.config.Logger.Error("reply aborted", "method", request.handler.name, "error", err)
 	}
 	return err
-}
-
-// admitReply bounds the memory that replies hold after their handlers have returned.
-func admitReply(reply Body, reservation *admission.Reservation) error {
-	if len(reply.Parts) == 0 {
-		return nil
-	}
-	return reservation.GrowTo(sumLengths(reply.Parts))
 }
 
 // refuseRequest replies before it skips unreadSize bytes, so the caller gets the error even if they

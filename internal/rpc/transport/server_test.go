@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
@@ -35,35 +34,6 @@ func TestOversizedRequestGetsItsError(t *testing.T) {
 	require.ErrorIs(t, err, errcode.TooLarge)
 	_, _, err = readMethod.CallWithBody(t.Context(), client, server.peer, nil, Body{Parts: [][]byte{{1}}})
 	require.ErrorIs(t, err, errcode.TooLarge)
-}
-
-func TestFullUploadBudgetDoesNotBlockNodes(t *testing.T) {
-	configured := newEchoServer(ServerConfig{})
-	configured.clientBodies = admission.NewBudget(2 << 20)
-	server, client := startServerAt(t, configured, ":0"), newTestClient(t, ClientConfig{})
-	body := Body{Parts: [][]byte{make([]byte, 1<<20)}}
-	unblock, result := server.startBlockedCall(t.Context(), client, body)
-	_, _, err := echoMethod.CallWithBody(t.Context(), client, server.peer, nil, body)
-	require.ErrorIs(t, err, errcode.Overloaded)
-	_, _, err = nodeMethod.CallWithBody(t.Context(), client, server.peer, nil, body)
-	require.NoError(t, err)
-	close(unblock)
-	require.NoError(t, <-result)
-	_, _, err = echoMethod.CallWithBody(t.Context(), client, server.peer, nil, body)
-	require.NoError(t, err)
-}
-
-func TestUnreadRepliesAreBounded(t *testing.T) {
-	configured := newEchoServer(ServerConfig{})
-	configured.replyBodies = admission.NewBudget(128 << 20)
-	server, client := startServerAt(t, configured, ":0"), newTestClient(t, ClientConfig{})
-	server.setReadReply(Body{Parts: [][]byte{make([]byte, 64<<20)}}, nil)
-	_, err := server.dialRaw(t, encodeRequest(readMethod.ID, 0)).Read(make([]byte, 1))
-	require.NoError(t, err)
-	_, err = readMethod.Call(t.Context(), client, server.peer, nil)
-	require.ErrorIs(t, err, errcode.Overloaded)
-	_, _, err = echoMethod.CallWithBody(t.Context(), client, server.peer, nil, Body{Parts: [][]byte{make([]byte, 1<<20)}})
-	require.NoError(t, err)
 }
 
 func TestStalledClientsAreDisconnected(t *testing.T) {

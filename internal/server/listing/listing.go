@@ -68,11 +68,11 @@ func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequ
 	if s.Members.CountJournalDrops(volume) != dropCount || placement == nil {
 		return nil, errcode.NoLease.Errorf("server %s dropped its journal of volume %s during the listing", s.Node.ID, volume)
 	}
-	release, err := s.Node.Admission.Admit(ctx, admission.DirectRead, 0)
+	slot, err := s.Node.Admission.Admit(ctx, admission.Lookup)
 	if err != nil {
 		return nil, err
 	}
-	defer release()
+	defer slot.Release()
 	source := s.selectSource(request.Start, placement.Generation)
 	response.IsComplete = source.isComplete
 	startTime := time.Now()

@@ -55,6 +55,9 @@ func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequ
 	if err == nil {
 		err = s.checkOptionalRead(request, fetch)
 	}
+	if err == nil {
+		err = s.reserveReply(ctx, request, fetch)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +89,9 @@ func (s *Service) readWithoutLease(ctx context.Context, request *protocol.ReadRe
 	if err := checkRecordSize(request, int64(location.RecordSize)); err != nil {
 		return nil, err
 	}
+	if err := s.reserveReply(ctx, request, fetch); err != nil {
+		return nil, err
+	}
 	contents, err := s.reconstructRecord(ctx, fetch)
 	if errors.Is(err, errcode.Unavailable) {
 		return nil, leaseErr
@@ -93,13 +99,33 @@ func (s *Service) readWithoutLease(ctx context.Context, request *protocol.ReadRe
 	return contents, err
 }
 
+// reserveReply runs before fetch, so that no finished reconstruction waits for memory. It also refuses an optional
+// one that would queue, before any required read can share it.
+func (s *Service) reserveReply(ctx context.Context, request *protocol.ReadRequest, fetch reconstruct.Request) error {
+	if request.MaxDuration > 0 {
+		if err := s.node.Admission.CheckSpareCapacity(getClass(fetch), 0); err != nil {
+			return err
+		}
+	}
+	return admission.ReserveBuffer(ctx, int64(fetch.Location.RecordSize))
+}
+
+func getClass(fetch reconstruct.Request) admission.Class {
+	if fetch.HasLease {
+		return admission.Reconstruction
+	}
+	return admission.UnleasedReconstruction
+}
+
 // readVerifiedCopy verifies the server's own copy, because the caller may have rejected it already.
 func (s *Service) readVerifiedCopy(ctx context.Context, request *protocol.ReadRequest, placement *clustermap.Placement) (*buffer.Buffer, error) {
-	section, release, err := s.admitDirectRead(ctx, request, placement)
+	section, err := s.selectSection(request, placement)
+	if err == nil {
+		err = admission.ReserveBuffer(ctx, section.Length)
+	}
 	if err != nil {
 		return nil, err
 	}
-	defer release()
 	contents, err := section.Read()
 	if err != nil {
 		return nil, err
@@ -118,19 +144,26 @@ func (s *Service) fetchRecord(request reconstruct.Request) (contents *buffer.Buf
 	return contents, err
 }
 
-// admitTransfer bounds the memory and the time of receiving copyCount ranges of location, which hold memorySize bytes.
-func (s *Service) admitTransfer(ctx context.Context, location protocol.NeedleLocation, copyCount, memorySize int64) (_ context.Context, finish func(), err error) {
-	size := int64(location.RecordSize) * copyCount
-	release, err := s.node.Admission.Admit(ctx, admission.Reconstruction, memorySize)
+// admitTransfer bounds the concurrency, the memory and the time of receiving copyCount ranges, which hold memorySize bytes.
+func (s *Service) admitTransfer(ctx context.Context, request reconstruct.Request, copyCount, memorySize int64) (_ context.Context, finish func(), err error) {
+	// The memory comes first, so that large photos that wait for it hold no slots.
+	reservation := s.node.Admission.NewReservation(admission.ReconstructionPool)
+	if err := reservation.GrowTo(ctx, memorySize); err != nil {
+		// The server's own reader must not take this for its own lack of memory: another coordinator may succeed.
+		return nil, nil, errcode.Overloaded.Errorf("reconstruct needle %s: %v", request.ID.Redacted(), err)
+	}
+	slot, err := s.node.Admission.Admit(ctx, getClass(request))
 	if err != nil {
+		reservation.Release()
 		return nil, nil, err
 	}
+	size := int64(request.Location.RecordSize) * copyCount
 	ctx, cancel := context.WithTimeout(ctx, minTransferTimeout+time.Duration(size/minTransferRate)*time.Second)
-	return ctx, func() { cancel(); release() }, nil
+	return ctx, func() { cancel(); slot.Release(); reservation.Release() }, nil
 }
 
 func (s *Service) reconstructRecord(ctx context.Context, request reconstruct.Request) (*buffer.Buffer, error) {
-	ctx, finish, err := s.admitTransfer(ctx, request.Location, clustermap.DataShardCount, reconstruct.GetMemorySize(int(request.Location.RecordSize)))
+	ctx, finish, err := s.admitTransfer(ctx, request, clustermap.DataShardCount, reconstruct.GetMemorySize(int(request.Location.RecordSize)))
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +179,7 @@ func (s *Service) reconstructRecord(ctx context.Context, request reconstruct.Req
 // fetchFromReplicas serves the bytes of a replica that cannot answer reads itself, because it has no
 // lease or is no longer a member, or that the caller cannot reach.
 func (s *Service) fetchFromReplicas(request reconstruct.Request) (*buffer.Buffer, error) {
-	ctx, finish, err := s.admitTransfer(s.ctx, request.Location, clustermap.ReplicaCount, clustermap.ReplicaCount*int64(request.Location.RecordSize))
+	ctx, finish, err := s.admitTransfer(s.ctx, request, clustermap.ReplicaCount, clustermap.ReplicaCount*int64(request.Location.RecordSize))
 	if err != nil {
 		return nil, err
 	}

@@ -50,11 +50,16 @@ func (s *Service) verifyPhoto(ctx context.Context, id photoid.ID) (*protocol.Emp
 	if err != nil {
 		return nil, err
 	}
-	release, err := s.node.Admission.Admit(ctx, admission.DirectRead, int64(location.RecordSize))
+	reservation := s.node.Admission.NewReservation(admission.ReplyPool)
+	defer reservation.Release()
+	if err := reservation.GrowTo(ctx, int64(location.RecordSize)); err != nil {
+		return nil, err
+	}
+	slot, err := s.node.Admission.Admit(ctx, admission.Lookup)
 	if err != nil {
 		return nil, err
 	}
-	defer release()
+	defer slot.Release()
 	s.replicas.VerifyNeedle(id)
 	if s.shards.HasShard(id.Volume, location.Generation, id.Key.ShardIndex()) {
 		err = s.shards.VerifyRange(id.Volume, id.Key.ShardIndex(), location)

@@ -31,7 +31,7 @@ func (r record) getSize() int64 {
 }
 
 func (s *Service) handleRead(ctx context.Context, call *transport.Call, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
-	found, err := s.serveRead(ctx, request)
+	found, err := s.admitRead(ctx, call, request)
 	if err != nil {
 		return nil, err
 	}
@@ -43,6 +43,24 @@ func (s *Service) handleRead(ctx context.Context, call *transport.Call, request 
 		MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes(), IsPopular: isPopular && s.cache.canRetain(found.getSize()),
 		LatePeers: s.members.ListLatePeers(),
 	}, nil
+}
+
+// admitRead is serveRead within the memory of the reply. Optional reads are shed first, and never wait for memory.
+func (s *Service) admitRead(ctx context.Context, call *transport.Call, request *protocol.ReadRequest) (found record, err error) {
+	switch {
+	case request.MaxDuration > 0:
+		if err := s.node.Admission.CheckSpareCapacity(admission.Read, call.QueueDelay); err != nil {
+			return record{}, err
+		}
+		return s.serveRead(admission.WithReservation(ctx, call.GetReplyReservation()), request)
+	case request.Reconstruct:
+		err = call.GetReplyReservation().RunCharged(ctx, func(ctx context.Context) (err error) {
+			found, err = s.serveRead(ctx, request)
+			return err
+		})
+		return found, err
+	}
+	return s.serveRead(ctx, request)
 }
 
 // readLocal is handleRead for the server's own reader.
@@ -98,32 +116,24 @@ func (s *Service) findRecord(ctx context.Context, request *protocol.ReadRequest)
 	case leaseErr != nil:
 		return record{}, leaseErr
 	}
-	section, release, err := s.admitDirectRead(ctx, request, view.Placement)
-	if err != nil {
-		return record{}, err
-	}
-	// The share is not held while the reply is sent, so that a slow client cannot occupy it.
-	release()
-	return record{section: section}, nil
+	section, err := s.selectSection(request, view.Placement)
+	return record{section: section}, err
 }
 
-// admitDirectRead returns the server's own copy of the photo and a share of admission.DirectRead.
-func (s *Service) admitDirectRead(
-	ctx context.Context, request *protocol.ReadRequest, placement *clustermap.Placement,
-) (section vfs.Section, release func(), err error) {
-	if section, err = s.findCopy(request.ID, placement); err != nil {
-		return section, nil, err
+// selectSection returns the part of the server's own copy that request needs.
+func (s *Service) selectSection(request *protocol.ReadRequest, placement *clustermap.Placement) (vfs.Section, error) {
+	section, err := s.findCopy(request.ID, placement)
+	if err != nil {
+		return vfs.Section{}, err
 	}
 	if request.IsHeaderOnly && !request.Reconstruct {
 		section.Length = min(section.Length, needle.MaxHeaderSize)
 	}
 	if err := checkRecordSize(request, section.Length); err != nil {
-		return section, nil, err
+		return vfs.Section{}, err
 	}
-	if release, err = s.node.Admission.Admit(ctx, admission.DirectRead, section.Length); err == nil {
-		s.traffic.shardReadBytes.Add(float64(section.Length))
-	}
-	return section, release, err
+	s.traffic.shardReadBytes.Add(float64(section.Length))
+	return section, nil
 }
 
 // findCopy looks for the record in the photo's data shard, and then in the log.

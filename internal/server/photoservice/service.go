@@ -85,7 +85,7 @@ func New(n *node.Node, members Membership, replicas Replicas, shards Shards, con
 	s.traffic = newTraffic(n.Metrics)
 	s.cache = newRecordCache(config.ReconstructionCacheSize, s.traffic.cacheHits)
 	s.reader = router.New(router.Config{
-		Transport: n.Client, Bootstrap: config.GetMasters, ServerID: n.ID, Map: n.Map, ReadLocal: s.readLocal,
+		Transport: n.Client, Bootstrap: config.GetMasters, ServerID: n.ID, Map: n.Map, Admission: n.Admission, ReadLocal: s.readLocal,
 	})
 	s.reconstructor = reconstruct.New(reconstruct.Config{Transport: n.Client, Planner: s.reader.Planner(), ServerID: n.ID, ReadLocalRange: s.readLocalRange})
 

@@ -3,7 +3,6 @@ package photoservice
 import (
 	"context"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -11,13 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
-func (s *Service) handleReadRange(ctx context.Context, call *transport.Call, request *protocol.ReadRangeRequest) (response *protocol.ReadRangeResponse, err error) {
-	// In class Reconstruction, coordinators that wait for each other's ranges could deadlock.
-	release, err := s.node.Admission.Admit(ctx, admission.DirectRead, int64(request.Location.RecordSize))
-	if err != nil {
-		return nil, err
-	}
-	defer release()
+func (s *Service) handleReadRange(_ context.Context, call *transport.Call, request *protocol.ReadRangeRequest) (response *protocol.ReadRangeResponse, err error) {
 	response, call.Reply.Section, err = s.findRange(request)
 	return response, s.attachRoute(request.ID.Volume, err)
 }

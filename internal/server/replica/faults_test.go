@@ -163,16 +163,16 @@ func TestDirectoryThatFailsDuringTheStartCostsOnlyItself(t *testing.T) {
 
 // occupyUploadSlots leaves room for freeCount small appends in the upload class of a server.
 func (c *testCluster) occupyUploadSlots(index, freeCount int) {
-	var releases []func()
+	var slots []*admission.Slot
 	for {
-		release, err := c.getServer(index).node.Admission.Admit(c.t.Context(), admission.Upload, 0)
+		slot, err := c.getServer(index).node.Admission.Admit(c.t.Context(), admission.Append)
 		if err != nil {
 			break
 		}
-		releases = append(releases, release)
+		slots = append(slots, slot)
 	}
-	for _, release := range releases[:freeCount] {
-		release()
+	for _, slot := range slots[:freeCount] {
+		slot.Release()
 	}
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
@@ -14,7 +13,7 @@ import (
 // storeTimeoutMargin lets the transfer to a stalled secondary time out before the whole upload does.
 const storeTimeoutMargin = time.Second
 
-// storeWithTimeout ends a call whose disk is slow, so the caller moves on and the transport frees its memory budget.
+// storeWithTimeout ends a call whose disk is slow, so the caller moves on and the transport frees its reservation.
 // It runs store in a goroutine, because a sync cannot be canceled. That goroutine owns the body of call.
 func (s *Store) storeWithTimeout(call *transport.Call, store func(content []byte) (photoid.ID, error)) (photoid.ID, error) {
 	body, content := call.Body, getContent(call)
@@ -38,7 +37,7 @@ func (s *Store) storeWithTimeout(call *transport.Call, store func(content []byte
 	}
 }
 
-// appendSlot is the share of admission.Upload that one append holds.
+// appendSlot is the slot of admission.Append that one append holds.
 type appendSlot struct {
 	// release may be called more than once.
 	release func()
@@ -46,12 +45,11 @@ type appendSlot struct {
 }
 
 func (s *Store) admitAppend(ctx context.Context, content []byte) (appendSlot, error) {
-	size := int64(len(content))
-	release, err := s.node.Admission.Admit(ctx, admission.Upload, size)
+	slot, err := s.node.Admission.Admit(ctx, admission.Append)
 	if err != nil {
 		return appendSlot{}, err
 	}
-	return appendSlot{sync.OnceFunc(release), getTransferTimeout(size)}, nil
+	return appendSlot{slot.Release, getTransferTimeout(int64(len(content)))}, nil
 }
 
 // startWatchdog releases the slot at its timeout, so that a hung log does not stop the uploads of the others.

@@ -75,7 +75,7 @@ type replica struct {
 	// activeUploadCount is the number of needles that the primary has started to append, and is replicating.
 	activeUploadCount atomic.Int64
 	// stalledAppendCount is the number of appends that have outlasted their timeout. They hold no share of
-	// admission.Upload, so the log refuses further uploads, which bounds their memory.
+	// admission.Append, so the log refuses further uploads, which bounds their memory.
 	stalledAppendCount atomic.Int64
 }
 

@@ -15,8 +15,8 @@ func (c *testCluster) startForegroundWork() {
 	ctx := c.t.Context()
 	admitReads := func() {
 		for _, server := range c.servers {
-			if release, err := server.node.Admission.Admit(ctx, admission.DirectRead, 0); err == nil {
-				release()
+			if slot, err := server.node.Admission.Admit(ctx, admission.Read); err == nil {
+				slot.Release()
 			}
 		}
 	}

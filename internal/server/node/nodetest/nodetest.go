@@ -46,14 +46,15 @@ func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.
 	directories, err := datadir.Open(fs, paths, logger)
 	require.NoError(t, err)
 	require.NoError(t, directories.JoinCluster(Cluster))
+	controller := admission.New(admission.Config{})
 	started := &node.Node{
 		ID:          directories.ServerID(),
 		BootID:      clustermap.NewRandomID[clustermap.BootID](),
 		Directories: directories,
 		Map:         clusterMap,
 		Client:      transport.NewClient(clientConfig),
-		Server:      transport.NewServer(transport.ServerConfig{ID: directories.ServerID(), MaxBodySize: 65 << 20, Logger: logger}),
-		Admission:   admission.New(admission.Config{}),
+		Server:      transport.NewServer(transport.ServerConfig{ID: directories.ServerID(), MaxBodySize: 65 << 20, Admission: controller, Logger: logger}),
+		Admission:   controller,
 		Logger:      logger,
 		Metrics:     prometheus.NewRegistry(),
 		MarkChanged: func(clustermap.VolumeID) {},

@@ -12,23 +12,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
-func TestLargeReservationsLeaveMemoryForSmallOnes(t *testing.T) {
-	budget := NewBudget(200)
-	large := budget.NewReservation()
-	require.NoError(t, ReserveBuffer(WithReservation(t.Context(), large), 100))
-	require.ErrorIs(t, budget.NewReservation().GrowTo(100), errcode.Overloaded)
-	require.NoError(t, budget.NewReservation().GrowTo(10))
-	large.Release()
-	require.NoError(t, large.GrowTo(50), "a hedged call may outlive its request")
-	require.EqualValues(t, 190, budget.freeBytes)
-}
-
 func TestReadAtMostReservesInProportionToReceivedBytes(t *testing.T) {
 	const maxSize = 9 << 20
 	source := bytes.Repeat([]byte("0123456789"), 1<<20)
 	for _, size := range []int{0, 1, initialReadSize, initialReadSize + 1, 1 << 20, maxSize, maxSize + 1} {
-		reservation := NewBudget(1 << 30).NewReservation()
-		contents, err := reservation.ReadAtMost(iotest.HalfReader(bytes.NewReader(source[:size])), maxSize)
+		reservation := New(Config{}).NewReservation(UploadPool)
+		contents, err := reservation.ReadAtMost(t.Context(), iotest.HalfReader(bytes.NewReader(source[:size])), maxSize)
 		require.NoError(t, err)
 		require.Equal(t, source[:min(size, maxSize)], contents.Bytes)
 		require.LessOrEqual(t, int(reservation.size), max(size*readGrowthFactor, initialReadSize))
@@ -40,7 +29,7 @@ func TestReadAtMostFailsWithoutPartialContents(t *testing.T) {
 		io.ErrUnexpectedEOF: io.MultiReader(strings.NewReader("prefix"), iotest.ErrReader(io.ErrUnexpectedEOF)),
 		errcode.Overloaded:  bytes.NewReader(make([]byte, 1<<20)),
 	} {
-		contents, err := NewBudget(1<<20).NewReservation().ReadAtMost(source, 1<<20)
+		contents, err := New(Config{MemoryLimit: 1 << 20}).NewReservation(UploadPool).ReadAtMost(t.Context(), source, 1<<20)
 		require.ErrorIs(t, err, expected)
 		require.Nil(t, contents)
 	}

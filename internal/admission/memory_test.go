@@ -1,0 +1,161 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	ordinarySize = 300_000
+	largestSize  = 64<<20 + 100
+)
+
+// fillPool reserves size bytes until that would wait.
+func fillPool(t *testing.T, controller *Controller, pool Pool, size int64) (held []*Reservation) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for {
+		reservation := controller.NewReservation(pool)
+		if reservation.GrowTo(ctx, size) != nil {
+			return held
+		}
+		held = append(held, reservation)
+	}
+}
+
+// runTransfer advances by bytesPerSecond for duration, and reports whether it was evicted.
+func runTransfer(reservation *Reservation, bytesPerSecond int, duration time.Duration) (wasEvicted bool) {
+	defer reservation.Release()
+	ctx, cancel := context.WithTimeout(context.Background(), duration)
+	defer cancel()
+	reservation.StartTransfer(cancel)
+	for {
+		select {
+		case <-ctx.Done():
+			return reservation.FinishTransfer() != nil
+		case <-time.After(time.Second / 10):
+			reservation.RecordProgress(bytesPerSecond / 10)
+		}
+	}
+}
+
+func TestNoPoolOrSizeLocksOutAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, totalSize := New(Config{}), int64(0)
+		for _, size := range []int64{largestSize, ordinarySize} {
+			for pool := range poolCount {
+				held := fillPool(t, controller, pool, size)
+				totalSize += size * int64(len(held))
+				if size == largestSize || pool == DownloadPool {
+					require.NotEmpty(t, held, "pool %d, size %d", pool, size)
+				}
+			}
+		}
+		require.LessOrEqual(t, totalSize, int64(minMemoryLimit))
+		time.Sleep(evictionInterval)
+	})
+}
+
+func TestWaitForMemoryEndsAtAReleaseOrItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, startTime := New(Config{}), time.Now()
+		held := fillPool(t, controller, UploadPool, largestSize)
+		require.ErrorIs(t, controller.NewReservation(UploadPool).GrowTo(t.Context(), largestSize), ErrMemoryExhausted)
+		require.Equal(t, maxRoutedWait, time.Since(startTime))
+		time.AfterFunc(time.Second, held[0].Release)
+		var callTimes []time.Duration
+		require.NoError(t, controller.NewReservation(UploadPool).RunCharged(t.Context(), func(ctx context.Context) error {
+			defer func() { callTimes = append(callTimes, time.Since(startTime)) }()
+			return ReserveBuffer(ctx, largestSize)
+		}))
+		require.Equal(t, []time.Duration{maxRoutedWait, maxRoutedWait + time.Second}, callTimes, "the wait is between two calls")
+		require.NoError(t, held[0].GrowTo(t.Context(), 2*largestSize), "a hedged call may outlive its request")
+		require.EqualValues(t, len(held)*largestSize, controller.memory.used[UploadPool])
+	})
+}
+
+func TestSlowestTransfersAreEvictedFirstAndFastOnesNever(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := New(Config{MemoryLimit: 640 << 20})
+		rates := []int{100_000, minTransferRate, 0, 10_000}
+		held := fillPool(t, controller, DownloadPool, largestSize)
+		require.Len(t, held, len(rates))
+		evictedRates := make(chan int, len(rates))
+		var group sync.WaitGroup
+		for index, rate := range rates {
+			group.Go(func() {
+				if runTransfer(held[index], rate, time.Minute) {
+					evictedRates <- rate
+				}
+			})
+		}
+		time.Sleep(10 * time.Second)
+		require.Empty(t, evictedRates, "no request needs the memory")
+		for _, expectedRate := range []int{0, 10_000, 100_000} {
+			require.NoError(t, controller.NewReservation(DownloadPool).GrowTo(t.Context(), largestSize))
+			require.Equal(t, expectedRate, <-evictedRates)
+			time.Sleep(time.Second)
+			require.Empty(t, evictedRates)
+		}
+		require.ErrorIs(t, controller.NewReservation(DownloadPool).GrowTo(t.Context(), largestSize), ErrMemoryExhausted)
+		group.Wait()
+		require.Empty(t, evictedRates)
+	})
+}
+
+func TestRequestThatCannotFitEvictsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller := New(Config{})
+		slow := controller.NewReservation(DownloadPool)
+		require.NoError(t, slow.GrowTo(t.Context(), ordinarySize))
+		fillPool(t, controller, DownloadPool, largestSize)
+		go func() {
+			assert.ErrorIs(t, controller.NewReservation(DownloadPool).GrowTo(t.Context(), largestSize), ErrMemoryExhausted)
+		}()
+		require.False(t, runTransfer(slow, 1000, time.Minute))
+	})
+}
+
+func TestReconnectingStalledClientsFailNoOrdinaryRequest(t *testing.T) {
+	const reconnectInterval = 2 * time.Second
+	for name, stalledSize := range map[string]int64{"ordinary": ordinarySize, "1 MiB": 1 << 20, "largest": largestSize} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				controller := New(Config{})
+				ctx, cancel := context.WithCancel(t.Context())
+				var group sync.WaitGroup
+				for index := range 1500 {
+					group.Go(func() {
+						// A client that does not read notices neither a refusal nor an eviction.
+						for ticks := time.Tick(reconnectInterval); ctx.Err() == nil; <-ticks {
+							if reservation := controller.NewReservation([]Pool{DownloadPool, UploadPool}[index%2]); reservation.GrowTo(ctx, stalledSize) == nil {
+								runTransfer(reservation, 0, reconnectInterval)
+							}
+						}
+					})
+				}
+				var requestCount atomic.Int64
+				for pool := range poolCount {
+					measured := offerLoad(100, 3*time.Second, func() error {
+						reservation := controller.NewReservation(pool)
+						defer reservation.Release()
+						defer time.Sleep(testServiceTime)
+						return reservation.GrowTo(t.Context(), []int64{10_000, ordinarySize, 4 << 20}[requestCount.Add(1)%3])
+					}).waitForRequests()
+					assert.Zero(t, len(measured.refusalLatencies), "pool %d", pool)
+					assert.Less(t, getPercentile(measured.successLatencies, 100), 2*maxTransferLag)
+				}
+				cancel()
+				group.Wait()
+				require.Zero(t, controller.memory.used)
+			})
+		})
+	}
+}

@@ -1,0 +1,189 @@
+package admission
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+const (
+	// A queue sheds from an overflow until it has refused nothing for sheddingDuration.
+	sheddingDuration = time.Second
+	// A shedding queue accepts a delay of the time since its overflow divided by recoveryDivisor. A fixed delay
+	// would forever refuse a closed loop that is wider than the slots, once a stall had started the shedding.
+	recoveryDivisor = 32
+)
+
+// slotQueue holds the slots of one class and serves its queue in arrival order. The queue absorbs any burst that
+// drains within maxWait. After an overflow it is short, and refuses the excess on arrival.
+type slotQueue struct {
+	classPolicy
+	maxLength     int
+	errOverloaded error
+
+	mutex                sync.Mutex
+	slotCount, usedCount int
+	// waiting and yielded hold *Slot, the oldest first. waiting is empty while a slot is free.
+	waiting, yielded list.List
+	// overflowTime is when a request last exceeded maxWait or maxLength.
+	overflowTime, refusalTime time.Time
+}
+
+type slotState int
+
+const (
+	slotWaiting slotState = iota
+	slotHeld
+	slotYielded
+	slotEvicted
+	slotReleased
+)
+
+// Slot is the admission of one request. It is safe for concurrent use. That of a class without a limit is nil.
+type Slot struct {
+	queue *slotQueue
+	// The other fields are guarded by the mutex of queue.
+	state slotState
+	// startTime is that of the wait, and then that of the admission.
+	startTime time.Time
+	element   *list.Element
+	granted   chan struct{}
+	cancel    func()
+}
+
+func (q *slotQueue) configure(policy classPolicy, maxLength int) {
+	q.classPolicy, q.maxLength, q.slotCount = policy, maxLength, policy.minSlots
+	q.errOverloaded = errcode.Overloaded.Errorf("the process is overloaded: the %s queue exceeds its delay limit", policy.name)
+}
+
+func (q *slotQueue) isFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.maxSlots > 0 && q.usedCount >= q.slotCount
+}
+
+func (q *slotQueue) acquireSlot(ctx context.Context, queueDelay time.Duration) (*Slot, error) {
+	if q.maxWait > 0 && queueDelay > q.maxWait {
+		return nil, q.errOverloaded
+	}
+	if q.maxSlots == 0 {
+		return nil, nil
+	}
+	slot, err := q.addRequest()
+	if err != nil || slot.granted == nil {
+		return slot, err
+	}
+	timer := time.NewTimer(q.maxWait - queueDelay)
+	defer timer.Stop()
+	select {
+	case <-slot.granted:
+		return slot, nil
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if slot.state == slotHeld {
+		return slot, nil
+	}
+	q.waiting.Remove(slot.element)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	q.overflowTime = time.Now()
+	q.refusalTime = q.overflowTime
+	return nil, q.errOverloaded
+}
+
+// addRequest returns a held slot, or a waiting one whose channel granted is set.
+func (q *slotQueue) addRequest() (*Slot, error) {
+	now := time.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.usedCount < q.slotCount {
+		q.usedCount++
+		return &Slot{queue: q, state: slotHeld, startTime: now}, nil
+	}
+	isOverflow := q.waiting.Len() >= q.maxLength
+	if isOverflow {
+		q.overflowTime = now
+	}
+	if isOverflow || now.Sub(q.refusalTime) < sheddingDuration && q.getDelay(now) > now.Sub(q.overflowTime)/recoveryDivisor {
+		q.refusalTime = now
+		return nil, q.errOverloaded
+	}
+	slot := &Slot{queue: q, startTime: now, granted: make(chan struct{})}
+	slot.element = q.waiting.PushBack(slot)
+	return slot, nil
+}
+
+// getDelay returns the time for which the oldest waiting request has waited.
+func (q *slotQueue) getDelay(now time.Time) time.Duration {
+	if q.waiting.Len() == 0 {
+		return 0
+	}
+	return now.Sub(q.waiting.Front().Value.(*Slot).startTime)
+}
+
+func (q *slotQueue) freeSlot() {
+	for q.usedCount--; q.usedCount < q.slotCount && q.waiting.Len() > 0; q.usedCount++ {
+		next := q.waiting.Remove(q.waiting.Front()).(*Slot)
+		next.state, next.startTime = slotHeld, time.Now()
+		close(next.granted)
+	}
+}
+
+// Release ends the request. Further calls do nothing. A slow request removes a slot from its class and a fast one
+// adds one if others wait, so the number settles where the median is TargetDelay, which a slow minority cannot move.
+func (s *Slot) Release() {
+	if s == nil {
+		return
+	}
+	q := s.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	switch s.state {
+	case slotHeld:
+		if time.Since(s.startTime) > TargetDelay {
+			q.slotCount = max(q.slotCount-1, q.minSlots)
+		} else if q.waiting.Len() > 0 {
+			q.slotCount = min(q.slotCount+1, q.maxSlots)
+		}
+		q.freeSlot()
+	case slotYielded:
+		q.yielded.Remove(s.element)
+	case slotWaiting, slotEvicted, slotReleased:
+	}
+	s.state = slotReleased
+}
+
+// Yield frees the slot for the rest of a request that waits for something other than this process, such as a silent
+// server or an unreadable volume. If too many requests do that, the cancel of the oldest is called. It must not block.
+func (s *Slot) Yield(cancel func()) {
+	q := s.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if s.state != slotHeld {
+		return
+	}
+	s.state, s.cancel, s.element = slotYielded, cancel, q.yielded.PushBack(s)
+	q.freeSlot()
+	if q.yielded.Len() > q.maxLength {
+		oldest := q.yielded.Remove(q.yielded.Front()).(*Slot)
+		oldest.state = slotEvicted
+		oldest.cancel()
+	}
+}
+
+// CheckEviction returns errcode.Overloaded if the request was canceled after Yield.
+func (s *Slot) CheckEviction() error {
+	s.queue.mutex.Lock()
+	defer s.queue.mutex.Unlock()
+	if s.state == slotEvicted {
+		return s.queue.errOverloaded
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+func TestFullUploadPoolDoesNotBlockNodes(t *testing.T) {
+	t.Parallel()
+	server := startServer(t, ServerConfig{Admission: admission.New(admission.Config{MemoryLimit: 4 << 20})})
+	client, body := newTestClient(t, ClientConfig{}), Body{Parts: [][]byte{make([]byte, 1<<20)}}
+	unblock, result := server.startBlockedCall(t.Context(), client, body)
+	_, _, err := echoMethod.CallWithBody(t.Context(), client, server.peer, nil, body)
+	require.ErrorIs(t, err, errcode.Overloaded)
+	_, _, err = nodeMethod.CallWithBody(t.Context(), client, server.peer, nil, body)
+	require.NoError(t, err)
+	close(unblock)
+	require.NoError(t, <-result)
+	_, _, err = echoMethod.CallWithBody(t.Context(), client, server.peer, nil, body)
+	require.NoError(t, err)
+}
+
+func TestStalledClientsAreEvictedAndFailNoOtherCall(t *testing.T) {
+	const stalledSize, readerCount, senderCount = 16 << 20, 1500, 2500
+	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
+	var replyCount, releaseCount atomic.Int64
+	content := make([]byte, stalledSize)
+	readMethod.Handle(server.Server, func(_ context.Context, call *Call, _ *int64) (*struct{}, error) {
+		replyCount.Add(1)
+		call.Reply = Body{Parts: [][]byte{content}, Release: func() { releaseCount.Add(1) }}
+		return nil, nil
+	})
+	partialRequest := append(encodeRequest(echoMethod.ID, stalledSize), make([]byte, 40_000)...)
+	for range readerCount {
+		server.dialRaw(t, encodeRequest(readMethod.ID, 0))
+	}
+	for range senderCount {
+		server.dialRaw(t, partialRequest)
+	}
+	require.Eventually(t, func() bool {
+		return replyCount.Load()-releaseCount.Load() <= admission.GetMemoryLimit(0)/stalledSize
+	}, defaultProgressTimeout/2, pollInterval)
+	for range 10 {
+		_, reply, err := readMethod.CallWithBody(t.Context(), client, server.peer, nil, Body{})
+		require.NoError(t, err)
+		reply.Release()
+		_, reply, err = echoMethod.CallWithBody(t.Context(), client, server.peer, nil, Body{Parts: [][]byte{content}})
+		require.NoError(t, err)
+		reply.Release()
+	}
+}
+
+// lateListener accepts each connection only after its request has waited.
+type lateListener struct{ net.Listener }
+
+func (l lateListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	time.Sleep(time.Second)
+	return socket, err
+}
+
+func TestSocketDelayShedsClientsButNotNodes(t *testing.T) {
+	t.Parallel()
+	listener, err := Listen("127.0.0.1:0", Security{})
+	require.NoError(t, err)
+	server, peer := newEchoServer(ServerConfig{}), Peer{Address: listener.Addr().String()}
+	go func() { _ = server.Serve(lateListener{listener}, nil) }()
+	t.Cleanup(func() { _ = server.Shutdown(t.Context()) })
+
+	client := newTestClient(t, ClientConfig{})
+	_, err = readMethod.Call(t.Context(), client, peer, nil)
+	require.ErrorIs(t, err, errcode.Overloaded)
+	_, err = readMethod.Call(t.Context(), client, peer, nil)
+	require.NoError(t, err, "the second request has not waited")
+	_, err = nodeMethod.Call(t.Context(), newTestClient(t, ClientConfig{}), peer, nil)
+	require.NoError(t, err)
+}
+
+func TestClientCallWithoutADeadlineGetsOne(t *testing.T) {
+	server := startServer(t, ServerConfig{})
+	readMethod.Handle(server.Server, func(ctx context.Context, _ *Call, _ *int64) (*struct{}, error) {
+		if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+			return nil, errcode.Internal
+		}
+		return nil, nil
+	})
+	_, err := readMethod.Call(t.Context(), newTestClient(t, ClientConfig{}), server.peer, nil)
+	require.NoError(t, err)
+}

@@ -1,0 +1,31 @@
+package transport
+
+import (
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxUnsentSize bounds the kernel memory that a client holds by not reading, which is otherwise 4 MiB. Most photos still
+// fit in one write, and bytes in flight do not count, so it does not limit the throughput.
+const maxUnsentSize = 512 << 10
+
+// limitUnsentBytes ignores the errors of a closed socket, which its next read reports.
+func (s *tcpSocket) limitUnsentBytes() {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
+	})
+}
+
+// getTimeSinceArrival returns the time since the kernel last received data for s, or zero if s is closed.
+func (s *tcpSocket) getTimeSinceArrival() (elapsed time.Duration) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		info, size := unix.TCPInfo{}, uint32(unix.SizeofTCPInfo)
+		// The call is raw for the reason given at tcpSocket. A failure leaves info zero.
+		_, _, _ = syscall.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		elapsed = time.Duration(info.Last_data_recv) * time.Millisecond
+	})
+	return elapsed
+}
