@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"container/list"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -32,9 +33,6 @@ const (
 	minMemoryLimit = 512 << 20
 	// The limit has shareCount shares. Any pool may use those that are guaranteed to none.
 	shareCount = 8
-	// A reservation leaves headroomFactor times its size free, up to half of a share, so that large photos
-	// cannot lock out smaller ones.
-	headroomFactor = 8
 	// A transfer may be evicted once it is maxTransferLag behind minTransferRate, in bytes per second.
 	minTransferRate = 1 << 20
 	maxTransferLag  = 500 * time.Millisecond
@@ -84,12 +82,13 @@ func (m *memoryLimit) getFreeBytes(used poolSizes, pool Pool) int64 {
 	return freeBytes
 }
 
-// getRequiredFreeBytes returns the free bytes with which r may grow to size. The only user of a pool needs no headroom.
+// getRequiredFreeBytes returns the free bytes with which r may grow to size. They include a headroom that rises with
+// size, to half a share for the largest photo, so that no size locks out a smaller one. A pool's only user needs none.
 func (m *memoryLimit) getRequiredFreeBytes(r *Reservation, size int64) int64 {
 	if m.used[r.pool] == r.size {
 		return size - r.size
 	}
-	return size - r.size + min(headroomFactor*size, m.size/shareCount/2)
+	return size - r.size + int64(math.Sqrt(float64(size)*float64(m.size/shareCount))/2)
 }
 
 func (m *memoryLimit) setSize(r *Reservation, size int64) {

@@ -49,12 +49,14 @@ func runTransfer(reservation *Reservation, bytesPerSecond int, duration time.Dur
 func TestNoPoolOrSizeLocksOutAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller, totalSize := New(Config{}), int64(0)
-		for _, size := range []int64{largestSize, ordinarySize} {
+		for _, size := range []int64{largestSize, 4 << 20, ordinarySize} {
 			for pool := range poolCount {
 				held := fillPool(t, controller, pool, size)
 				totalSize += size * int64(len(held))
-				if size == largestSize || pool == DownloadPool {
-					require.NotEmpty(t, held, "pool %d, size %d", pool, size)
+				if size == largestSize {
+					require.NotEmpty(t, held, "pool %d", pool)
+				} else if pool == DownloadPool {
+					require.GreaterOrEqual(t, len(held), 5, "size %d", size)
 				}
 			}
 		}
