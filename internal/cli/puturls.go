@@ -52,8 +52,10 @@ func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput
 func (u *uploader) countLines(path string) {
 	if file, err := os.Open(path); err == nil {
 		defer file.Close()
-		for range scanInput(u.batch.stopContext, file) {
-			u.batch.totalCount.Add(1)
+		for _, err := range scanInput(u.batch.stopContext, file) {
+			if err == nil {
+				u.batch.totalCount.Add(1)
+			}
 		}
 	}
 }

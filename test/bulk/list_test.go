@@ -118,6 +118,8 @@ func TestListWithFourServersDownAndNoMaster(t *testing.T) {
 
 func TestListNeedsALease(t *testing.T) {
 	cluster, photos := harness.StartSealed(t, localcluster.Config{}, 50)
+	// The first page has a photo of the first shard, whose owner needs no other member for its size.
+	photos = slices.DeleteFunc(photos, func(photo *harness.Photo) bool { return decodeID(photo).Key.ShardIndex() != 0 })
 	members := cluster.ListMembers(photos[0])
 	cluster.Apply(cluster.Kill, members[0])
 	cluster.DeletePhotos(photos[0])
