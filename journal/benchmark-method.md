@@ -90,9 +90,14 @@ suspect that such faults are unusually slow on this virtual machine, but did not
 route caches and fetch the map, and the servers dial each other. It is not the disk: the servers read 0.6 MB from it. Repair
 is disabled. We did not establish why an earlier 2 GB run had escaped the ramp.
 
-Every system now gets 6 s of unmeasured reads before the first popularity of each measure. That hides a real cost, so it
+Every system then got 6 s of unmeasured reads before the first popularity of each measure. That hides a real cost, so it
 is stated here: a new process serves its first 1,000 or so reads at up to 4 times the CPU. Letting a request take a
 larger free buffer (2cf593e) cut the faults of one fixed sequence of read phases from 14,800 to 11,700 per server.
+
+6 s was too short for SeaweedFS. With a separate driver, its replicated reads rose from 8,200/s to 14,500/s only after 12 s, and
+`compare` reported about 8,200. A test for a steady rate alone would stop on that plateau, so the warm-up now takes at least 8 rounds of 2 s, and
+continues while the last 3 rounds are over 5% above the 3 before. The rounds are logged. One run on 8 cores of a busy machine, with 2 GB, gave
+6,252, 3,943, 4,483, 5,299, 6,658, 7,047, 6,903, 5,460 and 6,109 reads/s: the old sample would have been the fourth.
 
 ## Failures of the peer
 

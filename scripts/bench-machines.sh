@@ -150,7 +150,7 @@ run_bellbench() {
 	require_options index count photos
 	local driver=$state/driver-${options[index]} prefix=$output/${options[run]:-dataset}.${options[index]} status=0
 	cat >"$driver.json" <<END
-{"seed": 1, "dataset": {"image_count": ${options[photos]}}, "faults": [$3],
+{"seed": 1, "dataset": {"image_count": ${options[photos]}}, "faults": [$3], "expect": {"allow_unfinished_jobs": true},
  "traffic": {"duration_s": ${options[duration]}, "readers": 1000, "popularity": {"kind": "${options[popularity]}"}, $2}}
 END
 	BELLSTORE_TOKEN=$("$build/bellstore" token --key-file "$key" --scope admin) "$build/bellbench" run "$driver.json" --phases "$1" \

@@ -120,8 +120,9 @@ func (r *runner) recordTrafficWithFaults(ctx context.Context, plan traffic.Plan)
 	meter := r.connection.StartMeter(ctx)
 	injector := fault.NewInjector(fault.Config{
 		Cluster: r.cluster, Connection: r.connection, Meter: meter, Seed: r.Workload.Seed, Logger: r.Logger,
-		SnapshotDirectory: filepath.Join(r.Directory, "snapshots"),
-		FindHottest:       func() (traffic.Reference, error) { return r.driver.Catalog.FindHottest(plan.Popularity) },
+		AllowsUnfinishedJobs: r.Workload.Expect.AllowsUnfinishedJobs,
+		SnapshotDirectory:    filepath.Join(r.Directory, "snapshots"),
+		FindHottest:          func() (traffic.Reference, error) { return r.driver.Catalog.FindHottest(plan.Popularity) },
 	})
 	if r.limits != nil {
 		if err := r.limits.ResetUsage(r.cluster); err != nil {

@@ -23,6 +23,8 @@ type bellstoreSystem struct {
 	cluster       *localcluster.Cluster
 	defaults      localcluster.Config
 	cacheArgument string
+	// gateway is nil outside its measure.
+	gateway *localcluster.Process
 }
 
 func startBellstore(ctx context.Context, config *Config, directory string) (*bellstoreSystem, error) {
@@ -83,6 +85,9 @@ func (s *bellstoreSystem) ListPIDs() (pids []int) {
 		if s.cluster.IsRunning(node) {
 			pids = append(pids, node.PID)
 		}
+	}
+	if s.gateway != nil {
+		pids = append(pids, s.gateway.PID())
 	}
 	return pids
 }

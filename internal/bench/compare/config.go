@@ -32,6 +32,7 @@ const (
 	measureSeal       = "seal"
 	measureHealthy    = "healthy_reads"
 	measureHTTP       = "http_reads"
+	measureGateway    = "gateway_reads"
 	measureDegraded   = "degraded_reads"
 	measureRepair     = "repair"
 	measureBadDay     = "bad_day_p99"
@@ -51,7 +52,7 @@ var (
 	selfMeasures = []string{measureHealthyP99, measureOverload, measureScrubP99, measureSealP99, measureRepairP99, measureBadDayKilled, measureBadDayPaused}
 	peerMeasures = []string{measureUpload, measureReplicated, measureSeal, measureHealthy, measureHTTP, measureDegraded, measureRepair, measureBadDay}
 	// AllMeasures lists the groups of measures, and then every measure.
-	AllMeasures = slices.Concat([]string{PeerGroup, selfGroup}, peerMeasures, selfMeasures)
+	AllMeasures = slices.Concat([]string{PeerGroup, selfGroup}, peerMeasures, []string{measureGateway}, selfMeasures)
 	// AllPopularities lists the distributions under which each read measure runs.
 	AllPopularities = []string{workload.Uniform, workload.Zipf}
 

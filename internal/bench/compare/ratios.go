@@ -34,6 +34,7 @@ var (
 		{measureBadDay, term{Peer, measureBadDay, unitP99}, term{Bellstore, measureBadDay, unitP99}, higher},
 		{measureHTTP, term{Bellstore, measureHTTP, unitRate}, peerPeak, higher},
 		{measureTimedHTTP, term{Bellstore, measureTimedHTTP, unitRate}, peerPeak, higher},
+		{measureGateway, term{Bellstore, measureGateway, unitRate}, peerPeak, higher},
 		{measureReplicated, term{Bellstore, measureReplicated, unitRate}, term{Peer, measureReplicated, unitRate}, higher},
 		{measureUpload, term{Peer, measureUpload, unitTotalCPU}, term{Bellstore, measureUpload, unitTotalCPU}, higher},
 		{measureSeal, term{Bellstore, measureSeal, unitThroughput}, term{Peer, measureSeal, unitThroughput}, higher},

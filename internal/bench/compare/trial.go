@@ -74,7 +74,7 @@ func (t *trial) listSteps() []step {
 	newStep := func(measure string, run readMeasure) step {
 		return step{t.hasMeasure(measure), t.repeatByPopularity(measure, run)}
 	}
-	needsPeak := t.hasMeasure(measureHealthy) || t.hasMeasure(selfMeasures...) || !isBellstore && t.hasMeasure(measureHTTP, measureBadDay)
+	needsPeak := t.hasMeasure(measureHealthy) || t.hasMeasure(selfMeasures...) || !isBellstore && t.hasMeasure(measureHTTP, measureGateway, measureBadDay)
 	return []step{
 		{hasBellstoreMeasure(measureUpload), t.measureDisk},
 		{true, t.measureUpload},
@@ -82,6 +82,7 @@ func (t *trial) listSteps() []step {
 		{true, t.measureSeal},
 		{needsPeak, t.repeatByPopularity(measureHealthy, t.measurePeak)},
 		{hasBellstoreMeasure(measureHTTP), t.measureHTTPPeaks},
+		{hasBellstoreMeasure(measureGateway), t.measureGatewayPeaks},
 		{t.hasMeasure(selfMeasures...), t.repeatByPopularity(measureHealthyP99, t.measureHealthyLatency)},
 		newStep(measureScrubP99, t.measureScrubLatency),
 		newStep(measureOverload, t.measureOverload),

@@ -37,6 +37,8 @@ type Config struct {
 	SnapshotDirectory string
 	Seed              uint64
 	Logger            *slog.Logger
+	// AllowsUnfinishedJobs stops the wait for the jobs at the end of the traffic. The cluster continues them.
+	AllowsUnfinishedJobs bool
 }
 
 // Injector applies faults one at a time.

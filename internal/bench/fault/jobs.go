@@ -16,7 +16,14 @@ const repairPollDelay = 200 * time.Millisecond
 func (i *Injector) startJob(ctx context.Context, fault workload.Fault) {
 	job := &history.Job{Name: fault.Action, Interval: history.Interval{Start: history.Now()}}
 	i.jobRecords = append(i.jobRecords, job)
+	// The stopped servers return after the traffic, which restores the redundancy without a repair.
+	endsWithTraffic := i.AllowsUnfinishedJobs || fault.Action == workload.AwaitRepair
 	i.jobs.Go(func() error {
+		if endsWithTraffic {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, i.trafficEnd.Sub(history.Now()))
+			defer cancel()
+		}
 		initialSizes := i.listShardSizes()
 		work, err := i.runJob(ctx, fault)
 		job.End, job.IsUnfinished = history.Now(), err != nil
@@ -25,7 +32,7 @@ func (i *Injector) startJob(ctx context.Context, fault workload.Fault) {
 				job.Rate += float64(size) / 1e6 / work.Duration().Seconds()
 			}
 		}
-		if fault.Action == workload.AwaitRepair && job.End >= i.trafficEnd {
+		if endsWithTraffic && job.End >= i.trafficEnd {
 			return nil
 		}
 		return err
@@ -35,9 +42,6 @@ func (i *Injector) startJob(ctx context.Context, fault workload.Fault) {
 // runJob returns the interval in which the cluster worked. That of a repair excludes the failure detection and the repair delay.
 func (i *Injector) runJob(ctx context.Context, fault workload.Fault) (history.Interval, error) {
 	if fault.Action == workload.AwaitRepair {
-		// The stopped servers return after the traffic, which restores the redundancy without a repair.
-		ctx, cancel := context.WithTimeout(ctx, i.trafficEnd.Sub(history.Now()))
-		defer cancel()
 		return i.Connection.WaitForRepair(ctx, repairPollDelay)
 	}
 	return history.MeasureInterval(func() error {

@@ -17,7 +17,8 @@ const photosPath = "/v1/photos"
 
 // OpenStore returns the interface that settings select. Each reader starts with an empty map cache.
 func (c *Connection) OpenStore(settings workload.Traffic) traffic.Store {
-	httpStore := &httpStore{connection: c, hasTimeHeader: settings.HasTimeHeader, usesOneServer: settings.UsesOneServer}
+	listAddresses := func() []string { return c.listServers(settings.UsesOneServer) }
+	httpStore := &httpStore{connection: c, listAddresses: listAddresses, hasTimeHeader: settings.HasTimeHeader}
 	if settings.Interface == workload.InterfaceHTTP {
 		return httpStore
 	}
@@ -26,6 +27,17 @@ func (c *Connection) OpenStore(settings workload.Traffic) traffic.Store {
 		store.readers = append(store.readers, c.Photos.Clone())
 	}
 	return store
+}
+
+// OpenGatewayStore returns the HTTP interface of the gateway at address.
+func (c *Connection) OpenGatewayStore(address string) traffic.Store {
+	addresses := []string{address}
+	return &httpStore{connection: c, listAddresses: func() []string { return addresses }}
+}
+
+// CheckReadiness returns nil if the process at address reports readiness.
+func (c *Connection) CheckReadiness(ctx context.Context, address string) error {
+	return c.http.Call(ctx, httpstore.Request{Method: http.MethodGet, Addresses: []string{address}, Path: "/readyz"}, nil)
 }
 
 func (c *Connection) listServers(usesOneServer bool) []string {
@@ -83,14 +95,15 @@ func (s *clientStore) Delete(ctx context.Context, readerIndex int, photo traffic
 	return s.getReader(readerIndex).Delete(ctx, id)
 }
 
-// httpStore sends each request to a random server, or to the first.
+// httpStore sends each request to a random one of its addresses.
 type httpStore struct {
-	connection                   *Connection
-	hasTimeHeader, usesOneServer bool
+	connection    *Connection
+	listAddresses func() []string
+	hasTimeHeader bool
 }
 
 func (s *httpStore) newRequest(method, path string) httpstore.Request {
-	return httpstore.Request{Method: method, Addresses: s.connection.listServers(s.usesOneServer), Path: path}
+	return httpstore.Request{Method: method, Addresses: s.listAddresses(), Path: path}
 }
 
 func (s *httpStore) Put(ctx context.Context, _ int, content []byte) (traffic.Reference, error) {

@@ -180,6 +180,8 @@ type Expect struct {
 	MaxReadMilliseconds      float64 `json:"max_relocation_read_ms"`
 	// AllowsOverload reports failed and slow reads without failing the run.
 	AllowsOverload bool `json:"allow_overload"`
+	// AllowsUnfinishedJobs stops the wait for the jobs at the end of the traffic.
+	AllowsUnfinishedJobs bool `json:"allow_unfinished_jobs"`
 }
 
 // NewDefault returns the values of the fields that a file omits.

@@ -46,6 +46,9 @@ func TestParseNamesTheInvalidValue(t *testing.T) {
 		{`"count": 2`, `"count": 31`, "count is 31"},
 		{`"at_s": 20`, `"at_s": 61`, "at_s is 61"},
 		{`"fraction": 0.05`, `"fraction": 0`, "fraction is required"},
+		{`"readers": 1000`, `"min_duration_s": 61`, "traffic.min_duration_s is 61"},
+		{`"faults"`, `"background": [{"operation": "delete", "rate_per_s": 1}], "faults"`, "background[0].dataset is required"},
+		{`"faults"`, `"background": [{"operation": "read", "load_fraction_of_healthy_peak": 0.4}], "faults"`, "needs a lower, positive value"},
 		{`"window_s": 10`, `"window_s": 0`, "expect.window_s is 0"},
 	} {
 		_, err := Parse([]byte(strings.Replace(string(content), test.original, test.replacement, 1)))
