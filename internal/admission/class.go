@@ -29,15 +29,6 @@ const (
 	Lookup
 	// Peer is a call that is part of work which another node has admitted, or an operator's. It is never shed.
 	Peer
-
-	// The background classes are paced, not admitted.
-	Seal
-	// UrgentRepair restores data that has little redundancy left.
-	UrgentRepair
-	Repair
-	Move
-	Scrub
-	classCount
 )
 
 const (

@@ -6,10 +6,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -30,25 +27,20 @@ type Config struct {
 	IsClient bool
 	// MemoryLimit is in bytes, and defaults to GetMemoryLimit(0).
 	MemoryLimit int64
+	// RecordForeground, if set, gets the queueDelay of each request that is not of class Peer.
+	RecordForeground func(queueDelay time.Duration)
 }
 
 // Controller is the admission controller of one process. It is safe for concurrent use.
 type Controller struct {
-	queues [Peer + 1]slotQueue
-	memory memoryLimit
-
-	startTime time.Time
-	// pacingEnd is the time after startTime until which background work is paced.
-	pacingEnd atomic.Int64
-	// repairEnd is the time after startTime until which moves yield to repairs.
-	repairEnd atomic.Int64
-	// nextSteps are held from the start of a paced step until the next may start.
-	nextSteps [classCount]*semaphore.Weighted
+	queues           [Peer + 1]slotQueue
+	memory           memoryLimit
+	recordForeground func(time.Duration)
 }
 
 // New returns an idle controller.
 func New(config Config) *Controller {
-	c := &Controller{startTime: time.Now()}
+	c := &Controller{recordForeground: config.RecordForeground}
 	c.memory.size = cmp.Or(config.MemoryLimit, GetMemoryLimit(0))
 	maxQueueLength := maxServerQueueLength
 	if config.IsClient {
@@ -56,9 +48,6 @@ func New(config Config) *Controller {
 	}
 	for class, policy := range listPolicies(config.IsClient, runtime.GOMAXPROCS(0)) {
 		c.queues[class].configure(policy, maxQueueLength)
-	}
-	for class := range c.nextSteps {
-		c.nextSteps[class] = semaphore.NewWeighted(1)
 	}
 	return c
 }
@@ -74,8 +63,8 @@ func (c *Controller) AdmitAfter(ctx context.Context, class Class, queueDelay tim
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if class != Peer {
-		c.recordForegroundWork()
+	if class != Peer && c.recordForeground != nil {
+		c.recordForeground(queueDelay)
 	}
 	return c.queues[class].acquireSlot(ctx, queueDelay)
 }

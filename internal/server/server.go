@@ -30,6 +30,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/shardjob"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
@@ -94,7 +95,8 @@ func (s *server) openNode(config *Config) error {
 	s.closers = append(s.closers, directories.Close, adaptCloser(client.Close))
 	s.masters = leaderclient.New(client, config.Masters)
 	s.reporter = masterlink.NewReporter(s.masters, config.Logger)
-	controller := admission.New(admission.Config{MemoryLimit: admission.GetMemoryLimit(config.MaxPhotoSize)})
+	pacer := ioscheduler.NewServerPacer()
+	controller := admission.New(admission.Config{MemoryLimit: admission.GetMemoryLimit(config.MaxPhotoSize), RecordForeground: pacer.RecordForeground})
 	s.Node = &node.Node{
 		ID:          directories.ServerID(),
 		BootID:      clustermap.NewRandomID[clustermap.BootID](),
@@ -113,6 +115,7 @@ func (s *server) openNode(config *Config) error {
 			Logger:           config.Logger,
 		}),
 		Admission:   controller,
+		Pacer:       pacer,
 		Logger:      config.Logger,
 		Metrics:     s.registry,
 		MarkChanged: s.reporter.MarkChanged,

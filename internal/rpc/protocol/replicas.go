@@ -6,6 +6,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -34,21 +35,23 @@ type ReplicateRequest struct {
 
 // FetchNeedleRequest names a range of a needle record. A Length of zero selects the whole record.
 type FetchNeedleRequest struct {
-	ID     photoid.ID `cbor:"1,keyasint"`
-	Offset uint32     `cbor:"2,keyasint,omitempty"`
-	Length uint32     `cbor:"3,keyasint,omitempty"`
+	ID     photoid.ID        `cbor:"1,keyasint"`
+	Offset uint32            `cbor:"2,keyasint,omitempty"`
+	Length uint32            `cbor:"3,keyasint,omitempty"`
+	Class  ioscheduler.Class `cbor:"4,keyasint,omitempty"`
 }
 
 // FindRange returns the requested part of the record that findRecord returns.
 func (r *FetchNeedleRequest) FindRange(findRecord func(photoid.ID) (vfs.Section, error)) (vfs.Section, error) {
 	record, err := findRecord(r.ID)
+	record.Class = r.Class
 	if err != nil || r.Length == 0 {
 		return record, err
 	}
 	if end := int64(r.Offset) + int64(r.Length); end > record.Length {
 		return vfs.Section{}, errcode.Corrupt.Errorf("needle %s has %d bytes, expected at least %d", r.ID.Redacted(), record.Length, end)
 	}
-	return vfs.Section{File: record.File, Offset: record.Offset + int64(r.Offset), Length: int64(r.Length)}, nil
+	return vfs.Section{File: record.File, Offset: record.Offset + int64(r.Offset), Length: int64(r.Length), Class: r.Class}, nil
 }
 
 // ListNeedlesRequest names a log.

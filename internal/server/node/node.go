@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 )
 
 // Node is one running storage server. Its fields do not change.
@@ -25,8 +26,10 @@ type Node struct {
 	Client    *transport.Client
 	Server    *transport.Server
 	Admission *admission.Controller
-	Logger    *slog.Logger
-	Metrics   prometheus.Registerer
+	// Pacer shares the CPU and the links between foreground work and the jobs that the server executes.
+	Pacer   *ioscheduler.Pacer
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 	// MarkChanged schedules a heartbeat with the volume's report. It never blocks or calls back.
 	MarkChanged func(clustermap.VolumeID)
 }

@@ -126,7 +126,7 @@ func (s *Service) readVerifiedCopy(ctx context.Context, request *protocol.ReadRe
 	if err != nil {
 		return nil, err
 	}
-	contents, err := section.Read()
+	contents, err := section.LoadAndRead(ctx)
 	if err != nil {
 		return nil, err
 	}

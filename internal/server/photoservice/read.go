@@ -76,12 +76,12 @@ func (s *Service) readLocal(ctx context.Context, request *protocol.ReadRequest) 
 	if found.contents != nil {
 		return found.contents, nil
 	}
-	contents, err := found.section.Read()
-	if err != nil {
+	contents, err := found.section.LoadAndRead(ctx)
+	if err != nil && errcode.Classify(err) == errcode.Internal {
 		// This class makes the reader request a check of the file.
 		return nil, errcode.Corrupt.Errorf("read needle %s: %v", request.ID.Redacted(), err)
 	}
-	return contents, nil
+	return contents, err
 }
 
 func (s *Service) serveRead(ctx context.Context, request *protocol.ReadRequest) (record, error) {

@@ -21,7 +21,7 @@ func (s *Service) readLocalRange(request *protocol.ReadRangeRequest) (*protocol.
 	if err != nil {
 		return nil, nil, err
 	}
-	contents, err := section.Read()
+	contents, err := section.LoadAndRead(context.Background())
 	return response, contents, err
 }
 

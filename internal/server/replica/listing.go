@@ -8,7 +8,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needlelog"
 )
 
@@ -81,7 +80,6 @@ func (s *Store) describeLog(r *replica) *protocol.ListNeedlesResponse {
 
 func (s *Store) handleFetchNeedle(_ context.Context, call *transport.Call, request *protocol.FetchNeedleRequest) (_ *protocol.Empty, err error) {
 	call.Reply.Section, err = request.FindRange(s.Find)
-	call.Reply.Section.Class = ioscheduler.Seal
 	return nil, err
 }
 

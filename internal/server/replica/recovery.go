@@ -10,12 +10,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/replication"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -133,7 +133,7 @@ func (c *recoveringLog) CopyNeedles(ctx context.Context, peer clustermap.ServerI
 	fetches, fetchCtx := errgroup.WithContext(ctx)
 	fetches.SetLimit(maxConcurrentFetches)
 	for _, summary := range needles {
-		finishStep, err := c.node.Admission.PaceStep(fetchCtx, admission.UrgentRepair)
+		finishStep, err := c.node.Pacer.StartStep(fetchCtx, ioscheduler.UrgentRepair)
 		if err != nil {
 			break
 		}

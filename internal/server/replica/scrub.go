@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 )
 
 // VerifyNeedle checks the local copy of a needle, if there is one, and replaces a damaged copy from
@@ -43,7 +43,7 @@ func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID, counter *prog
 		counter.TotalBytes.Add(int64(entry.RecordSize))
 	}
 	for _, entry := range entries {
-		finishStep, err := s.node.Admission.PaceStep(ctx, admission.Scrub)
+		finishStep, err := s.node.Pacer.StartStep(ctx, ioscheduler.Scrub)
 		if err != nil {
 			return 0, err
 		}
@@ -97,7 +97,8 @@ func (s *Store) healNeedle(ctx context.Context, r *replica, id photoid.ID) (fail
 func (s *Store) copyNeedle(ctx context.Context, r *replica, peer transport.Peer, id photoid.ID, recordSize int64) error {
 	ctx, cancel := context.WithTimeout(ctx, getTransferTimeout(maxConcurrentFetches*recordSize))
 	defer cancel()
-	_, record, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, &protocol.FetchNeedleRequest{ID: id}, transport.Body{})
+	request := &protocol.FetchNeedleRequest{ID: id, Class: ioscheduler.UrgentRepair}
+	_, record, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, request, transport.Body{})
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
@@ -108,7 +107,7 @@ func (s *dataStream) readIndexedRange(ctx context.Context, entry *catalogEntry, 
 func (s *dataStream) advanceWindow(ctx context.Context, entry *catalogEntry, offset int64) (err error) {
 	shardIndex := entry.ID.Key.ShardIndex()
 	s.windowGeneration, s.windowOffset = nil, offset
-	for maxLength := entry.generation.admission.GetStepSize(admission.Seal, shard.ChunkSize); maxLength >= shard.BlockSize; maxLength /= 2 {
+	for maxLength := entry.generation.pacer.GetStepSize(shard.ChunkSize); maxLength >= shard.BlockSize; maxLength /= 2 {
 		length := getStoredLength(entry.generation.manifest, shardIndex, offset, maxLength)
 		s.window = slices.Grow(s.window[:0], int(length))[:length]
 		var outputs shardSlices

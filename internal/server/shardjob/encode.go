@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/erasure"
@@ -76,7 +75,6 @@ func (e *execution) encodeCatalog(ctx context.Context, needles *catalog) error {
 	return e.installShards(ctx, &output{
 		manifest:   manifest,
 		indexPages: manifest.LayOutNeedles(indexEntries),
-		class:      admission.Seal,
 		startStripe: func(ctx context.Context, current *stripe) error {
 			if err := fillDataChunks(ctx, streams, current); err != nil {
 				return err

@@ -6,23 +6,23 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/storage/erasure"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
 // generationReader reads verified ranges of one generation from the servers that hold its shards. It is
 // safe for concurrent use.
 type generationReader struct {
-	shards    *shardstore.Store
-	admission *admission.Controller
-	manifest  *shard.Manifest
-	sources   []*source
+	shards   *shardstore.Store
+	pacer    *ioscheduler.Pacer
+	manifest *shard.Manifest
+	sources  []*source
 }
 
 func (e *execution) openGeneration(ctx context.Context, generation clustermap.Generation, holders []protocol.ShardHolder) (*generationReader, error) {
@@ -33,7 +33,7 @@ func (e *execution) openGeneration(ctx context.Context, generation clustermap.Ge
 	if err != nil {
 		return nil, fmt.Errorf("open generation %s of volume %s: %w", generation, e.placement.Volume, err)
 	}
-	return &generationReader{shards: e.shards, admission: e.node.Admission, manifest: manifest, sources: sources}, nil
+	return &generationReader{shards: e.shards, pacer: e.node.Pacer, manifest: manifest, sources: sources}, nil
 }
 
 // readIndex returns the index pages, which every shard file holds.

@@ -54,7 +54,7 @@ func (r *logReader) openRecord(ctx context.Context, entry *catalogEntry, firstSe
 			timeout += requestTimeout
 		}
 		record := &recordStream{entry: entry, readRange: func(ctx context.Context, entry *catalogEntry, offset int, segment []byte) error {
-			request := &protocol.FetchNeedleRequest{ID: entry.ID, Offset: uint32(offset), Length: uint32(len(segment))}
+			request := &protocol.FetchNeedleRequest{ID: entry.ID, Offset: uint32(offset), Length: uint32(len(segment)), Class: ioscheduler.GetJobClass(ctx)}
 			return r.readRange(ctx, server, timeout, request, segment)
 		}}
 		err := record.readSegment(ctx, firstSegment)
@@ -77,7 +77,6 @@ func (r *logReader) readRange(ctx context.Context, server clustermap.ServerID, t
 	if server == r.node.ID {
 		// After a local error, the RPC distinguishes a damaged file from a closed one.
 		if section, err := request.FindRange(r.replicas.Find); err == nil {
-			section.Class = ioscheduler.Seal
 			if section.Load(ctx) == nil {
 				if _, err := section.File.ReadAt(segment, section.Offset); err == nil {
 					return nil

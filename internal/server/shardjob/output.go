@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
@@ -56,7 +56,6 @@ func releaseBuffers(buffers []*buffer.Buffer) {
 type output struct {
 	manifest   *shard.Manifest
 	indexPages []byte
-	class      admission.Class
 	// startStripe, if set, is called for one stripe at a time, in offset order.
 	startStripe func(context.Context, *stripe) error
 	// finishStripe fills the chunk of every target. Its calls overlap.
@@ -132,7 +131,7 @@ func callEach(ctx context.Context, transfers []*shardstore.Transfer, timeout tim
 
 func (e *execution) sendIndex(ctx context.Context, transfers []*shardstore.Transfer, out *output) error {
 	for offset, size := int64(0), int64(len(out.indexPages)); offset < size; {
-		length, finishStep, err := e.startStep(ctx, out.class, size-offset)
+		length, finishStep, err := e.startStep(ctx, size-offset)
 		if err != nil {
 			return err
 		}
@@ -155,7 +154,7 @@ func (e *execution) sendStripes(ctx context.Context, transfers []*shardstore.Tra
 		size = max(size, out.manifest.GetDataSize(target.ShardIndex))
 	}
 	for offset := int64(0); offset < size; {
-		length, finishStep, err := e.startStep(ctx, out.class, size-offset)
+		length, finishStep, err := e.startStep(ctx, size-offset)
 		current := &stripe{offset: offset, length: length}
 		if err == nil && out.startStripe != nil {
 			err = out.startStripe(ctx, current)
@@ -180,10 +179,10 @@ func (e *execution) sendStripes(ctx context.Context, transfers []*shardstore.Tra
 	return pipeline.Wait()
 }
 
-// startStep waits for the next step of class, and returns how many of the remaining bytes of a shard it covers.
-func (e *execution) startStep(ctx context.Context, class admission.Class, remainingSize int64) (length int64, finish func(), err error) {
-	finish, err = e.node.Admission.PaceStep(ctx, class)
-	return min(e.node.Admission.GetStepSize(class, shard.ChunkSize), remainingSize), finish, err
+// startStep waits for the next step of the job, and returns how many of the remaining bytes of a shard it covers.
+func (e *execution) startStep(ctx context.Context, remainingSize int64) (length int64, finish func(), err error) {
+	finish, err = e.node.Pacer.StartStep(ctx, ioscheduler.GetJobClass(ctx))
+	return min(e.node.Pacer.GetStepSize(shard.ChunkSize), remainingSize), finish, err
 }
 
 // sendChunks writes one chunk to each transfer.

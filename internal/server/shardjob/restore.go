@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
@@ -16,19 +15,12 @@ func (e *execution) copyShard(ctx context.Context) error {
 	if isAdopted, err := e.shards.Adopt(ctx, e.placement.Volume, e.job.Generation, targets[0].ShardIndex, &e.progress); isAdopted || err != nil {
 		return err
 	}
-	return e.restoreShards(ctx, admission.Move)
-}
-
-func (e *execution) rebuildShards(ctx context.Context) error {
-	if e.job.IsUrgent {
-		return e.restoreShards(ctx, admission.UrgentRepair)
-	}
-	return e.restoreShards(ctx, admission.Repair)
+	return e.restoreShards(ctx)
 }
 
 // restoreShards installs shards of an existing generation on the targets. The targets are sources too,
 // so the repair of a corrupt copy decodes only its damaged chunks.
-func (e *execution) restoreShards(ctx context.Context, class admission.Class) error {
+func (e *execution) restoreShards(ctx context.Context) error {
 	generation, err := e.openGeneration(ctx, e.job.Generation, slices.Concat(e.job.Sources, e.job.Targets))
 	if err != nil {
 		return err
@@ -40,7 +32,6 @@ func (e *execution) restoreShards(ctx context.Context, class admission.Class) er
 	return e.installShards(ctx, &output{
 		manifest:   generation.manifest,
 		indexPages: indexPages,
-		class:      class,
 		finishStripe: func(ctx context.Context, current *stripe) error {
 			for _, target := range e.job.Targets {
 				current.allocateChunk(target.ShardIndex)

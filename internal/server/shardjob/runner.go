@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -157,7 +158,7 @@ func (e *execution) runAndLog(ctx context.Context) {
 	for _, holder := range slices.Concat(e.job.Sources, e.job.Targets, e.job.ShardHolders) {
 		e.node.Map.MergeServers(holder.Server)
 	}
-	err := e.dispatchKind(ctx)
+	err := e.dispatchKind(ioscheduler.WithJobClass(ctx, getJobClass(e.job)))
 	logger := e.node.Logger.With("kind", e.job.Kind, "volume", e.placement.Volume, "bytes", e.progress.DoneBytes.Load(), "duration", time.Since(startTime))
 	if err != nil {
 		// The master shows the error on one status line, and errors.Join separates causes with newlines.
@@ -168,6 +169,20 @@ func (e *execution) runAndLog(ctx context.Context) {
 	}
 }
 
+func getJobClass(job *protocol.Job) ioscheduler.Class {
+	switch {
+	case job.Kind == protocol.JobRebuild && job.IsUrgent:
+		return ioscheduler.UrgentRepair
+	case job.Kind == protocol.JobRebuild:
+		return ioscheduler.Repair
+	case job.Kind == protocol.JobCopy:
+		return ioscheduler.Move
+	case job.Kind == protocol.JobScrub:
+		return ioscheduler.Scrub
+	}
+	return ioscheduler.Seal
+}
+
 func (e *execution) dispatchKind(ctx context.Context) error {
 	switch e.job.Kind {
 	case protocol.JobEncode:
@@ -175,7 +190,7 @@ func (e *execution) dispatchKind(ctx context.Context) error {
 	case protocol.JobCopy:
 		return e.copyShard(ctx)
 	case protocol.JobRebuild:
-		return e.rebuildShards(ctx)
+		return e.restoreShards(ctx)
 	case protocol.JobScrub:
 		return e.scrubVolume(ctx)
 	case protocol.JobCheckReplica:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/progress"
@@ -16,7 +15,7 @@ import (
 // Scrub reads back every copy of volume, and returns the number that are corrupt.
 func (s *Store) Scrub(ctx context.Context, volume clustermap.VolumeID, counter *progress.Counter) (corruptFileCount int, err error) {
 	for _, stored := range s.listCopies(volume) {
-		verifyErr := s.verifyCopy(ctx, stored, admission.Scrub, counter)
+		verifyErr := s.verifyCopy(ctx, stored, counter)
 		if errors.Is(verifyErr, errcode.Corrupt) {
 			corruptFileCount++
 		} else if !stored.isClaimed.Load() {
@@ -31,7 +30,7 @@ func (s *Store) Scrub(ctx context.Context, volume clustermap.VolumeID, counter *
 func (s *Store) Adopt(ctx context.Context, volume clustermap.VolumeID, generation clustermap.Generation, shardIndex int, counter *progress.Counter) (isAdopted bool, err error) {
 	selected := selector{volume: volume, generation: generation, shardIndex: shardIndex}
 	for _, stored := range s.listCopies(volume) {
-		if selected.matchCopy(stored) && s.verifyCopy(ctx, stored, admission.Move, counter) == nil && stored.isClaimed.CompareAndSwap(false, true) {
+		if selected.matchCopy(stored) && s.verifyCopy(ctx, stored, counter) == nil && stored.isClaimed.CompareAndSwap(false, true) {
 			err := s.renewInstallID(stored)
 			return err == nil, err
 		}
@@ -60,7 +59,7 @@ func newFailedDirectoryError(stored *storedCopy) error {
 	return errcode.Unavailable.Errorf("data directory %s of shard file %s is out of service", stored.directory.Path, stored.name)
 }
 
-func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admission.Class, counter *progress.Counter) error {
+func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, counter *progress.Counter) error {
 	// Cached pages would hide damage on the device, and evicting them would slow the reads of popular photos.
 	file, err := s.reopenFile(vfs.DirectReadFS{FS: s.node.Directories.FS}, stored)
 	if err != nil {
@@ -69,13 +68,14 @@ func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, class admiss
 	defer file.Close()
 	bodySize := file.Header.GetBodySize(stored.name.ShardIndex)
 	counter.TotalBytes.Add(bodySize)
-	for offset, length := int64(0), int64(0); offset < bodySize; offset += length {
-		length = min(s.node.Admission.GetStepSize(class, shard.ChunkSize), bodySize-offset)
-		finishStep, err := s.node.Admission.PaceStep(ctx, class)
+	class := ioscheduler.GetJobClass(ctx)
+	for offset := int64(0); offset < bodySize; offset += shard.ChunkSize {
+		length := min(shard.ChunkSize, bodySize-offset)
+		finishStep, err := s.node.Pacer.StartStep(ctx, class)
 		if err != nil {
 			return err
 		}
-		err = stored.directory.Scheduler.Run(ctx, ioscheduler.Scrub, func() error { return file.VerifyBlocks(offset, length) })
+		err = stored.directory.Scheduler.Run(ctx, class, func() error { return file.VerifyBlocks(offset, length) })
 		if finishStep(); err != nil {
 			return s.recordError(stored, err)
 		}

@@ -29,7 +29,7 @@ type loader interface {
 }
 
 // Load returns once the first MaxLoadSize bytes of s are in the page cache. It fails as a read does, or as
-// ioscheduler.Scheduler.Run does. A caller with a deadline calls it before it reads or sends s.
+// ioscheduler.Scheduler.Run does. A caller with a deadline calls it before it sends s.
 func (s Section) Load(ctx context.Context) error {
 	if file, hasCache := s.File.(loader); hasCache {
 		return file.Load(ctx, s.Class, s.Offset, min(s.Length, MaxLoadSize))
@@ -37,7 +37,15 @@ func (s Section) Load(ctx context.Context) error {
 	return nil
 }
 
-// Read returns the bytes of s in a pooled buffer.
+// LoadAndRead is Read for a caller with a deadline.
+func (s Section) LoadAndRead(ctx context.Context) (*buffer.Buffer, error) {
+	if err := s.Load(ctx); err != nil {
+		return nil, err
+	}
+	return s.Read()
+}
+
+// Read returns the bytes of s in a pooled buffer. A busy disk delays it, but never refuses it.
 func (s Section) Read() (*buffer.Buffer, error) {
 	contents := buffer.Get(int(s.Length))
 	if _, err := s.File.ReadAt(contents.Bytes, s.Offset); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -46,7 +47,8 @@ func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.
 	directories, err := datadir.Open(fs, paths, logger)
 	require.NoError(t, err)
 	require.NoError(t, directories.JoinCluster(Cluster))
-	controller := admission.New(admission.Config{})
+	pacer := ioscheduler.NewServerPacer()
+	controller := admission.New(admission.Config{RecordForeground: pacer.RecordForeground})
 	started := &node.Node{
 		ID:          directories.ServerID(),
 		BootID:      clustermap.NewRandomID[clustermap.BootID](),
@@ -55,6 +57,7 @@ func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.
 		Client:      transport.NewClient(clientConfig),
 		Server:      transport.NewServer(transport.ServerConfig{ID: directories.ServerID(), MaxBodySize: 65 << 20, Admission: controller, Logger: logger}),
 		Admission:   controller,
+		Pacer:       pacer,
 		Logger:      logger,
 		Metrics:     prometheus.NewRegistry(),
 		MarkChanged: func(clustermap.VolumeID) {},
