@@ -1,7 +1,6 @@
 package journalsync
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -45,37 +44,6 @@ func BenchmarkEpochChange(b *testing.B) {
 	for b.Loop() {
 		c.commitEpoch(func(*clustermap.Placement) {})
 		c.waitForLeases(c.tables...)
-	}
-}
-
-// BenchmarkBackgroundPolls measures the CPU time per second and peer, with about 60 volumes shared
-// by each pair of servers, as in a cluster of 300.
-func BenchmarkBackgroundPolls(b *testing.B) {
-	const serverCount, volumeCount, seconds = 30, 290, 30
-	c := startCluster(b, serverCount, newMemoryFS)
-	for range volumeCount - 1 {
-		rand.Shuffle(serverCount, func(i, j int) { c.tables[i], c.tables[j] = c.tables[j], c.tables[i] })
-		c.commitEpoch(func(p *clustermap.Placement) {
-			p.Volume++
-			c.assignMembers(p)
-		})
-		c.waitForLeases(c.tables[:clustermap.ShardCount]...)
-	}
-	for _, name := range []string{"idle", "active"} {
-		b.Run(name, func(b *testing.B) {
-			startTime := readCPUTime(b)
-			for range b.N * seconds {
-				for _, table := range c.tables {
-					for volume := testVolume; name == "active" && volume <= volumeCount; volume++ {
-						if table.IsCaughtUp(volume) {
-							require.NoError(b, table.AcquireLease(b.Context(), volume, time.Now().UnixNano()))
-						}
-					}
-				}
-				time.Sleep(time.Second)
-			}
-			b.ReportMetric(float64(readCPUTime(b)-startTime)/float64(b.N*seconds*serverCount*(serverCount-1)), "cpu-ns/s/peer")
-		})
 	}
 }
 
