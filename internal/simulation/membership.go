@@ -51,7 +51,7 @@ func (s *server) observeJournal() {
 	if s.eventLog != nil && s.journal.Placement != nil {
 		s.logEvent("%s: journal has epoch %s, condition %d, tombstones %s", s.host, s.journal.Placement.Epoch, s.journal.Condition, s.tombstones)
 	}
-	s.member.ObserveJournal(s.journal.State)
+	s.member.ObserveJournal(s.journal.State, s.readClock())
 	s.performActions()
 }
 

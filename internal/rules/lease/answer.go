@@ -55,7 +55,9 @@ func (m *Member) observePoll(p *peer, request *protocol.SyncRequest, isEqual boo
 		}
 		if l := m.volumes[query.Volume].findLink(p.id); l != nil && query.IsCaughtUp && !l.isPeerCaughtUp {
 			l.isPeerCaughtUp = true
-			m.raiseQueryPriority(l, firstGrantQuery)
+			if l.priority != epochQuery {
+				m.raiseQueryPriority(l, firstGrantQuery)
+			}
 		}
 	}
 }

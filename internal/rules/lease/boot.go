@@ -131,7 +131,7 @@ func (m *Member) refreshBoot() clustermap.Server {
 	if _, isSuperseded := m.boot.GetVersion(); isSuperseded && !m.isSuperseded {
 		m.isSuperseded = true
 		for _, v := range m.volumes {
-			m.enterEpoch(v, false)
+			m.enterEpoch(v, false, 0)
 		}
 	}
 	return entry

@@ -33,6 +33,7 @@ type testCluster struct {
 
 type testServer struct {
 	*Member
+	now        *Instant
 	journals   map[clustermap.VolumeID]*tombstone.Contents
 	isIsolated bool
 	// hasStalledDisk makes the server answer polls without persisting anything.
@@ -49,7 +50,7 @@ func newCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t, placement: &clustermap.Placement{Volume: testVolume}}
 	for index := range spareIndex + 1 {
 		member := c.newMember(clustermap.ServerID(index+1), 1)
-		c.servers = append(c.servers, &testServer{Member: member, journals: map[clustermap.VolumeID]*tombstone.Contents{}})
+		c.servers = append(c.servers, &testServer{Member: member, now: &c.now, journals: map[clustermap.VolumeID]*tombstone.Contents{}})
 	}
 	c.lastBootID = 1
 	c.commitEpoch(func(p *clustermap.Placement) {
@@ -114,7 +115,7 @@ func (s *testServer) persistUpdate(volume clustermap.VolumeID, route *clustermap
 		s.journals[volume] = &tombstone.Contents{}
 	}
 	s.journals[volume].Apply(s.PlanUpdate(volume, route.Placement, tombstones))
-	s.ObserveJournal(s.journals[volume].State)
+	s.ObserveJournal(s.journals[volume].State, *s.now)
 }
 
 func storeTombstones(servers []*testServer, firstKey, count int) {

@@ -142,12 +142,12 @@ func (m *Member) PlanUpdate(id clustermap.VolumeID, placement *clustermap.Placem
 }
 
 // LoadJournal adds a journal that was read at start. Its placement is not sent until a peer lacks it.
-func (m *Member) LoadJournal(state tombstone.State) { m.updateVolume(state, false) }
+func (m *Member) LoadJournal(state tombstone.State) { m.updateVolume(state, false, 0) }
 
 // ObserveJournal records the state of a journal after a write. States must be passed in order.
-func (m *Member) ObserveJournal(state tombstone.State) { m.updateVolume(state, true) }
+func (m *Member) ObserveJournal(state tombstone.State, now Instant) { m.updateVolume(state, true, now) }
 
-func (m *Member) updateVolume(state tombstone.State, sendsRoute bool) {
+func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instant) {
 	if state.Placement == nil {
 		return
 	}
@@ -157,7 +157,11 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool) {
 		v = &volume{id: id}
 		m.volumes[id] = v
 	}
-	previous := v.Placement
+	isNewEpoch := v.Placement == nil || v.Placement.Epoch != state.Placement.Epoch
+	if isNewEpoch {
+		// Renewals only store grants, and the reads until the next poll need the lease that those give.
+		m.updateLease(v, now)
+	}
 	digest := computeDigest(state)
 	if digest != v.digest || state.Condition != v.Condition {
 		m.actions.ReportVolumes = append(m.actions.ReportVolumes, id)
@@ -166,16 +170,17 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool) {
 		l.peer.digest += digest - v.digest
 	}
 	v.State, v.digest = state, digest
-	if previous == nil || previous.Epoch != state.Placement.Epoch {
-		m.enterEpoch(v, sendsRoute)
+	if isNewEpoch {
+		m.enterEpoch(v, sendsRoute, now)
 	}
 }
 
 // enterEpoch replaces the links of v, and with them its grants. The current lease stays valid until it expires.
-func (m *Member) enterEpoch(v *volume, sendsRoute bool) {
+func (m *Member) enterEpoch(v *volume, sendsRoute bool, now Instant) {
 	for _, old := range v.links {
-		old.peer.digest -= v.digest
-		old.peer.links = slices.DeleteFunc(old.peer.links, func(l *link) bool { return l == old })
+		p, isOld := old.peer, func(l *link) bool { return l == old }
+		p.digest -= v.digest
+		p.links, p.unsettledLinks, old.isUnsettled = slices.DeleteFunc(p.links, isOld), slices.DeleteFunc(p.unsettledLinks, isOld), true
 	}
 	v.links = nil
 	slot, isMember := v.Placement.FindSlot(m.id)
@@ -195,12 +200,25 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool) {
 		if m.peers[id] == nil {
 			m.peers[id] = &peer{id: id}
 		}
-		l := &link{volume: v, peer: m.peers[id], slot: peerSlot, firstSequence: m.nextSequence, needsRoute: sendsRoute}
+		l := &link{volume: v, peer: m.peers[id], slot: peerSlot, firstSequence: m.nextSequence}
 		v.links = append(v.links, l)
 		l.peer.links = append(l.peer.links, l)
 		l.peer.digest += v.digest
-		m.requestQuery(l)
+		if v.isCaughtUp && !v.hasWaitingReads() && now < l.peer.activityExpiry {
+			m.deferEpochQuery(l, now)
+		} else {
+			l.needsRoute = sendsRoute
+			m.requestQuery(l)
+		}
 	}
+}
+
+// deferEpochQuery omits the route, which the leader has usually delivered by the time of the poll.
+func (m *Member) deferEpochQuery(l *link, now Instant) {
+	if !l.peer.hasUnsettledLink(func(other *link) bool { return other.priority == epochQuery }) {
+		l.peer.epochPollTime = m.getEpochPollTime(now)
+	}
+	m.raiseQueryPriority(l, epochQuery)
 }
 
 // requestQuery makes the next poll of the link's peer due at once, and include the link's volume.
@@ -208,7 +226,7 @@ func (m *Member) requestQuery(l *link) { m.raiseQueryPriority(l, urgentQuery) }
 
 func (m *Member) raiseQueryPriority(l *link, priority queryPriority) {
 	if l.priority < priority {
-		l.priority, l.peer.isSettled = priority, false
+		l.raisePriority(priority)
 		m.actions.PollPeers = append(m.actions.PollPeers, l.peer.id)
 	}
 }

@@ -35,13 +35,19 @@ type peer struct {
 	digest uint64
 	// sharedGrant is the last grant for all volumes. It covers the links that existed at its poll.
 	sharedGrant grant
-	// isSettled implies that no link needs a query, a first lease or a sync for a waiting read. It
-	// makes a poll with equal digests cost constant time on both sides.
-	isSettled bool
+	// unsettledLinks holds each link from its first query until a shared grant finds that it needs no query,
+	// first lease or sync for a waiting read. A poll with equal digests visits no other link, on either side.
+	unsettledLinks []*link
+	// epochPollTime is the time at which the queries with priority epochQuery are due.
+	epochPollTime Instant
+	// hasReadQuery is set if a read waits for the next poll, which other reads can therefore share.
+	hasReadQuery bool
 	// refreshTime is the start of the last poll that renewed, or led to a query of, every link.
 	refreshTime    Instant
 	activityExpiry Instant
-	isPolling      bool
+	// isPolling is set while the poll that started at pollTime is in flight.
+	isPolling bool
+	pollTime  Instant
 	// isFailing is set if the last poll failed, at failureTime, and the peer has been silent since.
 	isFailing   bool
 	failureTime Instant
@@ -59,9 +65,9 @@ type Poll struct {
 	received grant
 }
 
-// hasUnsettledLink reports whether a link matches a condition that isSettled excludes.
+// hasUnsettledLink reports whether a link of unsettledLinks matches.
 func (p *peer) hasUnsettledLink(matches func(*link) bool) bool {
-	return !p.isSettled && slices.ContainsFunc(p.links, matches)
+	return slices.ContainsFunc(p.unsettledLinks, matches)
 }
 
 // selectInterval returns activeInterval if a shared volume was read lately or awaits its epoch's first lease.
@@ -74,6 +80,15 @@ func (p *peer) selectInterval(activeInterval time.Duration, now Instant) time.Du
 
 func (m *Member) getRenewalInterval() time.Duration {
 	return min(max(time.Duration(len(m.peers))*renewalIntervalPerPeer, minRenewalInterval), maxRenewalInterval)
+}
+
+// getEpochPollTime returns the next of the times at which a server that renews leases polls for new epochs.
+// Those polls thus cost at most one per renewalIntervalPerPeer, and none beyond the renewals in a large cluster.
+// The boot ID spreads the times of different servers.
+func (m *Member) getEpochPollTime(now Instant) Instant {
+	interval := time.Duration(len(m.peers)) * renewalIntervalPerPeer
+	phase := Instant(uint64(m.bootID) % uint64(interval))
+	return (now + phase).Truncate(interval) + interval - phase
 }
 
 func (m *Member) getRefreshDueTime(p *peer, now Instant) Instant {
@@ -89,8 +104,10 @@ func (m *Member) getDueTime(p *peer, now Instant) Instant {
 		return p.failureTime + p.selectInterval(activeRetryInterval, now)
 	case p.isFailing:
 		return p.failureTime + p.selectInterval(m.getRenewalInterval(), now)
-	case p.hasUnsettledLink(func(l *link) bool { return l.priority != noQuery }):
+	case p.hasUnsettledLink(func(l *link) bool { return l.priority > epochQuery }):
 		return now
+	case p.hasUnsettledLink(func(l *link) bool { return l.priority == epochQuery }):
+		return min(p.epochPollTime, m.getRefreshDueTime(p, now))
 	}
 	return m.getRefreshDueTime(p, now)
 }
@@ -105,12 +122,9 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 	request := &protocol.SyncRequest{Sender: self, BootID: m.bootID, Digest: p.digest}
 	poll := &Poll{Request: request, peer: p, sequence: m.nextSequence, startTime: now}
 	m.nextSequence++
-	p.isPolling = true
-	if p.isSettled {
-		return poll, now
-	}
-	for _, priority := range [...]queryPriority{awaitedQuery, urgentQuery, firstGrantQuery, backgroundQuery} {
-		for _, l := range p.links {
+	p.isPolling, p.pollTime, p.hasReadQuery = true, now, false
+	for _, priority := range [...]queryPriority{awaitedQuery, urgentQuery, firstGrantQuery, epochQuery, backgroundQuery} {
+		for _, l := range p.unsettledLinks {
 			if l.getPriority() == priority && len(poll.queried) < maxQueriesPerPoll {
 				l.priority = noQuery
 				poll.queried = append(poll.queried, l)
@@ -150,7 +164,13 @@ func (m *Member) FailPoll(poll *Poll, now Instant) {
 	}
 }
 
-func (l *link) queueQuery() { l.priority, l.peer.isSettled = max(l.priority, backgroundQuery), false }
+func (l *link) queueQuery() { l.raisePriority(backgroundQuery) }
+
+func (l *link) raisePriority(priority queryPriority) {
+	if l.priority = max(l.priority, priority); !l.isUnsettled {
+		l.isUnsettled, l.peer.unsettledLinks = true, append(l.peer.unsettledLinks, l)
+	}
+}
 
 // FinishPoll ends a poll with its response. The caller has persisted each delta or removed it.
 func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Instant) {
@@ -198,15 +218,15 @@ func (m *Member) applyPolledDelta(poll *Poll, delta *protocol.JournalDelta, now 
 
 func (m *Member) applySharedGrant(p *peer, received grant, now Instant) {
 	p.sharedGrant = received
-	if p.isSettled {
-		return
-	}
-	for _, l := range p.links {
+	for _, l := range p.unsettledLinks {
 		if l.firstSequence <= received.sequence {
 			m.applyDelta(l, &protocol.JournalDelta{Epoch: l.volume.Placement.Epoch, Cursor: l.cursor, IsCaughtUp: true}, received, now)
 		}
 	}
-	p.isSettled = !p.hasUnsettledLink(func(l *link) bool { return l.priority != noQuery || l.volume.awaitsGrants() })
+	p.unsettledLinks = slices.DeleteFunc(p.unsettledLinks, func(l *link) bool {
+		l.isUnsettled = l.priority != noQuery || l.volume.awaitsGrants()
+		return !l.isUnsettled
+	})
 }
 
 func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, received grant, now Instant) {

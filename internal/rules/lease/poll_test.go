@@ -82,7 +82,7 @@ func TestPollFromBeforeADropDoesNotCountAfterARejoin(t *testing.T) {
 	}
 	c.replaceLastMember()
 	server.journals[testVolume] = &tombstone.Contents{State: tombstone.State{Placement: c.placement, Condition: tombstone.Dropped}}
-	server.ObserveJournal(server.journals[testVolume].State)
+	server.ObserveJournal(server.journals[testVolume].State, c.now)
 	c.commitEpoch(func(p *clustermap.Placement) { p.Members[13] = server.id })
 	c.deliverPolls()
 	for index, poll := range delayed {

@@ -47,6 +47,8 @@ type queryPriority uint8
 
 const (
 	noQuery queryPriority = iota
+	// epochQuery waits for peer.epochPollTime or any earlier poll, so that many new epochs share one poll.
+	epochQuery
 	backgroundQuery
 	// firstGrantQuery follows a peer's announcement that it gives grants. The poll in flight may have
 	// crossed that announcement, and its grant then cancels the query.
@@ -62,8 +64,10 @@ type link struct {
 	peer   *peer
 	slot   int
 	// firstSequence is that of the first poll whose digest covers the link.
-	firstSequence  uint64
-	priority       queryPriority
+	firstSequence uint64
+	priority      queryPriority
+	// isUnsettled is set while the link is in peer.unsettledLinks, and for good once an epoch has replaced it.
+	isUnsettled    bool
 	needsRoute     bool
 	cursor         protocol.JournalCursor
 	isPeerCaughtUp bool

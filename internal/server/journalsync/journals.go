@@ -73,7 +73,7 @@ func (t *Table) recordJournal(volume clustermap.VolumeID) {
 
 // observeJournal reads the state with mutex held, so that member sees the states in order.
 func (t *Table) observeJournal(journal *tombstone.Journal) {
-	t.applyEvent(func() { t.member.ObserveJournal(journal.GetState()) })
+	t.applyEvent(func() { t.member.ObserveJournal(journal.GetState(), t.readClock()) })
 }
 
 func (t *Table) markIntact(volume clustermap.VolumeID) {

@@ -103,7 +103,7 @@ func BenchmarkEpochsBesideReads(b *testing.B) {
 	})
 }
 
-// BenchmarkReadsWithoutSenderTime runs 4 concurrent readers per server.
+// BenchmarkReadsWithoutSenderTime runs 8 concurrent readers per server.
 func BenchmarkReadsWithoutSenderTime(b *testing.B) {
 	c := startSharedCluster(b)
 	var startedCount atomic.Int64
@@ -111,7 +111,7 @@ func BenchmarkReadsWithoutSenderTime(b *testing.B) {
 	b.ResetTimer()
 	c.reportCosts(b, b.N, func() {
 		var readers sync.WaitGroup
-		for range 4 * len(c.tables) {
+		for range 8 * len(c.tables) {
 			readers.Go(func() {
 				for startedCount.Add(1) <= int64(b.N) {
 					index := rand.IntN(len(c.members))
