@@ -23,6 +23,7 @@ type Member struct {
 	// nextSequence numbers the polls to all peers. It orders polls and reads without a clock.
 	nextSequence uint64
 	readRate     readRate
+	readSyncs    readSyncs
 	actions      Actions
 	// pendingFence is the fence that must be durable before a volume catches up, or zero.
 	pendingFence uint64

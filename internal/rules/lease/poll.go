@@ -182,6 +182,7 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 	}
 	p := poll.peer
 	p.isPolling, p.isFailing = false, false
+	defer m.continueSyncs(now)
 	received := grant{sequence: poll.sequence, expiry: poll.startTime + grantLifetime, wallTime: response.WallTime}
 	poll.received = received
 	if response.GrantsAll {

@@ -47,56 +47,8 @@ func (m *Member) StartRead(id clustermap.VolumeID, senderTime int64, now Instant
 		return Read{}, Allowed
 	}
 	v.awaitedSequence = m.nextSequence
-	m.queryQuorum(v, now)
+	m.queueSync(v, now)
 	return Read{volume: v, sequence: m.nextSequence, arrivalTime: now}, Waiting
-}
-
-// quorumPreferences selects the peers of a sync, the cheapest first: a poll that is due anyway costs nothing,
-// and one that follows a poll in flight costs time.
-var quorumPreferences = [...]func(*peer) bool{
-	func(p *peer) bool { return p.hasReadQuery },
-	func(p *peer) bool { return !p.isPolling },
-	func(*peer) bool { return true },
-}
-
-// queryQuorum queries just enough responsive peers for a quorum, or all peers if there are too few.
-func (m *Member) queryQuorum(v *volume, now Instant) {
-	var slots slotSet
-	slots.addSlot(v.slot)
-	for _, l := range v.links {
-		l.isSpare = true
-	}
-	for _, isPreferred := range quorumPreferences {
-		for _, l := range v.links {
-			if l.isSpare && !slots.isQuorum() && l.isPeerCaughtUp && l.peer.isResponsive(now) && isPreferred(l.peer) {
-				l.isSpare, l.peer.hasReadQuery = false, true
-				slots.addSlot(l.slot)
-				m.requestQuery(l)
-			}
-		}
-	}
-	if !slots.isQuorum() {
-		m.querySpares(v)
-	}
-}
-
-func (p *peer) isResponsive(now Instant) bool {
-	return !p.isFailing && (!p.isPolling || now < p.pollTime+WidenDelay)
-}
-
-// WidenSync queries the peers that StartRead left out. The caller calls it once read has waited for WidenDelay.
-func (m *Member) WidenSync(read Read) { m.querySpares(read.volume) }
-
-func (m *Member) querySpares(v *volume) {
-	if !v.hasWaitingReads() {
-		return
-	}
-	for _, l := range v.links {
-		if l.isSpare {
-			l.isSpare = false
-			m.requestQuery(l)
-		}
-	}
 }
 
 // CheckRead returns the verdict on a waiting read. It does not modify m, and Allowed depends on no clock.

@@ -81,15 +81,44 @@ func TestBusyMemberDeliversAnEpochThatTheLeaderDidNot(t *testing.T) {
 }
 
 func TestOverlappingReadsPollOneQuorum(t *testing.T) {
-	c := newBusyCluster(t, 2)
+	c := newBusyCluster(t, 1)
 	server := c.servers[0]
 	server.StartRead(testVolume, 0, c.now)
 	inFlight := c.sendPolls(server)
 	second, _ := server.StartRead(testVolume, 0, c.now)
 	deliverResults(inFlight)
-	third, _ := server.StartRead(testVolume+1, 0, c.now)
 	c.deliverPolls()
 	require.Equal(t, Allowed, server.CheckRead(second))
-	require.Equal(t, Allowed, server.CheckRead(third))
 	require.Equal(t, 2*(clustermap.QuorumSize-1), c.pollCount)
+}
+
+func TestReadsThatArriveDuringASyncShareTheNext(t *testing.T) {
+	c := newBusyCluster(t, 2)
+	server := c.servers[0]
+	server.StartRead(testVolume, 0, c.now)
+	inFlight := c.sendPolls(server)
+	var reads []Read
+	for _, deliver := range inFlight {
+		read, _ := server.StartRead(testVolume+1, 0, c.now)
+		reads = append(reads, read)
+		c.deliverPolls()
+		deliver()
+	}
+	c.deliverPolls()
+	for _, read := range reads {
+		require.Equal(t, Allowed, server.CheckRead(read))
+	}
+	require.Equal(t, 2*(clustermap.QuorumSize-1), c.pollCount)
+}
+
+func TestQueuedReadBypassesALateSync(t *testing.T) {
+	c := newBusyCluster(t, 2)
+	server := c.servers[0]
+	server.StartRead(testVolume, 0, c.now)
+	deliverResults(c.sendPolls(server)[1:])
+	read, _ := server.StartRead(testVolume+1, 0, c.now)
+	c.now += WidenDelay
+	server.WidenSync(read)
+	c.deliverPolls()
+	require.Equal(t, Allowed, server.CheckRead(read))
 }

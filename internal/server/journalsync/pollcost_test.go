@@ -2,6 +2,7 @@ package journalsync
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -103,25 +104,27 @@ func BenchmarkEpochsBesideReads(b *testing.B) {
 	})
 }
 
-// BenchmarkReadsWithoutSenderTime runs 8 concurrent readers per server.
+// BenchmarkReadsWithoutSenderTime reads the volumes of one server concurrently.
 func BenchmarkReadsWithoutSenderTime(b *testing.B) {
-	c := startSharedCluster(b)
-	var startedCount atomic.Int64
-	b.ReportAllocs()
-	b.ResetTimer()
-	c.reportCosts(b, b.N, func() {
-		var readers sync.WaitGroup
-		for range 8 * len(c.tables) {
-			readers.Go(func() {
-				for startedCount.Add(1) <= int64(b.N) {
-					index := rand.IntN(len(c.members))
-					table := c.members[index][rand.IntN(clustermap.ShardCount)]
-					assert.NoError(b, table.AcquireLease(b.Context(), c.placements[index].Volume, 0))
-				}
-			})
-		}
-		readers.Wait()
-	})
+	table := startSharedCluster(b).tables[0]
+	volumes := table.ListVolumes()
+	for _, readerCount := range []int{1, 4, 16} {
+		b.Run(fmt.Sprint("readers=", readerCount), func(b *testing.B) {
+			var startedCount atomic.Int64
+			var readers sync.WaitGroup
+			pollCount, cpuTime := testutil.ToFloat64(table.metrics.polls), readCPUTime(b)
+			for range readerCount {
+				readers.Go(func() {
+					for startedCount.Add(1) <= int64(b.N) {
+						assert.NoError(b, table.AcquireLease(b.Context(), volumes[rand.IntN(len(volumes))], 0))
+					}
+				})
+			}
+			readers.Wait()
+			b.ReportMetric((testutil.ToFloat64(table.metrics.polls)-pollCount)/float64(b.N), "polls/op")
+			b.ReportMetric(float64(readCPUTime(b)-cpuTime)/float64(b.N), "cpu-ns/op")
+		})
+	}
 }
 
 // BenchmarkBackgroundPolls measures the costs per second and peer.

@@ -1,0 +1,89 @@
+package lease
+
+import "slices"
+
+// readSyncs runs the syncs of waiting reads in rounds. The reads that arrive during one round share the polls
+// of the next, so the polls per read fall as the load rises.
+type readSyncs struct {
+	queued []*volume
+	// running is the last read of the latest round. Its arrivalTime is the start of that round.
+	running Read
+}
+
+func (s *readSyncs) isRunning(now Instant) bool {
+	read := s.running
+	return read.volume != nil && read.volume.syncedSequence < read.sequence && now < read.arrivalTime+WidenDelay
+}
+
+func (m *Member) queueSync(v *volume, now Instant) {
+	if !slices.Contains(m.readSyncs.queued, v) {
+		m.readSyncs.queued = append(m.readSyncs.queued, v)
+	}
+	m.continueSyncs(now)
+}
+
+// continueSyncs starts the next round once the running one has ended or is late.
+func (m *Member) continueSyncs(now Instant) {
+	syncs := &m.readSyncs
+	if syncs.isRunning(now) {
+		return
+	}
+	for _, v := range syncs.queued {
+		if v.hasWaitingReads() {
+			m.queryQuorum(v, now)
+			syncs.running = Read{volume: v, sequence: v.awaitedSequence, arrivalTime: now}
+		}
+	}
+	syncs.queued = syncs.queued[:0]
+}
+
+// quorumPreferences selects the peers of a sync, the cheapest first: a poll that is due anyway costs nothing,
+// and one that follows a poll in flight costs time.
+var quorumPreferences = [...]func(*peer) bool{
+	func(p *peer) bool { return p.hasReadQuery },
+	func(p *peer) bool { return !p.isPolling },
+	func(*peer) bool { return true },
+}
+
+// queryQuorum queries just enough responsive peers for a quorum, or all peers if there are too few.
+func (m *Member) queryQuorum(v *volume, now Instant) {
+	var slots slotSet
+	slots.addSlot(v.slot)
+	for _, l := range v.links {
+		l.isSpare = true
+	}
+	for _, isPreferred := range quorumPreferences {
+		for _, l := range v.links {
+			if l.isSpare && !slots.isQuorum() && l.isPeerCaughtUp && l.peer.isResponsive(now) && isPreferred(l.peer) {
+				l.isSpare, l.peer.hasReadQuery = false, true
+				slots.addSlot(l.slot)
+				m.requestQuery(l)
+			}
+		}
+	}
+	if !slots.isQuorum() {
+		m.querySpares(v)
+	}
+}
+
+func (p *peer) isResponsive(now Instant) bool {
+	return !p.isFailing && (!p.isPolling || now < p.pollTime+WidenDelay)
+}
+
+// WidenSync queries the peers that StartRead left out or queued. The caller calls it once read has waited for WidenDelay.
+func (m *Member) WidenSync(read Read) {
+	m.continueSyncs(read.arrivalTime + WidenDelay)
+	m.querySpares(read.volume)
+}
+
+func (m *Member) querySpares(v *volume) {
+	if !v.hasWaitingReads() {
+		return
+	}
+	for _, l := range v.links {
+		if l.isSpare {
+			l.isSpare = false
+			m.requestQuery(l)
+		}
+	}
+}
