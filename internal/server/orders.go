@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -13,9 +15,7 @@ import (
 
 func (s *server) registerOrders() {
 	protocol.Fence.Handle(s.Server, s.handleFence)
-	protocol.ApplyPlacement.Handle(s.Server, func(_ context.Context, _ *transport.Call, order *protocol.Order) (*protocol.Empty, error) {
-		return nil, s.applyOrder(order, nil)
-	})
+	protocol.ApplyPlacements.Handle(s.Server, s.handlePlacements)
 	protocol.ExportJournal.Handle(s.Server, s.handleExportJournal)
 	// A job only adds files, so it may outlast a fence.
 	protocol.RunJob.Handle(s.Server, func(ctx context.Context, _ *transport.Call, job *protocol.Job) (*protocol.JobStatus, error) {
@@ -24,6 +24,15 @@ func (s *server) registerOrders() {
 		}
 		return s.jobs.RunJob(ctx, job)
 	})
+}
+
+// handlePlacements applies the orders concurrently, so that a hung directory delays only its own volumes.
+func (s *server) handlePlacements(_ context.Context, _ *transport.Call, orders *[]protocol.Order) (*protocol.Empty, error) {
+	var writes errgroup.Group
+	for index := range *orders {
+		writes.Go(func() error { return s.applyOrder(&(*orders)[index], nil) })
+	}
+	return nil, writes.Wait()
 }
 
 func (s *server) handleFence(_ context.Context, _ *transport.Call, request *protocol.FenceRequest) (*protocol.FenceResponse, error) {

@@ -106,8 +106,8 @@ func TestVolumeIDCollisionKeepsTheOlderShards(t *testing.T) {
 	created.Epoch = clustermap.Epoch{Incarnation: created.Epoch.Incarnation + 1, Counter: 1}
 	created.State, created.Generation, created.SizeLimit = clustermap.Writable, 0, 1<<30
 	created.Replicas = created.Members[:clustermap.ReplicaCount]
-	order := &protocol.Order{Incarnation: created.Epoch.Incarnation, Route: &clustermap.Route{Placement: &created}}
-	_, err := protocol.ApplyPlacement.Call(t.Context(), older.connections, newPeer(older.listMembers()[0]), order)
+	order := protocol.Order{Incarnation: created.Epoch.Incarnation, Route: &clustermap.Route{Placement: &created}}
+	_, err := protocol.ApplyPlacements.Call(t.Context(), older.connections, newPeer(older.listMembers()[0]), &[]protocol.Order{order})
 	require.NoError(t, err)
 	older.waitForCondition("the masters have the new volume", func() bool { return older.getPlacement().Epoch.Incarnation >= created.Epoch.Incarnation })
 

@@ -85,8 +85,10 @@ func (s *lightServer) registerHandlers(server *transport.Server) {
 	protocol.Fence.Handle(server, s.handleFence)
 	protocol.RunJob.Handle(server, s.handleJob)
 	protocol.Drop.Handle(server, s.handleDrop)
-	protocol.ApplyPlacement.Handle(server, func(_ context.Context, _ *transport.Call, order *protocol.Order) (*protocol.Empty, error) {
-		s.applyPlacement(order.Route.Placement)
+	protocol.ApplyPlacements.Handle(server, func(_ context.Context, _ *transport.Call, orders *[]protocol.Order) (*protocol.Empty, error) {
+		for _, order := range *orders {
+			s.applyPlacement(order.Route.Placement)
+		}
 		return nil, nil
 	})
 	protocol.Sync.Handle(server, func(context.Context, *transport.Call, *protocol.SyncRequest) (*protocol.SyncResponse, error) {

@@ -52,6 +52,8 @@ type fakeCluster struct {
 	mutex     sync.Mutex
 	servers   map[clustermap.ServerID]*fakeServer
 	jobCounts map[protocol.JobKind]int
+	// leaseDelay is the time from the write of a placement until its lease.
+	leaseDelay time.Duration
 	// editShard, if set, changes the report of each shard that a job installs.
 	editShard func(*protocol.Job, *protocol.ShardReport)
 	// urgentJobCount counts the finished jobs that had IsUrgent set.

@@ -118,7 +118,15 @@ func (c *fakeCluster) persistPlacement(server *fakeServer, placement *clustermap
 	if placement.State != clustermap.Sealed && placement.HasReplica(server.entry.ID) && volume.Replica == nil {
 		volume.Replica = &protocol.ReplicaReport{IsCaughtUp: true, NeedleCount: 10, FileBytes: 1000}
 	}
-	c.grantLeases(placement)
+	if c.leaseDelay == 0 {
+		c.grantLeases(placement)
+		return
+	}
+	time.AfterFunc(c.leaseDelay, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.grantLeases(placement)
+	})
 }
 
 func (c *fakeCluster) grantLeases(placement *clustermap.Placement) {
@@ -150,8 +158,13 @@ func (c *fakeCluster) Fence(ctx context.Context, peer transport.Peer, request *p
 	})
 }
 
-func (c *fakeCluster) ApplyPlacement(ctx context.Context, peer transport.Peer, order *protocol.Order) error {
-	return c.callServer(ctx, peer, order, time.Millisecond, func(*fakeServer) error { return nil })
+func (c *fakeCluster) ApplyPlacements(ctx context.Context, peer transport.Peer, orders []protocol.Order) (err error) {
+	for index := range orders {
+		if pushErr := c.callServer(ctx, peer, &orders[index], time.Millisecond, func(*fakeServer) error { return nil }); pushErr != nil {
+			err = pushErr
+		}
+	}
+	return err
 }
 
 func (c *fakeCluster) Drop(ctx context.Context, peer transport.Peer, orders []protocol.DropOrder) (err error) {

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -15,12 +16,8 @@ const (
 	// maxConcurrentOrderCount bounds the orders in flight to one server.
 	maxConcurrentOrderCount = 4
 	orderTimeout            = 10 * time.Second
-	// maxDropBatchSize bounds the drop orders in one request, for which the server asks each of its peers once.
-	maxDropBatchSize = 32
-	// Members send a new placement to each other. So with more than busyJobCount running jobs, the
-	// leader first pushes it to busyPushCount of them. The planner repeats the pushes that stay necessary.
-	busyJobCount  = 64
-	busyPushCount = 1
+	// maxOrderBatchSize bounds the orders in one request. For a batch of drops, a server asks each of its peers once.
+	maxOrderBatchSize = 32
 )
 
 type orderKey struct {
@@ -31,25 +28,20 @@ type orderKey struct {
 // outbox queues the orders of one server, so that a slow server delays only its own. A newer order
 // replaces a queued one with the same key, which bounds the queue by the server's volume count.
 type outbox struct {
-	// requests holds the keys of each queued request. Only a request with drop orders has several.
-	requests []*[]orderKey
-	// dropRequest is the element of requests that takes the next drop order, or nil.
-	dropRequest *[]orderKey
+	// requests holds the keys of each queued request, which are all of one kind.
+	requests    [][]orderKey
 	orders      map[orderKey]*lifecycle.Order
 	workerCount int
 }
 
 func (o *outbox) addOrder(order *lifecycle.Order) {
-	key, isDrop := orderKey{order.Volume, order.Kind}, order.Kind == lifecycle.OrderDrop
-	switch {
-	case o.orders[key] != nil:
-	case isDrop && o.dropRequest != nil && len(*o.dropRequest) < maxDropBatchSize:
-		*o.dropRequest = append(*o.dropRequest, key)
-	default:
-		request := &[]orderKey{key}
-		if o.requests = append(o.requests, request); isDrop {
-			o.dropRequest = request
+	key := orderKey{order.Volume, order.Kind}
+	if o.orders[key] == nil {
+		index := slices.IndexFunc(o.requests, func(keys []orderKey) bool { return keys[0].kind == key.kind && len(keys) < maxOrderBatchSize })
+		if index < 0 {
+			index, o.requests = len(o.requests), append(o.requests, nil)
 		}
+		o.requests[index] = append(o.requests[index], key)
 	}
 	o.orders[key] = order
 }
@@ -57,35 +49,21 @@ func (o *outbox) addOrder(order *lifecycle.Order) {
 // takeRequest returns the orders of the oldest request, which must exist.
 func (o *outbox) takeRequest() (orders []*lifecycle.Order) {
 	request := o.requests[0]
-	if o.requests = o.requests[1:]; request == o.dropRequest {
-		o.dropRequest = nil
-	}
-	for _, key := range *request {
+	o.requests = o.requests[1:]
+	for _, key := range request {
 		orders = append(orders, o.orders[key])
 		delete(o.orders, key)
 	}
 	return orders
 }
 
-// enqueueOrders takes the orders of a batch, in which those of one volume are adjacent.
 func (s *Scheduler) enqueueOrders(ctx context.Context, orders []lifecycle.Order) {
-	var newPlacement *clustermap.Placement
-	pushCount := 0
 	for index := range orders {
-		order := &orders[index]
-		if order.Kind == lifecycle.OrderFence {
+		if order := &orders[index]; order.Kind == lifecycle.OrderFence {
 			s.enqueueFence(ctx, order)
-			continue
+		} else {
+			s.enqueueOrder(ctx, order)
 		}
-		if order.Kind == lifecycle.OrderPush && order.Placement.HasMember(order.Server) {
-			if entry := s.getVolume(order.Volume); entry.pushedEpoch != order.Placement.Epoch {
-				entry.pushedEpoch, newPlacement, pushCount = order.Placement.Epoch, order.Placement, 0
-			}
-			if pushCount++; order.Placement == newPlacement && pushCount > busyPushCount && len(s.jobs.running) > busyJobCount {
-				continue
-			}
-		}
-		s.enqueueOrder(ctx, order)
 	}
 }
 
@@ -95,8 +73,9 @@ func (s *Scheduler) enqueueOrder(ctx context.Context, order *lifecycle.Order) {
 		queue = &outbox{orders: map[orderKey]*lifecycle.Order{}}
 		s.outboxes[order.Server] = queue
 	}
+	previousCount := len(queue.requests)
 	queue.addOrder(order)
-	if queue.workerCount < maxConcurrentOrderCount {
+	if len(queue.requests) > previousCount && queue.workerCount < maxConcurrentOrderCount {
 		queue.workerCount++
 		s.workers.Go(func() {
 			for orders := s.takeOrders(ctx, queue); orders != nil; orders = s.takeOrders(ctx, queue) {
@@ -133,7 +112,11 @@ func (s *Scheduler) sendOrders(ctx context.Context, orders []*lifecycle.Order) e
 	first := orders[0]
 	switch first.Kind {
 	case lifecycle.OrderPush:
-		return s.config.Servers.ApplyPlacement(ctx, s.getPeer(first.Server), new(buildOrder(first)))
+		pushes := make([]protocol.Order, len(orders))
+		for index, order := range orders {
+			pushes[index] = buildOrder(order)
+		}
+		return s.config.Servers.ApplyPlacements(ctx, s.getPeer(first.Server), pushes)
 	case lifecycle.OrderDrop:
 		drops := make([]protocol.DropOrder, len(orders))
 		for index, order := range orders {

@@ -9,8 +9,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// The fake servers do not pass placements on, so this depends on the repeated pushes.
-func TestBusyLeaderReachesTheMembersThatItFirstSkips(t *testing.T) {
+// The fake servers do not pass placements on, so this depends on the pushes.
+func TestBusyLeaderReachesEveryMember(t *testing.T) {
+	const busyJobCount = 64
 	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
 		for range 3 * busyJobCount {
 			c.addServer("")

@@ -9,10 +9,10 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
-func TestOutboxBatchesOnlyDropOrders(t *testing.T) {
+func TestOutboxBatchesTheOrdersOfOneKind(t *testing.T) {
 	queue := &outbox{orders: map[orderKey]*lifecycle.Order{}}
 	queue.addOrder(&lifecycle.Order{Kind: lifecycle.OrderPush, Volume: 1})
-	for index := range maxDropBatchSize + 1 {
+	for index := range maxOrderBatchSize + 1 {
 		for range 2 {
 			queue.addOrder(&lifecycle.Order{Kind: lifecycle.OrderDrop, Volume: clustermap.VolumeID(index + 1)})
 		}
@@ -20,7 +20,7 @@ func TestOutboxBatchesOnlyDropOrders(t *testing.T) {
 			queue.addOrder(&lifecycle.Order{Kind: lifecycle.OrderPush, Volume: 2})
 		}
 	}
-	for _, expectedCount := range []int{1, maxDropBatchSize, 1, 1} {
+	for _, expectedCount := range []int{2, maxOrderBatchSize, 1} {
 		assert.Len(t, queue.takeRequest(), expectedCount)
 	}
 	queue.addOrder(&lifecycle.Order{Kind: lifecycle.OrderDrop, Volume: 1})

@@ -74,8 +74,7 @@ type Scheduler struct {
 	mutex    sync.Mutex
 	registry *registry.Registry
 	volumes  map[clustermap.VolumeID]*volume
-	// epochBacklogs counts, for each server, the volumes that list it in laggingServers.
-	epochBacklogs map[clustermap.ServerID]int
+	epochs   epochQueue
 	// dirtyVolumes is the queue of volumes to plan.
 	dirtyVolumes []*volume
 	// sleepingVolumes holds the volumes with a wake time. Timers would start a goroutine for each at once.
@@ -105,7 +104,7 @@ func New(config Config) *Scheduler {
 	s := &Scheduler{
 		config: config, state: config.State, inventories: newInventoryLimiter(),
 		wake: wait.NewSignal(), committed: make(chan struct{}), settled: make(chan struct{}), stopped: make(chan struct{}),
-		volumes: map[clustermap.VolumeID]*volume{}, epochBacklogs: map[clustermap.ServerID]int{},
+		volumes: map[clustermap.VolumeID]*volume{}, epochs: epochQueue{backlogs: map[clustermap.ServerID]int{}},
 		jobs: newJobQueue(), operationBaselines: map[uint64]operationBaseline{},
 		outboxes: map[clustermap.ServerID]*outbox{}, pendingFences: map[clustermap.ServerID]fenceBatch{},
 		startup: startup{startTime: now, incarnations: lifecycle.IncarnationTracker{NeedsIncarnation: config.IsRecovery}},

@@ -13,7 +13,7 @@ import (
 // ServerClient calls the methods of package protocol on servers.
 type ServerClient interface {
 	Fence(ctx context.Context, peer transport.Peer, request *protocol.FenceRequest) (*protocol.FenceResponse, error)
-	ApplyPlacement(ctx context.Context, peer transport.Peer, order *protocol.Order) error
+	ApplyPlacements(ctx context.Context, peer transport.Peer, orders []protocol.Order) error
 	RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error)
 	Drop(ctx context.Context, peer transport.Peer, orders []protocol.DropOrder) error
 	ListNeedles(ctx context.Context, peer transport.Peer, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error)
@@ -52,8 +52,8 @@ func (c networkClient) Fence(ctx context.Context, peer transport.Peer, request *
 	return callServer(ctx, c, protocol.Fence, peer, request)
 }
 
-func (c networkClient) ApplyPlacement(ctx context.Context, peer transport.Peer, order *protocol.Order) error {
-	_, err := callServer(ctx, c, protocol.ApplyPlacement, peer, order)
+func (c networkClient) ApplyPlacements(ctx context.Context, peer transport.Peer, orders []protocol.Order) error {
+	_, err := callServer(ctx, c, protocol.ApplyPlacements, peer, &orders)
 	return err
 }
 

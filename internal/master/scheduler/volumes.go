@@ -23,8 +23,6 @@ type volume struct {
 	// wakeDeadline is wakeTime on the monotonic clock, and heapIndex the position in Scheduler.sleepingVolumes.
 	wakeTime, wakeDeadline time.Time
 	heapIndex              int
-	// pushedEpoch is that of the last push to a member.
-	pushedEpoch clustermap.Epoch
 
 	// The other fields are from the last decision. placement is nil for a volume that is retired or has no record.
 	placement      *clustermap.Placement
@@ -32,6 +30,8 @@ type volume struct {
 	isAdopting     bool
 	acceptsUploads bool
 	laggingServers []clustermap.ServerID
+	// epochPriority is nil unless the volume waits in Scheduler.epochs.
+	epochPriority *lifecycle.Priority
 }
 
 func (s *Scheduler) getVolume(id clustermap.VolumeID) *volume {
@@ -49,16 +49,6 @@ func (s *Scheduler) markDirty(entry *volume) {
 		s.dirtyVolumes = append(s.dirtyVolumes, entry)
 		s.wake.Notify()
 	}
-}
-
-func (s *Scheduler) setLaggingServers(entry *volume, servers []clustermap.ServerID) {
-	for _, server := range entry.laggingServers {
-		s.epochBacklogs[server]--
-	}
-	for _, server := range servers {
-		s.epochBacklogs[server]++
-	}
-	entry.laggingServers = servers
 }
 
 // applyServerChanges commits the registry's changes and replans the volumes that they may affect.
@@ -99,7 +89,7 @@ func (v *volume) hasUnfinishedWork() bool {
 func (s *Scheduler) planDirtyVolumes(current *batch) {
 	environment := &lifecycle.Environment{
 		Config: s.config.Config, Now: current.now, Incarnation: s.state.Incarnation(), RepairHoldTime: s.registry.RepairHoldTime,
-		Random: s.random, GetServer: s.registry.GetServerState, EpochBacklogs: s.epochBacklogs,
+		Random: s.random, GetServer: s.registry.GetServerState, AdmitsEpoch: s.admitsUnqueuedEpoch,
 		ChooseTarget: func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
 			return s.getPolicy(current.now).ChooseTarget(placement, slot, excluded...)
 		},
@@ -112,6 +102,7 @@ func (s *Scheduler) planDirtyVolumes(current *batch) {
 	if s.dirtyVolumes = s.dirtyVolumes[count:]; len(s.dirtyVolumes) > 0 {
 		s.wake.Notify()
 	}
+	s.planQueuedEpochs(current, environment)
 }
 
 func (s *Scheduler) planVolume(current *batch, environment *lifecycle.Environment, entry *volume) {
@@ -131,7 +122,7 @@ func (s *Scheduler) planVolume(current *batch, environment *lifecycle.Environmen
 	}
 	s.pool.updateVolume(entry, decision.AcceptsUploads)
 	s.setWakeTime(entry, decision.WakeTime)
-	s.setLaggingServers(entry, decision.LaggingServers)
+	s.epochs.updateVolume(entry, &decision)
 	s.updateTask(entry, &decision)
 	if decision.NeedsIncarnation {
 		s.startup.incarnations.NeedsIncarnation = true

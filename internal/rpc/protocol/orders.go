@@ -20,8 +20,8 @@ var (
 	// Fence persists an incarnation, after which the server rejects the orders of lower ones. It never
 	// fails for a low incarnation, so zero only queries.
 	Fence = transport.Method[FenceRequest, FenceResponse]{ID: 51, Name: "Fence", Scope: auth.ScopeNode}
-	// ApplyPlacement does nothing beyond what every Order does.
-	ApplyPlacement = transport.Method[Order, Empty]{ID: 52, Name: "ApplyPlacement", Scope: auth.ScopeNode}
+	// ApplyPlacements does nothing beyond what every Order does, for several volumes.
+	ApplyPlacements = transport.Method[[]Order, Empty]{ID: 52, Name: "ApplyPlacements", Scope: auth.ScopeNode}
 	// RunJob starts a job unless its ID is known, and waits up to JobPollTimeout for it to end. The
 	// error of a failed job is the error of the call.
 	RunJob = transport.Method[Job, JobStatus]{ID: 53, Name: "RunJob", Scope: auth.ScopeNode}

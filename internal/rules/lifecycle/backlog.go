@@ -1,49 +1,53 @@
 package lifecycle
 
-import (
-	"time"
+import "github.com/bellhaven-photos/bellstore/internal/clustermap"
 
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-)
-
-const (
-	// maxEpochBacklog is the number of volumes whose quorum may wait for the journal syncs of one server.
-	// At 100 ms per sync they delay a delete, or the catch-up of a member, by 400 ms.
-	maxEpochBacklog = 4
-	// backlogRetryInterval is the time between the checks of a volume that waits for shorter backlogs.
-	backlogRetryInterval = 100 * time.Millisecond
-)
-
-// hasSpareMembers reports whether a quorum remains without two slow members.
-func (p *pass) hasSpareMembers() bool { return p.liveSlotCount > urgentSurvivorCount }
-
-// requireShortBacklogs reports whether a quorum can persist another epoch promptly. No delete is confirmed
-// from the first member's write until the tenth's, so the queue must form here and not at a slow disk.
-func (p *pass) requireShortBacklogs() bool {
-	if p.hasSpareMembers() {
+// requireEpochAdmission reports whether the caller of Plan admits another epoch. No delete is confirmed from
+// the first member's write of an epoch until the tenth's, so the queue must form at the leader and not at a slow disk.
+func (p *pass) requireEpochAdmission() bool {
+	priority := p.getEpochPriority()
+	if p.AdmitsEpoch == nil || p.AdmitsEpoch(p.placement, priority) {
 		return true
 	}
-	promptCount := p.countSlots(func(holder Holder) bool {
-		return p.GetServer(holder.Server).IsLive && p.EpochBacklogs[holder.Server] < maxEpochBacklog
-	})
-	if promptCount < clustermap.QuorumSize {
-		p.waitFor("members have not persisted the epochs of %d other volumes", maxEpochBacklog)
-		p.wakeAt(p.Now.Add(backlogRetryInterval))
-	}
-	return promptCount >= clustermap.QuorumSize
+	p.decision.QueuedEpochPriority = &priority
+	p.waitFor("the members are busy with the epochs of other volumes")
+	return false
 }
 
+func (p *pass) getEpochPriority() Priority {
+	switch {
+	case p.isUrgent():
+		return PriorityUrgent
+	case !p.isSealed() || p.liveSlotCount < clustermap.ShardCount || p.decision.Status.ShardCount < clustermap.ShardCount:
+		return PriorityRedundancy
+	}
+	return PriorityRequested
+}
+
+// listLaggingServers returns the live members that have not absorbed the newest epoch, until a quorum has. A volume
+// may be unable to get a lease for its own reasons, so a lease is awaited only for LeaseDuration.
 func (p *pass) listLaggingServers() (servers []clustermap.ServerID) {
 	placement := p.placement
 	if change := p.decision.Change; change != nil {
 		placement = change.Record.Placement
 	}
-	hasEpoch := func(holder Holder) bool { return !placement.Epoch.IsAfter(p.getReport(holder.Server).Epoch) }
-	if p.liveSlotCount < clustermap.QuorumSize || p.hasSpareMembers() || p.countSlots(hasEpoch) >= clustermap.QuorumSize {
+	if placement == nil || p.liveSlotCount < clustermap.QuorumSize {
 		return nil
 	}
+	leaseDeadline := p.epochTime.Add(p.LeaseDuration)
+	hasAbsorbed := func(holder Holder) bool {
+		report := p.getReport(holder.Server)
+		if p.Now.Before(leaseDeadline) {
+			return !placement.Epoch.IsAfter(report.LeaseEpoch)
+		}
+		return !placement.Epoch.IsAfter(report.Epoch)
+	}
+	if p.countSlots(hasAbsorbed) >= clustermap.QuorumSize {
+		return nil
+	}
+	p.hasReached(leaseDeadline)
 	for slot, server := range placement.Holders() {
-		if !hasEpoch(Holder{server, slot}) && p.GetServer(server).IsLive {
+		if !hasAbsorbed(Holder{server, slot}) && p.GetServer(server).IsLive {
 			servers = append(servers, server)
 		}
 	}

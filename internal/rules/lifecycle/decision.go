@@ -50,8 +50,8 @@ type Environment struct {
 	RepairHoldTime time.Time
 	Random         *rand.Rand
 	GetServer      func(clustermap.ServerID) ServerState
-	// EpochBacklogs counts, for each server, the volumes whose last Decision lists it in LaggingServers.
-	EpochBacklogs map[clustermap.ServerID]int
+	// AdmitsEpoch reports whether the successor of placement may be issued now. Nil admits every epoch.
+	AdmitsEpoch func(placement *clustermap.Placement, priority Priority) bool
 	// ChooseTarget returns a live non-member for slot.
 	ChooseTarget func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error)
 }
@@ -77,7 +77,9 @@ type Decision struct {
 	IsAdopting bool
 	// AcceptsUploads is set if the volume counts toward the pool of writable volumes.
 	AcceptsUploads bool
-	// LaggingServers lists the live members that lack the newest epoch, until a quorum has persisted it.
+	// QueuedEpochPriority is set if AdmitsEpoch has refused an epoch. Plan must run again once it would not.
+	QueuedEpochPriority *Priority
+	// LaggingServers lists the live members that are still busy with the newest epoch.
 	LaggingServers []clustermap.ServerID
 	Status         protocol.VolumeStatus
 }
@@ -96,7 +98,7 @@ type OrderKind uint8
 const (
 	// OrderFence is protocol.Fence for this volume. Pass its response to Planner.RecordFence.
 	OrderFence OrderKind = iota
-	// OrderPush is protocol.ApplyPlacement.
+	// OrderPush is protocol.ApplyPlacements.
 	OrderPush
 	// OrderDrop is protocol.Drop. The caller must verify its leadership between Plan and sending it:
 	// otherwise the reports may describe files that a newer leader is installing.
@@ -127,7 +129,7 @@ func (o *Order) BuildDropOrder(common protocol.Order) protocol.DropOrder {
 	}
 }
 
-// Priority ranks jobs. A lower value runs first.
+// Priority ranks jobs and epochs. A lower value runs first.
 type Priority uint8
 
 const (

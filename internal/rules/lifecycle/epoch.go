@@ -179,11 +179,11 @@ func (p *pass) requireOwnEpoch() bool {
 
 // issueEpoch returns the placement of the next epoch for the caller to edit, or nil if it must wait.
 func (p *pass) issueEpoch() *clustermap.Placement {
-	if !p.requireFence() || !p.requireLeaseQuorum() || !p.requireShortBacklogs() {
+	if !p.requireFence() || !p.requireLeaseQuorum() || !p.requireEpochAdmission() {
 		return nil
 	}
 	next := *p.placement
 	next.Epoch = clustermap.Epoch{Incarnation: p.Incarnation, Counter: next.Epoch.Counter + 1}
-	p.changeRecord().Placement = &next
+	p.changeRecord().Placement, p.epochTime = &next, p.Now
 	return &next
 }

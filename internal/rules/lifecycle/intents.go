@@ -76,7 +76,7 @@ func (p *pass) finishIntents() bool {
 // failStalledIntents gives the operator the reason why the volume makes no progress. Seals and
 // repairs continue without an intent.
 func (p *pass) failStalledIntents() {
-	isWaiting := len(p.record.Intents) > 0 && p.decision.Change == nil && p.decision.Job == nil
+	isWaiting := len(p.record.Intents) > 0 && p.decision.Change == nil && p.decision.Job == nil && p.decision.QueuedEpochPriority == nil
 	if p.hasLasted(isWaiting, &p.waitTime, intentTimeout) || isWaiting && p.failures.count >= maxIntentFailureCount {
 		reason := p.decision.WaitReason
 		if p.failures.count >= maxIntentFailureCount {

@@ -70,7 +70,7 @@ func (p *pass) runSteps() {
 // isIdle reports whether the progress holds nothing that a later pass needs.
 func (p *pass) isIdle() bool {
 	decision := &p.decision
-	return decision.Change == nil && decision.Job == nil && decision.WaitReason == "" && !decision.IsAdopting &&
+	return decision.Change == nil && decision.Job == nil && decision.WaitReason == "" && !decision.IsAdopting && len(decision.LaggingServers) == 0 &&
 		p.runningJob == nil && !p.hasRecentOrders() && p.thresholdTime.IsZero() && p.laggingLogTime.IsZero()
 }
 

@@ -48,6 +48,8 @@ type progress struct {
 	scrub    scrubProgress
 	damage   damageProgress
 	failures failureHistory
+	// epochTime is when this planner last issued an epoch.
+	epochTime time.Time
 	// Each of these is when a condition was first seen, and is zero while the condition is false.
 	freezeTime, moveTime, laggingLogTime, thresholdTime, noGarbageTime, waitTime time.Time
 }
