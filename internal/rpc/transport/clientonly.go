@@ -35,6 +35,8 @@ func (*connection) writeWithSendfile(*tcpSocket, [][]byte, syscall.Conn, vfs.Sec
 	return errors.ErrUnsupported
 }
 
+func disablePacing(_, _ string, _ syscall.RawConn) error { return nil }
+
 func (*tcpSocket) limitUnsentBytes() {}
 
 func (*tcpSocket) getTimeSinceArrival() time.Duration { return 0 }

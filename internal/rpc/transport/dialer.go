@@ -29,7 +29,7 @@ type Dialer struct {
 func NewDialer(config ClientConfig) *Dialer {
 	config.Token = strings.TrimSpace(config.Token)
 	if config.DialContext == nil {
-		config.DialContext = (&net.Dialer{KeepAlive: keepAliveDelay}).DialContext
+		config.DialContext = (&net.Dialer{KeepAlive: keepAliveDelay, Control: disablePacing}).DialContext
 	}
 	return &Dialer{config: config, sessions: tls.NewLRUClientSessionCache(maxSessionCount)}
 }
@@ -43,7 +43,7 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	if err != nil {
 		return nil, err
 	}
-	return d.secureSocket(ctx, socket, address)
+	return d.secureSocket(ctx, wrapSocket(socket), address)
 }
 
 // secureSocket returns socket or a TLS connection on it. It closes socket if it fails.

@@ -20,12 +20,16 @@ func (s *tcpSocket) limitUnsentBytes() {
 }
 
 // getTimeSinceArrival returns the time since the kernel last received data for s, or zero if s is closed.
-func (s *tcpSocket) getTimeSinceArrival() (elapsed time.Duration) {
+func (s *tcpSocket) getTimeSinceArrival() time.Duration {
+	return time.Duration(s.getInfo().Last_data_recv) * time.Millisecond
+}
+
+// getInfo returns the zero value if s is closed.
+func (s *tcpSocket) getInfo() (info unix.TCPInfo) {
 	_ = s.raw.Control(func(descriptor uintptr) {
-		info, size := unix.TCPInfo{}, uint32(unix.SizeofTCPInfo)
-		// The call is raw for the reason given at tcpSocket. A failure leaves info zero.
+		size := uint32(unix.SizeofTCPInfo)
+		// The call is raw for the reason given at tcpSocket.
 		_, _, _ = syscall.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
-		elapsed = time.Duration(info.Last_data_recv) * time.Millisecond
 	})
-	return elapsed
+	return info
 }

@@ -54,7 +54,10 @@ func Listen(address string, security Security) (net.Listener, error) {
 	if security.TLS != nil && len(security.TLS.Certificates) == 0 {
 		return nil, errcode.InvalidArgument.Errorf("a node that uses TLS needs --tls-cert and --tls-key")
 	}
-	return (&net.ListenConfig{KeepAlive: keepAliveDelay}).Listen(context.Background(), "tcp", resolved.String())
+	config := net.ListenConfig{KeepAlive: keepAliveDelay, Control: disablePacing}
+	// Go's default is a Multipath TCP listener, whose sockets do not support all the options that a server sets.
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", resolved.String())
 }
 
 // hasRemotePeer reports whether the bytes of socket may cross a network other than loopback.

@@ -24,7 +24,7 @@ type tcpSocket struct {
 	sender   socketSender
 }
 
-// wrapSocket returns a *tcpSocket if socket is a TCP connection.
+// wrapSocket returns a *tcpSocket if socket is a TCP connection, and selects its congestion control.
 func wrapSocket(socket net.Conn) net.Conn {
 	plain, isTCP := socket.(*net.TCPConn)
 	if !isTCP {
@@ -34,6 +34,7 @@ func wrapSocket(socket net.Conn) net.Conn {
 	// SyscallConn fails only on a nil connection.
 	s.raw, _ = plain.SyscallConn()
 	s.receiver.callback, s.sender.callback = s.receiver.receiveBytes, s.sender.sendParts
+	s.restorePacing()
 	return s
 }
 
