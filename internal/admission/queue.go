@@ -128,7 +128,14 @@ func (q *slotQueue) getDelay(now time.Time) time.Duration {
 	return now.Sub(q.waiting.Front().Value.(*Slot).startTime)
 }
 
-func (q *slotQueue) freeSlot() {
+// freeSlot removes a slot from the class after a slow request, and adds one after a fast one if others wait. The number
+// thus settles where the median time in a slot is TargetDelay, which a slow minority cannot move.
+func (q *slotQueue) freeSlot(held *Slot) {
+	if time.Since(held.startTime) >= TargetDelay {
+		q.slotCount = max(q.slotCount-1, q.minSlots)
+	} else if q.waiting.Len() > 0 && held.state != slotYielded {
+		q.slotCount = min(q.slotCount+1, q.maxSlots)
+	}
 	for q.usedCount--; q.usedCount < q.slotCount && q.waiting.Len() > 0; q.usedCount++ {
 		next := q.waiting.Remove(q.waiting.Front()).(*Slot)
 		next.state, next.startTime = slotHeld, time.Now()
@@ -136,8 +143,7 @@ func (q *slotQueue) freeSlot() {
 	}
 }
 
-// Release ends the request. Further calls do nothing. A slow request removes a slot from its class and a fast one
-// adds one if others wait, so the number settles where the median is TargetDelay, which a slow minority cannot move.
+// Release ends the request. Further calls do nothing.
 func (s *Slot) Release() {
 	if s == nil {
 		return
@@ -147,12 +153,7 @@ func (s *Slot) Release() {
 	defer q.mutex.Unlock()
 	switch s.state {
 	case slotHeld:
-		if time.Since(s.startTime) > TargetDelay {
-			q.slotCount = max(q.slotCount-1, q.minSlots)
-		} else if q.waiting.Len() > 0 {
-			q.slotCount = min(q.slotCount+1, q.maxSlots)
-		}
-		q.freeSlot()
+		q.freeSlot(s)
 	case slotYielded:
 		q.yielded.Remove(s.element)
 	case slotWaiting, slotEvicted, slotReleased:
@@ -162,20 +163,21 @@ func (s *Slot) Release() {
 
 // Yield frees the slot for the rest of a request that waits for something other than this process, such as a silent
 // server or an unreadable volume. If too many requests do that, the cancel of the oldest is called. It must not block.
-func (s *Slot) Yield(cancel func()) {
+func (s *Slot) Yield(cancel func()) (wasHeld bool) {
 	q := s.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if s.state != slotHeld {
-		return
+		return false
 	}
 	s.state, s.cancel, s.element = slotYielded, cancel, q.yielded.PushBack(s)
-	q.freeSlot()
+	q.freeSlot(s)
 	if q.yielded.Len() > q.maxLength {
 		oldest := q.yielded.Remove(q.yielded.Front()).(*Slot)
 		oldest.state = slotEvicted
 		oldest.cancel()
 	}
+	return true
 }
 
 // CheckEviction returns errcode.Overloaded if the request was canceled after Yield.

@@ -34,6 +34,8 @@ type readOperation struct {
 	// arrivalTime precedes the wait for slot, and startTime follows it.
 	arrivalTime, startTime time.Time
 	slot                   *admission.Slot
+	// progress is nil if the volume had no route at the start.
+	progress *volumeProgress
 }
 
 // Read returns the verified photo id. senderTime is the wall time of a server's HTTP caller in Unix
@@ -53,33 +55,19 @@ func (r *Reader) ReadHeader(ctx context.Context, id photoid.ID, senderTime int64
 	return photo.header, nil
 }
 
-func (r *Reader) executeRead(ctx context.Context, operation readOperation) (*Photo, error) {
-	id := operation.id
-	if err := validateID(id); err != nil {
-		return nil, err
-	}
-	operation.Reader, operation.arrivalTime = r, time.Now()
-	var err error
-	if operation.slot, err = r.config.Admission.Admit(ctx, admission.RoutedRead); errors.Is(err, errcode.Overloaded) {
-		return nil, err
-	} else if err != nil {
-		return nil, describeFailure(ctx, "read photo "+id.Redacted(), err)
-	}
-	defer operation.slot.Release()
-	operation.startTime = time.Now()
-	view := r.Routes().GetView(id.Volume)
-	route := readState{view: view, sources: view.AppendSources(make([]transport.Peer, 0, resolver.MaxSourceCount), id.Key)}
-	first, found := operation.chooseFirstOption(view, route.sources)
+func (o readOperation) readPhoto(ctx context.Context, view resolver.View) (*Photo, error) {
+	route := readState{view: view, sources: view.AppendSources(make([]transport.Peer, 0, resolver.MaxSourceCount), o.id.Key)}
+	first, found := o.chooseFirstOption(view, route.sources)
 	// A local disk read cannot be cancelled, so it must not block the caller's goroutine.
 	if !found || first.Address == "" {
-		recovery := operation.newRecovery(ctx)
+		recovery := o.newRecovery(ctx)
 		if found {
 			recovery.addSources(view, view)
 			recovery.Start(first)
 		}
 		return recovery.run()
 	}
-	return operation.readInline(ctx, route, first)
+	return o.readInline(ctx, route, first)
 }
 
 // readInline makes the first attempt on the caller's goroutine. If the reply is late, a timer starts the recovery

@@ -55,6 +55,9 @@ type sharedState struct {
 	popularPhotos photoSet
 	// meanSize is the moving average of the sizes of the records that were read.
 	meanSize atomic.Int64
+	// volumeProgress holds a *volumeProgress for each volume that was read.
+	volumeProgress sync.Map
+	creationTime   time.Time
 	// excludedVolumes holds the IDs of the volumes that have lately refused an upload.
 	excludedVolumes sync.Map
 	uploadFailures  uploadFailures
@@ -73,6 +76,7 @@ func New(config Config) *Reader {
 	return &Reader{
 		sharedState: &sharedState{
 			config:         config,
+			creationTime:   time.Now(),
 			planner:        planner,
 			uploadFailures: uploadFailures{servers: map[clustermap.ServerID]serverFailures{}},
 			reconstructor:  reconstruct.New(reconstruct.Config{Transport: config.Transport, Planner: planner}),

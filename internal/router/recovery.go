@@ -112,8 +112,7 @@ func (r *recovery) advanceRead() bool {
 	decision := r.Advance(attempt.Demand[target]{Count: 1, Options: slices.Values(options)})
 	now := time.Now()
 	if decision.IsBlocked || now.Sub(r.startTime) >= attempt.GetWatchDelay(r.planner.Peers.EstimateCompletion("", r.getMeanSize())*clustermap.ShardCount) {
-		// Otherwise the reads of a silent server or an unreadable volume would starve the others.
-		r.slot.Yield(r.cancel)
+		r.yieldSlot()
 	}
 	if !decision.IsBlocked {
 		return true

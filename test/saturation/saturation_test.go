@@ -24,16 +24,16 @@ var serverCount = flag.Int("servers", 30, "number of simulated servers")
 
 // runSimulation runs scenario on servers without a reconstruction cache.
 func runSimulation(t *testing.T, scenario func(*testing.T, *cluster)) {
-	runConfiguredSimulation(t, photoservice.Config{}, scenario)
+	runConfiguredSimulation(t, *serverCount, photoservice.Config{}, scenario)
 }
 
-func runConfiguredSimulation(t *testing.T, config photoservice.Config, scenario func(*testing.T, *cluster)) {
+func runConfiguredSimulation(t *testing.T, serverCount int, config photoservice.Config, scenario func(*testing.T, *cluster)) {
 	if buildInfo, _ := debug.ReadBuildInfo(); slices.Contains(buildInfo.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		t.Skip("a simulation copies gigabytes, which takes minutes under the race detector")
 	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t, *serverCount, 1, config)
+		c := startCluster(t, serverCount, 1, config)
 		c.runOpenLoop(normalRate, 3*time.Second).waitForResult()
 		scenario(t, c)
 	})
@@ -61,7 +61,7 @@ func TestBadDayFailsNoRead(t *testing.T) {
 func TestPopularPhotoLeavesItsSaturatedOwner(t *testing.T) {
 	// The photo gets a third of its owner's reads, so it is not viral, but it needs 80% of the owner's link.
 	const popularRate, duration = 35, 8 * time.Second
-	runConfiguredSimulation(t, photoservice.Config{ReconstructionCacheSize: 16 << 20}, func(t *testing.T, c *cluster) {
+	runConfiguredSimulation(t, *serverCount, photoservice.Config{ReconstructionCacheSize: 16 << 20}, func(t *testing.T, c *cluster) {
 		slowServer := c.servers[1].node.ID
 		id := c.photos[slices.IndexFunc(c.photos, func(id photoid.ID) bool {
 			isLargest := int(id.Key.Sequence()) == len(photoKilobytes)-1

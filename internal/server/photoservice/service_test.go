@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
@@ -154,6 +155,25 @@ func TestBusyCoordinatorRefusesOnlyAnOptionalReconstruction(t *testing.T) {
 	time.Sleep(200 * time.Millisecond)
 	require.ErrorIs(t, requestPhoto(1, 100*time.Millisecond), errcode.Overloaded)
 	require.NoError(t, requestPhoto(1, 0))
+}
+
+func TestFullReconstructionClassShedsOptionalReadsAndQueuesTheOthers(t *testing.T) {
+	cluster := servicetest.Start(t, 14)
+	photos, coordinator := cluster.CreateSealedVolume(3000), cluster.Servers[13].Node
+	requestPhoto := func(maxDuration time.Duration) error {
+		request := &protocol.ReadRequest{ID: photos[0].ID, Reconstruct: true, MaxDuration: maxDuration}
+		_, err := protocol.Read.Call(t.Context(), cluster.Master.Client, cluster.Master.GetPeer(coordinator.ID), request)
+		return err
+	}
+	var slot *admission.Slot
+	for coordinator.Admission.CheckSpareCapacity(admission.Reconstruction, 0) == nil {
+		slot, _ = coordinator.Admission.Admit(t.Context(), admission.Reconstruction)
+	}
+	// A read that queued would get this slot.
+	release := time.AfterFunc(400*time.Millisecond, slot.Release)
+	require.ErrorIs(t, requestPhoto(time.Minute), errcode.Overloaded)
+	release.Reset(50 * time.Millisecond)
+	require.NoError(t, requestPhoto(0))
 }
 
 // A failed delete has left its tombstone on 4 members, none of which the coordinator's lease needs.

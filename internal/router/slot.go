@@ -1,0 +1,67 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+// volumeProgress tells a volume that answers no reads from one that is only slow. Its times are since creationTime.
+type volumeProgress struct {
+	// answerTime is the end of the last read that got an answer, and stallTime the start of the last one that yielded.
+	answerTime, stallTime atomic.Int64
+}
+
+func (s *sharedState) getProgress(volume clustermap.VolumeID) *volumeProgress {
+	value, found := s.volumeProgress.Load(volume)
+	if !found {
+		value, _ = s.volumeProgress.LoadOrStore(volume, new(volumeProgress))
+	}
+	return value.(*volumeProgress)
+}
+
+// executeRead runs operation in a slot of admission.RoutedRead. The reads of a stalled volume yield theirs at once.
+// If each held it until it is late, a few hundred of them per second would occupy all slots.
+func (r *Reader) executeRead(ctx context.Context, operation readOperation) (*Photo, error) {
+	err := validateID(operation.id)
+	if err != nil {
+		return nil, err
+	}
+	operation.Reader, operation.arrivalTime = r, time.Now()
+	if operation.slot, err = r.config.Admission.Admit(ctx, admission.RoutedRead); errors.Is(err, errcode.Overloaded) {
+		return nil, err
+	} else if err != nil {
+		return nil, describeFailure(ctx, "read photo "+operation.id.Redacted(), err)
+	}
+	defer operation.slot.Release()
+	operation.startTime = time.Now()
+	view := r.Routes().GetView(operation.id.Volume)
+	// An invented volume gets no entry. Its read yields while it waits for a route.
+	if view.Placement == nil {
+		return operation.readPhoto(ctx, view)
+	}
+	operation.progress = r.getProgress(operation.id.Volume)
+	if operation.progress.stallTime.Load() > operation.progress.answerTime.Load() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		operation.slot.Yield(cancel)
+	}
+	photo, err := operation.readPhoto(ctx, view)
+	if err == nil || errors.Is(err, errcode.NotFound) {
+		operation.progress.answerTime.Store(int64(time.Since(r.creationTime)))
+	}
+	return photo, err
+}
+
+// yieldSlot frees the slot of a read that is blocked or late, so that a silent server cannot starve the other reads.
+func (r *recovery) yieldSlot() {
+	if r.slot.Yield(r.cancel) && r.progress != nil {
+		r.progress.stallTime.Store(int64(r.startTime.Sub(r.creationTime)))
+	}
+}
