@@ -259,10 +259,14 @@ func (c *cluster) endFaults() {
 	c.logger.Info("simulation: faults end")
 	c.diskHook.Store(nil)
 	c.network.SetPartition(nil)
-	c.stopNodes(kill, c.clones...)
+	if len(c.clones) > 0 {
+		c.stopNodes(kill, c.clones...)
+		c.checkCopies()
+		c.runLocked(func() { c.clones = nil })
+		c.recordCopies()
+	}
 	var faulty []*node
 	c.runLocked(func() {
-		c.clones = nil
 		faulty = slices.DeleteFunc(slices.Clone(c.servers), func(server *node) bool { return server.faults == 0 })
 	})
 	c.stopNodes(chooseElement(c, []stopMode{kill, cutPower, cutPowerTorn}), faulty...)
