@@ -15,8 +15,6 @@ const (
 	// is targetDuration. The others wait in the scheduler, where they can be reordered and cancelled.
 	minDepth, maxDepth = 4, 64
 	targetDuration     = 25 * time.Millisecond
-	// rankDelay is the time by which each step in rank postpones an operation, so no class can starve another.
-	rankDelay = 100 * time.Millisecond
 	// queueTimeout is the longest wait. A client's read is then refused, and any other operation starts.
 	queueTimeout = 500 * time.Millisecond
 )
@@ -86,7 +84,8 @@ func (s *Scheduler) Run(ctx context.Context, class Class, operation func() error
 // waitForDevice counts the caller as running, unless it returns an error.
 func (s *Scheduler) waitForDevice(ctx context.Context, class Class) error {
 	queued := &waiter{ctx: ctx, class: class, started: make(chan struct{})}
-	queued.dueTime = time.Now().Add(time.Duration(class.getRank()) * rankDelay)
+	// A rank postpones an operation by a bounded time, so no class can starve another.
+	queued.dueTime = time.Now().Add(time.Duration(class.getRank()) * targetDuration)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := sort.Search(len(s.waiters), func(index int) bool { return s.waiters[index].dueTime.After(queued.dueTime) })

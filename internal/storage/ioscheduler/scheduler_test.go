@@ -64,7 +64,7 @@ func TestWaitersStartInOrderOfRank(t *testing.T) {
 		started := make(chan Class)
 		for _, class := range []Class{Repair, IndexRead, Read, RangeRead} {
 			go func() { _ = scheduler.Run(t.Context(), class, func() error { started <- class; return nil }) }()
-			time.Sleep(targetDuration)
+			time.Sleep(targetDuration / 2)
 		}
 		finishRead()
 		require.Equal(t, []Class{RangeRead, Read, IndexRead, Repair}, []Class{<-started, <-started, <-started, <-started})
