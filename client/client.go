@@ -6,11 +6,13 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/contenttype"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -156,6 +158,23 @@ func (c *Client) Delete(ctx context.Context, id ID) error {
 		return ErrClosed
 	}
 	return convertError(c.reader.Delete(ctx, id.value))
+}
+
+// DeleteBatch returns the result of Delete for each of ids, in their order. The deletes of a volume share their
+// requests and their wait, as concurrent calls of Delete do.
+func (c *Client) DeleteBatch(ctx context.Context, ids []ID) []error {
+	if c.original.isClosed.Load() {
+		return slices.Repeat([]error{ErrClosed}, len(ids))
+	}
+	values := make([]photoid.ID, len(ids))
+	for index, id := range ids {
+		values[index] = id.value
+	}
+	errs := c.reader.DeleteBatch(ctx, values)
+	for index, err := range errs {
+		errs[index] = convertError(err)
+	}
+	return errs
 }
 
 // Locate asks the servers where the photo is stored now. It does not check that the photo exists.

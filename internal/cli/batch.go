@@ -43,9 +43,14 @@ func startBatch(ctx context.Context, output *printer, name string, concurrency i
 // runItem blocks until a worker is free, then calls process unless the batch has stopped. A started item
 // is never canceled, because an abandoned upload may be stored without its ID being recorded.
 func (b *batch) runItem(item string, process func(context.Context) error) {
+	b.runWork(func(ctx context.Context) { b.recordResult(item, process(ctx)) })
+}
+
+// runWork is runItem for work that records its own results.
+func (b *batch) runWork(work func(context.Context)) {
 	b.workers.Go(func() error {
 		if b.stopContext.Err() == nil {
-			b.recordResult(item, process(context.WithoutCancel(b.stopContext)))
+			work(context.WithoutCancel(b.stopContext))
 		}
 		return nil
 	})

@@ -113,16 +113,22 @@ func runRequest[Result any](ctx context.Context, flags *connectionFlags, request
 	requestContext, cancel := context.WithTimeout(ctx, flags.timeout)
 	defer cancel()
 	result, err := request(requestContext)
+	if err != nil && ctx.Err() != nil {
+		return result, context.Cause(ctx)
+	}
+	return result, flags.explainError(requestContext, err)
+}
+
+// explainError names the flags that may be the cause of err, which may be nil.
+func (f *connectionFlags) explainError(requestContext context.Context, err error) error {
 	switch {
 	case err == nil:
-	case ctx.Err() != nil:
-		err = context.Cause(ctx)
 	case errors.Is(err, errcode.Unauthorized):
 		err = fmt.Errorf("%w (check --token or --key-file)", err)
 	case errors.Is(err, errcode.Unreachable) || requestContext.Err() != nil:
-		err = fmt.Errorf("%w (endpoints %s; check --endpoints, --tls-ca and --timeout)", err, strings.Join(flags.endpoints, ", "))
+		err = fmt.Errorf("%w (endpoints %s; check --endpoints, --tls-ca and --timeout)", err, strings.Join(f.endpoints, ", "))
 	}
-	return result, err
+	return err
 }
 
 func (f *connectionFlags) openPhotoClient(ctx context.Context, scope auth.Scope) (*client.Client, error) {

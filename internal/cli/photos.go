@@ -15,8 +15,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
-const maxConcurrentDeleteCount = 32
-
 // photoAction is the body of a command whose arguments are photo IDs.
 type photoAction func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error
 
@@ -125,22 +123,6 @@ func writeOutputFile(path string, content []byte) error {
 		return fmt.Errorf("write %s: %w", quoteIfNeeded(path), stripPath(err))
 	}
 	return nil
-}
-
-func newDeleteCommand(output *printer) *cobra.Command {
-	command := &cobra.Command{Use: "delete (ID... | -)", Short: "Delete photos", Args: cobra.MinimumNArgs(1)}
-	return attachPhotoAction(command, auth.ScopeWrite, func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error {
-		batch := startBatch(ctx, output, "delete", maxConcurrentDeleteCount)
-		batch.readIDs(input, func(item string, id client.ID) {
-			batch.runItem(item, func(ctx context.Context) error {
-				if _, err := runRequest(ctx, connection, func(ctx context.Context) (any, error) { return nil, store.Delete(ctx, id) }); err != nil {
-					return err
-				}
-				return output.printResult(map[string]any{"id": id, "deleted": true}, "Deleted "+id.String())
-			})
-		})
-		return batch.waitForItems()
-	})
 }
 
 func newLocateCommand(output *printer) *cobra.Command {

@@ -37,7 +37,8 @@ type Store interface {
 	Read(ctx context.Context, id photoid.ID, senderTime int64) (*router.Photo, error)
 	// ReadHeader is Read without the content.
 	ReadHeader(ctx context.Context, id photoid.ID, senderTime int64) (needle.Header, error)
-	Delete(ctx context.Context, id photoid.ID) error
+	// DeleteBatch returns a result for each of ids.
+	DeleteBatch(ctx context.Context, ids []photoid.ID) []error
 	Locate(ctx context.Context, id photoid.ID) (*router.Placement, error)
 }
 
@@ -83,8 +84,10 @@ func Register(mux *http.ServeMux, config Config) {
 	mux.Handle("POST "+photosPath, api.wrapHandler("upload", auth.ScopeUpload, api.handleUpload))
 	mux.Handle("GET "+photoPath, api.wrapHandler(readOperation, auth.ScopeRead, withPhotoID(api.handleRead)))
 	mux.Handle("DELETE "+photoPath, api.wrapHandler("delete", auth.ScopeWrite, withPhotoID(api.handleDelete)))
+	mux.Handle("POST "+deletesPath, api.wrapHandler("delete_batch", auth.ScopeWrite, api.handleDeletes))
 	mux.Handle("GET "+placementPath, api.wrapHandler("locate", auth.ScopeRead, withPhotoID(api.handleLocate)))
 	rejectOtherMethods(mux, photosPath, "POST")
+	rejectOtherMethods(mux, deletesPath, "POST")
 	rejectOtherMethods(mux, photoPath, "GET, HEAD, DELETE")
 	rejectOtherMethods(mux, placementPath, "GET, HEAD")
 }
@@ -150,19 +153,6 @@ func (a *photoAPI) admitCall(ctx context.Context, class admission.Class, call fu
 	}
 	defer slot.Release()
 	return callStore(ctx, call)
-}
-
-func (a *photoAPI) handleDelete(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
-	if err := deleteFieldRules.checkHeader(request.Header); err != nil {
-		return err
-	}
-	err := a.admitCall(request.Context(), admission.RoutedDelete, func(ctx context.Context) error {
-		return a.Store.Delete(ctx, id)
-	})
-	if err == nil {
-		writer.WriteHeader(http.StatusNoContent)
-	}
-	return err
 }
 
 func (a *photoAPI) handleLocate(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {

@@ -59,5 +59,6 @@ func AllowOrigins(handler http.Handler, origins []string) http.Handler {
 	mux.Handle("/", handler)
 	mux.Handle(photosPath, photoHandler)
 	mux.Handle(photosPath+"/", photoHandler)
+	mux.Handle(deletesPath, photoHandler)
 	return mux
 }

@@ -63,11 +63,16 @@ func (s *memoryStore) findPhoto(id photoid.ID, senderTime int64) (*router.Photo,
 	return nil, errcode.NotFound.Errorf("no such photo")
 }
 
-func (s *memoryStore) Delete(_ context.Context, id photoid.ID) error {
+func (s *memoryStore) DeleteBatch(_ context.Context, ids []photoid.ID) []error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.photos, id)
-	return nil
+	errs := make([]error, len(ids))
+	for index, id := range ids {
+		if delete(s.photos, id); id.Volume != 1 {
+			errs[index] = errcode.NoLease.Errorf("volume %s has no quorum", id.Volume)
+		}
+	}
+	return errs
 }
 
 func (s *memoryStore) Locate(context.Context, photoid.ID) (*router.Placement, error) {

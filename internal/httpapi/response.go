@@ -25,24 +25,31 @@ func WriteJSON(writer http.ResponseWriter, status int, value any) {
 	_ = json.NewEncoder(writer).Encode(value)
 }
 
-// WriteError sends err with the status of its class. Classes that only steer routing become "unavailable".
-func WriteError(writer http.ResponseWriter, err error) {
-	code, status := errcode.Classify(err), http.StatusServiceUnavailable
-	switch code {
+// classifyError returns the code and the status of err. Classes that only steer routing become "unavailable".
+func classifyError(err error) (errcode.Code, int) {
+	switch code := errcode.Classify(err); code {
 	case errcode.InvalidArgument:
-		status = http.StatusBadRequest
+		return code, http.StatusBadRequest
 	case errcode.Unauthorized:
-		status = http.StatusUnauthorized
-		writer.Header().Set("WWW-Authenticate", `Bearer realm="bellstore"`)
+		return code, http.StatusUnauthorized
 	case errcode.NotFound:
-		status = http.StatusNotFound
+		return code, http.StatusNotFound
 	case errcode.TooLarge:
-		status = http.StatusRequestEntityTooLarge
+		return code, http.StatusRequestEntityTooLarge
 	case errcode.Overloaded, errcode.OutOfSpace, errcode.Internal:
+		return code, http.StatusServiceUnavailable
 	default:
-		code = errcode.Unavailable
+		return errcode.Unavailable, http.StatusServiceUnavailable
 	}
-	if status == http.StatusServiceUnavailable {
+}
+
+// WriteError sends err with the status of its class.
+func WriteError(writer http.ResponseWriter, err error) {
+	code, status := classifyError(err)
+	switch status {
+	case http.StatusUnauthorized:
+		writer.Header().Set("WWW-Authenticate", `Bearer realm="bellstore"`)
+	case http.StatusServiceUnavailable:
 		writer.Header().Set("Retry-After", retryAfterSeconds)
 	}
 	WriteJSON(writer, status, errorResponse{string(code), err.Error()})

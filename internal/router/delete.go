@@ -3,69 +3,202 @@ package router
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-const (
-	// defaultDeleteTimeout applies if the context has no deadline.
-	defaultDeleteTimeout = 30 * time.Second
-	// deleteRetryWindow is the time after which a delete starts no new attempt.
-	deleteRetryWindow = 6 * time.Second
-)
+// deleteRetryWindow outlasts one coordinator that finds no quorum.
+const deleteRetryWindow = 6 * time.Second
 
 // Delete returns nil once no later read can return the photo id. Repeating it succeeds. A photo that
 // was never stored is errcode.NotFound. After any other error the delete may still take effect.
 func (r *Reader) Delete(ctx context.Context, id photoid.ID) error {
-	if err := validateID(id); err != nil {
-		return err
-	}
-	ctx, cancel := applyDefaultTimeout(ctx, defaultDeleteTimeout)
-	defer cancel()
-	isAttempted := map[transport.Peer]bool{}
-	isCandidate := func(peer transport.Peer) bool { return !isAttempted[peer] && !r.planner.Peers.IsSilent(peer.Address) }
-	retryCount := 0
-	var failure error
-	for startTime := time.Now(); ctx.Err() == nil && time.Since(startTime) < deleteRetryWindow; {
-		// The direct sources come first, because they can check that the photo exists without a request.
-		view := r.Routes().GetView(id.Volume)
-		members := append(view.AppendSources(nil, id.Key), view.RankCoordinators(id.Key)...)
-		if index := slices.IndexFunc(members, isCandidate); index >= 0 {
-			if failure = r.deleteOnMember(ctx, id, view, members[index], retryCount); failure == nil || isFinal(failure) {
-				return failure
-			}
-			if isAttempted[members[index]] = true; errors.Is(failure, errcode.Unreachable) {
-				retryCount++
-				r.watchMembers(view)
-			}
-			continue
-		}
-		if err := r.resolver.StartRefresh(id.Volume, view.Placement).Wait(ctx); isFinal(err) {
-			return err
-		} else if err != nil {
-			failure = cmp.Or(failure, err)
-			wait.Sleep(ctx, maxRetryInterval)
-			clear(isAttempted)
-		}
-	}
-	return describeFailure(ctx, "delete photo "+id.Redacted(), cmp.Or(failure, ctx.Err(), errNoMember))
+	return r.DeleteBatch(ctx, []photoid.ID{id})[0]
 }
 
-// deleteOnMember waits while member answers probes. A member bounds each step of a delete itself, and
-// another one would repeat all of its calls and its wait for the leases.
-func (r *Reader) deleteOnMember(ctx context.Context, id photoid.ID, view resolver.View, member transport.Peer, retryCount int) error {
-	err := r.callWatched(ctx, []transport.Peer{member}, retryCount, func(ctx context.Context) error {
-		_, err := protocol.Delete.Call(ctx, r.config.Transport, member, &protocol.PhotoRequest{ID: id})
-		return err
-	})
-	r.resolver.ApplyCorrection(view.Placement, member, err)
-	return err
+// DeleteBatch returns the result of Delete for each of ids.
+func (r *Reader) DeleteBatch(ctx context.Context, ids []photoid.ID) []error {
+	results := make([]error, len(ids))
+	// A part leaves slots for other callers, and has its own default timeout.
+	const partSize = protocol.MaxPendingDeleteCount / 2
+	for start := 0; start < len(ids); start += partSize {
+		r.deletePart(ctx, ids[start:min(start+partSize, len(ids))], results[start:])
+	}
+	return results
+}
+
+func (r *Reader) deletePart(ctx context.Context, ids []photoid.ID, results []error) {
+	ctx, cancel := applyDefaultTimeout(ctx, admission.DefaultTimeout)
+	defer cancel()
+	var validIDs []photoid.ID
+	var indexes []int
+	for index, id := range ids {
+		if results[index] = validateID(id); results[index] == nil {
+			validIDs, indexes = append(validIDs, id), append(indexes, index)
+		}
+	}
+	deletes, queueErr := r.deleteQueue.addDeletes(ctx, validIDs, r.runDeleteBatch)
+	defer r.deleteQueue.removeDeletes(deletes)
+	for position, index := range indexes {
+		err := queueErr
+		if err == nil {
+			err = r.waitForDelete(ctx, deletes[position])
+		}
+		if err != nil && !isFinal(err) {
+			err = describeFailure(ctx, "delete photo "+ids[index].Redacted(), err)
+		}
+		results[index] = err
+	}
+}
+
+// waitForDelete prefers a result to the end of ctx.
+func (r *Reader) waitForDelete(ctx context.Context, pending *pendingDelete) error {
+	select {
+	case <-pending.done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-pending.done:
+		return pending.err
+	default:
+		return cmp.Or(r.deleteQueue.getFailure(pending.batch), ctx.Err())
+	}
+}
+
+// deleteAttempt is what one call has sent and received.
+type deleteAttempt struct {
+	deletes   []*pendingDelete
+	placement *clustermap.Placement
+	// errs has an element for each of deletes, unless the whole call has failed.
+	errs []*errcode.Error
+}
+
+// deleteRace finds a coordinator for the deletes of one batch.
+type deleteRace struct {
+	*Reader
+	*attempt.Race[transport.Peer, deleteAttempt]
+	volume clustermap.VolumeID
+	batch  *deleteBatch
+	// unfinished holds the deletes that have no result. Its slice is immutable.
+	unfinished atomic.Pointer[[]*pendingDelete]
+}
+
+func (r *Reader) runDeleteBatch(ctx context.Context, batch *deleteBatch) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	race := &deleteRace{Reader: r, volume: batch.deletes[0].id.Volume, batch: batch}
+	race.unfinished.Store(&batch.deletes)
+	race.Race = attempt.NewRace(ctx, r.planner, attempt.Policy{Deadline: time.Now().Add(deleteRetryWindow)}, race.callCoordinator)
+	err := race.runAttempts(ctx)
+	for _, pending := range *race.unfinished.Load() {
+		pending.err = err
+		close(pending.done)
+	}
+}
+
+// runAttempts returns the error of the deletes that remain unfinished, which is never nil.
+func (r *deleteRace) runAttempts(ctx context.Context) error {
+	var refresh *resolver.Task
+	var refreshErr error
+	for ctx.Err() == nil && len(*r.unfinished.Load()) > 0 {
+		view := r.Routes().GetView(r.volume)
+		decision := r.Advance(attempt.Demand[transport.Peer]{Count: 1, Options: slices.Values(r.listOptions(view))})
+		if decision.IsBlocked && (decision.IsFinal || time.Now().After(r.Deadline)) {
+			break
+		}
+		if decision.IsBlocked {
+			r.WakeBy(time.Now().Add(attempt.StallTimeout / 2))
+			if refresh == nil {
+				refresh = r.resolver.StartRefresh(r.volume, view.Placement)
+			}
+		}
+		var refreshDone <-chan struct{}
+		if refresh != nil && refresh.IsDone() {
+			if refreshErr, refresh = refresh.Err, nil; isFinal(refreshErr) {
+				return refreshErr
+			} else if refreshErr == nil {
+				continue
+			}
+		} else if refresh != nil {
+			refreshDone = refresh.Done
+		}
+		if result, hasResult := r.Wait(refreshDone); hasResult {
+			r.recordResult(result)
+		}
+	}
+	return cmp.Or(r.deleteQueue.getFailure(r.batch), refreshErr, ctx.Err(), errNoMember)
+}
+
+// listOptions gives all callers the same order, so that one member batches the deletes of a volume. The sources
+// of its first shard come first, because they need no request to find a photo. An attempt is never late within its estimate: its
+// member bounds each step, and another one would repeat all rounds and the wait for the leases.
+func (r *deleteRace) listOptions(view resolver.View) (options []attempt.Option[transport.Peer]) {
+	if view.Placement == nil {
+		return nil
+	}
+	sources := view.AppendSources(nil, 0)
+	isSource := func(peer transport.Peer) bool { return slices.Contains(sources, peer) }
+	for _, peer := range slices.Concat(sources, slices.DeleteFunc(view.RankCoordinators(photoid.Key(r.volume)), isSource)) {
+		options = append(options, attempt.Option[transport.Peer]{Key: peer, Address: peer.Address, Estimate: admission.DefaultTimeout, IsLastResort: true})
+	}
+	slices.SortStableFunc(options, func(a, b attempt.Option[transport.Peer]) int { return r.CountAttempts(a.Key) - r.CountAttempts(b.Key) })
+	return options
+}
+
+func (r *deleteRace) callCoordinator(ctx context.Context, started *attempt.Attempt[transport.Peer]) (deleteAttempt, error) {
+	sent := deleteAttempt{deletes: *r.unfinished.Load(), placement: r.Routes().GetPlacement(r.volume)}
+	request := &protocol.DeleteBatchRequest{IDs: make([]photoid.ID, len(sent.deletes))}
+	for index, pending := range sent.deletes {
+		request.IDs[index] = pending.id
+	}
+	ctx, cancel := context.WithTimeout(ctx, admission.DefaultTimeout)
+	defer cancel()
+	response, err := protocol.DeleteBatch.Call(ctx, r.config.Transport, started.Key, request)
+	if err != nil {
+		return sent, err
+	}
+	if sent.errs = response.Errors; len(sent.errs) != len(sent.deletes) {
+		return sent, errcode.Internal.Errorf("reply has %d results, expected %d", len(sent.errs), len(sent.deletes))
+	}
+	return sent, nil
+}
+
+// recordResult finishes the deletes that no other member would answer differently.
+func (r *deleteRace) recordResult(result attempt.Result[transport.Peer, deleteAttempt]) {
+	results := make(map[*pendingDelete]error, len(result.Value.deletes))
+	for index, pending := range result.Value.deletes {
+		if results[pending] = result.Err; result.Err == nil && result.Value.errs[index] != nil {
+			results[pending] = result.Value.errs[index]
+		}
+	}
+	var failure error
+	// The unfinished deletes are a subset of those that any attempt has sent.
+	r.unfinished.Store(new(slices.DeleteFunc(slices.Clone(*r.unfinished.Load()), func(pending *pendingDelete) bool {
+		err := results[pending]
+		if err != nil && !isFinal(err) {
+			failure = cmp.Or(failure, err)
+			return false
+		}
+		pending.err = err
+		close(pending.done)
+		return true
+	})))
+	outcome := attempt.Classify(failure)
+	if outcome == attempt.Refused {
+		outcome = attempt.Failed // No attempt is optional, so a refusal is retried after a backoff.
+	}
+	if r.Finish(result.Attempt, outcome); failure != nil {
+		r.deleteQueue.recordFailure(r.batch, failure)
+		r.resolver.ApplyCorrection(result.Value.placement, result.Key, failure)
+	}
 }

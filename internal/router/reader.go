@@ -51,6 +51,7 @@ type sharedState struct {
 	config        Config
 	planner       *attempt.Planner
 	reconstructor *reconstruct.Reconstructor
+	deleteQueue   *deleteQueue
 	// popularPhotos were reported as such by a server.
 	popularPhotos photoSet
 	// meanSize is the moving average of the sizes of the records that were read.
@@ -78,6 +79,7 @@ func New(config Config) *Reader {
 			config:         config,
 			creationTime:   time.Now(),
 			planner:        planner,
+			deleteQueue:    newDeleteQueue(),
 			uploadFailures: uploadFailures{servers: map[clustermap.ServerID]serverFailures{}},
 			reconstructor:  reconstruct.New(reconstruct.Config{Transport: config.Transport, Planner: planner}),
 		},

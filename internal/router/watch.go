@@ -5,16 +5,15 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
-	// The interval between two tries of an upload or a delete doubles from minRetryInterval to maxRetryInterval.
+	// The interval between two tries of an upload doubles from minRetryInterval to maxRetryInterval.
 	minRetryInterval = 25 * time.Millisecond
 	maxRetryInterval = 200 * time.Millisecond
-	// watchInterval is the time between two probes of a server that is working on an upload or a delete.
+	// watchInterval is the time between two probes of a server that is working on an upload.
 	watchInterval = 200 * time.Millisecond
 	// watchTimeout is the probe timeout of a first attempt. Each retry adds as much, so that a
 	// congested link delays an operation and does not fail it.
@@ -22,7 +21,7 @@ const (
 )
 
 // callWatched runs call, and cancels it if one of peers stops answering probes. A timeout would not
-// do: a large upload, or a delete with a member down, is slow on a healthy server.
+// do: a large upload is slow on a healthy server.
 func (s *sharedState) callWatched(ctx context.Context, peers []transport.Peer, retryCount int, call func(context.Context) error) error {
 	watchCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -48,12 +47,5 @@ func (s *sharedState) waitForSilence(ctx context.Context, peers []transport.Peer
 		if !wait.Sleep(ctx, watchInterval/2) {
 			return ctx.Err()
 		}
-	}
-}
-
-// watchMembers finds the silent members together, because failures are correlated.
-func (s *sharedState) watchMembers(view resolver.View) {
-	for _, member := range view.ListMembers() {
-		s.planner.Peers.Watch(member.Address)
 	}
 }

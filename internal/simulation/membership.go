@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
@@ -101,40 +99,3 @@ func (s *server) waitForSync(read lease.Read, verdict lease.Verdict) error {
 }
 
 func (s *server) acquireLease(senderTime int64) error { return s.waitForSync(s.checkLease(senderTime)) }
-
-func (s *server) coordinateDelete(placement *clustermap.Placement, key photoid.Key, deletedBytes uint32) lease.Outcome {
-	deletion := lease.NewDeletion(placement, s.readClock())
-	var wakeup signal
-	for {
-		step := deletion.Advance(s.readClock())
-		if step.Outcome != lease.InProgress {
-			return step.Outcome
-		}
-		if round := step.Round; round != nil {
-			request := &protocol.TombstoneRequest{Route: buildRoute(round.Placement), ID: getPhotoID(key), RecordSize: deletedBytes}
-			handle := func(target *server, reply replyFunc[*protocol.TombstoneResponse]) {
-				reply(target.storeTombstone(request), nil)
-			}
-			for _, holder := range round.Placement.Holders() {
-				startCall(s.process, holder, tombstoneMethod, handle, func(response *protocol.TombstoneResponse, err error) {
-					if err == nil {
-						s.persistReceived(response.Route, nil)
-						deletion.HandleReply(round, holder, response)
-						wakeup.notifyAll()
-					}
-				})
-			}
-		}
-		s.waitForSignal(&wakeup, step.WakeTime-s.readClock())
-	}
-}
-
-func (s *server) storeTombstone(request *protocol.TombstoneRequest) *protocol.TombstoneResponse {
-	s.persistReceived(request.Route, []tombstone.Tombstone{tombstone.New(request.ID, request.RecordSize)})
-	response := s.member.ConfirmTombstone(request, s.readClock())
-	if response.Route != nil {
-		s.markBranch("delete met a newer epoch", s.host)
-	}
-	s.markBranch("tombstone stored", s.host)
-	return response
-}

@@ -55,6 +55,7 @@ var Directed = []Scenario{
 	{"delayed-first-round", runDelayedFirstRound},
 	{"rollbacks-between-rounds", runRollbacksBetweenRounds},
 	{"move-between-rounds", runMoveBetweenRounds},
+	{"deletes-behind-a-started-batch", runDeletesBehindAStartedBatch},
 	{"outdated-coordinator", runOutdatedCoordinator},
 	{"delete-during-a-move", runDeleteDuringMove},
 	{"delete-after-a-move", runDeleteAfterMove},

@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 )
 
@@ -46,6 +47,20 @@ func runRollbacksBetweenRounds(s *simulation) {
 	rounds := s.bufferMessages(coordinatorAddresses, ^staleMember, deleteTraffic)
 	s.endPartitions(replies)
 	s.finishDelayedDelete(rounds, lease.Duration/2)
+}
+
+// runDeletesBehindAStartedBatch adds two deletes and a retry while a batch waits for the lease of the stale member.
+func runDeletesBehindAStartedBatch(s *simulation) {
+	s.isolateAddresses(staleMember, deleteTraffic)
+	s.startDelete(s.hosts[0], 1)
+	s.driver.sleep(lease.Duration / 2)
+	s.readFromAll()
+	s.driver.sleep(settleDuration)
+	s.isolateAddresses(staleMember, allTraffic)
+	for _, key := range []photoid.Key{2, 3, 1} {
+		s.startDelete(s.hosts[0], key)
+	}
+	s.requireProgress("the deletes are not acknowledged", func() bool { return s.history.deleted == newPhotoSet(1)|newPhotoSet(2)|newPhotoSet(3) })
 }
 
 // runOutdatedCoordinator deletes a photo through a member that has missed a move.

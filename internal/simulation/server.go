@@ -26,6 +26,8 @@ type server struct {
 	member            *lease.Member
 	pollers           map[clustermap.ServerID]*poller
 	readWakeup        signal
+	deleteQueue       lease.DeleteQueue
+	deleteWakeup      signal
 
 	logBootID           clustermap.BootID
 	isLogCaughtUp       bool

@@ -52,6 +52,8 @@ var deleteRules = []rule{
 	{"a delete needs a quorum", "repairs-without-a-quorum", replaceValue("rules/lease/deletion.go", "!round.repeatedSlots.isQuorum()", "round.repeatedSlots == 0")},
 	{"a delete has a second round", "delayed-first-round", assumeTrue("rules/lease/deletion.go", "found && bootID == response.BootID")},
 	{"the second round checks the boot IDs", "rollbacks-between-rounds", assumeTrue("rules/lease/deletion.go", "bootID == response.BootID")},
+	{"a delete joins no batch that has started", "deletes-behind-a-started-batch", assumeFalse("rules/lease/deletequeue.go", "batch == nil || «batch.deletion != nil»")},
+	{"a retry waits for the outcome of its batch", "deletes-behind-a-started-batch", replaceValue("rules/lease/deletequeue.go", "!= nil {\n\t\treturn «batch»", "&Batch{Outcome: LeasesExpired}")},
 	{"a delete is confirmed under one epoch", "delete-on-old-disks", assumeFalse("rules/lease/deletion.go", "response.Epoch != d.placement.Epoch")},
 	{"a delete restarts under a newer epoch", "outdated-coordinator", assumeFalse("rules/lease/deletion.go", "route.Placement.Epoch.IsAfter(d.placement.Epoch)")},
 	{"a member confirms a delete only after its catch-up", "delete-on-old-disks", replaceValue("rules/lease/member.go", "v != nil && «v.isCaughtUp»", "v.isMember")},

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -11,8 +10,8 @@ import (
 var (
 	// Sync returns the placements and tombstones that the sender lacks.
 	Sync = transport.Method[SyncRequest, SyncResponse]{ID: 40, Name: "Sync", Scope: auth.ScopeNode, IsUrgent: true, IsPrompt: true}
-	// StoreTombstone is one round of a delete.
-	StoreTombstone = transport.Method[TombstoneRequest, TombstoneResponse]{ID: 41, Name: "StoreTombstone", Scope: auth.ScopeNode}
+	// StoreTombstones delivers one round of each of several batches of deletes.
+	StoreTombstones = transport.Method[[]TombstoneRequest, []TombstoneResult]{ID: 41, Name: "StoreTombstones", Scope: auth.ScopeNode}
 )
 
 // SyncRequest polls a peer for all the volumes that the two share.
@@ -77,14 +76,14 @@ type JournalDelta struct {
 	IsDamaged bool `cbor:"8,keyasint,omitempty"`
 }
 
-// TombstoneRequest asks a member to persist the tombstone of ID.
+// TombstoneRequest asks a member to persist tombstones of the volume of Route.
 type TombstoneRequest struct {
-	Route      *clustermap.Route `cbor:"1,keyasint"`
-	ID         photoid.ID        `cbor:"2,keyasint"`
-	RecordSize uint32            `cbor:"3,keyasint"`
+	Route *clustermap.Route `cbor:"1,keyasint"`
+	// Tombstones is a result of tombstone.EncodeList.
+	Tombstones []byte `cbor:"2,keyasint"`
 }
 
-// TombstoneResponse is read after the tombstone is durable.
+// TombstoneResponse is read after the tombstones are durable.
 type TombstoneResponse struct {
 	BootID clustermap.BootID `cbor:"1,keyasint"`
 	// Epoch is the epoch under which the responder confirms. It is zero unless it is a member that has caught up.

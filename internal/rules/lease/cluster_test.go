@@ -212,10 +212,10 @@ func (c *testCluster) deliverRound(deletion *Deletion) Step {
 	if step.Round == nil {
 		return step
 	}
-	request := &protocol.TombstoneRequest{Route: buildRoute(step.Round.Placement), ID: photoid.ID{Volume: testVolume}}
+	request := &protocol.TombstoneRequest{Route: buildRoute(step.Round.Placement)}
 	for _, server := range c.servers {
 		if !server.isIsolated && step.Round.Placement.HasMember(server.id) {
-			server.persistUpdate(testVolume, request.Route, []tombstone.Tombstone{tombstone.New(request.ID, 0)})
+			server.persistUpdate(testVolume, request.Route, []tombstone.Tombstone{tombstone.New(photoid.ID{Volume: testVolume}, 0)})
 			deletion.HandleReply(step.Round, server.id, server.ConfirmTombstone(request, c.now))
 		}
 	}

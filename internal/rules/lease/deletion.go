@@ -28,7 +28,7 @@ const (
 	TimedOut
 )
 
-// Deletion is the coordinator of one delete.
+// Deletion is the coordinator of one batch of deletes.
 //
 // Every round sends the same request to all members. A round is a valid second round once a quorum
 // has confirmed both before its start and in reply to it, under one epoch and unchanged boot IDs.

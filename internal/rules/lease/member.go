@@ -240,9 +240,9 @@ func (m *Member) getNewerRoute(v *volume, epoch clustermap.Epoch) *clustermap.Ro
 	return m.buildRoute(v.Placement)
 }
 
-// ConfirmTombstone answers one round of a delete, after the request's route and tombstone are persisted.
+// ConfirmTombstone answers one round of a delete, after the request's route and tombstones are persisted.
 func (m *Member) ConfirmTombstone(request *protocol.TombstoneRequest, now Instant) *protocol.TombstoneResponse {
-	v := m.volumes[request.ID.Volume]
+	v := m.volumes[request.Route.Placement.Volume]
 	response := &protocol.TombstoneResponse{BootID: m.bootID, Route: m.getNewerRoute(v, request.Route.Placement.Epoch)}
 	if v != nil && v.isCaughtUp {
 		response.Epoch = v.Placement.Epoch

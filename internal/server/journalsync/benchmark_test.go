@@ -34,7 +34,7 @@ func BenchmarkDelete(b *testing.B) {
 	table := startDiskCluster(b).tables[0]
 	time.Sleep(lease.Duration)
 	for id := testPhoto; b.Loop(); id.Key++ {
-		require.NoError(b, table.Delete(b.Context(), id, 1))
+		require.NoError(b, table.Delete(b.Context(), testVolume, lease.DeleteTarget{ID: id, RecordSize: 1}))
 	}
 }
 

@@ -42,9 +42,10 @@ func startWithSilentMember(t *testing.T) (coordinator *Table, countCalls func() 
 }
 
 func TestDeleteBoundsItsCallsToSilentMembers(t *testing.T) {
+	const maxCallCount = 3
 	coordinator, countCalls := startWithSilentMember(t)
-	require.ErrorIs(t, coordinator.Delete(t.Context(), testPhoto, 1), errcode.Unavailable)
-	require.LessOrEqual(t, countCalls(), maxCallsPerMember+maxPollCount)
+	require.ErrorIs(t, coordinator.Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.Unavailable)
+	require.LessOrEqual(t, countCalls(), maxCallCount+maxPollCount)
 }
 
 func TestRepeatedRoundsWaitForTheReplyOfASlowMember(t *testing.T) {
@@ -62,14 +63,33 @@ func TestRepeatedRoundsWaitForTheReplyOfASlowMember(t *testing.T) {
 
 func TestOnlyAMemberThatHasNotConfirmedGetsARepeatAtOnce(t *testing.T) {
 	placement := &clustermap.Placement{Epoch: clustermap.Epoch{Counter: 1}}
-	deletion := lease.NewDeletion(placement, 0)
-	first := deletion.Advance(0)
-	repeat := deletion.Advance(first.WakeTime).Round
+	first, repeat := lease.BatchRound{Round: &lease.Round{Placement: placement}}, lease.BatchRound{Round: &lease.Round{Placement: placement, IsRepeat: true}}
 	for epoch, isExpectedDue := range map[clustermap.Epoch]bool{placement.Epoch: false, {}: true} {
-		calls := memberCalls{unsentRounds: []*lease.Round{repeat}, unansweredCount: 1, nextCallTime: time.Now().Add(time.Hour)}
-		calls.recordReply(roundReply{rounds: []*lease.Round{first.Round}, response: &protocol.TombstoneResponse{Epoch: epoch}})
+		calls := memberCalls{unsentRounds: []lease.BatchRound{repeat}, isInFlight: true, resendTime: time.Now().Add(time.Hour)}
+		calls.recordReply(roundReply{rounds: []lease.BatchRound{first}, response: &protocol.TombstoneResponse{Epoch: epoch}})
 		require.Equal(t, isExpectedDue, calls.isCallDue())
-		calls.unsentRounds = append(calls.unsentRounds, first.Round)
+		calls.unsentRounds = append(calls.unsentRounds, first)
 		require.True(t, calls.isCallDue())
 	}
+}
+
+func TestBatchesOfAllVolumesShareTheCallsToAMember(t *testing.T) {
+	const volumeCount, deleteCount = 30, 100
+	coordinator, countCalls := startWithSilentMember(t)
+	// The queue is locked, so that every batch is complete when the first starts.
+	d := coordinator.deletes
+	d.mutex.Lock()
+	for volume := range clustermap.VolumeID(volumeCount) {
+		placement := new(*coordinator.GetPlacement(testVolume))
+		placement.Volume = testVolume + 1 + volume
+		for key := range photoid.Key(deleteCount) {
+			d.addDelete(placement, lease.DeleteTarget{ID: photoid.ID{Volume: placement.Volume, Key: key}})
+		}
+	}
+	d.mutex.Unlock()
+	require.Eventually(t, func() bool {
+		return coordinator.IsDeleted(photoid.ID{Volume: testVolume + volumeCount, Key: deleteCount - 1})
+	}, 20*time.Second, time.Millisecond)
+	stopServers(coordinator)
+	require.LessOrEqual(t, countCalls(), 1+maxPollCount)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -23,7 +24,8 @@ func storeTestTombstone(t *testing.T) *memfs.FS {
 	// No background task runs, so the disk holds only what the confirmation has waited for.
 	require.NoError(t, table.Close())
 	placement := &clustermap.Placement{Volume: testVolume, Epoch: clustermap.Epoch{Counter: 1}, MoveTarget: table.node.ID}
-	_, err = table.handleStoreTombstone(t.Context(), nil, &protocol.TombstoneRequest{Route: &clustermap.Route{Placement: placement}, ID: testPhoto})
+	tombstones := tombstone.EncodeList([]tombstone.Tombstone{tombstone.New(testPhoto, 0)})
+	_, err = table.storeTombstones(&protocol.TombstoneRequest{Route: &clustermap.Route{Placement: placement}, Tombstones: tombstones})
 	require.NoError(t, err)
 	return getFS(table).Crash()
 }

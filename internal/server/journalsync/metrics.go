@@ -12,6 +12,7 @@ type metrics struct {
 	receivedTombstones        prometheus.Counter
 	leaseWaits, leaseFailures prometheus.Counter
 	journalErrors             prometheus.Counter
+	deleteBatches             prometheus.Counter
 	deletes                   map[lease.Outcome]prometheus.Counter
 }
 
@@ -30,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		leaseWaits:         newCounter("bellstore_lease_waits_total", "Lease checks that waited for a sync."),
 		leaseFailures:      newCounter("bellstore_lease_failures_total", "Lease checks that ended without a lease."),
 		journalErrors:      newCounter("bellstore_journal_write_errors_total", "Journal updates that could not be persisted."),
+		deleteBatches:      newCounter("bellstore_delete_batches_total", "Batches in which this server coordinated its deletes."),
 		deletes: map[lease.Outcome]prometheus.Counter{
 			lease.ConfirmedByAll: deletes.WithLabelValues("confirmed_by_all"),
 			lease.LeasesExpired:  deletes.WithLabelValues("leases_expired"),

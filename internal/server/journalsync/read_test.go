@@ -63,7 +63,7 @@ func TestSlowSenderClockDoesNotExtendALeaseAcrossASuspend(t *testing.T) {
 	require.False(t, c.readIsDeleted(suspended, testPhoto))
 	suspendTime := time.Now()
 	stopServers(suspended)
-	require.NoError(t, c.tables[0].Delete(t.Context(), testPhoto, 100))
+	require.NoError(t, c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}))
 	suspended.startTime = suspended.startTime.Add(time.Since(suspendTime))
 
 	err := suspended.AcquireLease(t.Context(), testVolume, time.Now().Add(-time.Minute).UnixNano())

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
@@ -36,6 +35,7 @@ type Table struct {
 	// syncErrorLog limits the messages about a full disk, which every poll would repeat.
 	syncErrorLog   rate.Sometimes
 	placementSlots *semaphore.Weighted
+	deletes        *deleteCoordinator
 
 	// lifetime ends with Close. It is the context of tasks, which outlive the requests that start them.
 	lifetime    context.Context
@@ -50,7 +50,6 @@ type Table struct {
 	pollers map[clustermap.ServerID]wait.Signal
 	// readWakeups holds a channel for each volume with waiting reads. Closing it wakes them all.
 	readWakeups     map[clustermap.VolumeID]chan struct{}
-	deletes         map[photoid.ID]*pendingDelete
 	pendingWrites   map[clustermap.VolumeID]*pendingWrites
 	placementWrites map[clustermap.VolumeID]*placementWrite
 }
@@ -68,7 +67,7 @@ func Open(n *node.Node) (*Table, error) {
 		member:          lease.NewMember(n.Boot, n.Map.BuildRoute),
 		pollers:         map[clustermap.ServerID]wait.Signal{},
 		readWakeups:     map[clustermap.VolumeID]chan struct{}{},
-		deletes:         map[photoid.ID]*pendingDelete{},
+		deletes:         newDeleteCoordinator(),
 		pendingWrites:   map[clustermap.VolumeID]*pendingWrites{},
 		placementWrites: map[clustermap.VolumeID]*placementWrite{},
 		placementSlots:  semaphore.NewWeighted(int64(placementSlotsPerDirectory * max(1, len(n.Directories.List())))),
@@ -85,8 +84,9 @@ func Open(n *node.Node) (*Table, error) {
 		t.startTask(journals.LeaveFailedDirectories)
 	})
 	protocol.Sync.Handle(n.Server, t.handleSync)
-	protocol.StoreTombstone.Handle(n.Server, t.handleStoreTombstone)
+	protocol.StoreTombstones.Handle(n.Server, t.handleStoreTombstones)
 	protocol.CancelUpload.Handle(n.Server, t.handleCancelUpload)
+	t.tasks.Go(t.runDeletes)
 	return t, nil
 }
 

@@ -34,7 +34,7 @@ func TestDeleteSurvivesAPowerLossWithFourOldDisks(t *testing.T) {
 		disks = append(disks, getFS(table).Crash())
 	}
 	wasDeleted, _ := c.tables[5].SnapshotTombstones(testVolume)
-	require.NoError(t, c.tables[5].Delete(t.Context(), testPhoto, 100))
+	require.NoError(t, c.tables[5].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}))
 	require.False(t, wasDeleted(testPhoto))
 	for _, table := range c.tables[4:14] {
 		disks = append(disks, getFS(table).Crash())
@@ -65,9 +65,9 @@ func TestRetryJoinsTheDeleteInProgress(t *testing.T) {
 	table, startTime := c.tables[0], time.Now()
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, table.Delete(canceled, testPhoto, 100), errcode.Unavailable)
+	require.ErrorIs(t, table.Delete(canceled, testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}), errcode.Unavailable)
 	c.waitUntil(func() bool { return table.IsDeleted(testPhoto) })
-	require.NoError(t, table.Delete(t.Context(), testPhoto, 0))
+	require.NoError(t, table.Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 0}))
 	require.GreaterOrEqual(t, time.Since(startTime), lease.Duration)
 	require.EqualValues(t, 1, testutil.ToFloat64(table.metrics.deletes[lease.LeasesExpired]))
 }
@@ -79,7 +79,7 @@ func TestNineMembersAnswerNoReadAndNoDeleteButBecomeReady(t *testing.T) {
 	require.False(t, table.IsReady())
 	require.ErrorIs(t, table.AcquireLease(t.Context(), testVolume, time.Now().UnixNano()), errcode.NoLease)
 	require.ErrorIs(t, c.tables[0].AcquireLease(t.Context(), testVolume, 0), errcode.NoLease)
-	require.ErrorIs(t, c.tables[0].Delete(t.Context(), testPhoto, 100), errcode.Unavailable)
+	require.ErrorIs(t, c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}), errcode.Unavailable)
 	c.waitUntil(table.IsReady)
 	require.False(t, table.IsCaughtUp(testVolume))
 }
@@ -93,7 +93,7 @@ func TestConcurrentDeletesStayDeletedAcrossEpochsAndAFullDisk(t *testing.T) {
 	for index := range 26 {
 		deletes.Go(func() {
 			id := photoid.ID{Volume: testVolume, Key: photoid.Key(index), Cookie: testPhoto.Cookie}
-			assert.NoError(t, c.tables[index%13].Delete(t.Context(), id, 1))
+			assert.NoError(t, c.tables[index%13].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: id, RecordSize: 1}))
 			for _, table := range c.tables {
 				if table.AcquireLease(t.Context(), testVolume, time.Now().UnixNano()) == nil {
 					assert.True(t, table.IsDeleted(id))
@@ -113,7 +113,7 @@ func TestConcurrentDeletesStayDeletedAcrossEpochsAndAFullDisk(t *testing.T) {
 
 func TestDamagedJournalCatchesUpFromPeers(t *testing.T) {
 	c := startParallelTest(t)
-	require.NoError(t, c.tables[0].Delete(t.Context(), testPhoto, 100))
+	require.NoError(t, c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}))
 	stopServers(c.tables[0])
 	disk := getFS(c.tables[0]).Crash()
 	require.NoError(t, vfs.ReplaceFile(disk, "/data/journals/00000001.journal", []byte("not a journal")))
@@ -144,7 +144,7 @@ func TestOldRouteDoesNotRestoreADroppedJournal(t *testing.T) {
 	require.Empty(t, source.ListVolumes())
 	require.EqualValues(t, 3, source.HighestIncarnation())
 	require.ErrorIs(t, source.AcquireLease(t.Context(), testVolume, 0), errcode.Moved)
-	require.ErrorIs(t, source.Delete(t.Context(), testPhoto, 1), errcode.Moved)
+	require.ErrorIs(t, source.Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.Moved)
 }
 
 func TestPollFollowsAnAddressChangeAwayFromASilentAddress(t *testing.T) {

@@ -3,12 +3,17 @@ package photoservice
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
@@ -16,67 +21,125 @@ import (
 const (
 	// existenceCheckTimeout lets a client move on from a server whose disk hangs, which still answers probes.
 	existenceCheckTimeout = 3 * time.Second
-	// maxExistenceCheckCount bounds the goroutines that such a disk blocks.
-	maxExistenceCheckCount = 4096
+	// maxConcurrentCheckCount bounds the lookups of one batch, each of which may wait for a disk or a peer.
+	maxConcurrentCheckCount = 16
 )
 
-// deletePhoto coordinates a delete. A local tombstone alone never answers it: the delete that wrote the
-// tombstone may not have reached a quorum.
+// existenceCheck is the result of checkExistence for the ID at index.
+type existenceCheck struct {
+	index      int
+	recordSize uint32
+	err        error
+}
+
 func (s *Service) deletePhoto(ctx context.Context, id photoid.ID) (*protocol.Empty, error) {
-	recordSize, err := s.checkExistenceWithTimeout(ctx, id)
-	if err == nil {
-		err = s.members.Delete(ctx, id, recordSize)
-	}
+	errs, err := s.deletePhotos(ctx, []photoid.ID{id})
 	if err != nil {
 		return nil, err
 	}
-	s.traffic.deleteCount.Add(1)
-	return &protocol.Empty{}, nil
+	return nil, errs[0]
 }
 
-// checkExistenceWithTimeout uses a goroutine, because a disk read cannot be canceled.
-func (s *Service) checkExistenceWithTimeout(ctx context.Context, id photoid.ID) (uint32, error) {
-	if s.existenceCheckCount.Add(1) > maxExistenceCheckCount {
-		s.existenceCheckCount.Add(-1)
-		return 0, errcode.Overloaded.Errorf("server %s has %d index lookups of deletes in progress", s.node.ID, maxExistenceCheckCount)
+func (s *Service) handleDeleteBatch(ctx context.Context, _ *transport.Call, request *protocol.DeleteBatchRequest) (*protocol.DeleteBatchResponse, error) {
+	ids := request.IDs
+	if len(ids) == 0 || len(ids) > protocol.MaxDeleteBatchSize || slices.ContainsFunc(ids, func(id photoid.ID) bool { return id.Volume != ids[0].Volume }) {
+		return nil, errcode.InvalidArgument.Errorf("batch has %d IDs, expected 1 to %d of one volume", len(ids), protocol.MaxDeleteBatchSize)
 	}
+	errs, err := s.deletePhotos(ctx, ids)
+	if err != nil {
+		return nil, s.attachRoute(ids[0].Volume, err)
+	}
+	response := &protocol.DeleteBatchResponse{Errors: make([]*errcode.Error, len(ids))}
+	for index, err := range errs {
+		if err != nil {
+			response.Errors[index] = &errcode.Error{Code: errcode.Classify(err), Message: err.Error()}
+		}
+	}
+	// The caller corrects its route by the first error that it retries.
+	if index := slices.IndexFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, errcode.NotFound) }); index >= 0 {
+		response.Errors[index] = errcode.Convert(s.attachRoute(ids[0].Volume, errs[index]))
+	}
+	return response, nil
+}
+
+// deletePhotos coordinates the deletes of ids, which have one volume. It returns a result for each, or one error
+// for all. A local tombstone alone never answers a delete: the one that wrote it may not have reached a quorum.
+func (s *Service) deletePhotos(ctx context.Context, ids []photoid.ID) ([]error, error) {
+	volume := ids[0].Volume
+	view, err := s.getMemberView(volume)
+	if err != nil {
+		return nil, err
+	}
+	checks := s.runExistenceChecks(ctx, ids, view)
+	// A deleted needle is also missing from a later index, and its tombstone may not be here until a sync.
+	var leaseErr error
+	if slices.ContainsFunc(checks, func(check existenceCheck) bool { return errors.Is(check.err, errcode.NotFound) }) {
+		leaseErr = s.members.AcquireLease(ctx, volume, 0)
+	}
+	errs := make([]error, len(ids))
+	var targets []lease.DeleteTarget
+	for index, check := range checks {
+		if isAbsent := errors.Is(check.err, errcode.NotFound); isAbsent && (leaseErr != nil || s.members.IsDeleted(ids[index])) {
+			check.recordSize, check.err = tombstone.UnknownRecordSize, leaseErr
+		}
+		if errs[index] = check.err; check.err == nil {
+			targets = append(targets, lease.DeleteTarget{ID: ids[index], RecordSize: check.recordSize})
+		}
+	}
+	if len(targets) == 0 {
+		return errs, nil
+	}
+	if err := s.members.Delete(ctx, volume, targets...); err != nil {
+		return nil, err
+	}
+	s.traffic.deleteCount.Add(uint64(len(targets)))
+	return errs, nil
+}
+
+// runExistenceChecks returns a check for each of ids. It uses goroutines, because a disk read cannot be canceled.
+func (s *Service) runExistenceChecks(ctx context.Context, ids []photoid.ID, view resolver.View) []existenceCheck {
 	ctx, cancel := context.WithTimeout(ctx, existenceCheckTimeout)
 	defer cancel()
-	var recordSize uint32
-	result := make(chan error, 1)
-	go func() {
-		defer s.existenceCheckCount.Add(-1)
-		var err error
-		recordSize, err = s.checkExistence(ctx, id)
-		result <- err
-	}()
-	select {
-	case err := <-result:
-		return recordSize, err
-	case <-ctx.Done():
-		return 0, errcode.Unavailable.Errorf("look up photo %s on server %s: %v", id.Redacted(), s.node.ID, ctx.Err())
+	results := make(chan existenceCheck, len(ids))
+	for first := range min(len(ids), maxConcurrentCheckCount) {
+		go func() {
+			slot, admitErr := s.node.Admission.Admit(ctx, admission.Lookup)
+			if admitErr == nil {
+				defer slot.Release()
+			}
+			for index := first; index < len(ids) && ctx.Err() == nil; index += maxConcurrentCheckCount {
+				check := existenceCheck{index: index, err: admitErr}
+				if admitErr == nil {
+					check.recordSize, check.err = s.checkExistence(ctx, ids[index], view)
+				}
+				results <- check
+			}
+		}()
 	}
+	timeoutErr := errcode.Unavailable.Errorf("server %s has not looked the photo up within %v", s.node.ID, existenceCheckTimeout)
+	checks := slices.Repeat([]existenceCheck{{err: timeoutErr}}, len(ids))
+	for range ids {
+		select {
+		case check := <-results:
+			checks[check.index] = check
+		case <-ctx.Done():
+			return checks
+		}
+	}
+	return checks
 }
 
 // checkExistence succeeds if id may have been stored, so that invented IDs cannot grow the journals. The
-// size is tombstone.UnknownRecordSize unless an index or a log has the whole ID.
-func (s *Service) checkExistence(ctx context.Context, id photoid.ID) (recordSize uint32, err error) {
-	view, err := s.getMemberView(id.Volume)
-	if err != nil || s.members.IsDeleted(id) {
-		return tombstone.UnknownRecordSize, err
+// size is tombstone.UnknownRecordSize unless an index or a log has the whole ID. errcode.NotFound needs a sync.
+func (s *Service) checkExistence(ctx context.Context, id photoid.ID, view resolver.View) (recordSize uint32, err error) {
+	if s.members.IsDeleted(id) {
+		return tombstone.UnknownRecordSize, nil
 	}
-	location, findErr := s.findNeedle(ctx, id, view)
-	if errors.Is(findErr, errcode.Unavailable) && s.mayBeOmitted(id, view.Placement) {
+	location, err := s.findNeedle(ctx, id, view)
+	if errors.Is(err, errcode.Unavailable) && s.mayBeOmitted(id, view.Placement) {
 		return tombstone.UnknownRecordSize, s.members.CheckJournalCapacity(id.Volume)
 	}
-	if !errors.Is(findErr, errcode.NotFound) {
-		return location.RecordSize, findErr
-	}
-	// A deleted needle is also missing from a later index, and its tombstone may not be here until a sync.
-	if err := s.members.AcquireLease(ctx, id.Volume, 0); err != nil || s.members.IsDeleted(id) {
-		return tombstone.UnknownRecordSize, err
-	}
-	return 0, findErr
+	return location.RecordSize, err
 }
 
 // mayBeOmitted reports whether id is absent from an incomplete index, and no replica is left to look it up.

@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
@@ -26,7 +27,7 @@ type Membership interface {
 	IsDeleted(id photoid.ID) bool
 	CountJournalDrops(volume clustermap.VolumeID) int
 	GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch
-	Delete(ctx context.Context, id photoid.ID, recordSize uint32) error
+	Delete(ctx context.Context, volume clustermap.VolumeID, targets ...lease.DeleteTarget) error
 	CheckJournalCapacity(volume clustermap.VolumeID) error
 	ListLatePeers() []clustermap.ServerID
 }
@@ -68,8 +69,6 @@ type Service struct {
 	popularity majorityVote
 	// fetchCount is the number of records that the server is getting from other servers.
 	fetchCount atomic.Int64
-	// existenceCheckCount includes the checks that have timed out.
-	existenceCheckCount atomic.Int64
 	// ctx bounds the shared reconstructions, which belong to no single request.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -94,6 +93,7 @@ func New(n *node.Node, members Membership, replicas Replicas, shards Shards, con
 	handlePhotoMethod(s, protocol.Stat, s.statPhoto)
 	handlePhotoMethod(s, protocol.HasTombstone, func(_ context.Context, id photoid.ID) (*bool, error) { return new(members.IsDeleted(id)), nil })
 	handlePhotoMethod(s, protocol.Delete, s.deletePhoto)
+	protocol.DeleteBatch.Handle(n.Server, s.handleDeleteBatch)
 	handlePhotoMethod(s, protocol.ReportCorruption, s.verifyPhoto)
 	return s, nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -118,12 +119,16 @@ func (m fakeMembership) GetMemberEpoch(volume clustermap.VolumeID, slot int) clu
 	return clustermap.Epoch{}
 }
 
-func (m fakeMembership) Delete(ctx context.Context, id photoid.ID, _ uint32) error {
+func (m fakeMembership) Delete(ctx context.Context, _ clustermap.VolumeID, targets ...lease.DeleteTarget) error {
 	if !wait.Sleep(ctx, m.GetState().DeleteDelay) {
 		return ctx.Err()
 	}
 	for _, server := range m.cluster.Servers {
-		server.UpdateState(func(state *State) { state.Tombstones[id] = true })
+		server.UpdateState(func(state *State) {
+			for _, target := range targets {
+				state.Tombstones[target.ID] = true
+			}
+		})
 	}
 	return nil
 }

@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+)
+
+const (
+	deletesPath = "/v1/deletes"
+	// maxDeleteCount is the most IDs in one request. maxDeletesBodySize leaves room for indentation.
+	maxDeleteCount     = 1000
+	maxDeletesBodySize = 64 * maxDeleteCount
+)
+
+type deletesRequest struct {
+	IDs []string `json:"ids"`
+}
+
+type deletesResponse struct {
+	Results []deleteResult `json:"results"`
+}
+
+// deleteResult has the status and the error that DELETE would return for ID.
+type deleteResult struct {
+	ID      string `json:"id"`
+	Deleted bool   `json:"deleted"`
+	Status  int    `json:"status"`
+	Code    string `json:"code,omitempty"`
+	Message string `json:"message,omitempty"`
+}
+
+func (a *photoAPI) handleDelete(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
+	errs, err := a.deletePhotos(request, []photoid.ID{id})
+	if err != nil {
+		return err
+	}
+	if errs[0] == nil {
+		writer.WriteHeader(http.StatusNoContent)
+	}
+	return errs[0]
+}
+
+func (a *photoAPI) handleDeletes(writer http.ResponseWriter, request *http.Request) error {
+	texts, err := readDeletesRequest(writer, request)
+	if err != nil {
+		return err
+	}
+	results := make([]deleteResult, len(texts))
+	var ids []photoid.ID
+	var indexes []int
+	for index, text := range texts {
+		if id, err := photoid.Parse(text); err != nil {
+			results[index] = newDeleteResult(text, err)
+		} else {
+			ids, indexes = append(ids, id), append(indexes, index)
+		}
+	}
+	errs, err := a.deletePhotos(request, ids)
+	if err != nil {
+		return err
+	}
+	for position, index := range indexes {
+		results[index] = newDeleteResult(texts[index], errs[position])
+	}
+	WriteJSON(writer, http.StatusOK, deletesResponse{results})
+	return nil
+}
+
+// deletePhotos returns a result for each of ids, or one error if it has started no delete.
+func (a *photoAPI) deletePhotos(request *http.Request, ids []photoid.ID) (errs []error, err error) {
+	if err := deleteFieldRules.checkHeader(request.Header); err != nil {
+		return nil, err
+	}
+	err = a.admitCall(request.Context(), admission.RoutedDelete, func(ctx context.Context) error {
+		errs = a.Store.DeleteBatch(ctx, ids)
+		return nil
+	})
+	return errs, err
+}
+
+// readDeletesRequest refuses unknown fields, because one such as "dry_run" must not be ignored.
+func readDeletesRequest(writer http.ResponseWriter, request *http.Request) ([]string, error) {
+	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxDeletesBodySize))
+	decoder.DisallowUnknownFields()
+	var body deletesRequest
+	err := decoder.Decode(&body)
+	if err == nil {
+		if _, endErr := decoder.Token(); !errors.Is(endErr, io.EOF) {
+			err = errors.New("the body does not end after the object")
+		}
+	}
+	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
+	case isTooLarge:
+		return nil, errcode.InvalidArgument.Errorf("body exceeds %d bytes, expected at most %d IDs", maxDeletesBodySize, maxDeleteCount)
+	case err != nil:
+		return nil, errcode.InvalidArgument.Errorf(`body is not of the form {"ids": [...]}: %v`, err)
+	case body.IDs == nil:
+		return nil, errcode.InvalidArgument.Errorf(`body has no array "ids"`)
+	case len(body.IDs) > maxDeleteCount:
+		return nil, errcode.InvalidArgument.Errorf("body has %d IDs, expected at most %d", len(body.IDs), maxDeleteCount)
+	}
+	return body.IDs, nil
+}
+
+func newDeleteResult(id string, err error) deleteResult {
+	if err == nil {
+		return deleteResult{ID: id, Deleted: true, Status: http.StatusNoContent}
+	}
+	code, status := classifyError(err)
+	return deleteResult{ID: id, Status: status, Code: string(code), Message: err.Error()}
+}

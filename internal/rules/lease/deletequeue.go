@@ -1,0 +1,153 @@
+package lease
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+)
+
+// A start of n deletes delays the next by n-1 times delayPerDelete, and until its batches have their quorums,
+// but by at most maxStartDelay. A lone caller thus never waits, and many callers cause few rounds.
+const (
+	delayPerDelete = 5 * time.Millisecond
+	maxStartDelay  = 100 * time.Millisecond
+)
+
+// Never is a wake time that does not arrive.
+const Never Instant = math.MaxInt64
+
+// DeleteTarget is a needle to delete.
+type DeleteTarget struct {
+	ID         photoid.ID
+	RecordSize uint32
+}
+
+// Batch holds the deletes of one volume that share their rounds and their wait for the leases.
+type Batch struct {
+	// Tombstones is fixed before the first round, and every round sends all of it.
+	Tombstones []tombstone.Tombstone
+	// Outcome is that of every delete of the batch.
+	Outcome Outcome
+
+	ids       []photoid.ID
+	placement *clustermap.Placement
+	// deletion is nil until the batch starts.
+	deletion *Deletion
+}
+
+// DeleteQueue coordinates all deletes of one server. The batches of all volumes start together, so that
+// their rounds can share one call to each peer. The zero value is empty.
+type DeleteQueue struct {
+	// batches holds the unfinished batches, the oldest first.
+	batches        []*Batch
+	batchesByID    map[photoid.ID]*Batch
+	latestByVolume map[clustermap.VolumeID]*Batch
+	lastStarted    []*Batch
+	// The next start is between these two times.
+	minStartTime, maxStartTime Instant
+}
+
+// QueueStep is what the caller of DeleteQueue.Advance does next.
+type QueueStep struct {
+	// Rounds must be sent.
+	Rounds []BatchRound
+	// Finished have their outcomes, and have left the queue.
+	Finished []*Batch
+	// WakeTime is the time of the next Advance, unless a reply or a delete arrives first.
+	WakeTime Instant
+}
+
+// BatchRound is one round of Batch.
+type BatchRound struct {
+	*Round
+	Batch *Batch
+}
+
+// CountDeletes returns the number of deletes in progress.
+func (q *DeleteQueue) CountDeletes() int { return len(q.batchesByID) }
+
+// AddDelete returns the batch whose outcome answers the delete of target. A retry joins the delete in progress.
+// placement is a committed one of the target's volume.
+func (q *DeleteQueue) AddDelete(placement *clustermap.Placement, target DeleteTarget) *Batch {
+	if batch := q.batchesByID[target.ID]; batch != nil {
+		return batch
+	}
+	if q.batchesByID == nil {
+		q.batchesByID, q.latestByVolume = map[photoid.ID]*Batch{}, map[clustermap.VolumeID]*Batch{}
+	}
+	batch := q.latestByVolume[placement.Volume]
+	// The confirmations of a started batch say nothing of this tombstone.
+	if batch == nil || batch.deletion != nil {
+		batch = &Batch{}
+		q.batches, q.latestByVolume[placement.Volume] = append(q.batches, batch), batch
+	}
+	batch.placement, batch.ids = placement, append(batch.ids, target.ID)
+	batch.Tombstones = append(batch.Tombstones, tombstone.New(target.ID, target.RecordSize))
+	q.batchesByID[target.ID] = batch
+	return batch
+}
+
+// Advance returns the next step. The caller calls it after AddDelete, after HandleReply and at QueueStep.WakeTime.
+func (q *DeleteQueue) Advance(now Instant) QueueStep {
+	step := QueueStep{WakeTime: q.startBatches(now)}
+	q.batches = slices.DeleteFunc(q.batches, func(batch *Batch) bool {
+		if batch.deletion == nil {
+			return false
+		}
+		next := batch.deletion.Advance(now)
+		if next.Round != nil {
+			step.Rounds = append(step.Rounds, BatchRound{next.Round, batch})
+		}
+		if batch.Outcome = next.Outcome; batch.Outcome == InProgress {
+			step.WakeTime = min(step.WakeTime, next.WakeTime)
+			return false
+		}
+		q.forgetBatch(batch)
+		step.Finished = append(step.Finished, batch)
+		return true
+	})
+	return step
+}
+
+// startBatches returns the time at which the batches that still wait may start.
+func (q *DeleteQueue) startBatches(now Instant) Instant {
+	if len(q.batches) == 0 || q.batches[len(q.batches)-1].deletion != nil {
+		return Never
+	}
+	startTime := q.minStartTime
+	if slices.ContainsFunc(q.lastStarted, func(batch *Batch) bool { return batch.deletion.quorumRound == nil }) {
+		startTime = q.maxStartTime
+	}
+	if now < startTime {
+		return startTime
+	}
+	deleteCount := 0
+	q.lastStarted = nil
+	for _, batch := range q.batches {
+		if batch.deletion == nil {
+			batch.deletion = NewDeletion(batch.placement, now)
+			q.lastStarted, deleteCount = append(q.lastStarted, batch), deleteCount+len(batch.ids)
+		}
+	}
+	q.minStartTime, q.maxStartTime = now+min(time.Duration(deleteCount-1)*delayPerDelete, maxStartDelay), now+maxStartDelay
+	return Never
+}
+
+func (q *DeleteQueue) forgetBatch(batch *Batch) {
+	for _, id := range batch.ids {
+		delete(q.batchesByID, id)
+	}
+	if volume := batch.placement.Volume; q.latestByVolume[volume] == batch {
+		delete(q.latestByVolume, volume)
+	}
+}
+
+// HandleReply records the reply of a holder of r.Placement.
+func (r BatchRound) HandleReply(server clustermap.ServerID, response *protocol.TombstoneResponse) {
+	r.Batch.deletion.HandleReply(r.Round, server, response)
+}
