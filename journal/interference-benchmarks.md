@@ -14,6 +14,7 @@ Wrong guesses:
 
 - A fixed 12 s would cover a repair. b3288a9 had rebuilt no shard 9 s after the kill, of which detection and the delay took 4 s. The traffic now lasts until its jobs end.
 - An invented volume ID gets 404. No such read did, because a server cannot prove that absence. A 503 now counts as an answer.
+- An upload that stalls after its first segment holds memory. 2,500 of them failed no other upload on b3288a9, which reserves memory as the bytes arrive. They now send half of 400 KB.
 
 A stalled reader asks for 1,460-byte segments and a 4 KiB receive buffer. With loopback's 64 KiB segments, the kernel's send buffer can take a whole photo, and the server
 would never block. This was reasoned, not measured.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"syscall"
@@ -24,15 +25,17 @@ const (
 	stalledBufferSize  = 4096
 )
 
+var zeros [64 << 10]byte
+
 // NewRequestSender returns traffic.Stream.SendRequest for stream. The cluster must accept clear text.
 func (c *Connection) NewRequestSender(stream workload.Stream) func(context.Context, traffic.Reference, int) error {
 	store := c.OpenStore(workload.Traffic{Interface: stream.Interface, UsesOneServer: stream.UsesOneServer, ReaderCount: 1})
 	return func(ctx context.Context, photo traffic.Reference, size int) error {
 		switch stream.Operation {
 		case workload.StreamStalledRead:
-			return c.stallRequest(ctx, stream, fmt.Sprintf("GET %s/%s HTTP/1.1\r\nHost: bellstore\r\n\r\n", photosPath, photo.ID))
+			return c.stallRequest(ctx, stream, fmt.Sprintf("GET %s/%s HTTP/1.1\r\nHost: bellstore\r\n\r\n", photosPath, photo.ID), 0)
 		case workload.StreamStalledUpload:
-			return c.stallRequest(ctx, stream, fmt.Sprintf("POST %s HTTP/1.1\r\nHost: bellstore\r\nContent-Length: %d\r\n\r\n%*s", photosPath, size, min(size-1, stalledSegmentSize), ""))
+			return c.stallRequest(ctx, stream, fmt.Sprintf("POST %s HTTP/1.1\r\nHost: bellstore\r\nContent-Length: %d\r\n\r\n", photosPath, size), size/2)
 		}
 		id := photoid.ID{Volume: clustermap.VolumeID(rand.Uint32()), Key: photoid.NewKey(0, 1), Cookie: rand.Uint64()}
 		_, err := store.Get(ctx, 0, traffic.ReadRequest{Reference: traffic.Reference{ID: id.String()}})
@@ -43,8 +46,8 @@ func (c *Connection) NewRequestSender(stream workload.Stream) func(context.Conte
 	}
 }
 
-// stallRequest sends text, and holds the connection without further I/O until ctx ends.
-func (c *Connection) stallRequest(ctx context.Context, stream workload.Stream, text string) error {
+// stallRequest sends header and bodySize zero bytes, and holds the connection without further I/O until ctx ends.
+func (c *Connection) stallRequest(ctx context.Context, stream workload.Stream, header string, bodySize int) error {
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) (err error) {
 		controlError := socket.Control(func(descriptor uintptr) {
 			err = errors.Join(
@@ -59,7 +62,12 @@ func (c *Connection) stallRequest(ctx context.Context, stream workload.Stream, t
 		return err
 	}
 	defer connection.Close()
-	if _, err := connection.Write([]byte(text)); err != nil {
+	defer context.AfterFunc(ctx, func() { connection.Close() })() // A server that does not read blocks the write.
+	_, err = io.WriteString(connection, header)
+	for ; err == nil && bodySize > 0; bodySize -= len(zeros) {
+		_, err = connection.Write(zeros[:min(bodySize, len(zeros))])
+	}
+	if err != nil && ctx.Err() == nil {
 		return err
 	}
 	<-ctx.Done()
