@@ -143,12 +143,24 @@ func (t *Table) persistDelta(delta *protocol.JournalDelta) error {
 	return t.persistReceived(delta.Volume, delta.Route, tombstones)
 }
 
+// mergeStoredRoute merges route into the map if the journal already has its epoch, and reports whether it has.
+func (t *Table) mergeStoredRoute(route *clustermap.Route) (isStored bool) {
+	if route.Placement == nil {
+		return false
+	}
+	stored := t.GetPlacement(route.Placement.Volume)
+	if isStored = stored != nil && stored.Epoch == route.Placement.Epoch; isStored {
+		t.node.Map.MergeRoute(route)
+	}
+	return isStored
+}
+
 // handleSync bypasses admission, because every read depends on it.
 func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
 	t.node.Map.MergeServers(request.Sender)
 	var writes []journalWrite
 	for index := range request.Queries {
-		if query := &request.Queries[index]; query.Route != nil {
+		if query := &request.Queries[index]; query.Route != nil && !t.mergeStoredRoute(query.Route) {
 			writes = append(writes, journalWrite{query.Volume, func() error { return t.persistReceived(query.Volume, query.Route, nil) }})
 		}
 	}
