@@ -37,6 +37,7 @@ Each has a directed test that failed before its fix, except where another change
 | --- | --- | --- |
 | `start/EIO/stat-sealed.journal-1/all` | One failed call while a journal is read made the start replace the intact file by an empty one. On 5 members, the volume lost its quorum for good | The file is set aside, and each later start tries to merge it. Failing the start would cost a whole server for one bad sector |
 | `seal/flip-log-last-content/live/three` | The last photo is damaged in all 3 logs, and gets 503. A power loss seconds later drops the unsynced checkpoints, the frames count as torn, and it gets 404 | An idle log syncs its checkpoint after a second. A second sync before each acknowledgement would close the window, at twice the latency |
+| `start-with-two-logs/EIO/readdir-replicas-2/primary` | The primary takes an upload without one directory, and then starts with the other out of service, beside two old replicas. Its outdated log had no mark: false not found | A start also reads `expected` from its own failed directories. Marking every log beside a failed directory would make volumes incomplete after each restart with a dead disk |
 | `seal/lose-file-identity/live/first` | A server without identity files took a new ID and no cluster, ignored its logs, and kept their deleted photos | Such directories stay out of service |
 | `upload/unmount-journal/stopped/three` | A directory returns after its shard was rebuilt. Neither copy was verified, so neither was dropped | A second copy on the member starts a verification too |
 | `salvage` | Two fields of a report had one CBOR key, and the encoder silently omitted both. No salvage could finish | A test checks the keys of every struct |

@@ -68,7 +68,12 @@ type expectationStore struct {
 // loadExpectations merges the copies, and replaces those that lack an entry or are damaged.
 func (s *Set) loadExpectations() error {
 	copies := map[*Directory]*expectations{}
-	for _, directory := range s.List() {
+	for _, directory := range s.directories {
+		// A directory that is out of service may be the only one to know that the files of another are outdated.
+		var owner identity
+		if directory.IsFailed() && (identityFile.read(s.FS, directory.Path, &owner) != nil || owner.Server != s.ServerID()) {
+			continue
+		}
 		var stored expectations
 		switch err := expectedFile.read(s.FS, directory.Path, &stored); {
 		case errors.Is(err, fileheader.ErrUnsupportedVersion), IsResourceError(err):

@@ -58,3 +58,21 @@ func TestRecordPassesAHungDirectoryAndRepeatsAFailedWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestExpectedFilesOfAFailedDirectoryCountIfItIsTheServersOwn(t *testing.T) {
+	fs := memfs.New()
+	openSet(t, fs, "/old", "/current")
+	fs = fs.Crash()
+	openSet(t, fs, "/current").RecordFiles(Replicas, Revisions{1: 2})
+	openSet(t, fs, "/foreign").RecordFiles(Replicas, Revisions{2: 1})
+	fs = fs.Crash()
+	fs.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.ListDirectory && !strings.HasPrefix(path, "/old") {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	set := openSet(t, fs, "/old", "/current", "/foreign")
+	require.Len(t, set.List(), 1)
+	require.Equal(t, Revisions{1: 2}, set.ListExpectedFiles(Replicas))
+}
