@@ -1,6 +1,7 @@
 package saturation
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,6 +74,14 @@ func (s shardStore) HasShard(id clustermap.VolumeID, _ clustermap.Generation, sh
 func (s shardStore) Find(id photoid.ID, generation clustermap.Generation) (protocol.NeedleLocation, error) {
 	sequence := id.Key.Sequence()
 	return protocol.NeedleLocation{Generation: generation, Offset: int64(sequence), RecordSize: uint32(s.volumes[id.Volume].stripes[sequence].recordSize)}, nil
+}
+
+func (s shardStore) FindRecord(_ context.Context, id photoid.ID, generation clustermap.Generation, _ int64) (vfs.Section, error) {
+	location, err := s.Find(id, generation)
+	if err != nil {
+		return vfs.Section{}, err
+	}
+	return s.GetSection(id.Volume, id.Key.ShardIndex(), location)
 }
 
 func (s shardStore) GetSection(id clustermap.VolumeID, shardIndex int, location protocol.NeedleLocation) (vfs.Section, error) {

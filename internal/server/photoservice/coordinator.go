@@ -119,7 +119,7 @@ func getClass(fetch reconstruct.Request) admission.Class {
 
 // readVerifiedCopy verifies the server's own copy, because the caller may have rejected it already.
 func (s *Service) readVerifiedCopy(ctx context.Context, request *protocol.ReadRequest, placement *clustermap.Placement) (*buffer.Buffer, error) {
-	section, err := s.selectSection(request, placement)
+	section, err := s.selectSection(ctx, request, placement)
 	if err == nil {
 		err = admission.ReserveBuffer(ctx, section.Length)
 	}

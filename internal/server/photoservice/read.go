@@ -1,8 +1,10 @@
 package photoservice
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
@@ -116,17 +118,21 @@ func (s *Service) findRecord(ctx context.Context, request *protocol.ReadRequest)
 	case leaseErr != nil:
 		return record{}, leaseErr
 	}
-	section, err := s.selectSection(request, view.Placement)
+	section, err := s.selectSection(ctx, request, view.Placement)
 	return record{section: section}, err
 }
 
 // selectSection returns the part of the server's own copy that request needs.
-func (s *Service) selectSection(request *protocol.ReadRequest, placement *clustermap.Placement) (vfs.Section, error) {
-	section, err := s.findCopy(request.ID, placement)
+func (s *Service) selectSection(ctx context.Context, request *protocol.ReadRequest, placement *clustermap.Placement) (vfs.Section, error) {
+	isHeaderOnly, maxLoadSize := request.IsHeaderOnly && !request.Reconstruct, int64(cmp.Or(request.MaxRecordSize, math.MaxInt))
+	if isHeaderOnly {
+		maxLoadSize = needle.MaxHeaderSize
+	}
+	section, err := s.findCopy(ctx, request.ID, placement, maxLoadSize)
 	if err != nil {
 		return vfs.Section{}, err
 	}
-	if request.IsHeaderOnly && !request.Reconstruct {
+	if isHeaderOnly {
 		section.Length = min(section.Length, needle.MaxHeaderSize)
 	}
 	if err := checkRecordSize(request, section.Length); err != nil {
@@ -137,13 +143,13 @@ func (s *Service) selectSection(request *protocol.ReadRequest, placement *cluste
 }
 
 // findCopy looks for the record in the photo's data shard, and then in the log.
-func (s *Service) findCopy(id photoid.ID, placement *clustermap.Placement) (vfs.Section, error) {
+func (s *Service) findCopy(ctx context.Context, id photoid.ID, placement *clustermap.Placement, maxLoadSize int64) (vfs.Section, error) {
 	if !s.shards.HasShard(id.Volume, placement.Generation, id.Key.ShardIndex()) {
 		return s.replicas.Find(id)
 	}
-	location, err := s.shards.Find(id, placement.Generation)
+	section, err := s.shards.FindRecord(ctx, id, placement.Generation, maxLoadSize)
 	if err == nil {
-		return s.shards.GetSection(id.Volume, id.Key.ShardIndex(), location)
+		return section, nil
 	}
 	if section, logErr := s.replicas.Find(id); logErr == nil {
 		return section, nil

@@ -42,6 +42,7 @@ type Replicas interface {
 type Shards interface {
 	HasShard(volume clustermap.VolumeID, generation clustermap.Generation, shardIndex int) bool
 	Find(id photoid.ID, generation clustermap.Generation) (protocol.NeedleLocation, error)
+	FindRecord(ctx context.Context, id photoid.ID, generation clustermap.Generation, maxLoadSize int64) (vfs.Section, error)
 	GetSection(volume clustermap.VolumeID, shardIndex int, location protocol.NeedleLocation) (vfs.Section, error)
 	VerifyRange(volume clustermap.VolumeID, shardIndex int, location protocol.NeedleLocation) error
 }

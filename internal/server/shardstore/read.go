@@ -72,6 +72,26 @@ func (s *Store) Find(id photoid.ID, generation clustermap.Generation) (location 
 	return location, err
 }
 
+// FindRecord is Find and GetSection in the photo's own data shard, usually without a read of the index. It may wait
+// for the disk to load a record of up to maxLoadSize bytes. The content is unverified.
+func (s *Store) FindRecord(ctx context.Context, id photoid.ID, generation clustermap.Generation, maxLoadSize int64) (vfs.Section, error) {
+	selected := selector{volume: id.Volume, generation: generation, shardIndex: id.Key.ShardIndex()}
+	for _, stored := range s.listCopies(id.Volume) {
+		if !selected.matchCopy(stored) || stored.file == nil || stored.isCorrupt.Load() {
+			continue
+		}
+		record, found, err := stored.file.LoadRecord(ctx, id, maxLoadSize)
+		if err = s.recordError(stored, err); found || err != nil && !errors.Is(err, errcode.Corrupt) {
+			return record, err
+		}
+	}
+	location, err := s.Find(id, generation)
+	if err != nil {
+		return vfs.Section{}, err
+	}
+	return s.GetSection(id.Volume, selected.shardIndex, location)
+}
+
 // hasChecksumMismatch reports whether an index of any generation, a retained one too, proves that id has a wrong
 // checksum. A tombstone has no checksum, so a delete of id would remove the indexed photo.
 func (s *Store) hasChecksumMismatch(id photoid.ID) bool {

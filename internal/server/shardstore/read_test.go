@@ -1,11 +1,13 @@
 package shardstore
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard/shardtest"
@@ -64,4 +66,29 @@ func TestCorruptCopyServesIntactBlocks(t *testing.T) {
 	require.ErrorIs(t, f.VerifyRange(testVolume, 0, location), errcode.Corrupt)
 	require.True(t, f.getOnlyReport().IsCorrupt)
 	require.NoError(t, f.VerifyRange(testVolume, 0, protocol.NeedleLocation{Generation: testGeneration, Offset: shard.BlockSize, RecordSize: 9000}))
+}
+
+func TestFindRecordFallsBackToTheIndex(t *testing.T) {
+	f, path := startWithShard(t)
+	id := testNeedles[0].ID
+	for _, wrongID := range []photoid.ID{
+		{Volume: id.Volume, Key: id.Key, Cookie: id.Cookie ^ 1<<40, Checksum: id.Checksum},
+		{Volume: id.Volume, Key: id.Key, Cookie: id.Cookie, Checksum: id.Checksum + 1},
+	} {
+		_, err := f.FindRecord(t.Context(), wrongID, testGeneration, math.MaxInt64)
+		require.ErrorIs(t, err, errcode.NotFound)
+	}
+	// A damaged header is not absence: the reader must get the record, and report it.
+	shardtest.FlipByte(t, f.fs, path, dataOffset+10)
+	record, err := f.FindRecord(t.Context(), id, testGeneration, math.MaxInt64)
+	require.NoError(t, err)
+	require.Len(t, testNeedles[0].Record, int(record.Length))
+}
+
+func TestFindRecordReportsDamagedIndexPage(t *testing.T) {
+	f, path := startWithShard(t)
+	shardtest.FlipByte(t, f.fs, path, indexOffset+5)
+	_, err := f.FindRecord(t.Context(), testNeedles[0].ID, testGeneration, math.MaxInt64)
+	require.ErrorIs(t, err, errcode.Corrupt)
+	require.True(t, f.getOnlyReport().IsCorrupt)
 }

@@ -18,6 +18,7 @@ type File struct {
 
 	file            vfs.File
 	index           IndexReader
+	ownPages        ownPages
 	bodyOffset      int64
 	checksumsOffset int64
 }
@@ -46,6 +47,7 @@ func newFile(file vfs.File, header *Header, headerSize int64) *File {
 		Header:          header,
 		file:            file,
 		index:           IndexReader{Volume: header.Volume, Summary: header.Index, Pages: pages},
+		ownPages:        findOwnPages(header),
 		bodyOffset:      bodyOffset,
 		checksumsOffset: bodyOffset + header.GetBodySize(header.ShardIndex),
 	}

@@ -71,6 +71,11 @@ func (s *IndexSummary) IsValid() bool {
 	return s.EntryCount >= 0 && len(s.FenceKeys) == countPages(s.EntryCount) && slices.IsSorted(s.FenceKeys)
 }
 
+// findPage returns the index of the last page whose first key is not above key, or -1.
+func (s *IndexSummary) findPage(key photoid.Key) int {
+	return sort.Search(len(s.FenceKeys), func(index int) bool { return s.FenceKeys[index] > key }) - 1
+}
+
 func (s *IndexSummary) computePageChecksum(page []byte, pageIndex int) uint32 {
 	return checksum.Update(s.Checksum+uint32(pageIndex), page[:checksumOffset])
 }
@@ -98,10 +103,8 @@ func (r *IndexReader) HasChecksumMismatch(id photoid.ID) bool {
 func (r *IndexReader) searchPages(id photoid.ID, ignoresChecksum bool) (entry IndexEntry, found bool, err error) {
 	page := buffer.Get(IndexPageSize)
 	defer page.Release()
-	fenceKeys := r.Summary.FenceKeys
-	pageIndex := sort.Search(len(fenceKeys), func(index int) bool { return fenceKeys[index] > id.Key }) - 1
 	// Keys can repeat, so an ID that sorts before the first entry of its page may be in an earlier page.
-	for ; pageIndex >= 0; pageIndex-- {
+	for pageIndex := r.Summary.findPage(id.Key); pageIndex >= 0; pageIndex-- {
 		entryCount, err := r.readPage(page.Bytes, pageIndex)
 		if err != nil {
 			return IndexEntry{}, false, err
@@ -125,9 +128,13 @@ func (r *IndexReader) searchPages(id photoid.ID, ignoresChecksum bool) (entry In
 
 // ListEntries returns all entries in order. A damaged page is errcode.Corrupt.
 func (r *IndexReader) ListEntries() ([]IndexEntry, error) {
+	return r.listPageEntries(0, len(r.Summary.FenceKeys))
+}
+
+func (r *IndexReader) listPageEntries(firstIndex, endIndex int) ([]IndexEntry, error) {
 	page := make([]byte, IndexPageSize)
-	entries := make([]IndexEntry, 0, r.Summary.EntryCount)
-	for pageIndex := range r.Summary.FenceKeys {
+	entries := make([]IndexEntry, 0, (endIndex-firstIndex)*entriesPerPage)
+	for pageIndex := firstIndex; pageIndex < endIndex; pageIndex++ {
 		entryCount, err := r.readPage(page, pageIndex)
 		if err != nil {
 			return nil, err

@@ -21,6 +21,8 @@ type Section struct {
 	Length int64
 	// Class is the class in which Load waits for the disk.
 	Class ioscheduler.Class
+	// IsLoaded means that Load has just succeeded, so that a further call does nothing.
+	IsLoaded bool
 }
 
 // loader is a File that has a page cache.
@@ -31,7 +33,7 @@ type loader interface {
 // Load returns once the first MaxLoadSize bytes of s are in the page cache. It fails as a read does, or as
 // ioscheduler.Scheduler.Run does. A caller with a deadline calls it before it sends s.
 func (s Section) Load(ctx context.Context) error {
-	if file, hasCache := s.File.(loader); hasCache {
+	if file, hasCache := s.File.(loader); hasCache && !s.IsLoaded {
 		return file.Load(ctx, s.Class, s.Offset, min(s.Length, MaxLoadSize))
 	}
 	return nil

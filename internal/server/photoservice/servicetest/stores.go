@@ -158,6 +158,14 @@ func (s fakeShards) HasShard(volume clustermap.VolumeID, _ clustermap.Generation
 	return volume == SealedVolume && state.shard != nil && state.shardIndex == shardIndex
 }
 
+func (s fakeShards) FindRecord(_ context.Context, id photoid.ID, generation clustermap.Generation, _ int64) (vfs.Section, error) {
+	location, err := s.Find(id, generation)
+	if err != nil {
+		return vfs.Section{}, err
+	}
+	return s.GetSection(id.Volume, id.Key.ShardIndex(), location)
+}
+
 func (s fakeShards) Find(id photoid.ID, _ clustermap.Generation) (protocol.NeedleLocation, error) {
 	state := s.GetState()
 	location, found := state.index[id]
