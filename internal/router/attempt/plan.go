@@ -261,7 +261,7 @@ func (p *Plan[Key]) getStartDelay(demand Demand[Key], pending []Status, lateTime
 	timelyCount, surplusCount := 0, len(pending)-demand.Count
 	for _, status := range pending {
 		// A peer that was known to be slow is late only when it stalls. Hedging its ordinary requests would only spread its load tenfold.
-		if lag, lateTime := status.getLag(), max(lateTime, min(lateFactor*status.Estimate, StallTimeout)); lag < lateTime {
+		if lag, lateTime := status.getLag(), max(lateTime, min(lateFactor*status.Estimate, StallTimeout*3/2)); lag < lateTime {
 			if timelyCount++; delay == 0 || lateTime-lag < delay {
 				delay = lateTime - lag
 			}

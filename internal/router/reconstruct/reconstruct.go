@@ -31,7 +31,7 @@ type Config struct {
 	// ServerID is the server that the reconstructor runs in, or zero in a client.
 	ServerID clustermap.ServerID
 	// ReadLocalRange replaces protocol.ReadRange for the shard of ServerID.
-	ReadLocalRange func(*protocol.ReadRangeRequest) (*protocol.ReadRangeResponse, *buffer.Buffer, error)
+	ReadLocalRange func(context.Context, *protocol.ReadRangeRequest) (*protocol.ReadRangeResponse, *buffer.Buffer, error)
 }
 
 // Reconstructor is safe for concurrent use.
@@ -59,30 +59,47 @@ func (r *Reconstructor) ReconstructRecord(ctx context.Context, request Request) 
 			return nil, errcode.Unavailable.Errorf("reconstruct without a lease: %v", err)
 		}
 	}
-	record := buffer.Get(int(request.Location.RecordSize))
 	// Sources skip their checksums at first, so that they can use sendfile.
-	err := r.decodeRecord(ctx, request, record.Bytes, false)
-	if errors.Is(err, errcode.Corrupt) {
-		err = r.decodeRecord(ctx, request, record.Bytes, true)
+	record, isIntact, err := r.decodeRecord(ctx, request, false)
+	if err == nil && !isIntact {
+		record, isIntact, err = r.decodeRecord(ctx, request, true)
 	}
-	if err != nil {
-		record.Release()
-		return nil, err
+	if err == nil && !isIntact {
+		err = errcode.Corrupt.Errorf("needle %s fails verification although 10 shards pass theirs", request.ID.Redacted())
 	}
-	return record, nil
+	return record, err
 }
 
-// decodeRecord returns errcode.Corrupt only if the decoded record fails verification.
-func (r *Reconstructor) decodeRecord(ctx context.Context, request Request, record []byte, shouldVerify bool) error {
-	offset := request.Location.Offset
-	for stripe := range slices.Chunk(record, stripeSize) {
-		if err := r.decodeStripe(ctx, request, offset, stripe, shouldVerify); err != nil {
-			return err
-		}
-		offset += stripeSize
+// decodeRecord returns no record unless it is intact.
+func (r *Reconstructor) decodeRecord(ctx context.Context, request Request, shouldVerify bool) (record *buffer.Buffer, isIntact bool, err error) {
+	size := int(request.Location.RecordSize)
+	if size <= stripeSize {
+		record, err = r.decodeStripe(ctx, request, request.Location, shouldVerify)
+	} else {
+		record, err = r.decodeStripes(ctx, request, shouldVerify)
 	}
-	_, _, err := needle.Verify(request.ID, record)
-	return err
+	if err == nil {
+		if _, _, verifyErr := needle.Verify(request.ID, record.Bytes); verifyErr == nil {
+			return record, true, nil
+		}
+	}
+	record.Release()
+	return nil, false, err
+}
+
+func (r *Reconstructor) decodeStripes(ctx context.Context, request Request, shouldVerify bool) (*buffer.Buffer, error) {
+	record, location := buffer.Get(int(request.Location.RecordSize)), request.Location
+	for output := range slices.Chunk(record.Bytes, stripeSize) {
+		location.RecordSize = uint32(len(output))
+		stripe, err := r.decodeStripe(ctx, request, location, shouldVerify)
+		if err != nil {
+			return record, err
+		}
+		copy(output, stripe.Bytes)
+		stripe.Release()
+		location.Offset += stripeSize
+	}
+	return record, nil
 }
 
 // FindNeedle asks the other members and replicas for the location of id. If needsIndex is set, it

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/erasure"
@@ -22,27 +23,38 @@ type rangeReply struct {
 	contents *buffer.Buffer
 }
 
-// decodeStripe fills output with the bytes of the needle's shard at offset. Each stripe has its own 10 sources.
-func (r *Reconstructor) decodeStripe(ctx context.Context, request Request, offset int64, output []byte, shouldVerify bool) error {
+// decodeStripe returns the bytes of the needle's shard at location. Each stripe has its own 10 sources.
+func (r *Reconstructor) decodeStripe(ctx context.Context, request Request, location protocol.NeedleLocation, shouldVerify bool) (*buffer.Buffer, error) {
+	if !shouldVerify {
+		if sum, estimate := r.planTree(request, location); sum != nil {
+			return r.decodeWithTree(ctx, request, sum, estimate)
+		}
+	}
+	return r.collectRanges(ctx, request, location, shouldVerify)
+}
+
+// collectRanges decodes a stripe from 10 ranges that this process receives itself.
+func (r *Reconstructor) collectRanges(ctx context.Context, request Request, location protocol.NeedleLocation, shouldVerify bool) (*buffer.Buffer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	location := protocol.NeedleLocation{Generation: request.Location.Generation, Offset: offset, RecordSize: uint32(len(output))}
+	size := int(location.RecordSize)
 	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[source]) (rangeReply, error) {
-		return r.fetchRange(ctx, started, &protocol.ReadRangeRequest{ID: request.ID, ShardIndex: started.Key.shardIndex, Location: location, Verify: shouldVerify})
+		return r.fetchRange(ctx, started.Key.peer, &started.Transfer, &protocol.ReadRangeRequest{ID: request.ID, ShardIndex: started.Key.shardIndex, Location: location, Verify: shouldVerify})
 	})
 	race.Discard = func(unused rangeReply) { unused.contents.Release() }
-	demand := attempt.Demand[source]{Window: getWindow(len(output)), Options: slices.Values(r.rankSources(request, len(output)))}
+	demand := attempt.Demand[source]{Window: getWindow(size), Options: slices.Values(r.rankSources(request, size))}
 	received := make([]Range, 0, clustermap.DataShardCount)
 	var failure error
 	for ctx.Err() == nil {
 		ranges, rangeCount := SelectRanges(received, request.HasLease)
 		if demand.Count = clustermap.DataShardCount - rangeCount; demand.Count <= 0 {
 			var outputs [clustermap.ShardCount][]byte
-			outputs[request.ID.Key.ShardIndex()] = output
-			return erasure.Reconstruct(&ranges, &outputs)
+			output := buffer.Get(size)
+			outputs[request.ID.Key.ShardIndex()] = output.Bytes
+			return output, erasure.Reconstruct(&ranges, &outputs)
 		}
 		if race.Advance(demand).IsBlocked {
-			return describeFailure(request, failure)
+			return nil, describeFailure(request, failure)
 		}
 		result, hasResult := race.Wait(nil)
 		if !hasResult {
@@ -54,28 +66,29 @@ func (r *Reconstructor) decodeStripe(ctx context.Context, request Request, offse
 			defer result.Value.contents.Release()
 			received = append(received, Range{result.Key.shardIndex, result.Value.response.MemberEpoch, result.Value.contents.Bytes})
 		case errors.Is(result.Err, errcode.NotFound):
-			return result.Err
+			return nil, result.Err
 		case failure == nil || errors.Is(result.Err, errcode.Overloaded):
 			failure = result.Err
 		}
 	}
-	return ctx.Err()
+	return nil, ctx.Err()
 }
 
-func (r *Reconstructor) fetchRange(ctx context.Context, started *attempt.Attempt[source], request *protocol.ReadRangeRequest) (reply rangeReply, err error) {
-	if started.Address == "" {
-		reply.response, reply.contents, err = r.config.ReadLocalRange(request)
+func (r *Reconstructor) fetchRange(ctx context.Context, peer transport.Peer, transfer *peertable.Transfer, request *protocol.ReadRangeRequest) (reply rangeReply, err error) {
+	if peer.ID == r.config.ServerID {
+		reply.response, reply.contents, err = r.config.ReadLocalRange(ctx, request)
 	} else {
-		reply.response, reply.contents, err = protocol.ReadRange.CallWithBody(ctx, r.config.Transport, started.Key.peer, request, transport.Body{ReplyTransfer: &started.Transfer})
+		reply.response, reply.contents, err = protocol.ReadRange.CallWithBody(ctx, r.config.Transport, peer, request, transport.Body{ReplyTransfer: transfer})
 	}
-	if err != nil {
-		return rangeReply{}, err
+	return reply, checkSize(reply.contents, request.Location, err)
+}
+
+// checkSize returns callErr, or an error if contents does not fill location.
+func checkSize(contents *buffer.Buffer, location protocol.NeedleLocation, callErr error) error {
+	if callErr == nil && len(contents.Bytes) != int(location.RecordSize) {
+		return errcode.Unavailable.Errorf("range at offset %d has %d bytes, expected %d", location.Offset, len(contents.Bytes), location.RecordSize)
 	}
-	if size := len(reply.contents.Bytes); size != int(request.Location.RecordSize) {
-		reply.contents.Release()
-		return rangeReply{}, errcode.Corrupt.Errorf("range of shard %d has %d bytes, expected %d", request.ShardIndex, size, request.Location.RecordSize)
-	}
-	return reply, nil
+	return callErr
 }
 
 func describeFailure(request Request, cause error) error {

@@ -31,6 +31,25 @@ type ReadRangeResponse struct {
 	MemberEpoch clustermap.Epoch `cbor:"1,keyasint"`
 }
 
+// SumRanges replies with the sum of the ranges of several shards, each times its coefficient, as its body.
+// A tombstone on any source is errcode.NotFound.
+var SumRanges = transport.Method[SumRangesRequest, Empty]{ID: 19, Name: "SumRanges", Scope: auth.ScopeNode}
+
+// SumRangesRequest describes a part of the reconstruction of a needle.
+type SumRangesRequest struct {
+	ID       photoid.ID     `cbor:"1,keyasint"`
+	Location NeedleLocation `cbor:"2,keyasint"`
+	Terms    []Term         `cbor:"3,keyasint"`
+}
+
+// Term is one product of a sum.
+type Term struct {
+	_           struct{} `cbor:",toarray"`
+	Source      transport.Peer
+	ShardIndex  int
+	Coefficient byte
+}
+
 // The methods with which a job reads shard files. A server that lacks the file replies errcode.Moved.
 var (
 	// GetManifest returns the manifest of any local shard of a generation.

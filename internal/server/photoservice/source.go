@@ -16,12 +16,12 @@ func (s *Service) handleReadRange(_ context.Context, call *transport.Call, reque
 }
 
 // readLocalRange is handleReadRange for the server's own reconstructions, which are already admitted.
-func (s *Service) readLocalRange(request *protocol.ReadRangeRequest) (*protocol.ReadRangeResponse, *buffer.Buffer, error) {
+func (s *Service) readLocalRange(ctx context.Context, request *protocol.ReadRangeRequest) (*protocol.ReadRangeResponse, *buffer.Buffer, error) {
 	response, section, err := s.findRange(request)
 	if err != nil {
 		return nil, nil, err
 	}
-	contents, err := section.LoadAndRead(context.Background())
+	contents, err := section.LoadAndRead(ctx)
 	return response, contents, err
 }
 

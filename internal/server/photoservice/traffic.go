@@ -21,8 +21,8 @@ const latencyBucketCount = 28
 
 // traffic counts requests twice: in totals for Prometheus, and since the last heartbeat for the master.
 type traffic struct {
-	degradedReads, degradedReplies, reconstructions, cacheHits, shardReadBytes, servedBytes prometheus.Counter
-	readDuration                                                                            prometheus.Histogram
+	degradedReads, degradedReplies, reconstructions, partialSums, cacheHits, shardReadBytes, servedBytes prometheus.Counter
+	readDuration                                                                                         prometheus.Histogram
 
 	failedAttempts, failedHTTPReads failureCounter
 	latencyCounts                   [latencyBucketCount]atomic.Uint64
@@ -68,6 +68,7 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 		degradedReads:   newCounter("bellstore_degraded_reads_total", "Reads that asked a coordinator in place of the owner. Hedges are not counted."),
 		degradedReplies: newCounter("bellstore_degraded_replies_total", "Degraded reads that succeeded, cache hits included."),
 		reconstructions: newCounter("bellstore_reconstructions_total", "Photos decoded from 10 shards for reads."),
+		partialSums:     newCounter("bellstore_partial_sums_total", "Sums of ranges computed for the reconstructions of other servers."),
 		cacheHits:       newCounter("bellstore_reconstruction_cache_hits_total", "Reads answered from the reconstruction cache."),
 		shardReadBytes:  newCounter("bellstore_shard_read_bytes_total", "Bytes of shards and logs read for reads and reconstructions."),
 		servedBytes:     newCounter("bellstore_served_bytes_total", "Bytes of needle records returned to readers."),

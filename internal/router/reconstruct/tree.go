@@ -1,0 +1,143 @@
+package reconstruct
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/erasure"
+)
+
+const (
+	// TreeFanOut is the number of ranges or sums that one node of a tree receives.
+	TreeFanOut = 3
+	// minTreeTransferTime is the time for 10 ranges on the decoder's link from which a tree pays for its further hop.
+	minTreeTransferTime = 30 * time.Millisecond
+)
+
+// planTree returns the sum of the 10 best sources, or nil if one decoder is the better choice. Only a lease
+// holder may use a tree, because a sum does not show the epochs of its sources.
+func (r *Reconstructor) planTree(request Request, location protocol.NeedleLocation) (sum *protocol.SumRangesRequest, estimate time.Duration) {
+	peers, size := r.config.Planner.Peers, int(location.RecordSize)
+	if !request.HasLease || peers.EstimateCompletion("", clustermap.DataShardCount*size)-peers.EstimateCompletion("", 0) < minTreeTransferTime {
+		return nil, 0
+	}
+	sum = &protocol.SumRangesRequest{ID: request.ID, Location: location}
+	var shardIndexes [clustermap.DataShardCount]int
+	for _, option := range r.rankSources(request, size) {
+		count := len(sum.Terms)
+		if count < len(shardIndexes) && !peers.IsSilent(option.Address) && !slices.Contains(shardIndexes[:count], option.Key.shardIndex) {
+			shardIndexes[count], estimate = option.Key.shardIndex, max(estimate, option.Estimate)
+			sum.Terms = append(sum.Terms, protocol.Term{Source: option.Key.peer, ShardIndex: option.Key.shardIndex})
+		}
+	}
+	coefficients, err := erasure.ComputeCoefficients(shardIndexes, request.ID.Key.ShardIndex())
+	if len(sum.Terms) < len(shardIndexes) || err != nil {
+		return nil, 0
+	}
+	for index := range sum.Terms {
+		sum.Terms[index].Coefficient = coefficients[index]
+	}
+	return sum, EstimateDuration(estimate, size)
+}
+
+// SumRanges returns the sum that request describes. It reads its own range, and deals the other terms into
+// TreeFanOut groups. The first source of a group, which has the best rank, adds that group. A tombstone on any source is errcode.NotFound.
+func (r *Reconstructor) SumRanges(ctx context.Context, request *protocol.SumRangesRequest) (*buffer.Buffer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	size := int(request.Location.RecordSize)
+	var groups [TreeFanOut + 1][]protocol.Term
+	remoteCount := 0
+	for _, term := range request.Terms {
+		if term.Source.ID == r.config.ServerID && groups[TreeFanOut] == nil {
+			groups[TreeFanOut] = []protocol.Term{term}
+		} else {
+			groups[remoteCount%TreeFanOut] = append(groups[remoteCount%TreeFanOut], term)
+			remoteCount++
+		}
+	}
+	var options []attempt.Option[int]
+	for index, group := range groups {
+		if group != nil {
+			option := attempt.Option[int]{Key: index}
+			if index < TreeFanOut {
+				option.Address = group[0].Source.Address
+			}
+			option.Estimate = r.config.Planner.Peers.EstimateCompletion(option.Address, len(group)*size)
+			options = append(options, option)
+		}
+	}
+	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[int]) (*buffer.Buffer, error) {
+		return r.fetchGroup(ctx, started, request, groups[started.Key])
+	})
+	race.Discard = (*buffer.Buffer).Release
+	sum := buffer.Get(size)
+	clear(sum.Bytes)
+	for demand := (attempt.Demand[int]{Count: len(options), Options: slices.Values(options)}); demand.Count > 0; {
+		if race.Advance(demand).IsBlocked || ctx.Err() != nil {
+			sum.Release()
+			return nil, errcode.Unavailable.Errorf("a source of needle %s is silent, or its sum is no longer needed", request.ID.Redacted())
+		}
+		result, hasResult := race.Wait(nil)
+		if !hasResult {
+			continue
+		}
+		if race.Finish(result.Attempt, attempt.Classify(result.Err)); result.Err != nil {
+			sum.Release()
+			return nil, result.Err
+		}
+		coefficient := byte(1)
+		if group := groups[result.Key]; len(group) == 1 {
+			coefficient = group[0].Coefficient
+		}
+		erasure.AddProduct(sum.Bytes, coefficient, result.Value.Bytes)
+		result.Value.Release()
+		demand.Count--
+	}
+	return sum, nil
+}
+
+// fetchGroup returns the range of a single term, or the sum of several.
+func (r *Reconstructor) fetchGroup(ctx context.Context, started *attempt.Attempt[int], request *protocol.SumRangesRequest, group []protocol.Term) (*buffer.Buffer, error) {
+	if len(group) == 1 {
+		reply, err := r.fetchRange(ctx, group[0].Source, &started.Transfer, &protocol.ReadRangeRequest{ID: request.ID, ShardIndex: group[0].ShardIndex, Location: request.Location})
+		return reply.contents, err
+	}
+	_, contents, err := protocol.SumRanges.CallWithBody(ctx, r.config.Transport, group[0].Source,
+		&protocol.SumRangesRequest{ID: request.ID, Location: request.Location, Terms: group}, transport.Body{ReplyTransfer: &started.Transfer})
+	return contents, checkSize(contents, request.Location, err)
+}
+
+// decodeWithTree prefers a tree, and falls back to one decoder, which can replace single sources, if the tree fails or is late.
+func (r *Reconstructor) decodeWithTree(ctx context.Context, request Request, sum *protocol.SumRangesRequest, estimate time.Duration) (*buffer.Buffer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[bool]) (*buffer.Buffer, error) {
+		if isTree := started.Key; isTree {
+			return r.SumRanges(ctx, sum)
+		}
+		return r.collectRanges(ctx, request, sum.Location, false)
+	})
+	race.Discard = (*buffer.Buffer).Release
+	cost := attempt.GetCost(clustermap.DataShardCount, int(sum.Location.RecordSize))
+	demand := attempt.Demand[bool]{Count: 1, Options: slices.Values([]attempt.Option[bool]{{Key: true}, {Key: false, Estimate: estimate, Cost: cost}})}
+	for ctx.Err() == nil {
+		race.Advance(demand)
+		if result, hasResult := race.Wait(nil); hasResult {
+			race.Finish(result.Attempt, attempt.Classify(result.Err))
+			// An overload must not cause a second reconstruction, and the decoder's failure is final.
+			if result.Err == nil || errors.Is(result.Err, errcode.NotFound) || !result.Key || errors.Is(result.Err, errcode.Overloaded) && race.CountPending() == 0 {
+				return result.Value, result.Err
+			}
+		}
+	}
+	return nil, ctx.Err()
+}

@@ -1,0 +1,143 @@
+package peertable
+
+import (
+	"context"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+const address = "server:1"
+
+func ignoreProbe(ctx context.Context, _ string) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func recordDelays(peer *Peer, delay time.Duration, count int) {
+	for range count {
+		peer.RecordDelay(peer.table.getTime() - delay)
+	}
+}
+
+func TestCongestionWindowFollowsTheDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer := New(t.Context(), ignoreProbe).GetPeer(address)
+		fillWindow := func(delay time.Duration) (callCount int) {
+			for recordDelays(peer, delay, 200); peer.tryAcquireSlot(); {
+				callCount++
+			}
+			return callCount
+		}
+		require.Equal(t, 3, fillWindow(maxQueuedDelay*2/5))
+		require.ErrorIs(t, peer.AcquireSlot(t.Context()), errcode.Overloaded)
+
+		time.AfterFunc(maxQueuedDelay/2, peer.ReleaseSlot)
+		require.Zero(t, fillWindow(maxQueuedDelay*2/5))
+		require.NoError(t, peer.AcquireSlot(t.Context()))
+		require.InDelta(t, 100-3, fillWindow(maxQueuedDelay/100), 1)
+	})
+}
+
+func TestEstimateGrowsUntilAReplyArrivesOrTheCallEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := New(t.Context(), ignoreProbe)
+		peer := table.GetPeer(address)
+		for range 2 {
+			peer.RecordRequest()
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, 2*time.Second, table.EstimateCompletion(address, 0))
+		recordDelays(peer, 0, 1)
+		require.Zero(t, table.EstimateCompletion(address, 0))
+
+		peer.StartCall()
+		peer.RecordRequest()
+		time.Sleep(time.Second)
+		peer.FinishCall()
+		time.Sleep(halfLife)
+		require.Equal(t, time.Second/sampleDivisor/2, table.EstimateCompletion(address, 0))
+	})
+}
+
+func TestEstimateFollowsThePeersRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := New(t.Context(), ignoreProbe)
+		for range 100 {
+			table.GetPeer("fast").RecordBody(1e6, time.Millisecond)
+			table.GetPeer("slow").RecordBody(1e6, 10*time.Millisecond)
+		}
+		require.InEpsilon(t, 2*time.Millisecond, table.EstimateCompletion("fast", 2e6), 0.01)
+		require.InEpsilon(t, 20*time.Millisecond, table.EstimateCompletion("slow", 2e6), 0.01)
+	})
+}
+
+func TestSilenceTimeoutRisesForASlowPeerOrASlowCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := New(t.Context(), ignoreProbe)
+		recordRequests := func(slowCount int) {
+			for index := range 1400 {
+				delay := time.Millisecond
+				if 13-index%14 < slowCount {
+					delay = time.Second
+				}
+				recordDelays(table.GetPeer(strconv.Itoa(index%14)), delay, 1)
+			}
+		}
+		recordRequests(4)
+		require.Equal(t, minSilenceTimeout, table.GetSilenceTimeout("0"))
+		require.Equal(t, maxSilenceTimeout, table.GetSilenceTimeout("13"))
+		recordRequests(14)
+		require.Equal(t, maxSilenceTimeout, table.GetSilenceTimeout("unknown"))
+		time.Sleep(5 * halfLife)
+		require.Equal(t, minSilenceTimeout, table.GetSilenceTimeout("13"))
+	})
+}
+
+func TestOnlyAPeerThatSendsNoByteBecomesSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := New(t.Context(), ignoreProbe)
+		changed := table.Changed()
+		require.True(t, table.Watch("busy"))
+		require.True(t, table.Watch("paused"))
+		require.False(t, table.Watch("paused"), "one probe runs at a time")
+		time.Sleep(minSilenceTimeout - time.Millisecond)
+		table.GetPeer("busy").RecordBytes()
+		<-changed
+		synctest.Wait()
+		require.True(t, table.IsSilent("paused"))
+		require.False(t, table.IsSilent("busy"))
+		require.False(t, table.Watch("busy"), "recent bytes replace a probe")
+
+		changed = table.Changed()
+		table.GetPeer("paused").RecordReply()
+		<-changed
+		require.False(t, table.IsSilent("paused"))
+	})
+}
+
+func TestRefusedProbeIsNoSilenceDurationAndProbesEndWithTheEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var probeCount atomic.Int64
+		table := New(t.Context(), func(context.Context, string) error {
+			probeCount.Add(1)
+			return syscall.ECONNREFUSED
+		})
+		table.Watch(address)
+		time.Sleep(time.Second)
+		require.True(t, table.IsSilent(address))
+		require.Zero(t, table.GetSilenceDuration(address))
+		table.RemoveUnused()
+		table.RemoveUnused()
+		probeCount.Store(0)
+		time.Sleep(time.Minute)
+		require.Zero(t, probeCount.Load())
+	})
+}
