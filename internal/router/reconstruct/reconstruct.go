@@ -52,12 +52,10 @@ type Request struct {
 
 // ReconstructRecord returns the verified needle record. A tombstone on any source is errcode.NotFound.
 func (r *Reconstructor) ReconstructRecord(ctx context.Context, request Request) (*buffer.Buffer, error) {
-	if !request.HasLease {
-		// When an overload has cost a cluster its leases, every read needs a reconstruction, and their ranges
-		// would delay the polls that restore the leases.
-		if err := r.CheckDuration(request, min(int(request.Location.RecordSize), windowBytes), attempt.StallTimeout); err != nil {
-			return nil, errcode.Unavailable.Errorf("reconstruct without a lease: %v", err)
-		}
+	// When an overload has cost a cluster its leases, every read needs a reconstruction, and their ranges would
+	// delay the polls that restore the leases. A few slow sources are no sign of that, so the typical delay decides.
+	if delay := r.config.Planner.Peers.EstimateCompletion("", 0); !request.HasLease && delay > attempt.StallTimeout {
+		return nil, errcode.Unavailable.Errorf("most servers take over %v to reply, which is too busy for a reconstruction without a lease", delay)
 	}
 	// Sources skip their checksums at first, so that they can use sendfile.
 	record, isIntact, err := r.decodeRecord(ctx, request, false)

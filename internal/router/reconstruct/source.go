@@ -68,12 +68,13 @@ func (r *Reconstructor) rankSources(request Request, size int) []attempt.Option[
 	return options
 }
 
-// CheckDuration returns errcode.Overloaded if the 10 fastest sources are not expected to deliver size bytes of
+// CheckDuration returns errcode.Overloaded if the 10 fastest sources are not expected to deliver the record of
 // request within maxDuration. Optional work thus uses only spare capacity. Zero is no limit.
-func (r *Reconstructor) CheckDuration(request Request, size int, maxDuration time.Duration) error {
+func (r *Reconstructor) CheckDuration(request Request, maxDuration time.Duration) error {
 	if maxDuration == 0 {
 		return nil
 	}
+	size := int(request.Location.RecordSize)
 	options := slices.DeleteFunc(r.rankSources(request, size), func(option attempt.Option[source]) bool { return r.config.Planner.Peers.IsSilent(option.Address) })
 	if len(options) < clustermap.DataShardCount {
 		return describeFailure(request, nil)

@@ -75,7 +75,7 @@ func (s *Service) checkOptionalRead(request *protocol.ReadRequest, fetch reconst
 	if err := checkRecordSize(request, int64(fetch.Location.RecordSize)); err != nil || len(fetch.View.Placement.Replicas) > 0 {
 		return err
 	}
-	return s.reconstructor.CheckDuration(fetch, int(fetch.Location.RecordSize), request.MaxDuration)
+	return s.reconstructor.CheckDuration(fetch, request.MaxDuration)
 }
 
 // readWithoutLease uses neither the cache nor another read's reconstruction: the journals of 10 members
