@@ -91,6 +91,7 @@ func New(n *node.Node, members Membership, replicas Replicas, shards Shards, con
 
 	protocol.Read.Handle(n.Server, s.handleRead)
 	protocol.ReadRange.Handle(n.Server, s.handleReadRange)
+	protocol.SumRanges.Handle(n.Server, s.handleSumRanges)
 	handlePhotoMethod(s, protocol.Stat, s.statPhoto)
 	handlePhotoMethod(s, protocol.HasTombstone, func(_ context.Context, id photoid.ID) (*bool, error) { return new(members.IsDeleted(id)), nil })
 	handlePhotoMethod(s, protocol.Delete, s.deletePhoto)
