@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// While a server is down, each group waits 2 seconds for leases. These limits then allow 16,000 deletes per second.
+	// While a server is down, each group waits 2 seconds for leases. These limits then allow 32,000 deletes per second.
 	maxDeleteGroupSize  = 1000
-	maxDeleteGroupCount = 32
+	maxDeleteGroupCount = 64
 	// maxGroupDelay is the time for which an ID waits for further input.
 	maxGroupDelay = 100 * time.Millisecond
 )

@@ -103,7 +103,11 @@ func (v *volume) sendUpload(server *localcluster.Node, content []byte) (client.I
 func (v *volume) sendDelete(server *localcluster.Node, photo *harness.Photo) error {
 	ctx, cancel := context.WithTimeout(v.T.Context(), harness.Timeout)
 	defer cancel()
-	_, err := protocol.Delete.Call(ctx, v.connections, transport.Peer{Address: server.Address}, &protocol.PhotoRequest{ID: decodeID(photo)})
+	request := &protocol.DeleteBatchRequest{IDs: []photoid.ID{decodeID(photo)}}
+	response, err := protocol.DeleteBatch.Call(ctx, v.connections, transport.Peer{Address: server.Address}, request)
+	if err == nil && response.Errors[0] != nil {
+		return response.Errors[0]
+	}
 	return err
 }
 

@@ -51,7 +51,7 @@ func TestMalformedClientRequestsCauseNoPanicAndNoDamage(t *testing.T) {
 		protocol.ReadRange.ID:        protocol.ReadRangeRequest{ID: id, Location: *location, Verify: true},
 		protocol.Stat.ID:             protocol.PhotoRequest{ID: id},
 		protocol.ReportCorruption.ID: protocol.PhotoRequest{ID: id},
-		protocol.Delete.ID:           protocol.PhotoRequest{ID: photoid.ID{Volume: id.Volume, Key: id.Key, Checksum: id.Checksum}},
+		protocol.DeleteBatch.ID:      protocol.DeleteBatchRequest{IDs: []photoid.ID{{Volume: id.Volume, Key: id.Key, Checksum: id.Checksum}}},
 		protocol.Upload.ID:           protocol.UploadRequest{Volume: id.Volume, ContentType: "image/png"},
 		protocol.CancelUpload.ID:     protocol.CancelUploadRequest{ID: photoid.ID{Volume: id.Volume, Checksum: id.Checksum}, RecordSize: 1},
 		protocol.Lookup.ID:           protocol.LookupRequest{Volume: id.Volume},

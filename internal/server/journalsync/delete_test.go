@@ -1,7 +1,9 @@
 package journalsync
 
 import (
+	"context"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 )
 
@@ -92,4 +95,29 @@ func TestBatchesOfAllVolumesShareTheCallsToAMember(t *testing.T) {
 	}, 20*time.Second, time.Millisecond)
 	stopServers(coordinator)
 	require.LessOrEqual(t, countCalls(), 1+maxPollCount)
+}
+
+func TestHungVolumeFailsNoDeleteThatSharesItsCalls(t *testing.T) {
+	const hungVolume = testVolume + 1
+	c := startParallelTest(t)
+	healthy := c.placement
+	c.commitEpoch(func(placement *clustermap.Placement) { placement.Volume = hungVolume })
+	c.waitForLeases(c.tables[:clustermap.ShardCount]...)
+	isHung := func(request protocol.TombstoneRequest) bool { return request.Route.Placement.Volume == hungVolume }
+	for _, table := range c.tables[9:] {
+		protocol.StoreTombstones.Handle(table.node.Server, func(ctx context.Context, call *transport.Call, requests *[]protocol.TombstoneRequest) (*[]protocol.TombstoneResult, error) {
+			if slices.ContainsFunc(*requests, isHung) {
+				<-t.Context().Done()
+			}
+			return table.handleStoreTombstones(ctx, call, requests)
+		})
+	}
+	d := c.tables[0].deletes
+	d.mutex.Lock()
+	failing, succeeding := d.addDelete(c.placement, lease.DeleteTarget{ID: photoid.ID{Volume: hungVolume}}), d.addDelete(healthy, lease.DeleteTarget{ID: testPhoto})
+	d.mutex.Unlock()
+	<-failing.done
+	require.ErrorIs(t, failing.err, errcode.Unavailable)
+	<-succeeding.done
+	require.NoError(t, succeeding.err)
 }

@@ -90,8 +90,9 @@ func TestCoordinatorWithCorruptIndexAsksOtherMembers(t *testing.T) {
 	f := newFixture(t)
 	f.coordinator.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })
 	require.NoError(t, f.requestReconstruction(t.Context()))
-	_, err := protocol.Delete.Call(t.Context(), f.Master.Client, f.Master.GetPeer(f.coordinator.Node.ID), &protocol.PhotoRequest{ID: f.id})
+	response, err := f.requestDeletes(t.Context(), f.id)
 	require.NoError(t, err)
+	require.Nil(t, response.Errors[0])
 
 	f.id.Cookie++
 	require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound)
@@ -99,6 +100,32 @@ func TestCoordinatorWithCorruptIndexAsksOtherMembers(t *testing.T) {
 		server.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })
 	}
 	require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.Unavailable, "no index proves absence")
+}
+
+func (f *fixture) requestDeletes(ctx context.Context, ids ...photoid.ID) (*protocol.DeleteBatchResponse, error) {
+	return protocol.DeleteBatch.Call(ctx, f.Master.Client, f.Master.GetPeer(f.coordinator.Node.ID), &protocol.DeleteBatchRequest{IDs: ids})
+}
+
+func TestBatchStoresTombstonesOnlyForPhotosThatExist(t *testing.T) {
+	f := newFixture(t)
+	ids := slices.Repeat([]photoid.ID{f.id}, protocol.MaxDeleteBatchSize)
+	for _, invalid := range [][]photoid.ID{nil, append(ids, f.id), {f.id, {Volume: f.id.Volume + 1}}} {
+		_, err := f.requestDeletes(t.Context(), invalid...)
+		require.ErrorIs(t, err, errcode.InvalidArgument)
+	}
+	require.Empty(t, f.coordinator.GetState().Tombstones)
+
+	const storedIndex = 100
+	for index := range ids {
+		ids[index].Cookie += uint64(index - storedIndex)
+	}
+	response, err := f.requestDeletes(t.Context(), ids...)
+	require.NoError(t, err)
+	require.Nil(t, response.Errors[storedIndex])
+	for _, err := range slices.Delete(response.Errors, storedIndex, storedIndex+1) {
+		require.ErrorIs(t, err, errcode.NotFound)
+	}
+	require.Equal(t, map[photoid.ID]bool{f.id: true}, f.coordinator.GetState().Tombstones)
 }
 
 func TestLocalTombstoneDoesNotAnswerADelete(t *testing.T) {
