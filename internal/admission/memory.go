@@ -12,7 +12,7 @@ import (
 )
 
 // Pool is a use of memory. A request that holds memory of one pool waits for memory of later pools, on any server.
-// Each pool has a guaranteed share of at least the maximum photo size, so no pool can lock out another.
+// Each pool of requests has a guaranteed share of at least the maximum photo size, so no pool can lock out another.
 type Pool int
 
 const (
@@ -24,6 +24,8 @@ const (
 	UploadPool
 	// ReconstructionPool holds the ranges and the output of reconstructions.
 	ReconstructionPool
+	// JobPool holds the stripes of seals, repairs and moves. It has no share, but one job can always run.
+	JobPool
 	// PeerPool holds the request bodies of other nodes, and the ranges that are sent to them.
 	PeerPool
 	poolCount
@@ -74,7 +76,7 @@ type memoryWaiter struct {
 func (m *memoryLimit) getFreeBytes(used poolSizes, pool Pool) int64 {
 	freeBytes := m.size
 	for other, usedBytes := range used {
-		if Pool(other) != pool {
+		if Pool(other) != pool && Pool(other) != JobPool {
 			usedBytes = max(usedBytes, m.size/shareCount)
 		}
 		freeBytes -= usedBytes
@@ -85,7 +87,10 @@ func (m *memoryLimit) getFreeBytes(used poolSizes, pool Pool) int64 {
 // getRequiredFreeBytes returns the free bytes with which r may grow to size. They include a headroom that rises with
 // size, to half a share for the largest photo, so that no size locks out a smaller one. A pool's only user needs none.
 func (m *memoryLimit) getRequiredFreeBytes(r *Reservation, size int64) int64 {
-	if m.used[r.pool] == r.size {
+	switch isOnlyUser := m.used[r.pool] == r.size; {
+	case isOnlyUser && r.pool == JobPool:
+		return math.MinInt64
+	case isOnlyUser:
 		return size - r.size
 	}
 	return size - r.size + int64(math.Sqrt(float64(size)*float64(m.size/shareCount))/2)

@@ -17,6 +17,8 @@ const (
 	largestSize  = 64<<20 + 100
 )
 
+var requestPools = []Pool{DownloadPool, ReplyPool, UploadPool, ReconstructionPool, PeerPool}
+
 // fillPool reserves size bytes until that would wait.
 func fillPool(t *testing.T, controller *Controller, pool Pool, size int64) (held []*Reservation) {
 	ctx, cancel := context.WithCancel(t.Context())
@@ -50,7 +52,7 @@ func TestNoPoolOrSizeLocksOutAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller, totalSize := New(Config{}), int64(0)
 		for _, size := range []int64{largestSize, 4 << 20, ordinarySize} {
-			for pool := range poolCount {
+			for _, pool := range requestPools {
 				held := fillPool(t, controller, pool, size)
 				totalSize += size * int64(len(held))
 				if size == largestSize {
@@ -61,6 +63,18 @@ func TestNoPoolOrSizeLocksOutAnother(t *testing.T) {
 			}
 		}
 		require.LessOrEqual(t, totalSize, int64(minMemoryLimit))
+		time.Sleep(evictionInterval)
+	})
+}
+
+func TestOneJobRunsWhileRequestsHoldAllMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const jobSize = 42 << 20
+		controller := New(Config{})
+		require.Less(t, len(fillPool(t, New(Config{}), JobPool, jobSize))*jobSize, minMemoryLimit/2)
+		fillPool(t, controller, DownloadPool, ordinarySize)
+		require.Len(t, fillPool(t, controller, JobPool, jobSize), 1)
+		require.NotEmpty(t, fillPool(t, controller, UploadPool, ordinarySize))
 		time.Sleep(evictionInterval)
 	})
 }
@@ -144,7 +158,7 @@ func TestReconnectingStalledClientsFailNoOrdinaryRequest(t *testing.T) {
 					})
 				}
 				var requestCount atomic.Int64
-				for pool := range poolCount {
+				for _, pool := range requestPools {
 					measured := offerLoad(100, 3*time.Second, func() error {
 						reservation := controller.NewReservation(pool)
 						defer reservation.Release()

@@ -8,12 +8,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
@@ -66,6 +68,14 @@ type output struct {
 func (e *execution) installShards(ctx context.Context, out *output) (err error) {
 	if len(e.job.Targets) == 0 {
 		return errcode.InvalidArgument.Errorf("job %d has no targets", e.job.ID)
+	}
+	reservation := e.node.Admission.NewReservation(admission.JobPool)
+	defer reservation.Release()
+	// A job has no deadline, so it repeats a wait that has timed out.
+	for reservation.GrowTo(ctx, maxStripesInFlight*clustermap.ShardCount*shard.ChunkSize) != nil {
+		if !wait.Sleep(ctx, admission.TargetDelay) {
+			return ctx.Err()
+		}
 	}
 	e.progress.DoneBytes.Store(0)
 	e.progress.TotalBytes.Store(0)
