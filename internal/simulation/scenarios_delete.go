@@ -3,7 +3,6 @@ package simulation
 import (
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 )
 
@@ -57,9 +56,10 @@ func runDeletesBehindAStartedBatch(s *simulation) {
 	s.readFromAll()
 	s.driver.sleep(settleDuration)
 	s.isolateAddresses(staleMember, allTraffic)
-	for _, key := range []photoid.Key{2, 3, 1} {
-		s.startDelete(s.hosts[0], key)
-	}
+	s.startDelete(s.hosts[0], 2)
+	s.startDelete(s.hosts[0], 3)
+	s.driver.sleep(settleDuration)
+	s.startDelete(s.hosts[0], 2)
 	s.requireProgress("the deletes are not acknowledged", func() bool { return s.history.deleted == newPhotoSet(1)|newPhotoSet(2)|newPhotoSet(3) })
 }
 
