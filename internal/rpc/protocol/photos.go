@@ -22,8 +22,6 @@ var (
 	// Upload takes the content as its body, and is answered by the volume's primary. A volume that is full,
 	// frozen or waiting for its members is errcode.Conflict.
 	Upload = transport.Method[UploadRequest, UploadResponse]{ID: 2, Name: "Upload", Scope: auth.ScopeUpload}
-	// Delete makes any member coordinate a delete. A photo that was never stored is errcode.NotFound.
-	Delete = transport.Method[PhotoRequest, Empty]{ID: 3, Name: "Delete", Scope: auth.ScopeWrite}
 	// Stat looks a photo up in the member's own index or log. It checks neither the journal nor the
 	// lease, so success does not prove that the photo is undeleted.
 	Stat = transport.Method[PhotoRequest, NeedleLocation]{ID: 4, Name: "Stat", Scope: auth.ScopeShards}

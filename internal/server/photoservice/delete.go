@@ -32,14 +32,6 @@ type existenceCheck struct {
 	err        error
 }
 
-func (s *Service) deletePhoto(ctx context.Context, id photoid.ID) (*protocol.Empty, error) {
-	errs, err := s.deletePhotos(ctx, []photoid.ID{id})
-	if err != nil {
-		return nil, err
-	}
-	return nil, errs[0]
-}
-
 func (s *Service) handleDeleteBatch(ctx context.Context, _ *transport.Call, request *protocol.DeleteBatchRequest) (*protocol.DeleteBatchResponse, error) {
 	ids := request.IDs
 	if len(ids) == 0 || len(ids) > protocol.MaxDeleteBatchSize || slices.ContainsFunc(ids, func(id photoid.ID) bool { return id.Volume != ids[0].Volume }) {

@@ -94,7 +94,6 @@ func New(n *node.Node, members Membership, replicas Replicas, shards Shards, con
 	protocol.SumRanges.Handle(n.Server, s.handleSumRanges)
 	handlePhotoMethod(s, protocol.Stat, s.statPhoto)
 	handlePhotoMethod(s, protocol.HasTombstone, func(_ context.Context, id photoid.ID) (*bool, error) { return new(members.IsDeleted(id)), nil })
-	handlePhotoMethod(s, protocol.Delete, s.deletePhoto)
 	protocol.DeleteBatch.Handle(n.Server, s.handleDeleteBatch)
 	handlePhotoMethod(s, protocol.ReportCorruption, s.verifyPhoto)
 	return s, nil

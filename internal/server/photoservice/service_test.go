@@ -214,7 +214,8 @@ func TestRepeatedDeleteTakesEffectIfOnlyAPeerHasTheTombstone(t *testing.T) {
 			f.addTombstones(server)
 		}
 	}
-	_, err := protocol.Delete.Call(t.Context(), f.Master.Client, f.Master.GetPeer(f.coordinator.Node.ID), &protocol.PhotoRequest{ID: f.id})
-	assert.NoError(t, err)
+	response, err := f.requestDeletes(t.Context(), f.id)
+	require.NoError(t, err)
+	assert.Nil(t, response.Errors[0])
 	require.True(t, f.coordinator.GetState().Tombstones[f.id], "the delete has not taken effect")
 }
