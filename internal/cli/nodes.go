@@ -26,6 +26,8 @@ type nodeFlags struct {
 	requireReadToken  bool
 	insecureCleartext bool
 	logLevel          slog.Level
+	// isCertificateOptional is set in a gateway, which no node calls.
+	isCertificateOptional bool
 }
 
 func addNodeFlags(flags *pflag.FlagSet) *nodeFlags {
@@ -44,7 +46,7 @@ func (f *nodeFlags) loadSecurity() (security transport.Security, err error) {
 	if f.requireReadToken && f.keyFile == "" {
 		return security, errcode.InvalidArgument.Errorf("--require-read-token needs --key-file")
 	}
-	if f.tlsFiles.CA != "" && f.tlsFiles.Certificate == "" {
+	if f.tlsFiles.CA != "" && f.tlsFiles.Certificate == "" && !f.isCertificateOptional {
 		return security, errcode.InvalidArgument.Errorf("--tls-ca on a node needs --tls-cert and --tls-key")
 	}
 	if f.keyFile != "" {
@@ -82,8 +84,12 @@ func addMasterTuningFlags(flags *pflag.FlagSet, config *master.Config, defaultVo
 func addServerTuningFlags(flags *pflag.FlagSet, config *server.Config) {
 	addSizeFlag(flags, &config.MaxPhotoSize, "max-photo-size", server.DefaultMaxPhotoSize, "largest accepted upload")
 	addSizeFlag(flags, &config.ReconstructionCacheSize, "reconstruction-cache-size", server.DefaultReconstructionCacheSize, "memory for reconstructed photos on each server")
-	addDurationFlag(flags, &config.CacheMaxAge, "cache-max-age", 0, "time for which HTTP caches may serve a photo, even a deleted one, without revalidation")
-	flags.Var((*originListValue)(&config.CORSOrigins), "cors-origins", "web origins whose pages may call the photo API, such as https://photos.example.com, or *")
+	addHTTPReadFlags(flags, &config.CacheMaxAge, &config.CORSOrigins)
+}
+
+func addHTTPReadFlags(flags *pflag.FlagSet, cacheMaxAge *time.Duration, origins *[]string) {
+	addDurationFlag(flags, cacheMaxAge, "cache-max-age", 0, "time for which HTTP caches may serve a photo, even a deleted one, without revalidation")
+	flags.Var((*originListValue)(origins), "cors-origins", "web origins whose pages may call the photo API, such as https://photos.example.com, or *")
 }
 
 func newMasterCommand(output *printer) *cobra.Command {

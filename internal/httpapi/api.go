@@ -44,7 +44,9 @@ type Store interface {
 
 // Config configures the photo API.
 type Config struct {
-	Store        Store
+	Store Store
+	// IsReadOnly refuses uploads, deletes and placements.
+	IsReadOnly   bool
 	Authorize    func(*http.Request, auth.Scope) error
 	Admission    *admission.Controller
 	MaxPhotoSize int64
@@ -81,8 +83,17 @@ func Register(mux *http.ServeMux, config Config) {
 			Help: "Photo API requests that failed, by error class.",
 		}, []string{"operation", "code"}),
 	}
-	mux.Handle("POST "+photosPath, api.wrapHandler("upload", auth.ScopeUpload, api.handleUpload))
 	mux.Handle("GET "+photoPath, api.wrapHandler(readOperation, auth.ScopeRead, withPhotoID(api.handleRead)))
+	if config.IsReadOnly {
+		rejectOtherMethods(mux, photoPath, "GET, HEAD")
+		for _, path := range []string{photosPath, deletesPath, placementPath} {
+			mux.HandleFunc(path, func(writer http.ResponseWriter, _ *http.Request) {
+				WriteJSON(writer, http.StatusForbidden, errorResponse{"read_only", "a gateway only reads photos; send this request to a server"})
+			})
+		}
+		return
+	}
+	mux.Handle("POST "+photosPath, api.wrapHandler("upload", auth.ScopeUpload, api.handleUpload))
 	mux.Handle("DELETE "+photoPath, api.wrapHandler("delete", auth.ScopeWrite, withPhotoID(api.handleDelete)))
 	mux.Handle("POST "+deletesPath, api.wrapHandler("delete_batch", auth.ScopeWrite, api.handleDeletes))
 	mux.Handle("GET "+placementPath, api.wrapHandler("locate", auth.ScopeRead, withPhotoID(api.handleLocate)))

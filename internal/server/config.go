@@ -60,8 +60,7 @@ func (c *Config) normalize() error {
 	return nil
 }
 
-// GetMemoryBound returns the memory in bytes within which the garbage collector should keep the server. Buffers are
-// up to a quarter larger than their reservations, and as much again is left for connections, jobs and garbage.
+// GetMemoryBound returns the memory in bytes within which the garbage collector should keep the server.
 func (c *Config) GetMemoryBound() int64 {
-	return admission.GetMemoryLimit(c.MaxPhotoSize)*3/2 + c.ReconstructionCacheSize
+	return admission.GetProcessMemoryBound(c.MaxPhotoSize) + c.ReconstructionCacheSize
 }

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,9 +32,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
-
-// drainTimeout bounds the wait for requests in flight at shutdown.
-const drainTimeout = 10 * time.Second
 
 type server struct {
 	*node.Node
@@ -202,12 +198,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 	case failure = <-failures:
 	case <-ctx.Done():
 	}
-	s.Logger.Info("draining requests")
-	drainCtx, cancel := context.WithTimeout(loopCtx, drainTimeout)
-	defer cancel()
-	if err := s.Server.Shutdown(drainCtx); err != nil {
-		s.Logger.Warn("requests were still in flight at the drain timeout", "timeout", drainTimeout, "error", err)
-	}
+	s.Server.Drain()
 	return failure
 }
 

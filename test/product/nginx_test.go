@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,15 +35,14 @@ type nginxProxy struct {
 }
 
 // startNginx runs the shipped configuration with only its addresses and paths replaced.
-func startNginx(t *testing.T, upstreamAddresses ...string) *nginxProxy {
+func startNginx(t *testing.T, upstreamAddress string) *nginxProxy {
 	port, reservation, err := localcluster.ReservePortBlock()
 	require.NoError(t, err)
 	t.Cleanup(func() { reservation.Close() })
 	proxy := &nginxProxy{t: t, address: fmt.Sprintf("127.0.0.1:%d", port), directory: t.TempDir()}
 
-	configuration := regexp.MustCompile(`(\s+server 127\.0\.0\.1:\d+;)+`).ReplaceAllString(
-		readText(t, repositoryRoot, "deploy/nginx/bellstore.conf"), " server "+strings.Join(upstreamAddresses, "; server ")+";")
-	configuration = strings.NewReplacer("listen 8080", "listen "+proxy.address,
+	configuration := readText(t, repositoryRoot, "deploy/nginx/bellstore.conf")
+	configuration = strings.NewReplacer("127.0.0.1:9380", upstreamAddress, "listen 8080", "listen "+proxy.address,
 		"/run/", proxy.directory+"/", "/var/cache", proxy.directory, "/var/log/nginx", proxy.directory).Replace(configuration)
 	configurationPath, logPath := filepath.Join(proxy.directory, "nginx.conf"), filepath.Join(proxy.directory, "stderr.log")
 	require.NoError(t, os.WriteFile(configurationPath, fmt.Appendf(nil, nginxTemplate, configuration), 0o644))
@@ -86,7 +84,8 @@ func TestNginxNeverServesDeletedPhoto(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, localcluster.Config{})
 	servers := cluster.Servers()
-	proxy := startNginx(t, servers[0].Address, servers[1].Address, servers[2].Address)
+	gateway, gatewayProcess := startGateway(t, cluster)
+	proxy := startNginx(t, gateway.Address)
 	content := harness.GenerateContent(2 << 20)
 	id, err := cluster.Client.Put(t.Context(), content, "image/jpeg")
 	require.NoError(t, err)
@@ -122,7 +121,7 @@ func TestNginxNeverServesDeletedPhoto(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { return !proxy.hasCachedBytes(content) }, harness.Timeout, pollInterval, "the cache keeps a deleted photo that is still requested")
 	proxy.checkRequest(http.StatusForbidden, http.MethodGet, "/metrics", nil, nil)
-	cluster.Apply(cluster.Kill, servers[:3]...)
+	require.NoError(t, gatewayProcess.Kill())
 	proxy.checkRequest(http.StatusBadGateway, http.MethodGet, path, nil, nil)
 	for _, logName := range []string{"bellstore-access.log", "bellstore-error.log", "stderr.log"} {
 		assert.NotContains(t, readText(t, proxy.directory, logName), filepath.Base(path))

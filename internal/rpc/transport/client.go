@@ -26,6 +26,8 @@ const (
 type ClientConfig struct {
 	Security
 	Token string
+	// WithholdsKey makes a client with Keys anonymous. It uses them only to authenticate the nodes in TLS.
+	WithholdsKey bool
 	// GetCluster is set in a node. A client without it has no cluster until PinCluster.
 	GetCluster ClusterFunc
 	// CheckBoot, if set, refuses the reply of a server whose process has been superseded.

@@ -41,7 +41,7 @@ func (c *connection) getChannelBinding() ([]byte, error) {
 }
 
 func (c *clientConnection) authenticate(ctx context.Context, config ClientConfig) error {
-	if config.Keys != nil {
+	if config.Keys != nil && !config.WithholdsKey {
 		return c.proveKey(ctx, config.Keys)
 	}
 	if config.Token == "" {

@@ -27,6 +27,8 @@ const (
 	idleTimeout       = 4 * expiryInterval
 	maxHTTPHeaderSize = 32 << 10
 	acceptRetryDelay  = 20 * time.Millisecond
+	// shutdownTimeout bounds the wait of Drain for requests in flight.
+	shutdownTimeout   = 10 * time.Second
 	drainPollInterval = 5 * time.Millisecond
 )
 
@@ -186,4 +188,14 @@ func (s *Server) Shutdown(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// Drain is Shutdown for a process that is exiting.
+func (s *Server) Drain() {
+	s.config.Logger.Info("draining requests")
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if err := s.Shutdown(ctx); err != nil {
+		s.config.Logger.Warn("requests were still in flight at the drain timeout", "timeout", shutdownTimeout, "error", err)
+	}
 }

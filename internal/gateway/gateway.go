@@ -1,0 +1,124 @@
+// Package gateway serves the HTTP read API from a stateless process that reads as the Go client does. See docs/gateway.md.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/httpapi"
+	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const bootstrapRetryDelay = time.Second
+
+// Config configures a gateway.
+type Config struct {
+	Listen string
+	// Endpoints lists the addresses of masters or servers.
+	Endpoints []string
+	// Security applies to the listener and to the calls to the nodes. Its TLS may lack a certificate.
+	Security transport.Security
+	// Token authorizes the reads of a gateway without Security.Keys.
+	Token            string
+	RequireReadToken bool
+	// MaxPhotoSize is that of the servers, in bytes. It sizes the memory for photos.
+	MaxPhotoSize int64
+	CacheMaxAge  time.Duration
+	// CORSOrigins is a result of httpapi.ParseOrigins.
+	CORSOrigins []string
+	Logger      *slog.Logger
+}
+
+// GetMemoryBound returns the memory in bytes within which the garbage collector should keep the gateway.
+func (c *Config) GetMemoryBound() int64 { return admission.GetProcessMemoryBound(c.MaxPhotoSize) }
+
+// Run serves until ctx ends, then drains the requests in flight.
+func Run(ctx context.Context, config Config) error {
+	if config.Token != "" && config.Security.Keys != nil {
+		return errcode.InvalidArgument.Errorf("a gateway takes a token or a cluster key, not both: unset --token or BELLSTORE_TOKEN")
+	}
+	listenerSecurity := config.Security
+	if listenerSecurity.TLS != nil && len(listenerSecurity.TLS.Certificates) == 0 {
+		listenerSecurity.TLS = nil
+	}
+	listener, err := transport.Listen(config.Listen, listenerSecurity)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	address, err := transport.GetAdvertisedAddress(listener, config.Listen, "")
+	if err != nil {
+		return err
+	}
+	// A gateway that checks no tokens must not lend its key to its callers, because the nodes may require tokens.
+	client := transport.NewClient(transport.ClientConfig{Security: config.Security, Token: config.Token, WithholdsKey: !config.RequireReadToken})
+	defer client.Close()
+	controller := admission.New(admission.Config{MemoryLimit: admission.GetMemoryLimit(config.MaxPhotoSize)})
+	g := &gateway{
+		config: config, controller: controller,
+		reader: router.New(router.Config{Transport: client, Admission: controller, Bootstrap: func() []string { return config.Endpoints }}),
+		server: transport.NewServer(transport.ServerConfig{
+			Security: listenerSecurity, Address: address, RequireReadToken: config.RequireReadToken, Admission: controller, Logger: config.Logger,
+		}),
+	}
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	loops.Go(func() { g.waitForCluster(ctx) })
+	loops.Go(func() {
+		<-ctx.Done()
+		g.server.Drain()
+	})
+	config.Logger.Info("gateway started", "address", address)
+	return g.server.Serve(listener, g.newHTTPHandler(listenerSecurity))
+}
+
+type gateway struct {
+	config     Config
+	controller *admission.Controller
+	reader     *router.Reader
+	server     *transport.Server
+	isReady    atomic.Bool
+}
+
+// waitForCluster sets g.isReady once the reader knows the servers, from when on it needs no master.
+func (g *gateway) waitForCluster(ctx context.Context) {
+	for {
+		err := g.reader.FetchServers(ctx)
+		if g.isReady.Store(err == nil); err == nil || errors.Is(err, context.Canceled) {
+			return
+		}
+		g.config.Logger.Warn("cannot list the servers", "endpoints", g.config.Endpoints, "error", err)
+		if !wait.Sleep(ctx, bootstrapRetryDelay) {
+			return
+		}
+	}
+}
+
+func (g *gateway) newHTTPHandler(security transport.Security) http.Handler {
+	registry := prometheus.NewRegistry()
+	mux := httpapi.NewMux(registry, g.isReady.Load)
+	httpapi.RegisterCertificateExpiry(registry, security.GetSecondsUntilExpiry)
+	httpapi.Register(mux, httpapi.Config{
+		Store:       g.reader,
+		IsReadOnly:  true,
+		Authorize:   g.server.AuthorizeHTTP,
+		Admission:   g.controller,
+		CacheMaxAge: g.config.CacheMaxAge,
+		Logger:      g.config.Logger,
+		Metrics:     registry,
+	})
+	return httpapi.AllowOrigins(mux, g.config.CORSOrigins)
+}
