@@ -10,8 +10,9 @@ import (
 const (
 	// MaxLoadSize bounds the time for which one read of a large photo occupies the device.
 	MaxLoadSize = 2 << 20
-	// jobReadaheadSize lets several small steps of a job share one operation of the device.
-	jobReadaheadSize = 1 << 20
+	// jobReadaheadSize lets several small steps of a job share one operation of the device. It is under the
+	// 254 pages at which a virtio disk splits a request.
+	jobReadaheadSize = 896 << 10
 )
 
 // Section is a byte range of an open file. Reading it fails if the file is closed first.
