@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
@@ -38,7 +39,7 @@ func openFile(path string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &osFile{File: file, scheduler: getScheduler(file.Stat())}, nil
+	return &osFile{File: file, scheduler: getScheduler(file.Stat()), jobLoad: semaphore.NewWeighted(1)}, nil
 }
 
 func (osFS) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
@@ -120,6 +121,8 @@ type osFile struct {
 	scheduler *ioscheduler.Scheduler
 	// loadCount is the number of calls of Load that are waiting for the device.
 	loadCount atomic.Int32
+	// jobLoad is held by the one step of a job that loads a range.
+	jobLoad *semaphore.Weighted
 }
 
 // callDirect opens a second descriptor, because O_DIRECT on the first would apply to concurrent reads.

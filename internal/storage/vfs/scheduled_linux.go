@@ -54,15 +54,19 @@ func (f *osFile) Load(ctx context.Context, class ioscheduler.Class, offset, leng
 	if length == 0 || f.isCached(offset, length) {
 		return nil
 	}
-	return f.scheduler.Run(ctx, class, func() error {
-		loadSize := length
-		if class.IsJob() {
-			// Another step of the job may have read ahead while this one waited.
-			if f.isCached(offset, length) {
-				return nil
-			}
-			loadSize = max(length, jobReadaheadSize)
+	loadSize := length
+	if class.IsJob() {
+		// Consecutive steps miss together. The first reads ahead for the others, which then use none of the job's share.
+		if err := f.jobLoad.Acquire(ctx, 1); err != nil {
+			return err
 		}
+		defer f.jobLoad.Release(1)
+		if f.isCached(offset, length) {
+			return nil
+		}
+		loadSize = max(length, jobReadaheadSize)
+	}
+	return f.scheduler.Run(ctx, class, func() error {
 		f.loadCount.Add(1)
 		defer f.loadCount.Add(-1)
 		// The hint reads exactly the range, with one request if it is contiguous. Without it, the kernel
