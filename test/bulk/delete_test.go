@@ -30,7 +30,9 @@ func TestBatchInterfacesDeleteExactlyTheirPhotosWithAMemberPaused(t *testing.T) 
 	paused := cluster.ListMembers(kept)[0]
 	live := cluster.ListServersExcept(paused)
 	cluster.Apply(cluster.Pause, paused)
-	takePhotos := func(start int) []*harness.Photo { return append(sealed[start:start+40:start+40], writable[start:start+40]...) }
+	takePhotos := func(start int) []*harness.Photo {
+		return append(sealed[start:start+40:start+40], writable[start:start+40]...)
+	}
 
 	photos := takePhotos(1)
 	unknownID, err := client.ParseID(wrongID.String())

@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
 // maxPollCount bounds the polls among the calls to a silent member.
@@ -78,23 +79,28 @@ func TestOnlyAMemberThatHasNotConfirmedGetsARepeatAtOnce(t *testing.T) {
 
 func TestBatchesOfAllVolumesShareTheCallsToAMember(t *testing.T) {
 	const volumeCount, deleteCount = 30, 100
-	coordinator, countCalls := startWithSilentMember(t)
+	c, calls := startParallelTest(t), make(chan []protocol.TombstoneRequest)
+	protocol.StoreTombstones.Handle(c.tables[1].node.Server, func(_ context.Context, _ *transport.Call, requests *[]protocol.TombstoneRequest) (*[]protocol.TombstoneResult, error) {
+		select {
+		case calls <- *requests:
+		case <-t.Context().Done():
+		}
+		return nil, errClosed
+	})
 	// The queue is locked, so that every batch is complete when the first starts.
-	d := coordinator.deletes
+	d := c.tables[0].deletes
 	d.mutex.Lock()
 	for volume := range clustermap.VolumeID(volumeCount) {
-		placement := new(*coordinator.GetPlacement(testVolume))
-		placement.Volume = testVolume + 1 + volume
+		placement := new(*c.placement)
+		placement.Volume += volume
 		for key := range photoid.Key(deleteCount) {
 			d.addDelete(placement, lease.DeleteTarget{ID: photoid.ID{Volume: placement.Volume, Key: key}})
 		}
 	}
 	d.mutex.Unlock()
-	require.Eventually(t, func() bool {
-		return coordinator.IsDeleted(photoid.ID{Volume: testVolume + volumeCount, Key: deleteCount - 1})
-	}, 20*time.Second, time.Millisecond)
-	stopServers(coordinator)
-	require.LessOrEqual(t, countCalls(), 1+maxPollCount)
+	requests := <-calls
+	require.Len(t, requests, volumeCount)
+	require.Len(t, requests[0].Tombstones, deleteCount*tombstone.EncodedSize)
 }
 
 func TestHungVolumeFailsNoDeleteThatSharesItsCalls(t *testing.T) {
