@@ -50,9 +50,9 @@ const (
 var (
 	// selfMeasures compare bellstore with itself.
 	selfMeasures = []string{measureHealthyP99, measureOverload, measureScrubP99, measureSealP99, measureRepairP99, measureBadDayKilled, measureBadDayPaused}
-	peerMeasures = []string{measureUpload, measureReplicated, measureSeal, measureHealthy, measureHTTP, measureDegraded, measureRepair, measureBadDay}
+	peerMeasures = []string{measureUpload, measureReplicated, measureSeal, measureHealthy, measureHTTP, measureGateway, measureDegraded, measureRepair, measureBadDay}
 	// AllMeasures lists the groups of measures, and then every measure.
-	AllMeasures = slices.Concat([]string{PeerGroup, selfGroup}, peerMeasures, []string{measureGateway}, selfMeasures)
+	AllMeasures = slices.Concat([]string{PeerGroup, selfGroup}, peerMeasures, selfMeasures)
 	// AllPopularities lists the distributions under which each read measure runs.
 	AllPopularities = []string{workload.Uniform, workload.Zipf}
 

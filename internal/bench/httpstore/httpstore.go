@@ -40,7 +40,7 @@ type Config struct {
 	// DialContext, if set, opens the connections, and adds TLS where they need it.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
 	// ReadFailoverTimeout, unless zero, is the time without a response header after which a GET
-	// request goes to another server.
+	// request goes to another server, if there is one.
 	ReadFailoverTimeout time.Duration
 }
 
@@ -157,7 +157,7 @@ func (c *Client) sendTo(ctx context.Context, address string, request Request, co
 		httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
 	}
 	transport := c.writeTransport
-	if request.Method == http.MethodGet {
+	if request.Method == http.MethodGet && len(request.Addresses) > 1 {
 		transport = c.readTransport
 	}
 	response, err := transport.RoundTrip(httpRequest)

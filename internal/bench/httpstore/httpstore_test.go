@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -95,4 +96,17 @@ func TestFailedServerIsAvoided(t *testing.T) {
 		require.NoError(t, client.Call(t.Context(), request, nil))
 	}
 	assert.EqualValues(t, 1, attemptCount.Load())
+}
+
+func TestReadOfTheOnlyServerOutlastsTheFailoverTimeout(t *testing.T) {
+	content, read := generatePhoto(t)
+	client := NewClient(Config{ReadFailoverTimeout: time.Millisecond})
+	defer client.Close()
+	address := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		time.Sleep(100 * time.Millisecond)
+		_, _ = writer.Write(content)
+	})
+	isExact, err := client.ReadPhoto(t.Context(), Request{Addresses: []string{address}}, read)
+	require.NoError(t, err)
+	assert.True(t, isExact)
 }
