@@ -2,6 +2,7 @@ package photoservice
 
 import (
 	"context"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,6 +15,10 @@ import (
 // minSketchSize is the least number of photos whose frequency the cache tracks. The library's default is
 // the number of entries, which in a small cache forgets a popular photo before its next read.
 const minSketchSize = 1024
+
+// recordExpiry returns the memory of records that are no longer read, as after a repair. Until then they take twice
+// their size from the page cache, because the garbage collector's headroom grows with the heap.
+const recordExpiry = 30 * time.Second
 
 // recordCache keeps and shares the records that a coordinator gets from other servers. They may be
 // deleted by now, so only a read that has checked its lease and then the journal may use it.
@@ -30,12 +35,19 @@ func newRecordCache(size int64, hits prometheus.Counter) *recordCache {
 	if size > 0 {
 		cache.entries = otter.Must(&otter.Options[photoid.ID, *buffer.Shared]{
 			InitialCapacity:  minSketchSize,
+			ExpiryCalculator: otter.ExpiryAccessing[photoid.ID, *buffer.Shared](recordExpiry),
 			MaximumWeight:    uint64(size),
 			Weigher:          func(_ photoid.ID, record *buffer.Shared) uint32 { return uint32(record.GetCapacity()) },
 			OnAtomicDeletion: func(event otter.DeletionEvent[photoid.ID, *buffer.Shared]) { event.Value.Release() },
 		})
 	}
 	return cache
+}
+
+func (c *recordCache) stopExpiry() {
+	if c.entries != nil {
+		c.entries.StopAllGoroutines()
+	}
 }
 
 // canRetain reports whether a popular record of recordSize bytes stays in the cache.

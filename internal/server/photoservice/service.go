@@ -113,7 +113,10 @@ func handlePhotoMethod[Response any](
 func (s *Service) Reader() *router.Reader { return s.reader }
 
 // Close cancels the reconstructions in progress.
-func (s *Service) Close() { s.cancel() }
+func (s *Service) Close() {
+	s.cancel()
+	s.cache.stopExpiry()
+}
 
 // attachRoute adds the server's route of volume to an error from which the caller recovers by routing.
 func (s *Service) attachRoute(volume clustermap.VolumeID, err error) error {
