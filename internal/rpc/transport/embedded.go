@@ -57,10 +57,10 @@ func (s *Server) AnswerEmbedded(ctx context.Context, call EmbeddedCall) Embedded
 		reply.Error = errcode.Convert(errcode.Unavailable.Errorf("the node has no handler for embedded calls of method %d", call.MethodID))
 		return reply
 	}
-	ctx, cancel := newCallContext(ctx, call.Timeout)
-	defer cancel()
+	callCtx := newCallContext(ctx, call.Timeout)
+	defer callCtx.cancel()
 	request := incomingRequest{handler: handler, message: call.Message, call: &Call{}}
-	response, err := s.invokeHandler(ctx, request)
+	response, err := s.invokeHandler(callCtx, request)
 	if request.call.Reply.release(); err == nil {
 		reply.Message, err = cbor.Marshal(response)
 	}

@@ -72,7 +72,7 @@ func (c *serverConnection) serveCalls() error {
 }
 
 // serveCall answers the request that starts with header. It returns an error if c is no longer usable.
-func (c *serverConnection) serveCall(ctx context.Context, header frameHeader) error {
+func (c *serverConnection) serveCall(parent context.Context, header frameHeader) error {
 	handler, err := c.server.selectHandler(header, c.identity)
 	if err != nil {
 		return c.refuseRequest(header, header.messageSize+header.bodySize, err)
@@ -87,8 +87,8 @@ func (c *serverConnection) serveCall(ctx context.Context, header frameHeader) er
 		call.QueueDelay = c.measureQueueDelay()
 		timeout = max(cmp.Or(timeout, admission.DefaultTimeout)-call.QueueDelay, time.Nanosecond)
 	}
-	ctx, cancel := newCallContext(ctx, timeout)
-	defer cancel()
+	ctx := newCallContext(parent, timeout)
+	defer ctx.cancel()
 	if header.messageSize+header.bodySize > int64(c.reader.Buffered()) {
 		c.setReadTimeout(c.progressTimeout)
 	}
@@ -102,13 +102,6 @@ func (c *serverConnection) serveCall(ctx context.Context, header frameHeader) er
 		return c.answerWithBody(ctx, request)
 	}
 	return c.answerRequest(ctx, request)
-}
-
-func newCallContext(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	if timeout == 0 {
-		return context.WithCancel(parent)
-	}
-	return context.WithTimeout(parent, timeout)
 }
 
 type incomingRequest struct {
