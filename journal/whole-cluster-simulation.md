@@ -43,7 +43,11 @@ Each has a directed test that failed before its fix, except where another change
 | `salvage` | Two fields of a report had one CBOR key, and the encoder silently omitted both. No salvage could finish | A test checks the keys of every struct |
 | Seed 92 | After a compaction, 6 members return on old disks. The leader still has their old reports, and drops the only copies of some photos | Servers verify drops, which was being built at the time |
 
-Left open: the status says healthy while too few members of a volume have an intact journal.
+Left open:
+
+- The status says healthy while too few members of a volume have an intact journal.
+- `salvage/flip-shard-record-size/live/all` and `salvage/flip-shard-checksum/live/all`: a salvage lists a photo as lost although its own bytes are intact, if its block or the
+  file's header is corrupt in more than 4 shards. `retire` then erases it. The check allows that, because the loss is reported first. Reading unverified ranges would save it.
 
 ## Does it find the known bugs?
 

@@ -34,7 +34,8 @@ func (d Disks) ListFiles(subdirectory datadir.Subdirectory, pattern string) (pat
 }
 
 // CheckFiles returns nil if the disks hold exactly the files that placements need of server id, with every shard intact.
-func (d Disks) CheckFiles(id clustermap.ServerID, placements []*clustermap.Placement) (failures error) {
+// The logs of incompleteVolumes may remain, because a damaged one is kept until the loss is acknowledged.
+func (d Disks) CheckFiles(id clustermap.ServerID, placements []*clustermap.Placement, incompleteVolumes ...clustermap.VolumeID) (failures error) {
 	obsoletePaths := slices.Concat(d.ListFiles(datadir.Shards, "*"), d.ListFiles(datadir.Replicas, "*"), d.ListFiles(datadir.Journals, "*"+vfs.TemporarySuffix))
 	expectFile := func(subdirectory datadir.Subdirectory, pattern string) {
 		paths := d.ListFiles(subdirectory, pattern)
@@ -56,6 +57,10 @@ func (d Disks) CheckFiles(id clustermap.ServerID, placements []*clustermap.Place
 		if placement.HasReplica(id) {
 			expectFile(datadir.Replicas, placement.Volume.String()+"-*.log")
 		}
+	}
+	for _, volume := range incompleteVolumes {
+		keptPaths := d.ListFiles(datadir.Replicas, volume.String()+"-*.log")
+		obsoletePaths = slices.DeleteFunc(obsoletePaths, func(path string) bool { return slices.Contains(keptPaths, path) })
 	}
 	if len(obsoletePaths) > 0 {
 		return errors.Join(failures, fmt.Errorf("obsolete files remain: %v", obsoletePaths))

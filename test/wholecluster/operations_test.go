@@ -134,15 +134,23 @@ func (c *cluster) salvageVolume(roles roles) error {
 	c.stopNodes(kill, absent...)
 	time.Sleep(downDetectionDuration)
 	c.recordCopies()
-	err := c.savePhotos(roles.volume)
+	_, err := c.savePhotos(roles.volume)
 	c.startNodes(absent...)
 	time.Sleep(time.Second)
 	// The members that have returned hold photos that were not saved, so this must erase nothing.
 	_ = c.runOnVolume(protocol.OperationRetire, roles.volume)
-	return errors.Join(err, c.savePhotos(roles.volume), c.runOnVolume(protocol.OperationRetire, roles.volume))
+	c.checkCopies()
+	lost, repeatErr := c.savePhotos(roles.volume)
+	c.runLocked(func() {
+		// A salvage cannot read a photo in a corrupt block, or in a file with a corrupt header. The operator retires what it lists as lost.
+		for _, listed := range c.photos {
+			listed.isReleased = listed.isReleased || c.hasFlippedBits && slices.Contains(lost, listed.id.Redacted())
+		}
+	})
+	return errors.Join(err, repeatErr, c.runOnVolume(protocol.OperationRetire, roles.volume))
 }
 
-func (c *cluster) savePhotos(volume clustermap.VolumeID) error {
+func (c *cluster) savePhotos(volume clustermap.VolumeID) (lost []string, err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, operationTimeout)
 	defer cancel()
 	salvager := salvage.Salvager{Client: c.connections, Leader: c.leader, OutputDirectory: c.t.TempDir(), Timeout: requestTimeout, OnProgress: func(_, _ int64) {}}
@@ -150,10 +158,13 @@ func (c *cluster) savePhotos(volume clustermap.VolumeID) error {
 	result, err := salvager.SalvageVolume(ctx, volume)
 	c.logger.Info("simulation: salvage", "result", result, "error", err)
 	c.checkSalvagedPhotos(filepath.Join(salvager.OutputDirectory, volume.String()), deleted)
-	if err == nil && result.SavedCount == 0 {
-		return errors.New("the salvage saved no photo")
+	if err != nil {
+		return nil, err
 	}
-	return err
+	if result.SavedCount == 0 {
+		err = errors.New("the salvage saved no photo")
+	}
+	return result.Lost, err
 }
 
 // acknowledgeLoss corrupts one photo in each of 5 data shards at the same offset, and then accepts their loss.
@@ -182,7 +193,7 @@ func (c *cluster) checkSalvagedPhotos(directory string, deleted []*photo) {
 	for _, checked := range c.photos {
 		paths, _ := filepath.Glob(filepath.Join(directory, checked.id.String()+"*")) // The pattern is valid.
 		for _, path := range paths {
-			checked.isSaved = true
+			checked.isReleased = true
 			if content, err := os.ReadFile(path); err != nil || !slices.Equal(content, checked.content) {
 				c.reportViolation("wrong bytes: salvaged photo %s: %v", checked.id.Redacted(), err)
 			} else if slices.Contains(deleted, checked) && !c.mayForgetDeletes() {

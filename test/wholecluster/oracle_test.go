@@ -49,8 +49,8 @@ type photo struct {
 	uploadTime             time.Time
 	// hasCopy is set if content was on a disk after the latest fault that exceeded the tolerance.
 	hasCopy bool
-	// isSaved is set once a salvage has written the photo to a file.
-	isSaved bool
+	// isReleased is set once the store may erase the photo, because of a salvage.
+	isReleased bool
 }
 
 func (c *cluster) reportViolation(format string, arguments ...any) {
@@ -181,7 +181,7 @@ func (c *cluster) checkCopies() {
 	defer c.mutex.Unlock()
 	stored := c.readStoredBytes()
 	for _, checked := range c.photos {
-		if checked.hasCopy && !checked.isDeleteInvoked && !checked.isSaved && !bytes.Contains(stored, checked.content) &&
+		if checked.hasCopy && !checked.isDeleteInvoked && !checked.isReleased && !bytes.Contains(stored, checked.content) &&
 			!c.isWithinTolerance(checked, permanentFaults) {
 			c.reportViolation("erased last copy: photo %s", checked.id.Redacted())
 		}

@@ -75,7 +75,11 @@ func (c *cluster) checkRedundancy() (placements []*clustermap.Placement, err err
 			return nil, fmt.Errorf("volume is not healthy: %+v", volume)
 		}
 	}
+	var incompleteVolumes []clustermap.VolumeID
 	for _, volume := range status.Volumes {
+		if volume.IsIncomplete && c.mayBeIncomplete() {
+			incompleteVolumes = append(incompleteVolumes, volume.Volume)
+		}
 		route, err := c.fetchPlacement(volume.Volume)
 		if err != nil {
 			return nil, err
@@ -90,7 +94,7 @@ func (c *cluster) checkRedundancy() (placements []*clustermap.Placement, err err
 		if index < 0 || !status.Servers[index].IsReady {
 			return nil, fmt.Errorf("%s is not live and ready", server.name)
 		}
-		err = errors.Join(err, diskfiles.Disks{FS: server.fs, Paths: dataDirectories}.CheckFiles(status.Servers[index].ID, placements))
+		err = errors.Join(err, diskfiles.Disks{FS: server.fs, Paths: dataDirectories}.CheckFiles(status.Servers[index].ID, placements, incompleteVolumes...))
 	}
 	return placements, err
 }
