@@ -40,14 +40,15 @@ Each has a directed test that failed before its fix, except where another change
 | `start-with-two-logs/EIO/readdir-replicas-2/primary` | The primary takes an upload without one directory, and then starts with the other out of service, beside two old replicas. Its outdated log had no mark: false not found | A start also reads `expected` from its own failed directories. Marking every log beside a failed directory would make volumes incomplete after each restart with a dead disk |
 | `seal/lose-file-identity/live/first` | A server without identity files took a new ID and no cluster, ignored its logs, and kept their deleted photos | Such directories stay out of service |
 | `upload/unmount-journal/stopped/three` | A directory returns after its shard was rebuilt. Neither copy was verified, so neither was dropped | A second copy on the member starts a verification too |
+| `salvage/EIO/read-sealed.shard-1/all` | One failed read at a start left an intact shard unopened. The salvage listed its photos as lost and recorded it as read, and `retire` erased it | A record covers no unopened shard, so `retire` refuses |
 | `salvage` | Two fields of a report had one CBOR key, and the encoder silently omitted both. No salvage could finish | A test checks the keys of every struct |
 | Seed 92 | After a compaction, 6 members return on old disks. The leader still has their old reports, and drops the only copies of some photos | Servers verify drops, which was being built at the time |
 
 Left open:
 
 - The status says healthy while too few members of a volume have an intact journal.
-- `salvage/flip-shard-record-size/live/all` and `salvage/flip-shard-checksum/live/all`: a salvage lists a photo as lost although its own bytes are intact, if its block or the
-  file's header is corrupt in more than 4 shards. `retire` then erases it. The check allows that, because the loss is reported first. Reading unverified ranges would save it.
+- `salvage/flip-shard-record-size/live/all`: a salvage lists a photo as lost although its own bytes are intact, if its block
+  is corrupt in more than 4 shards. `retire` then erases it. The check allows that, because the loss is reported first. Reading unverified ranges would save it.
 
 ## Does it find the known bugs?
 

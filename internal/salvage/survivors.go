@@ -91,7 +91,9 @@ func (s *Survivors) AddServer(server clustermap.Server, response *protocol.Expor
 		s.shardHolders, s.records = map[clustermap.Generation][]protocol.ShardHolder{}, map[clustermap.ServerID]protocol.SalvageRecord{}
 	}
 	for _, shard := range report.Shards {
-		record.Shards = append(record.Shards, shard.ShardCopy)
+		if !shard.IsUnopened() {
+			record.Shards = append(record.Shards, shard.ShardCopy)
+		}
 		s.shardHolders[shard.Generation] = append(s.shardHolders[shard.Generation], protocol.ShardHolder{Server: server, ShardIndex: shard.ShardIndex})
 	}
 	// A journal that was lost on one disk with the shard starts again as intact, and is complete only after a lease.

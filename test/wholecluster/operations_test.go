@@ -142,7 +142,7 @@ func (c *cluster) salvageVolume(roles roles) error {
 	c.checkCopies()
 	lost, repeatErr := c.savePhotos(roles.volume)
 	c.runLocked(func() {
-		// A salvage cannot read a photo in a corrupt block, or in a file with a corrupt header. The operator retires what it lists as lost.
+		// A salvage cannot read a photo in a corrupt block. The operator retires what it lists as lost.
 		for _, listed := range c.photos {
 			listed.isReleased = listed.isReleased || c.hasFlippedBits && slices.Contains(lost, listed.id.Redacted())
 		}

@@ -68,7 +68,10 @@ func CheckSalvageRecords(current *clustermap.Placement, request *protocol.Operat
 	}
 	for _, report := range checked {
 		files := report.VolumeReport
-		files.HasUnreadableLog = files.HasUnreadableLog && isRetiring // No salvage can read it.
+		if isFinishing {
+			// No salvage can read these files.
+			files.HasUnreadableLog, files.Shards = false, slices.DeleteFunc(slices.Clone(files.Shards), protocol.ShardReport.IsUnopened)
+		}
 		if !report.Salvage.CoversPhotos(&files) {
 			return errcode.Conflict.Errorf("volume %s: %s", current.Volume, describeUnsalvagedFiles(report))
 		}
