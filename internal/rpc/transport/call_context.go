@@ -9,9 +9,8 @@ import (
 // callContext is the context of a handler. Most handlers never wait, so it starts its timer and registers
 // with its parent only when Done is called.
 type callContext struct {
-	// parent has no deadline.
 	parent context.Context
-	// deadline is zero if the caller has none.
+	// deadline is zero if neither the caller nor parent has one.
 	deadline time.Time
 
 	mutex sync.Mutex
@@ -28,8 +27,9 @@ var cancelledContext = func() context.Context {
 
 func newCallContext(parent context.Context, timeout time.Duration) *callContext {
 	c := &callContext{parent: parent, current: parent}
-	if timeout != 0 {
-		c.deadline = time.Now().Add(timeout)
+	c.deadline, _ = parent.Deadline()
+	if deadline := time.Now().Add(timeout); timeout != 0 && (c.deadline.IsZero() || deadline.Before(c.deadline)) {
+		c.deadline = deadline
 	}
 	return c
 }

@@ -45,3 +45,14 @@ func TestCallContextEndsWhetherOrNotItHasStarted(t *testing.T) {
 		}
 	}
 }
+
+func TestCallContextHasTheEarlierDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		parent, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for timeout, expected := range map[time.Duration]time.Duration{0: time.Minute, time.Second: time.Second, time.Hour: time.Minute} {
+			deadline, _ := newCallContext(parent, timeout).Deadline()
+			require.Equal(t, expected, time.Until(deadline))
+		}
+	})
+}
