@@ -51,6 +51,7 @@ var Directed = []Scenario{
 	{"old-disks-at-the-previous-epoch", runOldDisksAtPreviousEpoch},
 	{"delete-after-a-stalled-epoch", runDeleteAfterStalledEpoch},
 	{"peers-two-epochs-behind", runPeersTwoEpochsBehind},
+	{"delete-before-the-epoch-polls", runDeleteBeforeEpochPolls},
 
 	{"delayed-first-round", runDelayedFirstRound},
 	{"rollbacks-between-rounds", runRollbacksBetweenRounds},

@@ -76,3 +76,14 @@ func runPeersTwoEpochsBehind(s *simulation) {
 	s.readRepeatedly()
 	s.requireReads(staleMember)
 }
+
+// runDeleteBeforeEpochPolls cuts off a member that renews its lease, between its write of an epoch and the polls
+// for it. The member keeps the lease of its last renewals, which the delete must outlast.
+func runDeleteBeforeEpochPolls(s *simulation) {
+	s.readRepeatedly()
+	s.readRepeatedly()
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationSeal})
+	s.waitUntil(func() bool { return s.hosts[staleAddress].disk.journal.Placement.State == clustermap.Sealing })
+	s.isolateAddresses(staleMember, allTraffic)
+	s.deleteAndWait(1)
+}

@@ -8,8 +8,8 @@ import (
 )
 
 // maxEpochBacklog is the number of volumes whose new epoch may wait for one server. A server absorbs epochs
-// more slowly while it serves reads or its disk is slow, so this window paces them without a rate.
-const maxEpochBacklog = 16
+// more slowly while it serves reads or its disk is slow, so this window paces them without a rate. See journal/epochs.md.
+const maxEpochBacklog = 5
 
 // epochQueue admits the epochs of all volumes, the most urgent first.
 type epochQueue struct {

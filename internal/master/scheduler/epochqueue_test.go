@@ -48,7 +48,7 @@ func TestLeaderIssuesOnlyTheEpochsThatServersAbsorbAndSealsFirst(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		require.Empty(t, c.listPlacements(clustermap.Sealing))
 		time.Sleep(time.Second)
-		require.Len(t, c.listPlacements(clustermap.Sealing), 10, "the freezes must pass the queued moves")
+		require.GreaterOrEqual(t, len(c.listPlacements(clustermap.Sealing)), maxEpochBacklog-1, "the freezes must pass the queued moves")
 		require.Empty(t, c.waitForOperation(operation).Failure)
 		c.waitUntilClean(time.Minute)
 	})

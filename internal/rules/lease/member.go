@@ -217,7 +217,7 @@ func (m *Member) enterEpoch(v *volume, sendsRoute bool, now Instant) {
 // deferEpochQuery omits the route, which the leader has usually delivered by the time of the poll.
 func (m *Member) deferEpochQuery(l *link, now Instant) {
 	if !l.peer.hasUnsettledLink(func(other *link) bool { return other.priority == epochQuery }) {
-		l.peer.epochPollTime = m.getEpochPollTime(now)
+		l.peer.epochPollTime = m.getEpochPollTime(l.peer, now)
 	}
 	m.raiseQueryPriority(l, epochQuery)
 }

@@ -82,12 +82,12 @@ func (m *Member) getRenewalInterval() time.Duration {
 	return min(max(time.Duration(len(m.peers))*renewalIntervalPerPeer, minRenewalInterval), maxRenewalInterval)
 }
 
-// getEpochPollTime returns the next of the times at which a server that renews leases polls for new epochs.
+// getEpochPollTime returns the next of the times at which a server that renews leases polls p for new epochs.
 // Those polls thus cost at most one per renewalIntervalPerPeer, and none beyond the renewals in a large cluster.
-// The boot ID spreads the times of different servers.
-func (m *Member) getEpochPollTime(now Instant) Instant {
+// The phase spreads them, because a read waits for every poll of a burst.
+func (m *Member) getEpochPollTime(p *peer, now Instant) Instant {
 	interval := time.Duration(len(m.peers)) * renewalIntervalPerPeer
-	phase := Instant(uint64(m.bootID) % uint64(interval))
+	phase := Instant((uint64(m.bootID) ^ uint64(p.id)) % uint64(interval))
 	return (now + phase).Truncate(interval) + interval - phase
 }
 

@@ -1,0 +1,96 @@
+# Cheap and paced epochs
+
+## Problem
+
+An epoch cost at least 182 polls, all at once and each with a route, and 14 journal syncs. In the first 0.5 s of sealing 15 volumes,
+leases and journals took 19% of all cores. The leader limited epochs only for volumes with 11 or fewer live members.
+
+## Polls for new epochs
+
+Reads do not need an epoch's polls: the old lease stays valid, and renewals run anyway. Only the leader's next step and quick deletes wait for them.
+A server that renews leases therefore polls a peer for new epochs once per 10 ms times its number of peers, and without the route.
+From 140 peers on, that is no more often than the renewals. An idle server, a joining member and a volume with a waiting read still poll at once.
+
+No lease rule changed. A member now computes its lease just before it enters an epoch, as a read at that instant would have. Otherwise the first
+read would find only the lease that the last such computation left. The scenario `delete-before-the-epoch-polls` cuts a member off in that state.
+
+`BenchmarkEpochsBesideReads`: 30 servers in one process, 60 volumes per pair, 50 epochs/s, renewals included, on a loaded machine.
+
+| Per epoch | Before, 1 run | After, 3 runs |
+| --- | --- | --- |
+| Polls | 154 | 60 |
+| Allocations | 12,900 | 3,800 |
+| CPU, ms | 25.6 | 9.4 to 12.2 |
+| Journal syncs | 14 | 14 |
+
+The polls no longer grow with the rate of epochs. The row includes a second change: a poll with equal digests visits only the links that changed.
+Visiting all 60 had been 12% of a profile of waiting reads. System calls were 26% of that profile and CBOR 13%, so I wrote no encoder.
+
+## The leader's window
+
+Mass moves on 8 cores: 20 servers, volumes of 4 MiB in memory, 4,000 reads/s. Each row has one figure per run.
+
+| Build | Healthy p99, ms | p99 beside the moves, ms | Moves, MB/s |
+| --- | --- | --- | --- |
+| b3288a9 | 2.6, 3.0, 2.3 | 23, 25, 19 | 35, 35, 40 |
+| Window of 16, alternating with it. It includes other changes since b3288a9 | 1.8, 1.8, 1.8 | 7.1, 6.2, 6.3 | 54, 55, 56 |
+| Window of 16, at the same time as the next three | 2.1, 2.3 | 10.7, 9.9 | 51, 49 |
+| Window of 8 | 1.9, 2.3 | 6.4, 6.8 | 39, 38 |
+| Window of 8, each peer polled at its own time | 1.9, 3.1 | 4.7, 6.1 | 38, 36 |
+| The same with 5 (kept) | 1.9, 2.4 | 3.7, 4.4 | 24, 27 |
+
+No read failed. A third round of the last four rows lost over 40% of its CPU to the hypervisor, and had p99s of 477 to 1,090 ms and 10 MB/s in every row.
+I had first polled all peers at one time, to share wake-ups. A read then waits for the whole burst.
+
+The window closes on leases, because their delay follows the load. A volume may never get one, so after a lease duration a write of the epoch suffices.
+A queued epoch does not count toward the timeout of an operation. Pushes to one server share a request, which replaced the rule that a busy leader
+pushes to one member only. That rule had saved leader CPU at 1,000 servers (leader-load.md), and I have not repeated that run.
+
+## Continuous sealing: a miss
+
+16 servers, volumes of 2 MiB, 150 uploads/s, so about 20 seals per second. No read or upload failed.
+
+| Build | Healthy p99, ms | p99 beside the uploads, ms |
+| --- | --- | --- |
+| b3288a9, on disk | 2.7, 2.8, 2.2 | 85, 67, 34 |
+| Window of 16, on disk | 1.8, 1.6, 1.4 | 84, 18, 31 |
+| Window of 16, in memory | 1.7, 1.6, 1.7 | 24, 18, 19 |
+| Window of 8 and spread polls, in memory | 1.7, 1.6, 1.5 | 22, 17, 23 |
+| The same, and non-replicas of a new volume defer their second poll (not kept) | 1.8, 1.6, 2.0 | 25, 19, 21 |
+| The same uploads into volumes that do not fill | | 3.4, 3.3, 2.7 |
+
+The target is twice the healthy p99. A new volume still costs two rounds of polls at once, because uploads wait for them, and sending polls took 11% of the
+servers' CPU. The variant should remove about 30% of those polls and gained nothing, and neither did the window. I therefore suspect the encodes, and have not confirmed that.
+
+## Syncs
+
+Each journal is its own file, so an epoch still costs one sync per member. Concurrent appends to one journal share it.
+
+| Option | Why it was not built |
+| --- | --- |
+| `syncfs` after a batch | It also writes the dirty shards of every job, so an epoch would wait for those |
+| One log of placements per directory | A second copy of each placement, with its own rules for loss, rollback and moved journals. The window already bounds the rate of syncs |
+
+## Reads without a sender time
+
+A read that found its peers busy polled all 13. `BenchmarkReadsWithoutSenderTime`, in polls per read, one run each:
+
+| Concurrent reads on one server | 1 | 4 | 16 |
+| --- | --- | --- | --- |
+| Before | 9.0 | 8.2 | 4.1 |
+| 9 peers, preferring those that another read has asked for | 9.0 | 6.8 | 3.7 |
+| And in rounds (kept) | 9.0 | 6.4 | 2.2 |
+
+Rounds gained nothing once a sync took over 10 ms, because every read then widens to 13 peers. A lone read needs 9 grants by the lease rule.
+
+## Renewals and dials at 300 servers
+
+test/saturation with 300 servers and 55 reads/s each, 4 s healthy and 4 s with 20 killed, one run each. Each packet costs each machine 80 µs.
+
+| | Polls/s per server | p99 healthy, killed | Dials by servers healthy, killed |
+| --- | --- | --- | --- |
+| With leases | 84, then 88 | 31, 106 ms | 18, 28,850 |
+| With every lease check skipped | 0 | 30, 103 ms | 17, 25,627 |
+
+Polls thus add 3% to the p99 and 11% of the dials; reconstructions cause the others. These servers have fewer peers than those that sent 183 polls/s,
+so real clusters may pay twice that. Renewals are also bounded at 4 polls per read at any cluster size (scaling.md). I left the design alone.
