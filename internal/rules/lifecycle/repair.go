@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -42,6 +43,14 @@ func (p *pass) isLost(server clustermap.ServerID, gracePeriod time.Duration) boo
 	return state.IsReplaced || p.hasReached(p.RepairHoldTime) && (p.isUrgent() || p.hasReached(state.DownTime.Add(gracePeriod)))
 }
 
+// needsEveryShard reports whether intent cannot finish while a member is unusable. A log outlasts any missing shard.
+func (p *pass) needsEveryShard(intent Intent) bool {
+	if intent.Kind == protocol.OperationDrain {
+		return p.getReport(intent.Source).hasLog()
+	}
+	return !intent.IsCommitted && (intent.Kind == protocol.OperationSeal || intent.Kind == protocol.OperationCompact)
+}
+
 // needsReplacement reports whether the member of slot is unusable and must be replaced now.
 func (p *pass) needsReplacement(slot int) bool {
 	member := p.placement.Members[slot]
@@ -50,7 +59,7 @@ func (p *pass) needsReplacement(slot int) bool {
 	}
 	// An operation that needs the slot does not wait for the grace period, and neither does an adoption.
 	_, isMoving := p.findMoveIntent(slot)
-	isAwaited := isMoving || p.hasIntent(protocol.OperationSeal) || p.hasIntent(protocol.OperationCompact)
+	isAwaited := isMoving || slices.ContainsFunc(p.record.Intents, p.needsEveryShard)
 	if isAwaited || p.isLost(member, p.RepairDelay) || len(p.listIntactCopies(slot)) > 0 {
 		return true
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 func TestUrgentRebuildReplacesARunningOne(t *testing.T) {
@@ -24,4 +25,22 @@ func TestUrgentRebuildReplacesARunningOne(t *testing.T) {
 	f.planner.StartJob(job, f.reports)
 	f.stopServers(4)
 	assert.False(t, f.planAfter(0).CancelsJob)
+}
+
+func TestDrainOfAReplicaDoesNotWaitForTheRepairDelayOfAnotherMember(t *testing.T) {
+	const drained, stopped = 2, 9
+	f := newFixture(t, clustermap.Sealing)
+	f.stopServers(stopped)
+	f.runJob(protocol.JobEncode, protocol.JobStatus{})
+	f.planAfter(0)
+	f.grantLeases(f.record.Placement.Members[:]...)
+	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{})
+
+	// The drain of a server without a log needs no other slot.
+	f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Slot: 4, Source: 5}}
+	assert.Equal(t, protocol.JobCopy, f.planAfter(0).Job.Kind)
+
+	// A log is dropped only once all 14 shards are intact.
+	f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Slot: drained - 1, Source: drained}}
+	assert.Equal(t, stopped-1, f.runJob(protocol.JobRebuild, protocol.JobStatus{}).Targets[0].Slot)
 }
