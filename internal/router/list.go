@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// listRetryWindow is the time for which a listing retries one step. It covers the catch-up after a restart.
+	// listRetryWindow is the time for which a listing retries one step. It exceeds lease.Duration and the catch-up after a restart.
 	listRetryWindow   = 10 * time.Second
 	listRetryInterval = 200 * time.Millisecond
 	listCallTimeout   = 3 * time.Second
@@ -81,13 +81,14 @@ func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*proto
 		if view.Placement != nil && view.Placement.State == clustermap.Retired {
 			return &protocol.ListPhotosResponse{}, nil
 		}
-		page, failure := l.askMembers(ctx, view, start)
 		isLate := time.Now().After(deadline)
+		page, failure := l.askMembers(ctx, view, start)
 		switch {
 		case page != nil && page.IsComplete:
 			return page, nil
 		case page != nil && (isLate || l.acceptsIncomplete):
-			// A volume that never took an upload is empty, whatever has happened to its logs.
+			// A quorum has the upload mark before any acknowledgement, and the leases without it have expired in the
+			// retry window. So a volume that lacks it is empty, whatever has happened to its logs.
 			l.acceptsIncomplete, l.mayLackPhotos = true, l.mayLackPhotos || page.HasUploadMark || len(page.Photos) > 0
 			return page, nil
 		case isFinal(failure):

@@ -40,6 +40,9 @@ type Batch struct {
 	deletion *Deletion
 }
 
+// HasQuorum reports whether the tombstones are durable, so that every lease from Duration later on has them.
+func (b *Batch) HasQuorum() bool { return b.deletion != nil && b.deletion.quorumRound != nil }
+
 // DeleteQueue coordinates all deletes of one server. The batches of all volumes start together, so that
 // their rounds can share one call to each peer. The zero value is empty.
 type DeleteQueue struct {
@@ -120,7 +123,7 @@ func (q *DeleteQueue) startBatches(now Instant) Instant {
 		return Never
 	}
 	startTime := q.minStartTime
-	if slices.ContainsFunc(q.lastStarted, func(batch *Batch) bool { return batch.deletion.quorumRound == nil }) {
+	if slices.ContainsFunc(q.lastStarted, func(batch *Batch) bool { return !batch.HasQuorum() }) {
 		startTime = q.maxStartTime
 	}
 	if now < startTime {

@@ -27,15 +27,25 @@ type deleteCoordinator struct {
 	batches map[*lease.Batch]*pendingBatch
 }
 
-// pendingBatch is shared by the deletes of a batch and their retries. err is set before done is closed.
+// pendingBatch is shared by the deletes of a batch and their retries.
 type pendingBatch struct {
-	done chan struct{}
-	err  error
+	// stored is closed once the batch has its quorum or has failed, and done once it has its outcome.
+	stored, done chan struct{}
+	// err is set before either is closed.
+	err error
 
 	// Only runDeletes uses the fields below.
+	isStored          bool
 	encodedTombstones []byte
 	members           map[clustermap.ServerID]*memberCalls
 	lastFailure       string
+}
+
+func (p *pendingBatch) closeStored() {
+	if !p.isStored {
+		p.isStored = true
+		close(p.stored)
+	}
 }
 
 func newDeleteCoordinator() *deleteCoordinator {
@@ -46,13 +56,18 @@ func newDeleteCoordinator() *deleteCoordinator {
 // that each exists or has a local tombstone, in which case its RecordSize is ignored. The deletes continue after
 // ctx ends, so that a retry can join them.
 func (t *Table) Delete(ctx context.Context, volume clustermap.VolumeID, targets ...lease.DeleteTarget) error {
+	return t.deleteUntil(ctx, volume, targets, func(pending *pendingBatch) chan struct{} { return pending.done })
+}
+
+// deleteUntil starts or joins the deletes of targets, and waits for one stage of each of their batches.
+func (t *Table) deleteUntil(ctx context.Context, volume clustermap.VolumeID, targets []lease.DeleteTarget, getStage func(*pendingBatch) chan struct{}) error {
 	batches, err := t.startOrJoinDeletes(volume, targets)
 	if err != nil {
 		return err
 	}
 	for pending := range batches {
 		select {
-		case <-pending.done:
+		case <-getStage(pending):
 			if pending.err != nil {
 				return pending.err
 			}
@@ -96,7 +111,8 @@ func (d *deleteCoordinator) addDelete(placement *clustermap.Placement, target le
 	batch := d.queue.AddDelete(placement, target)
 	if d.batches[batch] == nil {
 		d.batches[batch] = &pendingBatch{
-			done: make(chan struct{}), members: map[clustermap.ServerID]*memberCalls{}, lastFailure: "members are silent or catching up",
+			stored: make(chan struct{}), done: make(chan struct{}),
+			members: map[clustermap.ServerID]*memberCalls{}, lastFailure: "members are silent or catching up",
 		}
 		d.added.Notify()
 	}
@@ -129,6 +145,9 @@ func (t *Table) advanceDeletes(replies []roundReply) lease.Instant {
 	for _, reply := range replies {
 		if pending := d.batches[reply.rounds[0].Batch]; pending != nil {
 			pending.recordReply(reply)
+			if reply.rounds[0].Batch.HasQuorum() {
+				pending.closeStored()
+			}
 			changed[pending] = true
 		}
 	}
@@ -148,6 +167,7 @@ func (t *Table) advanceDeletes(replies []roundReply) lease.Instant {
 		}
 		t.metrics.deletes[batch.Outcome].Add(float64(len(batch.Tombstones)))
 		t.metrics.deleteBatches.Inc()
+		pending.closeStored()
 		close(pending.done)
 		delete(d.batches, batch)
 		delete(changed, pending)

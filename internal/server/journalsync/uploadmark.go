@@ -1,8 +1,11 @@
 package journalsync
 
 import (
+	"context"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 )
 
 // getUploadMark returns the ID whose tombstone records that a volume has acknowledged an upload. As a
@@ -14,11 +17,9 @@ func (t *Table) HasUploadMark(volume clustermap.VolumeID) bool {
 	return t.IsDeleted(getUploadMark(volume))
 }
 
-// StoreUploadMark records in the background that the volume has acknowledged an upload.
-func (t *Table) StoreUploadMark(volume clustermap.VolumeID) {
-	if !t.HasUploadMark(volume) {
-		t.StartDelete(getUploadMark(volume), 0) // The next upload repeats a refused attempt.
-	}
+// StoreUploadMark returns nil once a quorum has the mark. It does not wait for the leases that lack it to expire.
+func (t *Table) StoreUploadMark(ctx context.Context, volume clustermap.VolumeID) error {
+	return t.deleteUntil(ctx, volume, []lease.DeleteTarget{{ID: getUploadMark(volume)}}, func(pending *pendingBatch) chan struct{} { return pending.stored })
 }
 
 // MustDelayFirstUpload reports whether an empty volume waits for members to catch up. They give no grant

@@ -42,7 +42,6 @@ func (s *Store) handleUpload(ctx context.Context, call *transport.Call, request 
 		s.metrics.uploadErrors.WithLabelValues(string(errcode.Classify(err))).Inc()
 		return nil, s.attachRoute(request.Volume, err)
 	}
-	s.members.StoreUploadMark(id.Volume)
 	s.uploadCount.Add(1)
 	s.metrics.uploads.Inc()
 	s.metrics.uploadBytes.Add(float64(size))
@@ -74,6 +73,9 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 		err = s.newRecoveringError(r.volume)
 	}
 	if err == nil {
+		err = s.requireUploadMark(ctx, r)
+	}
+	if err == nil {
 		return header.ID, nil
 	}
 	// The caller cancels the attempt too, so that the needle is erased if either process survives.
@@ -81,6 +83,18 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 	failure := errcode.Convert(err)
 	failure.MayHaveWritten = true
 	return photoid.ID{}, failure
+}
+
+// requireUploadMark precedes every acknowledgement, so a volume without the mark is empty even if no replica answers.
+func (s *Store) requireUploadMark(ctx context.Context, r *replica) error {
+	if r.isUploadMarkStored.Load() {
+		return nil
+	}
+	if err := s.members.StoreUploadMark(ctx, r.volume); err != nil {
+		return errcode.Unavailable.Errorf("store the upload mark of volume %s: %v", r.volume, err)
+	}
+	r.isUploadMarkStored.Store(true)
+	return nil
 }
 
 // probeSuspectReplicas fails an upload before any write if another replica does not reply. A suspect mark

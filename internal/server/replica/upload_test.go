@@ -270,3 +270,25 @@ func TestFirstUploadWaitsForAMemberWithASlowDisk(t *testing.T) {
 	c.waitUntilCaughtUp()
 	c.uploadPhotos(1)
 }
+
+// A listing takes a volume without the mark for empty if no replica answers.
+func TestUploadIsAcknowledgedOnlyAfterAQuorumHasTheUploadMark(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, largeSizeLimit)
+	for index := clustermap.QuorumSize - 1; index < clustermap.ShardCount; index++ {
+		c.getServer(index).disk.SetCapacity(0)
+	}
+	// The second attempt finds the mark in the primary's own journal, which proves nothing.
+	for range 2 {
+		_, err := c.uploadPhoto("refused")
+		require.ErrorIs(t, err, errcode.Unavailable)
+	}
+	c.getServer(clustermap.QuorumSize - 1).disk.SetCapacity(memfs.DefaultCapacity)
+	c.waitUntil(func() bool {
+		_, err := c.uploadPhoto("acknowledged")
+		return err == nil
+	})
+	for index := range clustermap.QuorumSize {
+		require.True(t, c.getServer(index).members.HasUploadMark(testVolume), "server %d", index)
+	}
+}
