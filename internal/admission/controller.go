@@ -16,9 +16,10 @@ const (
 	// which the number of slots settles.
 	TargetDelay = 100 * time.Millisecond
 
-	// A waiting request costs a server a connection, and a client only a goroutine.
-	maxServerQueueLength = 1 << 12
-	maxClientQueueLength = 1 << 16
+	// A waiting request costs a server a connection, and a client only a goroutine. Tens of thousands of those
+	// still take CPU time from the admitted requests. See journal/admission.md.
+	maxServerQueueLength     = 1 << 12
+	clientQueueLengthPerSlot = 64
 )
 
 // Config configures a Controller. The zero value suits a server.
@@ -42,11 +43,11 @@ type Controller struct {
 func New(config Config) *Controller {
 	c := &Controller{recordForeground: config.RecordForeground}
 	c.memory.size = cmp.Or(config.MemoryLimit, GetMemoryLimit(0))
-	maxQueueLength := maxServerQueueLength
+	policies, maxQueueLength := listPolicies(config.IsClient, runtime.GOMAXPROCS(0)), maxServerQueueLength
 	if config.IsClient {
-		maxQueueLength = maxClientQueueLength
+		maxQueueLength = clientQueueLengthPerSlot * policies[RoutedRead].maxSlots
 	}
-	for class, policy := range listPolicies(config.IsClient, runtime.GOMAXPROCS(0)) {
+	for class, policy := range policies {
 		c.queues[class].configure(policy, maxQueueLength)
 	}
 	return c
