@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -18,11 +19,14 @@ const (
 	maxGatherDelay = 25 * time.Millisecond
 	// maxDeleteCallCount bounds the batches in flight, each of which holds a connection.
 	maxDeleteCallCount = 4096
+	// maxDeleteRate is in deletes per second. Each runs on 14 servers, so a burst would saturate all of them at once.
+	maxDeleteRate = 20_000
 )
 
 // deleteQueue merges the concurrent deletes of a volume into batches. It is safe for concurrent use.
 type deleteQueue struct {
 	deleteSlots, callSlots *semaphore.Weighted
+	limiter                *rate.Limiter
 
 	// mutex guards latestByVolume and the batches.
 	mutex          sync.Mutex
@@ -53,7 +57,7 @@ type pendingDelete struct {
 func newDeleteQueue() *deleteQueue {
 	return &deleteQueue{
 		deleteSlots: semaphore.NewWeighted(protocol.MaxPendingDeleteCount), callSlots: semaphore.NewWeighted(maxDeleteCallCount),
-		latestByVolume: map[clustermap.VolumeID]*deleteBatch{},
+		limiter: rate.NewLimiter(maxDeleteRate, protocol.MaxDeleteBatchSize), latestByVolume: map[clustermap.VolumeID]*deleteBatch{},
 	}
 }
 
@@ -112,7 +116,7 @@ func (q *deleteQueue) startBatch(volume clustermap.VolumeID, run func(context.Co
 		q.mutex.Lock()
 		batch.isClosed = true
 		q.mutex.Unlock()
-		if ctx.Err() == nil && len(batch.deletes) > 0 {
+		if len(batch.deletes) > 0 && q.limiter.WaitN(ctx, len(batch.deletes)) == nil {
 			run(ctx, batch)
 		}
 	}()

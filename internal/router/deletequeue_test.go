@@ -45,3 +45,16 @@ func TestDeleteQueueMergesTheDeletesBehindARunningBatch(t *testing.T) {
 		require.True(t, queue.deleteSlots.TryAcquire(protocol.MaxPendingDeleteCount))
 	})
 }
+
+func TestDeleteQueuePacesABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, startTime := newDeleteQueue(), time.Now()
+		deletes, err := queue.addDeletes(t.Context(), make([]photoid.ID, maxDeleteRate+protocol.MaxDeleteBatchSize), func(context.Context, *deleteBatch) {})
+		require.NoError(t, err)
+		defer queue.removeDeletes(deletes)
+		for _, pending := range deletes {
+			<-pending.batch.done
+		}
+		require.InDelta(t, time.Second, time.Since(startTime), float64(maxGatherDelay))
+	})
+}
