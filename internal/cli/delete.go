@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// While a server is down, each group waits 2 seconds for leases. These limits then allow 32,000 deletes per second.
+	// While a server is down, each group waits 2 seconds for leases. These limits hide that wait at the highest rate of the client.
 	maxDeleteGroupSize  = 1000
 	maxDeleteGroupCount = 64
 	// maxGroupDelay is the time for which an ID waits for further input.
