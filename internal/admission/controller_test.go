@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -179,6 +180,19 @@ func TestOverloadKeepsGoodputRefusesOnArrivalAndRecovers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOverloadIsShedIfCallersTimeOutBeforeTheQueueDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peakRate, overloadSeconds = 1000, 5
+		controller := newTestController(testSlotCount)
+		measured := offerLoad(4*peakRate, overloadSeconds*time.Second, func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), maxRoutedWait/3)
+			defer cancel()
+			return cmp.Or(runRequest(ctx, controller, sleepServiceTime), ctx.Err())
+		}).waitForRequests()
+		require.Greater(t, len(measured.successLatencies), peakRate*overloadSeconds*9/10)
+	})
 }
 
 func TestOnePauseDoesNotRefuseTheBurstAfterIt(t *testing.T) {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"sync"
@@ -28,7 +29,7 @@ type slotQueue struct {
 	slotCount, usedCount int
 	// waiting and yielded hold *Slot, the oldest first. waiting is empty while a slot is free.
 	waiting, yielded list.List
-	// overflowTime is when a request last exceeded maxWait or maxLength.
+	// overflowTime is when a request last exceeded maxWait, maxLength or the timeout of its caller.
 	overflowTime, refusalTime time.Time
 }
 
@@ -89,13 +90,12 @@ func (q *slotQueue) acquireSlot(ctx context.Context, queueDelay time.Duration) (
 	if slot.state == slotHeld {
 		return slot, nil
 	}
-	q.waiting.Remove(slot.element)
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	// Callers whose timeout is below maxWait give up at the head of the queue. Other cancellations are rarely there.
+	if now := time.Now(); ctx.Err() == nil || slot.element == q.waiting.Front() && q.getDelay(now) > TargetDelay {
+		q.overflowTime, q.refusalTime = now, now
 	}
-	q.overflowTime = time.Now()
-	q.refusalTime = q.overflowTime
-	return nil, q.errOverloaded
+	q.waiting.Remove(slot.element)
+	return nil, cmp.Or(ctx.Err(), q.errOverloaded)
 }
 
 // addRequest returns a held slot, or a waiting one whose channel granted is set.
