@@ -111,7 +111,7 @@ func (m *master) handleLookup(_ context.Context, call *transport.Call, request *
 // handleListVolumes confirms the leadership before it reads the map, because a deposed leader lacks the newest volumes.
 func (m *master) handleListVolumes(_ context.Context, call *transport.Call, _ *protocol.Empty) (*protocol.ListVolumesResponse, error) {
 	current := m.scheduler.Load()
-	isComplete := current != nil && current.IsSettled() && m.consensus.VerifyLeader() == nil
+	isComplete := current != nil && current.KnowsAllVolumes() && m.consensus.VerifyLeader() == nil
 	response := protocol.NewListVolumesResponse(m.state.Cluster(), m.state.Map, m.consensus.ListMasters())
 	response.IsComplete = isComplete
 	response.Servers = m.rendezvous.CompleteServers(cmp.Or(response.Cluster, call.GetCluster()), response.Servers)

@@ -217,3 +217,23 @@ func TestListOmitsCanceledUploadsAndPagesThroughALargeVolume(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrInvalidArgument)
 	}
 }
+
+// The servers may return while the first volumes are retried, so an incomplete set of volumes would be an omission.
+func TestListDoesNotTrustAMasterOnABackupBeforeTheServersReport(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, localcluster.Config{MasterCount: 1})
+	photos, master := cluster.UploadPhotos(10), cluster.Masters()[0]
+	cluster.Apply(cluster.Kill, master)
+	restoreBackup := cluster.SnapshotDisk(master)
+	cluster.RestartNodes(master)
+	cluster.SealAll()
+	photos = append(photos, cluster.UploadPhotos(50)...)
+	cluster.Apply(cluster.Kill, cluster.Servers()...)
+	restoreBackup()
+	cluster.RestartNodes(master)
+	_, err := cluster.NewClient(master.Address).ListVolumes(t.Context())
+	require.ErrorIs(t, err, client.ErrUnavailable)
+
+	cluster.Apply(cluster.Restart, cluster.Servers()...)
+	requireListing(cluster, photos)
+}

@@ -113,24 +113,9 @@ func (s *Scheduler) IsOutOfSpace() bool {
 	return s.pool.volumeCount == 0 && errors.Is(s.pool.failure, errcode.OutOfSpace)
 }
 
-// checkVolumesAreKnown fails while a volume that the log has lost may have no reported member. A new volume
-// could get its ID, and its shards would then be dropped as another generation.
-func (s *Scheduler) checkVolumesAreKnown() error {
-	holders, unreportedCount := s.state.ListHolders(), 0
-	for _, id := range holders {
-		if server := s.registry.GetServer(id); server == nil || s.config.IsRecovery && !server.HasReported() {
-			unreportedCount++
-		}
-	}
-	if unreportedCount < clustermap.QuorumSize || 2*unreportedCount < len(holders) {
-		return nil
-	}
-	return fmt.Errorf("%d of the %d servers that hold slots have not reported since the masters' recovery, expected fewer than half: "+
-		"start them, or salvage or retire their volumes", unreportedCount, len(holders))
-}
-
 func (s *Scheduler) createVolume(current *batch, reason string) error {
-	if err := s.checkVolumesAreKnown(); err != nil {
+	// A new volume could get the ID of an unknown one, whose shards would then be dropped as another generation.
+	if err := s.checkVolumesAreKnown(s.config.IsRecovery); err != nil {
 		return err
 	}
 	created, err := s.getPolicy(current.now).ChooseVolume(s.config.VolumeSize)

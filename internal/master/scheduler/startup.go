@@ -126,13 +126,42 @@ func (s *Scheduler) updateSettled(isTick bool) bool {
 	if s.startup.isSettled || !isTick && len(s.dirtyVolumes) > 0 {
 		return s.startup.isSettled
 	}
+	if !s.hasPendingAdoption() {
+		s.markSettled()
+	}
+	return s.startup.isSettled
+}
+
+func (s *Scheduler) hasPendingAdoption() bool {
 	for _, entry := range s.volumes {
 		if entry.isAdopting || entry.isDirty && entry.placement == nil {
-			return false
+			return true
 		}
 	}
-	s.markSettled()
-	return true
+	return false
+}
+
+// checkVolumesAreKnown fails while a volume that the log has lost may have no reported member. Unless
+// needsReports is set, a server counts once it is registered.
+func (s *Scheduler) checkVolumesAreKnown(needsReports bool) error {
+	holders, unreportedCount := s.state.ListHolders(), 0
+	for _, id := range holders {
+		if server := s.registry.GetServer(id); server == nil || needsReports && !server.HasReported() {
+			unreportedCount++
+		}
+	}
+	if unreportedCount < clustermap.QuorumSize || 2*unreportedCount < len(holders) {
+		return nil
+	}
+	return fmt.Errorf("%d of the %d servers that hold slots have not reported since the masters' recovery, expected fewer than half: "+
+		"start them, or salvage or retire their volumes", unreportedCount, len(holders))
+}
+
+// KnowsAllVolumes reports whether the map has every volume, even if the log is from a backup.
+func (s *Scheduler) KnowsAllVolumes() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.startup.isSettled && s.checkVolumesAreKnown(true) == nil && !s.hasPendingAdoption()
 }
 
 func (s *Scheduler) markSettled() {
