@@ -44,7 +44,8 @@ I had first polled all peers at one time, to share wake-ups. A read then waits f
 
 The window closes on leases, because their delay follows the load. A volume may never get one, so after a lease duration a write of the epoch suffices.
 A queued epoch does not count toward the timeout of an operation. Pushes to one server share a request, which replaced the rule that a busy leader
-pushes to one member only. That rule had saved leader CPU at 1,000 servers (leader-load.md), and I have not repeated that run.
+pushes to one member only. That rule had saved leader CPU at 1,000 servers (leader-load.md), and I have no result without it: `Masters` did not finish its
+300 servers within 270 s on a loaded machine, where it takes about 200 s on a quiet one. The window may slow its jobs of 1 s.
 
 ## Continuous sealing: a miss
 
@@ -60,7 +61,8 @@ pushes to one member only. That rule had saved leader CPU at 1,000 servers (lead
 | The same uploads into volumes that do not fill | | 3.4, 3.3, 2.7 |
 
 The target is twice the healthy p99. A new volume still costs two rounds of polls at once, because uploads wait for them, and sending polls took 11% of the
-servers' CPU. The variant should remove about 30% of those polls and gained nothing, and neither did the window. I therefore suspect the encodes, and have not confirmed that.
+servers' CPU. The variant should remove about 30% of those polls and gained nothing, and neither did the window. The cause of the tail is unknown.
+Of 4.1 cores in a profile, calls that I could not attribute took 1.3, polls 0.5, reads 0.4, uploads 0.4, the Go scheduler 0.4 and jobs 0.2.
 
 ## Syncs
 
