@@ -35,6 +35,13 @@ now sends at most 20,000 deletes/s. The servers' pacer of jobs does not fit: it 
 | Not paced | 37,647 and 33,587 | 1.9 and 3.7 | 206 and 137 | 0 |
 | Paced | 18,614 and 18,274 | 2.3 and 2.6 | 70 and 37 | 0 |
 
+`BenchmarkDelete` in `test/bulk` deletes 100,000 photos with the command. One run of each build, under the same conditions:
+
+| Build | Deletes/s, all up and one down | Read p99 without deletes, ms | Beside them, ms |
+| --- | --- | --- | --- |
+| Not paced | 56,381 and 18,431 | 4.3 and 4.6 | 110 and 97 |
+| Paced | 19,450 and 13,976 | 3.8 and 5.4 | 13 and 14 |
+
 The effects of the three points at which deletes merge were not measured separately.
 
 ## Open
