@@ -1,0 +1,52 @@
+# One peer table and one attempt planner
+
+## Problem
+
+A read was steered by three probe loops, two hedge policies, three failure budgets, a poll delay, a latency percentile, a median, and
+separate rules for large, viral and cached photos. Each came from one experiment, and some opposed each other: a coordinator's overload reply
+started another reconstruction for free, and the 2 s of retries began after a queue wait of up to 1.9 s.
+
+## What replaced them
+
+| Removed | Now |
+| --- | --- |
+| The suspect loop, the prober of slow requests, and the watcher's own probes | One probe loop per address, in the peer table |
+| The percentile, the median and the outlier and stall factors | "Late" is 4 times the estimate of the alternative |
+| The reader's rounds, the collector's states and the fan-out's batches | `attempt.Plan`, with a count, a window and a deadline |
+| Budgets for read hedges, range hedges, lookups, hints and reconstructions without a lease | One budget. The last of these now depends on the typical delay |
+| The limit of 4 MiB, and two expected transfer rates | A hedge states the size and the duration that it has planned for |
+| Viral spreading, and stickiness to a caching coordinator | One ranking of a popular photo's holders |
+| The poll delay in every reply | The peer's byte rate |
+
+The router's fault tests pass unchanged. The unit tests of the removed types were replaced by those of `attempt` and `peertable`.
+
+## Tuning
+
+`test/saturation` in simulated time: 30 servers, 2 killed, 77 reads/s each, 5 s. Each figure is the p99 in ms of one seed, and runs of one
+seed differ by about 15%. The old code gave 95, 116 and 158.
+
+| Version | p99 |
+| --- | --- |
+| First version: ranked by delay times hash position, hedges planned for the mean size | 204, 227, 398 |
+| Hedges 4 times later | 162, 182, 269 |
+| The hash position weighs a tenth as much, and the estimate includes the size | 128, 167, 232 |
+| The byte rate decays toward the typical one, and 8 times slower | 106, 127, 213 |
+| The first coordinator may decline | 92, 111, 157 |
+| Without the reported poll delay | 83, 96, 150 |
+| Final: a hedge is planned for 4 times the mean size, and a peer that was known to be slow is late only when it stalls | 102, 98, 126 |
+
+With paused servers the final version gave 120, 117 and 234, against 122, 159 and 204. At 43 reads/s it gave 62, 71, 82 and 70, against 71, 75, 109 and 74.
+After a burst of 8 times the load, 118 reads of the next 6 s failed or were late in the first version, against 1,697 (one run each).
+
+Wrong guesses:
+
+- That good estimates would make declines unnecessary. Ten readers choose the same fast coordinator before any sees the effect.
+  The decline stays, as `errcode.Busy`, so that it is no longer confused with an overload.
+- That the mean size is the size to plan a hedge for. The reads that are slow are mostly the large ones, and their hedges cost the most.
+- That the tenth best source could decide whether a reconstruction without a lease is safe. With 4 members down, one slow disk then failed reads.
+
+## Copies before the failure
+
+Not built as a push. A member's cache holds about 400 photos, and after a failure the first read of a popular photo makes the same copy.
+By calculation, copies that are made in advance save one reconstruction per cached photo: under 20 in the benchmark, at caches of 1%.
+The ranking of holders makes copies before a failure whenever an owner's estimate calls for them.
