@@ -137,3 +137,20 @@ Two copies of the test ran at once, on 4 cores each. The slowest read of each of
 | Before the hedges | 494, 629, 704, 730 |
 | With the retained counter | 892, 995, 2,306, 2,570 |
 | With it cleared | 496, 526, 567, 577 |
+
+## When a tree pays
+
+Same set-up as in job-pacing.md; worst 10 s p99 in ms, single runs.
+
+| Tree from a transfer time of | 45 machines | Simulated links, 43 reads/s per server |
+| --- | --- | --- |
+| Never | 106, 102 | 62, 71, 82, 70 |
+| 30 ms | | 52, 59, 79, 65 |
+| 20 ms | 86, 78 | |
+| 6 ms | 86, 111 | |
+
+The threshold is 20 ms. At 77 simulated reads/s per server the links are full, and the tree gains nothing.
+
+One run of this series reported 2 lost photos. The script had started it before every server of the preceding run had stopped.
+Both photos had an acknowledged delete in that run, and a placement of that run was adopted too, so the 404s were right.
+Leave several seconds between runs that restore the same cluster identity.

@@ -127,3 +127,19 @@ that the recovered cluster would serve in time. We chose fewer failures over fas
 
 The executor counted a rebuild's intact shards again, with its own copy of the planner's threshold. The order now has `IsUrgent`. An older server
 ignores the field and still counts, and masters are upgraded first. In the opposite order, an urgent rebuild runs at the ordinary pace until the leader is upgraded.
+
+## The limit of a server's step, on 45 machines
+
+One core and about 600 Mbit/s per server, 3 servers killed, 3,100 uniform reads/s from the page cache, clear text. Each figure is the
+worst 10 s p99 of one run; b3288a9 had 150 ms.
+
+| Limit of a step's cost | p99, ms |
+| --- | --- |
+| 10 ms | 208 to 354 in 5 runs |
+| 50 ms | 106, 102 |
+| 100 ms | 80 |
+| No jobs | 113, 79 |
+
+A step of a rebuild moves 1.3 MB, which takes about 20 ms on such a link. A limit of 10 ms was below every real cost, so the
+share no longer followed the load, and repair took twice its share of the link. The limit is now 50 ms. 100 ms is within the noise
+of that, and would halve every minimum rate again. The price is a minimum rate that no longer keeps up with sealing at full scale.

@@ -19,7 +19,7 @@ const (
 	// TreeFanOut is the number of ranges or sums that one node of a tree receives.
 	TreeFanOut = 3
 	// minTreeTransferTime is the time for 10 ranges on the decoder's link from which a tree pays for its further hop.
-	minTreeTransferTime = 30 * time.Millisecond
+	minTreeTransferTime = 20 * time.Millisecond
 )
 
 // planTree returns the sum of the 10 best sources, or nil if one decoder is the better choice. Only a lease

@@ -15,7 +15,7 @@ const (
 	// is still less than the reconstruction of an average photo.
 	pacedStepSize = 128 << 10
 	// The limits of the cost of a step give each class its minimum rate. A step of a disk has up to 1 MiB.
-	maxServerStepCost = 10 * time.Millisecond
+	maxServerStepCost = 50 * time.Millisecond
 	maxDiskStepCost   = 100 * time.Millisecond
 )
 
