@@ -111,9 +111,7 @@ func (r *recovery) advanceRead() bool {
 	options := r.listOptions()
 	decision := r.Advance(attempt.Demand[target]{Count: 1, Options: slices.Values(options)})
 	now := time.Now()
-	if decision.IsBlocked || now.Sub(r.startTime) >= attempt.GetWatchDelay(r.planner.Peers.EstimateCompletion("", r.getMeanSize())*clustermap.ShardCount) {
-		r.yieldSlot()
-	}
+	r.yieldSlot(decision.IsBlocked)
 	if !decision.IsBlocked {
 		return true
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 )
 
 // volumeProgress tells a volume that answers no reads from one that is only slow. Its times are since creationTime.
@@ -60,7 +61,18 @@ func (r *Reader) executeRead(ctx context.Context, operation readOperation) (*Pho
 }
 
 // yieldSlot frees the slot of a read that is blocked or late, so that a silent server cannot starve the other reads.
-func (r *recovery) yieldSlot() {
+func (r *recovery) yieldSlot(isBlocked bool) {
+	estimate := r.planner.Peers.EstimateCompletion("", r.getMeanSize()) * clustermap.ShardCount
+	// A client's slots must not all wait for the slowest servers. A server has few slots, and only they limit the work
+	// that it accepts, so its time has no cap: in an overload, every read would reach one.
+	lateTime := r.startTime.Add(attempt.GetWatchDelay(estimate))
+	if r.config.ServerID != 0 {
+		lateTime = r.startTime.Add(attempt.GetLateTime(estimate))
+	}
+	if !isBlocked && time.Now().Before(lateTime) {
+		r.WakeBy(lateTime)
+		return
+	}
 	if r.slot.Yield(r.cancel) && r.progress != nil {
 		r.progress.stallTime.Store(int64(r.startTime.Sub(r.creationTime)))
 	}
