@@ -1,5 +1,7 @@
 # HTTP overload: an adaptive window on each server
 
+[admission.md](admission.md) has replaced the mechanisms on this page.
+
 ## Method
 
 16 servers on 2 cores, and a throwaway open-loop driver with raw sockets on 4 other cores of a busy machine. It started

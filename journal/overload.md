@@ -1,5 +1,7 @@
 # Overload: fixed shares, short queues, and budgets for slow clients
 
+[admission.md](admission.md) has replaced the mechanisms on this page.
+
 HTTP traffic, and the Go client on cores of its own, are measured in [http-overload.md](http-overload.md).
 
 ## Result
