@@ -65,14 +65,19 @@ func (s *Service) deletePhotos(ctx context.Context, ids []photoid.ID) ([]error, 
 	checks := s.runExistenceChecks(ctx, ids, view)
 	// A deleted needle is also missing from a later index, and its tombstone may not be here until a sync.
 	var leaseErr error
+	dropCount := s.members.CountJournalDrops(volume)
 	if slices.ContainsFunc(checks, func(check existenceCheck) bool { return errors.Is(check.err, errcode.NotFound) }) {
 		leaseErr = s.members.AcquireLease(ctx, volume, 0)
 	}
 	errs := make([]error, len(ids))
 	var targets []lease.DeleteTarget
 	for index, check := range checks {
-		if isAbsent := errors.Is(check.err, errcode.NotFound); isAbsent && (leaseErr != nil || s.members.IsDeleted(ids[index])) {
+		switch {
+		case !errors.Is(check.err, errcode.NotFound):
+		case leaseErr != nil || s.members.IsDeleted(ids[index]):
 			check.recordSize, check.err = tombstone.UnknownRecordSize, leaseErr
+		case s.members.CountJournalDrops(volume) != dropCount:
+			check.err = errcode.NoLease.Errorf("server %s dropped its journal of volume %s during the delete", s.node.ID, volume)
 		}
 		if errs[index] = check.err; check.err == nil {
 			targets = append(targets, lease.DeleteTarget{ID: ids[index], RecordSize: check.recordSize})

@@ -22,3 +22,13 @@ func TestLeaseDoesNotCoverAJournalThatIsDroppedDuringTheRead(t *testing.T) {
 	_, _, err := protocol.Read.CallWithBody(t.Context(), f.Master.Client, f.Master.GetPeer(owner.Node.ID), request, transport.Body{})
 	require.ErrorIs(t, err, errcode.NoLease)
 }
+
+// Another member has the tombstone of a photo that a compaction has removed from the index.
+func TestDeleteDeniesNoPhotoAfterItsJournalIsDropped(t *testing.T) {
+	f := newFixture(t)
+	f.id.Cookie++
+	f.coordinator.UpdateState(func(state *servicetest.State) { state.DropsJournalAfterLease = true })
+	response, err := f.requestDeletes(t.Context(), f.id)
+	require.NoError(t, err)
+	require.ErrorIs(t, response.Errors[0], errcode.NoLease)
+}
