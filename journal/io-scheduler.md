@@ -1,7 +1,7 @@
 # One I/O scheduler per disk
 
 Four mechanisms guarded the disks: a pacer with a step size, a share and an interval for each class, a throttle that acted after a read
-had taken 250 ms, a limit on writebacks, and a count of blocked reads. They had 25 tuning values; the scheduler has 15.
+had taken 250 ms, a limit on writebacks, and a count of blocked reads. They had 26 tuning values; the scheduler has 15.
 None ordered the device's queue or dropped an expired request, and log reads bypassed the throttle.
 
 Unless stated, the runs had 18 servers with 100 device reads a second and 32 MiB of page cache each (cgroups), and 8,000 photos of 300 KB
@@ -74,3 +74,18 @@ So the sequence showed no gain here, where shards have 3 MB and the sources' dis
 calculation, four equal rebuilds then end 37% earlier on average. Its risk is that a rebuild that waits for a silent source delays the next by up to 20 s.
 
 Two servers that die together are declared down at different times. With a repair delay of 1 s, most volumes were therefore rebuilt in two passes. That is unchanged.
+
+## Against b3288a9
+
+These are single runs of `bellbench suite` on 8 cores of the same loaded machine, at about 30% of the peak from the page cache. The new code includes the
+other changes to request control. No read failed or took over 2 s.
+
+| Beside | Healthy and disturbed p99 at b3288a9, ms | Now | The job's MB/s at b3288a9 | Now |
+| --- | --- | --- | --- | --- |
+| Repair, with its degraded reads | 11.1, 39.7 | 6.7, 23.3 | 3; whole after 35 s | 9; after 14 s |
+| Seal | 3.9, 14.6 | 7.5, 31.7 | 162 | 142 |
+| Compaction | 8.2, 15.9 | 14.2, 26.6 | 51 | 44 |
+| Rebalance | 19.2, 33.0 | 7.4, 12.1 | 20 | 25 |
+
+Only the repair and the compaction ran back to back at one rate. Seal and repair miss the target of twice the healthy p99, and we did not profile them.
+At 4 times the peak on capped disks, goodput was 98%, and the latency was normal 0.25 s after the load fell.
