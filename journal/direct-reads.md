@@ -1,5 +1,7 @@
 # CPU per direct read
 
+[congestion-control.md](congestion-control.md) has later measurements, and reverses the decisions on Reno and on the deadline timer.
+
 ## Results
 
 30 servers and the driver on 6 cores of an AMD EPYC virtual machine, from the page cache, every answer verified. The

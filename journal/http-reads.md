@@ -51,3 +51,22 @@ CPU caches, and `net/http` starts a goroutine for each request. That is why a 2 
   A first run showed 858 µs against 536 with the header, but the alternating runs above show no clear difference. On the
   idle machine the header gave 15,736 / 11,260 / 13,834 reads/s against 14,860 / 11,401 / 12,408. With 300 servers a tenth
   as many reads are affected, which does not justify a change to the lease rules.
+
+## The gateway
+
+`bellbench compare --measures http_reads` and `gateway_reads`, with 20 servers, the gateway and the driver on 5 cores, 0.4 GB from the page
+cache, uniform, with Reno. The two ran side by side, 6 times. The CPU includes the gateway's. Medians and ranges:
+
+| Path | Reads/s | Server µs per read |
+| --- | --- | --- |
+| Any server, without `Bellstore-Time` | 2,263 (1,936-3,473) | 1,828 (1,179-2,150) |
+| Any server, with it | 7,965 (7,107-8,271) | 449 (436-517) |
+| One gateway, without it | 6,120 (5,425-9,463) | 592 (376-654) |
+
+- **Wrong guess: that the gateway would use less CPU in all.** It makes the same two transfers as a server, and it was slower than servers that get the
+  header. Its profile is 58% system calls and 8% CRC, with nothing else of note; we did not find the cause of the difference. Its gains are that
+  the storage servers pay only for a direct read, that callers need no header, and that no read depends on one server.
+- A read without the header now always waits for a sync, which is why the first row is far below the figures at the top of this page.
+- **The gateway withholds its key** unless it checks tokens itself. If it always read as a node, one forgotten `--require-read-token` would
+  publish a private cluster. The cost is that such a gateway cannot decode a photo itself when no member can coordinate.
+- It has no flag for uploads or deletes. They gain nothing from it, and it would have to hold a credential that can destroy photos.
