@@ -159,5 +159,5 @@ Each had taken uploads as soon as any 10 members had a lease, while the slow one
 | It waits up to 5 s, and first epochs skip the queue of placements | Uploads retry for 8 s, so the wait alone fails none. With 160 volumes, 6 episodes failed no read, against 381 before. With over 300, 207 reads failed in 7 volumes whose wait had expired |
 | The same, up to 1 minute (kept) | The time after which a directory counts as hung. Uploads are refused meanwhile if no older volume is open |
 
-A join is several sequential writes, and on a saturated disk each waits for seconds. The requirements promise reads and not uploads, so reads win.
+A join is several sequential writes, and on a saturated disk each waits for seconds. The store promises reads and not uploads, so reads win.
 A member that takes longer still counts as one of the 4 failures until it has caught up.

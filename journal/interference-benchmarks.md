@@ -26,7 +26,7 @@ would never block. This was reasoned, not measured.
 | Each build's own `bellbench` | The old one has no streams, jobs, cold mode or time to full redundancy |
 | One driver over HTTP | Not built: it leaves out the client, which holds much of the request control |
 | A second, small driver over `client` | Not built: it would repeat the pacing, the verification and the checks |
-| Today's `bellbench` compiled in the old tree | Chosen. Both sides run the same driver code. It takes two import renames and three added names, none on a request's path |
+| The current `bellbench` compiled in the old tree | Chosen. Both sides run the same driver code. It takes two import renames and three added names, none on a request's path |
 
 The cost is that `internal/bench` and `internal/localcluster` can use a newer API only if `scripts/build-reference.sh` supplies it.
 

@@ -40,7 +40,7 @@ different numbers of shards. The script now rebalances first.
 | Seal | 87, 100, 63 | 33, 48, 19 | 80, 114, 113 | 72, 67, 76 |
 | Repair | 77, 69, 101 | 27, 114, 11 | 12, 17, 14 | 6.2, 7.3, 11 |
 
-The slow-link runs shared this machine, and the first row is higher than the scrub's, so it gives no valid ratios. Against
+The slow-link runs shared one machine, and the first row is higher than the scrub's, so it gives no valid ratios. Against
 the scrub's p99, seal and repair still miss the target of 1.5. The repair row includes the reconstructed reads. Without
 traffic, seals ran at 308, 494 and 416 MB/s before, and at 491, 488 and 474 after.
 

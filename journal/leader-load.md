@@ -61,3 +61,18 @@ Not tried: a hand-written decoder for inventories, and creating volumes before e
 With one upload of 22 to 66 MB in flight, a server reached 701 MB. The heap profile showed over 300 MB of idle buffers: a
 `sync.Pool` keeps one per processor and size class, and the collector doubled that as live heap. Buffers above 4 MiB are now
 pooled through weak pointers, and the same run peaks at 288 MB. Its fill took 13.6 s before and 12.4 s after, and its reads 2.7 s both times.
+
+## Moves and repairs before paced epochs
+
+`BenchmarkMasters`, as recorded in ce5bdc0, before [the leader's window](epochs.md#the-leaders-window). Jobs took 24 s (3 GB at 1 Gbit/s) in the first
+10 s of an event, and 1 s in the rest. The ranges cover three runs, and all four runs shared one machine of 32 cores.
+
+| | 300 servers, 30,000 volumes | 1,000 servers, 100,000 volumes |
+| --- | --- | --- |
+| 21,000 moves: the first 10 s | 0.16 cores | 0.27 to 0.30 cores |
+| The remaining moves | 116 s at 0.44 cores | 55 s at 0.58 to 0.62 cores |
+| About 28,000 repairs: the first 10 s | 0.35 cores | 0.38 to 0.39 cores |
+| The remaining repairs | 47 s at 0.54 cores | 60 s at 0.57 to 0.58 cores |
+
+The moves follow a cold start, so they include fencing. The limit of 400 job starts per second set the pace of the 1 s repairs.
+Without it they took 29 s at 1.1 cores.

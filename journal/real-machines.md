@@ -1,6 +1,6 @@
 # Overload on 300 real machines
 
-[docs/scaling.md](../docs/scaling.md#real-machines) has the current figures, from [builds I and J](#builds-e-to-j). Builds A to D ran on 300 one-core machines:
+[docs/scaling.md](../docs/scaling.md#real-machines) has the figures of [builds I and J](#builds-e-to-j). Builds A to D ran on 300 one-core machines:
 A to C with 150 drivers and 120,000 photos, and D with 100 drivers, 80,000 photos and volumes of 128 MiB. Every figure is from one run of 10 to 60 s.
 The builds were not alternated, and each also has the unrelated commits up to its base.
 
@@ -184,6 +184,7 @@ not isolate that change:** it has 11 other commits, other victims, 18% fewer pho
 
 At that minimum, filling one new server with 4.2 TB would take 300 days. The slow pace therefore now applies only while the target server
 is repairing. That rule has not run on 300 servers, and it lets moves run faster than in J until the repairs begin.
+[The I/O scheduler](io-scheduler.md) has since replaced it.
 
 ### A partly connected machine
 

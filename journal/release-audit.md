@@ -1,7 +1,7 @@
 # Audit of the release
 
-This repeats the [independent check](promise-check.md) with a new recorder, checker and shard verifier, and new seeds. Their authors had
-not written the store. They use only the public client, HTTP, the command line and the documented file formats.
+This repeats the [independent check](promise-check.md) with a new recorder, checker and shard verifier, and new seeds. They were written
+independently of the store, and use only the public client, HTTP, the command line and the documented file formats.
 
 ## Promises and evidence
 
@@ -198,7 +198,7 @@ Not checked: rolling upgrades, overload, TLS under faults, volumes over 16 MiB, 
 
 ### Shorter runs on the last code
 
-The store's author ran the same recorder and checker on `6258002`. Neither run lost an upload, gave a wrong answer or failed a read within the tolerance.
+The same recorder and checker ran on `6258002`, this time not independently of the store's development. Neither run lost an upload, gave a wrong answer or failed a read within the tolerance.
 
 | Seed | Faults | Checked reads | Over 2 s | Failed uploads; deletes | Disks |
 | --- | --- | --- | --- | --- | --- |

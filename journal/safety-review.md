@@ -3,7 +3,7 @@
 ## Problem
 
 Verified drops, loss marks, boot identity, usable servers, the derived CA and space planning were built side by side, each with its own tests.
-A reader who had written none of them looked at the sequences in which two meet. Each finding has a test. Those of the first five were seen to fail before the fix.
+An independent reading of their code looked at the sequences in which two meet. Each finding has a test. Those of the first five were seen to fail before the fix.
 
 ## Findings
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the programs of commit b3288a9 for "bellbench suite": its unchanged bellstore, and today's bellbench
+# Builds the programs of commit b3288a9 for "bellbench suite": its unchanged bellstore, and this checkout's bellbench
 # around its client. That bellbench speaks only clear text. The source is not modified.
 set -euo pipefail
 
