@@ -29,7 +29,7 @@ func TestReadWithFourFailedMembersAndNoBudget(t *testing.T) {
 
 			before := f.reader.GetCounters().RequestCount
 			f.requirePhotos(f.photos[0])
-			require.Equal(t, before+1, f.reader.GetCounters().RequestCount, "suspect servers are skipped")
+			require.Equal(t, before+1, f.reader.GetCounters().RequestCount, "silent servers are skipped")
 
 			for _, server := range failed {
 				server.Proxy.ForwardTo(server)

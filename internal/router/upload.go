@@ -143,7 +143,7 @@ func (u *upload) admitUpload(ctx context.Context, deadline time.Time) (view reso
 	if err != nil {
 		return resolver.View{}, nil, err
 	}
-	// The volume may have become full or suspect during the wait for the slot.
+	// The volume may have become full, or a replica silent, during the wait for the slot.
 	if current, found := u.chooseVolume(); found {
 		view = current
 	}

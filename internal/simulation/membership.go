@@ -9,7 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
-// This file stands for package membership.
+// This file stands for package journalsync.
 
 const (
 	syncWaitTimeout = 750 * time.Millisecond

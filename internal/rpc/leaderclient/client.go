@@ -142,7 +142,7 @@ func (c *Client) recordFailure(address string, err error) {
 	c.moveAddress(address, maxAddressCount)
 }
 
-// attemptCall aborts the call, and marks peer as suspect, when peer stops answering probes.
+// attemptCall aborts the call, and marks peer as silent, when peer stops answering probes.
 func attemptCall[Request, Response any](ctx context.Context, c *Client, method transport.Method[Request, Response], peer transport.Peer, request *Request) (response *Response, wasAborted bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()

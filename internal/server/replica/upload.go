@@ -24,7 +24,7 @@ const (
 	// A peer has stalled if a transfer takes longer than baseTransferTimeout plus its bytes at 10 MB/s.
 	baseTransferTimeout    = 2 * time.Second
 	transferTimeoutPerByte = 100 * time.Nanosecond
-	// minStallDuration is the shortest timed-out replication that marks the secondary as suspect.
+	// minStallDuration is the shortest timed-out replication that marks the secondary as silent.
 	minStallDuration = 500 * time.Millisecond
 	// catchUpGracePeriod is the age of a replica up to which an upload waits for its recovery. An
 	// older one probably lacks a peer, so the upload fails at once.
@@ -52,7 +52,7 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 	if int64(len(content)) > s.maxPhotoSize {
 		return photoid.ID{}, errcode.TooLarge.Errorf("photo has %d bytes, limit is %d", len(content), s.maxPhotoSize)
 	}
-	if err := s.probeSuspectReplicas(ctx, request.Volume); err != nil {
+	if err := s.probeSilentReplicas(ctx, request.Volume); err != nil {
 		return photoid.ID{}, err
 	}
 	slot, err := s.admitAppend(ctx, content)
@@ -97,9 +97,9 @@ func (s *Store) requireUploadMark(ctx context.Context, r *replica) error {
 	return nil
 }
 
-// probeSuspectReplicas fails an upload before any write if another replica does not reply. A suspect mark
-// alone is not enough, because a server that is only slow gets one too.
-func (s *Store) probeSuspectReplicas(ctx context.Context, id clustermap.VolumeID) error {
+// probeSilentReplicas fails an upload before any write if another replica does not reply. The peer table
+// alone is not enough, because a server that is only slow can count as silent too.
+func (s *Store) probeSilentReplicas(ctx context.Context, id clustermap.VolumeID) error {
 	placement, err := s.getWritablePlacement(id)
 	if err != nil {
 		return err

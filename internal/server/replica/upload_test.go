@@ -161,7 +161,7 @@ func TestNeedleOfAFailedUploadIsDeleted(t *testing.T) {
 	require.False(t, c.getServer(3).members.IsDeleted(acknowledgedID))
 }
 
-func TestSuspectMarkOnALiveSecondaryFailsNoUpload(t *testing.T) {
+func TestLiveSecondaryThatCountsAsSilentFailsNoUpload(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	for range 10 {
 		c.getServer(0).node.Client.Peers.MarkFailed(c.getPeer(2).Address)
@@ -170,7 +170,7 @@ func TestSuspectMarkOnALiveSecondaryFailsNoUpload(t *testing.T) {
 	}
 }
 
-func TestSuspectSecondaryFailsTheUploadBeforeAnyWrite(t *testing.T) {
+func TestSilentSecondaryFailsTheUploadBeforeAnyWrite(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	c.getServer(2).stop()
 	c.getServer(0).node.Client.Peers.MarkFailed(c.getPeer(2).Address)

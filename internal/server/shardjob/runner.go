@@ -25,7 +25,7 @@ import (
 
 const maxRunningJobCount = 32
 
-// Membership is the part of membership.Table that jobs use.
+// Membership is the part of journalsync.Table that jobs use.
 type Membership interface {
 	AcquireLease(ctx context.Context, volume clustermap.VolumeID, senderTime int64) error
 	SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, deletedBytes int64)
