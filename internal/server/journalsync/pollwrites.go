@@ -60,8 +60,9 @@ func (t *Table) runWrite(write journalWrite) error {
 	if !t.startWrite(write.volume) {
 		return nil
 	}
-	defer t.finishWrite(write.volume)
-	return write.persist()
+	err := write.persist()
+	t.finishWrite(write.volume, err)
+	return err
 }
 
 func (t *Table) startWrite(volume clustermap.VolumeID) (isAdmitted bool) {
@@ -79,14 +80,23 @@ func (t *Table) startWrite(volume clustermap.VolumeID) (isAdmitted bool) {
 	return true
 }
 
-func (t *Table) finishWrite(volume clustermap.VolumeID) {
+func (t *Table) finishWrite(volume clustermap.VolumeID, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if err != nil {
+		t.writeFailureTimes[volume] = time.Now()
+	}
 	pending := t.pendingWrites[volume]
 	pending.count, pending.progressTime = pending.count-1, time.Now()
 	if pending.count == 0 {
 		delete(t.pendingWrites, volume)
 	}
+}
+
+func (t *Table) hasFailedWriteSince(volume clustermap.VolumeID, startTime time.Time) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return !t.writeFailureTimes[volume].Before(startTime)
 }
 
 func (t *Table) hasStalledWrites(volume clustermap.VolumeID) bool {

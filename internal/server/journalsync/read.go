@@ -12,7 +12,7 @@ import (
 const (
 	// syncWaitTimeout leaves a reader time to reconstruct the photo itself within the 2-second bound.
 	syncWaitTimeout = 750 * time.Millisecond
-	// stallCheckInterval is the time for which a sync may succeed without the writes that a slow disk delays.
+	// stallCheckInterval is the time for which a sync may succeed without the writes that a slow disk delays, or that fail.
 	stallCheckInterval = 50 * time.Millisecond
 )
 
@@ -54,14 +54,14 @@ func (t *Table) newNotMemberError(volume clustermap.VolumeID) error {
 	return errcode.Moved.Errorf("server %s is not a member of volume %s", t.node.ID, volume)
 }
 
-// waitForSync returns lease.Waiting if it times out, or if the sync waits for this server's disk. A reader
-// may have to pass several such members before it finds one with a lease.
+// waitForSync returns lease.Waiting if it times out, or if this server's disk delays or fails the writes of the sync.
+// A reader may have to pass several such members before it finds one with a lease.
 func (t *Table) waitForSync(ctx context.Context, volume clustermap.VolumeID, read lease.Read) lease.Verdict {
 	ctx, cancel := context.WithTimeout(ctx, syncWaitTimeout)
 	defer cancel()
 	widenTimer := time.AfterFunc(lease.WidenDelay, func() { t.applyEvent(func() { t.member.WidenSync(read) }) })
 	defer widenTimer.Stop()
-	stallChecks := time.Tick(stallCheckInterval)
+	startTime, stallChecks := time.Now(), time.Tick(stallCheckInterval)
 	for {
 		verdict, wakeup := t.checkRead(volume, read)
 		if verdict != lease.Waiting || ctx.Err() != nil {
@@ -71,7 +71,7 @@ func (t *Table) waitForSync(ctx context.Context, volume clustermap.VolumeID, rea
 		case <-wakeup:
 		case <-ctx.Done():
 		case <-stallChecks:
-			if t.hasStalledWrites(volume) {
+			if t.hasStalledWrites(volume) || t.hasFailedWriteSince(volume, startTime) {
 				cancel()
 			}
 		}

@@ -1,6 +1,7 @@
 package journalsync
 
 import (
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,8 @@ func startUnansweredRead() (*Table, lease.Read) {
 		member:        member,
 		readWakeups:   map[clustermap.VolumeID]chan struct{}{},
 		pendingWrites: map[clustermap.VolumeID]*pendingWrites{},
+
+		writeFailureTimes: map[clustermap.VolumeID]time.Time{},
 	}, read
 }
 
@@ -45,7 +48,7 @@ func TestSyncWaitEndsEarlyOnlyIfWritesAreStalled(t *testing.T) {
 				table, read := startUnansweredRead()
 				for _, duration := range testCase.writeDurations {
 					table.startWrite(testVolume)
-					defer time.AfterFunc(duration, func() { table.finishWrite(testVolume) }).Stop()
+					defer time.AfterFunc(duration, func() { table.finishWrite(testVolume, nil) }).Stop()
 				}
 				time.Sleep(testCase.readDelay)
 				startTime := time.Now()
@@ -54,6 +57,19 @@ func TestSyncWaitEndsEarlyOnlyIfWritesAreStalled(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFailedWriteEndsOnlyTheSyncWaitsInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, read := startUnansweredRead()
+		failingWrite := journalWrite{testVolume, func() error { return syscall.EROFS }}
+		time.AfterFunc(time.Millisecond, func() { _ = table.runWrite(failingWrite) })
+		for _, expectedWait := range []time.Duration{stallCheckInterval, syncWaitTimeout} {
+			startTime := time.Now()
+			require.Equal(t, lease.Waiting, table.waitForSync(t.Context(), testVolume, read))
+			require.Equal(t, expectedWait, time.Since(startTime))
+		}
+	})
 }
 
 // The server's monotonic clock stops during a suspend, and the one wrong wall clock is the sender's.

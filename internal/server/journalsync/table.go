@@ -52,6 +52,8 @@ type Table struct {
 	readWakeups     map[clustermap.VolumeID]chan struct{}
 	pendingWrites   map[clustermap.VolumeID]*pendingWrites
 	placementWrites map[clustermap.VolumeID]*placementWrite
+	// writeFailureTimes holds the end of each volume's latest failed journalWrite.
+	writeFailureTimes map[clustermap.VolumeID]time.Time
 }
 
 // Open loads the journals, merges their placements into n.Map and registers the RPC handlers.
@@ -62,15 +64,16 @@ func Open(n *node.Node) (*Table, error) {
 	}
 	t := &Table{
 		node: n, journals: journals, metrics: newMetrics(n.Metrics), startTime: time.Now(),
-		syncErrorLog:    rate.Sometimes{Interval: time.Minute},
-		started:         make(chan struct{}),
-		member:          lease.NewMember(n.Boot, n.Map.BuildRoute),
-		pollers:         map[clustermap.ServerID]wait.Signal{},
-		readWakeups:     map[clustermap.VolumeID]chan struct{}{},
-		deletes:         newDeleteCoordinator(),
-		pendingWrites:   map[clustermap.VolumeID]*pendingWrites{},
-		placementWrites: map[clustermap.VolumeID]*placementWrite{},
-		placementSlots:  semaphore.NewWeighted(int64(placementSlotsPerDirectory * max(1, len(n.Directories.List())))),
+		syncErrorLog:      rate.Sometimes{Interval: time.Minute},
+		started:           make(chan struct{}),
+		member:            lease.NewMember(n.Boot, n.Map.BuildRoute),
+		pollers:           map[clustermap.ServerID]wait.Signal{},
+		readWakeups:       map[clustermap.VolumeID]chan struct{}{},
+		deletes:           newDeleteCoordinator(),
+		pendingWrites:     map[clustermap.VolumeID]*pendingWrites{},
+		placementWrites:   map[clustermap.VolumeID]*placementWrite{},
+		writeFailureTimes: map[clustermap.VolumeID]time.Time{},
+		placementSlots:    semaphore.NewWeighted(int64(placementSlotsPerDirectory * max(1, len(n.Directories.List())))),
 	}
 	t.lifetime, t.cancelTasks = context.WithCancel(context.Background())
 	for _, journal := range journals.List() {
