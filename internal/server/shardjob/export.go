@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/replication"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
@@ -79,7 +80,7 @@ func (x *Export) ListIDs() []photoid.ID {
 	return slices.SortedFunc(maps.Keys(x.copies), photoid.Compare)
 }
 
-// ReadRecord returns the record of a needle from the first file that supplies it. The caller verifies it.
+// ReadRecord returns the record of a needle from the first file that has it intact.
 func (x *Export) ReadRecord(ctx context.Context, id photoid.ID) ([]byte, error) {
 	for _, entry := range x.copies[id] {
 		record := make([]byte, entry.RecordSize)
@@ -100,6 +101,9 @@ func (x *Export) readCopy(ctx context.Context, entry *catalogEntry, record []byt
 	}
 	shardIndex := entry.ID.Key.ShardIndex()
 	err := entry.generation.readRecord(ctx, shardIndex, entry.Offset, record)
+	if err == nil {
+		_, _, err = needle.Verify(entry.ID, record)
+	}
 	hasSource := slices.ContainsFunc(entry.generation.sources, func(from *source) bool { return from.shardIndex == shardIndex })
 	if isFinalReadError(err) && (!hasSource || errors.Is(err, errcode.Corrupt)) {
 		return ErrNeedleLost
@@ -108,17 +112,26 @@ func (x *Export) readCopy(ctx context.Context, entry *catalogEntry, record []byt
 }
 
 // readRecord fills record with the bytes at offset in a data shard. It decodes them if 10 shards survive.
+// The caller verifies record: an undecodable block is used as it is, because its damage may be outside of record.
 func (g *generationReader) readRecord(ctx context.Context, shardIndex int, offset int64, record []byte) error {
 	prefixSize := offset % shard.BlockSize
 	blockCount := (prefixSize + int64(len(record)) + shard.BlockSize - 1) / shard.BlockSize
-	blocks, chunkOffset := make([]byte, blockCount*shard.BlockSize), offset-prefixSize
-	for chunk := range slices.Chunk(blocks, shard.ChunkSize) {
+	blocks, startOffset := make([]byte, blockCount*shard.BlockSize), offset-prefixSize
+	unverified := *g
+	unverified.acceptsCorruption = true
+	readPart := func(partOffset, length int64) error {
 		var outputs shardSlices
-		outputs[shardIndex] = chunk
-		if err := g.readShards(ctx, chunkOffset, int64(len(chunk)), &outputs); err != nil {
+		outputs[shardIndex] = blocks[partOffset-startOffset:][:length]
+		err := g.readRange(ctx, partOffset, length, &outputs)
+		if length == shard.BlockSize && isFinalReadError(err) && errors.Is(err, errcode.Corrupt) {
+			return unverified.readRange(ctx, partOffset, length, &outputs)
+		}
+		return err
+	}
+	for doneSize := int64(0); doneSize < int64(len(blocks)); doneSize += shard.ChunkSize {
+		if err := readWithBisection(startOffset+doneSize, min(shard.ChunkSize, int64(len(blocks))-doneSize), readPart); err != nil {
 			return err
 		}
-		chunkOffset += int64(len(chunk))
 	}
 	copy(record, blocks[prefixSize:])
 	return nil

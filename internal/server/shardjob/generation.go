@@ -23,6 +23,8 @@ type generationReader struct {
 	pacer    *ioscheduler.Pacer
 	manifest *shard.Manifest
 	sources  []*source
+	// acceptsCorruption turns the verification off, for a caller that verifies whole records.
+	acceptsCorruption bool
 }
 
 func (e *execution) openGeneration(ctx context.Context, generation clustermap.Generation, holders []protocol.ShardHolder) (*generationReader, error) {
@@ -139,7 +141,7 @@ func readWithBisection(offset, length int64, read func(offset, length int64) err
 }
 
 func (g *generationReader) fetchBlocks(ctx context.Context, from *source, offset, length int64) (*buffer.Buffer, error) {
-	return g.shards.FetchBlocks(ctx, from.server, g.manifest.GetHeader(from.shardIndex), offset, length)
+	return g.shards.FetchBlocks(ctx, from.server, g.manifest.GetHeader(from.shardIndex), offset, length, g.acceptsCorruption)
 }
 
 // padBuffer takes ownership of contents, and returns it extended with zeros to length.

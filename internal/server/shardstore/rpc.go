@@ -58,8 +58,11 @@ func (s *Store) FetchManifest(ctx context.Context, server clustermap.ServerID, v
 	return manifest, manifest.GetHeader(0).Validate()
 }
 
-// FetchBlocks returns verified blocks of the shard that header describes from server, which may be this one.
-func (s *Store) FetchBlocks(ctx context.Context, server clustermap.ServerID, header *shard.Header, offset, length int64) (blocks *buffer.Buffer, err error) {
+// FetchBlocks returns blocks of the shard that header describes from server, which may be this one. They match
+// their checksums unless acceptsCorruption is set.
+func (s *Store) FetchBlocks(
+	ctx context.Context, server clustermap.ServerID, header *shard.Header, offset, length int64, acceptsCorruption bool,
+) (blocks *buffer.Buffer, err error) {
 	request := protocol.ReadBlocksRequest{Volume: header.Volume, Generation: header.Generation, ShardIndex: header.ShardIndex, Offset: offset, Length: length}
 	request.Class = ioscheduler.GetJobClass(ctx)
 	// The second request makes server verify the range and report a corrupt copy. It follows any
@@ -71,7 +74,7 @@ func (s *Store) FetchBlocks(ctx context.Context, server clustermap.ServerID, hea
 		}
 		if int64(len(blocks.Bytes)) != length {
 			err = errcode.Corrupt.Errorf("reply has %d bytes, expected %d", len(blocks.Bytes), length)
-		} else if err = header.VerifyBlocks(offset, blocks.Bytes, checksums); err == nil {
+		} else if err = header.VerifyBlocks(offset, blocks.Bytes, checksums); err == nil || acceptsCorruption {
 			return blocks, nil
 		}
 		blocks.Release()
