@@ -24,7 +24,7 @@ type packedReport struct {
 }
 
 func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packedReport {
-	if len(report.Shards) != 1 || report.Replica != nil || report.Salvage != nil || report.HasUnreadableLog {
+	if len(report.Shards) != 1 || report.Replica != nil || report.Salvage != nil || report.HasUnreadableLog || report.HasDamagedJournal {
 		return packedReport{server: server, isOverflow: true}
 	}
 	shard := &report.Shards[0]

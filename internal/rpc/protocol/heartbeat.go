@@ -75,6 +75,8 @@ type VolumeReport struct {
 	HasUploadMark bool `cbor:"7,keyasint,omitempty"`
 	// HasUnreadableLog is set if the server keeps a log file that it could not open or merge.
 	HasUnreadableLog bool `cbor:"8,keyasint,omitempty"`
+	// HasDamagedJournal is set if the journal may lack tombstones that it once confirmed, and has not caught up.
+	HasDamagedJournal bool `cbor:"10,keyasint,omitempty"`
 	// Salvage is nil unless an operator's command has stored a record on the server.
 	Salvage *SalvageRecord `cbor:"20,keyasint,omitempty"`
 }

@@ -92,6 +92,6 @@ func (m *Member) answerQuery(sender clustermap.ServerID, query *protocol.Journal
 	delta.Cursor = protocol.JournalCursor{BootID: m.bootID, Index: uint32(end)}
 	delta.IsTruncated = end < len(entries)
 	delta.IsCaughtUp = v.isCaughtUp
-	delta.IsDamaged = v.Condition != tombstone.Intact && !v.isCaughtUp
+	delta.IsDamaged = v.isDamaged()
 	return delta
 }

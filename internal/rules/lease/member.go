@@ -50,6 +50,8 @@ type Status struct {
 	// Placement is nil if the server has no journal. It may have other members only.
 	Placement  *clustermap.Placement
 	IsCaughtUp bool
+	// IsDamaged is set if the journal may lack tombstones that it once confirmed.
+	IsDamaged bool
 	// LeaseEpoch is the highest epoch under which the process has had a lease.
 	LeaseEpoch   clustermap.Epoch
 	DeletedBytes int64
@@ -88,7 +90,10 @@ func (m *Member) GetStatus(id clustermap.VolumeID) Status {
 	if v == nil || v.Condition == tombstone.Dropped {
 		return Status{}
 	}
-	return Status{Placement: v.Placement, IsCaughtUp: v.isCaughtUp, LeaseEpoch: v.leaseEpoch, DeletedBytes: v.Log.DeletedBytes, DeletedCount: v.Log.DeletedCount}
+	return Status{
+		Placement: v.Placement, IsCaughtUp: v.isCaughtUp, IsDamaged: v.isDamaged(), LeaseEpoch: v.leaseEpoch,
+		DeletedBytes: v.Log.DeletedBytes, DeletedCount: v.Log.DeletedCount,
+	}
 }
 
 // IsCaughtUp reports whether the server has caught up on every volume of which it is a member.

@@ -110,6 +110,8 @@ func (v *volume) findLink(id clustermap.ServerID) *link {
 	return nil
 }
 
+func (v *volume) isDamaged() bool { return v.Condition != tombstone.Intact && !v.isCaughtUp }
+
 func (v *volume) hasLeasedEpoch() bool { return v.leaseEpoch == v.Placement.Epoch }
 
 func (v *volume) hasWaitingReads() bool { return v.awaitedSequence > v.syncedSequence }

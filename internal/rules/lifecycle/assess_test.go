@@ -45,3 +45,19 @@ func TestDegradedVolumeReportsThatItMayLackPhotos(t *testing.T) {
 	f.record.AcknowledgedGeneration = f.record.Placement.Generation
 	require.False(t, f.planAfter(0).Status.MayLackPhotos)
 }
+
+func TestVolumeWithTooFewIntactJournalsIsUnreadable(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	members := f.record.Placement.Members
+	for _, member := range members[clustermap.MinIntactJournalCount:] {
+		f.editReport(member).HasDamagedJournal = true
+	}
+	status := f.planAfter(0).Status
+	require.NotEqual(t, protocol.Unreadable, status.Health)
+	require.Zero(t, status.FailureTolerance)
+
+	f.editReport(members[0]).HasDamagedJournal = true
+	decision := f.planAfter(0)
+	require.Equal(t, protocol.Unreadable, decision.Status.Health)
+	require.Contains(t, decision.WaitReason, "only 5 live members have an intact journal")
+}

@@ -118,6 +118,14 @@ func (v *inventory) countFencedShards(generation clustermap.Generation, epoch cl
 	})
 }
 
+// countIntactJournals counts live slots. With fewer than clustermap.MinIntactJournalCount, no damaged journal can catch up.
+func (v *inventory) countIntactJournals() int {
+	if !slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasDamagedJournal }) {
+		return v.liveSlotCount
+	}
+	return v.liveSlotCount - v.countSlots(func(holder Holder) bool { return v.getReport(holder.Server).HasDamagedJournal })
+}
+
 func (v *inventory) hasLease(holder Holder) bool {
 	return v.getReport(holder.Server).LeaseEpoch == v.placement.Epoch
 }
@@ -216,6 +224,7 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 		isFullyRedundant = status.MemberCount == clustermap.ShardCount && replicaCount >= clustermap.ReplicaCount && !v.hasMarkedLog()
 		status.FailureTolerance = min(status.MemberCount-clustermap.QuorumSize, replicaCount-1)
 	}
+	status.FailureTolerance = min(status.FailureTolerance, v.countIntactJournals()-clustermap.MinIntactJournalCount)
 	if status.FailureTolerance < 0 {
 		status.Health = protocol.Unreadable
 	} else if !isFullyRedundant {

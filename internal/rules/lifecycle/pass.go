@@ -49,6 +49,9 @@ func (p *pass) runSteps() {
 		p.waitFor("only %d of %d members are live, expected at least %d", p.liveSlotCount, clustermap.ShardCount, clustermap.QuorumSize)
 		return
 	}
+	if intactCount := p.countIntactJournals(); intactCount < clustermap.MinIntactJournalCount {
+		p.waitFor("only %d live members have an intact journal, expected at least %d", intactCount, clustermap.MinIntactJournalCount)
+	}
 	if p.waitForJobReports() {
 		return
 	}

@@ -206,6 +206,6 @@ func (t *Table) HighestIncarnation() (incarnation uint64) {
 func (t *Table) FillReport(report *protocol.VolumeReport) {
 	if status := t.getStatus(report.Volume); status.Placement != nil {
 		report.Epoch, report.LeaseEpoch, report.DeletedBytes = status.Placement.Epoch, status.LeaseEpoch, status.DeletedBytes
-		report.DeletedCount, report.HasUploadMark = status.DeletedCount, t.HasUploadMark(report.Volume)
+		report.DeletedCount, report.HasUploadMark, report.HasDamagedJournal = status.DeletedCount, t.HasUploadMark(report.Volume), status.IsDamaged
 	}
 }
