@@ -44,8 +44,13 @@ var diskBugs = []diskBug{
 		assumeFalse("storage/tombstone/tombstone.go", "recordSize == UnknownRecordSize"),
 	},
 	{
+		"a volume without a lease counts as healthy", "^upload$/^lose-file-journal$/stopped/all",
+		assumeFalse("rules/lifecycle/inventory.go", "return «v.getReport(holder.Server).HasDamagedJournal» })"),
+	},
+	{
 		"an unreadable journal is replaced", "^start$/^EIO$/open-sealed.journal-1/all",
-		assumeFalse("storage/tombstone/store.go", "if «!source.isSetAside()» {"),
+		// The second edit writes the replacement to the same directory. A random one spares half of the originals.
+		slices.Concat(assumeFalse("storage/tombstone/store.go", "if «!source.isSetAside()» {"), assumeTrue("storage/tombstone/store.go", "&& «stored.readErr == nil» &&")),
 	},
 }
 

@@ -228,6 +228,9 @@ const (
 // A master's files are real, and it keeps every write in each mode.
 func (c *cluster) stopNodes(mode stopMode, nodes ...*node) {
 	c.markFaults(unavailable, nodes...)
+	if mode == cutPower || mode == cutPowerTorn {
+		c.markFaults(lostPower, nodes...)
+	}
 	if mode == shutDown {
 		c.cancelAndWait(nodes)
 	}
@@ -241,7 +244,6 @@ func (c *cluster) stopNodes(mode stopMode, nodes ...*node) {
 	}
 	for _, stopped := range nodes {
 		if stopped.fs != nil {
-			c.recordStop(stopped)
 			stopped.fs.SetHook(nil)
 			stopped.fs = c.copySurvivingState(stopped.fs, mode)
 		}

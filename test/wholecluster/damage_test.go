@@ -145,6 +145,7 @@ func (d damage) String() string {
 
 // applyDamage damages the files of volume on each of victims at one instant. It lets no simulated time pass.
 func (c *cluster) applyDamage(applied damage, volume clustermap.VolumeID, victims []*node, backups map[*node]*memfs.FS) (hasChanged bool) {
+	c.checkCopies()
 	c.markFaults(applied.getFaults(), victims...)
 	if !applied.IsLive {
 		c.stopNodes(kill, victims...)
@@ -177,9 +178,13 @@ func (d damage) getFaults() faultSet {
 		return unreadable
 	case rollBack, clone:
 		return rolledBack
-	default:
-		return damaged
+	case flipBit, truncateFile:
+		if d.File == logKind.name {
+			return damaged | corruptedLog
+		}
+	case loseFile, loseDirectory:
 	}
+	return damaged
 }
 
 // damageDisks needs c.mutex.
@@ -285,6 +290,7 @@ func (c *cluster) endFaults() {
 func (c *cluster) replaceUnidentifiedDisks(servers []*node) {
 	for _, server := range servers {
 		if server.faults&permanentFaults != 0 && !hasOneIdentity(server.fs.Clone()) {
+			c.checkCopies()
 			c.runLocked(func() { c.damageDisks(damage{Kind: loseDirectory}, 0, server, nil) })
 			c.logger.Info("simulation: damage: disks are replaced", "node", server.name)
 			c.recordCopies()

@@ -134,23 +134,16 @@ func (c *cluster) salvageVolume(roles roles) error {
 	c.stopNodes(kill, absent...)
 	time.Sleep(downDetectionDuration)
 	c.recordCopies()
-	_, err := c.savePhotos(roles.volume)
+	err := c.savePhotos(roles.volume)
 	c.startNodes(absent...)
 	time.Sleep(time.Second)
 	// The members that have returned hold photos that were not saved, so this must erase nothing.
 	_ = c.runOnVolume(protocol.OperationRetire, roles.volume)
 	c.checkCopies()
-	lost, repeatErr := c.savePhotos(roles.volume)
-	c.runLocked(func() {
-		// A salvage cannot read a photo in a corrupt block. The operator retires what it lists as lost.
-		for _, listed := range c.photos {
-			listed.isReleased = listed.isReleased || c.hasFlippedBits && slices.Contains(lost, listed.id.Redacted())
-		}
-	})
-	return errors.Join(err, repeatErr, c.runOnVolume(protocol.OperationRetire, roles.volume))
+	return errors.Join(err, c.savePhotos(roles.volume), c.runOnVolume(protocol.OperationRetire, roles.volume))
 }
 
-func (c *cluster) savePhotos(volume clustermap.VolumeID) (lost []string, err error) {
+func (c *cluster) savePhotos(volume clustermap.VolumeID) error {
 	ctx, cancel := context.WithTimeout(c.ctx, operationTimeout)
 	defer cancel()
 	salvager := salvage.Salvager{Client: c.connections, Leader: c.leader, OutputDirectory: c.t.TempDir(), Timeout: requestTimeout, OnProgress: func(_, _ int64) {}}
@@ -158,13 +151,10 @@ func (c *cluster) savePhotos(volume clustermap.VolumeID) (lost []string, err err
 	result, err := salvager.SalvageVolume(ctx, volume)
 	c.logger.Info("simulation: salvage", "result", result, "error", err)
 	c.checkSalvagedPhotos(filepath.Join(salvager.OutputDirectory, volume.String()), deleted)
-	if err != nil {
-		return nil, err
+	if err == nil && result.SavedCount == 0 {
+		return errors.New("the salvage saved no photo")
 	}
-	if result.SavedCount == 0 {
-		err = errors.New("the salvage saved no photo")
-	}
-	return result.Lost, err
+	return err
 }
 
 // acknowledgeLoss corrupts one photo in each of 5 data shards at the same offset, and then accepts their loss.

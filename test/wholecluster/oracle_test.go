@@ -32,6 +32,10 @@ const (
 	damaged
 	// rolledBack is a return to an earlier, consistent state.
 	rolledBack
+	// corruptedLog accompanies damaged if the bytes of a log have changed.
+	corruptedLog
+	// lostPower accompanies unavailable.
+	lostPower
 
 	permanentFaults = damaged | rolledBack
 	allFaults       = unavailable | unreadable | permanentFaults
@@ -44,7 +48,7 @@ type photo struct {
 	isDeleteInvoked, isDeleted bool
 	// replicas is empty if the volume is sealed.
 	replicas []*node
-	// uncheckpointedReplicas stopped so soon after uploadTime that, after a power loss, they may take a damaged copy for a torn one.
+	// uncheckpointedReplicas stopped or had disk errors so soon after uploadTime that they may take a damaged copy for a torn one.
 	uncheckpointedReplicas []*node
 	uploadTime             time.Time
 	// hasCopy is set if content was on a disk after the latest fault that exceeded the tolerance.
@@ -67,6 +71,9 @@ func (c *cluster) markFaults(faults faultSet, nodes ...*node) {
 	defer c.mutex.Unlock()
 	for _, marked := range nodes {
 		marked.getOriginal().faults |= faults
+		if faults&(unavailable|unreadable) != 0 {
+			c.recordInterruption(marked)
+		}
 	}
 }
 
@@ -143,17 +150,18 @@ func (c *cluster) checkRead(checked *photo, source string, isRouted bool, gatewa
 }
 
 // mayForgetUpload reports the undetectable damage to an upload: every log is back in a state from before it,
-// or has a damaged copy that no durable checkpoint covers.
+// or has a corrupt copy and has lost the checkpoint that covered it.
 func mayForgetUpload(checked *photo) bool {
 	return len(checked.replicas) > 0 && !slices.ContainsFunc(checked.replicas, func(replica *node) bool {
-		return replica.faults&rolledBack == 0 && (replica.faults&damaged == 0 || !slices.Contains(checked.uncheckpointedReplicas, replica))
+		mayLackCheckpoint := replica.faults&(lostPower|unreadable) != 0 && slices.Contains(checked.uncheckpointedReplicas, replica)
+		return replica.faults&rolledBack == 0 && (replica.faults&corruptedLog == 0 || !mayLackCheckpoint)
 	})
 }
 
-// recordStop needs c.mutex. A process that stops, or whose disk returns errors, may not have synced its checkpoints.
-func (c *cluster) recordStop(server *node) {
+// recordInterruption needs c.mutex. A process that stops, or whose disk returns errors, may not sync its latest checkpoints.
+func (c *cluster) recordInterruption(server *node) {
 	for _, recorded := range c.photos {
-		if time.Since(recorded.uploadTime) <= needlelog.CheckpointSyncDelay || server.getOriginal().faults&unreadable != 0 {
+		if time.Since(recorded.uploadTime) <= needlelog.CheckpointSyncDelay {
 			recorded.uncheckpointedReplicas = append(recorded.uncheckpointedReplicas, server.getOriginal())
 		}
 	}
@@ -165,7 +173,7 @@ func (c *cluster) mayForgetDeletes() bool {
 	return countFaulty(c.servers, rolledBack) > clustermap.ParityShardCount
 }
 
-// recordCopies must follow each permanent fault.
+// recordCopies must follow each permanent fault, and checkCopies must precede it.
 func (c *cluster) recordCopies() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -152,8 +153,34 @@ func (c *cluster) finishFaults() {
 	} else {
 		time.Sleep(observationDuration)
 		c.checkCopies()
+		c.checkHealthyVolumes()
 	}
 	c.readAllPhotos()
+}
+
+// checkHealthyVolumes requires that each volume that the status calls healthy can serve a photo.
+func (c *cluster) checkHealthyVolumes() {
+	for _, volume := range []clustermap.VolumeID{c.writableVolume, c.sealedVolume} {
+		var live []*photo
+		if c.runLocked(func() { live = c.listLivePhotos(volume) }); len(live) == 0 || !c.isListedAsHealthy(volume) {
+			continue
+		}
+		_, err := c.reader.ReadHeader(c.ctx, live[0].id, 0)
+		if err == nil || errors.Is(err, errcode.NotFound) {
+			continue
+		}
+		// The read may have been the first to find the damage.
+		if time.Sleep(protocol.HeartbeatInterval); c.isListedAsHealthy(volume) {
+			c.runLocked(func() { c.reportViolation("false health: %v", err) })
+		}
+	}
+}
+
+func (c *cluster) isListedAsHealthy(volume clustermap.VolumeID) bool {
+	status, err := c.fetchStatus()
+	return err == nil && slices.ContainsFunc(status.Volumes, func(listed protocol.VolumeStatus) bool {
+		return listed.Volume == volume && listed.Health == protocol.Healthy
+	})
 }
 
 // scrubDamage finds the flipped bits that no read has met, without waiting for the periodic scrub.

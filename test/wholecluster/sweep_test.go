@@ -28,6 +28,13 @@ const (
 
 var sampleInterval = flag.Uint("sample-interval", 40, "run one in this many cases of the sweep; 1 runs all")
 
+// regressionCases have found bugs, and are in every sample.
+var regressionCases = []string{
+	"delete/unmount/live/four",
+	"salvage/flip-shard-record-size/live/all",
+	"upload/lose-file-journal/stopped/all",
+}
+
 func TestSweep(t *testing.T) {
 	t.Parallel()
 	runner := newRunner(t)
@@ -40,7 +47,7 @@ func TestSweep(t *testing.T) {
 		t.Run(base.String(), func(t *testing.T) {
 			t.Parallel()
 			for _, tc := range slices.Concat(listCallCases(t, runner, base), listDamageCases(base), listMasterCases(base, runner.image)) {
-				if totalCount.Add(1); getNameHash(&tc)%uint32(*sampleInterval) != 0 {
+				if totalCount.Add(1); getNameHash(&tc)%uint32(*sampleInterval) != 0 && !slices.Contains(regressionCases, tc.String()) {
 					continue
 				}
 				t.Run(strings.TrimPrefix(tc.String(), base.String()+"/"), func(t *testing.T) {
