@@ -158,11 +158,11 @@ func (c *cluster) finishFaults() {
 	c.readAllPhotos()
 }
 
-// checkHealthyVolumes requires that each volume that the status calls healthy can serve a photo.
+// checkHealthyVolumes requires that each volume that the status calls healthy can serve a photo, unless a loss is acknowledged.
 func (c *cluster) checkHealthyVolumes() {
 	for _, volume := range []clustermap.VolumeID{c.writableVolume, c.sealedVolume} {
 		var live []*photo
-		if c.runLocked(func() { live = c.listLivePhotos(volume) }); len(live) == 0 || !c.isListedAsHealthy(volume) {
+		if c.runLocked(func() { live = c.listLivePhotos(volume) }); len(live) == 0 || volume == c.acknowledgedVolume || !c.isListedAsHealthy(volume) {
 			continue
 		}
 		_, err := c.reader.ReadHeader(c.ctx, live[0].id, 0)
