@@ -161,3 +161,20 @@ Each had taken uploads as soon as any 10 members had a lease, while the slow one
 
 A join is several sequential writes, and on a saturated disk each waits for seconds. The store promises reads and not uploads, so reads win.
 A member that takes longer still counts as one of the 4 failures until it has caught up.
+
+## Microbenchmarks
+
+These predate b3288a9, and so [batches](batch-deletes.md) and [shared epoch polls](epochs.md).
+
+`go test -run '^$' -bench . ./internal/server/journalsync ./internal/storage/tombstone`, on a shared 32-core AMD EPYC virtual
+machine. All members run in one process, over loopback, on one disk. Each range covers at least 3 runs.
+
+| Operation | Result |
+| --- | --- |
+| Lease and journal check with a warm lease | 80 to 90 ns, no allocation |
+| Lease check that waits for a sync | 1.2 to 1.3 ms |
+| Delete with all members up | 3 to 21 ms, depending on other load |
+| New epoch on one member until all 14 have a lease | 18 to 101 ms, depending on other load |
+| Idle polls, per peer (`GOMAXPROCS=2`) | 8 to 11 µs of CPU per second: 0.3% of a core for 300 peers |
+| Polls that keep every lease warm, per peer (`GOMAXPROCS=2`) | 250 to 270 µs of CPU per second: 8% of a core for 300 peers |
+| Loading 14 million tombstones in 1,400 journals from the page cache (`GOMAXPROCS=2`) | 1.3 to 1.4 s, 23 bytes of heap each |
