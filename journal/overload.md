@@ -73,7 +73,7 @@ takes 126 to 133 ns and one allocation (`BenchmarkAdmit`).
 
 ## Queue timeout
 
-`TestGoodputHoldsAtTwiceThePeak` offers 1,600 Poisson arrivals per second for 20 s, in simulated time, to a class that
+`TestGoodputHoldsAtTwiceThePeak` (in b3288a9, since removed) offers 1,600 Poisson arrivals per second for 20 s, in simulated time, to a class that
 serves 800 with a service time of 10 ms.
 
 | Policy | Admitted per second | p50 | p90 |
