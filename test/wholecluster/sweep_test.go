@@ -32,6 +32,7 @@ var sampleInterval = flag.Uint("sample-interval", 40, "run one in this many case
 var regressionCases = []string{
 	"delete/unmount/live/four",
 	"salvage/flip-shard-record-size/live/all",
+	"start/clone/live/four",
 	"upload/lose-file-journal/stopped/all",
 }
 

@@ -3,13 +3,15 @@ package lease
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// versionSpread keeps two boots that raise their versions above the same entry from choosing equal ones.
+// The remainder of a version modulo versionSpread is that of the random boot ID. Neither of two boots with equal
+// versions would supersede the other.
 const versionSpread = 1 << 20
 
 // Boot is the claim of one process to its server ID. Of two boots of one ID, the one whose address book
@@ -39,9 +41,8 @@ func NewBoot(addressBook *clustermap.Map, self clustermap.Server, id clustermap.
 
 // raiseVersion prefers the wall clock, so that a boot on an old disk seldom needs a second attempt.
 func (b *Boot) raiseVersion(knownVersion uint64) {
-	if b.entry.Version = uint64(max(b.readWallClock()/1000, 0)); b.entry.Version <= knownVersion {
-		b.entry.Version = knownVersion + 1 + uint64(b.id)%versionSpread
-	}
+	milliseconds := uint64(max(time.Duration(b.readWallClock()).Milliseconds(), 0))
+	b.entry.Version = max(milliseconds, knownVersion/versionSpread+1)*versionSpread + uint64(b.id)%versionSpread
 	b.version.Store(b.entry.Version)
 	b.addressBook.MergeServers(b.entry)
 }

@@ -34,3 +34,17 @@ func TestEstablishedBootLeavesItsVolumesToALaterOne(t *testing.T) {
 	_, verdict := earlier.StartRead(testVolume, c.getWallTime(), c.now)
 	require.Equal(t, NotMember, verdict)
 }
+
+func TestBootsThatStartAtOneInstantAreOrdered(t *testing.T) {
+	readWallClock := func() int64 { return 1_800_000_000_000_000_000 }
+	for _, knownVersion := range []uint64{0, 1 << 62} {
+		var versions []uint64
+		for _, id := range []clustermap.BootID{7, 8} {
+			addressBook := clustermap.NewMap()
+			addressBook.MergeServers(clustermap.Server{ID: 1, Version: knownVersion})
+			versions = append(versions, NewBoot(addressBook, clustermap.Server{ID: 1}, id, readWallClock).RefreshEntry().Version)
+		}
+		require.NotEqual(t, versions[0], versions[1])
+		require.Greater(t, min(versions[0], versions[1]), knownVersion)
+	}
+}

@@ -49,6 +49,7 @@ func TestConfirmedBootSurvivesAPowerLoss(t *testing.T) {
 	_, err := openService(t, member).handleConfirmBoots(t.Context(), nil, &protocol.BootRequest{Claim: &claim})
 	require.NoError(t, err)
 
+	nodetest.Stop(member)
 	member = nodetest.Start(t, disk.Crash(), clustermap.NewMap())
 	response, err := openService(t, member).handleConfirmBoots(t.Context(), nil, &protocol.BootRequest{Replicas: []clustermap.ServerID{claim.ID}})
 	require.NoError(t, err)
