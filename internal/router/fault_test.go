@@ -174,3 +174,14 @@ func TestReadEndsWithItsContext(t *testing.T) {
 		require.ErrorIs(t, err, errcode.Unavailable)
 	}
 }
+
+func TestReadBypassesTwoReplicasThatAreKnownToBeSlow(t *testing.T) {
+	f := newFixture(t, 14, photoSize)
+	f.PublishPlacement(f.NewPlacement(2, 0, 1, 2), f.Servers)
+	photo := f.uploadPhoto()
+	for _, slow := range f.Servers[:2] {
+		slow.UpdateState(func(state *servicetest.State) { state.LeaseDelay = 2 * readDeadline })
+		f.reader.RecordDelay(f.reader.Routes().GetPeer(slow.Node.ID).Address, 10*readDeadline)
+	}
+	f.requirePhotos(photo)
+}

@@ -151,6 +151,8 @@ func (r *recovery) listOptions() []readOption {
 	for _, source := range route.sources {
 		others = append(others, r.newOption(directTarget, source, size))
 	}
+	// The next option decides when an attempt is late, so a slow source must not precede a fast one.
+	r.rankOptions(others, largeSizeFactor*r.getMeanSize(), negligibleEstimate, clustermap.DataShardCount)
 	if r.lacksLease && !r.WasRefused() && route.view.Placement.State == clustermap.Sealed {
 		others = append(others, r.newOption(localTarget, transport.Peer{}, size))
 	}
