@@ -21,9 +21,7 @@ func (m *master) copySamples(ctx context.Context) {
 			if address == m.address {
 				continue
 			}
-			callCtx, cancel := context.WithTimeout(ctx, protocol.HeartbeatInterval)
-			samples, err := protocol.ListSamples.Call(callCtx, m.client, transport.Peer{Address: address}, new(latestTimes[address]))
-			cancel()
+			samples, err := protocol.ListSamples.CallWithTimeout(ctx, protocol.HeartbeatInterval, m.client, transport.Peer{Address: address}, new(latestTimes[address]))
 			// The next round repeats a call that failed.
 			if err == nil && len(*samples) > 0 {
 				m.samples.MergeSamples(*samples...)

@@ -82,9 +82,7 @@ func (r *Reader) sendCancellation(ctx context.Context, view resolver.View, reque
 	results := make(chan error, len(members))
 	for _, member := range members {
 		go func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxCancellationWait)
-			defer cancel()
-			_, err := protocol.CancelUpload.Call(ctx, r.config.Transport, member, request)
+			_, err := protocol.CancelUpload.CallWithTimeout(context.WithoutCancel(ctx), maxCancellationWait, r.config.Transport, member, request)
 			results <- err
 		}()
 	}

@@ -161,9 +161,7 @@ func (r *deleteRace) callCoordinator(ctx context.Context, started *attempt.Attem
 	for index, pending := range sent.deletes {
 		request.IDs[index] = pending.id
 	}
-	ctx, cancel := context.WithTimeout(ctx, admission.DefaultTimeout)
-	defer cancel()
-	response, err := protocol.DeleteBatch.Call(ctx, r.config.Transport, started.Key, request)
+	response, err := protocol.DeleteBatch.CallWithTimeout(ctx, admission.DefaultTimeout, r.config.Transport, started.Key, request)
 	if err != nil {
 		return sent, err
 	}

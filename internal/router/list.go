@@ -139,9 +139,7 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 func callForListing[Request, Response any](
 	ctx context.Context, client *transport.Client, method transport.Method[Request, Response], peer transport.Peer, request *Request,
 ) (*Response, error) {
-	callCtx, cancel := context.WithTimeout(ctx, listCallTimeout)
-	defer cancel()
-	response, err := method.Call(callCtx, client, peer, request)
+	response, err := method.CallWithTimeout(ctx, listCallTimeout, client, peer, request)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 		client.Peers.MarkFailed(peer.Address)
 	}

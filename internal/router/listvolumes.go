@@ -70,7 +70,7 @@ func (s *volumeSearch) selectPeers() (peers []transport.Peer) {
 	}
 	if len(peers) == 0 {
 		for _, server := range s.servers {
-			addPeer(transport.Peer{Address: server.Address, ID: server.ID})
+			addPeer(transport.NewPeer(server))
 		}
 	}
 	return peers
@@ -131,7 +131,7 @@ func (s *volumeSearch) recordResult(peer transport.Peer, response *protocol.List
 func (s *volumeSearch) checkCompleteness() error {
 	answerCount := 0
 	for _, server := range s.servers {
-		if s.hasAnswered[transport.Peer{Address: server.Address, ID: server.ID}] {
+		if s.hasAnswered[transport.NewPeer(server)] {
 			answerCount++
 		}
 	}

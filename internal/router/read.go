@@ -184,10 +184,8 @@ func (o readOperation) selectSenderTime(sendTime time.Time) int64 {
 }
 
 func (o readOperation) reportCorruption(peer transport.Peer) {
-	ctx, cancel := context.WithTimeout(context.Background(), corruptionReportTimeout)
-	defer cancel()
 	// If the report is lost, the next read or the scrub finds the damage again.
-	_, _ = protocol.ReportCorruption.Call(ctx, o.config.Transport, peer, &protocol.PhotoRequest{ID: o.id})
+	_, _ = protocol.ReportCorruption.CallWithTimeout(context.Background(), corruptionReportTimeout, o.config.Transport, peer, &protocol.PhotoRequest{ID: o.id})
 }
 
 // reconstructPhoto decodes the photo in this process, without a lease.

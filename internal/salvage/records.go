@@ -41,10 +41,8 @@ func (s *Salvager) listLiveServers(ctx context.Context) (servers []clustermap.Se
 // storeRecords bypasses the masters, so that a server need not trust one before it erases a retired volume.
 func (s *Salvager) storeRecords(ctx context.Context, volume clustermap.VolumeID, servers []clustermap.Server, getRecord func(clustermap.ServerID) protocol.SalvageRecord) error {
 	return callServers(ctx, servers, func(ctx context.Context, server clustermap.Server) error {
-		ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-		defer cancel()
 		request := &protocol.RecordSalvageRequest{Volume: volume, Record: getRecord(server.ID)}
-		if _, err := protocol.RecordSalvage.Call(ctx, s.Client, transport.Peer{Address: server.Address, ID: server.ID}, request); err != nil {
+		if _, err := protocol.RecordSalvage.CallWithTimeout(ctx, s.Timeout, s.Client, transport.NewPeer(server), request); err != nil {
 			return fmt.Errorf("store the salvage record of volume %s on server %s: %w; repeat the command", volume, server.ID, err)
 		}
 		return nil

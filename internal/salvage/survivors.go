@@ -67,10 +67,7 @@ func (s *Survivors) CheckJournals() error {
 }
 
 func (s *Salvager) exportJournal(ctx context.Context, server clustermap.Server, placement *clustermap.Placement) (*protocol.ExportJournalResponse, []tombstone.Tombstone, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
-	peer := transport.Peer{Address: server.Address, ID: server.ID}
-	response, err := protocol.ExportJournal.Call(ctx, s.Client, peer, &clustermap.Route{Placement: placement})
+	response, err := protocol.ExportJournal.CallWithTimeout(ctx, s.Timeout, s.Client, transport.NewPeer(server), &clustermap.Route{Placement: placement})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -63,10 +63,8 @@ func (n *Node) readdressMasters(raftConfig raft.Config) error {
 }
 
 func (n *Node) requestJoin(ctx context.Context, leader string) {
-	ctx, cancel := context.WithTimeout(ctx, enqueueTimeout)
-	defer cancel()
 	request := &protocol.JoinMastersRequest{Address: n.config.Address, Peers: n.config.Peers}
-	if _, err := protocol.JoinMasters.Call(ctx, n.config.Client, transport.Peer{Address: leader}, request); err != nil {
+	if _, err := protocol.JoinMasters.CallWithTimeout(ctx, enqueueTimeout, n.config.Client, transport.Peer{Address: leader}, request); err != nil {
 		n.config.Logger.Warn("cannot join the masters", "leader", leader, "error", err)
 	}
 }

@@ -29,9 +29,7 @@ func (n *Node) GetMasterState(ctx context.Context, address string) (*protocol.Ma
 	if address == n.config.Address {
 		return n.handleGetMasterState(ctx, nil, nil)
 	}
-	ctx, cancel := context.WithTimeout(ctx, stateTimeout)
-	defer cancel()
-	state, err := protocol.GetMasterState.Call(ctx, n.config.Client, transport.Peer{Address: address}, &protocol.Empty{})
+	state, err := protocol.GetMasterState.CallWithTimeout(ctx, stateTimeout, n.config.Client, transport.Peer{Address: address}, &protocol.Empty{})
 	if err == nil && (state.Cluster != 0 || state.IsLeader) {
 		err = n.config.CheckCluster(state.Cluster)
 	}

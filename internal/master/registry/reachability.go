@@ -92,7 +92,7 @@ func (r *Registry) queueProbe(server *Server, now time.Time) {
 // TakeProbes returns the probes for the response to a heartbeat of witness.
 func (r *Registry) TakeProbes(witness clustermap.ServerID, now time.Time) (probes []protocol.Probe) {
 	addProbe := func(target *Server) {
-		probes = append(probes, protocol.Probe{Target: transport.Peer{Address: target.Entry.Address, ID: target.Entry.ID}, RequestTime: now.Sub(r.startTime)})
+		probes = append(probes, protocol.Probe{Target: transport.NewPeer(target.Entry), RequestTime: now.Sub(r.startTime)})
 	}
 	r.probeQueue = slices.DeleteFunc(r.probeQueue, func(target *Server) bool {
 		if len(probes) == maxProbesPerHeartbeat || target.Entry.ID == witness || slices.Contains(target.reachability.voters, witness) {

@@ -37,6 +37,9 @@ type Peer struct {
 	ID clustermap.ServerID
 }
 
+// NewPeer returns the destination of calls to server.
+func NewPeer(server clustermap.Server) Peer { return Peer{Address: server.Address, ID: server.ID} }
+
 // Body is the raw payload of an outgoing message: Parts in order, then Section.
 type Body struct {
 	Parts [][]byte
@@ -90,6 +93,13 @@ func (m Method[Request, Response]) Call(ctx context.Context, client *Client, pee
 	response, replyBody, err := m.CallWithBody(ctx, client, peer, request, Body{})
 	replyBody.Release()
 	return response, err
+}
+
+// CallWithTimeout is Call, which also ends after timeout.
+func (m Method[Request, Response]) CallWithTimeout(ctx context.Context, timeout time.Duration, client *Client, peer Peer, request *Request) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return m.Call(ctx, client, peer, request)
 }
 
 // CallWithBody sends request and body to peer. On success, the caller must release the reply's body,

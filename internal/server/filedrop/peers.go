@@ -79,9 +79,7 @@ func (f volumeFiles) FindMissingNeedles(ctx context.Context, server clustermap.S
 	if server == f.Node.ID {
 		return f.handleFindMissingNeedles(ctx, nil, request)
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	return protocol.FindMissingNeedles.Call(ctx, f.Node.Client, f.Node.GetPeer(server), request)
+	return protocol.FindMissingNeedles.CallWithTimeout(ctx, peerTimeout, f.Node.Client, f.Node.GetPeer(server), request)
 }
 
 func (f volumeFiles) MergeTombstones(ctx context.Context, servers []clustermap.ServerID, tombstones []tombstone.Tombstone) []clustermap.ServerID {

@@ -18,10 +18,8 @@ func (s *Service) checkDuplicate(ctx context.Context) error {
 	if s.previousAddress == "" {
 		return nil
 	}
-	callCtx, cancel := context.WithTimeout(ctx, duplicateTimeout)
-	defer cancel()
 	peer, request := transport.Peer{Address: s.previousAddress, ID: s.node.ID}, &protocol.AddressExchange{}
-	if _, err := protocol.ExchangeAddresses.Call(callCtx, s.node.Client, peer, request); err == nil {
+	if _, err := protocol.ExchangeAddresses.CallWithTimeout(ctx, duplicateTimeout, s.node.Client, peer, request); err == nil {
 		return fmt.Errorf("server %s is already running on %s: stop it, or start this server on empty directories", peer.ID, peer.Address)
 	}
 	if err := ctx.Err(); err != nil {

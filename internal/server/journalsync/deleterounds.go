@@ -140,9 +140,7 @@ func (t *Table) sendTombstones(server clustermap.ServerID, requests *[]protocol.
 	if server == t.node.ID {
 		return t.handleStoreTombstones(t.lifetime, nil, requests)
 	}
-	ctx, cancel := context.WithTimeout(t.lifetime, lease.Duration)
-	defer cancel()
-	results, err := protocol.StoreTombstones.Call(ctx, t.node.Client, t.node.GetPeer(server), requests)
+	results, err := protocol.StoreTombstones.CallWithTimeout(t.lifetime, lease.Duration, t.node.Client, t.node.GetPeer(server), requests)
 	if err == nil && len(*results) != len(*requests) {
 		err = errcode.Internal.Errorf("reply has %d results, expected %d", len(*results), len(*requests))
 	}

@@ -96,9 +96,7 @@ func applyChanges(ctx context.Context, client *transport.Client, method protocol
 func cancelWhenIsolated(ctx context.Context, cancel context.CancelFunc, client *transport.Client, address string) {
 	defer cancel()
 	for wait.Sleep(ctx, protocol.HeartbeatInterval) {
-		probeCtx, cancelProbe := context.WithTimeout(ctx, protocol.HeartbeatInterval)
-		state, err := protocol.GetMasterState.Call(probeCtx, client, transport.Peer{Address: address}, &protocol.Empty{})
-		cancelProbe()
+		state, err := protocol.GetMasterState.CallWithTimeout(ctx, protocol.HeartbeatInterval, client, transport.Peer{Address: address}, &protocol.Empty{})
 		if err != nil || !state.IsCaughtUp || !state.HasLeader {
 			return
 		}
@@ -114,5 +112,5 @@ func pullFromServer(ctx context.Context, client *transport.Client, clusterMap Fo
 	defer cancel()
 	server := servers[rand.N(len(servers))]
 	// After a failure, the next pull asks another server.
-	_ = applyChanges(ctx, client, protocol.GetMap, transport.Peer{Address: server.Address, ID: server.ID}, clusterMap)
+	_ = applyChanges(ctx, client, protocol.GetMap, transport.NewPeer(server), clusterMap)
 }

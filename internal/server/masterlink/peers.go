@@ -27,7 +27,7 @@ func (r *Reporter) ServePeers(n *node.Node) {
 	r.masters.UseProxies(func() (peers []transport.Peer) {
 		for _, server := range n.Map.ListServers() {
 			if server.ID != n.ID {
-				peers = append(peers, transport.Peer{Address: server.Address, ID: server.ID})
+				peers = append(peers, transport.NewPeer(server))
 			}
 		}
 		return peers

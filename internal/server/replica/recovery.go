@@ -108,15 +108,11 @@ func (c *recoveringLog) HasNeedle(id photoid.ID) bool {
 }
 
 func (c *recoveringLog) ProbeLog(ctx context.Context, peer clustermap.ServerID, placement *clustermap.Placement) (*protocol.ListNeedlesResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, baseTransferTimeout)
-	defer cancel()
-	return protocol.ProbeLog.Call(ctx, c.node.Client, c.node.GetPeer(peer), &protocol.ListNeedlesRequest{Route: c.node.Map.BuildRoute(placement)})
+	return protocol.ProbeLog.CallWithTimeout(ctx, baseTransferTimeout, c.node.Client, c.node.GetPeer(peer), &protocol.ListNeedlesRequest{Route: c.node.Map.BuildRoute(placement)})
 }
 
 func (c *recoveringLog) ListNeedles(ctx context.Context, peer clustermap.ServerID, placement *clustermap.Placement) (*protocol.ListNeedlesResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
-	defer cancel()
-	return protocol.ListNeedles.Call(ctx, c.node.Client, c.node.GetPeer(peer), &protocol.ListNeedlesRequest{Route: c.node.Map.BuildRoute(placement)})
+	return protocol.ListNeedles.CallWithTimeout(ctx, listingTimeout, c.node.Client, c.node.GetPeer(peer), &protocol.ListNeedlesRequest{Route: c.node.Map.BuildRoute(placement)})
 }
 
 func (c *recoveringLog) CopyNeedles(ctx context.Context, peer clustermap.ServerID, needles []protocol.NeedleSummary) error {
