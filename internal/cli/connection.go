@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -89,18 +90,14 @@ func getSecurity(config client.Config) transport.Security {
 func checkReachable(ctx context.Context, endpoints []string) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	results := make(chan error, len(endpoints))
-	for _, endpoint := range endpoints {
-		go func() {
-			connection, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
-			if err == nil {
-				connection.Close()
-			}
-			results <- err
-		}()
-	}
-	for range endpoints {
-		if err = <-results; err == nil {
+	for dial := range parallel.Stream(endpoints, func(endpoint string) (struct{}, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, "tcp", endpoint)
+		if err == nil {
+			connection.Close()
+		}
+		return struct{}{}, err
+	}) {
+		if err = dial.Err; err == nil {
 			return nil
 		}
 	}

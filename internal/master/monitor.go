@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master/consensus"
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -65,17 +66,10 @@ func describeMasterChange(status protocol.MasterStatus) (message, reason string)
 
 // pollMasters returns the status of each master, the leader first.
 func (m *nodeMonitor) pollMasters(ctx context.Context) []protocol.MasterStatus {
-	addresses := m.consensus.ListMasters()
-	statuses := make([]protocol.MasterStatus, len(addresses))
-	var calls sync.WaitGroup
-	for index, address := range addresses {
-		calls.Go(func() {
-			state, err := m.consensus.GetMasterState(ctx, address)
-			statuses[index] = m.recordReply(address, state, err)
-		})
-	}
-	calls.Wait()
-	return statuses
+	return parallel.Map(m.consensus.ListMasters(), func(address string) protocol.MasterStatus {
+		state, err := m.consensus.GetMasterState(ctx, address)
+		return m.recordReply(address, state, err)
+	})
 }
 
 // recordReply gives a master that has answered before the same timeout as a server.

@@ -7,9 +7,11 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -78,19 +80,13 @@ func (r *Reader) runCancellation(view resolver.View, request *protocol.CancelUpl
 // sendCancellation calls every member of view, and reports whether cancellationCopyCount have confirmed, or have
 // refused the token, as they do with the upload scope. The other calls continue after it has returned.
 func (r *Reader) sendCancellation(ctx context.Context, view resolver.View, request *protocol.CancelUploadRequest) bool {
-	members := view.ListMembers()
-	results := make(chan error, len(members))
-	for _, member := range members {
-		go func() {
-			_, err := protocol.CancelUpload.CallWithTimeout(context.WithoutCancel(ctx), maxCancellationWait, r.config.Transport, member, request)
-			results <- err
-		}()
-	}
 	var copyCount, refusalCount int
-	for range members {
-		if err := <-results; err == nil {
+	for reply := range parallel.Stream(view.ListMembers(), func(member transport.Peer) (*protocol.Empty, error) {
+		return protocol.CancelUpload.CallWithTimeout(context.WithoutCancel(ctx), maxCancellationWait, r.config.Transport, member, request)
+	}) {
+		if reply.Err == nil {
 			copyCount++
-		} else if errors.Is(err, errcode.Unauthorized) {
+		} else if errors.Is(reply.Err, errcode.Unauthorized) {
 			refusalCount++
 		}
 		if max(copyCount, refusalCount) == cancellationCopyCount {

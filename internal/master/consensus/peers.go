@@ -2,11 +2,11 @@ package consensus
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
 
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -15,13 +15,10 @@ const stateTimeout = 500 * time.Millisecond
 
 // getMasterStates returns nil for each master that does not answer.
 func (n *Node) getMasterStates(ctx context.Context, addresses []string) []*protocol.MasterState {
-	states := make([]*protocol.MasterState, len(addresses))
-	var calls sync.WaitGroup
-	for index, address := range addresses {
-		calls.Go(func() { states[index], _ = n.GetMasterState(ctx, address) })
-	}
-	calls.Wait()
-	return states
+	return parallel.Map(addresses, func(address string) *protocol.MasterState {
+		state, _ := n.GetMasterState(ctx, address)
+		return state
+	})
 }
 
 // GetMasterState fails for a master of another cluster. One without a cluster ID is an empty peer, unless it leads.

@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
@@ -78,26 +77,22 @@ func (c *Config) checkPhoto(ctx context.Context, id photoid.ID, route *clusterma
 func (c *Config) explainAbsence(ctx context.Context, id photoid.ID, route *clustermap.Route) (result verdict, reason string) {
 	ctx, cancel := context.WithTimeout(ctx, tombstoneTimeout)
 	defer cancel()
-	var replyCount, tombstoneCount atomic.Int32
-	var calls sync.WaitGroup
-	for _, member := range route.Placement.Members {
-		calls.Go(func() {
-			hasTombstone, err := c.HasTombstone(ctx, resolver.NewView(route).Addresses.GetPeer(member), id)
-			if err != nil {
-				return
-			}
-			replyCount.Add(1)
-			if hasTombstone {
-				tombstoneCount.Add(1)
-			}
-		})
+	var replyCount, tombstoneCount int
+	for reply := range parallel.Stream(route.Placement.Members[:], func(member clustermap.ServerID) (bool, error) {
+		return c.HasTombstone(ctx, resolver.NewView(route).Addresses.GetPeer(member), id)
+	}) {
+		if reply.Err != nil {
+			continue
+		}
+		if replyCount++; reply.Value {
+			tombstoneCount++
+		}
 	}
-	calls.Wait()
-	reason = fmt.Sprintf("%d of the %d members that answered have a tombstone", tombstoneCount.Load(), replyCount.Load())
+	reason = fmt.Sprintf("%d of the %d members that answered have a tombstone", tombstoneCount, replyCount)
 	switch {
-	case tombstoneCount.Load() > 0:
+	case tombstoneCount > 0:
 		return verdictDeleted, reason
-	case replyCount.Load() > clustermap.ShardCount-clustermap.QuorumSize:
+	case replyCount > clustermap.ShardCount-clustermap.QuorumSize:
 		// The quorum of every acknowledged delete includes a member that has answered.
 		return verdictUnknownID, reason
 	default:

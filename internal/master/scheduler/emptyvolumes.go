@@ -3,10 +3,10 @@ package scheduler
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
@@ -21,18 +21,13 @@ func (s *Scheduler) findEmptyVolumes(ctx context.Context, request *protocol.Oper
 	}
 	ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 	defer cancel()
-	candidates := s.listReportedEmptyVolumes()
-	volumes := make([]clustermap.VolumeID, len(candidates))
-	var calls sync.WaitGroup
-	for index, placement := range candidates {
-		calls.Go(func() {
-			listing, err := s.config.Servers.ListNeedles(ctx, s.getPeer(placement.Replicas[0]), &protocol.ListNeedlesRequest{Route: s.state.Map.BuildRoute(placement)})
-			if err == nil && listing.IsCaughtUp && len(listing.Needles) == 0 {
-				volumes[index] = placement.Volume
-			}
-		})
-	}
-	calls.Wait()
+	volumes := parallel.Map(s.listReportedEmptyVolumes(), func(placement *clustermap.Placement) clustermap.VolumeID {
+		listing, err := s.config.Servers.ListNeedles(ctx, s.getPeer(placement.Replicas[0]), &protocol.ListNeedlesRequest{Route: s.state.Map.BuildRoute(placement)})
+		if err != nil || !listing.IsCaughtUp || len(listing.Needles) > 0 {
+			return 0
+		}
+		return placement.Volume
+	})
 	return slices.DeleteFunc(volumes, func(volume clustermap.VolumeID) bool { return volume == 0 })
 }
 

@@ -2,11 +2,12 @@ package filedrop
 
 import (
 	"context"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
@@ -27,36 +28,31 @@ func (s *Service) collectEvidence(ctx context.Context, drops []*pendingDrop) {
 			requests[server] = append(requests[server], drop.volume)
 		}
 	}
-	type reply struct {
-		server   clustermap.ServerID
-		evidence []protocol.DropEvidence
-	}
-	replies := make(chan reply, len(requests))
-	for server, volumes := range requests {
-		go func() { replies <- reply{server, s.fetchEvidence(ctx, server, volumes)} }()
-	}
-	for pendingCount := len(requests); pendingCount > 0 && len(waiting) > 0; pendingCount-- {
-		received := <-replies
+	for reply := range parallel.Stream(slices.Collect(maps.Keys(requests)), func(server clustermap.ServerID) ([]protocol.DropEvidence, error) {
+		return s.fetchEvidence(ctx, server, requests[server])
+	}) {
 		waiting = slices.DeleteFunc(waiting, func(drop *pendingDrop) bool {
-			index := slices.IndexFunc(received.evidence, func(evidence protocol.DropEvidence) bool { return evidence.Report.Volume == drop.volume })
+			index := slices.IndexFunc(reply.Value, func(evidence protocol.DropEvidence) bool { return evidence.Report.Volume == drop.volume })
 			if index >= 0 {
-				drop.AddEvidence(received.server, &received.evidence[index])
+				drop.AddEvidence(reply.Item, &reply.Value[index])
 			}
 			return index >= 0 && drop.HasEnoughEvidence()
 		})
+		if len(waiting) == 0 {
+			return
+		}
 	}
 }
 
-// fetchEvidence returns nil if server does not reply.
-func (s *Service) fetchEvidence(ctx context.Context, server clustermap.ServerID, volumes []clustermap.VolumeID) []protocol.DropEvidence {
+func (s *Service) fetchEvidence(ctx context.Context, server clustermap.ServerID, volumes []clustermap.VolumeID) ([]protocol.DropEvidence, error) {
 	if server == s.Node.ID {
-		return s.buildEvidence(volumes)
+		return s.buildEvidence(volumes), nil
 	}
 	evidence, err := protocol.GetDropEvidence.Call(ctx, s.Node.Client, s.Node.GetPeer(server), &volumes)
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	return *evidence
+	return *evidence, nil
 }
 
 // volumeFiles implements dropcheck.Server.
@@ -86,15 +82,11 @@ func (f volumeFiles) MergeTombstones(ctx context.Context, servers []clustermap.S
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	request := &protocol.MergeTombstonesRequest{Volume: f.volume, Tombstones: tombstone.EncodeList(tombstones)}
-	merged := make([]clustermap.ServerID, len(servers))
-	var calls sync.WaitGroup
-	for index, server := range servers {
-		calls.Go(func() {
-			if _, err := protocol.MergeTombstones.Call(ctx, f.Node.Client, f.Node.GetPeer(server), request); err == nil {
-				merged[index] = server
-			}
-		})
-	}
-	calls.Wait()
+	merged := parallel.Map(servers, func(server clustermap.ServerID) clustermap.ServerID {
+		if _, err := protocol.MergeTombstones.Call(ctx, f.Node.Client, f.Node.GetPeer(server), request); err != nil {
+			return 0
+		}
+		return server
+	})
 	return slices.DeleteFunc(merged, func(server clustermap.ServerID) bool { return server == 0 })
 }

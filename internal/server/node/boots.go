@@ -6,7 +6,9 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 )
 
@@ -24,26 +26,20 @@ func (n *Node) StartBoot(address, rack string) {
 func (n *Node) ConfirmBoots(ctx context.Context, placement *clustermap.Placement) error {
 	ctx, cancel := context.WithTimeout(ctx, bootQueryTimeout)
 	defer cancel()
-	type reply struct {
-		server   clustermap.ServerID
-		response *protocol.BootResponse
-		err      error
-	}
-	query, replies, callCount := n.Boot.StartQuery(placement), make(chan reply, clustermap.ShardCount+1), 0
+	query := n.Boot.StartQuery(placement)
+	var peers []transport.Peer
 	for _, server := range placement.Holders() {
 		if server != n.ID {
-			callCount++
-			go func() {
-				response, err := protocol.ConfirmBoots.Call(ctx, n.Client, n.GetPeer(server), query.Request)
-				replies <- reply{server, response, err}
-			}()
+			peers = append(peers, n.GetPeer(server))
 		}
 	}
 	var lastErr error
-	for range callCount {
-		if received := <-replies; received.err != nil {
-			lastErr = received.err
-		} else if query.HandleReply(received.server, received.response) {
+	for reply := range parallel.Stream(peers, func(peer transport.Peer) (*protocol.BootResponse, error) {
+		return protocol.ConfirmBoots.Call(ctx, n.Client, peer, query.Request)
+	}) {
+		if reply.Err != nil {
+			lastErr = reply.Err
+		} else if query.HandleReply(reply.Item.ID, reply.Value) {
 			return n.Boot.CheckCurrent()
 		}
 	}
