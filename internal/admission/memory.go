@@ -35,8 +35,8 @@ const (
 	minMemoryLimit = 512 << 20
 	// The limit has shareCount shares. Any pool may use those that are guaranteed to none.
 	shareCount = 8
-	// A transfer may be evicted once it is maxTransferLag behind minTransferRate, in bytes per second.
-	minTransferRate = 1 << 20
+	// A transfer may be evicted once it is maxTransferLag behind MinTransferRate, in bytes per second.
+	MinTransferRate = 1 << 20
 	maxTransferLag  = 500 * time.Millisecond
 	// evictionInterval is the time between searches for such transfers while requests wait for memory.
 	evictionInterval = maxTransferLag / 16

@@ -100,7 +100,7 @@ func TestWaitForMemoryEndsAtAReleaseOrItsTimeout(t *testing.T) {
 func TestSlowestTransfersAreEvictedFirstAndFastOnesNever(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		controller := New(Config{MemoryLimit: 640 << 20})
-		rates := []int{100_000, minTransferRate, 0, 10_000}
+		rates := []int{100_000, MinTransferRate, 0, 10_000}
 		held := fillPool(t, controller, DownloadPool, largestSize)
 		require.Len(t, held, len(rates))
 		evictedRates := make(chan int, len(rates))

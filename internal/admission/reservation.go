@@ -35,7 +35,7 @@ type Reservation struct {
 	transfer         *list.Element
 	abort            func()
 	transferredBytes int64
-	// progressTime advances from startTime by the duration of each byte at minTransferRate, but never past the
+	// progressTime advances from startTime by the duration of each byte at MinTransferRate, but never past the
 	// present, so the bytes that fill socket buffers earn no time.
 	startTime, progressTime time.Time
 }
@@ -108,7 +108,7 @@ func (r *Reservation) RecordProgress(byteCount int) {
 	r.memory.mutex.Lock()
 	defer r.memory.mutex.Unlock()
 	r.transferredBytes += int64(byteCount)
-	r.progressTime = r.progressTime.Add(min(time.Duration(byteCount)*time.Second/minTransferRate, now.Sub(r.progressTime)))
+	r.progressTime = r.progressTime.Add(min(time.Duration(byteCount)*time.Second/MinTransferRate, now.Sub(r.progressTime)))
 }
 
 // FinishTransfer keeps the bytes of r, which can no longer be evicted. It returns ErrMemoryExhausted if they were.

@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -154,7 +155,7 @@ func (u *upload) admitUpload(ctx context.Context, deadline time.Time) (view reso
 func (u *upload) waitForVolume(ctx context.Context, deadline time.Time) (resolver.View, error) {
 	var refreshErr error
 	startTime := time.Now()
-	for interval := time.Duration(0); ; interval = min(max(2*interval, minRetryInterval), maxRetryInterval) {
+	for interval := time.Duration(0); ; interval = min(max(2*interval, attempt.MinBackoff), maxRetryInterval) {
 		if view, found := u.chooseVolume(); found {
 			return view, nil
 		}

@@ -18,8 +18,8 @@ const (
 	minLag     = 10 * time.Millisecond
 	// A late attempt with a lag of StallTimeout counts as failed. That passes 4 faulty members within 2 seconds.
 	StallTimeout = 450 * time.Millisecond
-	// The delay after an error reply is zero at first, and then doubles from minBackoff to half of StallTimeout.
-	minBackoff = 25 * time.Millisecond
+	// The delay after an error reply is zero at first, and then doubles from MinBackoff to half of StallTimeout.
+	MinBackoff = 25 * time.Millisecond
 	// maxSurplusCount bounds the attempts beyond those that are needed. More than a volume may lose share one cause.
 	// Attempts above MaxCost get half as many.
 	maxSurplusCount = clustermap.ParityShardCount
@@ -181,7 +181,7 @@ func (p *Plan[Key]) RecordEnd(now time.Time, key Key, outcome Outcome) {
 		p.refusalTime = state.startTime
 	}
 	p.retryTime = now.Add(p.backoff)
-	p.backoff = min(max(2*p.backoff, minBackoff), StallTimeout/2)
+	p.backoff = min(max(2*p.backoff, MinBackoff), StallTimeout/2)
 }
 
 // Decide returns the next step, and registers it if it is a start. pending describes the attempts in flight.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -20,10 +21,7 @@ const (
 	maxAddressCount = 32
 	// retryDelay separates two passes over the addresses.
 	retryDelay = 100 * time.Millisecond
-	// A pending attempt probes its master every probeInterval and ends if a probe takes probeTimeout.
-	// That tells a paused master from a long poll, which may last until attemptTimeout.
-	probeInterval  = 500 * time.Millisecond
-	probeTimeout   = time.Second
+	// attemptTimeout bounds a long poll. Probes tell it from a paused master.
 	attemptTimeout = time.Minute
 )
 
@@ -148,8 +146,8 @@ func attemptCall[Request, Response any](ctx context.Context, c *Client, method t
 	defer cancel()
 	go func() {
 		defer cancel()
-		for wait.Sleep(ctx, probeInterval) {
-			if c.transport.Probe(ctx, peer.Address, probeTimeout) != nil && ctx.Err() == nil {
+		for wait.Sleep(ctx, peertable.ProbeInterval) {
+			if c.transport.Probe(ctx, peer.Address, peertable.ProbeTimeout) != nil && ctx.Err() == nil {
 				c.transport.Peers.MarkFailed(peer.Address)
 				return
 			}

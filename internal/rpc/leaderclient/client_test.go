@@ -11,6 +11,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
@@ -59,7 +60,7 @@ func TestLongPollIsNotRetried(t *testing.T) {
 	var callCount atomic.Int64
 	leader := startMaster(t, func() error {
 		callCount.Add(1)
-		time.Sleep(2*probeInterval + probeTimeout)
+		time.Sleep(2*peertable.ProbeInterval + peertable.ProbeTimeout)
 		return errcode.Conflict.Errorf("final error")
 	})
 	_, err := Call(t.Context(), newTestClient(t, leader), echoMethod, nil)

@@ -16,11 +16,11 @@ const (
 	silenceFactor     = 4
 	// A peer that has sent a byte within QuietTime needs no probe.
 	QuietTime = 25 * time.Millisecond
-	// A silent peer is probed every probeInterval while callers ask about it, and otherwise every
+	// A silent peer is probed every ProbeInterval while callers ask about it, and otherwise every
 	// idleProbeInterval. That exceeds the interval of polls, whose failures then replace the probes.
-	probeInterval     = 500 * time.Millisecond
-	idleProbeInterval = 3 * probeInterval
-	probeTimeout      = 2 * probeInterval
+	ProbeInterval     = 500 * time.Millisecond
+	idleProbeInterval = 3 * ProbeInterval
+	ProbeTimeout      = 2 * ProbeInterval
 )
 
 // IsSilent reports whether address has failed a call, or has left a probe unanswered, and has not replied since.
@@ -104,7 +104,7 @@ func (p *Peer) runProbes() {
 		}
 	}
 	// The first interval is short, because callers avoid a server that failed only once until it replies.
-	for interval := QuietTime; p.isSilent.Load() && wait.Sleep(t.ctx, interval); interval = probeInterval {
+	for interval := QuietTime; p.isSilent.Load() && wait.Sleep(t.ctx, interval); interval = ProbeInterval {
 		if t.findPeer(p.address) != p {
 			return
 		}
@@ -125,7 +125,7 @@ func (p *Peer) startProbe() {
 		p.probeTime.Store(int64(now))
 	}
 	go func() {
-		ctx, cancel := context.WithTimeout(p.table.ctx, probeTimeout)
+		ctx, cancel := context.WithTimeout(p.table.ctx, ProbeTimeout)
 		defer cancel()
 		if err := p.table.sendProbe(ctx, p.address); err != nil && !errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
 			p.probeTime.Store(0)

@@ -20,12 +20,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
-const (
-	// The timeout of a transfer between servers is minTransferTimeout plus its time at minTransferRate
-	// bytes per second.
-	minTransferTimeout = 2 * time.Second
-	minTransferRate    = 1 << 20
-)
+// The timeout of a transfer between servers is minTransferTimeout plus its time at admission.MinTransferRate.
+const minTransferTimeout = 2 * time.Second
 
 var errBusy = errcode.Busy.Errorf("the coordinator is reconstructing another photo")
 
@@ -158,7 +154,7 @@ func (s *Service) admitTransfer(ctx context.Context, request reconstruct.Request
 		return nil, nil, err
 	}
 	size := int64(request.Location.RecordSize) * copyCount
-	ctx, cancel := context.WithTimeout(ctx, minTransferTimeout+time.Duration(size/minTransferRate)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, minTransferTimeout+time.Duration(size/admission.MinTransferRate)*time.Second)
 	return ctx, func() { cancel(); slot.Release(); reservation.Release() }, nil
 }
 
