@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // terminateTimeout is the time that a node has to drain after SIGTERM before it is killed.
@@ -50,17 +52,7 @@ func StartProcess(argv, environment []string, logPath string) (*Process, error) 
 // PID returns the process ID.
 func (p *Process) PID() int { return p.command.Process.Pid }
 
-func (p *Process) isRunning() bool {
-	if p == nil {
-		return false
-	}
-	select {
-	case <-p.exited:
-		return false
-	default:
-		return true
-	}
-}
+func (p *Process) isRunning() bool { return p != nil && !wait.IsClosed(p.exited) }
 
 // sendSignal does nothing if the process has exited.
 func (p *Process) sendSignal(signal syscall.Signal) error {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
@@ -147,10 +148,8 @@ func (c *Cluster) retryRequest(ctx context.Context, node *Node, method, path, to
 		} else if certificateError, isPermanent := errors.AsType[*tls.CertificateVerificationError](err); isPermanent {
 			return nil, fmt.Errorf("connect to %s: %w", node.Name(), certificateError)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, pollInterval) {
 			return nil, fmt.Errorf("wait for %s (%s: %s): %w", node.Name(), method, lastResult, context.Cause(ctx))
-		case <-time.After(pollInterval):
 		}
 	}
 }

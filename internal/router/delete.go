@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // deleteRetryWindow outlasts one coordinator that finds no quorum.
@@ -67,12 +68,10 @@ func (r *Reader) waitForDelete(ctx context.Context, pending *pendingDelete) erro
 	case <-pending.done:
 	case <-ctx.Done():
 	}
-	select {
-	case <-pending.done:
+	if wait.IsClosed(pending.done) {
 		return pending.err
-	default:
-		return cmp.Or(r.deleteQueue.getFailure(pending.batch), ctx.Err())
 	}
+	return cmp.Or(r.deleteQueue.getFailure(pending.batch), ctx.Err())
 }
 
 // deleteAttempt is what one call has sent and received.
@@ -146,9 +145,7 @@ func (r *deleteRace) listOptions(view resolver.View) (options []attempt.Option[t
 	if view.Placement == nil {
 		return nil
 	}
-	sources := view.AppendSources(nil, 0)
-	isSource := func(peer transport.Peer) bool { return slices.Contains(sources, peer) }
-	for _, peer := range slices.Concat(sources, slices.DeleteFunc(view.RankCoordinators(photoid.Key(r.volume)), isSource)) {
+	for _, peer := range view.AppendCoordinators(view.AppendSources(nil, 0), photoid.Key(r.volume)) {
 		options = append(options, attempt.Option[transport.Peer]{Key: peer, Address: peer.Address, Estimate: admission.DefaultTimeout, IsLastResort: true})
 	}
 	slices.SortStableFunc(options, func(a, b attempt.Option[transport.Peer]) int { return r.CountAttempts(a.Key) - r.CountAttempts(b.Key) })

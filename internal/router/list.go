@@ -21,9 +21,8 @@ import (
 
 const (
 	// listRetryWindow is the time for which a listing retries one step. It exceeds lease.Duration and the catch-up after a restart.
-	listRetryWindow   = 10 * time.Second
-	listRetryInterval = 200 * time.Millisecond
-	listCallTimeout   = 3 * time.Second
+	listRetryWindow = 10 * time.Second
+	listCallTimeout = 3 * time.Second
 	// maxSizeReadCount bounds the header reads of one page, each of which may be a reconstruction.
 	maxSizeReadCount = 4
 )
@@ -96,7 +95,7 @@ func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*proto
 		}
 		// The servers may not have heard of a volume that the leader has just created.
 		refreshErr := l.refreshRoute(ctx, view.Placement)
-		if isLate || isFinal(refreshErr) && !errors.Is(refreshErr, resolver.ErrUnknownVolume) || refreshErr != nil && !wait.Sleep(ctx, listRetryInterval) {
+		if isLate || isFinal(refreshErr) && !errors.Is(refreshErr, resolver.ErrUnknownVolume) || refreshErr != nil && !wait.Sleep(ctx, maxRetryInterval) {
 			return nil, cmp.Or(failure, refreshErr, errNoMember)
 		}
 	}
@@ -114,9 +113,7 @@ func (l *volumeListing) refreshRoute(ctx context.Context, failed *clustermap.Pla
 
 // askMembers tries the servers that hold the needles first, because only they know the sizes.
 func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, start photoid.ID) (longest *protocol.ListPhotosResponse, failure error) {
-	peers := view.AppendSources(nil, start.Key)
-	isSource := func(peer transport.Peer) bool { return slices.Contains(peers, peer) }
-	peers = append(peers, slices.DeleteFunc(view.RankCoordinators(start.Key), isSource)...)
+	peers := view.AppendCoordinators(view.AppendSources(nil, start.Key), start.Key)
 	isSilent := func(peer transport.Peer) bool { return l.planner.Peers.IsSilent(peer.Address) }
 	for _, peer := range append(slices.DeleteFunc(slices.Clone(peers), isSilent), slices.DeleteFunc(peers, func(peer transport.Peer) bool { return !isSilent(peer) })...) {
 		page, err := callForListing(ctx, l.config.Transport, protocol.ListPhotos, peer, &protocol.ListPhotosRequest{Start: start, SenderTime: time.Now().UnixNano()})
@@ -155,15 +152,13 @@ func (l *volumeListing) readMissingSizes(ctx context.Context, photos []protocol.
 			continue
 		}
 		reads.Go(func() error {
-			for deadline := time.Now().Add(listRetryWindow); ; {
+			return wait.Retry(ctx, listRetryWindow, maxRetryInterval, func() (bool, error) {
 				header, err := l.ReadHeader(ctx, photo.ID, 0)
 				if photos[index].ContentSize = header.ContentSize; err == nil || errors.Is(err, errcode.NotFound) {
-					return nil
+					return false, nil
 				}
-				if isFinal(err) || time.Now().After(deadline) || !wait.Sleep(ctx, listRetryInterval) {
-					return err
-				}
-			}
+				return !isFinal(err), err
+			})
 		})
 	}
 	return reads.Wait()

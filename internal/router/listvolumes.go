@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,8 +36,9 @@ type volumeSearch struct {
 
 // ListVolumes returns, in order, a set of volumes that holds every upload acknowledged before the call.
 func (r *Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error) {
-	for deadline := time.Now().Add(listRetryWindow); ; {
-		search := &volumeSearch{
+	var search *volumeSearch
+	err := wait.Retry(ctx, listRetryWindow, maxRetryInterval, func() (bool, error) {
+		search = &volumeSearch{
 			transport: r.config.Transport, masters: slices.Clone(r.config.Bootstrap()),
 			volumes: map[clustermap.VolumeID]bool{}, servers: map[clustermap.ServerID]clustermap.Server{}, hasAnswered: map[transport.Peer]bool{},
 		}
@@ -49,13 +49,12 @@ func (r *Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error)
 			search.askPeers(ctx, peers)
 		}
 		err := search.checkCompleteness()
-		if err == nil {
-			return slices.Sorted(maps.Keys(search.volumes)), nil
-		}
-		if isFinal(err) || time.Now().After(deadline) || !wait.Sleep(ctx, listRetryInterval) {
-			return nil, describeFailure(ctx, "list volumes", err)
-		}
+		return err != nil && !isFinal(err), err
+	})
+	if err != nil {
+		return nil, describeFailure(ctx, "list volumes", err)
 	}
+	return slices.Sorted(maps.Keys(search.volumes)), nil
 }
 
 // selectPeers returns the masters and bootstrap addresses that were not asked, or else such servers.

@@ -77,12 +77,10 @@ func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID
 
 // finishSalvage waits for the heartbeats that carry the records, without which the leader replies errcode.Conflict.
 func (s *Salvager) finishSalvage(ctx context.Context, volume clustermap.VolumeID) error {
-	for deadline := time.Now().Add(s.Timeout); ; {
+	return wait.Retry(ctx, s.Timeout, protocol.HeartbeatInterval/10, func() (bool, error) {
 		err := s.commitOperation(ctx, protocol.OperationFinishSalvage, volume)
-		if !errors.Is(err, errcode.Conflict) || time.Now().After(deadline) || !wait.Sleep(ctx, protocol.HeartbeatInterval/10) {
-			return err
-		}
-	}
+		return errors.Is(err, errcode.Conflict), err
+	})
 }
 
 func (s *Salvager) commitOperation(ctx context.Context, kind protocol.OperationKind, volume clustermap.VolumeID) error {

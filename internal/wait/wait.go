@@ -11,6 +11,26 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	return Signal(nil).Wait(ctx, duration)
 }
 
+// Retry calls attempt until it returns false, and sleeps for interval in between. It returns the error of the
+// last attempt, also if window has passed or ctx has ended.
+func Retry(ctx context.Context, window, interval time.Duration, attempt func() (shouldRetry bool, err error)) error {
+	for deadline := time.Now().Add(window); ; {
+		if shouldRetry, err := attempt(); !shouldRetry || time.Now().After(deadline) || !Sleep(ctx, interval) {
+			return err
+		}
+	}
+}
+
+// IsClosed reports whether done is closed. It never blocks.
+func IsClosed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
+}
+
 // Signal wakes one loop. Notifications that arrive while the loop is busy merge into one.
 type Signal chan struct{}
 

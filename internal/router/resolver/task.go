@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // failureRetention is the time for which a failed task answers new requests for the same key.
@@ -18,14 +20,7 @@ type Task struct {
 }
 
 // IsDone reports whether the task has finished.
-func (t *Task) IsDone() bool {
-	select {
-	case <-t.Done:
-		return true
-	default:
-		return false
-	}
-}
+func (t *Task) IsDone() bool { return wait.IsClosed(t.Done) }
 
 // Wait returns the error of the task, or that of ctx if it ends first.
 func (t *Task) Wait(ctx context.Context) error {

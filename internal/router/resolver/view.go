@@ -90,6 +90,11 @@ func (v View) RankCoordinators(key photoid.Key) []transport.Peer {
 	return peers
 }
 
+// AppendCoordinators appends the members that are not in peers yet, in the order of RankCoordinators.
+func (v View) AppendCoordinators(peers []transport.Peer, key photoid.Key) []transport.Peer {
+	return append(peers, slices.DeleteFunc(v.RankCoordinators(key), func(member transport.Peer) bool { return slices.Contains(peers, member) })...)
+}
+
 func (v View) appendPeer(peers []transport.Peer, id clustermap.ServerID) []transport.Peer {
 	if peer := v.Addresses.GetPeer(id); peer.Address != "" && !slices.Contains(peers, peer) {
 		return append(peers, peer)

@@ -88,14 +88,7 @@ func newReplica(id clustermap.VolumeID, log *needlelog.Log, file logFile) *repli
 	}
 }
 
-func (r *replica) isCaughtUp() bool {
-	select {
-	case <-r.caughtUp:
-		return true
-	default:
-		return false
-	}
-}
+func (r *replica) isCaughtUp() bool { return wait.IsClosed(r.caughtUp) }
 
 // Open lists the logs and registers the RPC handlers. The caller calls LoadLogs next.
 func Open(n *node.Node, members *journalsync.Table, maxPhotoSize int64) *Store {

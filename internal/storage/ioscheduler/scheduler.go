@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
@@ -101,12 +102,10 @@ func (s *Scheduler) waitForDevice(ctx context.Context, class Class) error {
 	}
 	s.mutex.Lock()
 
-	select {
-	case <-queued.started:
+	if wait.IsClosed(queued.started) {
 		return nil
-	default:
-		s.waiters = slices.DeleteFunc(s.waiters, func(other *waiter) bool { return other == queued })
 	}
+	s.waiters = slices.DeleteFunc(s.waiters, func(other *waiter) bool { return other == queued })
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
