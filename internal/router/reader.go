@@ -4,8 +4,6 @@ package router
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,8 +11,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
@@ -119,39 +115,6 @@ func (r *Reader) GetCounters() Counters {
 	}
 }
 
-// validateID rejects an ID that no upload can have returned.
-func validateID(id photoid.ID) error {
-	if id.Key.ShardIndex() >= clustermap.DataShardCount {
-		return errcode.InvalidArgument.Errorf("photo ID names shard %d, which is not a data shard", id.Key.ShardIndex())
-	}
-	if id.Volume == 0 {
-		return errcode.NotFound.Errorf("photo %s was never stored: no volume has ID zero", id.Redacted())
-	}
-	return nil
-}
-
-// isFinal reports whether no other server would answer differently than err.
-func isFinal(err error) bool {
-	return errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Unauthorized) || errors.Is(err, admission.ErrMemoryExhausted) ||
-		errors.Is(err, errcode.InvalidArgument) || errors.Is(err, resolver.ErrUnknownVolume) || errors.Is(err, resolver.ErrFencedVolume)
-}
-
-// describeFailure returns the error of an operation that has stopped retrying. Classes that only guide
-// routing become errcode.Unavailable. The result wraps the error of ctx, if ctx has ended.
-func describeFailure(ctx context.Context, operation string, cause error) error {
-	code := errcode.Unavailable
-	if errors.Is(cause, errcode.Overloaded) || errors.Is(cause, errcode.OutOfSpace) || isFinal(cause) {
-		code = errcode.Classify(cause)
-	}
-	switch {
-	case ctx.Err() == nil:
-		return code.Errorf("%s: %v", operation, cause)
-	case cause == nil || errors.Is(cause, ctx.Err()):
-		return fmt.Errorf("%w: %w", code.Errorf("%s", operation), ctx.Err())
-	}
-	return fmt.Errorf("%w: %w", code.Errorf("%s: %v", operation, cause), ctx.Err())
-}
-
 // applyDefaultTimeout limits ctx to timeout unless it has a deadline.
 func applyDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -159,3 +122,6 @@ func applyDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Co
 	}
 	return context.WithTimeout(ctx, timeout)
 }
+
+// FetchServers returns nil once r knows the cluster's servers, so that its reads no longer depend on Config.Bootstrap.
+func (r *Reader) FetchServers(ctx context.Context) error { return r.resolver.FetchServers(ctx) }

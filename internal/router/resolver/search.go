@@ -30,13 +30,6 @@ const (
 	minEarlyBootstrapInterval = 5 * time.Second
 )
 
-// seedList is the immutable result of a bootstrap.
-type seedList struct {
-	// response holds the address book, and the placement of the volume whose search started the bootstrap.
-	response  *protocol.LookupResponse
-	fetchTime time.Time
-}
-
 // search sends one lookup to more and more servers.
 type search struct {
 	request protocol.LookupRequest
@@ -108,10 +101,6 @@ func (r *Resolver) askKnownPeers(ctx context.Context, s *search, peers iter.Seq[
 	r.askPeers(ctx, s, peers, knownServerTimeout, &r.counters.lookupCount)
 }
 
-func (s *sharedState) startBootstrap(volume clustermap.VolumeID) *Task {
-	return s.bootstraps.startOrJoin(struct{}{}, func() error { return s.fetchSeeds(volume) })
-}
-
 // askSeeds continues s with the result of a bootstrap. It returns the error of the bootstrap.
 func (r *Resolver) askSeeds(ctx context.Context, s *search) error {
 	err := r.startBootstrap(s.request.Volume).Wait(ctx)
@@ -125,51 +114,6 @@ func (r *Resolver) askSeeds(ctx context.Context, s *search) error {
 		r.askPeers(ctx, s, slices.Values(peers), bootstrapTimeout, &r.counters.lookupCount)
 	}
 	return err
-}
-
-// fetchSeeds asks the bootstrap addresses for the address book and for one volume, so that a cold process
-// costs the masters one request whatever the number of its readers and volumes.
-func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
-	if s.hasBootstrappedWithin(minBootstrapInterval) {
-		return nil
-	}
-	addresses := s.config.Bootstrap()
-	s.identifyCluster(addresses, volume)
-	servers := make([]clustermap.Server, len(addresses))
-	for index, address := range addresses {
-		servers[index].Address = address
-	}
-	longest := new(protocol.LookupResponse)
-	bootstrap := &search{request: protocol.LookupRequest{Volume: volume, AllServers: true}}
-	// Until a node has known a volume, any answer may be from another cluster on an old address.
-	needsRoute := volume != 0 && s.getExpectedCluster() == 0
-	bootstrap.handleAnswer = func(response *protocol.LookupResponse) bool {
-		hasRoute := len(response.Placements) > 0
-		if len(response.Servers) > len(longest.Servers) || needsRoute && hasRoute {
-			longest = response
-		}
-		needsRoute = needsRoute && !hasRoute
-		// A node that has started on an empty disk knows too few servers to end the search.
-		return len(longest.Servers) >= clustermap.ShardCount && !needsRoute
-	}
-	s.askPeers(context.Background(), bootstrap, slices.Values(listPeers(nil, servers)), bootstrapTimeout, &s.counters.bootstrapCount)
-	if len(longest.Servers) == 0 {
-		return bootstrap.describeFailure("no endpoint returned a server list")
-	}
-	s.seeds.Store(&seedList{response: longest, fetchTime: time.Now()})
-	return nil
-}
-
-func (s *sharedState) hasBootstrappedWithin(interval time.Duration) bool {
-	last := s.seeds.Load()
-	return last != nil && time.Since(last.fetchTime) < interval
-}
-
-func (s *sharedState) getSeeds() []clustermap.Server {
-	if last := s.seeds.Load(); last != nil {
-		return last.response.Servers
-	}
-	return nil
 }
 
 // sampleServers returns a few random servers of the map or of the bootstrap, in constant time.
