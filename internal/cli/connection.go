@@ -116,6 +116,13 @@ func runRequest[Result any](ctx context.Context, flags *connectionFlags, request
 	return result, flags.explainError(requestContext, err)
 }
 
+// bindRequest returns a function that passes request, for one photo, to runRequest.
+func bindRequest[Result any](flags *connectionFlags, request func(context.Context, client.ID) (Result, error)) func(context.Context, client.ID) (Result, error) {
+	return func(ctx context.Context, id client.ID) (Result, error) {
+		return runRequest(ctx, flags, func(ctx context.Context) (Result, error) { return request(ctx, id) })
+	}
+}
+
 // explainError names the flags that may be the cause of err, which may be nil.
 func (f *connectionFlags) explainError(requestContext context.Context, err error) error {
 	switch {

@@ -11,8 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-photos/bellstore/client"
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
@@ -70,15 +68,12 @@ With --output, the file appears only once it is complete, and repeating an inter
 
 // normalizeVolumes returns each volume once, in the form of client.ListVolumes.
 func normalizeVolumes(arguments []string) (volumes []string, err error) {
-	for _, argument := range arguments {
-		var volume clustermap.VolumeID
-		if err := volume.UnmarshalText([]byte(argument)); err != nil {
-			return nil, errcode.InvalidArgument.Errorf("%v", err)
-		}
+	ids, err := parseVolumeIDs(arguments)
+	for _, volume := range ids {
 		volumes = append(volumes, volume.String())
 	}
 	slices.Sort(volumes)
-	return slices.Compact(volumes), nil
+	return slices.Compact(volumes), err
 }
 
 // listVolume buffers the lines of volume, whose photo count is limited. Standard output also gets those of a

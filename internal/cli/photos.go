@@ -69,9 +69,7 @@ Each file in the directory is named by its ID. One that has the right checksum a
 	command.Flags().BoolVar(&export.ignoresMissing, "ignore-missing", false, "with --output-directory, skip the photos that are deleted or were never stored")
 	concurrency := addConcurrencyFlag(command.Flags(), defaultConcurrency, "downloads")
 	return attachPhotoAction(command, auth.ScopeShards, func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error {
-		export.getPhoto = func(ctx context.Context, id client.ID) (*client.Photo, error) {
-			return runRequest(ctx, connection, func(ctx context.Context) (*client.Photo, error) { return store.Get(ctx, id) })
-		}
+		export.getPhoto = bindRequest(connection, store.Get)
 		id, err := input.getSingleID()
 		switch {
 		case export.directoryPath != "" && *path != "":
@@ -132,7 +130,7 @@ func newLocateCommand(output *printer) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		placement, err := runRequest(ctx, connection, func(ctx context.Context) (*client.Placement, error) { return store.Locate(ctx, id) })
+		placement, err := bindRequest(connection, store.Locate)(ctx, id)
 		if err != nil {
 			return err
 		}

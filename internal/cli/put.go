@@ -84,12 +84,7 @@ With --manifest, repeating the command uploads only the items that are missing, 
 		u.putPhoto = func(ctx context.Context, content []byte, contentType string) (client.ID, error) {
 			return runRequest(ctx, connection, func(ctx context.Context) (client.ID, error) { return store.Put(ctx, content, contentType) })
 		}
-		u.getMetadata = func(ctx context.Context, id client.ID) (client.Metadata, error) {
-			return runRequest(ctx, connection, func(ctx context.Context) (client.Metadata, error) { return store.GetMetadata(ctx, id) })
-		}
-		u.getPhoto = func(ctx context.Context, id client.ID) (*client.Photo, error) {
-			return runRequest(ctx, connection, func(ctx context.Context) (*client.Photo, error) { return store.Get(ctx, id) })
-		}
+		u.getMetadata, u.getPhoto = bindRequest(connection, store.GetMetadata), bindRequest(connection, store.Get)
 		kind, upload := pathManifest, func() error { return u.uploadPaths(command.Context(), paths, *concurrency) }
 		if *urlFilePath != "" {
 			kind, upload = keyManifest, func() error {
