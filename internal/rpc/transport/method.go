@@ -75,6 +75,14 @@ type Call struct {
 	cluster          clustermap.ClusterID
 }
 
+// GetBodyBytes returns the bytes of c.Body, or nil if there is none.
+func (c *Call) GetBodyBytes() []byte {
+	if c.Body == nil {
+		return nil
+	}
+	return c.Body.Bytes
+}
+
 // Handle registers handler for m, also while server is serving. The handler's context has the
 // caller's deadline and ends when the handler returns. A nil response is sent as the zero value.
 func (m Method[Request, Response]) Handle(server *Server, handler func(ctx context.Context, call *Call, request *Request) (*Response, error)) {

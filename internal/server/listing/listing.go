@@ -3,7 +3,6 @@ package listing
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
@@ -46,12 +45,7 @@ type needleSource struct {
 func (s *Service) Register() {
 	protocol.ListPhotos.Handle(s.Node.Server, func(ctx context.Context, _ *transport.Call, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
 		response, err := s.listPage(ctx, request)
-		if err != nil && !errors.Is(err, errcode.Overloaded) {
-			failure := errcode.Convert(err)
-			failure.Route = s.Node.Map.GetRoute(request.Start.Volume)
-			return nil, failure
-		}
-		return response, err
+		return response, s.Node.AttachRoute(request.Start.Volume, err)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
@@ -38,6 +39,16 @@ type Node struct {
 func (n *Node) GetPeer(id clustermap.ServerID) transport.Peer {
 	server, _ := n.Map.GetServer(id)
 	return transport.Peer{Address: server.Address, ID: id}
+}
+
+// AttachRoute adds the server's route of volume to err, unless err is nil or an overload, which no route remedies.
+func (n *Node) AttachRoute(volume clustermap.VolumeID, err error) error {
+	if err == nil || errcode.Classify(err) == errcode.Overloaded {
+		return err
+	}
+	converted := errcode.Convert(err)
+	converted.Route = n.Map.GetRoute(volume)
+	return converted
 }
 
 // Self returns the entry of this process. Map holds a later one if the process is superseded.

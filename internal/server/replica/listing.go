@@ -64,7 +64,7 @@ func (s *Store) getReplicaOfRoute(route *clustermap.Route) (*replica, error) {
 	}
 	r, err := s.getOrCreateReplica(route.Placement.Volume)
 	if err != nil {
-		return nil, s.attachRoute(route.Placement.Volume, err)
+		return nil, s.node.AttachRoute(route.Placement.Volume, err)
 	}
 	return r, nil
 }

@@ -16,7 +16,7 @@ const storeTimeoutMargin = time.Second
 // storeWithTimeout ends a call whose disk is slow, so the caller moves on and the transport frees its reservation.
 // It runs store in a goroutine, because a sync cannot be canceled. That goroutine owns the body of call.
 func (s *Store) storeWithTimeout(call *transport.Call, store func(content []byte) (photoid.ID, error)) (photoid.ID, error) {
-	body, content := call.Body, getContent(call)
+	body, content := call.Body, call.GetBodyBytes()
 	call.Body = nil
 	var id photoid.ID
 	result := make(chan error, 1)

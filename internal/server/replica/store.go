@@ -146,9 +146,9 @@ func (s *Store) Find(id photoid.ID) (vfs.Section, error) {
 			return vfs.Section{}, errcode.NotFound.Errorf("photo %s does not exist", id.Redacted())
 		}
 	} else if !s.requestLog(id.Volume) {
-		return vfs.Section{}, s.attachRoute(id.Volume, s.newNoLogError(id.Volume))
+		return vfs.Section{}, s.node.AttachRoute(id.Volume, s.newNoLogError(id.Volume))
 	}
-	return vfs.Section{}, s.attachRoute(id.Volume, s.newRecoveringError(id.Volume))
+	return vfs.Section{}, s.node.AttachRoute(id.Volume, s.newRecoveringError(id.Volume))
 }
 
 // isCurrentLog waits for a sync, which a quorum refuses if a later boot of this server may have taken uploads.
@@ -256,14 +256,6 @@ func (s *Store) listPeers(placement *clustermap.Placement) []transport.Peer {
 		}
 	}
 	return peers
-}
-
-func (s *Store) attachRoute(id clustermap.VolumeID, err error) error {
-	converted := errcode.Convert(err)
-	if converted.Code != errcode.Overloaded {
-		converted.Route = s.node.Map.GetRoute(id)
-	}
-	return converted
 }
 
 func (s *Store) newNoLogError(id clustermap.VolumeID) error {

@@ -36,11 +36,11 @@ func getTransferTimeout(byteCount int64) time.Duration {
 }
 
 func (s *Store) handleUpload(ctx context.Context, call *transport.Call, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {
-	size := len(getContent(call))
+	size := len(call.GetBodyBytes())
 	id, err := s.storeWithTimeout(call, func(content []byte) (photoid.ID, error) { return s.storeUpload(ctx, request, content) })
 	if err != nil {
 		s.metrics.uploadErrors.WithLabelValues(string(errcode.Classify(err))).Inc()
-		return nil, s.attachRoute(request.Volume, err)
+		return nil, s.node.AttachRoute(request.Volume, err)
 	}
 	s.uploadCount.Add(1)
 	s.metrics.uploads.Inc()
@@ -265,13 +265,6 @@ func (s *Store) appendAsSecondary(ctx context.Context, request *protocol.Replica
 		}
 		return r.log.Append(header, content)
 	})
-}
-
-func getContent(call *transport.Call) []byte {
-	if call.Body == nil {
-		return nil
-	}
-	return call.Body.Bytes
 }
 
 // buildHeader validates a photo. It makes the server's only pass over content.

@@ -26,10 +26,7 @@ func (s *Store) registerHandlers() {
 		return &protocol.ReadBlocksResponse{Checksums: checksums}, err
 	})
 	protocol.WriteBlocks.Handle(server, func(ctx context.Context, call *transport.Call, request *protocol.WriteBlocksRequest) (*protocol.Empty, error) {
-		if call.Body == nil {
-			return nil, s.writeBlocks(ctx, request, nil)
-		}
-		return nil, s.writeBlocks(ctx, request, call.Body.Bytes)
+		return nil, s.writeBlocks(ctx, request, call.GetBodyBytes())
 	})
 }
 

@@ -7,7 +7,7 @@ func (l *Log) AppendIDsFrom(ids []photoid.ID, start photoid.ID) []photoid.ID {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	for key := range l.index {
-		id := photoid.ID{Volume: l.identity.Volume, Key: key.key, Cookie: key.cookie, Checksum: key.checksum}
+		id := key.getID(l.identity.Volume)
 		if id.Key.ShardIndex() == start.Key.ShardIndex() && photoid.Compare(id, start) >= 0 {
 			ids = append(ids, id)
 		}

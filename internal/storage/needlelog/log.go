@@ -69,6 +69,10 @@ type indexValue struct {
 
 func newIndexKey(id photoid.ID) indexKey { return indexKey{id.Cookie, id.Key, id.Checksum} }
 
+func (k indexKey) getID(volume clustermap.VolumeID) photoid.ID {
+	return photoid.ID{Volume: volume, Key: k.key, Cookie: k.cookie, Checksum: k.checksum}
+}
+
 // Entry describes one synced needle.
 type Entry struct {
 	ID           photoid.ID
@@ -151,8 +155,7 @@ func (l *Log) ListNeedles() []Entry {
 	l.mutex.RLock()
 	entries := make([]Entry, 0, len(l.index))
 	for key, value := range l.index {
-		id := photoid.ID{Volume: l.identity.Volume, Key: key.key, Cookie: key.cookie, Checksum: key.checksum}
-		entries = append(entries, Entry{ID: id, RecordOffset: value.recordOffset, RecordSize: value.recordSize})
+		entries = append(entries, Entry{ID: key.getID(l.identity.Volume), RecordOffset: value.recordOffset, RecordSize: value.recordSize})
 	}
 	l.mutex.RUnlock()
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.RecordOffset, b.RecordOffset) })
