@@ -43,6 +43,7 @@ A page describes the code of its time, with the names that it had then. [The man
 
 | Page | Topic |
 | --- | --- |
+| [request-control-size](request-control-size.md) | The count of tuning constants and lines before and after the redesign |
 | [admission](admission.md) | One admission controller and one memory limit |
 | [overload](overload.md) | The class shares and memory budgets that admission replaced |
 | [http-overload](http-overload.md) | The HTTP window that admission replaced |
