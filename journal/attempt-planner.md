@@ -50,3 +50,9 @@ Wrong guesses:
 Not built as a push. A member's cache holds about 400 photos, and after a failure the first read of a popular photo makes the same copy.
 By calculation, copies that are made in advance save one reconstruction per cached photo: under 20 in the benchmark, at caches of 1%.
 The ranking of holders makes copies before a failure whenever an owner's estimate calls for them.
+
+## Declined attempts are no turn
+
+`TestReadsContinueWithFourMembersDownAndFourThatMissedAMove` failed 5 of 76 runs on a loaded machine, and 0 of 70 at b3288a9.
+Traces showed that healthy coordinators declined their hedges. Each decline counted as a turn, so the read returned to its source,
+which took 50 to 750 ms to fail again and doubled the backoff. Without those turns, 80 of 80 runs passed.

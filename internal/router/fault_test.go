@@ -185,3 +185,17 @@ func TestReadBypassesTwoReplicasThatAreKnownToBeSlow(t *testing.T) {
 	}
 	f.requirePhotos(photo)
 }
+
+// A source that has failed may take 750 ms to fail again, which a read can afford only once.
+func TestDeclinedAttemptsDoNotBringBackAFailedSource(t *testing.T) {
+	t.Parallel()
+	const decliningCount = 2
+	f := newFixture(t, 14, photoSize)
+	servers := f.listInAttemptOrder()
+	updateStates(servers[:1], func(state *servicetest.State) { state.LeaseErr = errcode.Unavailable.Errorf("the disk is stalled") })
+	updateStates(servers[1:1+decliningCount], func(state *servicetest.State) { state.LeaseErr = errcode.Busy.Errorf("the coordinator is busy") })
+	f.reader.DrainHedgeBudget()
+	before := f.reader.GetCounters().RequestCount
+	f.requirePhotos(f.photos[0])
+	require.LessOrEqual(t, int(f.reader.GetCounters().RequestCount-before), 1+decliningCount+1)
+}

@@ -51,6 +51,8 @@ type recovery struct {
 	// refreshTime is the earliest start of the next refresh.
 	refreshTime             time.Time
 	hasNewRoute, lacksLease bool
+	// declinedCount is the number of attempts that a coordinator has declined without trying.
+	declinedCount int
 	// failure is the most relevant error of an attempt, and refreshErr that of the latest refresh.
 	failure, refreshErr error
 }
@@ -137,12 +139,12 @@ func (r *recovery) addSources(current, other resolver.View) {
 }
 
 // listOptions orders the options so that each kind gets its turns: after every source has had one, two
-// coordinators follow. Without a lease, a local reconstruction follows every other coordinator.
+// coordinators follow, not counting those that decline. Without a lease, a local reconstruction follows every other coordinator.
 func (r *recovery) listOptions() []readOption {
 	route := r.state.Load()
 	size := route.recordSize
 	options := r.rankCoordinators(route.view, route.sources, size)
-	coordinatorCount := 0
+	coordinatorCount := -r.declinedCount
 	for _, option := range options {
 		coordinatorCount += r.CountAttempts(option.Key)
 	}
@@ -183,6 +185,9 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 	r.state.Store(&known)
 	outcome := attempt.Classify(result.Err)
 	r.Finish(result.Attempt, outcome)
+	if result.Key.kind == coordinatorTarget && (errors.Is(result.Err, errcode.Busy) || result.IsHedge && outcome == attempt.Refused) {
+		r.declinedCount++
+	}
 	r.lacksLease = r.lacksLease || errors.Is(result.Err, errcode.NoLease)
 	// Only an overload explains a read better than an earlier error does, or than a later overload.
 	if r.failure == nil || outcome != attempt.Misrouted && (r.WasRefused() == (outcome == attempt.Refused)) {

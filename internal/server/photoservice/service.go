@@ -21,7 +21,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
-// Membership is the part of a membership.Table that the service uses.
+// Membership is the part of a journalsync.Table that the service uses.
 type Membership interface {
 	AcquireLease(ctx context.Context, volume clustermap.VolumeID, senderTime int64) error
 	IsDeleted(id photoid.ID) bool
