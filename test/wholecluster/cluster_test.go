@@ -67,6 +67,8 @@ type cluster struct {
 	salvagedVolume, acknowledgedVolume clustermap.VolumeID
 	violationCount                     int
 	hasFlippedBits                     bool
+	// badSectors concatenates the files of which every read fails with EIO.
+	badSectors []byte
 	// recoveryTime is when the cluster was last found with full redundancy.
 	recoveryTime time.Time
 }
