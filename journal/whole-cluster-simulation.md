@@ -44,11 +44,41 @@ Each has a directed test that failed before its fix, except where another change
 | `salvage` | Two fields of a report had one CBOR key, and the encoder silently omitted both. No salvage could finish | A test checks the keys of every struct |
 | Seed 92 | After a compaction, 6 members return on old disks. The leader still has their old reports, and drops the only copies of some photos | Servers verify drops, which was being built at the time |
 
-Left open:
+## The full runs
 
-- The status says healthy while too few members of a volume have an intact journal.
-- `salvage/flip-shard-record-size/live/all`: a salvage lists a photo as lost although its own bytes are intact, if its block
-  is corrupt in more than 4 shards. `retire` then erases it. The check allows that, because the loss is reported first. Reading unverified ranges would save it.
+All ran on a loaded 32-core virtual machine, without coverage counters. The 89% in test/README.md is that of the default sample.
+
+| Run | Code | Result |
+| --- | --- | --- |
+| The full sweep | b14f5ff, before the fixes and the stricter checks below | 14,708 cases, of which 14,707 fired. 5 failed |
+| Seeds, stopped for the fixes | The first 3 fixes below, and the stricter checks | About 1,130 started. 2 failed |
+| Seeds | e2e1589, with all 5 fixes | 6,000 run so far. None failed |
+| The classes of the failed cases, and salvages of corrupt blocks | bc2c055, and the exception for bad sectors | 66 cases. None failed |
+
+The full sweep was not repeated on the fixed code, so the stricter checks have met only the seeds, those classes and the default sample.
+
+| Case | Sequence | Fix |
+| --- | --- | --- |
+| `start/clone/live/four` | A server and its copy start in one microsecond, and choose equal versions. Neither supersedes the other: false not found | Every version has 20 random low bits |
+| `delete/unmount/live/four`, and 2 more | 4 members cannot persist a new epoch. Each holds a read for 750 ms, and reads fail | A failed journal write ends the wait, as a stalled one did |
+| Seeds 9234 and 8965 | 2 replicas are cut off from their peers, and reply slowly. The estimate of the second decides when the first is late, so reads fail without asking the third | Hedges rank the sources by their estimates. Seed 9234 had failed in 3 of 4 series of up to 15 runs, and then passed 80 runs |
+| `salvage/flip-shard-record-size/live/all` | A salvage lists an intact photo as lost, because its block is corrupt in 5 shards, and `retire` erases it | An undecodable block is read unverified, and the photo's checksum decides |
+| `upload/lose-file-journal/stopped/all` | No member can get a lease, and the status says healthy | Servers report damaged journals |
+| `acknowledge/persistent-EIO/read-sealed.shard-1/member` | A forced acknowledgement erases a shard of which every read has failed | None: the check was wrong. It now releases the photos of that file alone |
+
+Left open: an encode still omits an intact photo in an undecodable block. Its files are kept until `acknowledge --drop-files`.
+
+### Review of the exceptions
+
+| Exception | Result |
+| --- | --- |
+| Photos that a salvage of corrupt files lists as lost | Removed |
+| A 404 after damage to all 3 replicas | It covered any damage, lost disks too, and old photos after any disk error. It now needs changed bytes in each log, and a lost checkpoint |
+| Copies after a further fault | Each fault recomputed the surviving copies, and so forgot an earlier erasure. They are now checked first, as before the removal of a clone |
+| Incomplete volumes, and the logs that they keep | Kept. After the recovery each of their photos must still be readable, so no wrong answer passes |
+| Empty volumes without replicas | Kept. They have no acknowledged photo |
+
+The mutant that replaces an unreadable journal wrote the replacement to a random directory, which spared about half of the originals. It now overwrites all.
 
 ## Does it find the known bugs?
 
