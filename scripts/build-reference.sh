@@ -34,4 +34,16 @@ import "net"
 
 func NewDialer(ClientConfig) *net.Dialer { return &net.Dialer{} }
 END
+cat >internal/wait/is_closed.go <<'END'
+package wait
+
+func IsClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+END
 go build -trimpath -o "$output_directory/" ./cmd/bellbench
