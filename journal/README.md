@@ -105,5 +105,6 @@ A page describes the code of its time, with the names that it had then. [The man
 | [whole-cluster-simulation](whole-cluster-simulation.md) | Sweeping disk faults through real servers |
 | [promise-check](promise-check.md) | The first independent check of recorded histories |
 | [release-audit](release-audit.md) | Its repetition with a new recorder and checker |
+| [listing-audit](listing-audit.md) | The third check, after the redesign of request control, and the omissions of `list` |
 | [safety-review](safety-review.md) | Sequences in which two safety mechanisms meet |
 | [dependency-audit](dependency-audit.md) | The code's assumptions against its libraries and the kernel |
