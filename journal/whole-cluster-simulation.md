@@ -52,7 +52,7 @@ All ran on a loaded 32-core virtual machine, without coverage counters. The 89% 
 | --- | --- | --- |
 | The full sweep | b14f5ff, before the fixes and the stricter checks below | 14,708 cases, of which 14,707 fired. 5 failed |
 | Seeds, stopped for the fixes | The first 3 fixes below, and the stricter checks | About 1,130 started. 2 failed |
-| Seeds | e2e1589, with all 5 fixes | 6,000 run so far. None failed |
+| Seeds | e2e1589, with all 5 fixes | 10,000 seeds from 0, in batches of 250. A fault fired in 9,999, and 1 failed |
 | The classes of the failed cases, and salvages of corrupt blocks | bc2c055, and the exception for bad sectors | 66 cases. None failed |
 
 The full sweep was not repeated on the fixed code, so the stricter checks have met only the seeds, those classes and the default sample.
@@ -66,7 +66,11 @@ The full sweep was not repeated on the fixed code, so the stricter checks have m
 | `upload/lose-file-journal/stopped/all` | No member can get a lease, and the status says healthy | Servers report damaged journals |
 | `acknowledge/persistent-EIO/read-sealed.shard-1/member` | A forced acknowledgement erases a shard of which every read has failed | None: the check was wrong. It now releases the photos of that file alone |
 
-Left open: an encode still omits an intact photo in an undecodable block. Its files are kept until `acknowledge --drop-files`.
+Left open:
+
+- An encode still omits an intact photo in an undecodable block. Its files are kept until `acknowledge --drop-files`.
+- Seed 6923 did not recover: a volume that was created during the faults, and has no photo, kept only 9 live members. The run destroyed
+  4 servers and a clone of one of them. The checks count those as 4, but they had 5 IDs, because the original was wiped. That is the likely cause, and is not confirmed.
 
 ### Review of the exceptions
 
