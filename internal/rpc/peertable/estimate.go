@@ -64,8 +64,11 @@ func (p *Peer) RecordRequest() (sendTime time.Duration) {
 }
 
 // RecordDelay is called at the start of the reply to such a request. The delay includes the queues of the peer's
-// kernel and link, which its process cannot see.
+// kernel and link, which its process cannot see. A request that spans a pause of the peer shows no queue, and is ignored.
 func (p *Peer) RecordDelay(sendTime time.Duration) {
+	if sendTime < time.Duration(p.resumeTime.Load()) {
+		return
+	}
 	now := p.table.getTime()
 	p.table.typicalDelay.addSample(float64(now-sendTime), now)
 	p.mutex.Lock()

@@ -46,6 +46,29 @@ func TestCongestionWindowFollowsTheDelay(t *testing.T) {
 	})
 }
 
+func TestOnlyAShortSilenceCountsAsDelay(t *testing.T) {
+	for silenceDuration, isDelay := range map[time.Duration]bool{maxSilenceTimeout / 2: true, 3 * maxSilenceTimeout: false} {
+		synctest.Test(t, func(t *testing.T) {
+			const requestCount = 100
+			table := New(t.Context(), ignoreProbe)
+			peer := table.GetPeer(address)
+			sendTime := peer.RecordRequest()
+			peer.markSilent()
+			time.Sleep(silenceDuration)
+			for range requestCount {
+				peer.RecordReply()
+				peer.RecordDelay(sendTime)
+			}
+			windowSize := 0
+			for windowSize < requestCount && peer.tryAcquireSlot() {
+				windowSize++
+			}
+			require.Equal(t, isDelay, windowSize < requestCount, "window of %d after %v", windowSize, silenceDuration)
+			require.Equal(t, isDelay, table.EstimateCompletion("", 0) > 0)
+		})
+	}
+}
+
 func TestEstimateGrowsUntilAReplyArrivesOrTheCallEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := New(t.Context(), ignoreProbe)
