@@ -45,6 +45,9 @@ func (r *Resolver) refreshRoute(volume clustermap.VolumeID, failed *clustermap.P
 	limiter := r.knownVolumeLimiter
 	if failed == nil {
 		limiter = r.unknownVolumeLimiter
+		if limiter.Tokens() < searchAnswerRate && r.isUnknownToSample(volume) && r.Routes.GetPlacement(volume) == nil {
+			return fmt.Errorf("volume %s: %w", volume, ErrUnknownVolume)
+		}
 	}
 	failedMembers := view.ListMembers()
 	hasChanged, areMapsPartial := false, true

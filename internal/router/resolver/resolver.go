@@ -30,9 +30,10 @@ type Resolver struct {
 	// Routes is the cache that the resolver fills.
 	Routes *Cache
 
-	refreshes taskGroup[clustermap.VolumeID]
-	follower  mapFollower
-	writable  atomic.Pointer[writablePool]
+	refreshes  taskGroup[clustermap.VolumeID]
+	screenings screeningQueue
+	follower   mapFollower
+	writable   atomic.Pointer[writablePool]
 }
 
 // sharedState is common to a resolver and its clones.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -37,6 +38,8 @@ type LookupRequest struct {
 	AllServers bool `cbor:"3,keyasint,omitempty"`
 	// OmitsAddressBook selects no entry if Volume is unknown, so that an invented ID costs the same in any cluster.
 	OmitsAddressBook bool `cbor:"4,keyasint,omitempty"`
+	// Candidates, with OmitsAddressBook and without Volume, selects LookupResponse.KnownVolumes.
+	Candidates []clustermap.VolumeID `cbor:"5,keyasint,omitempty"`
 }
 
 // LookupResponse holds the selected placements that the node knows. Servers holds the entries that
@@ -48,6 +51,8 @@ type LookupResponse struct {
 	IsMapPartial bool `cbor:"3,keyasint,omitempty"`
 	// Cluster is that of the node, or zero if it has joined none.
 	Cluster clustermap.ClusterID `cbor:"4,keyasint,omitempty"`
+	// KnownVolumes are the candidates of the request that have a placement.
+	KnownVolumes []clustermap.VolumeID `cbor:"5,keyasint,omitempty"`
 	// IsOutOfSpace is that of the map, if the request selected the writable volumes.
 	IsOutOfSpace bool `cbor:"10,keyasint,omitempty"`
 }
@@ -65,7 +70,8 @@ func (r *LookupRequest) Select(clusterMap *clustermap.Map) *LookupResponse {
 	}
 	isMapPartial := clusterMap.Cursor() == clustermap.Cursor{} || clusterMap.CountVolumes() == 0
 	if r.OmitsAddressBook {
-		return &LookupResponse{IsMapPartial: isMapPartial}
+		isUnknown := func(volume clustermap.VolumeID) bool { return clusterMap.GetPlacement(volume) == nil }
+		return &LookupResponse{IsMapPartial: isMapPartial, KnownVolumes: slices.DeleteFunc(slices.Clone(r.Candidates), isUnknown)}
 	}
 	return &LookupResponse{Servers: clusterMap.ListServers(), IsMapPartial: isMapPartial}
 }
