@@ -29,15 +29,17 @@ func TestFullClusterRefusesUploadsAndReclaimsSpace(t *testing.T) {
 		return err
 	}
 	// The last seals free their logs, so the cluster is full only if it still refuses uploads after them.
-	for previousCount := -1; previousCount < len(photos); m.SealAll() {
-		previousCount = len(photos)
+	// The refusals end only when heartbeats have reported that space.
+	m.waitForCondition("the cluster holds over 400 photos, and refuses more after a seal", func() bool {
+		previousCount := len(photos)
 		var err error
 		for err == nil {
 			err = uploadPhoto()
 		}
 		require.ErrorIs(t, err, errcode.OutOfSpace)
-	}
-	require.Greater(t, len(photos), 400)
+		m.SealAll()
+		return len(photos) == previousCount && len(photos) > 400
+	})
 	m.waitForCondition("an HTTP upload is refused for lack of space", func() bool {
 		status, body, _ := m.SendRequest(m.machines[0].node, http.MethodPost, "/v1/photos", harness.GenerateContent(300_000))
 		return status == http.StatusServiceUnavailable && bytes.Contains(body, []byte(`"out_of_space"`))
