@@ -93,6 +93,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [benchmark-method](benchmark-method.md) | A cheap load generator, and a fair comparison |
 | [interference-benchmarks](interference-benchmarks.md) | Reads beside other work, and comparing two builds |
 | [baseline](baseline.md) | The first working version against later commits |
+| [past-figures](past-figures.md) | The figures that were published before the redesign of request control |
 | [scaling](scaling.md) | 300 and 1,000 server processes on one machine |
 | [leader-load](leader-load.md) | The leader's memory, CPU and failover |
 | [real-machines](real-machines.md) | Every run on separate machines, the collapses included |
