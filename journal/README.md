@@ -97,6 +97,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [scaling](scaling.md) | 300 and 1,000 server processes on one machine |
 | [leader-load](leader-load.md) | The leader's memory, CPU and failover |
 | [real-machines](real-machines.md) | Every run on separate machines, the collapses included |
+| [bad-day-45-machines](bad-day-45-machines.md) | The new request control on 45 machines, cached and cold |
 
 ## Checks of the promises
 

@@ -150,7 +150,3 @@ Same set-up as in job-pacing.md; worst 10 s p99 in ms, single runs.
 | 6 ms | 86, 111 | |
 
 The threshold is 20 ms. At 77 simulated reads/s per server the links are full, and the tree gains nothing.
-
-One run of this series reported 2 lost photos. The script had started it before every server of the preceding run had stopped.
-Both photos had an acknowledged delete in that run, and a placement of that run was adopted too, so the 404s were right.
-Leave several seconds between runs that restore the same cluster identity.
