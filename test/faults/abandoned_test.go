@@ -100,16 +100,17 @@ func TestAttemptWhoseReplyIsLostIsErased(t *testing.T) {
 	u.verifyDeleteErasesAllCopies(u.RecordPhoto(id, u.content))
 }
 
+// The network delays the attempt, because a server refuses one that has waited in its own socket or whose caller has left.
 func TestAttemptThatIsAppendedAfterItsCancellationIsErased(t *testing.T) {
 	t.Parallel()
-	u := prepareRetriedUpload(t, func(u *retriedUpload, _ net.Conn) error {
+	u := prepareRetriedUpload(t, func(u *retriedUpload, source net.Conn) error {
 		if len(u.recipients) == 1 {
-			return u.Pause(u.recipients[0])
+			u.proxies.heldSource, u.proxies.unreachableServers = source, []*localcluster.Node{u.recipients[0]}
 		}
 		return nil
 	})
 	photo := u.runPutCommand()
-	u.Apply(u.Resume, u.getFirstPrimary())
+	u.proxies.setUnreachable()
 	u.waitForSurplusCopy()
 	u.verifyDeleteErasesAllCopies(photo)
 }

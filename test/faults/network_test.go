@@ -24,6 +24,8 @@ type network struct {
 	unreachableServers []*localcluster.Node
 	// byteCounts is the traffic from each connection since transfers were stalled, or nil.
 	byteCounts map[net.Conn]int
+	// heldSource is a connection whose end is not forwarded.
+	heldSource net.Conn
 	// inspectChunk, if set, precedes the forwarding of each chunk on a connection to server.
 	inspectChunk func(server *localcluster.Node, source net.Conn, chunk []byte)
 }
@@ -32,7 +34,7 @@ func startProxiedCluster(t *testing.T, config localcluster.Config) (*cluster, *n
 	proxies := &network{t: t, changed: sync.NewCond(&sync.Mutex{}), addresses: map[*localcluster.Node]string{}}
 	config.GetServerArguments = func(server *localcluster.Node) []string { return []string{"--advertise", proxies.getAddress(server)} }
 	c := startCluster(t, config)
-	t.Cleanup(func() { proxies.applyChange(func() { proxies.unreachableServers, proxies.byteCounts = nil, nil }) })
+	t.Cleanup(func() { proxies.applyChange(func() { proxies.unreachableServers, proxies.byteCounts, proxies.heldSource = nil, nil, nil }) })
 	return c, proxies
 }
 
@@ -84,6 +86,11 @@ func (n *network) forwardBytes(server *localcluster.Node, destination, source ne
 	for {
 		count, err := source.Read(chunk)
 		if err != nil {
+			n.changed.L.Lock()
+			defer n.changed.L.Unlock()
+			for n.heldSource == source {
+				n.changed.Wait()
+			}
 			return
 		}
 		n.changed.L.Lock()
