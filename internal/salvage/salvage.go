@@ -69,6 +69,12 @@ func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID
 	if err != nil {
 		return nil, err
 	}
+	// A shard that has proved corrupt may hold intact bytes of the lost photos.
+	later, err := s.fenceServers(ctx, placement, servers)
+	if err != nil {
+		return nil, err
+	}
+	found.excludeFailedShards(later)
 	if err := s.storeRecords(ctx, volume, servers, func(server clustermap.ServerID) protocol.SalvageRecord { return found.GetRecord(server, result) }); err != nil {
 		return nil, err
 	}

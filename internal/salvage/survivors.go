@@ -53,6 +53,14 @@ func (s *Survivors) GetRecord(server clustermap.ServerID, result *Result) protoc
 	return record
 }
 
+// excludeFailedShards removes the shards from the records that a later fence no longer finds intact.
+func (s *Survivors) excludeFailedShards(later *Survivors) {
+	for server, record := range s.records {
+		record.Shards = slices.DeleteFunc(record.Shards, func(shard protocol.ShardCopy) bool { return !slices.Contains(later.records[server].Shards, shard) })
+		s.records[server] = record
+	}
+}
+
 // CheckJournals returns an error unless Tombstones holds every delete that was or will be acknowledged.
 func (s *Survivors) CheckJournals() error {
 	if s.intactJournalCount < clustermap.MinIntactJournalCount {
@@ -88,7 +96,7 @@ func (s *Survivors) AddServer(server clustermap.Server, response *protocol.Expor
 		s.shardHolders, s.records = map[clustermap.Generation][]protocol.ShardHolder{}, map[clustermap.ServerID]protocol.SalvageRecord{}
 	}
 	for _, shard := range report.Shards {
-		if !shard.IsUnopened() {
+		if !shard.IsCorrupt {
 			record.Shards = append(record.Shards, shard.ShardCopy)
 		}
 		s.shardHolders[shard.Generation] = append(s.shardHolders[shard.Generation], protocol.ShardHolder{Server: server, ShardIndex: shard.ShardIndex})
