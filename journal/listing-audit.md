@@ -112,3 +112,9 @@ Each costs the retry window, so listings that had taken under a second took 10 t
 - More than one machine, volumes of real size, overload, salvage, key rotation, token scopes, `put --from-urls` and the backup scripts.
 - The disks were not inspected. Healing is the master's view, and the erasure of deleted bytes was not checked.
 - The fixes were not reviewed independently.
+
+## Repeat on 616aa6a
+
+Two runs, of 305 and 90 s, on cores that other tests kept 98 to 100% busy: 557,227 reads, 7,835 uploads, 2,042 deletes and 39 faults. No safety violation occurred.
+1,654 and 25 reads failed, and 10,988 and 1,153 took over 2 s, all after 7 of the 14 pauses of every node. Most failures were the congestion window's
+1 s wait. So ignoring the delay samples of a pause (33fb7e6) did not end them. Whether the window or the lack of CPU causes them is not isolated.

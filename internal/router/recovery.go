@@ -166,7 +166,7 @@ func (r *recovery) listOptions() []readOption {
 		return 2 * r.CountAttempts(option.Key)
 	}
 	slices.SortStableFunc(others, func(a, b readOption) int { return getTurn(a) - getTurn(b) })
-	dueCount := sort.Search(len(others), func(index int) bool { return getTurn(others[index]) > coordinatorCount })
+	dueCount := sort.Search(len(others), func(index int) bool { return getTurn(others[index]) > max(coordinatorCount, 0) })
 	return slices.Concat(others[:dueCount], options, others[dueCount:])
 }
 

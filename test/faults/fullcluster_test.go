@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
@@ -29,17 +31,19 @@ func TestFullClusterRefusesUploadsAndReclaimsSpace(t *testing.T) {
 		return err
 	}
 	// The last seals free their logs, so the cluster is full only if it still refuses uploads after them.
-	// The refusals end only when heartbeats have reported that space.
-	m.waitForCondition("the cluster holds over 400 photos, and refuses more after a seal", func() bool {
+	// The refusals end only when heartbeats have reported that space to the leader, and its verdict to the servers.
+	for progressTime := time.Now(); time.Since(progressTime) < 5*protocol.HeartbeatInterval; {
 		previousCount := len(photos)
 		var err error
 		for err == nil {
 			err = uploadPhoto()
 		}
 		require.ErrorIs(t, err, errcode.OutOfSpace)
-		m.SealAll()
-		return len(photos) == previousCount && len(photos) > 400
-	})
+		if m.SealAll(); len(photos) > previousCount {
+			progressTime = time.Now()
+		}
+	}
+	require.Greater(t, len(photos), 400)
 	m.waitForCondition("an HTTP upload is refused for lack of space", func() bool {
 		status, body, _ := m.SendRequest(m.machines[0].node, http.MethodPost, "/v1/photos", harness.GenerateContent(300_000))
 		return status == http.StatusServiceUnavailable && bytes.Contains(body, []byte(`"out_of_space"`))
