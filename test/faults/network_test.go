@@ -34,7 +34,9 @@ func startProxiedCluster(t *testing.T, config localcluster.Config) (*cluster, *n
 	proxies := &network{t: t, changed: sync.NewCond(&sync.Mutex{}), addresses: map[*localcluster.Node]string{}}
 	config.GetServerArguments = func(server *localcluster.Node) []string { return []string{"--advertise", proxies.getAddress(server)} }
 	c := startCluster(t, config)
-	t.Cleanup(func() { proxies.applyChange(func() { proxies.unreachableServers, proxies.byteCounts, proxies.heldSource = nil, nil, nil }) })
+	t.Cleanup(func() {
+		proxies.applyChange(func() { proxies.unreachableServers, proxies.byteCounts, proxies.heldSource = nil, nil, nil })
+	})
 	return c, proxies
 }
 
