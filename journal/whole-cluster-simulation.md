@@ -55,8 +55,9 @@ All ran on a loaded 32-core virtual machine, without coverage counters. The 89% 
 | Seeds | e2e1589, with all 5 fixes | 10,000 seeds from 0, in batches of 250. A fault fired in 9,999, and 1 failed |
 | The classes of the failed cases, and salvages of corrupt blocks | bc2c055, and the exception for bad sectors | 66 cases. None failed |
 
-A second full sweep, of 13f7ea2 with the stricter checks, failed 3 cases of `salvage/truncate-shard-index`. `retire` erased truncated shards that the salvage
+A second full sweep, of 13f7ea2 with the stricter checks, failed 3 of 15,107 cases, all of `salvage/truncate-shard-index`. `retire` erased truncated shards that the salvage
 had opened but could not read, although their photos were intact. A record now covers no shard that is corrupt before or after the salvage's reads.
+The salvage's cases, about 2,900, were repeated on that fix, and none failed.
 
 | Case | Sequence | Fix |
 | --- | --- | --- |
