@@ -69,8 +69,8 @@ func CheckSalvageRecords(current *clustermap.Placement, request *protocol.Operat
 	for _, report := range checked {
 		files := report.VolumeReport
 		if isFinishing {
-			// No salvage can read these files.
-			files.HasUnreadableLog, files.Shards = false, slices.DeleteFunc(slices.Clone(files.Shards), protocol.ShardReport.IsUnopened)
+			// No salvage can read all of these files.
+			files.HasUnreadableLog, files.Shards = false, slices.DeleteFunc(slices.Clone(files.Shards), func(shard protocol.ShardReport) bool { return shard.IsCorrupt })
 		}
 		if !report.Salvage.CoversPhotos(&files) {
 			return errcode.Conflict.Errorf("volume %s: %s", current.Volume, describeUnsalvagedFiles(report))
