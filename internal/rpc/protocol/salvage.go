@@ -60,6 +60,3 @@ func (r *SalvageRecord) CoversPhotos(report *VolumeReport) bool {
 
 // CoversVolume reports whether every file of the volume is obsolete, journals included.
 func (r *SalvageRecord) CoversVolume() bool { return r != nil && r.CoversAll }
-
-// IsUnopened reports whether the server could not open the file, so that no salvage can read it before a restart.
-func (r ShardReport) IsUnopened() bool { return r.IsCorrupt && r.FileBytes == 0 }
