@@ -58,13 +58,10 @@ func CheckSalvageRecords(current *clustermap.Placement, request *protocol.Operat
 	if !isFinishing && !isRetiring || view.isSalvageExhaustive() {
 		return nil
 	}
-	if isRetiring {
-		view.reports = append(view.listReadableReports(), view.unreachableReports...)
-	}
 	checked := view.reports
 	if isRetiring {
 		// A salvage reads only the live servers, but the others keep their files too.
-		checked = slices.Concat(checked, view.sourceReports, view.unreachableReports)
+		checked = slices.Concat(view.listReadableReports(), view.unreachableReports)
 	}
 	for _, report := range checked {
 		files := report.VolumeReport
