@@ -68,11 +68,13 @@ The salvage's cases, about 2,900, were repeated on that fix, and none failed.
 | `upload/lose-file-journal/stopped/all` | No member can get a lease, and the status says healthy | Servers report damaged journals |
 | `acknowledge/persistent-EIO/read-sealed.shard-1/member` | A forced acknowledgement erases a shard of which every read has failed | None: the check was wrong. It now releases the photos of that file alone |
 
-Left open:
+Two findings were fixed later:
 
-- An encode still omits an intact photo in an undecodable block. Its files are kept until `acknowledge --drop-files`.
-- Seed 6923 did not recover: a volume that was created during the faults, and has no photo, kept only 9 live members. The run destroyed
-  4 servers and a clone of one of them. The checks count those as 4, but they had 5 IDs, because the original was wiped. The log of a repeat confirms that 3 IDs were lost 9 ms before such volumes were created, and 5 more 3 s later, which is beyond the tolerance. The checks still count machines, so the seed still fails.
+- An encode omitted an intact photo in an undecodable block, and `acknowledge --drop-files` erased it. See [undecodable blocks](salvage.md#undecodable-blocks).
+- Seed 6923 did not recover in about 1 run of 10, and the checks were wrong. It clones a server, and then wipes 4, the original among them. The clone and the
+  original now have different IDs, and both become members of new volumes. The end of the run destroys the clone and replaces the disks of the 4,
+  so those volumes lose 5 members at once. The checks counted a clone as its original. It now counts separately for a volume that has
+  a journal on both under different IDs. Counting every such clone would also have ended the checks of the older volumes, which lose only 4.
 
 ### Review of the exceptions
 

@@ -67,6 +67,8 @@ type cluster struct {
 	salvagedVolume, acknowledgedVolume clustermap.VolumeID
 	violationCount                     int
 	hasFlippedBits                     bool
+	// lostClones holds the IDs of the removed clones that were members of a volume beside their originals.
+	lostClones map[clustermap.VolumeID]map[clustermap.ServerID]bool
 	// badSectors concatenates the files of which every read fails with EIO.
 	badSectors []byte
 	// recoveryTime is when the cluster was last found with full redundancy.
@@ -81,6 +83,8 @@ type node struct {
 	directory string
 	// original is the server whose disks a clone started with.
 	original *node
+	// lastID is the latest ID that the disks of a clone or of its original have shown.
+	lastID clustermap.ServerID
 	// unmountedPaths lists the data directories whose contents are at getDetachedPath.
 	unmountedPaths []string
 	faults         faultSet
@@ -111,6 +115,7 @@ func newRandom(seed, stream uint64) *rand.Rand {
 func newCluster(t *testing.T, seed uint64, logger *slog.Logger) *cluster {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &cluster{t: t, ctx: ctx, logger: logger, network: memnet.New(), random: newRandom(seed, 0), repairDelay: defaultRepairDelay}
+	c.lostClones = map[clustermap.VolumeID]map[clustermap.ServerID]bool{}
 	for index := range masterCount {
 		name := fmt.Sprint("master", index)
 		c.masters = append(c.masters, &node{name: name, address: name + ":1", directory: t.TempDir()})

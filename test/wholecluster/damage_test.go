@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"log/slog"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -152,6 +151,7 @@ func (c *cluster) applyDamage(applied damage, volume clustermap.VolumeID, victim
 	}
 	var clones []*node
 	c.runLocked(func() {
+		c.recordCloneIDs()
 		for _, victim := range victims {
 			c.logger.Info("simulation: damage", "node", victim.name, "damage", applied, "volume", volume)
 			if applied.Kind == clone {
@@ -265,10 +265,7 @@ func (c *cluster) endFaults() {
 	c.diskHook.Store(nil)
 	c.network.SetPartition(nil)
 	if len(c.clones) > 0 {
-		c.stopNodes(kill, c.clones...)
-		c.checkCopies()
-		c.runLocked(func() { c.clones = nil })
-		c.recordCopies()
+		c.removeClones()
 	}
 	var faulty []*node
 	c.runLocked(func() {
@@ -289,27 +286,14 @@ func (c *cluster) endFaults() {
 // refuses to use them, and its operator must choose.
 func (c *cluster) replaceUnidentifiedDisks(servers []*node) {
 	for _, server := range servers {
-		if server.faults&permanentFaults != 0 && !hasOneIdentity(server.fs.Clone()) {
+		if server.faults&permanentFaults == 0 {
+			continue
+		}
+		if ids, isReadable := readServerIDs(server.fs); !isReadable || len(ids) > 1 {
 			c.checkCopies()
 			c.runLocked(func() { c.damageDisks(damage{Kind: loseDirectory}, 0, server, nil) })
 			c.logger.Info("simulation: damage: disks are replaced", "node", server.name)
 			c.recordCopies()
 		}
 	}
-}
-
-func hasOneIdentity(fs *memfs.FS) bool {
-	var ids []clustermap.ServerID
-	for _, directory := range dataDirectories {
-		paths := fs.ListPaths()
-		if !slices.ContainsFunc(paths, func(path string) bool { return getDataDirectory(path) == directory }) {
-			continue
-		}
-		opened, err := datadir.Open(fs, []string{directory}, slog.New(slog.DiscardHandler))
-		if err != nil || opened.Close() != nil {
-			return false
-		}
-		ids = append(ids, opened.ServerID())
-	}
-	return len(slices.Compact(ids)) <= 1
 }

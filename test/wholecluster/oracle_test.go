@@ -65,7 +65,7 @@ func (c *cluster) reportViolation(format string, arguments ...any) {
 	}
 }
 
-// markFaults must precede the fault. The faults of a clone count for its original.
+// markFaults must precede the fault. The faults of a clone count for its original, except as in removeClones.
 func (c *cluster) markFaults(faults faultSet, nodes ...*node) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -93,10 +93,15 @@ func countFaulty(nodes []*node, faults faultSet) (count int) {
 	return count
 }
 
-// isWithinTolerance counts the faulty servers of the whole cluster, because each may become a member. It needs c.mutex.
+// hasMemberQuorum counts the faulty servers of the whole cluster, because each may become a member. It needs c.mutex.
+func (c *cluster) hasMemberQuorum(volume clustermap.VolumeID, faults faultSet) bool {
+	return countFaulty(c.servers, faults)+len(c.lostClones[volume]) <= clustermap.ParityShardCount
+}
+
+// isWithinTolerance needs c.mutex.
 func (c *cluster) isWithinTolerance(checked *photo, faults faultSet) bool {
 	hasIntactReplica := len(checked.replicas) == 0 || countFaulty(checked.replicas, faults) < len(checked.replicas)
-	return hasIntactReplica && countFaulty(c.servers, faults) <= clustermap.ParityShardCount && checked.id.Volume != c.salvagedVolume
+	return hasIntactReplica && c.hasMemberQuorum(checked.id.Volume, faults) && checked.id.Volume != c.salvagedVolume
 }
 
 // findReplicas returns the servers that have a log of volume. It needs c.mutex.
