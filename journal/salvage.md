@@ -41,3 +41,23 @@ intersecting, and this epoch has no quorum. [The simulation](simulation.md) and 
 - A sealed volume's member with no shard and no lease since its start does not count toward the 6. It may have lost the
   journal with the shard, and a recreated journal looks intact. An unsealed volume has no such evidence, and neither has
   a disk that was restored from a backup. Both remain limits.
+- A record covers no shard that is corrupt when the salvage starts, or when its server stores the record. The command first exported
+  every journal a second time to learn the latter, which the server already knows.
+
+## Undecodable blocks
+
+A block has 4 KiB, and a photo's first and last blocks hold other photos too. The encoder omitted every photo that touched a block with fewer than 10 intact
+shards, even one that reads were still serving. The salvage had a fallback of its own, which accepted all corrupt blocks, and so always took the photo's own shard.
+
+Both now use one search, in which the photo's checksum decides. In a block with too few intact shards, it accepts the photo's own shard, then each
+other shard, then all others. That finds every photo that is intact in its own shard. If exactly 5 shards are bad in one block, it also finds every photo that is intact in any of them.
+
+| Option | Outcome |
+| --- | --- |
+| Try every subset of the corrupt shards | Rejected without building: up to 1,001 reads of a record, and it only helps with 6 or more corrupt shards |
+| Vote on each byte | Rejected without building: by chance, two wrong candidates can outvote an intact one |
+| Accept corruption in all blocks of an attempt | Rejected: it loses a large photo whose own shard is also damaged in a decodable block |
+
+A truncated shard loses its block checksums first, so these reads do not ask for them. A shard whose header cannot be read still supplies nothing.
+
+One wrong guess: that the same flip at one offset of 5 shards destroys 5 photos. The errors cancelled in one decode, and the search recovered that photo.

@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardjob"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -59,7 +60,7 @@ func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID
 	if !wait.Sleep(ctx, lease.Duration) {
 		return nil, context.Cause(ctx)
 	}
-	self := &node.Node{Map: clustermap.NewMap(), Client: s.Client}
+	self := &node.Node{Map: clustermap.NewMap(), Client: s.Client, Pacer: ioscheduler.NewServerPacer()}
 	self.Map.MergeServers(servers...)
 	export, err := shardjob.OpenExport(ctx, self, placement, found.logHolders, found.shardHolders)
 	if err != nil {
@@ -69,12 +70,6 @@ func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID
 	if err != nil {
 		return nil, err
 	}
-	// A shard that has proved corrupt may hold intact bytes of the lost photos.
-	later, err := s.fenceServers(ctx, placement, servers)
-	if err != nil {
-		return nil, err
-	}
-	found.excludeFailedShards(later)
 	if err := s.storeRecords(ctx, volume, servers, func(server clustermap.ServerID) protocol.SalvageRecord { return found.GetRecord(server, result) }); err != nil {
 		return nil, err
 	}

@@ -53,14 +53,6 @@ func (s *Survivors) GetRecord(server clustermap.ServerID, result *Result) protoc
 	return record
 }
 
-// excludeFailedShards removes the shards from the records that a later fence no longer finds intact.
-func (s *Survivors) excludeFailedShards(later *Survivors) {
-	for server, record := range s.records {
-		record.Shards = slices.DeleteFunc(record.Shards, func(shard protocol.ShardCopy) bool { return !slices.Contains(later.records[server].Shards, shard) })
-		s.records[server] = record
-	}
-}
-
 // CheckJournals returns an error unless Tombstones holds every delete that was or will be acknowledged.
 func (s *Survivors) CheckJournals() error {
 	if s.intactJournalCount < clustermap.MinIntactJournalCount {

@@ -10,17 +10,15 @@ import (
 )
 
 func TestRecordCoversNoCorruptShard(t *testing.T) {
-	listSurvivors := func(shards ...protocol.ShardReport) *Survivors {
-		found := &Survivors{Placement: &clustermap.Placement{}}
-		found.AddServer(clustermap.Server{ID: 1}, &protocol.ExportJournalResponse{Report: protocol.VolumeReport{Shards: shards}}, nil)
-		return found
-	}
 	unopened := protocol.ShardReport{ShardCopy: protocol.ShardCopy{InstallID: 1}, IsCorrupt: true}
 	corrupt := protocol.ShardReport{ShardCopy: protocol.ShardCopy{InstallID: 2}, IsCorrupt: true, FileBytes: 4096}
 	failing := protocol.ShardReport{ShardCopy: protocol.ShardCopy{InstallID: 3}, FileBytes: 4096}
 	intact := protocol.ShardReport{ShardCopy: protocol.ShardCopy{InstallID: 4}, FileBytes: 4096}
-	found := listSurvivors(unopened, corrupt, failing, intact)
-	failing.IsCorrupt = true
-	found.excludeFailedShards(listSurvivors(unopened, corrupt, failing, intact))
-	require.Equal(t, []protocol.ShardCopy{intact.ShardCopy}, found.GetRecord(1, &Result{IsIncomplete: true}).Shards)
+	found := &Survivors{Placement: &clustermap.Placement{}}
+	report := protocol.VolumeReport{Shards: []protocol.ShardReport{unopened, corrupt, failing, intact}}
+	found.AddServer(clustermap.Server{ID: 1}, &protocol.ExportJournalResponse{Report: report}, nil)
+	record := found.GetRecord(1, &Result{IsIncomplete: true})
+	unopened.IsCorrupt, failing.IsCorrupt = false, true
+	record.ExcludeFailedShards([]protocol.ShardReport{unopened, corrupt, failing, intact})
+	require.Equal(t, []protocol.ShardCopy{intact.ShardCopy}, record.Shards)
 }

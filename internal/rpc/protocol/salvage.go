@@ -42,6 +42,14 @@ type SalvageRecord struct {
 	CoversAll bool `cbor:"4,keyasint,omitempty"`
 }
 
+// ExcludeFailedShards keeps only the shards that current lists as intact. One that has proved corrupt
+// during the salvage may hold intact bytes of the lost photos.
+func (r *SalvageRecord) ExcludeFailedShards(current []ShardReport) {
+	r.Shards = slices.DeleteFunc(r.Shards, func(read ShardCopy) bool {
+		return !slices.ContainsFunc(current, func(shard ShardReport) bool { return shard.ShardCopy == read && !shard.IsCorrupt })
+	})
+}
+
 // CoversShard reports whether the salvage has made shard obsolete.
 func (r *SalvageRecord) CoversShard(shard ShardCopy) bool {
 	return r != nil && (r.CoversAll || slices.Contains(r.Shards, shard))

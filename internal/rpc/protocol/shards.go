@@ -87,6 +87,8 @@ type ReadBlocksRequest struct {
 	// Verify has the same meaning as in ReadRangeRequest.
 	Verify bool              `cbor:"6,keyasint,omitempty"`
 	Class  ioscheduler.Class `cbor:"7,keyasint"`
+	// SkipsChecksums reads a range of the data without the checksums, which a truncated file loses first.
+	SkipsChecksums bool `cbor:"8,keyasint,omitempty"`
 }
 
 // ReadBlocksResponse precedes the blocks.

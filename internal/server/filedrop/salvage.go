@@ -64,9 +64,11 @@ func (s *Service) handleRecordSalvage(_ context.Context, _ *transport.Call, requ
 	if err := s.Replicas.LoadLogs(); err != nil {
 		return nil, err
 	}
-	if report := s.BuildReport(request.Volume); report.IsEmpty() {
+	report := s.BuildReport(request.Volume)
+	if report.IsEmpty() {
 		return nil, nil
 	}
+	request.Record.ExcludeFailedShards(report.Shards)
 	defer s.Node.MarkChanged(request.Volume)
 	return nil, s.salvages.storeRecord(s.Node.Directories, request.Volume, &request.Record)
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
@@ -90,6 +89,9 @@ func (s *dataStream) openRecord(ctx context.Context, entry *catalogEntry, firstS
 
 // readIndexedRange relies on both generations being in key order: offsets in the old shard only rise.
 func (s *dataStream) readIndexedRange(ctx context.Context, entry *catalogEntry, recordOffset int, segment []byte) error {
+	if entry.unverifiedShards != 0 {
+		return readRecordRange(ctx, entry, recordOffset, segment)
+	}
 	for filledLength := 0; filledLength < len(segment); {
 		offset := entry.Offset + int64(recordOffset+filledLength)
 		if entry.generation != s.windowGeneration || offset >= s.windowOffset+int64(len(s.window)) {
@@ -116,7 +118,7 @@ func (s *dataStream) advanceWindow(ctx context.Context, entry *catalogEntry, off
 			s.windowGeneration = entry.generation
 			return nil
 		}
-		if isTransient(err) || !errors.Is(err, errcode.Corrupt) {
+		if !isUndecodable(err) {
 			return err
 		}
 	}

@@ -37,8 +37,18 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 		// The unreadable generation may hold the only intact copy.
 		return errors.Join(needles.indexErr, errNoIntactLog)
 	}
-	// A lost needle must not leave the others without parity. Its absence from an incomplete index is
-	// a retryable error, and a later encode adds it if a server returns with an intact copy.
+	if err := e.recoverLostNeedles(ctx, needles); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(needles.entries, isLost) {
+		e.omitLostNeedles(needles)
+	}
+	return e.encodeCatalog(ctx, needles)
+}
+
+// omitLostNeedles keeps a lost needle from leaving the others without parity. Its absence from an incomplete
+// index is a retryable error, and a later encode adds it if a server returns with an intact copy.
+func (e *execution) omitLostNeedles(needles *catalog) {
 	if needles.generation != nil {
 		needles.retainedGenerations = slices.Clone(needles.generation.manifest.RetainedGenerations)
 	}
@@ -49,7 +59,6 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 	needles.entries, needles.isComplete = slices.DeleteFunc(needles.entries, isLost), false
 	e.node.Logger.Error("needles are corrupt in every reachable file, and are omitted from the index",
 		"volume", e.placement.Volume, "needle_count", needleCount-len(needles.entries))
-	return e.encodeCatalog(ctx, needles)
 }
 
 func isLost(entry *catalogEntry) bool { return entry.isLost }

@@ -13,8 +13,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/replication"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
-	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
-	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
 // ErrNeedleLost means that every source has replied, and that none can supply the needle.
@@ -31,7 +29,7 @@ type Export struct {
 
 // OpenExport lists the needles in the logs on logHolders, and in every generation of shardHolders. Another
 // generation than the placement's may hold an omitted needle, or a data shard that is otherwise lost.
-// It uses only the Map and the Client of n.
+// It uses only the Map, the Client and the Pacer of n.
 func OpenExport(ctx context.Context, n *node.Node, placement *clustermap.Placement, logHolders []protocol.ShardHolder, shardHolders map[clustermap.Generation][]protocol.ShardHolder) (*Export, error) {
 	e := &execution{
 		Runner:    &Runner{node: n, shards: shardstore.NewRemote(n)},
@@ -100,39 +98,10 @@ func (x *Export) readCopy(ctx context.Context, entry *catalogEntry, record []byt
 		return err
 	}
 	shardIndex := entry.ID.Key.ShardIndex()
-	err := entry.generation.readRecord(ctx, shardIndex, entry.Offset, record)
-	if err == nil {
-		_, _, err = needle.Verify(entry.ID, record)
-	}
+	err := entry.findIntactRecord(func(stream *recordStream) error { return stream.readSegment(ctx, record) })
 	hasSource := slices.ContainsFunc(entry.generation.sources, func(from *source) bool { return from.shardIndex == shardIndex })
 	if isFinalReadError(err) && (!hasSource || errors.Is(err, errcode.Corrupt)) {
 		return ErrNeedleLost
 	}
 	return err
-}
-
-// readRecord fills record with the bytes at offset in a data shard. It decodes them if 10 shards survive.
-// The caller verifies record: an undecodable block is used as it is, because its damage may be outside of record.
-func (g *generationReader) readRecord(ctx context.Context, shardIndex int, offset int64, record []byte) error {
-	prefixSize := offset % shard.BlockSize
-	blockCount := (prefixSize + int64(len(record)) + shard.BlockSize - 1) / shard.BlockSize
-	blocks, startOffset := make([]byte, blockCount*shard.BlockSize), offset-prefixSize
-	unverified := *g
-	unverified.acceptsCorruption = true
-	readPart := func(partOffset, length int64) error {
-		var outputs shardSlices
-		outputs[shardIndex] = blocks[partOffset-startOffset:][:length]
-		err := g.readRange(ctx, partOffset, length, &outputs)
-		if length == shard.BlockSize && isFinalReadError(err) && errors.Is(err, errcode.Corrupt) {
-			return unverified.readRange(ctx, partOffset, length, &outputs)
-		}
-		return err
-	}
-	for doneSize := int64(0); doneSize < int64(len(blocks)); doneSize += shard.ChunkSize {
-		if err := readWithBisection(startOffset+doneSize, min(shard.ChunkSize, int64(len(blocks))-doneSize), readPart); err != nil {
-			return err
-		}
-	}
-	copy(record, blocks[prefixSize:])
-	return nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/storage/shard/shardtest"
 )
 
 func TestExportReadsARetainedGeneration(t *testing.T) {
@@ -37,20 +36,16 @@ func TestExportReadsARetainedGeneration(t *testing.T) {
 
 func TestExportReadsIntactNeedlesFromUndecodableBlocks(t *testing.T) {
 	t.Parallel()
-	// Each data shard has 2 needles in its first block. The first one is damaged in 5 shards.
-	const damagedCount, recordSize = clustermap.ParityShardCount + 1, 1000
-	needles := shardtest.MakeNeedles(slices.Repeat([]int{recordSize}, 2*clustermap.DataShardCount)...)
+	needles := makeNeedlePairs()
 	c := startCluster(t).sealVolume(needles)
-	for serverIndex := range damagedCount {
-		c.damageShard(serverIndex, recordSize/2)
-	}
+	c.damageFirstNeedles()
 	c.placement.State = clustermap.Salvaging
 	holders := map[clustermap.Generation][]protocol.ShardHolder{c.placement.Generation: c.listMembers(0, firstSpare)}
 	export, err := OpenExport(t.Context(), c.servers[firstSpare].node, &c.placement, nil, holders)
 	require.NoError(t, err)
 	for index, expected := range needles {
 		record, err := export.ReadRecord(t.Context(), expected.ID)
-		if index < damagedCount {
+		if index < damagedShardCount {
 			require.ErrorIs(t, err, ErrNeedleLost, "needle %d", index)
 		} else {
 			require.NoError(t, err, "needle %d", index)

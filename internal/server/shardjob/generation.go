@@ -23,8 +23,6 @@ type generationReader struct {
 	pacer    *ioscheduler.Pacer
 	manifest *shard.Manifest
 	sources  []*source
-	// acceptsCorruption turns the verification off, for a caller that verifies whole records.
-	acceptsCorruption bool
 }
 
 func (e *execution) openGeneration(ctx context.Context, generation clustermap.Generation, holders []protocol.ShardHolder) (*generationReader, error) {
@@ -44,7 +42,7 @@ func (g *generationReader) readIndex(ctx context.Context) ([]byte, error) {
 	pages := make([]byte, size)
 	readPages := func(offset, length int64) error {
 		blocks, err := queryAnySource(ctx, g.sources, length > shard.BlockSize, func(ctx context.Context, from *source) (*buffer.Buffer, error) {
-			return g.fetchBlocks(ctx, from, g.manifest.GetDataSize(from.shardIndex)+offset, length)
+			return g.fetchBlocks(ctx, from, g.manifest.GetDataSize(from.shardIndex)+offset, length, false)
 		})
 		if err != nil {
 			return fmt.Errorf("read %d bytes at offset %d of the index of volume %s: %w", length, offset, g.manifest.Volume, err)
@@ -85,17 +83,17 @@ func (g *generationReader) readShards(ctx context.Context, offset, length int64,
 				parts[shardIndex] = output[partOffset-offset:][:partLength]
 			}
 		}
-		return g.readRange(ctx, partOffset, partLength, &parts)
+		return g.readRange(ctx, partOffset, partLength, 0, &parts)
 	})
 }
 
-// readRange is readShards from sources that are intact in the whole range.
-func (g *generationReader) readRange(ctx context.Context, offset, length int64, outputs *shardSlices) error {
+// readRange is readShards from sources that are intact in the whole range, or are in unverified.
+func (g *generationReader) readRange(ctx context.Context, offset, length int64, unverified shardSet, outputs *shardSlices) error {
 	blocks := query[*buffer.Buffer]{
 		requiredCount: clustermap.DataShardCount,
 		isDivisible:   length > shard.BlockSize,
 		sendRequest: func(ctx context.Context, from *source) (*buffer.Buffer, error) {
-			return g.fetchBlocks(ctx, from, offset, getStoredLength(g.manifest, from.shardIndex, offset, length))
+			return g.fetchBlocks(ctx, from, offset, getStoredLength(g.manifest, from.shardIndex, offset, length), unverified.hasShard(from.shardIndex))
 		},
 	}
 	defer releaseBuffers(blocks.replies[:])
@@ -140,8 +138,8 @@ func readWithBisection(offset, length int64, read func(offset, length int64) err
 	return readWithBisection(offset+half, length-half, read)
 }
 
-func (g *generationReader) fetchBlocks(ctx context.Context, from *source, offset, length int64) (*buffer.Buffer, error) {
-	return g.shards.FetchBlocks(ctx, from.server, g.manifest.GetHeader(from.shardIndex), offset, length, g.acceptsCorruption)
+func (g *generationReader) fetchBlocks(ctx context.Context, from *source, offset, length int64, acceptsCorruption bool) (*buffer.Buffer, error) {
+	return g.shards.FetchBlocks(ctx, from.server, g.manifest.GetHeader(from.shardIndex), offset, length, acceptsCorruption)
 }
 
 // padBuffer takes ownership of contents, and returns it extended with zeros to length.

@@ -13,21 +13,6 @@ import (
 // maxCheckedNeedleCount bounds the random sample of omitted needles that one check reads.
 const maxCheckedNeedleCount = 16
 
-var errUndecodable = errors.New("a block has too few intact shards")
-
-// markIfUndecodable returns err unless it is errUndecodable, so that one pass finds all lost needles.
-func (entry *catalogEntry) markIfUndecodable(err error) error {
-	if entry.isLost = errors.Is(err, errUndecodable); entry.isLost {
-		return nil
-	}
-	return err
-}
-
-func (entry *catalogEntry) checkDecodable(ctx context.Context) error {
-	record := &recordStream{entry: entry, readRange: new(dataStream).readIndexedRange}
-	return record.verifyRemainder(ctx)
-}
-
 func compareEntries(a, b *catalogEntry) int { return photoid.Compare(a.ID, b.ID) }
 
 // omissions describes what the retained generations add to a catalog.

@@ -135,7 +135,12 @@ func (s *Store) getManifest(request *protocol.GetManifestRequest) (manifest *sha
 func (s *Store) getBlocks(ctx context.Context, request *protocol.ReadBlocksRequest) (blocks vfs.Section, checksums []byte, err error) {
 	selected := selector{volume: request.Volume, generation: request.Generation, shardIndex: request.ShardIndex}
 	err = s.readAnyCopy(selected, func(stored *storedCopy) (err error) {
-		if blocks, checksums, err = stored.file.GetBlocks(request.Offset, request.Length); err != nil {
+		if request.SkipsChecksums {
+			blocks, err = stored.file.GetSection(request.Offset, min(request.Length, shard.ChunkSize))
+		} else {
+			blocks, checksums, err = stored.file.GetBlocks(request.Offset, request.Length)
+		}
+		if err != nil {
 			return err
 		}
 		blocks.Class = request.Class

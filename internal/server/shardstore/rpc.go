@@ -61,7 +61,7 @@ func (s *Store) FetchBlocks(
 	ctx context.Context, server clustermap.ServerID, header *shard.Header, offset, length int64, acceptsCorruption bool,
 ) (blocks *buffer.Buffer, err error) {
 	request := protocol.ReadBlocksRequest{Volume: header.Volume, Generation: header.Generation, ShardIndex: header.ShardIndex, Offset: offset, Length: length}
-	request.Class = ioscheduler.GetJobClass(ctx)
+	request.Class, request.SkipsChecksums = ioscheduler.GetJobClass(ctx), acceptsCorruption
 	// The second request makes server verify the range and report a corrupt copy. It follows any
 	// error, because an unreadable sector during sendfile appears as a broken connection.
 	for _, request.Verify = range []bool{false, true} {
@@ -71,7 +71,10 @@ func (s *Store) FetchBlocks(
 		}
 		if int64(len(blocks.Bytes)) != length {
 			err = errcode.Corrupt.Errorf("reply has %d bytes, expected %d", len(blocks.Bytes), length)
-		} else if err = header.VerifyBlocks(offset, blocks.Bytes, checksums); err == nil || acceptsCorruption {
+		} else if !acceptsCorruption {
+			err = header.VerifyBlocks(offset, blocks.Bytes, checksums)
+		}
+		if err == nil {
 			return blocks, nil
 		}
 		blocks.Release()
