@@ -13,7 +13,7 @@ import (
 type packedReport struct {
 	server                                             clustermap.ServerID
 	epoch, leaseEpoch                                  clustermap.Epoch
-	deletedBytes, deletedCount                         int64
+	deletedBytes, deletedCount, excludedCount          int64
 	generation                                         clustermap.Generation
 	installID                                          clustermap.InstallID
 	fileBytes, needleCount, needleBytes, excludedBytes int64
@@ -35,7 +35,7 @@ func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packe
 		server: server, epoch: report.Epoch, leaseEpoch: report.LeaseEpoch, deletedBytes: report.DeletedBytes, hasUploadMark: report.HasUploadMark,
 		deletedCount: report.DeletedCount, generation: shard.Generation, shardIndex: uint8(shard.ShardIndex), installID: shard.InstallID,
 		fileBytes: shard.FileBytes, needleCount: shard.NeedleCount, needleBytes: shard.NeedleBytes, excludedBytes: shard.ExcludedBytes,
-		isCorrupt: shard.IsCorrupt, isIncomplete: shard.IsIncomplete, isVerified: shard.IsVerified,
+		isCorrupt: shard.IsCorrupt, isIncomplete: shard.IsIncomplete, isVerified: shard.IsVerified, excludedCount: shard.ExcludedCount,
 	}
 }
 
@@ -44,7 +44,7 @@ func (p *packedReport) unpackReport(volume clustermap.VolumeID, shards []protoco
 	shards[0] = protocol.ShardReport{
 		ShardCopy: protocol.ShardCopy{Generation: p.generation, ShardIndex: int(p.shardIndex), InstallID: p.installID},
 		FileBytes: p.fileBytes, NeedleCount: p.needleCount, NeedleBytes: p.needleBytes, ExcludedBytes: p.excludedBytes,
-		IsCorrupt: p.isCorrupt, IsIncomplete: p.isIncomplete, IsVerified: p.isVerified,
+		IsCorrupt: p.isCorrupt, IsIncomplete: p.isIncomplete, IsVerified: p.isVerified, ExcludedCount: p.excludedCount,
 	}
 	return protocol.VolumeReport{
 		Volume: volume, Epoch: p.epoch, LeaseEpoch: p.leaseEpoch, DeletedBytes: p.deletedBytes, DeletedCount: p.deletedCount, HasUploadMark: p.hasUploadMark, Shards: shards,

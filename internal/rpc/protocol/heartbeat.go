@@ -103,6 +103,8 @@ type ShardReport struct {
 	// ExcludedBytes is the sum of the record sizes of the tombstones that the encoder applied.
 	// VolumeReport.DeletedBytes minus ExcludedBytes is the garbage that a compaction removes.
 	ExcludedBytes int64 `cbor:"7,keyasint,omitempty"`
+	// ExcludedCount is that of the shard's manifest.
+	ExcludedCount int64 `cbor:"13,keyasint,omitempty"`
 	// IsCorrupt is set once the file has failed a check. Its intact blocks are still served.
 	IsCorrupt bool `cbor:"8,keyasint,omitempty"`
 	// IsIncomplete is set if the index may lack acknowledged needles.

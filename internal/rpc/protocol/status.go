@@ -163,8 +163,8 @@ type VolumeStatus struct {
 	NeedleCount      int64 `json:"needle_count"`
 	NeedleBytes      int64 `json:"needle_bytes"`
 	GarbageBytes     int64 `json:"garbage_bytes"`
-	// GarbageCount is the deleted part of NeedleCount. A shard records only the bytes of the tombstones that its
-	// encoder applied, so the count is estimated if the volume has tombstones from before and after that.
+	// GarbageCount is the deleted part of NeedleCount. It is estimated if the shards record only the bytes of the
+	// tombstones that their encoder applied, and the volume has later ones.
 	GarbageCount            int64 `json:"garbage_count"`
 	IsGarbageCountEstimated bool  `json:"garbage_count_estimated,omitempty"`
 	// IsIncomplete is set if the sealed index may lack acknowledged photos.

@@ -61,3 +61,16 @@ func TestVolumeWithTooFewIntactJournalsIsUnreadable(t *testing.T) {
 	require.Equal(t, protocol.Unreadable, decision.Status.Health)
 	require.Contains(t, decision.WaitReason, "only 5 live members have an intact journal")
 }
+
+func TestGarbageCountIsEstimatedOnlyWithoutExcludedCount(t *testing.T) {
+	placement := &clustermap.Placement{Volume: 1, State: clustermap.Sealed, Members: [clustermap.ShardCount]clustermap.ServerID{1}}
+	getLiveServer := func(clustermap.ServerID) ServerState { return ServerState{IsLive: true} }
+	for excludedCount, expectedCount := range []int64{3, 2} {
+		report := Report{Server: 1}
+		report.DeletedBytes, report.DeletedCount = 200_050, 3
+		report.Shards = []protocol.ShardReport{{ExcludedBytes: 50, ExcludedCount: int64(excludedCount)}}
+		status := AssessVolume(placement, []Report{report}, getLiveServer)
+		require.Equal(t, expectedCount, status.GarbageCount)
+		require.Equal(t, excludedCount == 0, status.IsGarbageCountEstimated)
+	}
+}

@@ -197,8 +197,10 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 	}
 	for _, report := range v.reports {
 		if garbageBytes := report.DeletedBytes - generation.ExcludedBytes; garbageBytes > status.GarbageBytes {
-			status.GarbageBytes, status.IsGarbageCountEstimated = garbageBytes, generation.ExcludedBytes > 0
-			status.GarbageCount = int64(math.Round(float64(report.DeletedCount) * float64(garbageBytes) / float64(report.DeletedBytes)))
+			status.GarbageBytes, status.GarbageCount = garbageBytes, report.DeletedCount-generation.ExcludedCount
+			if status.IsGarbageCountEstimated = generation.ExcludedBytes > 0 && generation.ExcludedCount == 0; status.IsGarbageCountEstimated {
+				status.GarbageCount = int64(math.Round(float64(report.DeletedCount) * float64(garbageBytes) / float64(report.DeletedBytes)))
+			}
 		}
 		if !report.hasLog() {
 			continue

@@ -112,11 +112,11 @@ func (t *Table) GetJournalState(volume clustermap.VolumeID) (state tombstone.Sta
 }
 
 // SnapshotTombstones returns a test for the current tombstones and cancellations, which later deletes do
-// not affect, and the sum of their record sizes.
-func (t *Table) SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, deletedBytes int64) {
+// not affect, and their log.
+func (t *Table) SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, log tombstone.Log) {
 	var snapshot tombstone.Contents
 	snapshot.Apply(tombstone.Update{Tombstones: t.GetJournalState(volume).Log.Entries})
-	return snapshot.IsGarbage, snapshot.Log.DeletedBytes
+	return snapshot.IsGarbage, snapshot.Log
 }
 
 // VerifyJournal reads the journal back, and rewrites it from memory if it is damaged or missing.

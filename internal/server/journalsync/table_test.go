@@ -53,9 +53,9 @@ func TestDeleteSurvivesAPowerLossWithFourOldDisks(t *testing.T) {
 		report := protocol.VolumeReport{Volume: testVolume}
 		table.FillReport(&report)
 		require.Equal(t, protocol.VolumeReport{Volume: testVolume, Epoch: c.placement.Epoch, LeaseEpoch: c.placement.Epoch, DeletedBytes: 100, DeletedCount: 1}, report)
-		isDeleted, deletedBytes := table.SnapshotTombstones(testVolume)
+		isDeleted, log := table.SnapshotTombstones(testVolume)
 		require.True(t, isDeleted(testPhoto))
-		require.EqualValues(t, 100, deletedBytes)
+		require.EqualValues(t, 100, log.DeletedBytes)
 	}
 }
 

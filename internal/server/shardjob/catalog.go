@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/replication"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
 // catalogEntry lists the copies of one needle.
@@ -38,9 +39,9 @@ type catalog struct {
 	// generation is nil before the first seal, or if indexErr is set.
 	generation *generationReader
 	// indexErr is set if the generation is unreadable, and a caught-up log replaces it.
-	indexErr      error
-	excludedBytes int64
-	isDeleted     func(photoid.ID) bool
+	indexErr   error
+	tombstones tombstone.Log
+	isDeleted  func(photoid.ID) bool
 	// retainedGenerations may hold undeleted needles that entries lacks.
 	retainedGenerations []clustermap.Generation
 	// isComplete is set if entries is known to hold every acknowledged, undeleted needle.
@@ -71,7 +72,7 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 	if err := e.members.AcquireLease(ctx, e.placement.Volume, 0); err != nil {
 		return nil, err
 	}
-	result.isDeleted, result.excludedBytes = e.members.SnapshotTombstones(e.placement.Volume)
+	result.isDeleted, result.tombstones = e.members.SnapshotTombstones(e.placement.Volume)
 	result.entries = slices.DeleteFunc(e.mergeListings(result.generation, indexed, logs), func(entry *catalogEntry) bool { return result.isDeleted(entry.ID) })
 	return result, nil
 }

@@ -69,7 +69,8 @@ func (e *execution) encodeCatalog(ctx context.Context, needles *catalog) error {
 		Cluster:       e.node.Directories.Cluster(),
 		Volume:        e.placement.Volume,
 		Generation:    e.job.Generation + clustermap.Generation(e.result.GenerationOffset),
-		ExcludedBytes: needles.excludedBytes,
+		ExcludedBytes: needles.tombstones.DeletedBytes,
+		ExcludedCount: needles.tombstones.DeletedCount,
 		IsIncomplete:  !needles.isComplete,
 
 		RetainedGenerations: needles.retainedGenerations,

@@ -23,6 +23,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard/shardtest"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -43,13 +44,14 @@ func (j *fakeJournal) AcquireLease(context.Context, clustermap.VolumeID, int64) 
 
 func (j *fakeJournal) VerifyJournal(clustermap.VolumeID) (bool, error) { return j.isCorrupt, nil }
 
-func (j *fakeJournal) SnapshotTombstones(clustermap.VolumeID) (isDeleted func(photoid.ID) bool, deletedBytes int64) {
+func (j *fakeJournal) SnapshotTombstones(clustermap.VolumeID) (isDeleted func(photoid.ID) bool, log tombstone.Log) {
 	tombstones := map[photoid.ID]bool{}
 	for _, deleted := range j.deleted {
 		tombstones[deleted.ID] = true
-		deletedBytes += int64(len(deleted.Record))
+		log.DeletedBytes += int64(len(deleted.Record))
+		log.DeletedCount++
 	}
-	return func(id photoid.ID) bool { return tombstones[id] }, deletedBytes
+	return func(id photoid.ID) bool { return tombstones[id] }, log
 }
 
 // fakeLog is a ReplicaStore that holds any records, so that logs can differ or be corrupt.

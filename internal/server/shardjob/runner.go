@@ -20,6 +20,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -28,7 +29,7 @@ const maxRunningJobCount = 32
 // Membership is the part of journalsync.Table that jobs use.
 type Membership interface {
 	AcquireLease(ctx context.Context, volume clustermap.VolumeID, senderTime int64) error
-	SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, deletedBytes int64)
+	SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, log tombstone.Log)
 	VerifyJournal(volume clustermap.VolumeID) (wasCorrupt bool, err error)
 }
 

@@ -46,7 +46,7 @@ func (c *storedCopy) buildReport() protocol.ShardReport {
 	header := c.file.Header
 	report.IsVerified = c.isVerified.Load() && !report.IsCorrupt
 	report.FileBytes, report.NeedleCount = c.file.Size(), int64(header.Index.EntryCount)
-	report.ExcludedBytes, report.IsIncomplete = header.ExcludedBytes, header.IsIncomplete
+	report.ExcludedBytes, report.ExcludedCount, report.IsIncomplete = header.ExcludedBytes, header.ExcludedCount, header.IsIncomplete
 	report.RetainedGenerations = header.RetainedGenerations
 	for _, size := range header.NeedleBytes {
 		report.NeedleBytes += size

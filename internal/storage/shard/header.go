@@ -36,6 +36,8 @@ type Manifest struct {
 	Index       IndexSummary                     `cbor:"5,keyasint"`
 	// ExcludedBytes is the sum of the record sizes of the tombstones that the encoder applied.
 	ExcludedBytes int64 `cbor:"6,keyasint,omitempty"`
+	// ExcludedCount is tombstone.Log.DeletedCount of those tombstones. A shard may have ExcludedBytes without it.
+	ExcludedCount int64 `cbor:"10,keyasint,omitempty"`
 	// IsIncomplete is set if the index may lack acknowledged needles.
 	IsIncomplete bool `cbor:"7,keyasint,omitempty"`
 	// RetainedGenerations lists, oldest first, the generations with undecodable needles that this one omits.
