@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -56,14 +57,32 @@ func BenchmarkCommands(b *testing.B) {
 			f.measureCommand(b, "list-shards", "list", listedCount)
 			f.measureCommand(b, "get", "get --output-directory photos - < imported.tsv", photoCount)
 			f.measureCommand(b, "get-resumed", "get --output-directory photos - < imported.tsv", photoCount)
-			f.measureCommand(b, "put-files", "put --manifest restored.tsv photos", photoCount)
+			f.measureCommand(b, "delete", "delete - < imported.tsv", photoCount)
+			b.Run("files", func(b *testing.B) {
+				f.writePhotoFiles(b, photoCount)
+				f.measureCommand(b, "put", "put --manifest uploaded.tsv files", photoCount)
+			})
 		})
 	}
 }
 
+func generatePhoto() []byte {
+	return append([]byte("\xff\xd8\xff"), harness.GenerateContent(benchmarkPhotoSize-3)...)
+}
+
+func (f *benchmarkFixture) writePhotoFiles(b *testing.B, photoCount int) {
+	directory := filepath.Join(f.directory, "files")
+	require.NoError(b, os.Mkdir(directory, 0o700))
+	for index := range photoCount {
+		require.NoError(b, os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), generatePhoto(), 0o600))
+	}
+	// The write-back of the files is not a part of the command.
+	require.NoError(b, exec.Command("sync", "--file-system", directory).Run())
+}
+
 func (f *benchmarkFixture) writeURLFile(b *testing.B, photoCount int) {
 	source := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		_, _ = writer.Write(append([]byte("\xff\xd8\xff"), harness.GenerateContent(benchmarkPhotoSize-3)...))
+		_, _ = writer.Write(generatePhoto())
 	}))
 	b.Cleanup(source.Close)
 	var lines bytes.Buffer
