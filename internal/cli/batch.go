@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,16 +26,21 @@ type batch struct {
 	output      *printer
 	progress    *progressBar
 	workers     errgroup.Group
+	// retryWindow is the time after a request's first failure for which retryRequest repeats it.
+	retryWindow time.Duration
+	// hasExhaustedRetries is set once a request has failed throughout retryWindow.
+	hasExhaustedRetries atomic.Bool
 
 	// totalCount is an estimate for the progress bar.
 	totalCount             atomic.Int64
+	startedCount           atomic.Int64
 	doneCount              atomic.Int64
 	failureCount           atomic.Int64
 	consecutiveOutageCount atomic.Int64
 }
 
-func startBatch(ctx context.Context, output *printer, name string, concurrency int) *batch {
-	b := &batch{name: name, output: output, progress: output.startProgress(name)}
+func startBatch(ctx context.Context, output *printer, name string, concurrency int, retryWindow time.Duration) *batch {
+	b := &batch{name: name, output: output, progress: output.startProgress(name), retryWindow: retryWindow}
 	b.stopContext, b.stop = context.WithCancelCause(ctx)
 	b.workers.SetLimit(concurrency)
 	return b
@@ -43,11 +49,12 @@ func startBatch(ctx context.Context, output *printer, name string, concurrency i
 // runItem blocks until a worker is free, then calls process unless the batch has stopped. A started item
 // is never canceled, because an abandoned upload may be stored without its ID being recorded.
 func (b *batch) runItem(item string, process func(context.Context) error) {
-	b.runWork(func(ctx context.Context) { b.recordResult(item, process(ctx)) })
+	b.runWork(1, func(ctx context.Context) { b.recordResult(item, process(ctx)) })
 }
 
-// runWork is runItem for work that records its own results.
-func (b *batch) runWork(work func(context.Context)) {
+// runWork is runItem for work that records the results of its itemCount items itself.
+func (b *batch) runWork(itemCount int, work func(context.Context)) {
+	b.startedCount.Add(int64(itemCount))
 	b.workers.Go(func() error {
 		if b.stopContext.Err() == nil {
 			work(context.WithoutCancel(b.stopContext))

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	defaultConcurrency = 32
+	// defaultConcurrency is less than the servers of the smallest cluster, so a read seldom queues behind a request of the command.
+	defaultConcurrency = 8
 	maxConcurrency     = 1024
 )
 

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// While a server is down, each group waits 2 seconds for leases. These limits hide that wait at the highest rate of the client.
-	maxDeleteGroupSize  = 1000
-	maxDeleteGroupCount = 64
-	// maxGroupDelay is the time for which an ID waits for further input.
-	maxGroupDelay = 100 * time.Millisecond
+	// One small group starts per interval, because a burst of deletes runs on 14 servers at once and delays their reads.
+	maxDeleteGroupSize  = 100
+	deleteGroupInterval = 7500 * time.Microsecond
+	// maxDeleteGroupCount hides the wait of each group for leases, which is 2 seconds while a server is down.
+	maxDeleteGroupCount = 512
 )
 
 // deleteGroup holds the IDs of one call, and their names for error messages.
@@ -33,23 +33,44 @@ func newDeleteCommand(output *printer) *cobra.Command {
 		Args:    cobra.MinimumNArgs(1),
 	}
 	return attachPhotoAction(command, auth.ScopeWrite, func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error {
-		batch := startBatch(ctx, output, "delete", maxDeleteGroupCount)
+		batch := startBatch(ctx, output, "delete", maxDeleteGroupCount, connection.timeout)
 		batch.readGroups(input, func(group deleteGroup) {
-			batch.runWork(func(ctx context.Context) {
-				requestContext, cancel := context.WithTimeout(ctx, connection.timeout)
-				defer cancel()
-				for index, err := range store.DeleteBatch(requestContext, group.ids) {
-					if id := group.ids[index]; err != nil {
-						err = connection.explainError(requestContext, err)
-					} else {
-						err = output.printResult(map[string]any{"id": id, "deleted": true}, "Deleted "+id.String())
+			batch.runWork(len(group.ids), func(ctx context.Context) {
+				batch.deletePhotos(group, func(ids []client.ID) []error {
+					requestContext, cancel := context.WithTimeout(ctx, connection.timeout)
+					defer cancel()
+					errs := store.DeleteBatch(requestContext, ids)
+					for index, err := range errs {
+						errs[index] = connection.explainError(requestContext, err)
 					}
-					batch.recordResult(group.items[index], err)
-				}
+					return errs
+				})
 			})
 		})
 		return batch.waitForItems()
 	})
+}
+
+// deletePhotos repeats only the deletes of group whose failure may be temporary.
+func (b *batch) deletePhotos(group deleteGroup, deleteBatch func([]client.ID) []error) {
+	failures, _ := retryRequest(b, func() (failures []error, lastFailure error) {
+		var failed deleteGroup
+		for index, err := range deleteBatch(group.ids) {
+			switch item, id := group.items[index], group.ids[index]; {
+			case err == nil:
+				b.recordResult(item, b.output.printResult(map[string]any{"id": id, "deleted": true}, "Deleted "+id.String()))
+			case isRetryable(err):
+				failed.items, failed.ids, failures, lastFailure = append(failed.items, item), append(failed.ids, id), append(failures, err), err
+			default:
+				b.recordResult(item, err)
+			}
+		}
+		group = failed
+		return failures, lastFailure
+	})
+	for index, err := range failures {
+		b.recordResult(group.items[index], err)
+	}
 }
 
 // readGroups calls visit for groups of the IDs of input. It reads at most one group ahead.
@@ -63,17 +84,13 @@ func (b *batch) readGroups(input idInput, visit func(deleteGroup)) {
 		defer close(queue)
 		b.readIDs(input, func(item string, id client.ID) { queue <- namedID{item, id} })
 	}()
-	for next := range queue {
-		var group deleteGroup
-		timeout := time.After(maxGroupDelay)
-		for hasNext := true; hasNext; {
+	ticks := time.Tick(deleteGroupInterval)
+	for first := range queue {
+		<-ticks
+		group := deleteGroup{[]string{first.item}, []client.ID{first.id}}
+		for range min(len(queue), maxDeleteGroupSize-1) {
+			next := <-queue
 			group.items, group.ids = append(group.items, next.item), append(group.ids, next.id)
-			if hasNext = false; len(group.ids) < maxDeleteGroupSize {
-				select {
-				case next, hasNext = <-queue:
-				case <-timeout:
-				}
-			}
 		}
 		visit(group)
 	}

@@ -24,7 +24,6 @@ import (
 
 const (
 	maxDownloadAttemptCount = 4
-	firstDownloadRetryDelay = 100 * time.Millisecond
 	maxRedirectCount        = 5
 )
 
@@ -91,7 +90,7 @@ func (d *downloader) downloadPhoto(stopContext context.Context, source *url.URL)
 		}
 		d.memory.Release(result.reservedBytes)
 		err = redactDownloadError(err)
-		if attemptCount == maxDownloadAttemptCount || !isOutage(err) || !wait.Sleep(stopContext, firstDownloadRetryDelay<<(2*(attemptCount-1))) {
+		if attemptCount == maxDownloadAttemptCount || !isOutage(err) || !wait.Sleep(stopContext, getRetryDelay(attemptCount)) {
 			return nil, fmt.Errorf("download: %w", err)
 		}
 	}

@@ -8,9 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
+	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/client"
@@ -30,30 +29,13 @@ type exporter struct {
 	output         *printer
 	directoryPath  string
 	ignoresMissing bool
-	// transferSlots bounds the photos in memory.
-	transferSlots *semaphore.Weighted
-	syncs         *syncGroup
+	batch          *batch
 }
 
-// syncGroup lets concurrent callers share one sync of the file system of directory.
-type syncGroup struct {
-	directory *os.File
-	// startCount is raised with mutex held, which is released only when that sync has ended.
-	startCount atomic.Int64
-	mutex      sync.Mutex
-	// err is the first failure. The kernel reports each one only once.
-	err error
-}
-
-// syncWrites returns once a sync that started after the call has ended.
-func (g *syncGroup) syncWrites() error {
-	earlierCount := g.startCount.Load()
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.err == nil && g.startCount.CompareAndSwap(earlierCount, earlierCount+1) {
-		g.err = unix.Syncfs(int(g.directory.Fd()))
-	}
-	return g.err
+// pendingFile is a download that gets its name after the next sync.
+type pendingFile struct {
+	item, temporaryPath string
+	result              exportResult
 }
 
 // exportResult is the JSON form of an exported photo.
@@ -68,7 +50,7 @@ func (e *exporter) getTemporaryPath() string {
 	return filepath.Join(e.directoryPath, temporaryDirectoryName)
 }
 
-func (e *exporter) exportPhotos(ctx context.Context, input idInput, concurrency int) error {
+func (e *exporter) exportPhotos(ctx context.Context, input idInput, concurrency int, retryWindow time.Duration) error {
 	// The file names authorize reads, so a new directory is private.
 	if err := os.MkdirAll(e.directoryPath, 0o700); err != nil {
 		return err
@@ -82,38 +64,64 @@ func (e *exporter) exportPhotos(ctx context.Context, input idInput, concurrency 
 	if err := errors.Join(unix.Flock(int(directory.Fd()), unix.LOCK_SH), os.MkdirAll(e.getTemporaryPath(), 0o700)); err != nil {
 		return fmt.Errorf("prepare %s: %w", quoteIfNeeded(e.directoryPath), err)
 	}
-	e.transferSlots, e.syncs = semaphore.NewWeighted(int64(concurrency)), &syncGroup{directory: directory}
-	batch := startBatch(ctx, e.output, "get", concurrency+maxPendingSyncCount)
-	batch.readIDs(input, func(item string, id client.ID) {
-		if e.transferSlots.Acquire(batch.stopContext, 1) == nil {
-			batch.runItem(item, func(ctx context.Context) error { return e.exportPhoto(ctx, id) })
-		}
+	e.batch = startBatch(ctx, e.output, "get", concurrency, retryWindow)
+	pendingFiles := make(chan pendingFile, maxPendingSyncCount)
+	var commits sync.WaitGroup
+	commits.Go(func() { e.commitFiles(directory, pendingFiles) })
+	e.batch.readIDs(input, func(item string, id client.ID) {
+		e.batch.runWork(1, func(ctx context.Context) {
+			result := exportResult{ID: id, Path: filepath.Join(e.directoryPath, id.String())}
+			if temporaryPath, err := e.downloadIfNeeded(ctx, id, result.Path); err == nil && temporaryPath != "" {
+				pendingFiles <- pendingFile{item, temporaryPath, result}
+			} else {
+				result.IsResumed = true
+				e.recordResult(item, result, err)
+			}
+		})
 	})
-	err = batch.waitForItems()
+	_ = e.batch.workers.Wait() // No worker returns an error.
+	close(pendingFiles)
+	commits.Wait()
+	err = e.batch.waitForItems()
 	if unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
 		err = errors.Join(err, os.RemoveAll(e.getTemporaryPath()))
 	}
 	return errors.Join(err, directory.Sync())
 }
 
-// exportPhoto releases the transfer slot that its caller has acquired.
-func (e *exporter) exportPhoto(ctx context.Context, id client.ID) error {
-	path := filepath.Join(e.directoryPath, id.String())
-	temporaryPath, err := e.downloadIfNeeded(ctx, id, path)
-	e.transferSlots.Release(1)
-	if err == nil && temporaryPath != "" {
-		if err = e.syncs.syncWrites(); err == nil {
-			err = unix.Rename(temporaryPath, path)
+// commitFiles syncs all waiting files at once, and renames them one by one: concurrent renames would only spin on
+// the lock of directory.
+func (e *exporter) commitFiles(directory *os.File, pendingFiles <-chan pendingFile) {
+	// The kernel reports each failure only once, so the first one applies to all later files.
+	var syncErr error
+	for first := range pendingFiles {
+		files := []pendingFile{first}
+		for range len(pendingFiles) {
+			files = append(files, <-pendingFiles)
+		}
+		if syncErr == nil {
+			syncErr = unix.Syncfs(int(directory.Fd()))
+		}
+		for _, file := range files {
+			err := syncErr
+			if err == nil {
+				err = unix.Rename(file.temporaryPath, file.result.Path)
+			}
+			e.recordResult(file.item, file.result, err)
 		}
 	}
+}
+
+func (e *exporter) recordResult(item string, result exportResult, err error) {
 	switch {
+	case err == nil:
+		err = e.output.printResult(result, formatManifestLine(result.ID, result.Path))
 	case errors.Is(err, client.ErrNotFound) && e.ignoresMissing:
-		return nil
-	case err != nil:
-		// The path holds the ID.
-		return stripPath(err)
+		err = nil
+	default:
+		err = stripPath(err) // The path holds the ID.
 	}
-	return e.output.printResult(exportResult{ID: id, Path: path, IsResumed: temporaryPath == ""}, formatManifestLine(id, path))
+	e.batch.recordResult(item, err)
 }
 
 // downloadIfNeeded returns the unsynced replacement of path, or "" if path has the checksum in id.
@@ -122,7 +130,7 @@ func (e *exporter) downloadIfNeeded(ctx context.Context, id client.ID, path stri
 	if err != nil || hasChecksum(path, fields.Checksum) {
 		return "", err
 	}
-	photo, err := e.getPhoto(ctx, id)
+	photo, err := retryRequest(e.batch, func() (*client.Photo, error) { return e.getPhoto(ctx, id) })
 	if err != nil {
 		return "", err
 	}

@@ -53,7 +53,7 @@ With --output, the file appears only once it is complete, and repeating an inter
 		if volumes, err = file.selectRemaining(volumes); err != nil {
 			return err
 		}
-		batch := startBatch(command.Context(), output, "list", *concurrency)
+		batch := startBatch(command.Context(), output, "list", *concurrency, 0)
 		batch.totalCount.Store(int64(len(volumes)))
 		for _, volume := range volumes {
 			batch.runItem("volume "+volume, func(context.Context) error { return listVolume(batch, store, volume, file) })

@@ -75,7 +75,7 @@ Each file in the directory is named by its ID. One that has the right checksum a
 		case export.directoryPath != "" && *path != "":
 			return errcode.InvalidArgument.Errorf("--output and --output-directory exclude each other")
 		case export.directoryPath != "":
-			return export.exportPhotos(ctx, input, *concurrency)
+			return export.exportPhotos(ctx, input, *concurrency, connection.timeout)
 		case err != nil:
 			return fmt.Errorf("%w, or --output-directory", err)
 		case *path == "" && !output.isJSON && isTerminal(output.stdout):

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -48,6 +49,8 @@ type uploader struct {
 	getPhoto    func(context.Context, client.ID) (*client.Photo, error)
 	manifest    *manifest
 	output      *printer
+	// timeout is the value of --timeout.
+	timeout time.Duration
 
 	batch  *batch
 	memory *semaphore.Weighted
@@ -80,7 +83,7 @@ With --manifest, repeating the command uploads only the items that are missing, 
 			return err
 		}
 		defer store.Close()
-		u := &uploader{output: output}
+		u := &uploader{output: output, timeout: connection.timeout}
 		u.putPhoto = func(ctx context.Context, content []byte, contentType string) (client.ID, error) {
 			return runRequest(ctx, connection, func(ctx context.Context) (client.ID, error) { return store.Put(ctx, content, contentType) })
 		}
@@ -88,7 +91,7 @@ With --manifest, repeating the command uploads only the items that are missing, 
 		kind, upload := pathManifest, func() error { return u.uploadPaths(command.Context(), paths, *concurrency) }
 		if *urlFilePath != "" {
 			kind, upload = keyManifest, func() error {
-				return u.uploadURLFile(command.Context(), *urlFilePath, command.InOrStdin(), *concurrency, connection.timeout)
+				return u.uploadURLFile(command.Context(), *urlFilePath, command.InOrStdin(), *concurrency)
 			}
 		}
 		if u.manifest, err = openManifest(*manifestPath, kind); err != nil {
@@ -101,7 +104,7 @@ With --manifest, repeating the command uploads only the items that are missing, 
 
 func (u *uploader) startUploads(ctx context.Context, concurrency int) {
 	u.memory = semaphore.NewWeighted(maxBufferedBytes)
-	u.batch = startBatch(ctx, u.output, "put", concurrency)
+	u.batch = startBatch(ctx, u.output, "put", concurrency, u.timeout)
 }
 
 func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency int) error {
@@ -154,11 +157,16 @@ func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo
 		return describeResumeFailure(err)
 	}
 	if !result.IsResumed {
-		if result.ID, err = u.putPhoto(ctx, content, contenttype.Detect(content, mime.TypeByExtension(filepath.Ext(path)))); err != nil {
+		if result.ID, err = u.uploadContent(ctx, content, contenttype.Detect(content, mime.TypeByExtension(filepath.Ext(path)))); err != nil {
 			return err
 		}
 	}
 	return u.recordUpload(result)
+}
+
+// uploadContent may repeat putPhoto, which has canceled the attempts that it abandoned.
+func (u *uploader) uploadContent(ctx context.Context, content []byte, contentType string) (client.ID, error) {
+	return retryRequest(u.batch, func() (client.ID, error) { return u.putPhoto(ctx, content, contentType) })
 }
 
 // describeResumeFailure leaves a new upload to the user, because it would restore a photo that was deleted on purpose.
@@ -171,7 +179,7 @@ func (u *uploader) resumeByName(ctx context.Context, result *putResult, contentC
 	if result.ID, result.isListed, err = u.manifest.findByName(result.getName(), contentChecksum); err != nil || !result.isListed {
 		return err
 	}
-	metadata, err := u.getMetadata(ctx, result.ID)
+	metadata, err := retryRequest(u.batch, func() (client.Metadata, error) { return u.getMetadata(ctx, result.ID) })
 	result.IsResumed, result.Size = true, metadata.Size
 	return err
 }
@@ -187,7 +195,7 @@ func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content 
 }
 
 func (u *uploader) hasContent(ctx context.Context, id client.ID, content []byte) (bool, error) {
-	photo, err := u.getPhoto(ctx, id)
+	photo, err := retryRequest(u.batch, func() (*client.Photo, error) { return u.getPhoto(ctx, id) })
 	if err != nil {
 		return false, err
 	}

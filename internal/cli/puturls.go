@@ -7,13 +7,12 @@ import (
 	"net/url"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
 // uploadURLFile uploads the "KEY<TAB>URL" lines of the file at path, or of standardInput.
-func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput io.Reader, concurrency int, timeout time.Duration) error {
+func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput io.Reader, concurrency int) error {
 	input, isRegularFile := standardInput, false
 	if path != standardInputArgument {
 		file, err := os.Open(path)
@@ -31,7 +30,7 @@ func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput
 	if u.batch.progress != nil && isRegularFile {
 		go u.countLines(path)
 	}
-	source := newDownloader(u.memory, concurrency, timeout)
+	source := newDownloader(u.memory, concurrency, u.timeout)
 	defer source.client.CloseIdleConnections()
 	u.batch.readLines(input, func(line inputLine) {
 		key, location, err := parseURLLine(line)
@@ -88,7 +87,7 @@ func (u *uploader) uploadURL(ctx context.Context, source *downloader, key string
 			}
 		}
 		if !result.IsResumed {
-			if result.ID, err = u.putPhoto(ctx, photo.content, photo.contentType); err != nil {
+			if result.ID, err = u.uploadContent(ctx, photo.content, photo.contentType); err != nil {
 				return err
 			}
 		}

@@ -25,7 +25,8 @@ const (
 
 func runPutURLs(t *testing.T, input string) putOutcome {
 	return runUploader(keyManifest, nil, func(u *uploader) error {
-		return u.uploadURLFile(t.Context(), standardInputArgument, strings.NewReader(input), testConcurrency, downloadTimeout)
+		u.timeout = downloadTimeout
+		return u.uploadURLFile(t.Context(), standardInputArgument, strings.NewReader(input), testConcurrency)
 	})
 }
 
