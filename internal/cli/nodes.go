@@ -143,6 +143,9 @@ func newServerCommand(output *printer) *cobra.Command {
 			return err
 		}
 		config.RequireReadToken, config.Logger = node.requireReadToken, node.newLogger(output)
+		if err := autotune.LockExecutable(); err != nil {
+			config.Logger.Warn("the executable is not locked in memory, so cold reads may stall the server; raise ulimit -l to its size", "error", err)
+		}
 		go autotune.Run(command.Context(), autotune.DefaultGCPercent, config.GetMemoryBound())
 		return server.Run(command.Context(), config)
 	}

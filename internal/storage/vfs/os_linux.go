@@ -174,11 +174,6 @@ func (f *osFile) Preallocate(offset, length int64) {
 	})
 }
 
-func (f *osFile) DropCache() {
-	// It fails only for a closed file, which the read that follows reports.
-	_ = f.callWithDescriptor("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) })
-}
-
 func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 )
 
@@ -31,25 +30,6 @@ func getScheduler(info os.FileInfo, statErr error) *ioscheduler.Scheduler {
 	return scheduler.(*ioscheduler.Scheduler)
 }
 
-// isCached reports whether a range can be read without the device, and starts no read. RWF_NOWAIT alone would start
-// one on a miss. Before Linux 6.5, which added cachestat, every range counts as a miss.
-func (f *osFile) isCached(offset, length int64) bool {
-	pageSize := int64(os.Getpagesize())
-	pageCount := (offset+length-1)/pageSize - offset/pageSize + 1
-	var status unix.Cachestat_t
-	err := f.callWithDescriptor("cachestat", func(descriptor int) error {
-		return unix.Cachestat(uint(descriptor), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &status, 0)
-	})
-	if err != nil || int64(status.Cache) < pageCount {
-		return false
-	}
-	// cachestat also counts the pages whose read is in progress.
-	return f.loadCount.Load() == 0 || !errors.Is(f.callWithDescriptor("preadv2", func(descriptor int) error {
-		_, err := unix.Preadv2(descriptor, [][]byte{{0}}, offset+length-1, unix.RWF_NOWAIT)
-		return err
-	}), unix.EAGAIN)
-}
-
 func (f *osFile) Load(ctx context.Context, class ioscheduler.Class, offset, length int64) error {
 	if length == 0 || f.isCached(offset, length) {
 		return nil
@@ -69,13 +49,7 @@ func (f *osFile) Load(ctx context.Context, class ioscheduler.Class, offset, leng
 	return f.scheduler.Run(ctx, class, func() error {
 		f.loadCount.Add(1)
 		defer f.loadCount.Add(-1)
-		// The hint reads exactly the range, with one request if it is contiguous. Without it, the kernel
-		// takes adjacent photos for a sequential scan, and reads far past them.
-		_ = f.callWithDescriptor("fadvise", func(descriptor int) error { return unix.Fadvise(descriptor, offset, loadSize, unix.FADV_WILLNEED) })
-		scratch := buffer.Get(int(length))
-		defer scratch.Release()
-		_, err := f.File.ReadAt(scratch.Bytes, offset)
-		return err
+		return f.fillCache(offset, offset+length, offset+loadSize)
 	})
 }
 

@@ -25,7 +25,7 @@ func createColdFile(t *testing.T) *osFile {
 	require.NoError(t, file.Sync())
 	wasCached := file.isCached(0, coldFileSize)
 	if file.DropCache(); !wasCached || file.isCached(0, 1) {
-		t.Skip("the kernel lacks cachestat, or the file system keeps its files in memory")
+		t.Skip("the file system keeps its files in memory")
 	}
 	return file
 }
