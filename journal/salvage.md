@@ -58,6 +58,9 @@ other shard, then all others. That finds every photo that is intact in its own s
 | Vote on each byte | Rejected without building: by chance, two wrong candidates can outvote an intact one |
 | Accept corruption in all blocks of an attempt | Rejected: it loses a large photo whose own shard is also damaged in a decodable block |
 
-A truncated shard loses its block checksums first, so these reads do not ask for them. A shard whose header cannot be read still supplies nothing.
+A truncated shard loses its block checksums first, and a damaged header keeps a shard from opening. These reads need neither: any other shard's manifest gives the offset.
 
 One wrong guess: that the same flip at one offset of 5 shards destroys 5 photos. The errors cancelled in one decode, and the search recovered that photo.
+
+The sweep had never damaged shards during an acknowledgement. It now does so on 10 members, in 32 cases. The code before the fix erased an intact photo in 16 of them.
+Damage to only the 5 members whose photos the operation corrupts found nothing.

@@ -19,7 +19,7 @@ import (
 // operationTimeout ends the wait for an operation that a fault blocks. The leader continues it.
 const operationTimeout = 8 * time.Second
 
-// acknowledgement gives up the photos that cannot be read at that time, so it is not combined with further damage.
+// acknowledgement gives up the photos that cannot be read at that time, so its only further damage is to the bytes of shards.
 const acknowledgement = "acknowledge"
 
 // operation is the work during which a fault is injected.

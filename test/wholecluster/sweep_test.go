@@ -30,6 +30,7 @@ var sampleInterval = flag.Uint("sample-interval", 40, "run one in this many case
 
 // regressionCases have found bugs, and are in every sample.
 var regressionCases = []string{
+	"acknowledge/flip-shard-magic/stopped/ten",
 	"delete/unmount/live/four",
 	"salvage/flip-shard-record-size/live/all",
 	"start/clone/live/four",
@@ -177,6 +178,8 @@ func listVictimNames(tc testCase, applied damage) []string {
 	switch {
 	case tc.Precondition != "" && (applied.File == logKind.name || applied.File == ""):
 		return []string{"first"}
+	case tc.Operation == acknowledgement && applied.File == shardKind.name && (applied.Kind == flipBit || applied.Kind == truncateFile):
+		return []string{"ten"}
 	case tc.Precondition != "" || tc.Operation == acknowledgement:
 		return nil
 	case applied.Kind == clone:

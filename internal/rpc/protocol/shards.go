@@ -87,8 +87,9 @@ type ReadBlocksRequest struct {
 	// Verify has the same meaning as in ReadRangeRequest.
 	Verify bool              `cbor:"6,keyasint,omitempty"`
 	Class  ioscheduler.Class `cbor:"7,keyasint"`
-	// SkipsChecksums reads a range of the data without the checksums, which a truncated file loses first.
-	SkipsChecksums bool `cbor:"8,keyasint,omitempty"`
+	// BodyOffset, if set, is the file offset of the body. The reply then has no checksums, and the file may be
+	// truncated or have a damaged header.
+	BodyOffset int64 `cbor:"8,keyasint,omitempty"`
 }
 
 // ReadBlocksResponse precedes the blocks.

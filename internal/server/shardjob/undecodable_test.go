@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard/shardtest"
 )
@@ -53,6 +54,17 @@ func TestEncodeRecoversEveryNeedleOfAnUndecodableBlock(t *testing.T) {
 		"each needle is intact in its own shard":      damageShards(slices.Repeat([]int64{padding}, clustermap.ShardCount)...),
 		"one corrupt shard is intact beside a needle": damageShards(first, first, first, first, second),
 		"only its own shard is corrupt beside it":     damageShards(first, padding, padding, padding, padding, padding),
+		"the headers are damaged": func(t *testing.T, c *testCluster) {
+			for serverIndex := range damagedShardCount {
+				c.damageShard(serverIndex, -shard.BlockSize)
+				server := c.servers[serverIndex]
+				reopened, err := shardstore.Open(server.node)
+				require.NoError(t, err)
+				t.Cleanup(func() { require.NoError(t, reopened.Close()) })
+				server.shards = reopened
+				require.Zero(t, c.listReports(serverIndex)[0].FileBytes)
+			}
+		},
 		"the block checksums are cut off": func(t *testing.T, c *testCluster) {
 			for serverIndex := range damagedShardCount {
 				fs, path := c.getNewestFile(serverIndex)

@@ -50,6 +50,10 @@ func (s *Store) readAnyCopy(selected selector, read func(*storedCopy) error) (er
 	if err != nil {
 		return err
 	}
+	return s.newMissingShardError(selected)
+}
+
+func (s *Store) newMissingShardError(selected selector) error {
 	return errcode.Moved.Errorf("server %s lacks the requested shard of volume %s, generation %s", s.node.ID, selected.volume, selected.generation)
 }
 
@@ -135,12 +139,7 @@ func (s *Store) getManifest(request *protocol.GetManifestRequest) (manifest *sha
 func (s *Store) getBlocks(ctx context.Context, request *protocol.ReadBlocksRequest) (blocks vfs.Section, checksums []byte, err error) {
 	selected := selector{volume: request.Volume, generation: request.Generation, shardIndex: request.ShardIndex}
 	err = s.readAnyCopy(selected, func(stored *storedCopy) (err error) {
-		if request.SkipsChecksums {
-			blocks, err = stored.file.GetSection(request.Offset, min(request.Length, shard.ChunkSize))
-		} else {
-			blocks, checksums, err = stored.file.GetBlocks(request.Offset, request.Length)
-		}
-		if err != nil {
+		if blocks, checksums, err = stored.file.GetBlocks(request.Offset, request.Length); err != nil {
 			return err
 		}
 		blocks.Class = request.Class

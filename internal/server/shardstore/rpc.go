@@ -21,6 +21,13 @@ func (s *Store) registerHandlers() {
 	handleMethod(server, protocol.CommitTransfer, s.commitTransfer)
 	handleMethod(server, protocol.AbortTransfer, s.abortTransfer)
 	protocol.ReadBlocks.Handle(server, func(ctx context.Context, call *transport.Call, request *protocol.ReadBlocksRequest) (*protocol.ReadBlocksResponse, error) {
+		if request.BodyOffset != 0 {
+			contents, err := s.readUnverified(ctx, request)
+			if err == nil {
+				call.Reply.Parts, call.Reply.Release = [][]byte{contents.Bytes}, contents.Release
+			}
+			return &protocol.ReadBlocksResponse{}, err
+		}
 		blocks, checksums, err := s.getBlocks(ctx, request)
 		call.Reply.Section = blocks
 		return &protocol.ReadBlocksResponse{Checksums: checksums}, err
@@ -61,7 +68,12 @@ func (s *Store) FetchBlocks(
 	ctx context.Context, server clustermap.ServerID, header *shard.Header, offset, length int64, acceptsCorruption bool,
 ) (blocks *buffer.Buffer, err error) {
 	request := protocol.ReadBlocksRequest{Volume: header.Volume, Generation: header.Generation, ShardIndex: header.ShardIndex, Offset: offset, Length: length}
-	request.Class, request.SkipsChecksums = ioscheduler.GetJobClass(ctx), acceptsCorruption
+	request.Class = ioscheduler.GetJobClass(ctx)
+	if acceptsCorruption {
+		if request.BodyOffset, err = header.GetBodyOffset(); err != nil {
+			return nil, err
+		}
+	}
 	// The second request makes server verify the range and report a corrupt copy. It follows any
 	// error, because an unreadable sector during sendfile appears as a broken connection.
 	for _, request.Verify = range []bool{false, true} {
@@ -83,6 +95,10 @@ func (s *Store) FetchBlocks(
 }
 
 func (s *Store) readBlocks(ctx context.Context, server clustermap.ServerID, request *protocol.ReadBlocksRequest) (*buffer.Buffer, []byte, error) {
+	if server == s.node.ID && request.BodyOffset != 0 {
+		contents, err := s.readUnverified(ctx, request)
+		return contents, nil, err
+	}
 	if server == s.node.ID {
 		section, checksums, err := s.getBlocks(ctx, request)
 		if err != nil {

@@ -40,6 +40,12 @@ func Open(fs vfs.FS, path string) (*File, error) {
 	return newFile(file, header, headerSize), nil
 }
 
+// GetBodyOffset returns the offset of the body in the file that starts with h.
+func (h *Header) GetBodyOffset() (int64, error) {
+	encoded, err := format.Encode(h)
+	return alignUp(int64(len(encoded))), err
+}
+
 func newFile(file vfs.File, header *Header, headerSize int64) *File {
 	bodyOffset := alignUp(headerSize)
 	pages := io.NewSectionReader(file, bodyOffset+header.GetDataSize(header.ShardIndex), header.Index.Size())
