@@ -12,8 +12,9 @@ import (
 	"sync"
 
 	"github.com/google/renameio/v2"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 )
 
 // The roles of a Node. Each is the name of the command that runs it.
@@ -112,7 +113,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 		}
 	}
 	nodes := c.listNodes()
-	if err := forEachNode(ctx, nodes, func(_ context.Context, node *Node) error { return c.Restart(node) }); err != nil {
+	if err := parallel.RunUntilError(ctx, nodes, maxConcurrentStartCount, func(_ context.Context, node *Node) error { return c.Restart(node) }); err != nil {
 		return err
 	}
 	if err := c.waitUntilServing(ctx, nodes); err != nil {
@@ -122,20 +123,6 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	defer c.mutex.Unlock()
 	c.isDescribed = true
 	return c.writeDescriptionLocked()
-}
-
-func forEachNode(ctx context.Context, nodes []*Node, action func(context.Context, *Node) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentStartCount)
-	for _, node := range nodes {
-		group.Go(func() error {
-			if err := context.Cause(ctx); err != nil {
-				return err
-			}
-			return action(ctx, node)
-		})
-	}
-	return group.Wait()
 }
 
 // addNode registers a node without starting it. An empty rack assigns servers round-robin.
@@ -247,9 +234,6 @@ func (c *Cluster) Close() error {
 	if wasClosed {
 		return nil
 	}
-	var group errgroup.Group
-	for _, node := range c.listNodes() {
-		group.Go(func() error { return c.Terminate(node) })
-	}
-	return errors.Join(group.Wait(), os.RemoveAll(c.DescriptionPath()), c.ports.releasePorts(), c.directoryLock.Close())
+	nodes := c.listNodes()
+	return errors.Join(parallel.RunAll(nodes, len(nodes), c.Terminate), os.RemoveAll(c.DescriptionPath()), c.ports.releasePorts(), c.directoryLock.Close())
 }

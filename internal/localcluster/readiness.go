@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -70,7 +71,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, node *Node) error {
 func (c *Cluster) waitUntilServing(ctx context.Context, nodes []*Node) error {
 	ctx, cancel := c.watchProcesses(ctx, nodes...)
 	defer cancel()
-	if err := forEachNode(ctx, nodes, c.WaitUntilReady); err != nil {
+	if err := parallel.RunUntilError(ctx, nodes, maxConcurrentStartCount, c.WaitUntilReady); err != nil {
 		return err
 	}
 	token, err := c.IssueToken(ctx, "write")

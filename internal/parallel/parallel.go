@@ -1,10 +1,13 @@
-// Package parallel calls a function for each element of a short list, such as the members of a volume, in
-// one goroutine each. A list without a small bound needs an errgroup.Group with a limit instead.
+// Package parallel calls a function for each element of a list, in one goroutine each. Map and Stream are for
+// a short list, such as the members of a volume.
 package parallel
 
 import (
+	"context"
 	"iter"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // Map returns the results of call in the order of items, once every call has returned.
@@ -41,4 +44,29 @@ func Stream[Item, Value any](items []Item, call func(Item) (Value, error)) iter.
 			}
 		}
 	}
+}
+
+// RunAll makes every call, at most limit at once, and returns the first error.
+func RunAll[Item any](items []Item, limit int, call func(Item) error) error {
+	var calls errgroup.Group
+	calls.SetLimit(limit)
+	for _, item := range items {
+		calls.Go(func() error { return call(item) })
+	}
+	return calls.Wait()
+}
+
+// RunUntilError is RunAll in which the first error cancels the running calls and skips the others.
+func RunUntilError[Item any](ctx context.Context, items []Item, limit int, call func(context.Context, Item) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(limit)
+	for _, item := range items {
+		calls.Go(func() error {
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
+			return call(ctx, item)
+		})
+	}
+	return calls.Wait()
 }

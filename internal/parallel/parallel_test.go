@@ -1,6 +1,7 @@
 package parallel
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -35,4 +36,18 @@ func TestStreamYieldsTheFirstResultWithoutBlockingTheOtherCalls(t *testing.T) {
 		// synctest.Test fails if a goroutine is still blocked after this.
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestOnlyRunUntilErrorSkipsTheCallsAfterAnError(t *testing.T) {
+	failure, callCount := errors.New("injected failure"), 0
+	failCall := func(time.Duration) error {
+		callCount++
+		return failure
+	}
+	require.ErrorIs(t, RunAll(delays, 1, failCall), failure)
+	require.Equal(t, len(delays), callCount)
+
+	callCount = 0
+	require.ErrorIs(t, RunUntilError(t.Context(), delays, 1, func(_ context.Context, delay time.Duration) error { return failCall(delay) }), failure)
+	require.Equal(t, 1, callCount)
 }

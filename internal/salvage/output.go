@@ -13,9 +13,9 @@ import (
 	"syscall"
 
 	"github.com/google/renameio/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardjob"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
@@ -34,32 +34,26 @@ func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, e
 	ids := export.ListIDs()
 	result := &Result{Volume: volume, Lost: []string{}, IsIncomplete: !export.IsComplete()}
 	var mutex sync.Mutex
-	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(maxConcurrentPhotoCount)
-	for _, id := range ids {
-		workers.Go(func() error {
-			isDeleted := tombstones.IsGarbage(id)
-			err := context.Cause(ctx)
-			if err == nil && !isDeleted {
-				err = savePhoto(ctx, export, id, directory)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			switch {
-			case errors.Is(err, shardjob.ErrNeedleLost):
-				result.Lost = append(result.Lost, id.Redacted())
-			case err != nil:
-				return fmt.Errorf("save photo %s: %w", id.Redacted(), err)
-			case isDeleted:
-				result.DeletedCount++
-			default:
-				result.SavedCount++
-			}
-			s.OnProgress(int64(result.SavedCount+result.DeletedCount+len(result.Lost)), int64(len(ids)))
-			return nil
-		})
-	}
-	err := workers.Wait()
+	err := parallel.RunUntilError(ctx, ids, maxConcurrentPhotoCount, func(ctx context.Context, id photoid.ID) (err error) {
+		isDeleted := tombstones.IsGarbage(id)
+		if !isDeleted {
+			err = savePhoto(ctx, export, id, directory)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch {
+		case errors.Is(err, shardjob.ErrNeedleLost):
+			result.Lost = append(result.Lost, id.Redacted())
+		case err != nil:
+			return fmt.Errorf("save photo %s: %w", id.Redacted(), err)
+		case isDeleted:
+			result.DeletedCount++
+		default:
+			result.SavedCount++
+		}
+		s.OnProgress(int64(result.SavedCount+result.DeletedCount+len(result.Lost)), int64(len(ids)))
+		return nil
+	})
 	slices.Sort(result.Lost)
 	for _, created := range []string{directory, s.OutputDirectory, filepath.Join(s.OutputDirectory, "..")} {
 		err = errors.Join(err, vfs.OS.SyncDirectory(created))

@@ -4,9 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -40,21 +39,11 @@ func (s *Salvager) listLiveServers(ctx context.Context) (servers []clustermap.Se
 
 // storeRecords bypasses the masters, so that a server need not trust one before it erases a retired volume.
 func (s *Salvager) storeRecords(ctx context.Context, volume clustermap.VolumeID, servers []clustermap.Server, getRecord func(clustermap.ServerID) protocol.SalvageRecord) error {
-	return callServers(ctx, servers, func(ctx context.Context, server clustermap.Server) error {
+	return parallel.RunUntilError(ctx, servers, maxConcurrentCallCount, func(ctx context.Context, server clustermap.Server) error {
 		request := &protocol.RecordSalvageRequest{Volume: volume, Record: getRecord(server.ID)}
 		if _, err := protocol.RecordSalvage.CallWithTimeout(ctx, s.Timeout, s.Client, transport.NewPeer(server), request); err != nil {
 			return fmt.Errorf("store the salvage record of volume %s on server %s: %w; repeat the command", volume, server.ID, err)
 		}
 		return nil
 	})
-}
-
-// callServers stops at the first error.
-func callServers(ctx context.Context, servers []clustermap.Server, call func(context.Context, clustermap.Server) error) error {
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(maxConcurrentCallCount)
-	for _, server := range servers {
-		calls.Go(func() error { return call(ctx, server) })
-	}
-	return calls.Wait()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
@@ -30,7 +31,7 @@ type Survivors struct {
 func (s *Salvager) fenceServers(ctx context.Context, placement *clustermap.Placement, servers []clustermap.Server) (*Survivors, error) {
 	found := &Survivors{Placement: placement}
 	var mutex sync.Mutex
-	err := callServers(ctx, servers, func(ctx context.Context, server clustermap.Server) error {
+	err := parallel.RunUntilError(ctx, servers, maxConcurrentCallCount, func(ctx context.Context, server clustermap.Server) error {
 		response, tombstones, err := s.exportJournal(ctx, server, placement)
 		if err != nil {
 			return fmt.Errorf("fence server %s: %w", server.ID, err)

@@ -3,10 +3,9 @@ package server
 import (
 	"context"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
@@ -28,11 +27,7 @@ func (s *server) registerOrders() {
 
 // handlePlacements applies the orders concurrently, so that a hung directory delays only its own volumes.
 func (s *server) handlePlacements(_ context.Context, _ *transport.Call, orders *[]protocol.Order) (*protocol.Empty, error) {
-	var writes errgroup.Group
-	for index := range *orders {
-		writes.Go(func() error { return s.applyOrder(&(*orders)[index], nil) })
-	}
-	return nil, writes.Wait()
+	return nil, parallel.RunAll(*orders, len(*orders), func(order protocol.Order) error { return s.applyOrder(&order, nil) })
 }
 
 func (s *server) handleFence(_ context.Context, _ *transport.Call, request *protocol.FenceRequest) (*protocol.FenceResponse, error) {

@@ -3,9 +3,8 @@ package journalsync
 import (
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 )
 
 const (
@@ -41,11 +40,7 @@ func (t *Table) runWrites(writes []journalWrite) {
 	t.mutex.Lock()
 	t.startTask(func() {
 		defer close(done)
-		var running errgroup.Group
-		for _, write := range writes {
-			running.Go(func() error { return t.runWrite(write) })
-		}
-		if err := running.Wait(); err != nil {
+		if err := parallel.RunAll(writes, len(writes), t.runWrite); err != nil {
 			t.syncErrorLog.Do(func() { t.node.Logger.Error("cannot persist the changes of a peer", "error", err) })
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
@@ -132,11 +133,7 @@ func (e *execution) beginTransfers(ctx context.Context, transfers []*shardstore.
 func callEach(ctx context.Context, transfers []*shardstore.Transfer, timeout time.Duration, method func(*shardstore.Transfer, context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var calls errgroup.Group
-	for _, transfer := range transfers {
-		calls.Go(func() error { return method(transfer, ctx) })
-	}
-	return calls.Wait()
+	return parallel.RunAll(transfers, len(transfers), func(transfer *shardstore.Transfer) error { return method(transfer, ctx) })
 }
 
 func (e *execution) sendIndex(ctx context.Context, transfers []*shardstore.Transfer, out *output) error {
