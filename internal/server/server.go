@@ -115,6 +115,7 @@ func (s *server) openNode(config *Config) error {
 		Logger:      config.Logger,
 		Metrics:     s.registry,
 		MarkChanged: s.reporter.MarkChanged,
+		QueueReport: s.reporter.QueueReport,
 	}
 	s.reporter.OnResponse = func(response *protocol.HeartbeatResponse) { s.Map.IsOutOfSpace.Store(response.IsOutOfSpace) }
 	return nil

@@ -64,7 +64,7 @@ func (s *server) performActions() {
 	if len(actions.WakeReads) > 0 {
 		s.readWakeup.notifyAll()
 	}
-	if len(actions.ReportVolumes) > 0 {
+	if len(actions.ReportVolumes)+len(actions.ReportDeletes) > 0 {
 		s.markReportChanged()
 		s.checkLeaseEpoch()
 	}

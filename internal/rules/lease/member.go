@@ -37,8 +37,10 @@ type Actions struct {
 	PollPeers []clustermap.ServerID
 	// WakeReads names the volumes for which the result of CheckRead may have changed.
 	WakeReads []clustermap.VolumeID
-	// ReportVolumes have a new epoch, lease epoch or tombstone.
+	// ReportVolumes have a new epoch, lease epoch or condition, or their first deletes.
 	ReportVolumes []clustermap.VolumeID
+	// ReportDeletes names the volumes with further tombstones. No decision of the leader waits for those.
+	ReportDeletes []clustermap.VolumeID
 	// ExpediteWrites names the volumes whose new placement a read on a peer waits for.
 	ExpediteWrites []clustermap.VolumeID
 	// MarkIntact names the damaged journals that have caught up.
@@ -169,8 +171,11 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 		m.updateLease(v, now)
 	}
 	digest := computeDigest(state)
-	if digest != v.digest || state.Condition != v.Condition {
+	switch {
+	case isNewEpoch, state.Condition != v.Condition, digest != v.digest && v.Log.DeletedCount == 0:
 		m.actions.ReportVolumes = append(m.actions.ReportVolumes, id)
+	case digest != v.digest:
+		m.actions.ReportDeletes = append(m.actions.ReportDeletes, id)
 	}
 	for _, l := range v.links {
 		l.peer.digest += digest - v.digest

@@ -149,6 +149,9 @@ func (t *Table) applyEvent(event func()) {
 	for _, volume := range actions.ReportVolumes {
 		t.node.MarkChanged(volume)
 	}
+	for _, volume := range actions.ReportDeletes {
+		t.node.QueueReport(volume)
+	}
 }
 
 func (t *Table) getStatus(volume clustermap.VolumeID) lease.Status {

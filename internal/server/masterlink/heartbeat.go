@@ -71,10 +71,15 @@ func NewReporter(masters *leaderclient.Client, logger *slog.Logger) *Reporter {
 
 // MarkChanged schedules a heartbeat with the report of volume. It never blocks.
 func (r *Reporter) MarkChanged(volume clustermap.VolumeID) {
-	r.mutex.Lock()
-	r.changed[volume] = struct{}{}
-	r.mutex.Unlock()
+	r.QueueReport(volume)
 	r.wakeUp.Notify()
+}
+
+// QueueReport adds the report of volume to the next heartbeat, without making that earlier.
+func (r *Reporter) QueueReport(volume clustermap.VolumeID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.changed[volume] = struct{}{}
 }
 
 // IsClusterEmpty reports whether the last response of the leader showed that no volume exists.

@@ -26,6 +26,16 @@ func (i *fencedInventory) BuildReport(volume clustermap.VolumeID) protocol.Volum
 	return protocol.VolumeReport{Volume: volume}
 }
 
+func TestQueuedReportWaitsForTheNextHeartbeat(t *testing.T) {
+	reporter := NewReporter(nil, nil)
+	reporter.acknowledgedSequence = initialSequence + 1
+	reporter.QueueReport(1)
+	assert.Empty(t, reporter.wakeUp)
+	reporter.MarkChanged(2)
+	assert.Len(t, reporter.wakeUp, 1)
+	assert.ElementsMatch(t, []protocol.VolumeReport{{Volume: 1}, {Volume: 2}}, reporter.buildRequest(&fencedInventory{}).Volumes)
+}
+
 func TestIncarnationCoversEveryFenceBeforeTheReports(t *testing.T) {
 	reporter := NewReporter(nil, nil)
 	reporter.acknowledgedSequence = 0

@@ -33,6 +33,8 @@ type Node struct {
 	Metrics prometheus.Registerer
 	// MarkChanged schedules a heartbeat with the volume's report. It never blocks or calls back.
 	MarkChanged func(clustermap.VolumeID)
+	// QueueReport is MarkChanged for a report that can wait for the next heartbeat.
+	QueueReport func(clustermap.VolumeID)
 }
 
 // GetPeer returns the current address of a server. The address is empty if the server is unknown.

@@ -61,6 +61,7 @@ func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.
 		Logger:      logger,
 		Metrics:     prometheus.NewRegistry(),
 		MarkChanged: func(clustermap.VolumeID) {},
+		QueueReport: func(clustermap.VolumeID) {},
 	}
 	started.StartBoot(listener.Addr().String(), "")
 	protocol.ConfirmBoots.Handle(started.Server, func(_ context.Context, _ *transport.Call, request *protocol.BootRequest) (*protocol.BootResponse, error) {
