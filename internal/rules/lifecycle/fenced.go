@@ -77,7 +77,7 @@ func CheckSalvageRecords(current *clustermap.Placement, request *protocol.Operat
 }
 
 func describeUnsalvagedFiles(report *Report) string {
-	return fmt.Sprintf("server %s holds files that no salvage has read: repeat bellstore salvage, or lose their photos with retire --discard-unsalvaged", report.Server)
+	return fmt.Sprintf("server %s holds files that no salvage has read: repeat bellstore salvage. If they are corrupt or stay unreadable, retire --discard-unsalvaged gives up the photos that were not saved", report.Server)
 }
 
 func (v *inventory) isSalvageExhaustive() bool {
