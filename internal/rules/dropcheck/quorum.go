@@ -3,7 +3,6 @@
 package dropcheck
 
 import (
-	"math/bits"
 	"reflect"
 	"slices"
 
@@ -95,11 +94,11 @@ func (v *Verification) findKeptShard(server clustermap.ServerID, slot int) (kept
 func isQuorum(witnesses []witness) bool { return countSlots(witnesses) >= clustermap.QuorumSize }
 
 func countSlots(witnesses []witness) int {
-	var slots uint16
+	var slots clustermap.SlotSet
 	for _, member := range witnesses {
-		slots |= 1 << member.slot
+		slots.AddSlot(member.slot)
 	}
-	return bits.OnesCount16(slots)
+	return slots.CountSlots()
 }
 
 func (v *Verification) checkQuorum(witnesses []witness) error {

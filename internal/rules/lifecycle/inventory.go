@@ -2,7 +2,6 @@ package lifecycle
 
 import (
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -76,13 +75,7 @@ func (v *inventory) listReadableReports() []*Report {
 
 // countSlots returns the number of distinct slots with a holder that matches.
 func (v *inventory) countSlots(matches func(Holder) bool) int {
-	var slots uint16
-	for slot, server := range v.placement.Holders() {
-		if matches(Holder{server, slot}) {
-			slots |= 1 << slot
-		}
-	}
-	return bits.OnesCount16(slots)
+	return v.placement.SelectSlots(func(slot int, server clustermap.ServerID) bool { return matches(Holder{server, slot}) }).CountSlots()
 }
 
 // findIntactShard returns the holder's uncorrupted shard of generation, or nil. Of several copies it

@@ -137,11 +137,11 @@ func (p *pass) rebuildShards(targets []Holder) bool {
 }
 
 func countDistinctSlots(holders []Holder) int {
-	slots := make(map[int]bool, clustermap.ShardCount)
+	var slots clustermap.SlotSet
 	for _, holder := range holders {
-		slots[holder.Slot] = true
+		slots.AddSlot(holder.Slot)
 	}
-	return len(slots)
+	return slots.CountSlots()
 }
 
 // findRepairTarget prefers the member itself. chosen holds the targets of the other slots.

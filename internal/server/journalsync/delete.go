@@ -35,15 +35,13 @@ type pendingBatch struct {
 	err error
 
 	// Only runDeletes uses the fields below.
-	isStored          bool
 	encodedTombstones []byte
 	members           map[clustermap.ServerID]*memberCalls
 	lastFailure       string
 }
 
 func (p *pendingBatch) closeStored() {
-	if !p.isStored {
-		p.isStored = true
+	if !wait.IsClosed(p.stored) {
 		close(p.stored)
 	}
 }

@@ -27,7 +27,7 @@ type catalogEntry struct {
 	// logServers hold the needle in their logs. The local server is first.
 	logServers []clustermap.ServerID
 	// unverifiedShards are used as they are in a block that has too few intact shards. The record's checksum then decides.
-	unverifiedShards shardSet
+	unverifiedShards clustermap.SlotSet
 	// isLost is set once every copy has failed verification.
 	isLost bool
 }

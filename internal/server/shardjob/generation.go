@@ -88,22 +88,22 @@ func (g *generationReader) readShards(ctx context.Context, offset, length int64,
 }
 
 // readRange is readShards from sources that are intact in the whole range, or are in unverified.
-func (g *generationReader) readRange(ctx context.Context, offset, length int64, unverified shardSet, outputs *shardSlices) error {
+func (g *generationReader) readRange(ctx context.Context, offset, length int64, unverified clustermap.SlotSet, outputs *shardSlices) error {
 	blocks := query[*buffer.Buffer]{
 		requiredCount: clustermap.DataShardCount,
 		isDivisible:   length > shard.BlockSize,
 		sendRequest: func(ctx context.Context, from *source) (*buffer.Buffer, error) {
-			return g.fetchBlocks(ctx, from, offset, getStoredLength(g.manifest, from.shardIndex, offset, length), unverified.hasShard(from.shardIndex))
+			return g.fetchBlocks(ctx, from, offset, getStoredLength(g.manifest, from.shardIndex, offset, length), unverified.HasSlot(from.shardIndex))
 		},
 	}
 	defer releaseBuffers(blocks.replies[:])
 	for shardIndex, output := range outputs {
 		if output != nil {
-			blocks.directShards.addShard(shardIndex)
+			blocks.directShards.AddSlot(shardIndex)
 		}
 		if getStoredLength(g.manifest, shardIndex, offset, length) == 0 {
 			blocks.replies[shardIndex] = &buffer.Buffer{}
-			blocks.received.addShard(shardIndex)
+			blocks.received.AddSlot(shardIndex)
 		}
 	}
 	if err := blocks.collectReplies(ctx, g.sources); err != nil {

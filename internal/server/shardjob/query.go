@@ -21,20 +21,13 @@ const (
 	minRetryDelay = 50 * time.Millisecond
 )
 
-// shardSet has one bit for each shard index.
-type shardSet uint16
-
-func (s *shardSet) addShard(shardIndex int)     { *s |= 1 << shardIndex }
-func (s shardSet) hasShard(shardIndex int) bool { return s&(1<<shardIndex) != 0 }
-func (s shardSet) countShards() int             { return bits.OnesCount16(uint16(s)) }
-
 // query sends one request to as few sources as it needs. It never relies on a demoted source: it calls
 // further sources beside it, and ends with the first sufficient set of replies. So a silent server delays
 // a job by sourceTimeout once per demotionDuration, unless the job cannot finish without it.
 type query[Reply any] struct {
 	// The replies are sufficient if they cover requiredCount shards, or a nonempty directShards.
 	requiredCount int
-	directShards  shardSet
+	directShards  clustermap.SlotSet
 	// isDivisible makes the query fail rather than wait for demoted sources after a corrupt reply,
 	// because a smaller range may not need them.
 	isDivisible bool
@@ -42,7 +35,7 @@ type query[Reply any] struct {
 
 	// replies is indexed by shard, and is set for the elements of received.
 	replies  [clustermap.ShardCount]Reply
-	received shardSet
+	received clustermap.SlotSet
 
 	unused   []*source
 	pending  []*request
@@ -83,7 +76,7 @@ func (q *query[Reply]) collectReplies(ctx context.Context, sources []*source) er
 			if q.isDivisible && errors.Is(failures, errcode.Corrupt) {
 				return failures
 			}
-			q.callSources(ctx, func(from *source) bool { return !q.received.hasShard(from.shardIndex) })
+			q.callSources(ctx, func(from *source) bool { return !q.received.HasSlot(from.shardIndex) })
 		}
 		if len(q.pending) == 0 {
 			return failures
@@ -95,7 +88,7 @@ func (q *query[Reply]) collectReplies(ctx context.Context, sources []*source) er
 				failures = errors.Join(failures, fmt.Errorf("shard %d on server %s: %w", result.from.shardIndex, result.from.server, result.err))
 			} else {
 				q.replies[result.from.shardIndex] = result.reply
-				q.received.addShard(result.from.shardIndex)
+				q.received.AddSlot(result.from.shardIndex)
 			}
 		case <-q.demotion:
 		case <-ctx.Done():
@@ -105,8 +98,8 @@ func (q *query[Reply]) collectReplies(ctx context.Context, sources []*source) er
 	return nil
 }
 
-func (q *query[Reply]) isSufficient(shards shardSet) bool {
-	return shards.countShards() >= q.requiredCount || q.directShards != 0 && q.directShards&^shards == 0
+func (q *query[Reply]) isSufficient(shards clustermap.SlotSet) bool {
+	return shards.CountSlots() >= q.requiredCount || q.directShards != 0 && q.directShards&^shards == 0
 }
 
 // callPreferredSources calls sources that are not demoted until their replies would be sufficient, and
@@ -115,15 +108,15 @@ func (q *query[Reply]) callPreferredSources(ctx context.Context) bool {
 	expected := q.received
 	for _, sent := range q.pending {
 		if !sent.isSuspect.Load() {
-			expected.addShard(sent.shardIndex)
+			expected.AddSlot(sent.shardIndex)
 		}
 	}
-	for _, candidates := range []shardSet{q.directShards, ^q.directShards} {
+	for _, candidates := range []clustermap.SlotSet{q.directShards, ^q.directShards} {
 		q.callSources(ctx, func(from *source) bool {
-			if q.isSufficient(expected) || from.isDemoted() || !candidates.hasShard(from.shardIndex) || expected.hasShard(from.shardIndex) {
+			if q.isSufficient(expected) || from.isDemoted() || !candidates.HasSlot(from.shardIndex) || expected.HasSlot(from.shardIndex) {
 				return false
 			}
-			expected.addShard(from.shardIndex)
+			expected.AddSlot(from.shardIndex)
 			return true
 		})
 	}

@@ -45,10 +45,10 @@ func (entry *catalogEntry) checkDecodable(ctx context.Context) error {
 // The code is bytewise, so a corrupt block harms a record only if the damage is in the record's range.
 // It tries the record's own shard, each other shard, and then all others.
 func (entry *catalogEntry) findIntactRecord(read func(*recordStream) error) (failures error) {
-	ownShard := shardSet(1) << entry.ID.Key.ShardIndex()
-	candidates := []shardSet{0, ownShard}
+	ownShard := clustermap.SlotSet(1) << entry.ID.Key.ShardIndex()
+	candidates := []clustermap.SlotSet{0, ownShard}
 	for shardIndex := range clustermap.ShardCount {
-		if !ownShard.hasShard(shardIndex) {
+		if !ownShard.HasSlot(shardIndex) {
 			candidates = append(candidates, 1<<shardIndex)
 		}
 	}
