@@ -102,9 +102,14 @@ func (m *master) getStatus(ctx context.Context, request *protocol.StatusRequest)
 // handleLookup needs no leader: the answer is a hint, and an old address book still leads to the servers.
 func (m *master) handleLookup(_ context.Context, call *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	m.metrics.lookupCount.Inc()
+	// The leadership is confirmed before the map is read, because a deposed leader lacks the newest volumes.
+	current := m.scheduler.Load()
+	isMapComplete := request.OmitsAddressBook && current != nil && current.HasKnownAllVolumes() && m.consensus.PollFollowers() == nil
 	response := request.Select(m.state.Map)
-	response.Cluster = m.state.Cluster()
-	response.Servers = m.rendezvous.CompleteServers(cmp.Or(response.Cluster, call.GetCluster()), response.Servers)
+	response.Cluster, response.IsMapComplete = m.state.Cluster(), isMapComplete
+	if !request.OmitsAddressBook {
+		response.Servers = m.rendezvous.CompleteServers(cmp.Or(response.Cluster, call.GetCluster()), response.Servers)
+	}
 	return response, nil
 }
 

@@ -101,6 +101,28 @@ func TestRegistrationSurvivesARestart(t *testing.T) {
 	assert.Contains(t, string(body), "\nbellstore_master_volumes_accepting_uploads 0\n")
 }
 
+func TestOnlyALeaderReportsACompleteMap(t *testing.T) {
+	client := transport.NewClient(transport.ClientConfig{})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	leader, follower := newTestConfig(t), newTestConfig(t)
+	follower.Peers = []string{follower.Listen, newTestConfig(t).Listen, newTestConfig(t).Listen}
+	startMaster(t, leader)
+	startMaster(t, follower)
+	isMapComplete := func(address string) bool {
+		request := &protocol.LookupRequest{Volume: 1, OmitsAddressBook: true}
+		response, err := leaderclient.Call(ctx, leaderclient.New(client, []string{address}), protocol.Lookup, request)
+		require.NoError(t, err)
+		require.Empty(t, response.Servers)
+		return response.IsMapComplete
+	}
+	for !isMapComplete(leader.Listen) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	require.False(t, isMapComplete(follower.Listen))
+}
+
 func TestMasterRestartsAfterDiscardingItsLog(t *testing.T) {
 	configs := []Config{newTestConfig(t), newTestConfig(t), newTestConfig(t)}
 	var stop func()

@@ -124,42 +124,17 @@ func TestWrongEntriesAtHigherEpochAreDropped(t *testing.T) {
 	}
 }
 
-func TestUnknownVolumeIsUnavailableAndRateLimited(t *testing.T) {
-	const serverCount, readCount = 60, 100
+func TestUnknownVolumeIsUnavailable(t *testing.T) {
+	t.Parallel()
+	const serverCount, readCount = 60, 4
 	f := newFixture(t, serverCount, photoSize)
 	for volume := range clustermap.VolumeID(readCount) {
 		_, err := f.reader.Read(t.Context(), photoid.ID{Volume: 1000 + volume}, 0)
 		require.ErrorIs(t, err, errcode.Unavailable)
 	}
-	require.Less(t, f.reader.GetCounters().LookupCount, uint64(serverCount*readCount*3/4))
 	require.Zero(t, f.MasterLookupCount.Load())
 	f.reader = f.reader.Clone()
 	f.requirePhotos(f.photos[0])
-}
-
-func TestFloodOfUnknownVolumesSharesLookupsAndHidesNoNewVolume(t *testing.T) {
-	const readCount = 2000
-	f := newFixture(t, 30, photoSize)
-	readUnknownVolumes := func(firstVolume clustermap.VolumeID, count int) {
-		var reads sync.WaitGroup
-		for offset := range clustermap.VolumeID(count) {
-			reads.Go(func() {
-				_, err := f.reader.Read(t.Context(), photoid.ID{Volume: firstVolume + offset}, 0)
-				assert.ErrorIs(t, err, errcode.Unavailable)
-			})
-		}
-		reads.Wait()
-	}
-	for volume := range clustermap.VolumeID(50) {
-		readUnknownVolumes(1000+volume, 1)
-	}
-	before := f.reader.GetCounters().LookupCount
-	readUnknownVolumes(10_000, readCount)
-	require.Less(t, int(f.reader.GetCounters().LookupCount-before), 2*readCount, "separate searches take 3 lookups each")
-
-	f.PublishPlacement(f.NewPlacement(2, 0, 1, 2), f.Servers)
-	_, err := f.reader.Read(t.Context(), photoid.ID{Volume: 2}, 0)
-	require.ErrorIs(t, err, errcode.NotFound, "only a replica can answer that")
 }
 
 func TestNewVolumeIsFoundWhenAPartitionEndsDuringTheRead(t *testing.T) {

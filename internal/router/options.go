@@ -69,8 +69,9 @@ func (o readOperation) rankOptions(options []readOption, size int, minEstimate, 
 
 // listCoordinators returns the members in the photo's hash order, without its sources.
 func (o readOperation) listCoordinators(view resolver.View, sources []transport.Peer, size int) []readOption {
-	options := make([]readOption, 0, clustermap.ShardCount+1)
-	for _, member := range view.RankCoordinators(o.id.Key) {
+	members := view.RankCoordinators(o.id.Key)
+	options := make([]readOption, 0, len(members))
+	for _, member := range members {
 		if !slices.Contains(sources, member) {
 			options = append(options, o.newOption(coordinatorTarget, member, size))
 		}

@@ -134,6 +134,10 @@ func (n *Node) Apply(command []byte) (any, error) {
 // The library's VerifyLeader also counts the replies to requests that were sent before the call.
 func (n *Node) VerifyLeader() error { return n.convertError(n.raft.Barrier(enqueueTimeout).Error()) }
 
+// PollFollowers is VerifyLeader without a write to the log, for requests that any reader can cause. In the moment
+// after a pause, a deposed leader may pass it.
+func (n *Node) PollFollowers() error { return n.convertError(n.raft.VerifyLeader().Error()) }
+
 // IsCaughtUp reports whether the master has caught up since it started, and follows a leader or is one.
 func (n *Node) IsCaughtUp() bool {
 	return n.checkedTerm.Load() == n.raft.CurrentTerm() && n.gate.isCaughtUp.Load() && n.getLeader() != ""

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -29,6 +30,8 @@ type startup struct {
 	// hasInventories is set once every server has reported or timed out.
 	hasInventories bool
 	isSettled      bool
+	// hasKnownAllVolumes needs no mutex.
+	hasKnownAllVolumes atomic.Bool
 }
 
 func (s *Scheduler) observeIncarnation(incarnation uint64) {
@@ -162,6 +165,14 @@ func (s *Scheduler) KnowsAllVolumes() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.startup.isSettled && s.checkVolumesAreKnown(true) == nil && !s.hasPendingAdoption()
+}
+
+// HasKnownAllVolumes reports whether KnowsAllVolumes has ever been true for it. From then on it takes constant time.
+func (s *Scheduler) HasKnownAllVolumes() bool {
+	if !s.startup.hasKnownAllVolumes.Load() && s.KnowsAllVolumes() {
+		s.startup.hasKnownAllVolumes.Store(true)
+	}
+	return s.startup.hasKnownAllVolumes.Load()
 }
 
 func (s *Scheduler) markSettled() {

@@ -3,21 +3,14 @@ package resolver
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-const (
-	// sampleSize is the number of answers that a search may always collect. The newest of that many is
-	// trusted even if it is older than the entry that it replaces.
-	sampleSize = 3
-	// Further answers are limited to searchAnswerRate per second. One burst covers the largest cluster.
-	searchAnswerRate  = 100
-	searchAnswerBurst = 1000
-)
+// sampleSize is the number of answers whose newest is trusted, even if it is older than the entry that it replaces.
+const sampleSize = 3
 
 // ErrUnknownVolume means that servers answered and none knew the volume. That does not prove that the
 // volume does not exist, so its class is errcode.Unavailable.
@@ -42,42 +35,18 @@ func (r *Resolver) refreshRoute(volume clustermap.VolumeID, failed *clustermap.P
 		return nil
 	}
 	r.follower.missCount.Add(1)
-	limiter := r.knownVolumeLimiter
-	if failed == nil {
-		limiter = r.unknownVolumeLimiter
-		if limiter.Tokens() < searchAnswerRate && r.isUnknownToSample(volume) && r.Routes.GetPlacement(volume) == nil {
-			return fmt.Errorf("volume %s: %w", volume, ErrUnknownVolume)
+	query := &routeQuery{routes: r.Routes, volume: volume, failed: failed, cached: view.Placement, members: view.ListMembers(), result: make(chan error, 1)}
+	if failed != nil {
+		return r.runInBatch(&r.failedRoutes, query)
+	}
+	// A reader without the whole map misses ordinary volumes. Any server knows those, so they wait for no batch.
+	if r.config.Map == nil && r.follower.cursor.Load() == nil {
+		first := r.startRouteSearch([]*routeQuery{query}, false)
+		if err := <-query.result; err == nil || first.answerCount.Load() == 0 {
+			return err
 		}
 	}
-	failedMembers := view.ListMembers()
-	hasChanged, areMapsPartial := false, true
-	query := &search{request: protocol.LookupRequest{Volume: volume, OmitsAddressBook: failed == nil}, acceptsBootstrapRoute: true}
-	query.handleAnswer = func(response *protocol.LookupResponse) bool {
-		areMapsPartial = areMapsPartial && response.IsMapPartial
-		if route := extractRoute(volume, response); route != nil {
-			r.Routes.CorrectRoute(view.Placement, route)
-		} else if failed != nil {
-			r.Routes.MergeEntries(response.Servers)
-		}
-		current := r.Routes.GetView(volume)
-		hasChanged = !slices.Equal(current.ListMembers(), failedMembers) || current.Placement != nil && current.Placement.IsFenced()
-		if query.answerCount < sampleSize {
-			return hasChanged && (failed == nil || !failed.Epoch.IsAfter(current.Placement.Epoch))
-		}
-		return hasChanged || !limiter.Allow()
-	}
-	switch err := r.runSearch(context.Background(), query); {
-	case err != nil || hasChanged:
-		return err
-	case areMapsPartial:
-		return errcode.Unavailable.Errorf("volume %s: no server that answered has received the map since its start", volume)
-	case query.unansweredCount >= clustermap.QuorumSize:
-		// They may be the members of a new volume, behind a partition that is about to end.
-		return errcode.Unavailable.Errorf("volume %s: %d servers did not answer a lookup", volume, query.unansweredCount)
-	case r.Routes.GetPlacement(volume) == nil:
-		return fmt.Errorf("volume %s: %w", volume, ErrUnknownVolume)
-	}
-	return errcode.Unavailable.Errorf("no server knows other members of volume %s", volume)
+	return r.runInBatch(&r.unknownVolumes, query)
 }
 
 // FetchRoute returns the newest route of volume that a sample of servers reports now, its members
@@ -95,9 +64,9 @@ func (r *Resolver) FetchRoute(ctx context.Context, volume clustermap.VolumeID) (
 			reported.MergeRoute(route)
 		}
 		// Any 5 of the 14 members include one of the 10 that hold the last established epoch.
-		return query.answerCount > clustermap.ParityShardCount && (reported.GetPlacement(volume) != nil || !r.knownVolumeLimiter.Allow())
+		return query.answerCount.Load() > clustermap.ParityShardCount && reported.GetPlacement(volume) != nil
 	}
-	if err := r.runSearch(ctx, query); err != nil {
+	if err := r.runSearch(ctx, query, r.Routes); err != nil {
 		return nil, err
 	}
 	route := reported.GetRoute(volume)

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
@@ -19,6 +17,7 @@ type Config struct {
 	Transport *transport.Client
 	Planner   *attempt.Planner
 	// Bootstrap returns the addresses, of masters or servers, to ask when the known servers do not answer.
+	// In a server, the first is the presumed leader.
 	Bootstrap func() []string
 	// Map is the map of the server that the resolver runs in, or nil in a client.
 	Map *clustermap.Map
@@ -30,38 +29,31 @@ type Resolver struct {
 	// Routes is the cache that the resolver fills.
 	Routes *Cache
 
-	refreshes  taskGroup[clustermap.VolumeID]
-	screenings screeningQueue
-	follower   mapFollower
-	writable   atomic.Pointer[writablePool]
+	refreshes taskGroup[clustermap.VolumeID]
+	follower  mapFollower
+	writable  atomic.Pointer[writablePool]
 }
 
 // sharedState is common to a resolver and its clones.
 type sharedState struct {
 	config   Config
 	counters counters
-	// Searches for unknown volumes have their own limiter, so that invented IDs cannot delay recovery.
-	unknownVolumeLimiter, knownVolumeLimiter *rate.Limiter
+	// Unknown volumes have their own queue, so that invented IDs cannot delay the recovery of failed routes.
+	unknownVolumes, failedRoutes queryQueue
 
 	bootstraps taskGroup[struct{}]
 	seeds      atomic.Pointer[seedList]
-	// knownAddresses is a recent copy of the addresses in Config.Map.
-	knownAddresses atomic.Pointer[seedList]
-	identified     atomic.Pointer[identification]
+	identified atomic.Pointer[identification]
 }
 
 // New returns a resolver with an empty cache.
 func New(config Config) *Resolver {
-	shared := &sharedState{
-		config:               config,
-		unknownVolumeLimiter: rate.NewLimiter(searchAnswerRate, searchAnswerBurst),
-		knownVolumeLimiter:   rate.NewLimiter(searchAnswerRate, searchAnswerBurst),
-	}
+	shared := &sharedState{config: config}
 	shared.identified.Store(new(identification))
 	return shared.Clone()
 }
 
-// Clone returns a resolver with an empty cache. It shares the counters, the rate limits and the
+// Clone returns a resolver with an empty cache. It shares the counters, the searches for routes and the
 // result of the bootstrap.
 func (s *sharedState) Clone() *Resolver {
 	return &Resolver{sharedState: s, Routes: NewCache(s.config.Map, s.config.Planner.Peers.IsSilent)}

@@ -37,28 +37,34 @@ type search struct {
 	preferred []transport.Peer
 	// acceptsBootstrapRoute lets the bootstrap's response count as an answer, which saves a new connection.
 	acceptsBootstrapRoute bool
+	// planner, if not nil, replaces that of the process.
+	planner *attempt.Planner
 	// handleAnswer is called for one answer at a time.
 	handleAnswer func(*protocol.LookupResponse) (isDone bool)
 
-	answerCount int
-	// hasAnswer is answerCount > 0, for other goroutines.
-	hasAnswer atomic.Bool
-	isDone    bool
+	answerCount atomic.Int64
+	isDone      bool
 	// unansweredCount is the number of known servers that did not answer, unless an answer ended the search.
 	unansweredCount int
 	// err is the first failure, or a refusal of the credentials.
 	err error
 }
 
-// runSearch asks the known servers. If that does not finish s and most of them failed, or they
+// runSearch asks the servers that caches know. If that does not finish query and most of them failed, or they
 // are too few to be a cluster, the address book itself is in doubt, so it asks the servers that the
 // bootstrap addresses list. It returns an error if no server answered.
-func (r *Resolver) runSearch(ctx context.Context, s *search) error {
+func (s *sharedState) runSearch(ctx context.Context, query *search, caches ...*Cache) error {
+	listServers := func() (servers []clustermap.Server) {
+		for _, cache := range caches {
+			servers = append(servers, cache.ListServers()...)
+		}
+		return append(servers, s.getSeeds()...)
+	}
 	var peers []transport.Peer
 	// A few answers end most searches, and listing 300 servers costs more than those calls.
-	sample := s.preferred
-	if len(sample) == 0 {
-		sample = r.sampleServers()
+	sample := query.preferred
+	if len(sample) == 0 && s.config.Map == nil {
+		sample = s.sampleSeeds()
 	}
 	knownPeers := func(yield func(transport.Peer) bool) {
 		for _, peer := range sample {
@@ -67,66 +73,59 @@ func (r *Resolver) runSearch(ctx context.Context, s *search) error {
 			}
 		}
 		if peers == nil {
-			peers = listPeers(sample, append(r.Routes.ListServers(), r.getSeeds()...))
+			peers = listPeers(sample, listServers())
 		}
 		slices.Values(peers)(yield)
 	}
-	r.askKnownPeers(ctx, s, knownPeers)
-	if !s.isDone {
-		s.unansweredCount = len(peers) - s.answerCount
-	}
-	var bootstrapErr error
-	if !s.isDone && (2*s.answerCount <= len(peers) || len(peers) < clustermap.ShardCount) {
-		bootstrapErr = r.askSeeds(ctx, s)
-	}
-	if s.answerCount > 0 {
+	s.askKnownPeers(ctx, query, knownPeers)
+	if query.isDone {
 		return nil
 	}
-	return cmp.Or(bootstrapErr, s.describeFailure("no server answered"))
+	var bootstrapErr error
+	query.unansweredCount = len(peers) - int(query.answerCount.Load())
+	if 2*query.unansweredCount >= len(peers) || len(peers) < clustermap.ShardCount {
+		bootstrapErr = s.askSeeds(ctx, query, listServers)
+	}
+	if query.answerCount.Load() > 0 {
+		return nil
+	}
+	return cmp.Or(bootstrapErr, query.describeFailure("no server answered"))
 }
 
 // askKnownPeers starts the bootstrap beside its fan-out if all peers are silent, and ends if that answers first.
-func (r *Resolver) askKnownPeers(ctx context.Context, s *search, peers iter.Seq[transport.Peer]) {
+func (s *sharedState) askKnownPeers(ctx context.Context, query *search, peers iter.Seq[transport.Peer]) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	silenceTimer := time.AfterFunc(r.config.Planner.Peers.GetSilenceTimeout(""), func() {
-		if s.hasAnswer.Load() || r.hasBootstrappedWithin(minEarlyBootstrapInterval) {
+	silenceTimer := time.AfterFunc(s.config.Planner.Peers.GetSilenceTimeout(""), func() {
+		if query.answerCount.Load() > 0 || s.hasBootstrappedWithin(minEarlyBootstrapInterval) {
 			return
 		}
-		if r.startBootstrap(s.request.Volume).Wait(ctx) == nil && !s.hasAnswer.Load() {
+		if s.startBootstrap(query.request.Volume).Wait(ctx) == nil && query.answerCount.Load() == 0 {
 			cancel()
 		}
 	})
 	defer silenceTimer.Stop()
-	r.askPeers(ctx, s, peers, knownServerTimeout, &r.counters.lookupCount)
+	s.askPeers(ctx, query, peers, knownServerTimeout, &s.counters.lookupCount)
 }
 
-// askSeeds continues s with the result of a bootstrap. It returns the error of the bootstrap.
-func (r *Resolver) askSeeds(ctx context.Context, s *search) error {
-	err := r.startBootstrap(s.request.Volume).Wait(ctx)
-	if err == nil && s.acceptsBootstrapRoute {
-		if response := r.seeds.Load().response; extractRoute(s.request.Volume, response) != nil {
-			s.recordAnswer(response)
+// askSeeds continues query with the result of a bootstrap. It returns the error of the bootstrap.
+func (s *sharedState) askSeeds(ctx context.Context, query *search, listServers func() []clustermap.Server) error {
+	err := s.startBootstrap(query.request.Volume).Wait(ctx)
+	if err == nil && query.acceptsBootstrapRoute {
+		if response := s.seeds.Load().response; extractRoute(query.request.Volume, response) != nil {
+			query.recordAnswer(response)
 		}
 	}
-	if !s.isDone {
-		peers := listPeers(listPeers(nil, r.getSeeds()), r.Routes.ListServers())
-		r.askPeers(ctx, s, slices.Values(peers), bootstrapTimeout, &r.counters.lookupCount)
+	if !query.isDone {
+		peers := listPeers(listPeers(nil, s.getSeeds()), listServers())
+		s.askPeers(ctx, query, slices.Values(peers), bootstrapTimeout, &s.counters.lookupCount)
 	}
 	return err
 }
 
-// sampleServers returns a few random servers of the map or of the bootstrap, in constant time.
-func (s *sharedState) sampleServers() (sample []transport.Peer) {
+// sampleSeeds returns a few random servers of the bootstrap, in constant time.
+func (s *sharedState) sampleSeeds() (sample []transport.Peer) {
 	servers := s.getSeeds()
-	if s.config.Map != nil {
-		known := s.knownAddresses.Load()
-		if known == nil || time.Since(known.fetchTime) > minBootstrapInterval {
-			known = &seedList{response: &protocol.LookupResponse{Servers: s.config.Map.ListServers()}, fetchTime: time.Now()}
-			s.knownAddresses.Store(known)
-		}
-		servers = known.response.Servers
-	}
 	for range min(len(servers), 2*sampleSize) {
 		sample = append(sample, transport.Peer{Address: servers[rand.N(len(servers))].Address})
 	}
@@ -144,7 +143,7 @@ func (s *sharedState) askPeers(ctx context.Context, query *search, peers iter.Se
 		}
 		return response, s.acceptAnswer(peer.Address, response)
 	}
-	for response, err := range attempt.FanOut(ctx, s.config.Planner, peers, 0, sendLookup) {
+	for response, err := range attempt.FanOut(ctx, cmp.Or(query.planner, s.config.Planner), peers, 0, sendLookup) {
 		switch {
 		case err == nil:
 			s.counters.addMapBytes(response)
@@ -161,8 +160,7 @@ func (s *sharedState) askPeers(ctx context.Context, query *search, peers iter.Se
 }
 
 func (s *search) recordAnswer(response *protocol.LookupResponse) {
-	s.answerCount++
-	s.hasAnswer.Store(true)
+	s.answerCount.Add(1)
 	s.isDone = s.handleAnswer(response)
 }
 

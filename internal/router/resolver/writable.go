@@ -65,12 +65,12 @@ func (r *Resolver) fetchWritable() error {
 	query := &search{request: protocol.LookupRequest{Writable: true}}
 	query.handleAnswer = func(response *protocol.LookupResponse) bool {
 		placements := slices.DeleteFunc(response.Placements, func(placement *clustermap.Placement) bool { return placement == nil })
-		if len(placements) == 0 && !response.IsOutOfSpace && query.answerCount < sampleSize {
+		if len(placements) == 0 && !response.IsOutOfSpace && query.answerCount.Load() < sampleSize {
 			return false
 		}
 		r.Routes.MergeEntries(response.Servers, placements...)
 		r.writable.Store(&writablePool{placements: placements, fetchTime: time.Now(), isOutOfSpace: response.IsOutOfSpace})
 		return true
 	}
-	return r.runSearch(context.Background(), query)
+	return r.runSearch(context.Background(), query, r.Routes)
 }

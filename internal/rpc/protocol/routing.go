@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -36,23 +37,23 @@ type LookupRequest struct {
 	Writable bool `cbor:"2,keyasint,omitempty"`
 	// AllServers selects the whole address book, also if Volume is known.
 	AllServers bool `cbor:"3,keyasint,omitempty"`
-	// OmitsAddressBook selects no entry if Volume is unknown, so that an invented ID costs the same in any cluster.
+	// OmitsAddressBook selects no entry for an unknown volume, so that an invented ID costs the same in any cluster.
 	OmitsAddressBook bool `cbor:"4,keyasint,omitempty"`
-	// Candidates, with OmitsAddressBook and without Volume, selects LookupResponse.KnownVolumes.
-	Candidates []clustermap.VolumeID `cbor:"5,keyasint,omitempty"`
+	// OtherVolumes selects further placements.
+	OtherVolumes []clustermap.VolumeID `cbor:"5,keyasint,omitempty"`
 }
 
 // LookupResponse holds the selected placements that the node knows. Servers holds the entries that
-// the placement names if the request named a known volume, and otherwise the whole address book.
+// the placements name if the request named only known volumes, and otherwise the whole address book.
 type LookupResponse struct {
 	Placements []*clustermap.Placement `cbor:"1,keyasint,omitempty"`
 	Servers    []clustermap.Server     `cbor:"2,keyasint,omitempty"`
-	// IsMapPartial is set if the node lacks the volume, and has received no map with volumes since its start.
+	// IsMapPartial is set if the node lacks a volume, and has received no map with volumes since its start.
 	IsMapPartial bool `cbor:"3,keyasint,omitempty"`
 	// Cluster is that of the node, or zero if it has joined none.
 	Cluster clustermap.ClusterID `cbor:"4,keyasint,omitempty"`
-	// KnownVolumes are the candidates of the request that have a placement.
-	KnownVolumes []clustermap.VolumeID `cbor:"5,keyasint,omitempty"`
+	// IsMapComplete is set, for a request with OmitsAddressBook, by a leader that knows every volume.
+	IsMapComplete bool `cbor:"5,keyasint,omitempty"`
 	// IsOutOfSpace is that of the map, if the request selected the writable volumes.
 	IsOutOfSpace bool `cbor:"10,keyasint,omitempty"`
 }
@@ -62,18 +63,22 @@ func (r *LookupRequest) Select(clusterMap *clustermap.Map) *LookupResponse {
 	if r.Writable {
 		return &LookupResponse{Placements: clusterMap.ListWritable(), Servers: clusterMap.ListServers(), IsOutOfSpace: clusterMap.IsOutOfSpace.Load()}
 	}
-	if route := clusterMap.GetRoute(r.Volume); route != nil {
-		if r.AllServers {
-			route.Servers = clusterMap.ListServers()
+	response, volumes := new(LookupResponse), append([]clustermap.VolumeID{r.Volume}, r.OtherVolumes...)
+	servers := map[clustermap.ServerID]clustermap.Server{}
+	for _, volume := range volumes {
+		if route := clusterMap.GetRoute(volume); route != nil {
+			response.Placements = append(response.Placements, route.Placement)
+			for _, server := range route.Servers {
+				servers[server.ID] = server
+			}
 		}
-		return &LookupResponse{Placements: []*clustermap.Placement{route.Placement}, Servers: route.Servers}
 	}
-	isMapPartial := clusterMap.Cursor() == clustermap.Cursor{} || clusterMap.CountVolumes() == 0
-	if r.OmitsAddressBook {
-		isUnknown := func(volume clustermap.VolumeID) bool { return clusterMap.GetPlacement(volume) == nil }
-		return &LookupResponse{IsMapPartial: isMapPartial, KnownVolumes: slices.DeleteFunc(slices.Clone(r.Candidates), isUnknown)}
+	lacksVolume := len(response.Placements) < len(volumes)
+	response.IsMapPartial = lacksVolume && (clusterMap.Cursor() == clustermap.Cursor{} || clusterMap.CountVolumes() == 0)
+	if response.Servers = slices.Collect(maps.Values(servers)); r.AllServers || lacksVolume && !r.OmitsAddressBook {
+		response.Servers = clusterMap.ListServers()
 	}
-	return &LookupResponse{Servers: clusterMap.ListServers(), IsMapPartial: isMapPartial}
+	return response
 }
 
 // AddressExchange carries address book entries. The reply holds the whole address book if the

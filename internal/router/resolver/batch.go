@@ -1,0 +1,60 @@
+package resolver
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A batch with an unresolved query delays the next one by up to retryInterval, or by delayPerAnswer for each of its
+	// answers if that is more. The limit of bootstrapTimeout leaves the next one half of a read's 2 seconds.
+	delayPerAnswer = 3 * time.Millisecond
+	// maxBatchSize keeps a lookup below the size limit of a client's request.
+	maxBatchSize = 2048
+)
+
+// queryQueue collects the route queries of a process into batches, which share one search. The rate of lookups
+// is thus bounded however many queries fail, and each query still reaches every server.
+type queryQueue struct {
+	mutex     sync.Mutex
+	queries   []*routeQuery
+	isRunning bool
+}
+
+// takeQueries empties the queue. If it was empty, the caller must stop running it.
+func (q *queryQueue) takeQueries() (queries []*routeQuery) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queries, q.queries, q.isRunning = q.queries, nil, len(q.queries) > 0
+	return queries
+}
+
+// runInBatch returns the result of query from a search that starts after the call.
+func (s *sharedState) runInBatch(queue *queryQueue, query *routeQuery) error {
+	queue.mutex.Lock()
+	if queue.queries = append(queue.queries, query); !queue.isRunning {
+		queue.isRunning = true
+		go s.runBatches(queue)
+	}
+	queue.mutex.Unlock()
+	return <-query.result
+}
+
+// runBatches does not wait for the end of a slow search, which would add its timeouts to those of the next.
+func (s *sharedState) runBatches(queue *queryQueue) {
+	for queries := queue.takeQueries(); len(queries) > 0; queries = queue.takeQueries() {
+		var current *routeSearch
+		for batch := range slices.Chunk(queries, maxBatchSize) {
+			current = s.startRouteSearch(batch, true)
+		}
+		// Without jitter, all servers would answer the requests of a flood in the same instants.
+		delay := retryInterval - rand.N(retryInterval/2)
+		select {
+		case <-current.resolved:
+		case <-time.After(delay):
+			time.Sleep(min(time.Duration(current.answerCount.Load())*delayPerAnswer, bootstrapTimeout) - delay)
+		}
+	}
+}
