@@ -47,7 +47,7 @@ func (m *Member) observePoll(p *peer, request *protocol.SyncRequest, isEqual boo
 	if mayLackVolumes || p.isFailing {
 		m.actions.PollPeers = append(m.actions.PollPeers, p.id)
 	}
-	p.isFailing = false
+	m.markAnswering(p)
 	for index := range request.Queries {
 		query := &request.Queries[index]
 		if query.IsAwaited {

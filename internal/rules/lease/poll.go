@@ -181,7 +181,8 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 		return
 	}
 	p := poll.peer
-	p.isPolling, p.isFailing = false, false
+	p.isPolling = false
+	m.markAnswering(p)
 	defer m.continueSyncs(now)
 	received := grant{sequence: poll.sequence, expiry: poll.startTime + grantLifetime, wallTime: response.WallTime}
 	poll.received = received

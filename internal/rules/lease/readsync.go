@@ -1,6 +1,10 @@
 package lease
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
 
 // readSyncs runs the syncs of waiting reads in rounds. The reads that arrive during one round share the polls
 // of the next, so the polls per read fall as the load rises.
@@ -29,12 +33,36 @@ func (m *Member) continueSyncs(now Instant) {
 		return
 	}
 	for _, v := range syncs.queued {
-		if v.hasWaitingReads() {
+		switch {
+		case !v.hasWaitingReads():
+		case v.countAnsweringSlots() < clustermap.QuorumSize:
+			m.deferSync(v, now)
+		default:
 			m.queryQuorum(v, now)
 			syncs.running = Read{volume: v, sequence: v.awaitedSequence, arrivalTime: now}
 		}
 	}
 	syncs.queued = syncs.queued[:0]
+}
+
+// deferSync leaves the sync of v to markAnswering, because no quorum is possible until a failing peer replies.
+// The other peers are only asked for a newer epoch.
+func (m *Member) deferSync(v *volume, now Instant) {
+	for _, l := range v.links {
+		l.isSpare = true
+		m.deferEpochQuery(l, now)
+	}
+	m.querySpares(v)
+}
+
+// markAnswering records a reply or a poll of p.
+func (m *Member) markAnswering(p *peer) {
+	if p.isFailing {
+		p.isFailing = false
+		for _, l := range p.links {
+			m.querySpares(l.volume)
+		}
+	}
 }
 
 // quorumPreferences selects the peers of a sync, the cheapest first: a poll that is due anyway costs nothing,
@@ -80,8 +108,9 @@ func (m *Member) querySpares(v *volume) {
 	if !v.hasWaitingReads() {
 		return
 	}
+	canReachQuorum := v.countAnsweringSlots() >= clustermap.QuorumSize
 	for _, l := range v.links {
-		if l.isSpare {
+		if l.isSpare && (canReachQuorum || l.peer.isFailing) {
 			l.isSpare = false
 			m.requestQuery(l)
 		}

@@ -166,10 +166,13 @@ func (v *volume) selectSlots(includesSelf bool, matches func(*link) bool) (slots
 	return slots
 }
 
-// hasSpareMembers reports whether a quorum of the members that answer polls remains without two slow ones.
-func (v *volume) hasSpareMembers() bool {
-	return v.selectSlots(true, func(l *link) bool { return !l.peer.isFailing }).countSlots() >= clustermap.QuorumSize+2
+// countAnsweringSlots counts the server's own slot, and those whose last poll has not failed.
+func (v *volume) countAnsweringSlots() int {
+	return v.selectSlots(true, func(l *link) bool { return !l.peer.isFailing }).countSlots()
 }
+
+// hasSpareMembers reports whether a quorum of the members that answer polls remains without two slow ones.
+func (v *volume) hasSpareMembers() bool { return v.countAnsweringSlots() >= clustermap.QuorumSize+2 }
 
 func (m *Member) updateCatchUp(v *volume) {
 	if v.isCaughtUp || m.pendingFence != 0 {
