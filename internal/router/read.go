@@ -137,7 +137,7 @@ func (o readOperation) runAttempt(ctx context.Context, started *readAttempt, rou
 		}
 	case directTarget:
 	}
-	record, err := o.requestRecord(ctx, started, request)
+	record, err := o.requestRecord(ctx, started, request, route.view)
 	if err == nil {
 		size, meanSize := int64(len(record.Bytes)), o.meanSize.Load()
 		if result.photo, err = o.verifyRecord(record); err == nil && !o.isHeaderOnly {
@@ -150,7 +150,7 @@ func (o readOperation) runAttempt(ctx context.Context, started *readAttempt, rou
 	return result, err
 }
 
-func (o readOperation) requestRecord(ctx context.Context, started *readAttempt, request *protocol.ReadRequest) (*buffer.Buffer, error) {
+func (o readOperation) requestRecord(ctx context.Context, started *readAttempt, request *protocol.ReadRequest, view resolver.View) (*buffer.Buffer, error) {
 	if started.Address == "" {
 		// A server's own clock cannot show that the server was frozen.
 		request.SenderTime = o.senderTime
@@ -159,7 +159,8 @@ func (o readOperation) requestRecord(ctx context.Context, started *readAttempt, 
 	request.SenderTime = o.selectSenderTime(time.Now())
 	o.requestCount.Add(1)
 	method, peer := protocol.Read, started.Key.peer
-	method.IsPrompt = !request.Reconstruct
+	// A member without a quorum waits for its polls to fail. That is no queue, so it must neither occupy nor shrink the congestion window.
+	method.IsPrompt = !request.Reconstruct && (!o.progress.isStalled() || o.canReachQuorum(view))
 	response, record, err := method.CallWithBody(ctx, o.config.Transport, peer, request, transport.Body{ReplyTransfer: &started.Transfer})
 	if err != nil {
 		return nil, err

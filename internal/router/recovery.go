@@ -51,6 +51,8 @@ type recovery struct {
 	// refreshTime is the earliest start of the next refresh.
 	refreshTime             time.Time
 	hasNewRoute, lacksLease bool
+	// hasCoordinatorError is set once a coordinator has tried the read and failed.
+	hasCoordinatorError bool
 	// declinedCount is the number of attempts that a coordinator has declined without trying.
 	declinedCount int
 	// failure is the most relevant error of an attempt, and refreshErr that of the latest refresh.
@@ -109,8 +111,12 @@ func (r *recovery) run() (*Photo, error) {
 // advanceRead starts the attempts and the refresh that are due. It returns false when the read has failed.
 func (r *recovery) advanceRead() bool {
 	view := r.Routes().GetView(r.id.Volume)
-	r.addSources(view, view)
-	options := r.listOptions()
+	var options []readOption
+	// Once a coordinator has confirmed what the peer table shows, only a new route or a returning member can help.
+	if !r.hasCoordinatorError || r.canReachQuorum(view) {
+		r.addSources(view, view)
+		options = r.listOptions()
+	}
 	decision := r.Advance(attempt.Demand[target]{Count: 1, Options: slices.Values(options)})
 	now := time.Now()
 	r.yieldSlot(decision.IsBlocked)
@@ -130,6 +136,12 @@ func (r *recovery) advanceRead() bool {
 		r.WakeBy(r.refreshTime)
 	}
 	return true
+}
+
+// canReachQuorum reports whether enough holders of view for a lease or a reconstruction are not silent.
+func (s *sharedState) canReachQuorum(view resolver.View) bool {
+	isSilent := func(member transport.Peer) bool { return s.planner.Peers.IsSilent(member.Address) }
+	return len(slices.DeleteFunc(view.ListMembers(), isSilent)) >= clustermap.QuorumSize
 }
 
 func (r *recovery) addSources(current, other resolver.View) {
@@ -188,6 +200,7 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 	if result.Key.kind == coordinatorTarget && (errors.Is(result.Err, errcode.Busy) || result.IsHedge && outcome == attempt.Refused) {
 		r.declinedCount++
 	}
+	r.hasCoordinatorError = r.hasCoordinatorError || result.Key.kind == coordinatorTarget && outcome == attempt.Failed
 	r.lacksLease = r.lacksLease || errors.Is(result.Err, errcode.NoLease)
 	// Only an overload explains a read better than an earlier error does, or than a later overload.
 	if r.failure == nil || outcome != attempt.Misrouted && (r.WasRefused() == (outcome == attempt.Refused)) {

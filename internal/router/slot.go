@@ -18,6 +18,11 @@ type volumeProgress struct {
 	answerTime, stallTime atomic.Int64
 }
 
+// isStalled reports whether a read has yielded since the last answer. It is false if p is nil.
+func (p *volumeProgress) isStalled() bool {
+	return p != nil && p.stallTime.Load() > p.answerTime.Load()
+}
+
 func (s *sharedState) getProgress(volume clustermap.VolumeID) *volumeProgress {
 	value, found := s.volumeProgress.Load(volume)
 	if !found {
@@ -47,7 +52,7 @@ func (r *Reader) executeRead(ctx context.Context, operation readOperation) (*Pho
 		return operation.readPhoto(ctx, view)
 	}
 	operation.progress = r.getProgress(operation.id.Volume)
-	if operation.progress.stallTime.Load() > operation.progress.answerTime.Load() {
+	if operation.progress.isStalled() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		defer cancel()
