@@ -2,6 +2,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,9 +44,9 @@ func (n *Node) GetPeer(id clustermap.ServerID) transport.Peer {
 	return transport.Peer{Address: server.Address, ID: id}
 }
 
-// AttachRoute adds the server's route of volume to err, unless err is nil or an overload, which no route remedies.
+// AttachRoute adds the server's route of volume to an error from which the caller recovers by routing.
 func (n *Node) AttachRoute(volume clustermap.VolumeID, err error) error {
-	if err == nil || errcode.Classify(err) == errcode.Overloaded {
+	if err == nil || errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Overloaded) || errors.Is(err, errcode.Busy) {
 		return err
 	}
 	converted := errcode.Convert(err)

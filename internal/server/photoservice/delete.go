@@ -39,7 +39,7 @@ func (s *Service) handleDeleteBatch(ctx context.Context, _ *transport.Call, requ
 	}
 	errs, err := s.deletePhotos(ctx, ids)
 	if err != nil {
-		return nil, s.attachRoute(ids[0].Volume, err)
+		return nil, s.node.AttachRoute(ids[0].Volume, err)
 	}
 	response := &protocol.DeleteBatchResponse{Errors: make([]*errcode.Error, len(ids))}
 	for index, err := range errs {
@@ -49,7 +49,7 @@ func (s *Service) handleDeleteBatch(ctx context.Context, _ *transport.Call, requ
 	}
 	// The caller corrects its route by the first error that it retries.
 	if index := slices.IndexFunc(errs, func(err error) bool { return err != nil && !errors.Is(err, errcode.NotFound) }); index >= 0 {
-		response.Errors[index] = errcode.Convert(s.attachRoute(ids[0].Volume, errs[index]))
+		response.Errors[index] = errcode.Convert(s.node.AttachRoute(ids[0].Volume, errs[index]))
 	}
 	return response, nil
 }

@@ -91,7 +91,7 @@ func (s *Service) serveRead(ctx context.Context, request *protocol.ReadRequest) 
 	found, err := s.findRecord(ctx, request)
 	s.traffic.recordRead(ctx, request, time.Since(startTime), found.getSize(), err)
 	if err != nil {
-		return record{}, s.attachRoute(request.ID.Volume, err)
+		return record{}, s.node.AttachRoute(request.ID.Volume, err)
 	}
 	return found, nil
 }

@@ -4,7 +4,6 @@ package photoservice
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -104,7 +103,7 @@ func handlePhotoMethod[Response any](
 ) {
 	method.Handle(s.node.Server, func(ctx context.Context, _ *transport.Call, request *protocol.PhotoRequest) (*Response, error) {
 		response, err := handler(ctx, request.ID)
-		return response, s.attachRoute(request.ID.Volume, err)
+		return response, s.node.AttachRoute(request.ID.Volume, err)
 	})
 }
 
@@ -116,16 +115,6 @@ func (s *Service) Reader() *router.Reader { return s.reader }
 func (s *Service) Close() {
 	s.cancel()
 	s.cache.stopExpiry()
-}
-
-// attachRoute adds the server's route of volume to an error from which the caller recovers by routing.
-func (s *Service) attachRoute(volume clustermap.VolumeID, err error) error {
-	if err == nil || errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Overloaded) || errors.Is(err, errcode.Busy) {
-		return err
-	}
-	converted := errcode.Convert(err)
-	converted.Route = s.node.Map.GetRoute(volume)
-	return converted
 }
 
 // getMemberView returns the server's view of volume, or errcode.Moved if the server is not a member.

@@ -12,7 +12,7 @@ import (
 
 func (s *Service) handleReadRange(_ context.Context, call *transport.Call, request *protocol.ReadRangeRequest) (response *protocol.ReadRangeResponse, err error) {
 	response, call.Reply.Section, err = s.findRange(request)
-	return response, s.attachRoute(request.ID.Volume, err)
+	return response, s.node.AttachRoute(request.ID.Volume, err)
 }
 
 // readLocalRange is handleReadRange for the server's own reconstructions, which are already admitted.
