@@ -9,7 +9,7 @@ var bootRules = []rule{
 	{"an established boot keeps its version", "twin-after-a-full-restart", assumeFalse("rules/lease/boot.go", "if «b.isEstablished» {")},
 	{"the members persist the boot of a replica", "twin-after-a-full-restart", assumeFalse("rules/lease/boot.go", "placement.HasReplica(self.ID)")},
 	{"a recovery confirms the boots", "uploads-through-a-twin", assumeFalse("rules/replication/recovery.go", "!r.hasConfirmedBoots")},
-	{"a boot query needs a quorum", "uploads-through-a-twin", assumeTrue("rules/lease/boot.go", "q.slots.isQuorum()")},
+	{"a boot query needs a quorum", "uploads-through-a-twin", assumeTrue("rules/lease/boot.go", "q.slots.IsQuorum()")},
 	{"a replica refuses a superseded peer", "uploads-through-a-twin", assumeFalse("clustermap/map.go", "known.Version > version")},
 	{"an encoder learns the boots of the replicas", "seal-from-a-twin", assumeFalse("rules/lease/boot.go", "GetServer(id); «found»")},
 }

@@ -26,8 +26,8 @@ var leaseRules = []rule{
 	{"a cursor is for one epoch", "six-rejoined-members", assumeTrue("rules/lease/answer.go", "query.Epoch == v.Placement.Epoch")},
 	{"a partial delta is no grant", "", slices.Concat(oneTombstonePerResponse, assumeFalse("rules/lease/poll.go", "delta.IsTruncated"))},
 	{"a dropped journal keeps its placement", "six-dropped-journals", replaceValue("storage/tombstone/contents.go", "State{Placement: s.Placement, Condition: Dropped}", "State{}")},
-	{"a catch-up needs a quorum", "six-old-disks", assumeFalse("rules/lease/volume.go", "!merged.isQuorum()")},
-	{"a damaged journal is not an empty one", "six-damaged-journals", assumeFalse("rules/lease/volume.go", "intact.countSlots() < clustermap.MinIntactJournalCount")},
+	{"a catch-up needs a quorum", "six-old-disks", assumeFalse("rules/lease/volume.go", "!merged.IsQuorum()")},
+	{"a damaged journal is not an empty one", "six-damaged-journals", assumeFalse("rules/lease/volume.go", "intact.CountSlots() < clustermap.MinIntactJournalCount")},
 	{"a delta is a grant only after the catch-up", "six-old-disks", assumeTrue("rules/lease/poll.go", "if «delta.IsCaughtUp» {")},
 	{"equal digests are a grant only after the catch-up", "six-old-disks", assumeFalse("rules/lease/answer.go", "!l.volume.isCaughtUp")},
 	{"a member vouches for a range only after its catch-up", "six-old-disks", replaceValue("rules/lease/member.go", "s.IsCaughtUp", "s.Placement != nil && s.Placement.HasMember(self)")},
@@ -49,7 +49,7 @@ var olderEpochRules = []rule{
 }
 
 var deleteRules = []rule{
-	{"a delete needs a quorum", "repairs-without-a-quorum", replaceValue("rules/lease/deletion.go", "!round.repeatedSlots.isQuorum()", "round.repeatedSlots == 0")},
+	{"a delete needs a quorum", "repairs-without-a-quorum", replaceValue("rules/lease/deletion.go", "!round.repeatedSlots.IsQuorum()", "round.repeatedSlots == 0")},
 	{"a delete has a second round", "delayed-first-round", assumeTrue("rules/lease/deletion.go", "found && bootID == response.BootID")},
 	{"the second round checks the boot IDs", "rollbacks-between-rounds", assumeTrue("rules/lease/deletion.go", "bootID == response.BootID")},
 	{"a delete joins no batch that has started", "deletes-behind-a-started-batch", assumeFalse("rules/lease/deletequeue.go", "batch == nil || «batch.deletion != nil»")},

@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // registrationQuietPeriod is the time without a new server after which a new cluster counts as complete.
@@ -29,7 +30,6 @@ type startup struct {
 	isClusterReplaced bool
 	// hasInventories is set once every server has reported or timed out.
 	hasInventories bool
-	isSettled      bool
 	// hasKnownAllVolumes needs no mutex.
 	hasKnownAllVolumes atomic.Bool
 }
@@ -126,13 +126,13 @@ func (s *Scheduler) handleReportChange(id clustermap.VolumeID) {
 
 // updateSettled reports whether every volume has been planned with the newest placement of any live server.
 func (s *Scheduler) updateSettled(isTick bool) bool {
-	if s.startup.isSettled || !isTick && len(s.dirtyVolumes) > 0 {
-		return s.startup.isSettled
+	if s.IsSettled() || !isTick && len(s.dirtyVolumes) > 0 {
+		return s.IsSettled()
 	}
 	if !s.hasPendingAdoption() {
 		s.markSettled()
 	}
-	return s.startup.isSettled
+	return s.IsSettled()
 }
 
 func (s *Scheduler) hasPendingAdoption() bool {
@@ -164,7 +164,7 @@ func (s *Scheduler) checkVolumesAreKnown(needsReports bool) error {
 func (s *Scheduler) KnowsAllVolumes() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.startup.isSettled && s.checkVolumesAreKnown(true) == nil && !s.hasPendingAdoption()
+	return s.IsSettled() && s.checkVolumesAreKnown(true) == nil && !s.hasPendingAdoption()
 }
 
 // HasKnownAllVolumes reports whether KnowsAllVolumes has ever been true for it. From then on it takes constant time.
@@ -176,18 +176,13 @@ func (s *Scheduler) HasKnownAllVolumes() bool {
 }
 
 func (s *Scheduler) markSettled() {
-	if !s.startup.isSettled {
-		s.startup.isSettled = true
+	if !s.IsSettled() {
 		close(s.settled)
 	}
 }
 
 // IsSettled reports whether the leader has merged the servers' reports.
-func (s *Scheduler) IsSettled() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.startup.isSettled
-}
+func (s *Scheduler) IsSettled() bool { return wait.IsClosed(s.settled) }
 
 // WaitUntilSettled returns once the leader's view is fit to answer from.
 func (s *Scheduler) WaitUntilSettled(ctx context.Context) error {

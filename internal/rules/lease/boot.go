@@ -91,7 +91,7 @@ type BootQuery struct {
 
 	boot      *Boot
 	placement *clustermap.Placement
-	slots     slotSet
+	slots     clustermap.SlotSet
 }
 
 // StartQuery returns a query that also makes the members persist b, if it is a replica of placement.
@@ -102,7 +102,7 @@ func (b *Boot) StartQuery(placement *clustermap.Placement) *BootQuery {
 		query.Request.Claim = &self
 	}
 	if slot, isMember := placement.FindSlot(self.ID); isMember {
-		query.slots.addSlot(slot)
+		query.slots.AddSlot(slot)
 	}
 	return query
 }
@@ -111,8 +111,8 @@ func (b *Boot) StartQuery(placement *clustermap.Placement) *BootQuery {
 func (q *BootQuery) HandleReply(server clustermap.ServerID, response *protocol.BootResponse) (isComplete bool) {
 	q.boot.addressBook.MergeServers(response.Replicas...)
 	slot, _ := q.placement.FindSlot(server)
-	q.slots.addSlot(slot)
-	return q.slots.isQuorum()
+	q.slots.AddSlot(slot)
+	return q.slots.IsQuorum()
 }
 
 // AnswerQuery answers a BootQuery, after the caller has merged and persisted its claim.

@@ -53,7 +53,7 @@ type Round struct {
 	// earlier holds the confirmations received before startTime, and replies those of this round.
 	earlier, replies       confirmations
 	pollers                map[clustermap.ServerID]*protocol.Pollers
-	repeatedSlots          slotSet
+	repeatedSlots          clustermap.SlotSet
 	haveOlderLeasesExpired bool
 }
 
@@ -112,9 +112,9 @@ func (d *Deletion) HandleReply(round *Round, server clustermap.ServerID, respons
 	round.haveOlderLeasesExpired = round.haveOlderLeasesExpired || response.HaveOlderLeasesExpired
 	if bootID, found := round.earlier[server]; found && bootID == response.BootID {
 		slot, _ := d.placement.FindSlot(server)
-		round.repeatedSlots.addSlot(slot)
+		round.repeatedSlots.AddSlot(slot)
 	}
-	if !round.repeatedSlots.isQuorum() {
+	if !round.repeatedSlots.IsQuorum() {
 		return
 	}
 	if d.quorumRound == nil {
@@ -126,13 +126,10 @@ func (d *Deletion) HandleReply(round *Round, server clustermap.ServerID, respons
 }
 
 func (c confirmations) hasQuorum(placement *clustermap.Placement) bool {
-	var slots slotSet
-	for slot, server := range placement.Holders() {
-		if _, found := c[server]; found {
-			slots.addSlot(slot)
-		}
-	}
-	return slots.isQuorum()
+	return placement.SelectSlots(func(_ int, server clustermap.ServerID) bool {
+		_, found := c[server]
+		return found
+	}).IsQuorum()
 }
 
 func (c confirmations) hasEveryHolder(placement *clustermap.Placement) bool {

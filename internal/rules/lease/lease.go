@@ -5,10 +5,7 @@
 package lease
 
 import (
-	"math/bits"
 	"time"
-
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 )
 
 const (
@@ -29,12 +26,3 @@ const (
 
 // Instant is a reading of one process's monotonic clock. It is never negative.
 type Instant = time.Duration
-
-// slotSet has bit i set if it holds slot i. The two holders of a moving slot count once.
-type slotSet uint16
-
-func (s *slotSet) addSlot(slot int) { *s |= 1 << slot }
-
-func (s slotSet) countSlots() int { return bits.OnesCount16(uint16(s)) }
-
-func (s slotSet) isQuorum() bool { return s.countSlots() >= clustermap.QuorumSize }

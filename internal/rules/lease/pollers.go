@@ -36,13 +36,10 @@ func (v *volume) listPollers(now Instant) *protocol.Pollers {
 // excludesOtherBoots reports whether a quorum has lately given no grant to another process of a server that
 // confirmed r. The other members are too few to give a lease.
 func (r *Round) excludesOtherBoots() bool {
-	var slots slotSet
-	for slot, server := range r.Placement.Holders() {
-		if pollers := r.pollers[server]; pollers != nil && r.replies.agreesWith(pollers.BootIDs) {
-			slots.addSlot(slot)
-		}
-	}
-	return slots.isQuorum()
+	return r.Placement.SelectSlots(func(_ int, server clustermap.ServerID) bool {
+		pollers := r.pollers[server]
+		return pollers != nil && r.replies.agreesWith(pollers.BootIDs)
+	}).IsQuorum()
 }
 
 func (c confirmations) agreesWith(bootIDs map[clustermap.ServerID]clustermap.BootID) bool {

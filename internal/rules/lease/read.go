@@ -62,7 +62,7 @@ func (m *Member) CheckRead(read Read) Verdict {
 		return NotMember
 	case v.isCaughtUp && v.syncedSequence >= read.sequence:
 		return Allowed
-	case !v.selectSlots(true, canReply).isQuorum():
+	case !v.selectSlots(true, canReply).IsQuorum():
 		return NoQuorum
 	}
 	return Waiting

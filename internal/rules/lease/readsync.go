@@ -75,21 +75,21 @@ var quorumPreferences = [...]func(*peer) bool{
 
 // queryQuorum queries just enough responsive peers for a quorum, or all peers if there are too few.
 func (m *Member) queryQuorum(v *volume, now Instant) {
-	var slots slotSet
-	slots.addSlot(v.slot)
+	var slots clustermap.SlotSet
+	slots.AddSlot(v.slot)
 	for _, l := range v.links {
 		l.isSpare = true
 	}
 	for _, isPreferred := range quorumPreferences {
 		for _, l := range v.links {
-			if l.isSpare && !slots.isQuorum() && l.isPeerCaughtUp && l.peer.isResponsive(now) && isPreferred(l.peer) {
+			if l.isSpare && !slots.IsQuorum() && l.isPeerCaughtUp && l.peer.isResponsive(now) && isPreferred(l.peer) {
 				l.isSpare, l.peer.hasReadQuery = false, true
-				slots.addSlot(l.slot)
+				slots.AddSlot(l.slot)
 				m.requestQuery(l)
 			}
 		}
 	}
-	if !slots.isQuorum() {
+	if !slots.IsQuorum() {
 		m.querySpares(v)
 	}
 }

@@ -154,13 +154,13 @@ func (l *link) recordOlderEpochGrant(delta *protocol.JournalDelta, received gran
 }
 
 // selectSlots returns the slots of the links that match, and the server's own if includesSelf.
-func (v *volume) selectSlots(includesSelf bool, matches func(*link) bool) (slots slotSet) {
+func (v *volume) selectSlots(includesSelf bool, matches func(*link) bool) (slots clustermap.SlotSet) {
 	if includesSelf {
-		slots.addSlot(v.slot)
+		slots.AddSlot(v.slot)
 	}
 	for _, l := range v.links {
 		if matches(l) {
-			slots.addSlot(l.slot)
+			slots.AddSlot(l.slot)
 		}
 	}
 	return slots
@@ -168,7 +168,7 @@ func (v *volume) selectSlots(includesSelf bool, matches func(*link) bool) (slots
 
 // countAnsweringSlots counts the server's own slot, and those whose last poll has not failed.
 func (v *volume) countAnsweringSlots() int {
-	return v.selectSlots(true, func(l *link) bool { return !l.peer.isFailing }).countSlots()
+	return v.selectSlots(true, func(l *link) bool { return !l.peer.isFailing }).CountSlots()
 }
 
 // hasSpareMembers reports whether a quorum of the members that answer polls remains without two slow ones.
@@ -180,7 +180,7 @@ func (m *Member) updateCatchUp(v *volume) {
 	}
 	merged := v.selectSlots(true, func(l *link) bool { return l.isMerged })
 	intact := v.selectSlots(v.Condition == tombstone.Intact, func(l *link) bool { return l.isIntact })
-	if !merged.isQuorum() || intact.countSlots() < clustermap.MinIntactJournalCount {
+	if !merged.IsQuorum() || intact.CountSlots() < clustermap.MinIntactJournalCount {
 		return
 	}
 	m.boot.establish()
