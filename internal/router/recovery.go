@@ -19,6 +19,8 @@ import (
 const (
 	// readRetryWindow is the time from its arrival, or from its first new route, in which a read is retried. It is the promised bound.
 	readRetryWindow = 2 * time.Second
+	// retryInterval separates the refreshes of a read, and the trials of a volume.
+	retryInterval = attempt.StallTimeout / 2
 	// defaultReadTimeout applies if the context has no deadline. Only a responsive server is waited for that long.
 	defaultReadTimeout = time.Minute
 )
@@ -53,6 +55,8 @@ type recovery struct {
 	hasNewRoute, lacksLease bool
 	// hasCoordinatorError is set once a coordinator has tried the read and failed.
 	hasCoordinatorError bool
+	// isTrial is set if the read tries a stalled volume on behalf of the others.
+	isTrial bool
 	// declinedCount is the number of attempts that a coordinator has declined without trying.
 	declinedCount int
 	// failure is the most relevant error of an attempt, and refreshErr that of the latest refresh.
@@ -112,13 +116,16 @@ func (r *recovery) run() (*Photo, error) {
 func (r *recovery) advanceRead() bool {
 	view := r.Routes().GetView(r.id.Volume)
 	var options []readOption
-	// Once a coordinator has confirmed what the peer table shows, only a new route or a returning member can help.
-	if !r.hasCoordinatorError || r.canReachQuorum(view) {
+	shouldAttempt := r.shouldAttempt(view)
+	if shouldAttempt {
 		r.addSources(view, view)
 		options = r.listOptions()
 	}
 	decision := r.Advance(attempt.Demand[target]{Count: 1, Options: slices.Values(options)})
 	now := time.Now()
+	if !shouldAttempt && !r.hasCoordinatorError {
+		r.WakeBy(now.Add(retryInterval))
+	}
 	r.yieldSlot(decision.IsBlocked)
 	if !decision.IsBlocked {
 		return true
@@ -130,12 +137,27 @@ func (r *recovery) advanceRead() bool {
 	r.WakeBy(r.Deadline.Add(time.Nanosecond))
 	// Members that agree with the cache do not make a refresh unnecessary: they may all be former members with old maps.
 	if r.refresh == nil && !r.WasRefused() && !now.Before(r.refreshTime) {
-		r.refresh, r.refreshTime = r.resolver.StartRefresh(r.id.Volume, view.Placement), now.Add(attempt.StallTimeout/2)
+		r.refresh, r.refreshTime = r.resolver.StartRefresh(r.id.Volume, view.Placement), now.Add(retryInterval)
 	}
 	if r.refresh == nil && now.Before(r.refreshTime) {
 		r.WakeBy(r.refreshTime)
 	}
 	return true
+}
+
+// shouldAttempt is false while only a new route or a returning member can help. Members that are silent here may
+// still reach each other, so a few reads of the volume try until a coordinator fails.
+func (r *recovery) shouldAttempt(view resolver.View) bool {
+	switch {
+	case r.canReachQuorum(view):
+		return true
+	case r.hasCoordinatorError:
+		return false
+	case !r.progress.isStalled():
+		return true
+	}
+	r.isTrial = r.isTrial || r.progress.startTrial(time.Since(r.creationTime))
+	return r.isTrial
 }
 
 // canReachQuorum reports whether enough holders of view for a lease or a reconstruction are not silent.

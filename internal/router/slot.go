@@ -16,11 +16,18 @@ import (
 type volumeProgress struct {
 	// answerTime is the end of the last read that got an answer, and stallTime the start of the last one that yielded.
 	answerTime, stallTime atomic.Int64
+	nextTrialTime         atomic.Int64
 }
 
 // isStalled reports whether a read has yielded since the last answer. It is false if p is nil.
 func (p *volumeProgress) isStalled() bool {
 	return p != nil && p.stallTime.Load() > p.answerTime.Load()
+}
+
+// startTrial returns true at most once per retryInterval.
+func (p *volumeProgress) startTrial(now time.Duration) bool {
+	next := p.nextTrialTime.Load()
+	return int64(now) >= next && p.nextTrialTime.CompareAndSwap(next, int64(now+retryInterval))
 }
 
 func (s *sharedState) getProgress(volume clustermap.VolumeID) *volumeProgress {

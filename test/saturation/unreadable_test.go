@@ -63,3 +63,16 @@ func TestReadsOfUnreadableVolumesStopRequestingAndDelayNoOtherRead(t *testing.T)
 		})
 	}
 }
+
+func TestReadsSendFewRequestsWhileAllServersAreSilentAndResumeWithThem(t *testing.T) {
+	runConfiguredSimulation(t, clustermap.ShardCount, photoservice.Config{}, func(t *testing.T, c *cluster) {
+		c.readers, c.photos = c.readers[:1], c.volumes[1].photos
+		c.network.SetPartition(func(sender, _ string) bool { return sender == "reader0" })
+		c.runOpenLoop(5, time.Second)
+		initialCount := c.readers[0].GetCounters().RequestCount
+		blocked := c.runOpenLoop(5, time.Second)
+		require.Less(t, int(c.readers[0].GetCounters().RequestCount-initialCount), 20, "about 70 reads have started")
+		c.network.SetPartition(nil)
+		require.Zero(t, blocked.waitForResult().missedCount)
+	})
+}
