@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -27,15 +28,17 @@ const (
 	maxSizeReadCount = 4
 )
 
-var errIncompleteListing = errors.New("no member has a complete index or a caught-up log, so photos may be missing")
+var errIncompleteListing = errors.New("no member has a complete index or a caught-up log, so photos may be missing; " +
+	"once the volume is sealed and the loss is final, 'bellstore acknowledge' lets a listing succeed while a master leads")
 
 // volumeListing is one call of ListPhotos.
 type volumeListing struct {
 	*Reader
 	volume clustermap.VolumeID
-	// acceptsIncomplete is set once a retry window has passed without a complete page.
-	acceptsIncomplete bool
-	mayLackPhotos     bool
+	// acknowledgedGeneration is the incomplete index whose loss an operator has acknowledged, or zero.
+	acknowledgedGeneration clustermap.Generation
+	// mayLackPhotos is set once a retry window has passed without a complete page.
+	mayLackPhotos bool
 }
 
 // ListPhotos yields the photos of volume in the order of photoid.Compare. That order holds in every log and
@@ -83,13 +86,13 @@ func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*proto
 		isLate := time.Now().After(deadline)
 		page, failure := l.askMembers(ctx, view, start)
 		switch {
-		case page != nil && page.IsComplete:
+		case page != nil && (l.isComplete(page) || isVolumeEmpty(page)):
 			return page, nil
-		case page != nil && (isLate || l.acceptsIncomplete):
-			// A quorum has the upload mark before any acknowledgement, and the leases without it have expired in the
-			// retry window. So a volume that lacks it is empty, whatever has happened to its logs.
-			l.acceptsIncomplete, l.mayLackPhotos = true, l.mayLackPhotos || page.HasUploadMark || len(page.Photos) > 0
+		case page != nil && (isLate || l.mayLackPhotos):
+			l.mayLackPhotos = true
 			return page, nil
+		case page != nil && l.refreshAcknowledgement(ctx):
+			continue
 		case isFinal(failure):
 			return nil, failure
 		}
@@ -99,6 +102,30 @@ func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*proto
 			return nil, cmp.Or(failure, refreshErr, errNoMember)
 		}
 	}
+}
+
+// isComplete reports whether page lacks no photo, except those whose loss is acknowledged.
+func (l *volumeListing) isComplete(page *protocol.ListPhotosResponse) bool {
+	return page.IsComplete || page.IndexGeneration != 0 && page.IndexGeneration == l.acknowledgedGeneration
+}
+
+// isVolumeEmpty holds whatever has happened to the logs, because a quorum has the upload mark before any acknowledgement.
+// It needs the longest page of all members: earlier versions stored the mark after their first reply.
+func isVolumeEmpty(longest *protocol.ListPhotosResponse) bool {
+	return !longest.HasUploadMark && len(longest.Photos) == 0
+}
+
+// refreshAcknowledgement reports whether the leader has named another acknowledgedGeneration.
+func (l *volumeListing) refreshAcknowledgement(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, listCallTimeout)
+	defer cancel()
+	request := &protocol.StatusRequest{MaxVolumeCount: 1, Volumes: protocol.VolumeQuery{IDPart: l.volume.String()}}
+	status, err := leaderclient.Call(ctx, leaderclient.New(l.config.Transport, l.config.Bootstrap()), protocol.GetStatus, request)
+	if err != nil || len(status.Volumes) == 0 || status.Volumes[0].AcknowledgedGeneration == l.acknowledgedGeneration {
+		return false
+	}
+	l.acknowledgedGeneration = status.Volumes[0].AcknowledgedGeneration
+	return true
 }
 
 // refreshRoute also finds the retirement of a fenced volume, for which the resolver starts no search.
@@ -116,9 +143,12 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 	peers := view.AppendCoordinators(view.AppendSources(nil, start.Key), start.Key)
 	isSilent := func(peer transport.Peer) bool { return l.planner.Peers.IsSilent(peer.Address) }
 	for _, peer := range append(slices.DeleteFunc(slices.Clone(peers), isSilent), slices.DeleteFunc(peers, func(peer transport.Peer) bool { return !isSilent(peer) })...) {
+		if longest != nil && isVolumeEmpty(longest) && isSilent(peer) {
+			continue
+		}
 		page, err := callForListing(ctx, l.config.Transport, protocol.ListPhotos, peer, &protocol.ListPhotosRequest{Start: start, SenderTime: time.Now().UnixNano()})
 		switch {
-		case err == nil && page.IsComplete:
+		case err == nil && l.isComplete(page):
 			return page, nil
 		case err == nil && (longest == nil || len(page.Photos) > len(longest.Photos)):
 			longest = page

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"os"
@@ -8,12 +9,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -131,7 +134,7 @@ func TestListNeedsALease(t *testing.T) {
 	require.Empty(t, output)
 }
 
-func TestListFailsForAMarkedLogAndAnIncompleteIndex(t *testing.T) {
+func TestListFailsForAMarkedLogAndAnIncompleteIndexUntilItIsAcknowledged(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, localcluster.Config{MasterCount: 1})
 	photos := cluster.UploadPhotos(1)
@@ -155,6 +158,54 @@ func TestListFailsForAMarkedLogAndAnIncompleteIndex(t *testing.T) {
 	cluster.RestartNodes(cluster.Masters()...)
 	cluster.RunCommand("seal", volume, "--wait")
 	requireFailure()
+
+	cluster.RunCommand("acknowledge", volume, "--wait")
+	requireListing(cluster, photos, volume)
+	// The acknowledgement covers the next generation too.
+	cluster.RunCommand("compact", volume, "--wait")
+	directory := t.TempDir()
+	require.NoError(t, runDocumentedScript(cluster, directory, "Back up"))
+	require.Equal(t, string(photos[0].Content), readFile(t, directory, "photos", photos[0].ID.String()))
+}
+
+// findEmptyVolume returns a writable volume of a cluster without uploads.
+func findEmptyVolume(cluster *harness.Cluster, connections *transport.Client) protocol.VolumeStatus {
+	status, err := protocol.GetStatus.Call(cluster.T.Context(), connections, transport.Peer{Address: cluster.Masters()[0].Address}, &protocol.StatusRequest{MaxVolumeCount: 1})
+	require.NoError(cluster.T, err)
+	return status.Volumes[0]
+}
+
+func TestEmptyVolumeWithoutReplicasIsListedInOnePass(t *testing.T) {
+	t.Parallel()
+	cluster, connections := harness.Start(t, localcluster.Config{MasterCount: 1}), transport.NewClient(transport.ClientConfig{})
+	defer connections.Close()
+	volume := findEmptyVolume(cluster, connections)
+	var replicas, others []*localcluster.Node
+	for _, member := range volume.Members {
+		if node := cluster.FindServer(member.String()); slices.Contains(volume.Replicas, member) {
+			replicas = append(replicas, node)
+		} else {
+			others = append(others, node)
+		}
+	}
+	fetchPage := func() error {
+		request := &protocol.ListPhotosRequest{Start: photoid.ID{Volume: volume.Volume}, SenderTime: time.Now().UnixNano()}
+		_, err := protocol.ListPhotos.Call(t.Context(), connections, transport.Peer{Address: others[0].Address}, request)
+		return err
+	}
+	cluster.WaitUntil(fetchPage)
+	cluster.Apply(cluster.Kill, append(cluster.Masters(), replicas...)...)
+	// This timeout ends before the listing's retry window.
+	ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
+	defer cancel()
+	for entry, err := range cluster.Client.List(ctx, volume.Volume.String()) {
+		require.Fail(t, "expected no entry and no error", "%v, %v", entry, err)
+	}
+
+	// A lease does not prove that the volume is still empty.
+	cluster.WaitUntil(fetchPage)
+	cluster.Apply(cluster.Kill, others[1:3]...)
+	require.ErrorIs(t, fetchPage(), errcode.NoLease)
 }
 
 func TestListFileResumesAfterAFailureAndAKill(t *testing.T) {

@@ -28,8 +28,10 @@ type ListPhotosResponse struct {
 	Next *photoid.ID `cbor:"2,keyasint,omitempty"`
 	// IsComplete is set if the page is from a complete index or a caught-up log.
 	IsComplete bool `cbor:"3,keyasint,omitempty"`
-	// HasUploadMark is set if the volume is known to have acknowledged an upload.
+	// HasUploadMark is clear only if the volume had acknowledged no upload when the request arrived.
 	HasUploadMark bool `cbor:"4,keyasint,omitempty"`
+	// IndexGeneration is zero unless the page is from an index.
+	IndexGeneration clustermap.Generation `cbor:"5,keyasint,omitempty"`
 }
 
 // ListedPhoto describes one photo.

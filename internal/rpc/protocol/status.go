@@ -171,6 +171,8 @@ type VolumeStatus struct {
 	IsIncomplete bool `json:"incomplete,omitempty"`
 	// MayLackPhotos is set, whatever the Health, while a loss of photos is possible and has not been acknowledged.
 	MayLackPhotos bool `json:"may_lack_photos,omitempty"`
+	// AcknowledgedGeneration is the current generation if its index is incomplete and that loss is acknowledged, or else zero.
+	AcknowledgedGeneration clustermap.Generation `json:"acknowledged_generation,omitempty"`
 	// WaitReason is the condition that unfinished work on the volume waits for, or empty.
 	WaitReason string `json:"wait_reason,omitempty"`
 	// Members, in shard order, and Replicas are set only in ClusterStatus.Volumes.

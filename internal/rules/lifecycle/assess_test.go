@@ -42,8 +42,14 @@ func TestDegradedVolumeReportsThatItMayLackPhotos(t *testing.T) {
 	status := f.planAfter(0).Status
 	require.Equal(t, protocol.Degraded, status.Health)
 	require.True(t, status.MayLackPhotos)
+	require.Zero(t, status.AcknowledgedGeneration)
 	f.record.AcknowledgedGeneration = f.record.Placement.Generation
-	require.False(t, f.planAfter(0).Status.MayLackPhotos)
+	status = f.planAfter(0).Status
+	require.False(t, status.MayLackPhotos)
+	require.Equal(t, f.record.Placement.Generation, status.AcknowledgedGeneration)
+
+	f.reports[0].Shards[0].RetainedGenerations = []clustermap.Generation{f.record.AcknowledgedGeneration}
+	require.Zero(t, f.planAfter(0).Status.AcknowledgedGeneration, "a later loss is not acknowledged")
 }
 
 func TestVolumeWithTooFewIntactJournalsIsUnreadable(t *testing.T) {

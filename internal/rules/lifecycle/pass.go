@@ -21,7 +21,8 @@ type pass struct {
 func (p *pass) planVolume() {
 	if p.placement != nil {
 		p.decision.Status = p.getStatus()
-		if status := &p.decision.Status; status.MayLackPhotos && p.isLossAcknowledged() {
+		if status := &p.decision.Status; status.IsIncomplete && p.isLossAcknowledged() {
+			status.AcknowledgedGeneration = p.placement.Generation
 			if status.MayLackPhotos = false; status.Health == protocol.Incomplete {
 				status.Health = protocol.Healthy
 			}

@@ -37,6 +37,8 @@ type Service struct {
 type needleSource struct {
 	ids        []photoid.ID
 	isComplete bool
+	// generation is zero for a log.
+	generation clustermap.Generation
 	// getRecord returns the record of ids[index].
 	getRecord func(index int) (vfs.Section, error)
 }
@@ -53,7 +55,12 @@ func (s *Service) Register() {
 func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
 	volume := request.Start.Volume
 	dropCount := s.Members.CountJournalDrops(volume)
-	if err := s.Members.AcquireLease(ctx, volume, request.SenderTime); err != nil {
+	senderTime := request.SenderTime
+	if !s.Members.HasUploadMark(volume) {
+		// An upload does not wait for the leases that lack the mark, so only a new sync proves its absence.
+		senderTime = 0
+	}
+	if err := s.Members.AcquireLease(ctx, volume, senderTime); err != nil {
 		return nil, err
 	}
 	isGarbage, _ := s.Members.SnapshotTombstones(volume)
@@ -68,7 +75,7 @@ func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequ
 	}
 	defer slot.Release()
 	source := s.selectSource(request.Start, placement.Generation)
-	response.IsComplete = source.isComplete
+	response.IsComplete, response.IndexGeneration = source.isComplete, source.generation
 	startTime := time.Now()
 	for index, id := range source.ids {
 		if index == maxPageLength || index > 0 && time.Since(startTime) > maxPageDuration {
@@ -88,10 +95,10 @@ func (s *Service) selectSource(start photoid.ID, generation clustermap.Generatio
 	entries, isIndexComplete, indexErr := s.Shards.ListEntriesFrom(start, generation, maxPageLength+1)
 	if !isIndexComplete {
 		if ids, isComplete := s.Replicas.ListIDsFrom(start, maxPageLength+1); isComplete || indexErr != nil {
-			return needleSource{ids, isComplete, func(index int) (vfs.Section, error) { return s.Replicas.Find(ids[index]) }}
+			return needleSource{ids: ids, isComplete: isComplete, getRecord: func(index int) (vfs.Section, error) { return s.Replicas.Find(ids[index]) }}
 		}
 	}
-	source := needleSource{isComplete: isIndexComplete, getRecord: func(index int) (vfs.Section, error) {
+	source := needleSource{isComplete: isIndexComplete, generation: generation, getRecord: func(index int) (vfs.Section, error) {
 		location := protocol.NeedleLocation{Generation: generation, Offset: entries[index].Offset, RecordSize: entries[index].RecordSize}
 		if section, err := s.Shards.GetSection(start.Volume, start.Key.ShardIndex(), location); err == nil {
 			return section, nil
