@@ -101,6 +101,9 @@ func (m *manifest) indexLines() error {
 			m.removedLine = line
 			return m.file.Truncate(offset)
 		}
+		if err == nil && m.kind == keyManifest && line.name == "" {
+			return errcode.InvalidArgument.Errorf("line %d has no key after its ID, so its photo would be uploaded again", lineNumber)
+		}
 		if err == nil {
 			m.indexLine(line, lineRange{offset, uint32(len(text))})
 		}

@@ -152,3 +152,13 @@ func TestPutURLsNeverTakesATruncatedKeyForAnother(t *testing.T) {
 		require.Equal(t, putOutcome{lines: resumed.lines}, runPutURLs(t, input), "length %d", length)
 	}
 }
+
+func TestPutURLsRejectsAManifestThatHasLostItsKeys(t *testing.T) {
+	createPhotos(t, 1)
+	input := "key\t" + startRawSource(t, func(*http.Request) string { return formatResponse("200 OK", testContent) })
+	id, _, _ := strings.Cut(runPutURLs(t, input).lines[0], "\t")
+	require.NoError(t, os.WriteFile(testManifestPath, []byte(id+"\t\n"), 0o600))
+	outcome := runPutURLs(t, input)
+	assert.ErrorContains(t, outcome.err, "line 1 has no key")
+	assert.Zero(t, outcome.uploadCount)
+}
