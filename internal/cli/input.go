@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"os"
 	"strconv"
 	"strings"
 
@@ -68,11 +69,25 @@ func scanInput(ctx context.Context, input io.Reader) iter.Seq2[inputLine, error]
 
 // readLines calls visit for each line of input until the batch stops. A read error stops the batch.
 func (b *batch) readLines(input io.Reader, visit func(inputLine)) {
+	if file, isFile := input.(*os.File); isFile && b.progress != nil {
+		go b.countLines(file)
+	}
 	for line, err := range scanInput(b.stopContext, input) {
 		if err != nil {
 			b.stop(fmt.Errorf("%s: %w", line.getItemName(), err))
 			return
 		}
 		visit(line)
+	}
+}
+
+// countLines gives the progress bar its total, if file is a regular file. It does not move the offset of file.
+func (b *batch) countLines(file *os.File) {
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		for _, err := range scanInput(b.stopContext, io.NewSectionReader(file, 0, info.Size())) {
+			if err == nil {
+				b.totalCount.Add(1)
+			}
+		}
 	}
 }

@@ -13,23 +13,19 @@ import (
 
 // uploadURLFile uploads the "KEY<TAB>URL" lines of the file at path, or of standardInput.
 func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput io.Reader, concurrency int) error {
-	input, isRegularFile := standardInput, false
+	input := standardInput
 	if path != standardInputArgument {
 		file, err := os.Open(path)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		info, err := file.Stat()
-		input, isRegularFile = file, err == nil && info.Mode().IsRegular()
+		input = file
 	}
 	if removed := u.manifest.getRemovedLine(); removed.name != "" {
 		u.output.printError(fmt.Errorf("the manifest's last line, for photo %s, had no line end and was removed; it returns if its key's URL has that photo", removed.id.Redacted()))
 	}
 	u.startUploads(ctx, concurrency)
-	if u.batch.progress != nil && isRegularFile {
-		go u.countLines(path)
-	}
 	source := newDownloader(u.memory, concurrency, u.timeout)
 	defer source.client.CloseIdleConnections()
 	u.batch.readLines(input, func(line inputLine) {
@@ -45,18 +41,6 @@ func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput
 		})
 	})
 	return u.batch.waitForItems()
-}
-
-// countLines gives the progress bar its total, which is only an estimate.
-func (u *uploader) countLines(path string) {
-	if file, err := os.Open(path); err == nil {
-		defer file.Close()
-		for _, err := range scanInput(u.batch.stopContext, file) {
-			if err == nil {
-				u.batch.totalCount.Add(1)
-			}
-		}
-	}
 }
 
 // parseURLLine ignores the columns after the URL.
