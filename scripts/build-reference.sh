@@ -17,8 +17,8 @@ fi
 cd "$tree"
 go build -trimpath -o "$output_directory/" ./cmd/bellstore
 
-for package in cmd/bellbench internal/bench internal/localcluster; do
-	rm -r $package
+for package in cmd/bellbench internal/{bench,localcluster,parallel}; do
+	rm -rf $package
 	cp -r "$repository/$package" $package
 	find $package -name '*.go' -exec sed -i -E 's#internal/(rpc|storage)/#internal/#' {} +
 done
