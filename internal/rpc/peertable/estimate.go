@@ -1,6 +1,7 @@
 package peertable
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -64,11 +65,8 @@ func (p *Peer) RecordRequest() (sendTime time.Duration) {
 }
 
 // RecordDelay is called at the start of the reply to such a request. The delay includes the queues of the peer's
-// kernel and link, which its process cannot see. A request that spans a pause of the peer shows no queue, and is ignored.
+// kernel and link, which its process cannot see.
 func (p *Peer) RecordDelay(sendTime time.Duration) {
-	if sendTime < time.Duration(p.resumeTime.Load()) {
-		return
-	}
 	now := p.table.getTime()
 	p.table.typicalDelay.addSample(float64(now-sendTime), now)
 	p.mutex.Lock()
@@ -100,6 +98,11 @@ func (p *Peer) getDelay(now time.Duration) time.Duration {
 	return time.Duration(decayValue(float64(p.delay), 0, now-p.delayTime, halfLife))
 }
 
+// getCurrentDelay is getDelay, or the time for which requests have had no reply if that is longer. The caller holds mutex.
+func (p *Peer) getCurrentDelay(now time.Duration) time.Duration {
+	return max(p.getDelay(now), now-cmp.Or(p.requestTime, now))
+}
+
 // getByteTime returns the average, which decays to the typical one. The caller holds mutex.
 func (p *Peer) getByteTime(typical float64, now time.Duration) float64 {
 	return decayValue(p.byteTime, typical, now-p.byteTimeTime, rateHalfLife)
@@ -113,10 +116,7 @@ func (t *Table) EstimateCompletion(address string, size int) time.Duration {
 	delay, byteTime, callCount := time.Duration(t.typicalDelay.getValue(now)/2), t.typicalByteTime.getValue(now), int64(0)
 	if peer := t.findPeer(address); peer != nil {
 		peer.mutex.Lock()
-		delay, byteTime = max(delay, peer.getDelay(now), peer.getSilenceDuration(now)), peer.getByteTime(byteTime, now)
-		if peer.requestTime != 0 {
-			delay = max(delay, now-peer.requestTime)
-		}
+		delay, byteTime = max(delay, peer.getCurrentDelay(now), peer.getSilenceDuration(now)), peer.getByteTime(byteTime, now)
 		peer.mutex.Unlock()
 		callCount = peer.callCount.Load()
 	}

@@ -24,8 +24,6 @@ type Peer struct {
 	failureTime atomic.Int64
 	// probeTime is the start of the first probe that is neither answered nor refused, or zero.
 	probeTime atomic.Int64
-	// silenceTime is when the peer last became silent, and resumeTime when a long silence last ended.
-	silenceTime, resumeTime atomic.Int64
 
 	// queueHead is held by the oldest call that waits for the congestion window. It waits for slotReleased.
 	queueHead    chan struct{}
@@ -70,18 +68,7 @@ func (p *Peer) RecordBytes() { p.lastByteTime.Store(int64(p.table.getTime())) }
 // RecordReply is called at the start of each reply of the expected node.
 func (p *Peer) RecordReply() {
 	p.RecordBytes()
-	if !p.isSilent.Load() {
-		return
-	}
-	// A shorter silence may be the delay of a distant or busy peer, which the estimate must learn.
-	if now := p.table.getTime(); now-time.Duration(p.silenceTime.Load()) > maxSilenceTimeout {
-		p.resumeTime.Store(int64(now))
-		p.mutex.Lock()
-		p.delay, p.requestTime = 0, 0
-		p.mutex.Unlock()
-		p.slotReleased.Notify()
-	}
-	if p.isSilent.Swap(false) {
+	if p.isSilent.Load() && p.isSilent.Swap(false) {
 		p.table.notifyChange()
 	}
 }

@@ -46,27 +46,36 @@ func TestCongestionWindowFollowsTheDelay(t *testing.T) {
 	})
 }
 
-func TestOnlyAShortSilenceCountsAsDelay(t *testing.T) {
-	for silenceDuration, isDelay := range map[time.Duration]bool{maxSilenceTimeout / 2: true, 3 * maxSilenceTimeout: false} {
-		synctest.Test(t, func(t *testing.T) {
-			const requestCount = 100
-			table := New(t.Context(), ignoreProbe)
-			peer := table.GetPeer(address)
+func TestPausedPeerGetsFewCallsAndRecoversItsWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer := New(t.Context(), ignoreProbe).GetPeer(address)
+		var sendTimes []time.Duration
+		for range 3000 {
+			if peer.tryAcquireSlot() {
+				sendTimes = append(sendTimes, peer.RecordRequest())
+			}
+			time.Sleep(time.Millisecond)
+		}
+		require.Len(t, sendTimes, 32, "the square root of the calls per maxQueuedDelay")
+		require.ErrorIs(t, peer.AcquireSlot(t.Context()), errcode.Overloaded)
+		peer.markSilent()
+		require.ErrorIs(t, peer.AcquireSlot(t.Context()), errcode.Unreachable)
+
+		for _, sendTime := range sendTimes {
+			peer.RecordDelay(sendTime)
+			peer.ReleaseSlot()
+		}
+		for range 50 {
+			require.NoError(t, peer.AcquireSlot(t.Context()))
 			sendTime := peer.RecordRequest()
-			peer.markSilent()
-			time.Sleep(silenceDuration)
-			for range requestCount {
-				peer.RecordReply()
-				peer.RecordDelay(sendTime)
-			}
-			windowSize := 0
-			for windowSize < requestCount && peer.tryAcquireSlot() {
-				windowSize++
-			}
-			require.Equal(t, isDelay, windowSize < requestCount, "window of %d after %v", windowSize, silenceDuration)
-			require.Equal(t, isDelay, table.EstimateCompletion("", 0) > 0)
-		})
-	}
+			time.Sleep(time.Millisecond)
+			peer.RecordDelay(sendTime)
+			peer.ReleaseSlot()
+		}
+		for range 100 {
+			require.True(t, peer.tryAcquireSlot())
+		}
+	})
 }
 
 func TestEstimateGrowsUntilAReplyArrivesOrTheCallEnds(t *testing.T) {

@@ -24,7 +24,7 @@ func (p *Peer) AcquireSlot(ctx context.Context) error {
 	case p.queueHead <- struct{}{}:
 		defer func() { <-p.queueHead }()
 	case <-timeout:
-		return errCongested
+		return p.describeTimeout()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -32,7 +32,7 @@ func (p *Peer) AcquireSlot(ctx context.Context) error {
 		select {
 		case <-p.slotReleased:
 		case <-timeout:
-			return errCongested
+			return p.describeTimeout()
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -40,10 +40,18 @@ func (p *Peer) AcquireSlot(ctx context.Context) error {
 	return nil
 }
 
+// describeTimeout does not call a silent peer overloaded, because callers stop looking for other routes in an overload.
+func (p *Peer) describeTimeout() error {
+	if p.IsSilent() {
+		return errcode.Unreachable.Errorf("server %s has answered no request for %v", p.address, maxQueuedDelay)
+	}
+	return errCongested
+}
+
 func (p *Peer) tryAcquireSlot() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.slotCount > 0 && time.Duration(p.slotCount)*p.getDelay(p.table.getTime()) >= maxQueuedDelay {
+	if p.slotCount > 0 && time.Duration(p.slotCount)*p.getCurrentDelay(p.table.getTime()) >= maxQueuedDelay {
 		return false
 	}
 	p.slotCount++
