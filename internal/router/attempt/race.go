@@ -3,6 +3,7 @@ package attempt
 import (
 	"context"
 	"iter"
+	"runtime"
 	"slices"
 	"time"
 
@@ -148,6 +149,7 @@ func (r *Race[Key, Value]) launchAttempt(decision Decision[Key], now time.Time) 
 	started.Transfer.StartTime = now
 	r.pending = append(r.pending, started)
 	go func() {
+		growStack()
 		value, err := r.call(r.ctx, started)
 		r.Deliver(Result[Key, Value]{started, value, err})
 	}()
@@ -207,4 +209,13 @@ func (r *Race[Key, Value]) Wait(event <-chan struct{}) (result Result[Key, Value
 	case <-r.ctx.Done():
 	}
 	return result, false
+}
+
+// growStack gives a new goroutine the stack of a call while it has no frames. The runtime would otherwise double
+// the stack several times in the middle of the call, and each time adjust every frame.
+//
+//go:noinline
+func growStack() {
+	var frame [5 << 10]byte
+	runtime.KeepAlive(&frame)
 }
