@@ -3,6 +3,7 @@ package product_test
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -38,6 +39,24 @@ func mutateMessage(random *rand.Rand, message any) any {
 	return mutated
 }
 
+var unusualIntegers = []int64{0, 1, 7, 13, 14, 255, -1, math.MaxInt32, math.MaxUint32, 1 << 40, math.MaxInt64, math.MinInt64}
+
+// integerMessage is any compact message without strings.
+type integerMessage []int64
+
+func (m *integerMessage) CodeFields(coder *transport.FieldCoder) {
+	for index := range *m {
+		transport.CodeInteger(coder, &(*m)[index])
+	}
+}
+
+func requireHarmless(t *testing.T, err error, methodID uint8, request any) {
+	t.Helper()
+	for _, code := range []errcode.Code{errcode.Internal, errcode.Unreachable, errcode.Corrupt} {
+		require.NotErrorIs(t, err, code, "method %d, request %v", methodID, request)
+	}
+}
+
 func TestMalformedClientRequestsCauseNoPanicAndNoDamage(t *testing.T) {
 	cluster, photos := harness.StartSealed(t, localcluster.Config{}, 20)
 	connections := transport.NewClient(transport.ClientConfig{})
@@ -47,8 +66,6 @@ func TestMalformedClientRequestsCauseNoPanicAndNoDamage(t *testing.T) {
 	location, err := protocol.Stat.Call(t.Context(), connections, transport.Peer{Address: cluster.ListMembers(photos[0])[0].Address}, &protocol.PhotoRequest{ID: id})
 	require.NoError(t, err)
 	for methodID, request := range map[uint8]any{
-		protocol.Read.ID:             protocol.ReadRequest{ID: id, Reconstruct: true},
-		protocol.ReadRange.ID:        protocol.ReadRangeRequest{ID: id, Location: *location, Verify: true},
 		protocol.Stat.ID:             protocol.PhotoRequest{ID: id},
 		protocol.ReportCorruption.ID: protocol.PhotoRequest{ID: id},
 		protocol.DeleteBatch.ID:      protocol.DeleteBatchRequest{IDs: []photoid.ID{{Volume: id.Volume, Key: id.Key, Checksum: id.Checksum}}},
@@ -66,9 +83,27 @@ func TestMalformedClientRequestsCauseNoPanicAndNoDamage(t *testing.T) {
 			for range 50 {
 				mutated := mutateMessage(random, message)
 				_, err := method.Call(t.Context(), connections, transport.Peer{Address: server.Address}, &mutated)
-				for _, code := range []errcode.Code{errcode.Internal, errcode.Unreachable, errcode.Corrupt} {
-					require.NotErrorIs(t, err, code, "method %d, request %v", methodID, mutated)
+				requireHarmless(t, err, methodID, mutated)
+			}
+		}
+	}
+	idFields := integerMessage{int64(id.Volume), int64(id.Key), int64(id.Cookie), int64(id.Checksum)}
+	for methodID, fields := range map[uint8]integerMessage{
+		protocol.Read.ID:      {0, 0, 0, 1, 0},
+		protocol.ReadRange.ID: {0, int64(location.Generation), location.Offset, int64(location.RecordSize), 1},
+	} {
+		random := rand.New(rand.NewPCG(1, uint64(methodID)))
+		for _, server := range cluster.Servers() {
+			for range 50 {
+				mutated := slices.Concat(idFields, fields)
+				mutated[random.IntN(len(mutated))] = unusualIntegers[random.IntN(len(unusualIntegers))]
+				peer := transport.Peer{Address: server.Address}
+				if methodID == protocol.Read.ID {
+					_, err = transport.Method[integerMessage, protocol.ReadResponse]{ID: methodID}.Call(t.Context(), connections, peer, &mutated)
+				} else {
+					_, err = transport.Method[integerMessage, protocol.ReadRangeResponse]{ID: methodID}.Call(t.Context(), connections, peer, &mutated)
 				}
+				requireHarmless(t, err, methodID, mutated)
 			}
 		}
 	}

@@ -40,38 +40,38 @@ type PhotoRequest struct {
 
 // ReadRequest asks for one photo.
 type ReadRequest struct {
-	ID photoid.ID `cbor:"1,keyasint"`
+	ID photoid.ID
 	// SenderTime is a wall time in Unix nanoseconds, read by a client after the read started.
 	// Zero makes the receiver wait for a sync.
-	SenderTime int64 `cbor:"2,keyasint,omitempty"`
+	SenderTime int64
 	// Reconstruct asks a member that lacks the photo to act as its reconstruction coordinator.
-	Reconstruct bool `cbor:"3,keyasint,omitempty"`
+	Reconstruct bool
 	// KnownSources lists the owners and replicas that the caller has tried or skipped. A coordinator
 	// that knows another one replies errcode.Moved. If it is empty, the coordinator never redirects.
-	KnownSources []transport.Peer `cbor:"4,keyasint,omitempty"`
+	KnownSources []transport.Peer
 	// MaxDuration is nonzero if the read is optional. A coordinator that expects a reconstruction to take longer
 	// replies errcode.Overloaded.
-	MaxDuration time.Duration `cbor:"8,keyasint,omitempty"`
+	MaxDuration time.Duration
 	// MaxRecordSize is nonzero in a hedge whose caller does not know the size. A larger record is refused with
 	// errcode.TooLarge and its size, for which the caller then plans anew.
-	MaxRecordSize int `cbor:"9,keyasint,omitempty"`
+	MaxRecordSize int
 	// MayDecline lets a coordinator that is reconstructing another photo reply errcode.Busy.
-	MayDecline bool `cbor:"7,keyasint,omitempty"`
+	MayDecline bool
 	// IsHeaderOnly lets the receiver reply with a prefix of the record that holds the needle header.
-	IsHeaderOnly bool `cbor:"6,keyasint,omitempty"`
+	IsHeaderOnly bool
 }
 
 // ReadResponse precedes a needle record.
 type ReadResponse struct {
 	// MapCursor is the position of the server's map.
-	MapCursor clustermap.Cursor `cbor:"1,keyasint"`
+	MapCursor clustermap.Cursor
 	// VolumeCount is the size of the server's map, from which a reader estimates the cost of fetching it.
-	VolumeCount int `cbor:"2,keyasint,omitempty"`
+	VolumeCount int
 	// IsPopular means that the photo fits a coordinator's cache, and gets most of the server's reads or is in its cache.
 	// The caller may then spread its reads over the members.
-	IsPopular bool `cbor:"3,keyasint,omitempty"`
+	IsPopular bool
 	// LatePeers lists servers that have yet to answer a poll. The caller may probe them before it needs them.
-	LatePeers []clustermap.ServerID `cbor:"4,keyasint,omitempty"`
+	LatePeers []clustermap.ServerID
 }
 
 // UploadRequest precedes the content of a photo.

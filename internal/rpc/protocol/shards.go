@@ -16,19 +16,19 @@ var ReadRange = transport.Method[ReadRangeRequest, ReadRangeResponse]{ID: 20, Na
 // ReadRangeRequest asks one source for the range of a needle.
 type ReadRangeRequest struct {
 	// ID is the needle that is being reconstructed. A tombstone for it vetoes the reconstruction.
-	ID         photoid.ID     `cbor:"1,keyasint"`
-	ShardIndex int            `cbor:"2,keyasint"`
-	Location   NeedleLocation `cbor:"3,keyasint"`
+	ID         photoid.ID
+	ShardIndex int
+	Location   NeedleLocation
 	// Verify makes the source check its block checksums first. On a mismatch it replies errcode.Corrupt
 	// and requests repair. The caller sets it after a decoded photo has failed verification.
-	Verify bool `cbor:"4,keyasint,omitempty"`
+	Verify bool
 }
 
 // ReadRangeResponse precedes the bytes of a range.
 type ReadRangeResponse struct {
 	// MemberEpoch is the source's committed epoch if the source holds the slot of the shard under it and
 	// its journal is intact. Otherwise it is zero, and only a lease holder may use the bytes.
-	MemberEpoch clustermap.Epoch `cbor:"1,keyasint"`
+	MemberEpoch clustermap.Epoch
 }
 
 // SumRanges replies with the sum of the ranges of several shards, each times its coefficient, as its body.

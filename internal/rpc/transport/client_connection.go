@@ -169,10 +169,12 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 	defer message.Release()
 	if header.kind == kindError {
 		call.replyErr = &errcode.Error{Code: errcode.Internal}
-		return messageDecoder.Unmarshal(message.Bytes, call.replyErr)
+		return unmarshalMessage(message.Bytes, call.replyErr)
 	}
-	if err := messageDecoder.Unmarshal(message.Bytes, call.response); err != nil {
-		return err
+	if !call.isAbandoned {
+		if err := unmarshalMessage(message.Bytes, call.response); err != nil {
+			return err
+		}
 	}
 	if header.bodySize > 0 {
 		if err := admission.ReserveBuffer(ctx, header.bodySize); err != nil {

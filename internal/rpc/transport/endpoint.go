@@ -184,7 +184,7 @@ func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection,
 // drainReply discards the reply to call, and then returns active to the pool or closes it.
 func (e *endpoint) drainReply(active *clientConnection, call outgoingCall) {
 	defer e.drainCount.Add(-1)
-	call.isAbandoned, call.response, call.body = true, new(any), Body{}
+	call.isAbandoned, call.response, call.body = true, nil, Body{}
 	active.setReadTimeout(drainTimeout)
 	if e.drainCount.Add(1) > maxDrainCount || active.readReply(context.Background(), &call) != nil {
 		active.abort()

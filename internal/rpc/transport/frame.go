@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -37,7 +35,7 @@ const (
 	kindError
 )
 
-// frameHeader precedes a CBOR message and a raw body. See docs/formats/wire.md.
+// frameHeader precedes a message and a raw body. See docs/formats/wire.md.
 type frameHeader struct {
 	kind     frameKind
 	methodID uint8
@@ -104,7 +102,7 @@ var encoderPool = sync.Pool{New: func() any { return new(frameEncoder) }}
 func (e *frameEncoder) encodeFrame(header frameHeader, message any, body Body) error {
 	var placeholder [headerSize]byte
 	e.prefix.Write(placeholder[:])
-	if err := cbor.MarshalToBuffer(message, &e.prefix); err != nil {
+	if err := encodeMessage(message, &e.prefix); err != nil {
 		return errcode.Internal.Errorf("encode %T: %v", message, err)
 	}
 	header.messageSize = int64(e.prefix.Len() - headerSize)
@@ -136,20 +134,4 @@ func sumLengths(parts [][]byte) (total int64) {
 		total += int64(len(part))
 	}
 	return total
-}
-
-// messageDecoder bounds element counts only by the message size. Strings may hold any bytes, as in Go.
-var messageDecoder = func() cbor.DecMode {
-	mode, err := cbor.DecOptions{MaxArrayElements: maxPayloadSize, MaxMapPairs: maxPayloadSize, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
-	if err != nil {
-		panic(err)
-	}
-	return mode
-}()
-
-func decodeMessage(encoded []byte, message any) error {
-	if err := messageDecoder.Unmarshal(encoded, message); err != nil {
-		return errcode.InvalidArgument.Errorf("decode %T: %v", message, err)
-	}
-	return nil
 }

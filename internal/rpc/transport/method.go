@@ -13,7 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
-// Method declares one RPC. Request and Response travel as CBOR, each followed by an optional raw body.
+// Method declares one RPC. Request and Response travel as CBOR or as compact messages, each followed by an optional raw body.
 type Method[Request, Response any] struct {
 	// ID is the method's number on the wire. The transport reserves 0 and 252 to 255.
 	ID    uint8
@@ -91,7 +91,11 @@ func (m Method[Request, Response]) Handle(server *Server, handler func(ctx conte
 		if err := decodeMessage(message, request); err != nil {
 			return nil, err
 		}
-		return handler(ctx, call, request)
+		response, err := handler(ctx, call, request)
+		if response == nil {
+			response = new(Response)
+		}
+		return response, err
 	}
 	server.handlers[m.ID].Store(&methodHandler{name: m.Name, scope: m.Scope, negotiatesCluster: m.NegotiatesCluster, invoke: invoke})
 }

@@ -1,0 +1,57 @@
+package protocol
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// The messages of Read and ReadRange are compact. The order of their fields is part of the wire format.
+
+func codePhotoID(c *transport.FieldCoder, id *photoid.ID) {
+	transport.CodeInteger(c, &id.Volume)
+	transport.CodeInteger(c, &id.Key)
+	transport.CodeInteger(c, &id.Cookie)
+	transport.CodeInteger(c, &id.Checksum)
+	c.Require(id.Key.ShardIndex() < clustermap.DataShardCount)
+}
+
+func codePeer(c *transport.FieldCoder, peer *transport.Peer) {
+	transport.CodeInteger(c, &peer.ID)
+	c.CodeString(&peer.Address)
+}
+
+// CodeFields encodes or decodes r.
+func (r *ReadRequest) CodeFields(c *transport.FieldCoder) {
+	codePhotoID(c, &r.ID)
+	transport.CodeInteger(c, &r.SenderTime)
+	transport.CodeInteger(c, &r.MaxDuration)
+	transport.CodeInteger(c, &r.MaxRecordSize)
+	c.CodeFlags(&r.Reconstruct, &r.MayDecline, &r.IsHeaderOnly)
+	transport.CodeList(c, &r.KnownSources, codePeer)
+}
+
+// CodeFields encodes or decodes r.
+func (r *ReadResponse) CodeFields(c *transport.FieldCoder) {
+	transport.CodeInteger(c, &r.MapCursor.Incarnation)
+	transport.CodeInteger(c, &r.MapCursor.Revision)
+	transport.CodeInteger(c, &r.VolumeCount)
+	c.CodeFlags(&r.IsPopular)
+	transport.CodeList(c, &r.LatePeers, transport.CodeInteger)
+}
+
+// CodeFields encodes or decodes r.
+func (r *ReadRangeRequest) CodeFields(c *transport.FieldCoder) {
+	codePhotoID(c, &r.ID)
+	transport.CodeInteger(c, &r.ShardIndex)
+	transport.CodeInteger(c, &r.Location.Generation)
+	transport.CodeInteger(c, &r.Location.Offset)
+	transport.CodeInteger(c, &r.Location.RecordSize)
+	c.CodeFlags(&r.Verify)
+}
+
+// CodeFields encodes or decodes r.
+func (r *ReadRangeResponse) CodeFields(c *transport.FieldCoder) {
+	transport.CodeInteger(c, &r.MemberEpoch.Incarnation)
+	transport.CodeInteger(c, &r.MemberEpoch.Counter)
+}
