@@ -24,7 +24,8 @@ var diskBugs = []diskBug{
 		assumeFalse("rules/replication/mark.go", "return «s.IsDamaged» ||"),
 	},
 	{
-		"a lost journal counts as empty", "^(upload|scrub)$/^lose-journal$/stopped/all",
+		// Whether the loss of a whole directory shows this bug depends on the image, which repeats of a case share.
+		"a lost journal counts as empty", "^(upload|scrub)$/^lose-file-journal$/stopped/all",
 		assumeTrue("storage/tombstone/copies.go", "len(copies) == 0 && «!expected.IsRecorded»"),
 	},
 	{
