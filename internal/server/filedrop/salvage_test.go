@@ -10,6 +10,14 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/server/journalsync"
+	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/server/replica"
+	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
 func TestSalvageFileGoldenBytes(t *testing.T) {
@@ -24,4 +32,24 @@ func TestSalvageFileGoldenBytes(t *testing.T) {
 	_, err = salvageFile.Format.Decode(bytes.NewReader(encoded), &decoded)
 	require.NoError(t, err)
 	require.Equal(t, fields, decoded)
+}
+
+func TestStoredRecordCoversNoShardThatIsCorruptByThen(t *testing.T) {
+	n := nodetest.Start(t, memfs.New(), clustermap.NewMap())
+	name := shard.Name{Volume: 7, Generation: 5, ShardIndex: 6, InstallID: 8}
+	require.NoError(t, vfs.ReplaceFile(n.Directories.FS, n.Directories.List()[0].Join(datadir.Shards, name.String()), []byte("damaged")))
+	members, err := journalsync.Open(n)
+	require.NoError(t, err)
+	defer members.Close()
+	shards, err := shardstore.Open(n)
+	require.NoError(t, err)
+	service := Open(Config{Node: n, Members: members, Replicas: replica.Open(n, members, 1), Shards: shards})
+
+	read := service.BuildReport(name.Volume).Shards[0].ShardCopy
+	request := &protocol.RecordSalvageRequest{Volume: name.Volume, Record: protocol.SalvageRecord{Shards: []protocol.ShardCopy{read}}}
+	_, err = service.handleRecordSalvage(t.Context(), nil, request)
+	require.NoError(t, err)
+	stored := service.BuildReport(name.Volume).Salvage
+	require.NotNil(t, stored)
+	require.False(t, stored.CoversShard(read))
 }
