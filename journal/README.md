@@ -13,6 +13,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [attempt-planner](attempt-planner.md) | One peer table and one planner for retries and hedges |
 | [congestion](congestion.md) | Steering and limiting reads by reply delay |
 | [bad-day-tail](bad-day-tail.md) | What the slowest 1% of the reads wait for in an outage |
+| [unanswerable-reads](unanswerable-reads.md) | Invented volume IDs, and reads of unreadable volumes |
 | [restart](restart.md) | Reads just after servers restart |
 | [direct-reads](direct-reads.md) | The CPU cost of a healthy read |
 | [offset-table](offset-table.md) | Locating a record without reading the index |
