@@ -14,8 +14,8 @@ import (
 // A start of n deletes delays the next by n-1 times delayPerDelete, and until its batches have their quorums,
 // but by at most maxStartDelay. A lone caller thus never waits, and many callers cause few rounds.
 const (
-	delayPerDelete = 5 * time.Millisecond
-	maxStartDelay  = 100 * time.Millisecond
+	delayPerDelete = 10 * time.Millisecond
+	maxStartDelay  = 150 * time.Millisecond
 )
 
 // Never is a wake time that does not arrive.
