@@ -51,6 +51,17 @@ Not built as a push. A member's cache holds about 400 photos, and after a failur
 By calculation, copies that are made in advance save one reconstruction per cached photo: under 20 in the benchmark, at caches of 1%.
 The ranking of holders makes copies before a failure whenever an owner's estimate calls for them.
 
+We then measured the most that a push could gain. On 45 [simulated servers](congestion.md#method) with Zipf 0.7 reads, the most popular photos were put into their
+coordinators' caches for free, before 3 servers were killed. The figures are the p99 of 10 s in ms, for three seeds.
+
+| Caches, as a share of the dataset | Empty before the failure | Filled with the most popular photos |
+| --- | --- | --- |
+| 1% | 66, 58, 77 | 60, 57, 76 |
+| 3% | 60, 60, 76 | 58, 62, 75 |
+| 10% | 46, 48, 56 | 48, 48, 57 |
+
+The size of the caches matters, and their contents before the failure do not: only 1 copy in 15 is of a photo that the failure affects.
+
 ## Declined attempts are no turn
 
 `TestReadsContinueWithFourMembersDownAndFourThatMissedAMove` failed 5 of 76 runs on a loaded machine, and 0 of 70 at b3288a9.

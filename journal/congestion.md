@@ -84,3 +84,13 @@ busy cores are inconclusive, because the 2 s sample of the peak varied twofold. 
 | --- | --- | --- | --- |
 | 836e3b9 | 6,355, 7,998 | 9,074, 9,172 | 0, 0 |
 | With these changes and cheaper system calls | 8,785, 14,371 | 8,867, 9,730 | 0, 9,177 |
+
+## A peer that does not reply
+
+The window used the delay of earlier replies, which a paused server does not raise. With all servers paused, a client sent them every read, each on a new connection.
+The servers refused that backlog when they resumed, and its delays then closed every window. A special case ignored the delays of requests that span a long silence,
+and did not end the failures.
+
+The window now also counts the time for which requests have had no reply, as the estimate already did. A paused server gets the square root of one second's requests,
+32 of 3,000 in the test, and the special case is gone. A wait for the window of a silent peer ends as unreachable, because an overload would stop the search for another route.
+The larger cause of those failures was [the CPU that blocked reads used](unanswerable-reads.md), which was fixed first, so this change has no gain of its own in failed reads.

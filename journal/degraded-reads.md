@@ -150,3 +150,57 @@ Same set-up as in job-pacing.md; worst 10 s p99 in ms, single runs.
 | 6 ms | 86, 111 | |
 
 The threshold is 20 ms. At 77 simulated reads/s per server the links are full, and the tree gains nothing.
+
+## The CPU of a bad day on shared cores
+
+With 2 of 30 servers killed at half of b3288a9's peak, 8 cores are 95 to 98% busy in both builds, so the p99 is CPU queueing. We had taken two runs
+with failed reads for a regression. The host is the likelier cause: in the runs below, reads failed in both builds while it took CPU away, and otherwise only in b3288a9.
+
+Shares of all CPU in a `perf` profile at 10,000 operations/s, with the data in memory:
+
+| Part | Share |
+| --- | --- |
+| The driver, with its client, its checksum and its comparison | 27% |
+| Direct reads on the servers | 23% |
+| Reconstructions, which are 5% of the reads | 25% |
+| The Go runtime's monitor thread and scheduler | 9% |
+| Polls, heartbeats, uploads, deletes and jobs | 11% |
+
+The kernel's copies and TCP work are half of the total. No function of the product has more than 2.2%.
+
+Each row is three runs of 11 s of faults at 11,247 operations/s, in turn on an otherwise idle machine. The host took CPU away during the second
+round, in which every row failed reads, so it is left out.
+
+| Variant | Server µs per read | p99, ms | Kept |
+| --- | --- | --- | --- |
+| b3288a9 | 485, 541 | 92, ∞ | |
+| 2c70247 | 456, 477 | 48, 258 | |
+| Compact messages for reads and ranges, and stacks grown before the call | 439, 465 | 26, 187 | Yes |
+| The same, and streaming decode: each range is added on arrival, and its buffer reused | 433, 446 | 31, 62 | No |
+| The same as the third, and coordinators never decline | 437, 455 | 38, 42 | No |
+| The same as the third, and raw `cachestat`, `pread`, `fstat` and `sendfile` | 596, 446 | ∞ while the host took CPU away, 89 | No |
+
+- The two kept changes ran only together. In the profile, CBOR fell from 3.9 to 2.5% of all CPU, of which the rest is polls and heartbeats, and stack growth from 2.1 to 1.8%.
+- Streaming decode saves 1 to 4%, which is within the noise. Its coefficients fix the 10 sources, so one late source costs 10 more ranges instead of one. On cold disks that is the scarce resource.
+- Raw file calls gain only for cached photos, and let a hung disk stop the process.
+
+## Other trees
+
+45 [simulated servers](congestion.md#method) with 3 killed, at 50 reads/s each. The figures are the p99 of 10 s in ms, for three seeds. The healthy p99 is 29 to 31.
+
+| Variant | p99 |
+| --- | --- |
+| One decoder, without its window of 1 MiB | 111, 131, 86 |
+| One decoder | 72, 86, 71 |
+| **Three groups of three, from 20 ms** | 70, 80, 65 |
+| The same from 6 ms | 69, 84, 64 |
+| Two groups | 72, 93, 66 |
+| Groups of 3, 3, 2 and 1, which need 4 transfers in a row instead of 5 | 64, 79, 61 |
+| A binomial tree, with groups of 5, 2, 1 and 1 | 67, 83, 65 |
+| Three groups, pipelined in parts of 128 KiB, 2 in flight | 72, 91, 68 |
+| Two groups, in parts of 64 KiB, 3 in flight | 296, 95, 85 |
+| A chain in parts of 64 KiB, 8 in flight | 1,017, 479, 200 |
+
+**Wrong guess: that the depth of the tree sets the p99.** The best shape gains 6%, which is about the difference between two runs. Pipelining by separate requests loses,
+because every part has its own sources' delays and its own fallback. With groups of 3, 3, 2 and 1, no declines, no hedges, twice as early hedges, a third of the window
+and coordinators chosen only by their estimates each stayed within 10%.
