@@ -22,12 +22,16 @@ func newSuiteCommand(logger *slog.Logger) *cobra.Command {
 	flags.Float64Var(&config.Rate, "rate", 0, "operations per second (default: the rate of each workload's first run)")
 	flags.IntVar(&config.CapacityStepCount, "capacity-steps", 0, "search in this many runs for the highest rate with no failed read and a worst p99 under 250 ms")
 	flags.StringArrayVar(&config.RunArguments, "run-arg", nil, "extra `argument` of each 'bellbench run'; repeatable")
+	plotPath := flags.String("plot", "", "draw the read p99 of each second in this PNG `file`")
 
 	command.RunE = func(_ *cobra.Command, paths []string) error {
 		config.WorkloadPaths = paths
 		report, err := suite.Run(command.Context(), config)
 		if report == nil {
 			return err
+		}
+		if *plotPath != "" {
+			err = errors.Join(err, report.SavePlot(*plotPath))
 		}
 		return errors.Join(err, printReport(command, report, report.ListFailures()))
 	}
