@@ -40,7 +40,7 @@ func (c *cluster) recordCloneIDs() {
 }
 
 // removeClones destroys the clones. One whose original has taken another ID is a further lost member of each
-// volume that has a journal on both.
+// volume that has a journal on both, and may leave that volume fewer than 10 members without a permanent fault.
 func (c *cluster) removeClones() {
 	c.stopNodes(kill, c.clones...)
 	c.checkCopies()
@@ -48,11 +48,11 @@ func (c *cluster) removeClones() {
 		c.recordCloneIDs()
 		for _, cloned := range c.clones {
 			for _, volume := range listJournals(cloned) {
-				if cloned.lastID != cloned.original.lastID && slices.Contains(listJournals(cloned.original), volume) {
-					if c.lostClones[volume] == nil {
-						c.lostClones[volume] = map[clustermap.ServerID]bool{}
-					}
-					c.lostClones[volume][cloned.lastID] = true
+				isMember := func(server *node) bool { return slices.Contains(listJournals(server), volume) }
+				isNoIntactMember := func(server *node) bool { return server.faults&permanentFaults != 0 || !isMember(server) }
+				if cloned.lastID != cloned.original.lastID && isMember(cloned.original) &&
+					len(slices.DeleteFunc(slices.Clone(c.servers), isNoIntactMember)) < clustermap.QuorumSize {
+					c.volumesWithoutQuorum = append(c.volumesWithoutQuorum, volume)
 				}
 			}
 		}

@@ -67,8 +67,8 @@ type cluster struct {
 	salvagedVolume, acknowledgedVolume clustermap.VolumeID
 	violationCount                     int
 	hasFlippedBits                     bool
-	// lostClones holds the IDs of the removed clones that were members of a volume beside their originals.
-	lostClones map[clustermap.VolumeID]map[clustermap.ServerID]bool
+	// volumesWithoutQuorum have exceeded their tolerance by the removal of a clone.
+	volumesWithoutQuorum []clustermap.VolumeID
 	// badSectors concatenates the files of which every read fails with EIO.
 	badSectors []byte
 	// recoveryTime is when the cluster was last found with full redundancy.
@@ -115,7 +115,6 @@ func newRandom(seed, stream uint64) *rand.Rand {
 func newCluster(t *testing.T, seed uint64, logger *slog.Logger) *cluster {
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &cluster{t: t, ctx: ctx, logger: logger, network: memnet.New(), random: newRandom(seed, 0), repairDelay: defaultRepairDelay}
-	c.lostClones = map[clustermap.VolumeID]map[clustermap.ServerID]bool{}
 	for index := range masterCount {
 		name := fmt.Sprint("master", index)
 		c.masters = append(c.masters, &node{name: name, address: name + ":1", directory: t.TempDir()})

@@ -93,15 +93,11 @@ func countFaulty(nodes []*node, faults faultSet) (count int) {
 	return count
 }
 
-// hasMemberQuorum counts the faulty servers of the whole cluster, because each may become a member. It needs c.mutex.
-func (c *cluster) hasMemberQuorum(volume clustermap.VolumeID, faults faultSet) bool {
-	return countFaulty(c.servers, faults)+len(c.lostClones[volume]) <= clustermap.ParityShardCount
-}
-
-// isWithinTolerance needs c.mutex.
+// isWithinTolerance counts the faulty servers of the whole cluster, because each may become a member. It needs c.mutex.
 func (c *cluster) isWithinTolerance(checked *photo, faults faultSet) bool {
 	hasIntactReplica := len(checked.replicas) == 0 || countFaulty(checked.replicas, faults) < len(checked.replicas)
-	return hasIntactReplica && c.hasMemberQuorum(checked.id.Volume, faults) && checked.id.Volume != c.salvagedVolume
+	return hasIntactReplica && countFaulty(c.servers, faults) <= clustermap.ParityShardCount &&
+		checked.id.Volume != c.salvagedVolume && !slices.Contains(c.volumesWithoutQuorum, checked.id.Volume)
 }
 
 // findReplicas returns the servers that have a log of volume. It needs c.mutex.

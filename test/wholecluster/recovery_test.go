@@ -132,7 +132,6 @@ func (c *cluster) waitForRecovery() (placements []*clustermap.Placement) {
 	for _, updated := range c.photos {
 		updated.replicas, updated.hasCopy = c.findReplicas(updated.id.Volume), false
 	}
-	clear(c.lostClones)
 	c.recoveryTime = time.Now()
 	return placements
 }
@@ -141,12 +140,7 @@ func (c *cluster) waitForRecovery() (placements []*clustermap.Placement) {
 func (c *cluster) canRecover() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for volume := range c.lostClones {
-		if !c.hasMemberQuorum(volume, permanentFaults) {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(c.photos, func(checked *photo) bool { return !c.isWithinTolerance(checked, permanentFaults) })
+	return len(c.volumesWithoutQuorum) == 0 && !slices.ContainsFunc(c.photos, func(checked *photo) bool { return !c.isWithinTolerance(checked, permanentFaults) })
 }
 
 // finishFaults ends the temporary faults, and requires what the permanent ones allow.
