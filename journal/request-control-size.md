@@ -1,14 +1,14 @@
 # The size of request control
 
 The redesign of request control aimed for at most 70 tuning constants and less code than b3288a9. It met neither:
-the constants fell from 174 to 153, and the code grew.
+the constants fell from 174 to 153, and the code grew. [A second attempt](#a-second-attempt) changed neither much.
 
 ## Method
 
 The design counted 156 constants at b3288a9, but listed neither them nor its rule. So both commits were counted again, with one rule:
 
 - Count each name in a `const` declaration of the files below, local ones too, whose value is a number or a duration.
-- Leave out enumerations, the test files, and two values that tune nothing (`MaxSourceCount`, `unknownRecordSize`).
+- Leave out enumerations, the test files, and the values that tune nothing (`MaxSourceCount`, `unknownRecordSize`, `Never`, `poolTaskKey`).
 - Do not count numbers without a name, such as the 2 in `StallTimeout/2`, or the entries of a table, such as the pacer's `intervalFactors`.
 
 Paths are below `internal/`, without `.go`. The second commit is 50bbbc9.
@@ -85,3 +85,26 @@ with several copies, which now has one each: `parallel.Map` and `parallel.Stream
 
 The group commits of the needle log, the journal, the list of expected files and the export stay separate. They differ in what a failed write means for
 later ones, and that is a safety rule of each.
+
+## A second attempt
+
+It covered `server`, `master`, `storage`, `rules` and the transport, and was to change no behaviour. Features and fixes were added meanwhile.
+
+| Commit | Constants | Lines |
+| --- | ---: | ---: |
+| 50bbbc9 | 153 | 44,633 |
+| 2c70247, before | 154 | 44,733 |
+| 9fa619e, after | 154 | 45,406 |
+
+At 9fa619e, routing has 63 constants, and the other areas have the counts of 50bbbc9.
+
+| Search | Found |
+| --- | --- |
+| `deadcode`, and a type-based search for fields and constants that only tests read | Only hooks for tests, and fields that are encoded as JSON |
+| Code for earlier releases | Only the readers of their stored data, which must stay |
+| Logic with several copies | 7 loops around an `errgroup` (now `parallel.RunAll` and `RunUntilError`), 5 ways to count distinct slots (`clustermap.SlotSet`), 2 ways to attach a route, and 2 flags that repeated the state of a channel. 38 lines fewer in all |
+| Hand-written retry loops | 3 with exponential backoff outside the router, each a line or two. A library would be longer |
+
+No constant was removed or derived. Those of the deletes and polls that no test names are mostly the bounds of a fan-out or a queue, such as
+`maxConcurrentAppendCount` and `maxWritesPerVolume`, or end a wait for a hung disk, such as `placementSlotTimeout`. Removing one changes the behaviour under a fault.
+The intervals that follow from the lease duration are already written that way. `syncWaitTimeout` follows from the 2-second bound of a read, which is no constant, so deriving it would add one.

@@ -71,10 +71,13 @@ The salvage's cases, about 2,900, were repeated on that fix, and none failed.
 Two findings were fixed later:
 
 - An encode omitted an intact photo in an undecodable block, and `acknowledge --drop-files` erased it. See [undecodable blocks](salvage.md#undecodable-blocks).
-- Seed 6923 did not recover in about 1 run of 10, and the checks were wrong. It clones a server, and then wipes 4, the original among them. The clone and the
+- Seed 6923 did not recover in some runs, and the checks were wrong. It clones a server, and then wipes 4, the original among them. The clone and the
   original now have different IDs, and both become members of new volumes. The end of the run destroys the clone and replaces the disks of the 4,
-  so those volumes lose 5 members at once. The checks counted a clone as its original. It now counts separately for a volume that has
-  a journal on both under different IDs. Counting every such clone would also have ended the checks of the older volumes, which lose only 4.
+  so those volumes lose 5 members at once. The checks counted a clone as its original. A volume now counts as beyond the tolerance if
+  both were its members under different IDs, and fewer than 10 members without a permanent fault remain. The older volumes lose only 4, and their reads are still checked.
+  The seed then passed 60 runs. The rule ends the wait for recovery in 1 run of the 500 seeds from 6500. A first version, which also counted faulty servers that were no members, did so in 3.
+
+The mutant that takes a lost journal for an empty one escaped its cases in 1 image of 10, and repeats of a case share their image. Its cases now remove only the journal files, and found it with 70 of 70 images.
 
 ### Review of the exceptions
 
