@@ -3,7 +3,6 @@ package reconstruct
 import (
 	"context"
 	"errors"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -16,8 +15,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/erasure"
 )
 
-// minTreeTransferTime is the time for 10 ranges on the decoder's link from which a tree pays for its further hops.
-const minTreeTransferTime = 20 * time.Millisecond
+const (
+	// TreeFanOut is the number of ranges or sums that one node of a tree receives.
+	TreeFanOut = 9
+	// minTreeTransferTime is the time for 10 ranges on the decoder's link from which a tree pays for its further hop.
+	minTreeTransferTime = 0
+)
 
 // planTree returns the sum of the 10 best sources, or nil if one decoder is the better choice. Only a lease
 // holder may use a tree, because a sum does not show the epochs of its sources.
@@ -45,45 +48,32 @@ func (r *Reconstructor) planTree(request Request, location protocol.NeedleLocati
 	return sum, EstimateDuration(estimate, size)
 }
 
-// groupTerms makes a binomial tree: the local term is a group, and each further group has every other remaining term.
-// The small groups arrive while the large ones are being added, so 10 terms take the time of 4 transfers.
-func (r *Reconstructor) groupTerms(terms []protocol.Term) [][]protocol.Term {
-	var remoteGroups, localGroups [][]protocol.Term
-	remoteCount := uint(0)
-	for _, term := range terms {
-		if term.Source.ID == r.config.ServerID {
-			localGroups = append(localGroups, []protocol.Term{term})
-			continue
-		}
-		remoteCount++
-		if index := bits.TrailingZeros(remoteCount); index < len(remoteGroups) {
-			remoteGroups[index] = append(remoteGroups[index], term)
-		} else {
-			remoteGroups = append(remoteGroups, []protocol.Term{term})
-		}
-	}
-	return append(remoteGroups, localGroups...)
-}
-
-// GetSumMemorySize returns the bytes that SumRanges holds for request: the sum, and one range for each group.
-func (r *Reconstructor) GetSumMemorySize(request *protocol.SumRangesRequest) int64 {
-	return int64(1+len(r.groupTerms(request.Terms))) * int64(request.Location.RecordSize)
-}
-
-// SumRanges returns the sum that request describes. The first source of each group, which has the best rank, adds
-// that group. A tombstone on any source is errcode.NotFound.
+// SumRanges returns the sum that request describes. It reads its own range, and deals the other terms into
+// TreeFanOut groups. The first source of a group, which has the best rank, adds that group. A tombstone on any source is errcode.NotFound.
 func (r *Reconstructor) SumRanges(ctx context.Context, request *protocol.SumRangesRequest) (*buffer.Buffer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	size, groups := int(request.Location.RecordSize), r.groupTerms(request.Terms)
+	size := int(request.Location.RecordSize)
+	var groups [TreeFanOut + 1][]protocol.Term
+	remoteCount := 0
+	for _, term := range request.Terms {
+		if term.Source.ID == r.config.ServerID && groups[TreeFanOut] == nil {
+			groups[TreeFanOut] = []protocol.Term{term}
+		} else {
+			groups[remoteCount%TreeFanOut] = append(groups[remoteCount%TreeFanOut], term)
+			remoteCount++
+		}
+	}
 	var options []attempt.Option[int]
 	for index, group := range groups {
-		option := attempt.Option[int]{Key: index}
-		if group[0].Source.ID != r.config.ServerID {
-			option.Address = group[0].Source.Address
+		if group != nil {
+			option := attempt.Option[int]{Key: index}
+			if index < TreeFanOut {
+				option.Address = group[0].Source.Address
+			}
+			option.Estimate = r.config.Planner.Peers.EstimateCompletion(option.Address, len(group)*size)
+			options = append(options, option)
 		}
-		option.Estimate = r.config.Planner.Peers.EstimateCompletion(option.Address, len(group)*size)
-		options = append(options, option)
 	}
 	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[int]) (*buffer.Buffer, error) {
 		return r.fetchGroup(ctx, started, request, groups[started.Key])

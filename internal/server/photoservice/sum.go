@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -12,7 +13,8 @@ import (
 func (s *Service) handleSumRanges(ctx context.Context, call *transport.Call, request *protocol.SumRangesRequest) (*protocol.Empty, error) {
 	reservation := s.node.Admission.NewReservation(admission.PeerPool)
 	defer reservation.Release()
-	if err := reservation.GrowTo(ctx, s.reconstructor.GetSumMemorySize(request)); err != nil {
+	// The sum, the local range and the other ranges of a group are in memory together.
+	if err := reservation.GrowTo(ctx, (reconstruct.TreeFanOut+1)*int64(request.Location.RecordSize)); err != nil {
 		return nil, err
 	}
 	sum, err := s.reconstructor.SumRanges(ctx, request)
