@@ -17,9 +17,9 @@ import (
 
 const (
 	// TreeFanOut is the number of ranges or sums that one node of a tree receives.
-	TreeFanOut = 9
+	TreeFanOut = 3
 	// minTreeTransferTime is the time for 10 ranges on the decoder's link from which a tree pays for its further hop.
-	minTreeTransferTime = 0
+	minTreeTransferTime = 20 * time.Millisecond
 )
 
 // planTree returns the sum of the 10 best sources, or nil if one decoder is the better choice. Only a lease
