@@ -176,7 +176,7 @@ round, in which every row failed reads, so it is left out.
 | b3288a9 | 485, 541 | 92, ∞ | |
 | 2c70247 | 456, 477 | 48, 258 | |
 | Compact messages for reads and ranges, and stacks grown before the call | 439, 465 | 26, 187 | Yes |
-| The same, and streaming decode: each range is added on arrival, and its buffer reused | 433, 446 | 31, 62 | No |
+| The same, and streaming decode (2771b01): each range is added on arrival, and its buffer reused | 433, 446 | 31, 62 | No |
 | The same as the third, and coordinators never decline | 437, 455 | 38, 42 | No |
 | The same as the third, and raw `cachestat`, `pread`, `fstat` and `sendfile` | 596, 446 | ∞ while the host took CPU away, 89 | No |
 
@@ -196,7 +196,7 @@ round, in which every row failed reads, so it is left out.
 | The same from 6 ms | 69, 84, 64 |
 | Two groups | 72, 93, 66 |
 | Groups of 3, 3, 2 and 1, which need 4 transfers in a row instead of 5 | 64, 79, 61 |
-| A binomial tree, with groups of 5, 2, 1 and 1 | 67, 83, 65 |
+| A binomial tree, with groups of 5, 2, 1 and 1 (6b6721f) | 67, 83, 65 |
 | Three groups, pipelined in parts of 128 KiB, 2 in flight | 72, 91, 68 |
 | Two groups, in parts of 64 KiB, 3 in flight | 296, 95, 85 |
 | A chain in parts of 64 KiB, 8 in flight | 1,017, 479, 200 |
