@@ -1,12 +1,18 @@
 package scale
 
 import (
+	"errors"
 	"math"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,16 +28,24 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
-const needlesPerTombstone = 10
+const (
+	needlesPerTombstone = 10
+	// Each data shard has the records of storedNeedleCount photos, evenly spaced.
+	storedNeedleCount = 8
+)
 
 // BenchmarkFullServer starts one real server with about 1,400 shards of 3 GB, among 299 light ones.
-// It writes 4 GB of indexes to the temporary directory. The shards' data is sparse.
+// It writes 4 GB of indexes and 2.4 GB of photos to the temporary directory. The other data of the shards is sparse.
 func BenchmarkFullServer(b *testing.B) {
 	const serverCount, volumeCount, connectionCount = 300, 30_000, 8000
 	c := newLightCluster(b, serverCount, volumeCount)
 	c.meanJobSeconds.Store(math.MaxInt64) // An automatic rebalance must not move the shards away.
 	entry := c.servers[0].entry
-	photoIDs := c.writeServerFiles()
+	storedIDs := c.writeServerFiles()
+	var photoIDs []photoid.ID
+	for ids := range slices.Chunk(storedIDs, storedNeedleCount) {
+		photoIDs = append(photoIDs, ids[0])
+	}
 	c.startNodes(c.servers[1:], time.Hour)
 	waitUntil(b, "every volume in the map", func() bool { return c.getStatus().VolumeCounts.Sealed == volumeCount })
 
@@ -59,10 +73,16 @@ func BenchmarkFullServer(b *testing.B) {
 	usage := readUsage(b, server.PID())
 	require.Greater(b, int(usage.descriptorCount), connectionCount)
 	b.ReportMetric((usage.residentBytes-idleBytes)/connectionCount, "B/connection")
-	b.ReportMetric(usage.peakResidentBytes/1e6, "peak-MB")
+
+	// The first pass also builds the offset tables that the reads above have not needed.
+	for _, unit := range []string{"first-device-reads/read", "device-reads/read"} {
+		rand.Shuffle(len(storedIDs), reflect.Swapper(storedIDs))
+		b.ReportMetric(measureColdReads(b, filepath.Join(c.directory, entry.Address), storedIDs, func(id photoid.ID) { readPhoto(client, id) }), unit)
+	}
+	b.ReportMetric(readUsage(b, server.PID()).peakResidentBytes/1e6, "peak-MB")
 }
 
-// writeServerFiles writes the shards and journals of servers[0], and returns a photo of each data shard.
+// writeServerFiles writes the shards and journals of servers[0], and returns the stored photos of each data shard in turn.
 func (c *lightCluster) writeServerFiles() (photoIDs []photoid.ID) {
 	entries := make([]shard.IndexEntry, needlesPerVolume)
 	var tombstones []tombstone.Tombstone
@@ -84,18 +104,32 @@ func (c *lightCluster) writeServerFiles() (photoIDs []photoid.ID) {
 		require.NoError(c.t, journals.GetOrCreate(id, tombstone.Intact).Append(tombstone.Update{Placement: volume.placement, Tombstones: tombstones}))
 		manifest.Volume, manifest.Generation = id, volume.placement.Generation
 		header := manifest.GetHeader(volume.shards[0].ShardIndex)
-		c.writeSparseShard(directories.List()[0].Join(datadir.Shards, header.GetName(1).String()), header, indexPages)
-		if header.ShardIndex < clustermap.DataShardCount {
-			first := entries[header.ShardIndex*needlesPerShard].ID
-			first.Volume = id
-			photoIDs = append(photoIDs, first)
+		path := directories.List()[0].Join(datadir.Shards, header.GetName(1).String())
+		c.writeSparseShard(path, header, indexPages)
+		for index := 0; index < storedNeedleCount && header.ShardIndex < clustermap.DataShardCount; index++ {
+			entry := entries[header.ShardIndex*needlesPerShard+index*needlesPerShard/storedNeedleCount]
+			entry.ID.Volume = id
+			c.writeRecord(path, header, entry)
+			photoIDs = append(photoIDs, entry.ID)
 		}
 	}
 	return photoIDs
 }
 
+// sparseFS reserves no space, because the shards would need 4 TB.
+type sparseFS struct{ vfs.FS }
+
+type sparseFile struct{ vfs.File }
+
+func (s sparseFS) Create(path string) (vfs.File, error) {
+	file, err := s.FS.Create(path)
+	return sparseFile{file}, err
+}
+
+func (sparseFile) Preallocate(_, _ int64) {}
+
 func (c *lightCluster) writeSparseShard(path string, header *shard.Header, indexPages []byte) {
-	writer, err := shard.Create(vfs.OS, path, header)
+	writer, err := shard.Create(sparseFS{vfs.OS}, path, header)
 	require.NoError(c.t, err)
 	offset := header.GetDataSize(header.ShardIndex)
 	for blocks := range slices.Chunk(indexPages, shard.ChunkSize) {
@@ -104,4 +138,15 @@ func (c *lightCluster) writeSparseShard(path string, header *shard.Header, index
 	}
 	// Install refuses a file with unwritten blocks.
 	require.NoError(c.t, os.Rename(path+vfs.TemporarySuffix, path))
+}
+
+func (c *lightCluster) writeRecord(path string, header *shard.Header, entry shard.IndexEntry) {
+	record := make([]byte, needleBytes)
+	needle.Header{ID: entry.ID, ContentSize: uint32(needleBytes - needle.Header{}.Size())}.Append(record[:0])
+	bodyOffset, err := header.GetBodyOffset()
+	require.NoError(c.t, err)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(c.t, err)
+	_, err = file.WriteAt(record, bodyOffset+entry.Offset)
+	require.NoError(c.t, errors.Join(err, file.Close()))
 }
