@@ -21,9 +21,23 @@ The set of volumes comes from the leader, after it has confirmed its leadership.
 server's volumes. An upload needs a lease, so 10 members have persisted its volume, and the union of all maps is complete while fewer than 10 servers are silent.
 The address book keeps servers that are gone for good, so an old cluster needs a master for this step. Counting only the servers that known volumes name would miss a volume on 14 new ones.
 
-Four failed servers can be all three replicas of a volume that is still empty. Such a volume has no upload mark, and counts as empty after the retry window, as it counts as healthy in `status`.
+Four failed servers can be all three replicas of a volume that is still empty. Such a volume has no upload mark, and counts as empty, as it counts as healthy in `status`.
 
 `list --after ID` was rejected as the way to resume: a volume that failed before the kill would be skipped in silence. `--output` records the volumes that have succeeded instead.
+
+### Incomplete volumes
+
+An incomplete index failed every later listing and backup, and an empty one cost each listing its retry window of 10 s.
+
+The window only let the leases without the upload mark expire. A member without the mark now syncs with a quorum before it answers, which intersects
+the quorum that stored the mark before any acknowledgement. The listing still asks every responsive member, because a volume of b3288a9 can have a photo and no mark.
+
+| Where the listing learns of `acknowledge` | Verdict |
+| --- | --- |
+| A flag such as `--ignore-incomplete` | A backup script would carry it for good, and omit the next loss in silence |
+| The placement | Works without a master, but changes two stored formats and costs an epoch |
+| The leader's `MayLackPhotos` | It is also clear while no report has the upload mark, and does not say which index it describes |
+| The leader names the acknowledged generation, and each page names its own (chosen) | A member without an index, or a later loss, cannot pass for it. Without a leader, the volume is an error |
 
 ## The upload scope
 

@@ -102,9 +102,9 @@ In run 5, all servers were paused for 2.8 s. A read that started 0.05 s after th
 So did 18 more that the check does not judge, because they started in the pause or their photo had a delete. We suspect that the pause inflates each peer's delay, so the window admits one call while the
 backlog drains, which took 1.2 s. The read gave up with half of its 2 s unused. The other 4 such pauses failed no judged read.
 
-### 6. An empty volume with an incomplete index delays each listing (open)
+### 6. An empty volume with an incomplete index delays each listing
 
-Each costs the retry window, so listings that had taken under a second took 10 to 25 s. A page under a fresh lease could now prove at once that the volume is empty.
+Each costs the retry window, so listings that had taken under a second took 10 to 25 s. [A new sync now proves](bulk-data.md#incomplete-volumes) at once that the volume is empty.
 
 ## Not covered
 
