@@ -66,7 +66,7 @@ They also still ask their live peers at the pace of epoch queries, because a mem
 ## All servers paused
 
 No coordinator fails a read when all are silent, so `workloads/all-paused.json` kept 8,000 reads ranking their options and dialing. Now a stalled
-volume without a reachable quorum gets one trial read per 225 ms. Failed reads fell from 4,323 to 0, and the driver's CPU time from 88 to 45 s.
+volume without a reachable quorum gets about 4 trial reads per second. Failed reads fell from 4,323 to 0, and the driver's CPU time from 88 to 45 s.
 
 Trials alone would also serve the outage above. But where each volume gets few reads, every read is a trial, so the stop after a coordinator's failure stays.
 

@@ -19,8 +19,6 @@ import (
 const (
 	// readRetryWindow is the time from its arrival, or from its first new route, in which a read is retried. It is the promised bound.
 	readRetryWindow = 2 * time.Second
-	// retryInterval separates the refreshes of a read, and the trials of a volume.
-	retryInterval = attempt.StallTimeout / 2
 	// defaultReadTimeout applies if the context has no deadline. Only a responsive server is waited for that long.
 	defaultReadTimeout = time.Minute
 )
@@ -124,7 +122,7 @@ func (r *recovery) advanceRead() bool {
 	decision := r.Advance(attempt.Demand[target]{Count: 1, Options: slices.Values(options)})
 	now := time.Now()
 	if !shouldAttempt && !r.hasCoordinatorError {
-		r.WakeBy(now.Add(retryInterval))
+		r.WakeBy(now.Add(resolver.RetryInterval))
 	}
 	r.yieldSlot(decision.IsBlocked)
 	if !decision.IsBlocked {
@@ -137,7 +135,7 @@ func (r *recovery) advanceRead() bool {
 	r.WakeBy(r.Deadline.Add(time.Nanosecond))
 	// Members that agree with the cache do not make a refresh unnecessary: they may all be former members with old maps.
 	if r.refresh == nil && !r.WasRefused() && !now.Before(r.refreshTime) {
-		r.refresh, r.refreshTime = r.resolver.StartRefresh(r.id.Volume, view.Placement), now.Add(retryInterval)
+		r.refresh, r.refreshTime = r.resolver.StartRefresh(r.id.Volume, view.Placement), now.Add(resolver.RetryInterval)
 	}
 	if r.refresh == nil && now.Before(r.refreshTime) {
 		r.WakeBy(r.refreshTime)

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
+	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 )
 
 // volumeProgress tells a volume that answers no reads from one that is only slow. Its times are since creationTime.
@@ -24,10 +25,10 @@ func (p *volumeProgress) isStalled() bool {
 	return p != nil && p.stallTime.Load() > p.answerTime.Load()
 }
 
-// startTrial returns true at most once per retryInterval.
+// startTrial returns true at most once per resolver.RetryInterval.
 func (p *volumeProgress) startTrial(now time.Duration) bool {
 	next := p.nextTrialTime.Load()
-	return int64(now) >= next && p.nextTrialTime.CompareAndSwap(next, int64(now+retryInterval))
+	return int64(now) >= next && p.nextTrialTime.CompareAndSwap(next, int64(now+resolver.RetryInterval))
 }
 
 func (s *sharedState) getProgress(volume clustermap.VolumeID) *volumeProgress {

@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
@@ -151,4 +152,20 @@ func TestFloodOfUnknownVolumesCostsFewLookupsAndHidesNoNewVolume(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestBurstOfUnknownVolumesFitsTheRequestSizeLimit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startLookupCluster(t, clustermap.ShardCount)
+		reader := c.newReader(c.maps[0])
+		var reads sync.WaitGroup
+		for index := range clustermap.VolumeID(7000) {
+			reads.Go(func() {
+				_, err := reader.Read(t.Context(), photoid.ID{Volume: 1<<31 + index}, 0)
+				assert.ErrorIs(t, err, resolver.ErrUnknownVolume)
+			})
+		}
+		reads.Wait()
+	})
 }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A batch with an unresolved query delays the next one by up to retryInterval, or by delayPerAnswer for each of its
+	// A batch with an unresolved query delays the next one by up to RetryInterval, or by delayPerAnswer for each of its
 	// answers if that is more. The limit of bootstrapTimeout leaves the next one half of a read's 2 seconds.
 	delayPerAnswer = 3 * time.Millisecond
 	// maxBatchSize keeps a lookup below the size limit of a client's request.
@@ -50,7 +50,7 @@ func (s *sharedState) runBatches(queue *queryQueue) {
 			current = s.startRouteSearch(batch, true)
 		}
 		// Without jitter, all servers would answer the requests of a flood in the same instants.
-		delay := retryInterval - rand.N(retryInterval/2)
+		delay := RetryInterval - rand.N(RetryInterval/2)
 		select {
 		case <-current.resolved:
 		case <-time.After(delay):

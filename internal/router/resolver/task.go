@@ -8,8 +8,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-// retryInterval is the time for which a failed task answers new requests for the same key.
-const retryInterval = 250 * time.Millisecond
+// RetryInterval separates the retries of a route that does not work. For that long, a failed task answers new requests for its key.
+const RetryInterval = 250 * time.Millisecond
 
 // Task is background work that concurrent callers share. No caller's cancellation affects it.
 type Task struct {
@@ -54,7 +54,7 @@ func (g *taskGroup[Key]) startOrJoin(key Key, run func() error) *Task {
 		if task.Err = run(); task.Err == nil {
 			g.removeTask(key)
 		} else {
-			time.AfterFunc(retryInterval, func() { g.removeTask(key) })
+			time.AfterFunc(RetryInterval, func() { g.removeTask(key) })
 		}
 	}()
 	return task
