@@ -17,12 +17,16 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
 	maxPageLength = 8192
 	// maxPageDuration ends a page early, because each photo may cost a disk read.
 	maxPageDuration = 250 * time.Millisecond
+	// A page sleeps after each step. A lightly loaded server has one processor, which polls its sockets only when it is idle.
+	stepLength   = 64
+	stepInterval = 500 * time.Microsecond
 )
 
 // Service answers protocol.ListPhotos.
@@ -81,6 +85,9 @@ func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequ
 		if index == maxPageLength || index > 0 && time.Since(startTime) > maxPageDuration {
 			response.Next = &id
 			break
+		}
+		if index%stepLength == stepLength-1 && !wait.Sleep(ctx, stepInterval) {
+			return nil, ctx.Err()
 		}
 		if !isGarbage(id) {
 			response.Photos = append(response.Photos, protocol.ListedPhoto{ID: id, ContentSize: source.readContentSize(index)})
