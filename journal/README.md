@@ -85,6 +85,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | Page | Topic |
 | --- | --- |
 | [bulk-data](bulk-data.md) | Exact listings, imports and backups |
+| [bulk-pacing](bulk-pacing.md) | The read p99 beside the bulk commands, and their retries |
 | [dashboard-in-an-outage](dashboard-in-an-outage.md) | What the dashboard can know about failed reads |
 
 ## Scale and benchmarks

@@ -61,6 +61,6 @@ Seconds for 10,000 photos of 1 KB, in three alternating runs on a heavily loaded
 | --- | --- |
 | One `fsync` per file in each of 32 workers | 6.0, 5.7, 5.7 |
 | The same with up to 256 more files in `fsync` | 6.3, 4.6, 4.6 |
-| Up to 2,048 files share one `syncfs` before their renames (chosen) | 4.8, 3.4, 3.3 |
+| Up to 2,048 files share one `syncfs` before their [renames](bulk-pacing.md#get-the-renames) (chosen) | 4.8, 3.4, 3.3 |
 
 A single sync at the end was rejected: after a power loss, a restore could upload files that have their final names and not their contents.
