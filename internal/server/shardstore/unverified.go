@@ -23,6 +23,10 @@ func (s *Store) readUnverified(ctx context.Context, request *protocol.ReadBlocks
 		if !selected.matchCopy(stored) {
 			continue
 		}
+		// A read past the end would count as a truncation.
+		if stored.file != nil && section.Offset > stored.file.Size()-section.Length {
+			return nil, errcode.InvalidArgument.Errorf("range of %d bytes at offset %d is outside shard file %s", section.Length, section.Offset, stored.name)
+		}
 		if section.File, err = s.node.Directories.FS.Open(stored.getPath()); err == nil {
 			contents, err = section.LoadAndRead(ctx)
 			_ = section.File.Close() // Nothing was written.
