@@ -5,10 +5,14 @@ package upgrade
 import (
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -17,6 +21,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
@@ -88,14 +93,25 @@ func checkMasterState(cluster *harness.Cluster, expected storedStatus) {
 	assert.ElementsMatch(cluster.T, expected.Servers, actual.Servers)
 }
 
+func extractArchive(t *testing.T, path string) (directory string) {
+	directory = t.TempDir()
+	output, err := exec.Command("tar", "--extract", "--no-same-owner", "--file", path, "--directory", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return directory
+}
+
+// startWithoutCompactions keeps the stored shards, whose garbage is as old as the archive.
+func startWithoutCompactions(t *testing.T, directory string) *harness.Cluster {
+	const century = "876000h"
+	return harness.Start(t, localcluster.Config{Directory: directory, MasterArguments: []string{"--garbage-threshold", "1", "--max-garbage-age", century}})
+}
+
 func TestClusterOfReleaseB3288a9OpensWhole(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
-	output, err := exec.Command("tar", "--extract", "--no-same-owner", "--file", "testdata/b3288a9.tar.gz", "--directory", directory).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	directory := extractArchive(t, "testdata/b3288a9.tar.gz")
 	shardPaths, status := listShardFiles(t, directory), readJSON[storedStatus](t, filepath.Join(directory, "status.json"))
 
-	cluster := harness.Start(t, localcluster.Config{Directory: directory, MasterArguments: []string{"--garbage-threshold", "1"}})
+	cluster := startWithoutCompactions(t, directory)
 	livePhotos := map[string][]*harness.Photo{}
 	for _, stored := range readJSON[[]storedPhoto](t, filepath.Join(directory, "photos.json")) {
 		if photo := recordStoredPhoto(cluster, stored); !stored.IsDeleted {
@@ -125,4 +141,52 @@ func TestClusterOfReleaseB3288a9OpensWhole(t *testing.T) {
 	cluster.RestartNodes(nodes...)
 	checkMasterState(cluster, status)
 	cluster.VerifyPhotos(cluster.Servers()...)
+}
+
+// digestShardFiles returns the digests of the shard files at paths by their names, without the install ID.
+func digestShardFiles(t *testing.T, paths []string) map[shard.Name]string {
+	files := map[shard.Name]string{}
+	for _, path := range paths {
+		name, isValid := shard.ParseName(filepath.Base(path))
+		require.True(t, isValid, path)
+		// A running server may drop a file after the listing.
+		if contents, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+			require.NoError(t, err)
+			name.InstallID = 0
+			files[name] = fmt.Sprintf("%x", sha256.Sum256(contents))
+		}
+	}
+	return files
+}
+
+// A header that gained a field on its way through a job would differ from those of the other members.
+func TestShardsOfReleaseB3288a9AreRebuiltAndMovedUnchanged(t *testing.T) {
+	t.Parallel()
+	directory := extractArchive(t, "testdata/b3288a9.tar.gz")
+	expected := digestShardFiles(t, listShardFiles(t, directory))
+	for _, path := range listShardFiles(t, directory) {
+		if strings.HasPrefix(path, filepath.Join(directory, "server-00")) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	cluster := startWithoutCompactions(t, directory)
+	checkFiles := func() error {
+		actual := digestShardFiles(t, listShardFiles(t, directory))
+		for name, digest := range expected {
+			if actual[name] != digest {
+				return fmt.Errorf("shard file %s has digest %q, expected %q", name, actual[name], digest)
+			}
+		}
+		return nil
+	}
+	cluster.WaitUntil(checkFiles)
+
+	target, err := cluster.AddServer(t.Context(), "")
+	require.NoError(t, err)
+	photos := readJSON[[]storedPhoto](t, filepath.Join(directory, "photos.json"))
+	compacted := photos[slices.IndexFunc(photos, func(stored storedPhoto) bool { return stored.Group == "compacted" && !stored.IsDeleted })]
+	photo := recordStoredPhoto(cluster, compacted)
+	cluster.MoveShard(photo, cluster.Locate(photo).ShardIndex, target)
+	cluster.WaitUntil(checkFiles)
+	cluster.VerifyPhotos(target)
 }
