@@ -41,13 +41,22 @@ func mutateMessage(random *rand.Rand, message any) any {
 
 var unusualIntegers = []int64{0, 1, 7, 13, 14, 255, -1, math.MaxInt32, math.MaxUint32, 1 << 40, math.MaxInt64, math.MinInt64}
 
-// integerMessage is any compact message without strings.
+// integerMessage is any compact message. An integer below 128 is also one byte of a string.
 type integerMessage []int64
 
 func (m *integerMessage) CodeFields(coder *transport.FieldCoder) {
 	for index := range *m {
 		transport.CodeInteger(coder, &(*m)[index])
 	}
+}
+
+// mutateFields returns a copy of m in which at least one field has an unusual value.
+func (m *integerMessage) mutateFields(random *rand.Rand) integerMessage {
+	mutated := slices.Clone(*m)
+	for range 1 + random.IntN(3) {
+		mutated[random.IntN(len(mutated))] = unusualIntegers[random.IntN(len(unusualIntegers))]
+	}
+	return mutated
 }
 
 func requireHarmless(t *testing.T, err error, methodID uint8, request any) {
@@ -89,14 +98,13 @@ func TestMalformedClientRequestsCauseNoPanicAndNoDamage(t *testing.T) {
 	}
 	idFields := integerMessage{int64(id.Volume), int64(id.Key), int64(id.Cookie), int64(id.Checksum)}
 	for methodID, fields := range map[uint8]integerMessage{
-		protocol.Read.ID:      {0, 0, 0, 1, 0},
+		protocol.Read.ID:      {0, 0, 0, 1, 1, 0, 0}, // It has one known source, with no ID and no address.
 		protocol.ReadRange.ID: {0, int64(location.Generation), location.Offset, int64(location.RecordSize), 1},
 	} {
 		random := rand.New(rand.NewPCG(1, uint64(methodID)))
 		for _, server := range cluster.Servers() {
-			for range 50 {
-				mutated := slices.Concat(idFields, fields)
-				mutated[random.IntN(len(mutated))] = unusualIntegers[random.IntN(len(unusualIntegers))]
+			for range 100 {
+				mutated := new(slices.Concat(idFields, fields)).mutateFields(random)
 				peer := transport.Peer{Address: server.Address}
 				if methodID == protocol.Read.ID {
 					_, err = transport.Method[integerMessage, protocol.ReadResponse]{ID: methodID}.Call(t.Context(), connections, peer, &mutated)
