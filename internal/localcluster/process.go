@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -94,6 +95,14 @@ func (c *Cluster) Resume(node *Node) error { return c.getProcess(node).sendSigna
 
 // Kill sends SIGKILL to node, if it is running, and waits until it has exited.
 func (c *Cluster) Kill(node *Node) error { return c.getProcess(node).Kill() }
+
+// KillAll sends SIGKILL to all nodes before it waits for any. An exit can take longer than an urgent repair.
+func (c *Cluster) KillAll(nodes ...*Node) (err error) {
+	for _, node := range nodes {
+		err = errors.Join(err, c.getProcess(node).sendSignal(syscall.SIGKILL))
+	}
+	return errors.Join(err, parallel.RunAll(nodes, len(nodes), c.Kill))
+}
 
 // Terminate sends SIGTERM to node, paused or not, and waits until it has exited. A node that does not
 // exit in time is killed, which is an error.

@@ -101,7 +101,7 @@ func TestListWithFourServersDownAndNoMaster(t *testing.T) {
 	unsealed := cluster.UploadPhotos(1)
 	failed := listReplicas(cluster, unsealed[0])[:2]
 	failed = append(failed, cluster.ListServersExcept(listReplicas(cluster, unsealed[0])...)[:2]...)
-	cluster.Apply(cluster.Kill, append(cluster.Masters(), failed[1:]...)...)
+	cluster.KillNodes(append(cluster.Masters(), failed[1:]...)...)
 	cluster.Apply(cluster.Pause, failed[0])
 	cluster.DeletePhotos(photos[:20]...)
 	requireListing(cluster, slices.Concat(photos[20:], unsealed))
@@ -109,11 +109,11 @@ func TestListWithFourServersDownAndNoMaster(t *testing.T) {
 	// The members that missed the deletes return, and others fail.
 	cluster.Apply(cluster.Resume, failed[0])
 	cluster.RestartNodes(failed[1:]...)
-	cluster.Apply(cluster.Kill, cluster.ListServersExcept(append(failed, listReplicas(cluster, unsealed[0])...)...)[:4]...)
+	cluster.KillNodes(cluster.ListServersExcept(append(failed, listReplicas(cluster, unsealed[0])...)...)[:4]...)
 	requireListing(cluster, slices.Concat(photos[20:], unsealed))
 
 	running := slices.DeleteFunc(slices.Clone(cluster.Servers()), func(node *localcluster.Node) bool { return !cluster.IsRunning(node) })
-	cluster.Apply(cluster.Kill, running[:6]...)
+	cluster.KillNodes(running[:6]...)
 	output, err := cluster.TryCommand("list")
 	require.ErrorContains(t, err, "only 6 of 16 known servers")
 	require.Empty(t, output)
@@ -127,7 +127,7 @@ func TestListNeedsALease(t *testing.T) {
 	cluster.Apply(cluster.Kill, members[0])
 	cluster.DeletePhotos(photos[0])
 	// The owner has the photo and lacks its tombstone.
-	cluster.Apply(cluster.Kill, cluster.ListServersExcept(members[0])...)
+	cluster.KillNodes(cluster.ListServersExcept(members[0])...)
 	cluster.Apply(cluster.Restart, members[0])
 	output, err := cluster.TryCommand("list", decodeID(photos[0]).Volume.String())
 	require.ErrorContains(t, err, "the listing is incomplete")
@@ -141,7 +141,7 @@ func TestListFailsForAMarkedLogAndAnIncompleteIndexUntilItIsAcknowledged(t *test
 	replicas, volume := listReplicas(cluster, photos[0]), decodeID(photos[0]).Volume.String()
 	// The delete of another photo takes long enough for the upload mark to spread.
 	cluster.DeletePhotos(cluster.UploadPhotos(1)...)
-	cluster.Apply(cluster.Kill, append(cluster.Masters(), replicas...)...)
+	cluster.KillNodes(append(cluster.Masters(), replicas...)...)
 	for _, replica := range replicas[1:] {
 		paths, err := filepath.Glob(filepath.Join(replica.Directory, string(datadir.Replicas), volume+"*"))
 		require.NoError(t, err)
@@ -194,7 +194,7 @@ func TestEmptyVolumeWithoutReplicasIsListedInOnePass(t *testing.T) {
 		return err
 	}
 	cluster.WaitUntil(fetchPage)
-	cluster.Apply(cluster.Kill, append(cluster.Masters(), replicas...)...)
+	cluster.KillNodes(append(cluster.Masters(), replicas...)...)
 	// This timeout ends before the listing's retry window.
 	ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
 	defer cancel()
@@ -204,7 +204,7 @@ func TestEmptyVolumeWithoutReplicasIsListedInOnePass(t *testing.T) {
 
 	// A lease does not prove that the volume is still empty.
 	cluster.WaitUntil(fetchPage)
-	cluster.Apply(cluster.Kill, others[1:3]...)
+	cluster.KillNodes(others[1:3]...)
 	require.ErrorIs(t, fetchPage(), errcode.NoLease)
 }
 
@@ -213,7 +213,7 @@ func TestListFileResumesAfterAFailureAndAKill(t *testing.T) {
 	// Five members of the last volume stop, so its listing stalls.
 	last := slices.MaxFunc(photos, func(a, b *harness.Photo) int { return int(decodeID(a).Volume) - int(decodeID(b).Volume) })
 	failed := cluster.ListMembers(last)[:5]
-	cluster.Apply(cluster.Kill, failed...)
+	cluster.KillNodes(failed...)
 	path := filepath.Join(t.TempDir(), "live.tsv")
 	_, err := cluster.TryCommand("list", "--output", path, "--concurrency", "32")
 	require.ErrorContains(t, err, "volume "+decodeID(last).Volume.String())
@@ -279,7 +279,7 @@ func TestListDoesNotTrustAMasterOnABackupBeforeTheServersReport(t *testing.T) {
 	cluster.RestartNodes(master)
 	cluster.SealAll()
 	photos = append(photos, cluster.UploadPhotos(50)...)
-	cluster.Apply(cluster.Kill, cluster.Servers()...)
+	cluster.KillNodes(cluster.Servers()...)
 	restoreBackup()
 	cluster.RestartNodes(master)
 	_, err := cluster.NewClient(master.Address).ListVolumes(t.Context())

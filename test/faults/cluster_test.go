@@ -183,7 +183,7 @@ func (c *cluster) countReconstructions() float64 {
 
 // wipeServers restarts servers on empty directories.
 func (c *cluster) wipeServers(servers ...*localcluster.Node) {
-	c.Apply(c.Kill, servers...)
+	c.KillNodes(servers...)
 	c.Apply(func(server *localcluster.Node) error { return os.RemoveAll(server.Directory) }, servers...)
 	c.RestartNodes(servers...)
 }
@@ -197,7 +197,7 @@ func (c *cluster) verifyReads() {
 // verifyReadsWithout is verifyReads while nodes are stopped.
 func (c *cluster) verifyReadsWithout(nodes ...*localcluster.Node) {
 	c.T.Helper()
-	c.Apply(c.Kill, nodes...)
+	c.KillNodes(nodes...)
 	c.verifyReads()
 	c.RestartNodes(nodes...)
 }
@@ -205,7 +205,7 @@ func (c *cluster) verifyReadsWithout(nodes ...*localcluster.Node) {
 // verifyReconstruction stops each rack in turn, with no master to repair it, so every sealed photo is reconstructed.
 func (c *cluster) verifyReconstruction() {
 	c.T.Helper()
-	c.Apply(c.Kill, c.Masters()...)
+	c.KillNodes(c.Masters()...)
 	for _, rack := range c.listRacks() {
 		c.verifyReadsWithout(rack...)
 	}

@@ -29,7 +29,7 @@ func TestFormerMemberNeverAcknowledgesADelete(t *testing.T) {
 		v.RestartNodes(formerMember)
 		v.moveShard(slot, v.listNonMembers()[0])
 		if !hasMaster {
-			v.Apply(v.Kill, v.Masters()...)
+			v.KillNodes(v.Masters()...)
 		}
 		require.ErrorIs(t, v.sendDelete(formerMember, photos[0]), errcode.Moved)
 		v.DeletePhotos(photos[0])
@@ -134,14 +134,14 @@ func TestTornJournalTailHidesNoLaterDelete(t *testing.T) {
 	// The tails are a partial record, a length that covers later records, and an unwritten sector.
 	// All members get them, so none can recover a hidden record from another.
 	for slot, tail := range []string{"T\x00\x10partial", "P\x03\xff", strings.Repeat("\x00", 512)} {
-		v.Apply(v.Kill, members...)
+		v.KillNodes(members...)
 		for _, path := range paths {
 			contents, err := os.ReadFile(path)
 			require.NoError(t, errors.Join(err, os.WriteFile(path, append(contents, tail...), 0o600)))
 		}
 		v.RestartNodes(members...)
 		v.DeletePhotos(v.listLivePhotos(slot)...)
-		v.Apply(v.Kill, members...)
+		v.KillNodes(members...)
 		v.RestartNodes(members...)
 		v.verifyReads()
 	}

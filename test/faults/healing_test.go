@@ -26,7 +26,7 @@ func TestLostShardsReplicasAndMembersAreReplaced(t *testing.T) {
 	primary := writable.listReplicas()[0]
 	rack := sealed.listRacks()[primary.Rack]
 	stopReads := sealed.startReads(excludeNodes(sealed.Servers(), rack...)[0])
-	sealed.Apply(sealed.Kill, rack...)
+	sealed.KillNodes(rack...)
 	sealed.UploadPhotos(photoCount)
 	sealed.verifyRecovery()
 	stopReads()
@@ -141,7 +141,7 @@ func TestUnreadableVolumeDoesNotStarveReadableOnes(t *testing.T) {
 	}
 	c, gateway := readable.cluster, unreadable.listMembers()[paritySlot]
 	stoppedNodes := slices.Concat(c.Masters(), stoppedServers)
-	c.Apply(c.Kill, stoppedNodes...)
+	c.KillNodes(stoppedNodes...)
 
 	checkRead := func(v *volume, index int) error {
 		photo := v.photos[index/2%photoCount]

@@ -63,7 +63,7 @@ func interruptTasks(t *testing.T, masterCount int, tasks []task, selectNodes fun
 		t.Log("interrupting", command)
 		waitForTask := proxies.startStalledCommand(c, command)
 		nodes := selectNodes(v)
-		c.Apply(c.Kill, nodes...)
+		c.KillNodes(nodes...)
 		proxies.resumeTransfers()
 		c.RestartNodes(excludeNodes(nodes, c.Masters()...)...)
 		stopReads := c.startReads(c.Servers()[0])

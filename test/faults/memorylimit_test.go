@@ -93,7 +93,7 @@ func TestLargestPhotosWithFourServersDownStayWithinTheMemoryBound(t *testing.T) 
 	}
 	cluster.SealAll()
 	members := cluster.ListMembers(large[0])
-	cluster.Apply(cluster.Kill, members[:clustermap.ParityShardCount]...)
+	cluster.KillNodes(members[:clustermap.ParityShardCount]...)
 	survivors := members[clustermap.ParityShardCount:]
 
 	var clients sync.WaitGroup

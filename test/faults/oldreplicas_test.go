@@ -25,7 +25,7 @@ func TestReplicasOnDisksOlderThanTheVolumeCompleteItsIndex(t *testing.T) {
 			paths = append(paths, filepath.Join(directory, "expected")) // An older disk does not expect the files.
 		}
 	}
-	c.Apply(c.Kill, c.Servers()...)
+	c.KillNodes(c.Servers()...)
 	for _, path := range paths {
 		require.NoError(t, os.Remove(path))
 	}

@@ -57,7 +57,7 @@ func TestMovedServersFindEachOtherThroughOneLateNode(t *testing.T) {
 		}
 		moved := c.ListServersExcept(append(paused, late)...)
 		c.Apply(c.Pause, slices.Concat(c.Masters(), paused)...)
-		c.Apply(c.Kill, append(moved, late)...)
+		c.KillNodes(append(moved, late)...)
 		c.Apply(c.restartOnNewAddress, moved...)
 		// Isolated servers become ready by a timeout, after their first rounds of gossip.
 		c.WaitForNodes(moved...)
@@ -71,7 +71,7 @@ func TestWipedMasterWithoutALeaderLeadsToTheServers(t *testing.T) {
 	t.Parallel()
 	c := startFilledCluster(t)
 	master := c.Masters()[0]
-	c.Apply(c.Kill, c.Masters()...)
+	c.KillNodes(c.Masters()...)
 	c.Apply(removeDirectory, master)
 	c.Apply(c.Restart, master)
 	c.waitUntilListening(master)
@@ -98,7 +98,7 @@ func TestWipedServerRoutesReadsWhileWipedMastersRecover(t *testing.T) {
 	t.Parallel()
 	c := startFilledCluster(t)
 	wiped, nodes := c.Servers()[0], slices.Concat(c.Servers(), c.Masters())
-	c.Apply(c.Kill, nodes...)
+	c.KillNodes(nodes...)
 	c.Apply(removeDirectory, append(c.Masters(), wiped)...)
 	c.Apply(c.Restart, nodes...)
 	c.waitUntilListening(nodes...)

@@ -84,7 +84,7 @@ func TestPausedServerIsSupersededWithoutAMasterAndReturnsAfterARestart(t *testin
 	c := startDefaultCluster(t, localcluster.Config{})
 	v := c.fillVolume()
 	original := v.listReplicas()[0]
-	c.Apply(c.Kill, c.Masters()...)
+	c.KillNodes(c.Masters()...)
 	c.Apply(c.Pause, original)
 	_, cloneProcess := c.startClone(t, original)
 	uploaded := c.UploadPhotos(100)

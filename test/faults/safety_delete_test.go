@@ -21,7 +21,7 @@ func TestSafetyDeleteWithAWrongChecksumKeepsThePhoto(t *testing.T) {
 	v.RestartNodes(replicas[1])
 	v.uploadPhotos(2, photoSize)
 	target, control := v.photos[photoCount:][:1], v.photos[photoCount+1:]
-	v.Apply(v.Kill, replicas...)
+	v.KillNodes(replicas...)
 	restore()
 	v.RestartNodes(replicas[1])
 	v.waitForCondition("the placement has no replicas", func() bool { return len(v.getPlacement().Replicas) == 0 })

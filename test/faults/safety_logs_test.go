@@ -23,13 +23,13 @@ func TestSafetyLogThatCannotBeOpenedIsKept(t *testing.T) {
 	}
 	v := startDefaultCluster(t, config).fillVolume()
 	replicas := v.listReplicas()
-	v.Apply(v.Kill, replicas[1:]...)
+	v.KillNodes(replicas[1:]...)
 	restoreSecond, restoreThird := v.SnapshotDisk(replicas[1]), v.SnapshotDisk(replicas[2])
 	v.RestartNodes(replicas[1:]...)
 	v.uploadPhotos(10, photoSize)
 	newPhotos, path := v.photos[photoCount:], v.listFiles(replicas[0], datadir.Replicas)[0]
 
-	v.Apply(v.Kill, replicas...)
+	v.KillNodes(replicas...)
 	restoreSecond()
 	restoreThird()
 	require.NoError(t, os.Chmod(path, 0o400))
@@ -69,7 +69,7 @@ func TestSafetyDamagedFrameIsNeverNotFound(t *testing.T) {
 			if testCase.corruptLogCount == len(replicas) {
 				t.Logf("GET before the restart: %v", v.countStatuses(v.Servers()[0], damaged))
 			}
-			v.Apply(v.Kill, replicas...)
+			v.KillNodes(replicas...)
 			v.RestartNodes(replicas...)
 			time.Sleep(4 * time.Second)
 			counts := v.countStatuses(v.Servers()[0], damaged)

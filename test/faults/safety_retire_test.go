@@ -19,7 +19,7 @@ func TestSafetyRetireKeepsFilesThatSalvageDidNotRead(t *testing.T) {
 	t.Parallel()
 	v := startDefaultCluster(t, localcluster.Config{ServerCount: 14}).createSealedVolume()
 	stopped := v.listMembers()[:5]
-	v.Apply(v.Kill, stopped...)
+	v.KillNodes(stopped...)
 	var output string
 	outputDirectory := t.TempDir()
 	v.WaitUntil(func() (err error) {
@@ -52,10 +52,10 @@ func TestFilesThatReturnAfterRetirementAreKeptAndSalvaged(t *testing.T) {
 		}
 		return shardCount
 	}
-	v.Apply(v.Kill, members[:5]...)
+	v.KillNodes(members[:5]...)
 	v.WaitUntil(salvageVolume)
 	v.runOperation("retire")
-	v.Apply(v.Kill, members[5:]...)
+	v.KillNodes(members[5:]...)
 	v.RestartNodes(members...)
 	time.Sleep(3 * time.Second)
 	require.Equal(t, 5, countShards())

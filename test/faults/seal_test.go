@@ -30,7 +30,7 @@ func TestInterruptedSealNeverMixesGenerations(t *testing.T) {
 	// One target cannot commit, so the first generation is installed on the others and then abandoned.
 	waitForSeal := proxies.startStalledCommand(c, v.buildCommand("seal"))
 	require.NoError(t, os.Remove(v.listPartialShards(failingTarget)[0]))
-	c.Apply(c.Kill, c.Masters()...)
+	c.KillNodes(c.Masters()...)
 	proxies.resumeTransfers()
 	c.waitForCondition("the first generation is installed", func() bool { return len(v.listFiles(offlineTarget, datadir.Shards)) > 0 })
 	abandonedPath := v.listFiles(offlineTarget, datadir.Shards)[0]
@@ -44,7 +44,7 @@ func TestInterruptedSealNeverMixesGenerations(t *testing.T) {
 	// The abandoned file becomes the only reachable one with its shard index.
 	replacement := v.listMembers()[slices.Index(members, offlineTarget)]
 	stoppedNodes := slices.Concat(c.Masters(), excludeNodes(v.listMembers(), replacement)[:3], []*localcluster.Node{replacement})
-	c.Apply(c.Kill, stoppedNodes...)
+	c.KillNodes(stoppedNodes...)
 	c.RestartNodes(offlineTarget)
 	c.VerifyPhotos(offlineTarget)
 	require.FileExists(t, abandonedPath)
@@ -63,8 +63,8 @@ func TestFreezeSurvivesReplicaRestarts(t *testing.T) {
 	restoreWritableDisk := c.SnapshotDisk(replicas[0])
 	c.RestartNodes(replicas[0])
 	waitForSeal := proxies.startStalledCommand(c, v.buildCommand("seal"))
-	c.Apply(c.Kill, c.Masters()...)
-	c.Apply(c.Kill, c.Servers()...)
+	c.KillNodes(c.Masters()...)
+	c.KillNodes(c.Servers()...)
 	proxies.resumeTransfers()
 	c.RestartNodes(c.Servers()...)
 
@@ -125,7 +125,7 @@ func TestLossOfAllThreeLogsIsNeverNotFound(t *testing.T) {
 	removedPaths := slices.Concat(listPaths(removed, datadir.Replicas), listPaths(removedWithJournals, datadir.Replicas), listPaths(removedWithJournals, datadir.Journals))
 	// A delete that starts after the upload mark also ends after it.
 	c.DeletePhotos(removedWithJournals.photos[1])
-	c.Apply(c.Kill, c.Servers()...)
+	c.KillNodes(c.Servers()...)
 	for _, path := range unreadablePaths {
 		require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
 	}

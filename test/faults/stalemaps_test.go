@@ -57,7 +57,7 @@ func TestOldMapsWorkWithoutTheMapStream(t *testing.T) {
 	outdatedServer, targets := nonMembers[0], nonMembers[1:]
 	v.Apply(v.Pause, outdatedServer)
 	v.moveShards(targets)
-	v.Apply(v.Kill, v.Masters()...)
+	v.KillNodes(v.Masters()...)
 
 	// The first request reaches the server before it can pull a map from a peer.
 	stopReads := v.startLoad(requestInterval, func(index int) error {
@@ -80,7 +80,7 @@ func TestReadsSurviveSilentAndReassignedAddresses(t *testing.T) {
 		holders, otherServer := v.listMembers()[:6], v.listNonMembers()[0]
 		silentAddress, reassignedAddress := holders[0].Address, holders[1].Address
 		if !hasMaster {
-			v.Apply(v.Kill, v.Masters()...)
+			v.KillNodes(v.Masters()...)
 		}
 		v.Apply(func(holder *localcluster.Node) error {
 			address, err := v.AllocateAddress()

@@ -28,7 +28,7 @@ func createUndecodableBlock(t *testing.T) (v *volume, members []*localcluster.No
 	stopped := members[clustermap.DataShardCount:]
 	v.sealVolumesReplicatedOnlyOn(stopped)
 	v.corruptFile(members[0], datadir.Shards, dataOffset)
-	v.Apply(v.Kill, stopped...)
+	v.KillNodes(stopped...)
 	v.waitForCondition("the decodable photos have 14 shards", func() bool { return v.getStatus().Health == protocol.Incomplete })
 	return v, members, lostPhoto
 }
@@ -58,7 +58,7 @@ func TestUndecodableBlockCostsOnlyItsPhotoUntilAServerReturns(t *testing.T) {
 
 	// These shards hold photos at the offset of the undecodable block too.
 	stopped := slices.Concat(v.Masters(), members[1:][:clustermap.ParityShardCount])
-	v.Apply(v.Kill, stopped...)
+	v.KillNodes(stopped...)
 	for _, photo := range v.photos {
 		if err := v.CheckClientRead(v.Client, photo); photo == lostPhoto {
 			require.ErrorIs(t, err, client.ErrUnavailable)

@@ -66,7 +66,7 @@ func TestWrongMasterErasesNoFile(t *testing.T) {
 	}
 	actual := []*clustermap.Placement{volumes[0].getPlacement(), volumes[1].getPlacement()}
 	expectedFiles := [][]string{volumes[0].listDataFiles(), volumes[1].listDataFiles()}
-	c.Apply(c.Kill, c.Masters()...)
+	c.KillNodes(c.Masters()...)
 
 	random := rand.New(rand.NewPCG(1, 0))
 	sendOrders := func(round int, selectPlacement func(*clustermap.Placement) *clustermap.Placement) {

@@ -142,6 +142,12 @@ func (c *Cluster) Apply(action func(*localcluster.Node) error, nodes ...*localcl
 	}
 }
 
+// KillNodes kills the nodes together, so that no repair runs between two of the kills.
+func (c *Cluster) KillNodes(nodes ...*localcluster.Node) {
+	c.T.Helper()
+	require.NoError(c.T, c.KillAll(nodes...))
+}
+
 // RestartNodes restarts the nodes together and waits until they are ready.
 func (c *Cluster) RestartNodes(nodes ...*localcluster.Node) {
 	c.T.Helper()

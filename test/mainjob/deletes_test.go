@@ -22,7 +22,7 @@ func TestDeletedPhotosStayDeletedOnMembersThatMissedTheDelete(t *testing.T) {
 	})
 	members[2], members[third] = members[third], members[2]
 	paused, killed, rolledBack := members[:2], members[2], members[3]
-	cluster.Apply(cluster.Kill, cluster.Masters()...)
+	cluster.KillNodes(cluster.Masters()...)
 	cluster.Apply(cluster.Kill, killed, rolledBack)
 	restoreDisk := cluster.SnapshotDisk(rolledBack)
 	cluster.RestartNodes(rolledBack)
@@ -56,6 +56,6 @@ func TestDeletesRaceWithSealsAndMoves(t *testing.T) {
 	cluster.RunCommand("rebalance", "--fraction", "0.5", "--wait")
 	require.NoError(t, tasks.Wait())
 	cluster.VerifyPhotos(cluster.Servers()...)
-	cluster.Apply(cluster.Kill, cluster.Servers()[:4]...)
+	cluster.KillNodes(cluster.Servers()[:4]...)
 	cluster.VerifyPhotos(cluster.Servers()[4:]...)
 }

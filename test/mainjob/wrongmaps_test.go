@@ -55,7 +55,7 @@ func TestAllMembersChangeAddressWithNoMaster(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster, photos := startSealedCluster(t, localcluster.Config{})
 			members := cluster.ListMembers(photos[0])
-			cluster.Apply(cluster.Kill, slices.Concat(cluster.Masters(), members)...)
+			cluster.KillNodes(slices.Concat(cluster.Masters(), members)...)
 			addresses := make([]string, len(members))
 			for index := range members {
 				addresses[index] = members[(index+1)%len(members)].Address

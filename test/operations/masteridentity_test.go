@@ -38,7 +38,7 @@ func TestRestartedMasterAcceptsRaftStreamsOnlyFromItsCluster(t *testing.T) {
 	master := findLeader(cluster)
 	ownID := waitForMasterState(cluster, master).Cluster
 	require.NotZero(t, ownID)
-	cluster.Apply(cluster.Kill, cluster.Masters()...)
+	cluster.KillNodes(cluster.Masters()...)
 	cluster.Apply(cluster.Restart, master)
 	require.Equal(t, ownID, waitForMasterState(cluster, master).Cluster)
 	for _, id := range []clustermap.ClusterID{ownID, ownID + 1, 0} {
@@ -56,7 +56,7 @@ func TestNewSingleMasterOnAReusedAddressIsNeitherFollowedNorAbsorbed(t *testing.
 	cluster, _ := startFilledCluster(t, localcluster.Config{})
 	events, masters, directory := getStatus(cluster).Events, cluster.Masters(), t.TempDir()
 	// A server would give the new master its cluster ID.
-	cluster.Apply(cluster.Kill, append(cluster.Servers(), masters...)...)
+	cluster.KillNodes(append(cluster.Servers(), masters...)...)
 	foreignMaster, err := localcluster.StartProcess([]string{harness.Binary, "master", "--dir", filepath.Join(directory, "master"), "--listen", masters[0].Address},
 		nil, filepath.Join(directory, "log"))
 	require.NoError(t, err)

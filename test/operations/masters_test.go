@@ -13,7 +13,7 @@ import (
 )
 
 func wipeNodes(cluster *harness.Cluster, nodes ...*localcluster.Node) {
-	cluster.Apply(cluster.Kill, nodes...)
+	cluster.KillNodes(nodes...)
 	cluster.Apply(func(node *localcluster.Node) error { return os.RemoveAll(node.Directory) }, nodes...)
 }
 
@@ -52,7 +52,7 @@ func TestMastersReturnWithOldAndEmptyDisks(t *testing.T) {
 func TestAllMastersAreRestoredFromOldSnapshots(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, localcluster.Config{})
-	cluster.Apply(cluster.Kill, cluster.Masters()...)
+	cluster.KillNodes(cluster.Masters()...)
 	var restoreFunctions []func()
 	for _, master := range cluster.Masters() {
 		restoreFunctions = append(restoreFunctions, cluster.SnapshotDisk(master))
@@ -129,7 +129,7 @@ func TestAllMastersAreRebuiltFromTheServers(t *testing.T) {
 func TestNewServerReportsFirstToRebuiltMasters(t *testing.T) {
 	cluster, _ := startFilledCluster(t, localcluster.Config{MasterCount: 1})
 	oldServers := cluster.Servers()
-	cluster.Apply(cluster.Kill, oldServers...)
+	cluster.KillNodes(oldServers...)
 	wipeNodes(cluster, cluster.Masters()...)
 	cluster.Apply(cluster.Restart, cluster.Masters()...)
 	added, err := cluster.AddServer(t.Context(), "")

@@ -34,7 +34,7 @@ func TestAnotherClusterOnOldAddressesGetsNoUploadAndFailsNoRead(t *testing.T) {
 			coldClient := cluster.NewClient(cluster.Servers()[0].Address, cluster.Masters()[0].Address)
 			require.NoError(t, cluster.CheckClientRead(coldClient, photos[0]))
 			cluster.VerifyPhotos(cluster.Servers()[4:]...)
-			other.Apply(other.Kill, other.Servers()...)
+			other.KillNodes(other.Servers()...)
 			cluster.VerifyPhotos(cluster.Servers()[4:]...)
 		})
 	}
@@ -54,7 +54,7 @@ func TestServersIgnoreAnotherClusterOnTheAddressOfAReplacedMaster(t *testing.T) 
 	require.NoError(t, other.RestartAt(other.Masters()[0], oldAddress))
 	other.WaitForNodes(other.Masters()...)
 
-	cluster.Apply(cluster.Kill, cluster.Masters()...)
+	cluster.KillNodes(cluster.Masters()...)
 	cluster.RestartNodes(cluster.Masters()...)
 	for _, server := range cluster.Servers() {
 		content := harness.GenerateContent(100)
@@ -62,7 +62,7 @@ func TestServersIgnoreAnotherClusterOnTheAddressOfAReplacedMaster(t *testing.T) 
 		require.NoError(t, err)
 		cluster.RecordPhoto(id, content)
 	}
-	other.Apply(other.Kill, other.Servers()...)
+	other.KillNodes(other.Servers()...)
 	cluster.VerifyPhotos(cluster.Servers()...)
 	verifyFullService(cluster)
 }

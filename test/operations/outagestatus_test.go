@@ -75,7 +75,7 @@ func TestOutageShowsInSamplesThatSurviveAChangeOfLeader(t *testing.T) {
 	degradedSample := waitForSample(leader, func(sample protocol.TrafficSample) bool { return sample.DegradedReadsPerSecond > 0 })
 	assert.Zero(t, degradedSample.FailedHTTPReadsPerSecond)
 
-	cluster.Apply(cluster.Kill, members[1:5]...)
+	cluster.KillNodes(members[1:5]...)
 	cluster.WaitUntil(func() error {
 		if code, _, err := cluster.SendRequest(survivors[0], http.MethodGet, photo.Path(), nil); code != http.StatusServiceUnavailable {
 			return fmt.Errorf("status %d and error %q, expected 503", code, fmt.Sprint(err))

@@ -121,9 +121,9 @@ func TestSealedVolumeIsSalvagedAndRetired(t *testing.T) {
 	f.requireFailure("still has a quorum", f.listSalvageArguments()...)
 	f.requireFailure("still has a quorum", "retire", "--discard-unsalvaged")
 	// Four of the six survivors miss the deletes.
-	f.Apply(f.Kill, f.members[10:]...)
+	f.KillNodes(f.members[10:]...)
 	f.DeletePhotos(f.deleted...)
-	f.Apply(f.Kill, f.members[2:10]...)
+	f.KillNodes(f.members[2:10]...)
 	f.waitForMemberCount(2)
 	f.requireFailure("needs the journals of 6", f.listSalvageArguments()...)
 	f.Apply(f.Restart, f.members[10:]...)
@@ -172,7 +172,7 @@ func TestCorruptPhotoIsReportedAsLost(t *testing.T) {
 	// Only the first block is certain to be undecodable: the zero padding of a lost shard needs no server.
 	original := string(f.undeleted[0].Content[1<<10:][:64])
 	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(readFile(t, path), original, strings.Repeat("x", len(original)), 1)), 0o600))
-	f.Apply(f.Kill, f.members[1:6]...)
+	f.KillNodes(f.members[1:6]...)
 	f.waitForMemberCount(9)
 
 	result, shardIndex := f.salvageVolume(), f.Locate(f.undeleted[0]).ShardIndex
@@ -190,7 +190,7 @@ func TestWritableVolumeIsSalvagedFromOneReplica(t *testing.T) {
 	replicas := f.Locate(f.undeleted[0]).Replicas
 	ranks := map[string]int{replicas[0]: -1, replicas[1]: -1, replicas[2]: 1}
 	slices.SortFunc(f.members, func(a, b *localcluster.Node) int { return ranks[a.Address] - ranks[b.Address] })
-	f.Apply(f.Kill, f.members[:5]...)
+	f.KillNodes(f.members[:5]...)
 	f.waitForMemberCount(9)
 
 	assert.Empty(t, f.salvageVolume().Lost)

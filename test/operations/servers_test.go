@@ -40,7 +40,7 @@ func TestShardsFoundOnOtherServersAreAdopted(t *testing.T) {
 	holder := cluster.ListServersExcept(members...)[0]
 	// With 5 shards missing, only an adoption can restore the volume.
 	stopped := append(members[:5:5], holder)
-	cluster.Apply(cluster.Kill, stopped...)
+	cluster.KillNodes(stopped...)
 	paths := listVolumeFiles(t, volume, members[:5]...)
 	require.Len(t, paths, 5)
 	for _, path := range paths {
@@ -62,7 +62,7 @@ func TestDrainIsCanceled(t *testing.T) {
 	members := cluster.ListMembers(photos[0])
 	drained := members[0]
 	// The drain cannot finish while one of its volumes has no quorum.
-	cluster.Apply(cluster.Kill, members[1:6]...)
+	cluster.KillNodes(members[1:6]...)
 	isDraining := func(server protocol.ServerStatus) bool { return server.IsDraining }
 	result := make(chan error, 1)
 	go func() {

@@ -105,7 +105,7 @@ func TestStatusAndCheckStopFollowFailures(t *testing.T) {
 
 	cluster.Apply(cluster.Kill, members[0])
 	waitForVerdict("DEGRADED", 3, "status")
-	cluster.Apply(cluster.Kill, members[1:5]...)
+	cluster.KillNodes(members[1:5]...)
 	waitForVerdict("UNREADABLE", 4, "status")
 	for _, master := range cluster.Masters() {
 		_, body, err := cluster.SendRequest(master, http.MethodGet, "/dashboard/api/status", nil)

@@ -47,7 +47,7 @@ func BenchmarkCachedReads(b *testing.B) {
 				output, err := f.TryCommand("get", photo.ID.String())
 				return errors.Join(err, checkContent(photo.Content, []byte(output)))
 			})
-			f.Apply(f.Kill, f.Masters()...)
+			f.KillNodes(f.Masters()...)
 			f.measureReads(b, "no-master", f.readWithClient)
 		})
 	}
