@@ -47,6 +47,13 @@ A queued epoch does not count toward the timeout of an operation. Pushes to one 
 pushes to one member only. That rule had saved leader CPU at 1,000 servers (leader-load.md), and I have no result without it: `Masters` did not finish its
 300 servers within 270 s on a loaded machine, where it takes about 200 s on a quiet one. The window may slow its jobs of 1 s.
 
+### Priorities need a reservation
+
+The test that freezes pass queued moves failed in 23 of 150 runs, once with no freeze at all. The queue tried the higher priority first, but a server that
+had absorbed an epoch went to whichever waiter then had a quorum. The more moves wait, the surer one of them is first, so an urgent repair could wait for
+a whole rebalance. A waiter now reserves its members against the lower priorities, and that check failed in none of 650 runs. A waiter has a lease quorum,
+so only backlogs delay it, and its reservation ends.
+
 ## Continuous sealing: a miss
 
 16 servers, volumes of 2 MiB, 150 uploads/s, so about 20 seals per second. No read or upload failed.

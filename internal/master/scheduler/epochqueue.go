@@ -42,12 +42,14 @@ func (v *volume) waitsWith(priority lifecycle.Priority) bool {
 	return v.epochPriority != nil && *v.epochPriority == priority
 }
 
-// hasPromptQuorum reports whether a quorum of the members of placement can absorb another epoch.
-func (s *Scheduler) hasPromptQuorum(placement *clustermap.Placement) bool {
+// hasPromptQuorum reports whether a quorum of the members of placement can absorb another epoch, without the reserved servers.
+func (s *Scheduler) hasPromptQuorum(placement *clustermap.Placement, reserved map[clustermap.ServerID]bool) bool {
+	isPrompt := func(server clustermap.ServerID) bool {
+		return s.epochs.backlogs[server] < maxEpochBacklog && !reserved[server] && s.registry.GetServerState(server).IsLive
+	}
 	promptCount := 0
 	for slot, server := range placement.Members {
-		isPrompt := s.isPrompt(server) || slot == int(placement.MoveSlot) && placement.MoveTarget != 0 && s.isPrompt(placement.MoveTarget)
-		if isPrompt {
+		if isPrompt(server) || slot == int(placement.MoveSlot) && placement.MoveTarget != 0 && isPrompt(placement.MoveTarget) {
 			promptCount++
 		} else if slot+1-promptCount > clustermap.ShardCount-clustermap.QuorumSize {
 			return false
@@ -56,28 +58,37 @@ func (s *Scheduler) hasPromptQuorum(placement *clustermap.Placement) bool {
 	return true
 }
 
-func (s *Scheduler) isPrompt(server clustermap.ServerID) bool {
-	return s.epochs.backlogs[server] < maxEpochBacklog && s.registry.GetServerState(server).IsLive
-}
-
 // admitsUnqueuedEpoch lets an epoch pass no waiter of its own or a higher priority.
 func (s *Scheduler) admitsUnqueuedEpoch(placement *clustermap.Placement, priority lifecycle.Priority) bool {
-	hasWaiters := slices.ContainsFunc(s.epochs.waiters[:priority+1], func(waiters []*volume) bool { return len(waiters) > 0 })
-	return !hasWaiters && s.hasPromptQuorum(placement)
+	return !hasWaiters(s.epochs.waiters[:priority+1]) && s.hasPromptQuorum(placement, nil)
 }
 
-// planQueuedEpochs plans each waiter whose members can absorb its epoch now.
+func hasWaiters(lists [][]*volume) bool {
+	return slices.ContainsFunc(lists, func(waiters []*volume) bool { return len(waiters) > 0 })
+}
+
+// planQueuedEpochs plans each waiter whose members can absorb its epoch now. One that remains reserves its
+// members against the lower priorities. Among many waiters of those, one would otherwise always get its quorum first.
 func (s *Scheduler) planQueuedEpochs(current *batch, environment *lifecycle.Environment) {
 	environment.AdmitsEpoch = nil
+	reserved := map[clustermap.ServerID]bool{}
 	for index := range s.epochs.waiters {
 		priority := lifecycle.Priority(index)
 		s.epochs.waiters[index] = slices.DeleteFunc(s.epochs.waiters[index], func(entry *volume) bool {
 			// A dirty volume is still in dirtyVolumes, and its placement may be outdated.
 			canPlan := entry.waitsWith(priority) && !entry.isDirty && current.records[entry.id] == nil && len(current.records) < maxBatchVolumeCount
-			if canPlan && s.hasPromptQuorum(s.state.GetRecord(entry.id).Placement) {
+			if canPlan && s.hasPromptQuorum(s.state.GetRecord(entry.id).Placement, reserved) {
 				s.planVolume(current, environment, entry)
 			}
 			return !entry.waitsWith(priority)
 		})
+		if !hasWaiters(s.epochs.waiters[index+1:]) {
+			return
+		}
+		for _, entry := range s.epochs.waiters[index] {
+			for _, server := range s.state.GetRecord(entry.id).Placement.Holders() {
+				reserved[server] = true
+			}
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +18,18 @@ func (c *fakeCluster) countMoveTargets() (count int) {
 		}
 	}
 	return count
+}
+
+func (c *fakeCluster) countMovesByServer() map[clustermap.ServerID]int {
+	counts := map[clustermap.ServerID]int{}
+	for _, placement := range c.listPlacements(clustermap.Sealed) {
+		for _, server := range placement.Holders() {
+			if placement.MoveTarget != 0 {
+				counts[server]++
+			}
+		}
+	}
+	return counts
 }
 
 func (c *fakeCluster) setLeaseDelay(delay time.Duration) {
@@ -46,7 +59,12 @@ func TestLeaderIssuesOnlyTheEpochsThatServersAbsorbAndSealsFirst(t *testing.T) {
 
 		c.startOperation(protocol.Operation{Kind: protocol.OperationSeal, All: true})
 		time.Sleep(100 * time.Millisecond)
-		require.Empty(t, c.listPlacements(clustermap.Sealing))
+		// The placements are random, so a few volumes have a quorum outside the servers that the moves occupy.
+		moveCounts := c.countMovesByServer()
+		for _, placement := range c.listPlacements(clustermap.Sealing) {
+			promptMembers := slices.DeleteFunc(slices.Clone(placement.Members[:]), func(server clustermap.ServerID) bool { return moveCounts[server] >= maxEpochBacklog })
+			require.GreaterOrEqual(t, len(promptMembers), clustermap.QuorumSize, "volume %s was frozen without a prompt quorum", placement.Volume)
+		}
 		time.Sleep(time.Second)
 		require.GreaterOrEqual(t, len(c.listPlacements(clustermap.Sealing)), maxEpochBacklog-1, "the freezes must pass the queued moves")
 		require.Empty(t, c.waitForOperation(operation).Failure)
