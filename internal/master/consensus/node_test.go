@@ -183,6 +183,7 @@ func TestFailoverIsNotARecoveryAndAnEmptyMasterCatchesUp(t *testing.T) {
 func TestLostCommandCausesARecoveryAndAllStateMachinesAgree(t *testing.T) {
 	group := startGroup(t, 3)
 	applyCommand(t, group, "first")
+	waitForCommands(t, group, recoveryCommand, "first")
 	group[2].stop()
 	applyCommand(t, group[:2], "lost")
 	require.NoError(t, group[0].node.raft.Snapshot().Error())
