@@ -1,6 +1,7 @@
 package mainjob
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -17,19 +18,25 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
-// maxHedgeCount is less than one server's share of the photos, so hedging around an old owner exceeds it.
-const maxHedgeCount = 6
+// maxCancelledCount is less than one server's share of the photos, so hedging around an old owner exceeds it.
+const maxCancelledCount = 6
 
-// verifyDirectReads checks that reads succeed now, and need no coordinator ReadBound after changeTime.
-// Only the hedge of a read that is merely slow may still reconstruct.
-func verifyDirectReads(t *testing.T, cluster *harness.Cluster, changeTime time.Time, readAll func()) {
+// verifyDirectReads checks that the readCount reads of readAll succeed now, and that ReadBound after changeTime each
+// gets a reply from its owner and needs no coordinator. An owner that is merely slow replies in spite of the hedge,
+// unless the cancellation reaches it first.
+func verifyDirectReads(t *testing.T, cluster *harness.Cluster, changeTime time.Time, readCount int, readAll func()) {
+	sumCounter := func(name string) int { return int(cluster.SumCounter(name, cluster.Servers()...)) }
 	readAll()
 	time.Sleep(time.Until(changeTime.Add(harness.ReadBound)))
-	expected := cluster.SumCounter("bellstore_degraded_reads_total", cluster.Servers()...)
-	reconstructionCount := cluster.SumCounter("bellstore_reconstructions_total", cluster.Servers()...)
+	degradedCount, directCount := sumCounter("bellstore_degraded_reads_total"), sumCounter("bellstore_direct_replies_total")
 	readAll()
-	require.Equal(t, expected, cluster.SumCounter("bellstore_degraded_reads_total", cluster.Servers()...))
-	require.InDelta(t, reconstructionCount, cluster.SumCounter("bellstore_reconstructions_total", cluster.Servers()...), maxHedgeCount)
+	require.Equal(t, degradedCount, sumCounter("bellstore_degraded_reads_total"))
+	cluster.WaitUntil(func() error {
+		if replyCount := sumCounter("bellstore_direct_replies_total") - directCount; replyCount < readCount-maxCancelledCount {
+			return fmt.Errorf("owners replied to %d of %d reads", replyCount, readCount)
+		}
+		return nil
+	})
 }
 
 func TestAllFourteenShardsMove(t *testing.T) {
@@ -40,7 +47,7 @@ func TestAllFourteenShardsMove(t *testing.T) {
 	}
 	require.ElementsMatch(t, cluster.ListServersExcept(formerMembers...), cluster.ListMembers(photos[0]))
 	expected := cluster.SumCounter("bellstore_master_lookups_total", cluster.Masters()...)
-	verifyDirectReads(t, cluster, time.Now(), func() {
+	verifyDirectReads(t, cluster, time.Now(), 2*len(photos), func() {
 		for index, photo := range photos {
 			require.NoError(t, cluster.CheckClientRead(cluster.Client, photo))
 			require.NoError(t, cluster.CheckHTTPRead(formerMembers[index%len(formerMembers)], photo))
@@ -71,7 +78,7 @@ func TestAllMembersChangeAddressWithNoMaster(t *testing.T) {
 			changeTime := time.Now()
 			require.NoError(t, cluster.CheckClientRead(cluster.Client, photos[0]))
 			cluster.WaitForNodes(members...)
-			verifyDirectReads(t, cluster, changeTime, func() { cluster.VerifyPhotos(cluster.Servers()...) })
+			verifyDirectReads(t, cluster, changeTime, 3*len(photos), func() { cluster.VerifyPhotos(cluster.Servers()...) })
 		})
 	}
 }
@@ -96,7 +103,7 @@ func TestCacheWithWrongEntriesAtAHigherEpoch(t *testing.T) {
 	}
 
 	expected := cluster.SumCounter("bellstore_master_lookups_total", cluster.Masters()...)
-	verifyDirectReads(t, cluster, time.Now(), func() {
+	verifyDirectReads(t, cluster, time.Now(), len(photos), func() {
 		for _, photo := range photos {
 			id, err := photoid.Parse(photo.ID.String())
 			require.NoError(t, err)

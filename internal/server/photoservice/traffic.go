@@ -21,8 +21,8 @@ const latencyBucketCount = 28
 
 // traffic counts requests twice: in totals for Prometheus, and since the last heartbeat for the master.
 type traffic struct {
-	degradedReads, degradedReplies, reconstructions, partialSums, cacheHits, shardReadBytes, servedBytes prometheus.Counter
-	readDuration                                                                                         prometheus.Histogram
+	directReplies, degradedReads, degradedReplies, reconstructions, partialSums, cacheHits, shardReadBytes, servedBytes prometheus.Counter
+	readDuration                                                                                                        prometheus.Histogram
 
 	failedAttempts, failedHTTPReads failureCounter
 	latencyCounts                   [latencyBucketCount]atomic.Uint64
@@ -65,6 +65,7 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 		Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
 	}, []string{"kind"})
 	return &traffic{
+		directReplies:   newCounter("bellstore_direct_replies_total", "Reads that asked an owner or a replica for its own copy, and succeeded."),
 		degradedReads:   newCounter("bellstore_degraded_reads_total", "Reads that asked a coordinator in place of the owner. Hedges are not counted."),
 		degradedReplies: newCounter("bellstore_degraded_replies_total", "Degraded reads that succeeded, cache hits included."),
 		reconstructions: newCounter("bellstore_reconstructions_total", "Photos decoded from 10 shards for reads."),
@@ -109,6 +110,9 @@ func (t *traffic) recordRead(ctx context.Context, request *protocol.ReadRequest,
 	t.servedBytes.Add(float64(size))
 	t.readDuration.Observe(duration.Seconds())
 	t.latencyCounts[min(bits.Len64(uint64(duration.Microseconds())), latencyBucketCount-1)].Add(1)
+	if !request.Reconstruct {
+		t.directReplies.Inc()
+	}
 	if isDegraded {
 		t.degradedReplies.Inc()
 		t.degradedReplyCount.Add(1)
