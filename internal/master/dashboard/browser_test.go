@@ -158,6 +158,19 @@ func TestServersShowDowntimeRepairAndDrainProgress(t *testing.T) {
 	page.waitForCount("#operations tr", 0)
 }
 
+func TestHeadingsDoNotCoverAnOperationOnAScrolledPage(t *testing.T) {
+	master, page := openDashboard(t)
+	master.editStatus(func(status *protocol.ClusterStatus) {
+		status.Operations = []protocol.OperationProgress{{Kind: protocol.OperationRebalance, DoneCount: 130, TotalCount: 812}}
+	})
+	page.waitForText("#operations", "130 of 812")
+	page.evaluate(`document.querySelector("#operations tbody").scrollIntoView()`)
+	page.waitUntil(`{
+		const { x, y, height } = document.querySelector("#operations progress").getBoundingClientRect();
+		y < 20 && document.elementFromPoint(x + 10, y + height / 2).tagName === "PROGRESS";
+	}`)
+}
+
 func TestDeadMasterIsShownAndItsPageLinksToTheOthers(t *testing.T) {
 	t.Parallel()
 	status := buildStatus(20)
