@@ -52,7 +52,8 @@ pushes to one member only. That rule had saved leader CPU at 1,000 servers (lead
 The test that freezes pass queued moves failed in 23 of 150 runs, once with no freeze at all. The queue tried the higher priority first, but a server that
 had absorbed an epoch went to whichever waiter then had a quorum. The more moves wait, the surer one of them is first, so an urgent repair could wait for
 a whole rebalance. A waiter now reserves its members against the lower priorities, and that check failed in none of 650 runs. A waiter has a lease quorum,
-so only backlogs delay it, and its reservation ends.
+so only backlogs delay it. But a backlog lasts as long as its server stores no epoch, and the first version then blocked the waiter's other members too.
+A reserved server now takes a lower priority while its backlog is zero.
 
 ## Continuous sealing: a miss
 

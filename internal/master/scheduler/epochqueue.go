@@ -42,10 +42,12 @@ func (v *volume) waitsWith(priority lifecycle.Priority) bool {
 	return v.epochPriority != nil && *v.epochPriority == priority
 }
 
-// hasPromptQuorum reports whether a quorum of the members of placement can absorb another epoch, without the reserved servers.
+// hasPromptQuorum reports whether a quorum of the members of placement can absorb another epoch.
+// A reserved server counts only while it is idle, so a waiter that never gets its quorum cannot block the others.
 func (s *Scheduler) hasPromptQuorum(placement *clustermap.Placement, reserved map[clustermap.ServerID]bool) bool {
 	isPrompt := func(server clustermap.ServerID) bool {
-		return s.epochs.backlogs[server] < maxEpochBacklog && !reserved[server] && s.registry.GetServerState(server).IsLive
+		backlog := s.epochs.backlogs[server]
+		return backlog < maxEpochBacklog && (backlog == 0 || !reserved[server]) && s.registry.GetServerState(server).IsLive
 	}
 	promptCount := 0
 	for slot, server := range placement.Members {

@@ -78,3 +78,47 @@ func TestVolumesWithoutALeaseDoNotBlockTheOthers(t *testing.T) {
 		require.Greater(t, c.countMoveTargets(), 2*maxEpochBacklog)
 	})
 }
+
+// addBacklog stands for count epochs of other volumes that servers do not absorb.
+func (c *fakeCluster) addBacklog(count int, servers ...clustermap.ServerID) {
+	leader := c.leader.Load()
+	leader.mutex.Lock()
+	defer leader.mutex.Unlock()
+	for _, server := range servers {
+		leader.epochs.backlogs[server] += count
+	}
+}
+
+func TestWaitingEpochReservesOnlyItsBusyMembers(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		moved := c.listPlacements(clustermap.Sealed)[0]
+		var waiting *clustermap.Placement
+		// Of 20 servers, any two volumes share at least 8.
+		var shared, others []clustermap.ServerID
+		for _, waiting = range c.listPlacements(clustermap.Writable) {
+			shared = slices.DeleteFunc(slices.Clone(waiting.Members[:]), func(server clustermap.ServerID) bool { return !moved.HasMember(server) })
+			if others = slices.DeleteFunc(slices.Clone(waiting.Members[:]), moved.HasMember); len(others) > 0 {
+				break
+			}
+		}
+		// The waiting volume lacks a prompt quorum for good, and the moved one has exactly that.
+		stalledServers := slices.Concat(others[:1], shared[:clustermap.ParityShardCount])
+		c.addBacklog(maxEpochBacklog, stalledServers...)
+		c.startOperation(protocol.Operation{Kind: protocol.OperationSeal, Volumes: []clustermap.VolumeID{waiting.Volume}})
+		time.Sleep(time.Second)
+
+		busyServer, slot := shared[clustermap.ParityShardCount], slices.Index(moved.Members[:], shared[len(shared)-1])
+		c.addBacklog(1, busyServer)
+		operation := c.startOperation(newMove(moved, slot, findNonMember(moved)))
+		time.Sleep(time.Minute)
+		require.Equal(t, moved.Epoch, c.getPlacement(moved.Volume).Epoch, "the move has used a busy member of the waiting freeze")
+
+		c.addBacklog(-1, busyServer)
+		time.Sleep(time.Minute)
+		require.True(t, c.getPlacement(moved.Volume).Epoch.IsAfter(moved.Epoch), "the waiting freeze has blocked its idle members")
+		require.Equal(t, clustermap.Writable, c.getPlacement(waiting.Volume).State)
+
+		c.addBacklog(-maxEpochBacklog, stalledServers...)
+		require.Empty(t, c.waitForOperation(operation).Failure)
+	})
+}
