@@ -46,6 +46,25 @@ func TestCongestionWindowFollowsTheDelay(t *testing.T) {
 	})
 }
 
+func TestRepliesThatEndASilenceCountAsDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := New(t.Context(), ignoreProbe)
+		peer := table.GetPeer(address)
+		sendTime := peer.RecordRequest()
+		peer.markSilent()
+		time.Sleep(maxQueuedDelay * 2 / 5)
+		for range 100 {
+			peer.RecordReply()
+			peer.RecordDelay(sendTime)
+		}
+		for range 3 {
+			require.True(t, peer.tryAcquireSlot())
+		}
+		require.False(t, peer.tryAcquireSlot())
+		require.Positive(t, table.EstimateCompletion("", 0))
+	})
+}
+
 func TestPausedPeerGetsFewCallsAndRecoversItsWindow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		peer := New(t.Context(), ignoreProbe).GetPeer(address)
