@@ -67,3 +67,17 @@ The size of the caches matters, and their contents before the failure do not: on
 `TestReadsContinueWithFourMembersDownAndFourThatMissedAMove` failed 5 of 76 runs on a loaded machine, and 0 of 70 at b3288a9.
 Traces showed that healthy coordinators declined their hedges. Each decline counted as a turn, so the read returned to its source,
 which took 50 to 750 ms to fail again and doubled the backoff. Without those turns, 80 of 80 runs passed.
+
+## Large photos around slow disks
+
+`TestLargePhotoIsReadAroundSlowDisks` once took over 2 s on a loaded machine. A trace under a fake clock showed two waits that bought nothing.
+The first hedge, which a coordinator refuses with the photo's size, counted as an overload and paused the next one for 450 ms. And each of the 3 stripes
+started a tree on the same slow disks, and waited until it was late. A loaded machine looks like a slow link, so only there did every stripe choose a tree.
+
+| Read of 6 MiB with 4 slow disks: median and maximum, ms | Before | With both fixes |
+| --- | --- | --- |
+| Fake clock, 400 runs | 1,671, 1,893 | 893, 1,177 |
+| Loopback, 60 runs | 1,077, 1,114 | 625, 827 |
+| Loopback, 10 processes on 2 cores, 60 runs | 1,410, 2,651 | 865, 2,091 |
+
+The last row lacks the CPU that the bound assumes. The tests of the router and the photo service therefore run under a fake clock.

@@ -189,7 +189,7 @@ func (r *deleteRace) recordResult(result attempt.Result[transport.Peer, deleteAt
 		return true
 	})))
 	outcome := attempt.Classify(failure)
-	if outcome == attempt.Refused {
+	if outcome == attempt.Refused || outcome == attempt.Oversized {
 		outcome = attempt.Failed // No attempt is optional, so a refusal is retried after a backoff.
 	}
 	if r.Finish(result.Attempt, outcome); failure != nil {

@@ -217,8 +217,11 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 	r.state.Store(&known)
 	outcome := attempt.Classify(result.Err)
 	r.Finish(result.Attempt, outcome)
-	if result.Key.kind == coordinatorTarget && (errors.Is(result.Err, errcode.Busy) || result.IsHedge && outcome == attempt.Refused) {
+	if result.Key.kind == coordinatorTarget && (errors.Is(result.Err, errcode.Busy) || outcome == attempt.Oversized || result.IsHedge && outcome == attempt.Refused) {
 		r.declinedCount++
+	}
+	if outcome == attempt.Oversized {
+		return false
 	}
 	r.hasCoordinatorError = r.hasCoordinatorError || result.Key.kind == coordinatorTarget && outcome == attempt.Failed
 	r.lacksLease = r.lacksLease || errors.Is(result.Err, errcode.NoLease)

@@ -98,6 +98,8 @@ const (
 	Misrouted
 	// Refused means that the peer is overloaded. Every further attempt is optional.
 	Refused
+	// Oversized means that a hedge has only learned the size of the reply, for which the next one is planned.
+	Oversized
 	// Failed is any other error reply, which other peers may well repeat.
 	Failed
 )
@@ -110,8 +112,10 @@ func Classify(err error) Outcome {
 	switch errcode.Classify(err) {
 	case errcode.Moved, errcode.Busy, errcode.WrongServer, errcode.Unreachable:
 		return Misrouted
-	case errcode.Overloaded, errcode.TooLarge:
+	case errcode.Overloaded:
 		return Refused
+	case errcode.TooLarge:
+		return Oversized
 	default:
 		return Failed
 	}
@@ -170,9 +174,10 @@ func (p *Plan[Key]) RecordEnd(now time.Time, key Key, outcome Outcome) {
 	case outcome == Succeeded:
 		p.Budget.Spend(-state.charge)
 		return
-	case outcome == Refused && state.hedgeDuration > 0:
-		p.Budget.Spend(-max(state.charge-GetCost(1, 0), 0))
-		p.hedgeTime = now.Add(min(2*state.hedgeDuration, StallTimeout))
+	case (outcome == Refused || outcome == Oversized) && state.hedgeDuration > 0:
+		if p.Budget.Spend(-max(state.charge-GetCost(1, 0), 0)); outcome == Refused {
+			p.hedgeTime = now.Add(min(2*state.hedgeDuration, StallTimeout))
+		}
 		return
 	case p.Deadline.IsZero() || outcome == Misrouted && state.attemptCount == 1:
 		// Without retries, the number of options bounds the attempts, and nothing needs a backoff.

@@ -72,7 +72,7 @@ func (r *Reconstructor) ReconstructRecord(ctx context.Context, request Request) 
 func (r *Reconstructor) decodeRecord(ctx context.Context, request Request, shouldVerify bool) (record *buffer.Buffer, isIntact bool, err error) {
 	size := int(request.Location.RecordSize)
 	if size <= stripeSize {
-		record, err = r.decodeStripe(ctx, request, request.Location, shouldVerify)
+		record, _, err = r.decodeStripe(ctx, request, request.Location, shouldVerify, !shouldVerify)
 	} else {
 		record, err = r.decodeStripes(ctx, request, shouldVerify)
 	}
@@ -87,12 +87,15 @@ func (r *Reconstructor) decodeRecord(ctx context.Context, request Request, shoul
 
 func (r *Reconstructor) decodeStripes(ctx context.Context, request Request, shouldVerify bool) (*buffer.Buffer, error) {
 	record, location := buffer.Get(int(request.Location.RecordSize)), request.Location
+	// A tree cannot replace a slow source, so one that has lost would also delay every later stripe.
+	mayUseTree := !shouldVerify
 	for output := range slices.Chunk(record.Bytes, stripeSize) {
 		location.RecordSize = uint32(len(output))
-		stripe, err := r.decodeStripe(ctx, request, location, shouldVerify)
+		stripe, hasTreeLost, err := r.decodeStripe(ctx, request, location, shouldVerify, mayUseTree)
 		if err != nil {
 			return record, err
 		}
+		mayUseTree = mayUseTree && !hasTreeLost
 		copy(output, stripe.Bytes)
 		stripe.Release()
 		location.Offset += stripeSize

@@ -24,13 +24,16 @@ type rangeReply struct {
 }
 
 // decodeStripe returns the bytes of the needle's shard at location. Each stripe has its own 10 sources.
-func (r *Reconstructor) decodeStripe(ctx context.Context, request Request, location protocol.NeedleLocation, shouldVerify bool) (*buffer.Buffer, error) {
-	if !shouldVerify {
+func (r *Reconstructor) decodeStripe(
+	ctx context.Context, request Request, location protocol.NeedleLocation, shouldVerify, mayUseTree bool,
+) (stripe *buffer.Buffer, hasTreeLost bool, err error) {
+	if mayUseTree {
 		if sum, estimate := r.planTree(request, location); sum != nil {
 			return r.decodeWithTree(ctx, request, sum, estimate)
 		}
 	}
-	return r.collectRanges(ctx, request, location, shouldVerify)
+	stripe, err = r.collectRanges(ctx, request, location, shouldVerify)
+	return stripe, false, err
 }
 
 // collectRanges decodes a stripe from 10 ranges that this process receives itself.

@@ -117,7 +117,9 @@ func (r *Reconstructor) fetchGroup(ctx context.Context, started *attempt.Attempt
 }
 
 // decodeWithTree prefers a tree, and falls back to one decoder, which can replace single sources, if the tree fails or is late.
-func (r *Reconstructor) decodeWithTree(ctx context.Context, request Request, sum *protocol.SumRangesRequest, estimate time.Duration) (*buffer.Buffer, error) {
+func (r *Reconstructor) decodeWithTree(
+	ctx context.Context, request Request, sum *protocol.SumRangesRequest, estimate time.Duration,
+) (stripe *buffer.Buffer, hasTreeLost bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[bool]) (*buffer.Buffer, error) {
@@ -135,9 +137,9 @@ func (r *Reconstructor) decodeWithTree(ctx context.Context, request Request, sum
 			race.Finish(result.Attempt, attempt.Classify(result.Err))
 			// An overload must not cause a second reconstruction, and the decoder's failure is final.
 			if result.Err == nil || errors.Is(result.Err, errcode.NotFound) || !result.Key || errors.Is(result.Err, errcode.Overloaded) && race.CountPending() == 0 {
-				return result.Value, result.Err
+				return result.Value, !result.Key, result.Err
 			}
 		}
 	}
-	return nil, ctx.Err()
+	return nil, false, ctx.Err()
 }
