@@ -98,20 +98,24 @@ func TestMalformedClientRequestsCauseNoPanicAndNoDamage(t *testing.T) {
 	}
 	idFields := integerMessage{int64(id.Volume), int64(id.Key), int64(id.Cookie), int64(id.Checksum)}
 	for methodID, fields := range map[uint8]integerMessage{
-		protocol.Read.ID:      {0, 0, 0, 1, 1, 0, 0}, // It has one known source, with no ID and no address.
+		protocol.Read.ID:      {0, 0, 0, 1, 1, 0, 1, 'a'}, // It has one known source, with no ID and the address "a".
 		protocol.ReadRange.ID: {0, int64(location.Generation), location.Offset, int64(location.RecordSize), 1},
 	} {
-		random := rand.New(rand.NewPCG(1, uint64(methodID)))
+		random, valid := rand.New(rand.NewPCG(1, uint64(methodID))), slices.Concat(idFields, fields)
 		for _, server := range cluster.Servers() {
-			for range 100 {
-				mutated := new(slices.Concat(idFields, fields)).mutateFields(random)
+			sendRequest := func(request integerMessage) (err error) {
 				peer := transport.Peer{Address: server.Address}
 				if methodID == protocol.Read.ID {
-					_, err = transport.Method[integerMessage, protocol.ReadResponse]{ID: methodID}.Call(t.Context(), connections, peer, &mutated)
+					_, err = transport.Method[integerMessage, protocol.ReadResponse]{ID: methodID}.Call(t.Context(), connections, peer, &request)
 				} else {
-					_, err = transport.Method[integerMessage, protocol.ReadRangeResponse]{ID: methodID}.Call(t.Context(), connections, peer, &mutated)
+					_, err = transport.Method[integerMessage, protocol.ReadRangeResponse]{ID: methodID}.Call(t.Context(), connections, peer, &request)
 				}
-				requireHarmless(t, err, methodID, mutated)
+				return err
+			}
+			require.NotErrorIs(t, sendRequest(valid), errcode.InvalidArgument, "the fields of method %d have changed, so no mutation reaches its handler", methodID)
+			for range 100 {
+				mutated := valid.mutateFields(random)
+				requireHarmless(t, sendRequest(mutated), methodID, mutated)
 			}
 		}
 	}
