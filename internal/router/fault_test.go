@@ -19,22 +19,23 @@ var serverFaults = map[string]func(*servicetest.Proxy){
 func TestReadWithFourFailedMembersAndNoBudget(t *testing.T) {
 	for name, injectFault := range serverFaults {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 14, photoSize)
-			f.reader.DrainHedgeBudget()
-			failed := f.listInAttemptOrder()[:4]
-			for _, server := range failed {
-				injectFault(server.Proxy)
-			}
-			f.requirePhotos(f.photos...)
+			runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+				f.reader.DrainHedgeBudget()
+				failed := f.listInAttemptOrder()[:4]
+				for _, server := range failed {
+					injectFault(server.Proxy)
+				}
+				f.requirePhotos(f.photos...)
 
-			before := f.reader.GetCounters().RequestCount
-			f.requirePhotos(f.photos[0])
-			require.Equal(t, before+1, f.reader.GetCounters().RequestCount, "silent servers are skipped")
+				before := f.reader.GetCounters().RequestCount
+				f.requirePhotos(f.photos[0])
+				require.Equal(t, before+1, f.reader.GetCounters().RequestCount, "silent servers are skipped")
 
-			for _, server := range failed {
-				server.Proxy.ForwardTo(server)
-			}
-			f.requireDirectReads(f.Servers)
+				for _, server := range failed {
+					server.Proxy.ForwardTo(server)
+				}
+				f.requireDirectReads(f.Servers)
+			})
 		})
 	}
 }
@@ -44,53 +45,57 @@ func TestReadWithFiveFailedMembersIsUnavailable(t *testing.T) {
 	for name, injectFault := range serverFaults {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFixture(t, 14, photoSize)
-			for _, server := range f.Servers[:5] {
-				injectFault(server.Proxy)
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), 3*readDeadline)
-			defer cancel()
-			_, err := f.reader.Read(ctx, f.photos[0].ID, 0)
-			require.ErrorIs(t, err, errcode.Unavailable)
-			require.NoError(t, ctx.Err(), "the read stops by itself")
-			require.Zero(t, f.MasterLookupCount.Load())
-			f.requirePhotos(f.photos[5:]...)
+			runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+				for _, server := range f.Servers[:5] {
+					injectFault(server.Proxy)
+				}
+				ctx, cancel := context.WithTimeout(t.Context(), 3*readDeadline)
+				defer cancel()
+				_, err := f.reader.Read(ctx, f.photos[0].ID, 0)
+				require.ErrorIs(t, err, errcode.Unavailable)
+				require.NoError(t, ctx.Err(), "the read stops by itself")
+				require.Zero(t, f.MasterLookupCount.Load())
+				f.requirePhotos(f.photos[5:]...)
+			})
 		})
 	}
 }
 
 func TestCorruptShardsAreReportedAndExcluded(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 14, photoSize)
-	updateStates(f.Servers[:4], func(state *servicetest.State) { state.IsShardCorrupt = true })
-	f.requirePhotos(f.photos[1:]...)
-	for _, server := range f.Servers[1:4] {
-		require.Eventually(t, func() bool { return server.GetState().WasCorruptionFound }, 5*time.Second, time.Millisecond)
-	}
-	f.Servers[13].UpdateState(func(state *servicetest.State) { state.IsShardCorrupt = true })
-	require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		updateStates(f.Servers[:4], func(state *servicetest.State) { state.IsShardCorrupt = true })
+		f.requirePhotos(f.photos[1:]...)
+		for _, server := range f.Servers[1:4] {
+			require.Eventually(t, func() bool { return server.GetState().WasCorruptionFound }, 5*time.Second, time.Millisecond)
+		}
+		f.Servers[13].UpdateState(func(state *servicetest.State) { state.IsShardCorrupt = true })
+		require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
+	})
 }
 
 func TestStalledDisksAreHedgedWithNoBudget(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 14, photoSize)
-	updateStates(f.listInAttemptOrder()[:4], func(state *servicetest.State) { state.DiskDelay = time.Minute })
-	f.reader.DrainHedgeBudget()
-	f.requirePhotos(f.photos[0])
-	f.reader = f.Servers[0].Service.Reader()
-	f.requirePhotos(f.photos[0])
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		updateStates(f.listInAttemptOrder()[:4], func(state *servicetest.State) { state.DiskDelay = time.Minute })
+		f.reader.DrainHedgeBudget()
+		f.requirePhotos(f.photos[0])
+		f.reader = f.Servers[0].Service.Reader()
+		f.requirePhotos(f.photos[0])
+	})
 }
 
 func TestLargePhotoIsHedgedOnlyIfItsOwnerStallsOrIsSilent(t *testing.T) {
-	f := newFixture(t, 14, 4<<20)
-	f.Servers[0].UpdateState(func(state *servicetest.State) { state.DiskDelay = 400 * time.Millisecond })
-	require.NoError(t, f.readFirstPhoto())
-	require.EqualValues(t, 2, f.reader.GetCounters().RequestCount, "one hedge is sent and refused")
-	require.Zero(t, f.TakeReconstructionCount())
+	runWithFixture(t, 14, 4<<20, func(t *testing.T, f *fixture) {
+		f.Servers[0].UpdateState(func(state *servicetest.State) { state.DiskDelay = 400 * time.Millisecond })
+		require.NoError(t, f.readFirstPhoto())
+		require.EqualValues(t, 2, f.reader.GetCounters().RequestCount, "one hedge is sent and refused")
+		require.Zero(t, f.TakeReconstructionCount())
 
-	f.Servers[0].Proxy.DiscardRequests()
-	require.NoError(t, f.readFirstPhoto())
-	require.Equal(t, 1, f.TakeReconstructionCount())
+		f.Servers[0].Proxy.DiscardRequests()
+		require.NoError(t, f.readFirstPhoto())
+		require.Equal(t, 1, f.TakeReconstructionCount())
+	})
 }
 
 // partitionServers leaves the servers reachable by the reader, but not by each other.
@@ -103,99 +108,107 @@ func (f *fixture) partitionServers(leaseDelay time.Duration) {
 
 func TestClientReconstructsWhenNoMemberHasALease(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 14, photoSize)
-	f.partitionServers(750 * time.Millisecond)
-	f.reader.DrainHedgeBudget()
-	f.requirePhotos(f.photos[0])
-	require.EqualValues(t, 1, f.reader.GetCounters().ReconstructionCount)
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		f.partitionServers(750 * time.Millisecond)
+		f.reader.DrainHedgeBudget()
+		f.requirePhotos(f.photos[0])
+		require.EqualValues(t, 1, f.reader.GetCounters().ReconstructionCount)
 
-	updateStates(f.listInAttemptOrder()[9:], func(state *servicetest.State) { state.Tombstones[f.photos[0].ID] = true })
-	require.ErrorIs(t, f.readFirstPhoto(), errcode.NotFound)
+		updateStates(f.listInAttemptOrder()[9:], func(state *servicetest.State) { state.Tombstones[f.photos[0].ID] = true })
+		require.ErrorIs(t, f.readFirstPhoto(), errcode.NotFound)
+	})
 }
 
 func TestClientReconstructionNeedsTenMembersAtOneEpoch(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 14, photoSize)
-	f.partitionServers(0)
-	placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
-	placement.Epoch.Counter++
-	f.PublishPlacement(placement, f.Servers[10:])
-	f.requirePhotos(f.photos[0])
-	f.PublishPlacement(placement, f.Servers[9:])
-	require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		f.partitionServers(0)
+		placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
+		placement.Epoch.Counter++
+		f.PublishPlacement(placement, f.Servers[10:])
+		f.requirePhotos(f.photos[0])
+		f.PublishPlacement(placement, f.Servers[9:])
+		require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
+	})
 }
 
 func TestLeaseOutageDoesNotMultiplyRequests(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 14, photoSize)
-	f.partitionServers(0)
-	placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
-	placement.Epoch.Counter++
-	f.PublishPlacement(placement, f.Servers[7:])
-	f.reader.DrainHedgeBudget()
-	before := f.reader.GetCounters().RequestCount
-	require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
-	// The first round finds 5 members without a lease. At most 12 more ask the owner and one coordinator.
-	require.LessOrEqual(t, f.reader.GetCounters().RequestCount-before, uint64(6+12*2))
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		f.partitionServers(0)
+		placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
+		placement.Epoch.Counter++
+		f.PublishPlacement(placement, f.Servers[7:])
+		f.reader.DrainHedgeBudget()
+		before := f.reader.GetCounters().RequestCount
+		require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
+		// The first round finds 5 members without a lease. At most 12 more ask the owner and one coordinator.
+		require.LessOrEqual(t, f.reader.GetCounters().RequestCount-before, uint64(6+12*2))
+	})
 }
 
 func TestReadFindsTheLeaseBehindFiveMembersWithoutOne(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 14, photoSize)
-	updateStates(f.listInAttemptOrder()[:5], func(state *servicetest.State) { state.LeaseErr = errcode.NoLease })
-	placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
-	placement.Epoch.Counter++
-	f.PublishPlacement(placement, f.Servers[7:])
-	f.reader.DrainHedgeBudget()
-	f.requirePhotos(f.photos[0])
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		updateStates(f.listInAttemptOrder()[:5], func(state *servicetest.State) { state.LeaseErr = errcode.NoLease })
+		placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
+		placement.Epoch.Counter++
+		f.PublishPlacement(placement, f.Servers[7:])
+		f.reader.DrainHedgeBudget()
+		f.requirePhotos(f.photos[0])
+	})
 }
 
 func TestOverloadNeverLeadsToClientReconstruction(t *testing.T) {
-	f := newFixture(t, 14, photoSize)
-	f.partitionServers(0)
-	f.Servers[0].UpdateState(func(state *servicetest.State) { state.LeaseErr = errcode.Overloaded })
-	require.Error(t, f.readFirstPhoto())
-	require.Zero(t, f.reader.GetCounters().ReconstructionCount)
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		f.partitionServers(0)
+		f.Servers[0].UpdateState(func(state *servicetest.State) { state.LeaseErr = errcode.Overloaded })
+		require.Error(t, f.readFirstPhoto())
+		require.Zero(t, f.reader.GetCounters().ReconstructionCount)
 
-	f.reader.DrainHedgeBudget()
-	before := f.reader.GetCounters().RequestCount
-	require.ErrorIs(t, f.readFirstPhoto(), errcode.Overloaded)
-	require.LessOrEqual(t, f.reader.GetCounters().RequestCount-before, uint64(13+5), "13 rounds ask the owner, and one asks coordinators")
+		f.reader.DrainHedgeBudget()
+		before := f.reader.GetCounters().RequestCount
+		require.ErrorIs(t, f.readFirstPhoto(), errcode.Overloaded)
+		require.LessOrEqual(t, f.reader.GetCounters().RequestCount-before, uint64(13+5), "13 rounds ask the owner, and one asks coordinators")
+	})
 }
 
 func TestReadEndsWithItsContext(t *testing.T) {
-	f := newFixture(t, 14, photoSize)
-	updateStates(f.Servers, func(state *servicetest.State) { state.LeaseDelay = time.Minute })
-	for _, timeout := range []time.Duration{0, 5 * time.Millisecond, 200 * time.Millisecond} {
-		ctx, cancel := context.WithCancel(t.Context())
-		time.AfterFunc(timeout, cancel)
-		_, err := f.reader.Read(ctx, f.photos[0].ID, 0)
-		require.ErrorIs(t, err, context.Canceled)
-		require.ErrorIs(t, err, errcode.Unavailable)
-	}
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		updateStates(f.Servers, func(state *servicetest.State) { state.LeaseDelay = time.Minute })
+		for _, timeout := range []time.Duration{0, 5 * time.Millisecond, 200 * time.Millisecond} {
+			ctx, cancel := context.WithCancel(t.Context())
+			time.AfterFunc(timeout, cancel)
+			_, err := f.reader.Read(ctx, f.photos[0].ID, 0)
+			require.ErrorIs(t, err, context.Canceled)
+			require.ErrorIs(t, err, errcode.Unavailable)
+		}
+	})
 }
 
 func TestReadBypassesTwoReplicasThatAreKnownToBeSlow(t *testing.T) {
-	f := newFixture(t, 14, photoSize)
-	f.PublishPlacement(f.NewPlacement(2, 0, 1, 2), f.Servers)
-	photo := f.uploadPhoto()
-	for _, slow := range f.Servers[:2] {
-		slow.UpdateState(func(state *servicetest.State) { state.LeaseDelay = 2 * readDeadline })
-		f.reader.RecordDelay(f.reader.Routes().GetPeer(slow.Node.ID).Address, 10*readDeadline)
-	}
-	f.requirePhotos(photo)
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		f.PublishPlacement(f.NewPlacement(2, 0, 1, 2), f.Servers)
+		photo := f.uploadPhoto()
+		for _, slow := range f.Servers[:2] {
+			slow.UpdateState(func(state *servicetest.State) { state.LeaseDelay = 2 * readDeadline })
+			f.reader.RecordDelay(f.reader.Routes().GetPeer(slow.Node.ID).Address, 10*readDeadline)
+		}
+		f.requirePhotos(photo)
+	})
 }
 
 // A source that has failed may take 750 ms to fail again, which a read can afford only once.
 func TestDeclinedAttemptsDoNotBringBackAFailedSource(t *testing.T) {
 	t.Parallel()
 	const decliningCount = 2
-	f := newFixture(t, 14, photoSize)
-	servers := f.listInAttemptOrder()
-	updateStates(servers[:1], func(state *servicetest.State) { state.LeaseErr = errcode.Unavailable.Errorf("the disk is stalled") })
-	updateStates(servers[1:1+decliningCount], func(state *servicetest.State) { state.LeaseErr = errcode.Busy.Errorf("the coordinator is busy") })
-	f.reader.DrainHedgeBudget()
-	before := f.reader.GetCounters().RequestCount
-	f.requirePhotos(f.photos[0])
-	require.LessOrEqual(t, int(f.reader.GetCounters().RequestCount-before), 1+decliningCount+1)
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		servers := f.listInAttemptOrder()
+		updateStates(servers[:1], func(state *servicetest.State) { state.LeaseErr = errcode.Unavailable.Errorf("the disk is stalled") })
+		updateStates(servers[1:1+decliningCount], func(state *servicetest.State) { state.LeaseErr = errcode.Busy.Errorf("the coordinator is busy") })
+		f.reader.DrainHedgeBudget()
+		before := f.reader.GetCounters().RequestCount
+		f.requirePhotos(f.photos[0])
+		require.LessOrEqual(t, int(f.reader.GetCounters().RequestCount-before), 1+decliningCount+1)
+	})
 }

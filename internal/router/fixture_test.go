@@ -27,8 +27,12 @@ type fixture struct {
 	reader *router.Reader
 }
 
-func newFixture(t testing.TB, serverCount, size int) *fixture {
-	cluster := servicetest.Start(t, serverCount)
+// runWithFixture runs test under a fake clock, so the speed of the machine causes no hedge and no timeout.
+func runWithFixture(t *testing.T, serverCount, size int, test func(*testing.T, *fixture)) {
+	servicetest.Run(t, serverCount, func(t *testing.T, cluster *servicetest.Cluster) { test(t, newFixture(t, cluster, size)) })
+}
+
+func newFixture(t testing.TB, cluster *servicetest.Cluster, size int) *fixture {
 	f := &fixture{Cluster: cluster, t: t, photos: cluster.CreateSealedVolume(size), reader: cluster.NewReader()}
 	_, err := f.reader.Locate(t.Context(), f.photos[0].ID)
 	require.NoError(t, err)

@@ -14,27 +14,29 @@ import (
 )
 
 func TestOwnerSendsOnlyTheHeader(t *testing.T) {
-	f := newFixture(t, 14, photoSize)
-	owner, request := transport.Peer{Address: f.Servers[0].DirectAddress}, &protocol.ReadRequest{ID: f.photos[0].ID, IsHeaderOnly: true}
-	_, body, err := protocol.Read.CallWithBody(t.Context(), f.Master.Client, owner, request, transport.Body{})
-	require.NoError(t, err)
-	require.Len(t, body.Bytes, needle.MaxHeaderSize)
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		owner, request := transport.Peer{Address: f.Servers[0].DirectAddress}, &protocol.ReadRequest{ID: f.photos[0].ID, IsHeaderOnly: true}
+		_, body, err := protocol.Read.CallWithBody(t.Context(), f.Master.Client, owner, request, transport.Body{})
+		require.NoError(t, err)
+		require.Len(t, body.Bytes, needle.MaxHeaderSize)
+	})
 }
 
 func TestReadHeaderObservesADeleteThatTheOwnerMissed(t *testing.T) {
-	f := newFixture(t, 14, photoSize)
-	id, readers := f.photos[0].ID, []*router.Reader{f.reader, f.Servers[0].Service.Reader()}
-	for _, leaseErr := range []error{nil, errcode.NoLease.Errorf("injected")} {
-		f.Servers[0].UpdateState(func(state *servicetest.State) { state.LeaseErr = leaseErr })
-		for _, through := range readers {
-			header, err := through.ReadHeader(t.Context(), id, 0)
-			require.NoError(t, err)
-			require.Equal(t, needle.Header{ID: id, ContentSize: photoSize, ContentType: servicetest.ContentType}, header)
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		id, readers := f.photos[0].ID, []*router.Reader{f.reader, f.Servers[0].Service.Reader()}
+		for _, leaseErr := range []error{nil, errcode.NoLease.Errorf("injected")} {
+			f.Servers[0].UpdateState(func(state *servicetest.State) { state.LeaseErr = leaseErr })
+			for _, through := range readers {
+				header, err := through.ReadHeader(t.Context(), id, 0)
+				require.NoError(t, err)
+				require.Equal(t, needle.Header{ID: id, ContentSize: photoSize, ContentType: servicetest.ContentType}, header)
+			}
 		}
-	}
-	updateStates(f.Servers[1:], func(state *servicetest.State) { state.Tombstones[id] = true })
-	for _, through := range readers {
-		_, err := through.ReadHeader(t.Context(), id, 0)
-		require.ErrorIs(t, err, errcode.NotFound)
-	}
+		updateStates(f.Servers[1:], func(state *servicetest.State) { state.Tombstones[id] = true })
+		for _, through := range readers {
+			_, err := through.ReadHeader(t.Context(), id, 0)
+			require.ErrorIs(t, err, errcode.NotFound)
+		}
+	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 )
 
@@ -23,38 +24,52 @@ func setDiskRate(servers []*servicetest.Server, rate int) {
 func TestLargePhotoIsReadAroundSlowDisks(t *testing.T) {
 	for _, deadCount := range []int{0, 2} {
 		t.Run(fmt.Sprintf("%d of 4 faulty members are dead", deadCount), func(t *testing.T) {
-			f := newFixture(t, 14, largePhotoSize)
-			faulty := f.listInAttemptOrder()[:4]
-			for _, server := range faulty[:deadCount] {
-				server.Proxy.RejectConnections()
-			}
-			setDiskRate(faulty, slowDiskRate)
-			f.reader.DrainHedgeBudget()
-			f.requirePhotos(f.photos[0])
+			runWithFixture(t, 14, largePhotoSize, func(t *testing.T, f *fixture) {
+				faulty := f.listInAttemptOrder()[:4]
+				for _, server := range faulty[:deadCount] {
+					server.Proxy.RejectConnections()
+				}
+				setDiskRate(faulty, slowDiskRate)
+				f.reader.DrainHedgeBudget()
+				f.requirePhotos(f.photos[0])
+			})
 		})
 	}
 }
 
 func TestLargeUnsealedPhotoIsReadFromTheOnlyFastReplica(t *testing.T) {
-	f := newFixture(t, 14, largePhotoSize)
-	f.PublishPlacement(f.NewPlacement(2, 0, 1, 2), f.Servers)
-	photo := f.uploadPhoto()
-	setDiskRate(f.Servers[:2], slowDiskRate)
-	f.requirePhotos(photo)
+	runWithFixture(t, 14, largePhotoSize, func(t *testing.T, f *fixture) {
+		f.PublishPlacement(f.NewPlacement(2, 0, 1, 2), f.Servers)
+		photo := f.uploadPhoto()
+		setDiskRate(f.Servers[:2], slowDiskRate)
+		f.requirePhotos(photo)
+	})
 }
 
 func TestLargePhotoIsNotHedgedWhileItArrivesFast(t *testing.T) {
-	f := newFixture(t, 14, 2*largePhotoSize)
-	setDiskRate(f.Servers[:1], 14<<20)
-	f.requirePhotos(f.photos[0])
-	require.Zero(t, f.TakeReconstructionCount())
-	require.LessOrEqual(t, f.reader.GetCounters().RequestCount, uint64(2), "one hedge is sent and refused")
+	runWithFixture(t, 14, 2*largePhotoSize, func(t *testing.T, f *fixture) {
+		setDiskRate(f.Servers[:1], 14<<20)
+		f.requirePhotos(f.photos[0])
+		require.Zero(t, f.TakeReconstructionCount())
+		require.LessOrEqual(t, f.reader.GetCounters().RequestCount, uint64(2), "one hedge is sent and refused")
+	})
 }
 
 func TestLargePhotoHasTwoHedgesIfNoSourceIsFaster(t *testing.T) {
-	f := newFixture(t, 14, largePhotoSize)
-	f.reader.DrainHedgeBudget()
-	updateStates(f.Servers, func(state *servicetest.State) { state.DiskDelay = 4 * time.Second })
-	require.NoError(t, f.readFirstPhoto())
-	require.LessOrEqual(t, f.reader.GetCounters().RequestCount, uint64(4), "the owner, a refused hedge and 2 hedges")
+	runWithFixture(t, 14, largePhotoSize, func(t *testing.T, f *fixture) {
+		f.reader.DrainHedgeBudget()
+		updateStates(f.Servers, func(state *servicetest.State) { state.DiskDelay = 4 * time.Second })
+		require.NoError(t, f.readFirstPhoto())
+		require.LessOrEqual(t, f.reader.GetCounters().RequestCount, uint64(4), "the owner, a refused hedge and 2 hedges")
+	})
+}
+
+func TestHedgeThatLearnsTheSizeDoesNotDelayTheNext(t *testing.T) {
+	runWithFixture(t, 14, largePhotoSize, func(t *testing.T, f *fixture) {
+		f.reader.DrainHedgeBudget()
+		f.Servers[0].UpdateState(func(state *servicetest.State) { state.DiskDelay = time.Minute })
+		startTime := time.Now()
+		f.requirePhotos(f.photos[0])
+		require.Less(t, time.Since(startTime), 2*attempt.StallTimeout)
+	})
 }

@@ -14,46 +14,48 @@ import (
 
 const remoteRoundTripTime = 120 * time.Millisecond
 
-// newRemoteFixture has a cold reader with a token. Of its 3 bootstrap addresses 2 are silent, and so are
+// useRemoteReader makes f.reader a cold reader with a token. Of its 3 bootstrap addresses 2 are silent, and so are
 // the 4 members that a read of the first photo asks first.
-func newRemoteFixture(t *testing.T, roundTripTime time.Duration) *fixture {
-	f := newFixture(t, 14, photoSize)
+func (f *fixture) useRemoteReader(roundTripTime time.Duration) {
 	for index, server := range f.listInAttemptOrder() {
 		if server.Proxy.DiscardRequests(); index >= clustermap.ParityShardCount {
 			server.Proxy.ForwardWithDelay(server.DirectAddress, roundTripTime)
 		}
 	}
-	master := servicetest.StartProxy(t)
+	master := f.StartProxy()
 	master.ForwardWithDelay(f.ListMasters()[0], roundTripTime)
-	endpoints := []string{servicetest.StartProxy(t).Address, servicetest.StartProxy(t).Address, master.Address}
-	connections := transport.NewClient(transport.ClientConfig{Token: servicetest.RemoteToken, Security: transport.Security{InsecureCleartext: true}})
-	t.Cleanup(connections.Close)
+	endpoints := []string{f.StartProxy().Address, f.StartProxy().Address, master.Address}
+	connections := f.NewClient(transport.ClientConfig{Token: servicetest.RemoteToken, Security: transport.Security{InsecureCleartext: true}})
 	f.reader = router.New(router.Config{Transport: connections, Bootstrap: func() []string { return endpoints }})
-	return f
 }
 
 func TestColdRemoteReaderBypassesFourSilentMembers(t *testing.T) {
 	t.Parallel()
-	f := newRemoteFixture(t, remoteRoundTripTime)
-	f.requirePhotos(f.photos[0])
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		f.useRemoteReader(remoteRoundTripTime)
+		f.requirePhotos(f.photos[0])
+	})
 }
 
 func TestBootstrapReturnsTheFirstRoute(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, 14, photoSize)
-	f.reader = f.NewReader()
-	f.requirePhotos(f.photos[0])
-	require.Zero(t, f.reader.GetCounters().LookupCount)
-	require.EqualValues(t, 1, f.MasterLookupCount.Load())
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		f.reader = f.NewReader()
+		f.requirePhotos(f.photos[0])
+		require.Zero(t, f.reader.GetCounters().LookupCount)
+		require.EqualValues(t, 1, f.MasterLookupCount.Load())
+	})
 }
 
 func TestSilentCachedAddressesAndFourSilentMembers(t *testing.T) {
 	t.Parallel()
-	f := newRemoteFixture(t, 0)
-	f.injectRoute(func(route *clustermap.Route) {
-		for index := range route.Servers {
-			route.Servers[index].Address = servicetest.StartProxy(t).Address
-		}
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		f.useRemoteReader(0)
+		f.injectRoute(func(route *clustermap.Route) {
+			for index := range route.Servers {
+				route.Servers[index].Address = f.StartProxy().Address
+			}
+		})
+		f.requirePhotos(f.photos[0])
 	})
-	f.requirePhotos(f.photos[0])
 }

@@ -28,27 +28,28 @@ func sumShardReadBytes(t *testing.T, cluster *servicetest.Cluster) (total uint32
 }
 
 func TestReconstructionReadsTenRangesOrNone(t *testing.T) {
-	cluster := servicetest.Start(t, 14)
-	id := cluster.CreateSealedVolume(3000)[0].ID
-	connections := cluster.Master.Client
-	planner := &attempt.Planner{Peers: connections.Peers}
-	planner.Budget.Spend(1 << 40)
-	reconstructor := reconstruct.New(reconstruct.Config{Transport: connections, Planner: planner})
-	view := resolver.NewView(cluster.Master.Map.GetRoute(id.Volume))
-	location, err := reconstructor.FindNeedle(t.Context(), id, view, true)
-	require.NoError(t, err)
-	request := reconstruct.Request{ID: id, View: view, Location: location}
-	expectedBytes := clustermap.DataShardCount * location.RecordSize
+	servicetest.Run(t, 14, func(t *testing.T, cluster *servicetest.Cluster) {
+		id := cluster.CreateSealedVolume(3000)[0].ID
+		connections := cluster.Master.Client
+		planner := &attempt.Planner{Peers: connections.Peers}
+		planner.Budget.Spend(1 << 40)
+		reconstructor := reconstruct.New(reconstruct.Config{Transport: connections, Planner: planner})
+		view := resolver.NewView(cluster.Master.Map.GetRoute(id.Volume))
+		location, err := reconstructor.FindNeedle(t.Context(), id, view, true)
+		require.NoError(t, err)
+		request := reconstruct.Request{ID: id, View: view, Location: location}
+		expectedBytes := clustermap.DataShardCount * location.RecordSize
 
-	_, err = reconstructor.ReconstructRecord(t.Context(), request)
-	require.NoError(t, err)
-	require.Equal(t, expectedBytes, sumShardReadBytes(t, cluster))
+		_, err = reconstructor.ReconstructRecord(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, expectedBytes, sumShardReadBytes(t, cluster))
 
-	for _, server := range cluster.Servers[:5] {
-		server.Proxy.RejectConnections()
-		connections.Peers.MarkFailed(server.Proxy.Address)
-	}
-	_, err = reconstructor.ReconstructRecord(t.Context(), request)
-	require.ErrorIs(t, err, errcode.Unavailable)
-	require.Equal(t, expectedBytes, sumShardReadBytes(t, cluster))
+		for _, server := range cluster.Servers[:5] {
+			server.Proxy.RejectConnections()
+			connections.Peers.MarkFailed(server.Proxy.Address)
+		}
+		_, err = reconstructor.ReconstructRecord(t.Context(), request)
+		require.ErrorIs(t, err, errcode.Unavailable)
+		require.Equal(t, expectedBytes, sumShardReadBytes(t, cluster))
+	})
 }

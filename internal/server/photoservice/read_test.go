@@ -14,21 +14,23 @@ import (
 
 // The server's map still names it as a member, as after a rollback of the map or a rejoin.
 func TestLeaseDoesNotCoverAJournalThatIsDroppedDuringTheRead(t *testing.T) {
-	f := newFixture(t)
-	owner := f.Servers[f.id.Key.ShardIndex()]
-	f.addTombstones(f.Servers...)
-	owner.UpdateState(func(state *servicetest.State) { state.DropsJournalAfterLease = true })
-	request := &protocol.ReadRequest{ID: f.id, SenderTime: time.Now().UnixNano()}
-	_, _, err := protocol.Read.CallWithBody(t.Context(), f.Master.Client, f.Master.GetPeer(owner.Node.ID), request, transport.Body{})
-	require.ErrorIs(t, err, errcode.NoLease)
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		owner := f.Servers[f.id.Key.ShardIndex()]
+		f.addTombstones(f.Servers...)
+		owner.UpdateState(func(state *servicetest.State) { state.DropsJournalAfterLease = true })
+		request := &protocol.ReadRequest{ID: f.id, SenderTime: time.Now().UnixNano()}
+		_, _, err := protocol.Read.CallWithBody(t.Context(), f.Master.Client, f.Master.GetPeer(owner.Node.ID), request, transport.Body{})
+		require.ErrorIs(t, err, errcode.NoLease)
+	})
 }
 
 // Another member has the tombstone of a photo that a compaction has removed from the index.
 func TestDeleteDeniesNoPhotoAfterItsJournalIsDropped(t *testing.T) {
-	f := newFixture(t)
-	f.id.Cookie++
-	f.coordinator.UpdateState(func(state *servicetest.State) { state.DropsJournalAfterLease = true })
-	response, err := f.requestDeletes(t.Context(), f.id)
-	require.NoError(t, err)
-	require.ErrorIs(t, response.Errors[0], errcode.NoLease)
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		f.id.Cookie++
+		f.coordinator.UpdateState(func(state *servicetest.State) { state.DropsJournalAfterLease = true })
+		response, err := f.requestDeletes(t.Context(), f.id)
+		require.NoError(t, err)
+		require.ErrorIs(t, response.Errors[0], errcode.NoLease)
+	})
 }

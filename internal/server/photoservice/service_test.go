@@ -20,6 +20,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
+const photoSize = 3000
+
 // fixture is a sealed volume, its first photo, and a member that holds parity.
 type fixture struct {
 	*servicetest.Cluster
@@ -27,9 +29,10 @@ type fixture struct {
 	coordinator *servicetest.Server
 }
 
-func newFixture(t *testing.T) *fixture {
-	cluster := servicetest.Start(t, 14)
-	return &fixture{Cluster: cluster, id: cluster.CreateSealedVolume(3000)[0].ID, coordinator: cluster.Servers[13]}
+func runWithFixture(t *testing.T, size int, test func(*testing.T, *fixture)) {
+	servicetest.Run(t, 14, func(t *testing.T, cluster *servicetest.Cluster) {
+		test(t, &fixture{Cluster: cluster, id: cluster.CreateSealedVolume(size)[0].ID, coordinator: cluster.Servers[13]})
+	})
 }
 
 func (f *fixture) requestReconstruction(ctx context.Context) error {
@@ -48,58 +51,62 @@ func (f *fixture) addTombstones(servers ...*servicetest.Server) {
 }
 
 func TestSharedReconstructionOutlivesItsFirstCaller(t *testing.T) {
-	f := newFixture(t)
-	for _, server := range f.Servers {
-		server.UpdateState(func(state *servicetest.State) { state.DiskDelay = 300 * time.Millisecond })
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	require.ErrorIs(t, f.requestReconstruction(ctx), errcode.Unavailable)
-	var group sync.WaitGroup
-	for range 20 {
-		group.Go(func() { assert.NoError(t, f.requestReconstruction(t.Context())) })
-	}
-	group.Wait()
-	require.NoError(t, f.requestReconstruction(t.Context()))
-	require.Equal(t, 1, f.TakeReconstructionCount())
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		for _, server := range f.Servers {
+			server.UpdateState(func(state *servicetest.State) { state.DiskDelay = 300 * time.Millisecond })
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, f.requestReconstruction(ctx), errcode.Unavailable)
+		var group sync.WaitGroup
+		for range 20 {
+			group.Go(func() { assert.NoError(t, f.requestReconstruction(t.Context())) })
+		}
+		group.Wait()
+		require.NoError(t, f.requestReconstruction(t.Context()))
+		require.Equal(t, 1, f.TakeReconstructionCount())
+	})
 }
 
 func TestCachedPhotoNeedsLeaseAndJournal(t *testing.T) {
-	f := newFixture(t)
-	require.NoError(t, f.requestReconstruction(t.Context()))
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.requestReconstruction(t.Context()))
 
-	f.addTombstones(f.Servers[:10]...)
-	f.coordinator.UpdateState(func(state *servicetest.State) { state.LeaseErr = errcode.NoLease })
-	require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound, "the coordinator missed the delete")
+		f.addTombstones(f.Servers[:10]...)
+		f.coordinator.UpdateState(func(state *servicetest.State) { state.LeaseErr = errcode.NoLease })
+		require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound, "the coordinator missed the delete")
 
-	f.addTombstones(f.coordinator)
-	f.coordinator.UpdateState(func(state *servicetest.State) { state.LeaseErr = nil })
-	require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound, "the coordinator has caught up")
+		f.addTombstones(f.coordinator)
+		f.coordinator.UpdateState(func(state *servicetest.State) { state.LeaseErr = nil })
+		require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound, "the coordinator has caught up")
+	})
 }
 
 func TestTombstoneOnOneSourceVetoes(t *testing.T) {
-	f := newFixture(t)
-	for _, server := range f.Servers[:4] {
-		server.Proxy.RejectConnections()
-	}
-	f.addTombstones(f.Servers[7])
-	require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound)
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		for _, server := range f.Servers[:4] {
+			server.Proxy.RejectConnections()
+		}
+		f.addTombstones(f.Servers[7])
+		require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound)
+	})
 }
 
 func TestCoordinatorWithCorruptIndexAsksOtherMembers(t *testing.T) {
-	f := newFixture(t)
-	f.coordinator.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })
-	require.NoError(t, f.requestReconstruction(t.Context()))
-	response, err := f.requestDeletes(t.Context(), f.id)
-	require.NoError(t, err)
-	require.Nil(t, response.Errors[0])
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		f.coordinator.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })
+		require.NoError(t, f.requestReconstruction(t.Context()))
+		response, err := f.requestDeletes(t.Context(), f.id)
+		require.NoError(t, err)
+		require.Nil(t, response.Errors[0])
 
-	f.id.Cookie++
-	require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound)
-	for _, server := range f.Servers {
-		server.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })
-	}
-	require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.Unavailable, "no index proves absence")
+		f.id.Cookie++
+		require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound)
+		for _, server := range f.Servers {
+			server.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })
+		}
+		require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.Unavailable, "no index proves absence")
+	})
 }
 
 func (f *fixture) requestDeletes(ctx context.Context, ids ...photoid.ID) (*protocol.DeleteBatchResponse, error) {
@@ -107,115 +114,122 @@ func (f *fixture) requestDeletes(ctx context.Context, ids ...photoid.ID) (*proto
 }
 
 func TestBatchStoresTombstonesOnlyForPhotosThatExist(t *testing.T) {
-	f := newFixture(t)
-	ids := slices.Repeat([]photoid.ID{f.id}, protocol.MaxDeleteBatchSize)
-	for _, invalid := range [][]photoid.ID{nil, append(ids, f.id), {f.id, {Volume: f.id.Volume + 1}}} {
-		_, err := f.requestDeletes(t.Context(), invalid...)
-		require.ErrorIs(t, err, errcode.InvalidArgument)
-	}
-	require.Empty(t, f.coordinator.GetState().Tombstones)
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		ids := slices.Repeat([]photoid.ID{f.id}, protocol.MaxDeleteBatchSize)
+		for _, invalid := range [][]photoid.ID{nil, append(ids, f.id), {f.id, {Volume: f.id.Volume + 1}}} {
+			_, err := f.requestDeletes(t.Context(), invalid...)
+			require.ErrorIs(t, err, errcode.InvalidArgument)
+		}
+		require.Empty(t, f.coordinator.GetState().Tombstones)
 
-	const storedIndex = 100
-	for index := range ids {
-		ids[index].Cookie += uint64(index - storedIndex)
-	}
-	response, err := f.requestDeletes(t.Context(), ids...)
-	require.NoError(t, err)
-	require.Nil(t, response.Errors[storedIndex])
-	for _, err := range slices.Delete(response.Errors, storedIndex, storedIndex+1) {
-		require.ErrorIs(t, err, errcode.NotFound)
-	}
-	require.Equal(t, map[photoid.ID]bool{f.id: true}, f.coordinator.GetState().Tombstones)
+		const storedIndex = 100
+		for index := range ids {
+			ids[index].Cookie += uint64(index - storedIndex)
+		}
+		response, err := f.requestDeletes(t.Context(), ids...)
+		require.NoError(t, err)
+		require.Nil(t, response.Errors[storedIndex])
+		for _, err := range slices.Delete(response.Errors, storedIndex, storedIndex+1) {
+			require.ErrorIs(t, err, errcode.NotFound)
+		}
+		require.Equal(t, map[photoid.ID]bool{f.id: true}, f.coordinator.GetState().Tombstones)
+	})
 }
 
 func TestLocalTombstoneDoesNotAnswerADelete(t *testing.T) {
-	f := newFixture(t)
-	f.addTombstones(f.Servers[0])
-	require.NoError(t, f.NewReader().Delete(t.Context(), f.id))
-	require.True(t, f.coordinator.GetState().Tombstones[f.id])
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		f.addTombstones(f.Servers[0])
+		require.NoError(t, f.NewReader().Delete(t.Context(), f.id))
+		require.True(t, f.coordinator.GetState().Tombstones[f.id])
+	})
 }
 
 func TestServerNeverSuppliesItsOwnTimeToItself(t *testing.T) {
-	f := newFixture(t)
-	owner := f.Servers[0]
-	for _, callerTime := range []int64{12345, 0} {
-		_, err := owner.Service.Reader().Read(t.Context(), f.id, callerTime)
-		require.NoError(t, err)
-		require.Equal(t, callerTime, owner.GetState().LastSenderTime)
-	}
-	require.EqualValues(t, 2, owner.Service.TakeTraffic().ReadCount)
-	require.Zero(t, owner.Service.TakeTraffic().ReadCount)
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		owner := f.Servers[0]
+		for _, callerTime := range []int64{12345, 0} {
+			_, err := owner.Service.Reader().Read(t.Context(), f.id, callerTime)
+			require.NoError(t, err)
+			require.Equal(t, callerTime, owner.GetState().LastSenderTime)
+		}
+		require.EqualValues(t, 2, owner.Service.TakeTraffic().ReadCount)
+		require.Zero(t, owner.Service.TakeTraffic().ReadCount)
+	})
 }
 
 // The clocks of the gateway and the owner have stopped in one pause, so the caller's time is ahead of both.
 func TestGatewayForwardsTheTimeOfItsCallerAndNeverOnlyItsOwn(t *testing.T) {
-	f := newFixture(t)
-	forwardTime := func(callerTime int64) int64 {
-		_, err := f.coordinator.Service.Reader().Read(t.Context(), f.id, callerTime)
-		require.NoError(t, err)
-		return f.Servers[0].GetState().LastSenderTime
-	}
-	startTime := time.Now()
-	assert.Equal(t, startTime.Add(time.Hour).UnixNano(), forwardTime(startTime.Add(time.Hour).UnixNano()))
-	assert.Zero(t, forwardTime(0), "a request without a time must wait for a sync")
-	assert.GreaterOrEqual(t, forwardTime(12345), startTime.UnixNano(), "a slow clock of the caller must not hide a pause of the owner")
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		forwardTime := func(callerTime int64) int64 {
+			_, err := f.coordinator.Service.Reader().Read(t.Context(), f.id, callerTime)
+			require.NoError(t, err)
+			return f.Servers[0].GetState().LastSenderTime
+		}
+		startTime := time.Now()
+		assert.Equal(t, startTime.Add(time.Hour).UnixNano(), forwardTime(startTime.Add(time.Hour).UnixNano()))
+		assert.Zero(t, forwardTime(0), "a request without a time must wait for a sync")
+		assert.GreaterOrEqual(t, forwardTime(12345), startTime.UnixNano(), "a slow clock of the caller must not hide a pause of the owner")
+	})
 }
 
 func TestBusyCoordinatorRefusesOnlyAnOptionalReconstruction(t *testing.T) {
-	cluster := servicetest.Start(t, 14)
-	photos, coordinator := cluster.CreateSealedVolume(3000), cluster.Servers[13].Node
-	for _, server := range cluster.Servers {
-		server.UpdateState(func(state *servicetest.State) { state.DiskDelay = time.Second })
-	}
-	requestPhoto := func(index int, maxDuration time.Duration) error {
-		request := &protocol.ReadRequest{ID: photos[index].ID, Reconstruct: true, MaxDuration: maxDuration}
-		_, err := protocol.Read.Call(t.Context(), cluster.Master.Client, cluster.Master.GetPeer(coordinator.ID), request)
-		return err
-	}
-	var group sync.WaitGroup
-	defer group.Wait()
-	group.Go(func() { assert.NoError(t, requestPhoto(0, 100*time.Millisecond)) })
-	isSource := func(server *servicetest.Server) bool {
-		return coordinator.Client.Peers.CountCalls(server.Proxy.Address) > 0
-	}
-	require.Eventually(t, func() bool { return slices.ContainsFunc(cluster.Servers, isSource) }, 5*time.Second, time.Millisecond)
-	time.Sleep(200 * time.Millisecond)
-	require.ErrorIs(t, requestPhoto(1, 100*time.Millisecond), errcode.Overloaded)
-	require.NoError(t, requestPhoto(1, 0))
+	servicetest.Run(t, 14, func(t *testing.T, cluster *servicetest.Cluster) {
+		photos, coordinator := cluster.CreateSealedVolume(photoSize), cluster.Servers[13].Node
+		for _, server := range cluster.Servers {
+			server.UpdateState(func(state *servicetest.State) { state.DiskDelay = time.Second })
+		}
+		requestPhoto := func(index int, maxDuration time.Duration) error {
+			request := &protocol.ReadRequest{ID: photos[index].ID, Reconstruct: true, MaxDuration: maxDuration}
+			_, err := protocol.Read.Call(t.Context(), cluster.Master.Client, cluster.Master.GetPeer(coordinator.ID), request)
+			return err
+		}
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() { assert.NoError(t, requestPhoto(0, 100*time.Millisecond)) })
+		isSource := func(server *servicetest.Server) bool {
+			return coordinator.Client.Peers.CountCalls(server.Proxy.Address) > 0
+		}
+		require.Eventually(t, func() bool { return slices.ContainsFunc(cluster.Servers, isSource) }, 5*time.Second, time.Millisecond)
+		time.Sleep(200 * time.Millisecond)
+		require.ErrorIs(t, requestPhoto(1, 100*time.Millisecond), errcode.Overloaded)
+		require.NoError(t, requestPhoto(1, 0))
+	})
 }
 
 func TestFullReconstructionClassShedsOptionalReadsAndQueuesTheOthers(t *testing.T) {
-	cluster := servicetest.Start(t, 14)
-	photos, coordinator := cluster.CreateSealedVolume(3000), cluster.Servers[13].Node
-	requestPhoto := func(maxDuration time.Duration) error {
-		request := &protocol.ReadRequest{ID: photos[0].ID, Reconstruct: true, MaxDuration: maxDuration}
-		_, err := protocol.Read.Call(t.Context(), cluster.Master.Client, cluster.Master.GetPeer(coordinator.ID), request)
-		return err
-	}
-	var slot *admission.Slot
-	for coordinator.Admission.CheckSpareCapacity(admission.Reconstruction, 0) == nil {
-		slot, _ = coordinator.Admission.Admit(t.Context(), admission.Reconstruction)
-	}
-	// A read that queued would get this slot.
-	release := time.AfterFunc(400*time.Millisecond, slot.Release)
-	require.ErrorIs(t, requestPhoto(time.Minute), errcode.Overloaded)
-	release.Reset(50 * time.Millisecond)
-	require.NoError(t, requestPhoto(0))
+	servicetest.Run(t, 14, func(t *testing.T, cluster *servicetest.Cluster) {
+		photos, coordinator := cluster.CreateSealedVolume(photoSize), cluster.Servers[13].Node
+		requestPhoto := func(maxDuration time.Duration) error {
+			request := &protocol.ReadRequest{ID: photos[0].ID, Reconstruct: true, MaxDuration: maxDuration}
+			_, err := protocol.Read.Call(t.Context(), cluster.Master.Client, cluster.Master.GetPeer(coordinator.ID), request)
+			return err
+		}
+		var slot *admission.Slot
+		for coordinator.Admission.CheckSpareCapacity(admission.Reconstruction, 0) == nil {
+			slot, _ = coordinator.Admission.Admit(t.Context(), admission.Reconstruction)
+		}
+		// A read that queued would get this slot.
+		release := time.AfterFunc(400*time.Millisecond, slot.Release)
+		require.ErrorIs(t, requestPhoto(time.Minute), errcode.Overloaded)
+		release.Reset(50 * time.Millisecond)
+		require.NoError(t, requestPhoto(0))
+	})
 }
 
 // A failed delete has left its tombstone on 4 members, none of which the coordinator's lease needs.
 func TestRepeatedDeleteTakesEffectIfOnlyAPeerHasTheTombstone(t *testing.T) {
-	f := newFixture(t)
-	f.coordinator.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })
-	view := resolver.View{Placement: f.coordinator.Node.Map.GetPlacement(f.id.Volume), Addresses: f.coordinator.Node}
-	peers := slices.DeleteFunc(view.RankCoordinators(f.id.Key), func(peer transport.Peer) bool { return peer.ID == f.coordinator.Node.ID })
-	for _, server := range f.Servers {
-		if slices.Contains(peers[:4], f.coordinator.Node.GetPeer(server.Node.ID)) {
-			f.addTombstones(server)
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		f.coordinator.UpdateState(func(state *servicetest.State) { state.IsIndexCorrupt = true })
+		view := resolver.View{Placement: f.coordinator.Node.Map.GetPlacement(f.id.Volume), Addresses: f.coordinator.Node}
+		peers := slices.DeleteFunc(view.RankCoordinators(f.id.Key), func(peer transport.Peer) bool { return peer.ID == f.coordinator.Node.ID })
+		for _, server := range f.Servers {
+			if slices.Contains(peers[:4], f.coordinator.Node.GetPeer(server.Node.ID)) {
+				f.addTombstones(server)
+			}
 		}
-	}
-	response, err := f.requestDeletes(t.Context(), f.id)
-	require.NoError(t, err)
-	assert.Nil(t, response.Errors[0])
-	require.True(t, f.coordinator.GetState().Tombstones[f.id], "the delete has not taken effect")
+		response, err := f.requestDeletes(t.Context(), f.id)
+		require.NoError(t, err)
+		assert.Nil(t, response.Errors[0])
+		require.True(t, f.coordinator.GetState().Tombstones[f.id], "the delete has not taken effect")
+	})
 }

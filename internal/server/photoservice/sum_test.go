@@ -2,6 +2,7 @@ package photoservice_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -10,12 +11,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 )
 
-// newTreeFixture has a photo that a coordinator without samples of its link decodes in a tree.
-func newTreeFixture(t *testing.T) *fixture {
-	t.Parallel()
-	cluster := servicetest.Start(t, 14)
-	return &fixture{Cluster: cluster, id: cluster.CreateSealedVolume(1 << 20)[0].ID, coordinator: cluster.Servers[13]}
-}
+// A coordinator without samples of its link decodes a photo of treePhotoSize in a tree.
+const treePhotoSize = 1 << 20
 
 func (f *fixture) countPartialSums(t *testing.T) (count float64) {
 	for _, server := range f.Servers {
@@ -31,9 +28,10 @@ func (f *fixture) countPartialSums(t *testing.T) (count float64) {
 }
 
 func TestTreeDecodesWithThreePartialSums(t *testing.T) {
-	f := newTreeFixture(t)
-	require.NoError(t, f.requestReconstruction(t.Context()))
-	require.EqualValues(t, 3, f.countPartialSums(t))
+	runWithFixture(t, treePhotoSize, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.requestReconstruction(t.Context()))
+		require.EqualValues(t, 3, f.countPartialSums(t))
+	})
 }
 
 func TestTreeSurvivesFourFaultyMembers(t *testing.T) {
@@ -45,25 +43,35 @@ func TestTreeSurvivesFourFaultyMembers(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newTreeFixture(t)
-			for _, server := range f.Servers[:4] {
-				injectFault(server)
-			}
-			require.NoError(t, f.requestReconstruction(t.Context()))
+			runWithFixture(t, treePhotoSize, func(t *testing.T, f *fixture) {
+				for _, server := range f.Servers[:4] {
+					injectFault(server)
+				}
+				require.NoError(t, f.requestReconstruction(t.Context()))
+			})
 		})
 	}
 }
 
 func TestTombstoneOnAnySourceOfATreeVetoes(t *testing.T) {
-	f := newTreeFixture(t)
-	for _, server := range f.Servers[:4] {
-		server.Proxy.RejectConnections()
-		f.coordinator.Node.Client.Peers.MarkFailed(server.Proxy.Address)
-	}
-	for _, server := range f.Servers[4:13] {
-		f.addTombstones(server)
-		require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound)
-		server.UpdateState(func(state *servicetest.State) { clear(state.Tombstones) })
-	}
-	require.NotZero(t, f.countPartialSums(t))
+	runWithFixture(t, treePhotoSize, func(t *testing.T, f *fixture) {
+		for _, server := range f.Servers[:4] {
+			server.Proxy.RejectConnections()
+			f.coordinator.Node.Client.Peers.MarkFailed(server.Proxy.Address)
+		}
+		for _, server := range f.Servers[4:13] {
+			f.addTombstones(server)
+			require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound)
+			server.UpdateState(func(state *servicetest.State) { clear(state.Tombstones) })
+		}
+		require.NotZero(t, f.countPartialSums(t))
+	})
+}
+
+func TestLateTreeIsNotRepeatedForLaterStripes(t *testing.T) {
+	runWithFixture(t, 6*treePhotoSize, func(t *testing.T, f *fixture) {
+		f.coordinator.UpdateState(func(state *servicetest.State) { state.DiskDelay = time.Minute })
+		require.NoError(t, f.requestReconstruction(t.Context()))
+		require.EqualValues(t, 3, f.countPartialSums(t))
+	})
 }

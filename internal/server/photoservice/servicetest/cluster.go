@@ -1,4 +1,4 @@
-// Package servicetest runs real photo services over real connections, on fake stores and leases, so that
+// Package servicetest runs real photo services over real or in-memory connections, on fake stores and leases, so that
 // tests of the read path control every map, address and fault.
 package servicetest
 
@@ -35,6 +35,7 @@ type Cluster struct {
 	MasterLookupCount atomic.Int64
 
 	t             testing.TB
+	newHost       func() host
 	masterAddress string
 	// uploads maps a photo ID to its record. It stands for the logs of all replicas.
 	uploads sync.Map
@@ -52,9 +53,9 @@ type Server struct {
 	cluster *Cluster
 }
 
-// Start returns a cluster that runs until the test ends.
-func Start(t testing.TB, serverCount int) *Cluster {
-	c := &Cluster{t: t, Master: nodetest.Start(t, memfs.New(), clustermap.NewMap())}
+func startCluster(t testing.TB, serverCount int, newHost func() host) *Cluster {
+	c := &Cluster{t: t, newHost: newHost}
+	c.Master = c.startNode()
 	// A master is not in the address book.
 	c.masterAddress, c.Master.Map = c.Master.Self().Address, clustermap.NewMap()
 	protocol.Lookup.Handle(c.Master.Server, func(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
@@ -62,7 +63,7 @@ func Start(t testing.TB, serverCount int) *Cluster {
 		return request.Select(c.Master.Map), nil
 	})
 	for range serverCount {
-		c.Servers = append(c.Servers, c.startServer())
+		c.Servers = append(c.Servers, c.StartServer())
 	}
 	for _, server := range c.Servers {
 		server.Proxy.ForwardTo(server)
@@ -71,9 +72,15 @@ func Start(t testing.TB, serverCount int) *Cluster {
 	return c
 }
 
-func (c *Cluster) startServer() *Server {
-	started := nodetest.Start(c.t, memfs.New(), clustermap.NewMap())
-	server := &Server{Node: started, Proxy: StartProxy(c.t), DirectAddress: started.Self().Address, cluster: c}
+func (c *Cluster) startNode() *node.Node {
+	added := c.newHost()
+	return nodetest.StartOnNetwork(c.t, added.listener, transport.ClientConfig{DialContext: added.dial}, memfs.New(), clustermap.NewMap())
+}
+
+// StartServer returns a server that is not in the address book, and knows only itself.
+func (c *Cluster) StartServer() *Server {
+	started := c.startNode()
+	server := &Server{Node: started, Proxy: c.StartProxy(), DirectAddress: started.Self().Address, cluster: c}
 	server.state.Tombstones = map[photoid.ID]bool{}
 	var err error
 	server.Service, err = photoservice.New(started, fakeMembership{server}, fakeReplicas{server}, fakeShards{server},
@@ -117,11 +124,17 @@ func encodeRecord(id photoid.ID, contentType string, content []byte) []byte {
 // ListMasters returns the address of Master.
 func (c *Cluster) ListMasters() []string { return []string{c.masterAddress} }
 
+// NewClient returns a client on the cluster's network, which is closed when the test ends.
+func (c *Cluster) NewClient(config transport.ClientConfig) *transport.Client {
+	config.DialContext = c.newHost().dial
+	connections := transport.NewClient(config)
+	c.t.Cleanup(connections.Close)
+	return connections
+}
+
 // NewReader returns a cold reader with its own connections, which bootstraps from Master.
 func (c *Cluster) NewReader() *router.Reader {
-	connections := transport.NewClient(transport.ClientConfig{})
-	c.t.Cleanup(connections.Close)
-	return router.New(router.Config{Transport: connections, Bootstrap: c.ListMasters})
+	return router.New(router.Config{Transport: c.NewClient(transport.ClientConfig{}), Bootstrap: c.ListMasters})
 }
 
 // AnnounceAddress gives moved a new address in every map.

@@ -8,31 +8,36 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/stretchr/testify/require"
 )
 
 // RemoteToken identifies the connections of a client that is far from the cluster.
 const RemoteToken = "remote-client"
 
-// Proxy is a loopback address whose behavior a test controls. It stays bound until the test ends, so a
+// Proxy is an address whose behavior a test controls. It stays bound until the test ends, so a
 // reader with an outdated address never reaches another process.
 type Proxy struct {
 	Address string
 
 	testCtx context.Context
+	dial    dialFunc
 	mutex   sync.Mutex
 	serve   func(net.Conn)
 	// closeConnections closes those that were accepted under serve.
 	closeConnections context.CancelFunc
 }
 
-// StartProxy returns a silent proxy.
-func StartProxy(t testing.TB) *Proxy {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	proxy := &Proxy{Address: listener.Addr().String(), testCtx: t.Context(), closeConnections: func() {}}
+// StartProxy returns a silent proxy on loopback.
+func StartProxy(t testing.TB) *Proxy { return startProxy(t, newLoopbackHost(t)) }
+
+// StartProxy returns a silent proxy on the cluster's network.
+func (c *Cluster) StartProxy() *Proxy { return startProxy(c.t, c.newHost()) }
+
+func startProxy(t testing.TB, own host) *Proxy {
+	listener := own.listener
+	proxy := &Proxy{Address: listener.Addr().String(), testCtx: t.Context(), dial: own.dial, closeConnections: func() {}}
+	if proxy.dial == nil {
+		proxy.dial = new(net.Dialer).DialContext
+	}
 	proxy.DiscardRequests()
 	go func() {
 		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
@@ -59,7 +64,7 @@ func (p *Proxy) ForwardTo(server *Server) { p.ForwardWithDelay(server.DirectAddr
 // handshake and each request take roundTripTime.
 func (p *Proxy) ForwardWithDelay(target string, roundTripTime time.Duration) {
 	p.setHandler(func(accepted net.Conn) {
-		upstream, err := net.Dial("tcp", target)
+		upstream, err := p.dial(p.testCtx, "tcp", target)
 		if err != nil {
 			return
 		}
