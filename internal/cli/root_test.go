@@ -2,7 +2,6 @@ package cli
 
 import (
 	"encoding/json"
-	"net"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
 
 func runCommand(arguments ...string) (code exitCode, stdout, stderr string) {
@@ -20,13 +20,11 @@ func runCommand(arguments ...string) (code exitCode, stdout, stderr string) {
 	return code, stdoutBuffer.String(), stderrBuffer.String()
 }
 
-// useClosedEndpoint points the client commands at a port that this test has just closed.
+// useClosedEndpoint points the client commands at a port that refuses connections.
 func useClosedEndpoint(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	t.Setenv("BELLSTORE_ENDPOINTS", listener.Addr().String())
-	return listener.Addr().String()
+	address := sockettest.ReserveAddress(t)
+	t.Setenv("BELLSTORE_ENDPOINTS", address)
+	return address
 }
 
 func TestUsageErrorsNameTheCause(t *testing.T) {

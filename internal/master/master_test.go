@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"sync"
@@ -22,18 +21,15 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
 
 // unfinishedRecoveryIndex is that of a recovery in a later term than any leader's.
 const unfinishedRecoveryIndex = 0xffff_0000 << 32
 
 func newTestConfig(t *testing.T) Config {
-	// Outgoing connections use 127.0.0.1, so none of them takes the port during a restart.
-	listener, err := net.Listen("tcp", "127.0.0.2:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
 	return Config{
-		Directory: t.TempDir(), Listen: listener.Addr().String(), Logger: slog.New(slog.DiscardHandler),
+		Directory: t.TempDir(), Listen: sockettest.ReserveAddress(t), Logger: slog.New(slog.DiscardHandler),
 		VolumeSize: DefaultVolumeSize, GarbageThreshold: DefaultGarbageThreshold, MaxGarbageAge: DefaultMaxGarbageAge, ScrubInterval: DefaultScrubInterval,
 	}
 }

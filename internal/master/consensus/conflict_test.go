@@ -13,6 +13,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
 
 const (
@@ -32,7 +33,7 @@ type scriptedLeader struct {
 
 func startScriptedLeader(t *testing.T, editState func(*protocol.MasterState)) *scriptedLeader {
 	t.Parallel()
-	leader := &scriptedLeader{address: allocateAddress(t), follower: &testMaster{directory: t.TempDir(), address: allocateAddress(t)}}
+	leader := &scriptedLeader{address: sockettest.ReserveAddress(t), follower: &testMaster{directory: t.TempDir(), address: sockettest.ReserveAddress(t)}}
 	leader.editState.Store(&editState)
 	addresses := []string{leader.address, leader.follower.address}
 	server := transport.NewServer(transport.ServerConfig{Logger: slog.New(slog.DiscardHandler)})

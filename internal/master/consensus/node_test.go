@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
 
 const (
@@ -70,16 +70,6 @@ type testMaster struct {
 	stop      func()
 	// runErr receives the result of Run, which must be nil unless the test takes it.
 	runErr chan error
-}
-
-var lastHost atomic.Uint32
-
-// allocateAddress uses a loopback host of its own, so no outgoing connection takes the port during a restart.
-func allocateAddress(t *testing.T) string {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 1, byte(lastHost.Add(1)))})
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	return listener.Addr().String()
 }
 
 func (m *testMaster) start(t *testing.T, group []*testMaster) {
@@ -139,7 +129,7 @@ func startGroup(t *testing.T, size int) []*testMaster {
 	t.Parallel()
 	group := make([]*testMaster, size)
 	for index := range group {
-		group[index] = &testMaster{directory: t.TempDir(), address: allocateAddress(t)}
+		group[index] = &testMaster{directory: t.TempDir(), address: sockettest.ReserveAddress(t)}
 	}
 	for _, master := range group {
 		master.start(t, group)
@@ -201,7 +191,7 @@ func TestNewMasterReplacesAnUnreachableOne(t *testing.T) {
 	group := startGroup(t, 3)
 	group[2].stop()
 	applyCommand(t, group[:2], "first")
-	group[2] = &testMaster{directory: t.TempDir(), address: allocateAddress(t)}
+	group[2] = &testMaster{directory: t.TempDir(), address: sockettest.ReserveAddress(t)}
 	group[2].start(t, group)
 	waitForCommands(t, group, recoveryCommand, "first")
 	require.Len(t, group[2].node.ListMasters(), 3)
@@ -214,7 +204,7 @@ func TestSingleMasterRestartsOnANewAddress(t *testing.T) {
 	group := startGroup(t, 1)
 	applyCommand(t, group, "first")
 	group[0].stop()
-	group[0].address = allocateAddress(t)
+	group[0].address = sockettest.ReserveAddress(t)
 	group[0].start(t, group)
 	waitForCommands(t, group, recoveryCommand, "first", recoveryCommand)
 }
@@ -246,7 +236,7 @@ func TestReplicationIsNotPipelined(t *testing.T) {
 
 func TestMasterWithTheLogOfAnotherGroupDoesNotJoin(t *testing.T) {
 	group := startGroup(t, 1)
-	foreign, stopped := &testMaster{directory: t.TempDir(), address: allocateAddress(t)}, &testMaster{directory: t.TempDir(), address: allocateAddress(t)}
+	foreign, stopped := &testMaster{directory: t.TempDir(), address: sockettest.ReserveAddress(t)}, &testMaster{directory: t.TempDir(), address: sockettest.ReserveAddress(t)}
 	otherGroup := []*testMaster{foreign, stopped}
 	foreign.start(t, otherGroup)
 	stopped.start(t, otherGroup)
@@ -273,7 +263,7 @@ func TestMastersAreAllReplacedBetweenTwoSnapshots(t *testing.T) {
 	calls.Wait()
 	for index := range group {
 		group[index].stop()
-		added := &testMaster{directory: t.TempDir(), address: allocateAddress(t)}
+		added := &testMaster{directory: t.TempDir(), address: sockettest.ReserveAddress(t)}
 		group[index] = added
 		added.start(t, group)
 		require.Eventually(t, func() bool { return added.node.IsCaughtUp() || len(added.runErr) > 0 }, testTimeout, pollInterval)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
 
 // sendSnapshot sends a snapshot of size bytes in the current term of m.
@@ -24,8 +26,8 @@ func (m *testMaster) sendSnapshot(target *testMaster, size int64, body io.Reader
 // The body exceeds the socket buffers, so its sender gets the response only if the receiver reads all of it.
 func TestBodyOfARefusedSnapshotIsNotDecodedAsARequest(t *testing.T) {
 	sender := startGroup(t, 1)[0]
-	receiver := &testMaster{directory: t.TempDir(), address: allocateAddress(t)}
-	receiver.start(t, []*testMaster{{address: allocateAddress(t)}})
+	receiver := &testMaster{directory: t.TempDir(), address: sockettest.ReserveAddress(t)}
+	receiver.start(t, []*testMaster{{address: sockettest.ReserveAddress(t)}})
 	body := bytes.Repeat([]byte{1}, 32<<20)
 	require.EqualError(t, sender.sendSnapshot(receiver, int64(len(body)), bytes.NewReader(body)), errNotCaughtUp.Error())
 }

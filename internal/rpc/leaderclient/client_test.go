@@ -13,12 +13,13 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
 
 var echoMethod = transport.Method[int, int]{ID: 1, Name: "Echo", Scope: auth.ScopeAdmin}
 
 func openListener(t *testing.T) net.Listener {
-	listener, err := transport.Listen(":0", transport.Security{})
+	listener, err := transport.Listen(sockettest.ReserveAddress(t), transport.Security{})
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -69,7 +70,7 @@ func startServerAt(t testing.TB, server *Server, address string) testServer {
 }
 
 func startServer(t testing.TB, config ServerConfig) testServer {
-	return startServerAt(t, newEchoServer(config), ":0")
+	return startServerAt(t, newEchoServer(config), sockettest.ReserveAddress(t))
 }
 
 func newTestClient(t testing.TB, config ClientConfig) *Client {

@@ -1,19 +1,16 @@
 package transport
 
 import (
-	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
 
 func TestUnreachablePeerIsMarkedUnlessTheMethodSkipsTheMark(t *testing.T) {
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, listener.Close())
-	client, peer := newTestClient(t, ClientConfig{}), Peer{Address: listener.Addr().String()}
+	client, peer := newTestClient(t, ClientConfig{}), Peer{Address: sockettest.ReserveAddress(t)}
 	for _, skipsMark := range []bool{true, false} {
 		method := echoMethod
 		method.SkipsFailureMark = skipsMark

@@ -12,10 +12,11 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
 
 func TestProbeTellsASlowServerFromAnUnreachableOne(t *testing.T) {
-	listener, err := transport.Listen("127.0.0.1:0", transport.Security{})
+	listener, err := transport.Listen(sockettest.ReserveAddress(t), transport.Security{})
 	require.NoError(t, err)
 	server := transport.NewServer(transport.ServerConfig{ID: 1})
 	protocol.GetBootID.Handle(server, func(context.Context, *transport.Call, *protocol.Empty) (*clustermap.BootID, error) {

@@ -40,6 +40,8 @@ func createLog(t testing.TB) (*memfs.FS, *Log) {
 	fs := memfs.New()
 	log, err := createWithHeader(fs, testPath, testHeader)
 	require.NoError(t, err)
+	// The timer of a checkpoint would call the hook of fs after the test.
+	t.Cleanup(func() { _ = log.Close() })
 	return fs, log
 }
 

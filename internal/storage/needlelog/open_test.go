@@ -197,6 +197,7 @@ func TestOpenRefusesAndPreservesUnusableFiles(t *testing.T) {
 	} {
 		fs, log := createLog(t)
 		uploadPhotos(t, log, buildContent(0), buildContent(1))
+		require.NoError(t, log.Close())
 		damageFile(fs)
 		fs.SetHook(func(operation memfs.Operation, _ string) error {
 			require.Contains(t, []memfs.Operation{memfs.Open, memfs.Read}, operation)

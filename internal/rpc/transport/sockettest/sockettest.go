@@ -1,4 +1,4 @@
-// Package sockettest loses the packets of single TCP connections, which needs no privilege.
+// Package sockettest reserves loopback ports, and loses the packets of single TCP connections. Neither needs a privilege.
 package sockettest
 
 import (

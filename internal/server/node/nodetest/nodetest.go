@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
@@ -29,7 +30,7 @@ const Cluster clustermap.ClusterID = 1
 // system, where a second Start therefore restarts the same server.
 func Start(t testing.TB, fs vfs.FS, clusterMap *clustermap.Map, paths ...string) *node.Node {
 	t.Helper()
-	listener, err := transport.Listen("127.0.0.1:0", transport.Security{})
+	listener, err := transport.Listen(sockettest.ReserveAddress(t), transport.Security{})
 	require.NoError(t, err)
 	return StartOnNetwork(t, listener, transport.ClientConfig{}, fs, clusterMap, paths...)
 }
