@@ -63,6 +63,20 @@ window shrank to a few reads. In `test/saturation`, 172 of about 400 readable re
 Members still wait for a new failure of each peer before they answer `no_lease`. An old failure may be 30 s old, and says nothing of a healed partition.
 They also still ask their live peers at the pace of epoch queries, because a member that has missed an epoch may only believe that its peers are dead.
 
+## Rebuilt shards without a quorum
+
+One run of `unreadable-volumes` in three reported 53 failed reads of readable photos. They were in one volume, at 11 per second, from 2 s after the kill.
+Seven more runs passed. With volumes of 2 MiB, the second run reported 735, and the history and logs of one of its volumes show the cause:
+
+1. The volume had 5 photos, so some data shards were empty. The kill took 5 of its members, one of them with an empty shard.
+2. The leader found 4 servers down 100 ms before the other 2, and started an urgent rebuild of 3 shards.
+3. The rebuild succeeded with 9 live sources, because the range of an empty shard needs no read.
+4. Its targets could not join, because no epoch is issued below 10 live members.
+5. The checker counted 12 reachable shards and ended the exemption. The 9 members still had no lease, so the reads failed as before.
+
+Wrong guess: something broke 2 s after the kill. The reads had failed since the kill, and only their exemption ended.
+The first errors of a run were all of exempt reads, so a violation now quotes an error of its own volume.
+
 ## All servers paused
 
 No coordinator fails a read when all are silent, so `workloads/all-paused.json` kept 8,000 reads ranking their options and dialing. Now a stalled

@@ -102,7 +102,7 @@ func (r *runner) runUnmeasuredReads(ctx context.Context, plan traffic.Plan) (*hi
 	if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 		return nil, err
 	}
-	r.histories = append(r.histories, &history.History{Reads: recorded.Reads, ErrorSamples: recorded.ErrorSamples})
+	r.histories = append(r.histories, &history.History{Reads: recorded.Reads, ErrorSamples: recorded.ErrorSamples, VolumeErrors: recorded.VolumeErrors})
 	return recorded, nil
 }
 

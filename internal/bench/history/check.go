@@ -59,13 +59,6 @@ func (v *Violations) appendDescription(lines []string, description string) []str
 	return append(lines, fmt.Sprintf("%d %s, such as %s", v.Count, description, v.Examples[0]))
 }
 
-func (v *Violations) addRead(read Read, photo *Photo) {
-	if v.Count++; v.Count <= MaxSampleCount {
-		start := time.UnixMicro(int64(read.Start)).UTC().Format("15:04:05.000000")
-		v.Examples = append(v.Examples, fmt.Sprintf("photo %d of volume %s at %s, in %s", read.PhotoIndex, photo.Volume, start, read.End().Sub(read.Start)))
-	}
-}
-
 // Options are the allowances of a Checker.
 type Options struct {
 	// ClockSkew is the largest difference between the clocks of the drivers and of the fault log.
@@ -112,16 +105,16 @@ func (c *Checker) checkAnswer(verdict *Verdict, read Read, failures *Violations)
 	photo := c.photos[read.PhotoIndex]
 	switch {
 	case read.Outcome == Mismatch:
-		verdict.WrongReads.addRead(read, cmp.Or(photo, &Photo{}))
+		c.addViolation(&verdict.WrongReads, read, cmp.Or(photo, &Photo{}))
 	case photo == nil:
 		verdict.UncheckedReadCount++
 	case read.Outcome == Exact:
 		if read.Start > photo.Delete.End.Add(c.options.ClockSkew) {
-			verdict.ReturnedDeletes.addRead(read, photo)
+			c.addViolation(&verdict.ReturnedDeletes, read, photo)
 		}
 	case c.mayBeDeleted(read, photo):
 	case read.Outcome == NotFound:
-		verdict.LostUploads.addRead(read, photo)
+		c.addViolation(&verdict.LostUploads, read, photo)
 	default:
 		c.reportUnlessExempt(verdict, failures, read, photo)
 	}
@@ -132,8 +125,20 @@ func (c *Checker) reportUnlessExempt(verdict *Verdict, violations *Violations, r
 	if c.isExempt(read, photo) {
 		verdict.ExemptReadCount++
 	} else {
-		violations.addRead(read, photo)
+		c.addViolation(violations, read, photo)
 	}
+}
+
+func (c *Checker) addViolation(violations *Violations, read Read, photo *Photo) {
+	if violations.Count++; violations.Count > MaxSampleCount {
+		return
+	}
+	start := time.UnixMicro(int64(read.Start)).UTC().Format("15:04:05.000000")
+	example := fmt.Sprintf("photo %d of volume %s at %s, in %s", read.PhotoIndex, photo.Volume, start, read.End().Sub(read.Start))
+	if text, found := c.history.VolumeErrors[NewVolumeSecond(photo.Volume, read.Start)]; found && read.Outcome == Failed {
+		example += " (an error of the volume in that second: " + text + ")"
+	}
+	violations.Examples = append(violations.Examples, example)
 }
 
 // mayBeDeleted uses the start of the delete, because an unacknowledged delete may take effect.

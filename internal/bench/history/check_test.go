@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -140,6 +141,19 @@ func TestFailedAuditIsLostUpload(t *testing.T) {
 	h := newSealedHistory()
 	h.AuditReads = ReadList{{Start: 10 * second, Outcome: Failed}}
 	assert.Equal(t, "lost", describeVerdict(NewChecker(h, Options{}).CheckPromises()))
+}
+
+func TestFailedReadNamesAnErrorOfItsVolume(t *testing.T) {
+	h := newSealedHistory()
+	h.Reads = ReadList{{Start: 10*second + 1, Outcome: Failed}}
+	h.VolumeErrors = map[VolumeSecond]string{NewVolumeSecond(7, 9*second): "earlier", NewVolumeSecond(7, 10*second): "no lease", NewVolumeSecond(8, 10*second): "other"}
+	path := filepath.Join(t.TempDir(), "history")
+	require.NoError(t, Format.Save(path, h))
+	loaded, err := Format.Load(path)
+	require.NoError(t, err)
+	violations := NewChecker(Merge(loaded), Options{}).CheckPromises().ListViolations()
+	require.Len(t, violations, 1)
+	assert.Contains(t, violations[0], "no lease")
 }
 
 func TestMergeFindsDeleteReturnedToAnotherDriver(t *testing.T) {

@@ -127,11 +127,25 @@ type History struct {
 	Counters Counters
 	// ErrorSamples holds the text of the first few errors.
 	ErrorSamples []string
+	// VolumeErrors holds the text of one read error for each volume and second, because the first few errors may all be exempt.
+	VolumeErrors map[VolumeSecond]string
+}
+
+// VolumeSecond groups the reads of one volume that start in the same second.
+type VolumeSecond struct {
+	_           struct{} `cbor:",toarray"`
+	Volume      clustermap.VolumeID
+	UnixSeconds int64
+}
+
+// NewVolumeSecond returns the group of a read of volume that starts at start.
+func NewVolumeSecond(volume clustermap.VolumeID, start Time) VolumeSecond {
+	return VolumeSecond{Volume: volume, UnixSeconds: int64(start) / 1e6}
 }
 
 // Merge combines the histories of several drivers, or of several phases of one driver.
 func Merge(histories ...*History) *History {
-	merged := &History{Counters: Counters{}}
+	merged := &History{Counters: Counters{}, VolumeErrors: map[VolumeSecond]string{}}
 	photos := make(map[uint32]Photo)
 	for _, h := range histories {
 		if h.Traffic != (Interval{}) {
@@ -152,6 +166,7 @@ func Merge(histories ...*History) *History {
 		merged.Jobs = append(merged.Jobs, h.Jobs...)
 		merged.Counters.Add(h.Counters)
 		merged.ErrorSamples = append(merged.ErrorSamples, h.ErrorSamples...)
+		maps.Copy(merged.VolumeErrors, h.VolumeErrors)
 	}
 	merged.ErrorSamples = merged.ErrorSamples[:min(len(merged.ErrorSamples), MaxSampleCount)]
 	merged.Photos = slices.SortedFunc(maps.Values(photos), func(a, b Photo) int { return cmp.Compare(a.Index, b.Index) })

@@ -144,6 +144,19 @@ func (d *Driver) readPhoto(ctx context.Context, next operation) (read history.Re
 type errorSamples struct {
 	mutex sync.Mutex
 	texts []string
+	// volumeErrors is history.History.VolumeErrors.
+	volumeErrors map[history.VolumeSecond]string
+}
+
+func (s *errorSamples) addVolumeError(group history.VolumeSecond, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.volumeErrors == nil {
+		s.volumeErrors = map[history.VolumeSecond]string{}
+	}
+	if _, found := s.volumeErrors[group]; !found {
+		s.volumeErrors[group] = err.Error()
+	}
 }
 
 func (s *errorSamples) addError(operationName string, err error) {

@@ -129,7 +129,7 @@ func (r *trafficRun) runOpenLoop(ctx context.Context, interval history.Interval,
 
 func (r *trafficRun) buildHistory(interval history.Interval, cpuTime time.Duration) *history.History {
 	counters := history.Counters{history.DriverCPUSeconds: cpuTime.Seconds()}
-	h := &history.History{Traffic: interval, Photos: r.driver.Catalog.ListPhotos(), Counters: counters, ErrorSamples: r.samples.texts}
+	h := &history.History{Traffic: interval, Photos: r.driver.Catalog.ListPhotos(), Counters: counters, ErrorSamples: r.samples.texts, VolumeErrors: r.samples.volumeErrors}
 	for _, w := range r.workers {
 		h.Reads = append(h.Reads, w.reads...)
 		counters[history.StartedOperations] += float64(w.startedCount)
@@ -180,6 +180,7 @@ func (w *worker) executeRead(ctx context.Context, next operation) {
 	w.servedBytes += int64(servedBytes)
 	if err != nil {
 		w.recordFailure(readOperation, err)
+		w.samples.addVolumeError(history.NewVolumeSecond(next.entry.Photo.Volume, read.Start), err)
 	}
 }
 
