@@ -17,7 +17,10 @@ blocked compactions. The planner had three workarounds, each with a timer or a f
 
 The first rule was "3 failures in a row". With one rack of four cut off, about 1% of such runs accuse a healthy server, so it would flap.
 A vote with one ballot per witness and a required lead of 8 cannot be won by 4 of 15, and a minority of 25% in a large cluster wins one vote
-in about 3,000. Both figures are calculated, not measured.
+in about 2,200. Both figures are calculated, not measured.
+
+A vote first ended as soon as its lead was lost, and the next one asked the same witnesses. The peers of a partitioned server could then end vote after vote.
+In 3,000 runs with a rack of 4 among 16 servers, the last verdict took a median of 36 s and up to 311 s. A vote that lasts until the verdict leads by 3 takes 20 and 63 s.
 
 A call back from the target would find a server that reaches nobody within the same probe. It was rejected because servers with a wrong address would
 then vote against healthy ones. A witness is instead judged by its own failures that others have refuted.

@@ -17,6 +17,9 @@ const (
 	voteInterval = 400 * time.Millisecond
 	// decisiveMargin is the lead in witnesses that changes a verdict. In a small cluster, a majority does too.
 	decisiveMargin = 8
+	// closingMargin is the lead for the verdict that ends a round. Until then its voters are not asked again, so the
+	// few peers on a server's own side of a partition cannot end every round, whatever the phases of their heartbeats.
+	closingMargin = 3
 	// maxVoteCount ends a round in which neither side gets a lead.
 	maxVoteCount = 8 * decisiveMargin
 	// maxProbesPerHeartbeat lets the witnesses keep up while every verdict is in doubt.
@@ -65,9 +68,9 @@ func (s *Server) resetReachability(now time.Time) {
 	}
 }
 
-// WasReached reports whether a peer has connected to the server after startTime, with no open round against it.
+// WasReached reports whether a peer has connected to the server after startTime, and no round has a lead against it.
 func (s *Server) WasReached(startTime time.Time) bool {
-	return s.reachability.margin == 0 && !s.reachability.reachedTime.Before(startTime)
+	return s.reachability.margin <= 0 && !s.reachability.reachedTime.Before(startTime)
 }
 
 // RequireProbes makes the witnesses probe each live server until WasReached(now) is true.
@@ -149,7 +152,7 @@ func (r *Registry) applyProbeResult(witness *Server, result *protocol.ProbeResul
 }
 
 func (r *Registry) recordVote(state *reachability, witness clustermap.ServerID, isUnreachable bool) {
-	if slices.Contains(state.voters, witness) {
+	if slices.Contains(state.voters, witness) || len(state.voters) == 0 && isUnreachable == state.isUnreachable {
 		return
 	}
 	if state.voters = append(state.voters, witness); isUnreachable == state.isUnreachable {
@@ -158,9 +161,8 @@ func (r *Registry) recordVote(state *reachability, witness clustermap.ServerID, 
 		state.margin++
 	}
 	if opposingCount := (len(state.voters) + state.margin) / 2; state.margin >= decisiveMargin || r.isMajority(opposingCount) {
-		state.isUnreachable, state.margin = !state.isUnreachable, 0
-	}
-	if state.margin <= 0 {
+		state.isUnreachable, state.voters, state.margin = !state.isUnreachable, nil, 0
+	} else if state.margin <= -closingMargin {
 		state.voters, state.margin = nil, 0
 	}
 }

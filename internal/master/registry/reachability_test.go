@@ -117,6 +117,18 @@ func TestOnlyTheServersBehindAFaultBecomeUnusable(t *testing.T) {
 	}
 }
 
+// The heartbeats of the rack have adjacent phases, so its servers would often get each other's second vote.
+func TestPeersBehindAPartitionCannotDelayAVerdict(t *testing.T) {
+	for range 100 {
+		c := newProbedCluster(16)
+		c.isBlocked = func(witness, target clustermap.ServerID) bool { return witness <= 4 != (target <= 4) }
+		c.runFor(2 * time.Minute)
+		for index := range 4 {
+			require.Equal(t, protocol.FaultUnreachable, c.GetServer(clustermap.ServerID(index+1)).Fault)
+		}
+	}
+}
+
 func TestProbeRateOfAServerIsIndependentOfTheClusterSize(t *testing.T) {
 	for _, serverCount := range []int{16, 1000} {
 		c := newProbedCluster(serverCount)
