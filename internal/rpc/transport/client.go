@@ -65,6 +65,10 @@ func NewClient(config ClientConfig) *Client {
 			client.removeEndpoints((*endpoint).expireIdle)
 		}
 	}()
+	// Without a key, all peers are on loopback and a dial has no handshake.
+	if config.Keys != nil {
+		go client.maintainSpares()
+	}
 	return client
 }
 
@@ -117,12 +121,16 @@ func (c *Client) Probe(ctx context.Context, address string, timeout time.Duratio
 // sendProbe does not count as use of the peer's entry, so the probes of an unused address end when it expires.
 func (c *Client) sendProbe(ctx context.Context, address string) error {
 	target := c.getOrCreateEndpoint(address)
-	call := outgoingCall{methodID: probeMethod.ID, peer: Peer{Address: address}, entry: c.Peers.GetProbedPeer(address), response: new(struct{})}
+	call := c.newProbeCall(address)
 	if err := c.sendCall(ctx, target, &call); err != nil {
 		return classifyFailure(ctx, probeMethod.Name, address, err)
 	}
 	call.replyBody.Release()
 	return nil
+}
+
+func (c *Client) newProbeCall(address string) outgoingCall {
+	return outgoingCall{methodID: probeMethod.ID, peer: Peer{Address: address}, entry: c.Peers.GetProbedPeer(address), response: new(struct{})}
 }
 
 // DialStream opens a raw stream to the StreamListener of the node on address.
