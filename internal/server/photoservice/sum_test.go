@@ -8,18 +8,38 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 )
 
 // A coordinator without samples of its link decodes a photo of treePhotoSize in a tree.
 const treePhotoSize = 1 << 20
 
-func (f *fixture) countPartialSums(t *testing.T) (count float64) {
+// runWithQuietOwner starts test when every server but the photo's owner has just replied to the coordinator.
+func runWithQuietOwner(t *testing.T, photoSize int, test func(*testing.T, *fixture)) {
+	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		f.probeServers(t, f.Servers[1:13])
+		test(t, f)
+	})
+}
+
+func (f *fixture) probeServers(t *testing.T, servers []*servicetest.Server) {
+	for _, server := range servers {
+		require.NoError(t, f.coordinator.Node.Client.Probe(t.Context(), server.Proxy.Address, time.Second))
+	}
+}
+
+func (f *fixture) countPartialSums(t *testing.T) float64 {
+	return f.sumCounter(t, "bellstore_partial_sums_total")
+}
+
+func (f *fixture) sumCounter(t *testing.T, name string) (count float64) {
 	for _, server := range f.Servers {
 		families, err := server.Node.Metrics.(prometheus.Gatherer).Gather()
 		require.NoError(t, err)
 		for _, family := range families {
-			if family.GetName() == "bellstore_partial_sums_total" {
+			if family.GetName() == name {
 				count += family.GetMetric()[0].GetCounter().GetValue()
 			}
 		}
@@ -28,7 +48,7 @@ func (f *fixture) countPartialSums(t *testing.T) (count float64) {
 }
 
 func TestTreeDecodesWithThreePartialSums(t *testing.T) {
-	runWithFixture(t, treePhotoSize, func(t *testing.T, f *fixture) {
+	runWithQuietOwner(t, treePhotoSize, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.requestReconstruction(t.Context()))
 		require.EqualValues(t, 3, f.countPartialSums(t))
 	})
@@ -43,7 +63,7 @@ func TestTreeSurvivesFourFaultyMembers(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithFixture(t, treePhotoSize, func(t *testing.T, f *fixture) {
+			runWithQuietOwner(t, treePhotoSize, func(t *testing.T, f *fixture) {
 				for _, server := range f.Servers[:4] {
 					injectFault(server)
 				}
@@ -54,7 +74,7 @@ func TestTreeSurvivesFourFaultyMembers(t *testing.T) {
 }
 
 func TestTombstoneOnAnySourceOfATreeVetoes(t *testing.T) {
-	runWithFixture(t, treePhotoSize, func(t *testing.T, f *fixture) {
+	runWithQuietOwner(t, treePhotoSize, func(t *testing.T, f *fixture) {
 		for _, server := range f.Servers[:4] {
 			server.Proxy.RejectConnections()
 			f.coordinator.Node.Client.Peers.MarkFailed(server.Proxy.Address)
@@ -68,10 +88,36 @@ func TestTombstoneOnAnySourceOfATreeVetoes(t *testing.T) {
 	})
 }
 
-func TestLateTreeIsNotRepeatedForLaterStripes(t *testing.T) {
-	runWithFixture(t, 6*treePhotoSize, func(t *testing.T, f *fixture) {
+func TestStalledTreeIsNotRepeatedForLaterStripes(t *testing.T) {
+	runWithQuietOwner(t, 6*treePhotoSize, func(t *testing.T, f *fixture) {
 		f.coordinator.UpdateState(func(state *servicetest.State) { state.DiskDelay = time.Minute })
 		require.NoError(t, f.requestReconstruction(t.Context()))
 		require.EqualValues(t, 3, f.countPartialSums(t))
+	})
+}
+
+func TestTreeAvoidsSourcesThatMayHaveFailedWithTheOwner(t *testing.T) {
+	runWithFixture(t, treePhotoSize, func(t *testing.T, f *fixture) {
+		f.probeServers(t, f.Servers[:13])
+		for _, server := range f.Servers[:4] {
+			server.Proxy.DiscardRequests()
+		}
+		time.Sleep(time.Second)
+		f.probeServers(t, f.Servers[4:13])
+		startTime := time.Now()
+		require.NoError(t, f.requestReconstruction(t.Context()))
+		require.Less(t, time.Since(startTime), f.coordinator.Node.Client.Peers.GetSilenceTimeout(f.Servers[1].Proxy.Address)/2)
+		require.EqualValues(t, 3, f.countPartialSums(t))
+	})
+}
+
+func TestLateTreeIsNotDuplicated(t *testing.T) {
+	runWithQuietOwner(t, treePhotoSize, func(t *testing.T, f *fixture) {
+		for _, server := range f.Servers {
+			server.UpdateState(func(state *servicetest.State) { state.DiskDelay = attempt.StallTimeout / 2 })
+		}
+		require.NoError(t, f.requestReconstruction(t.Context()))
+		time.Sleep(time.Second)
+		require.Less(t, f.sumCounter(t, "bellstore_shard_read_bytes_total"), 11.0*treePhotoSize)
 	})
 }
