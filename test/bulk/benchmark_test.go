@@ -44,11 +44,12 @@ type benchmarkFixture struct {
 func BenchmarkCommands(b *testing.B) {
 	for _, photoCount := range []int{100_000, 1_000_000} {
 		b.Run(fmt.Sprint(photoCount), func(b *testing.B) {
-			f := &benchmarkFixture{cluster: harness.Start(b, localcluster.Config{MasterCount: 1}), directory: b.TempDir()}
+			cluster := harness.Start(b, localcluster.Config{MasterCount: 1, RepairDelay: time.Hour})
+			f := &benchmarkFixture{cluster: cluster, directory: b.TempDir()}
 			f.photos = f.cluster.UploadPhotos(500)
 			f.cluster.SealAll()
 			f.writeURLFile(b, photoCount)
-			b.Run("idle", func(b *testing.B) { f.measureReads(b, func() { time.Sleep(idleDuration) }) })
+			b.Run("idle", f.measureIdleReads)
 			importLine, listedCount := "put --manifest imported.tsv --from-urls urls.tsv", photoCount+len(f.photos)
 			f.measureCommand(b, "put-urls", importLine, photoCount)
 			f.measureCommand(b, "put-urls-resumed", importLine, photoCount)
@@ -61,6 +62,11 @@ func BenchmarkCommands(b *testing.B) {
 			b.Run("files", func(b *testing.B) {
 				f.writePhotoFiles(b, photoCount)
 				f.measureCommand(b, "put", "put --manifest uploaded.tsv files", photoCount)
+				f.cluster.SealAll()
+				f.cluster.KillNodes(f.cluster.ListMembers(f.photos[0])[0])
+				b.Run("idle-member-down", f.measureIdleReads)
+				f.measureCommand(b, "list-member-down", "list", listedCount)
+				f.measureCommand(b, "delete-member-down", "delete - < uploaded.tsv", photoCount)
 			})
 		})
 	}
@@ -125,6 +131,10 @@ func watchPeakMemory(pid int) (peakBytes uint64) {
 		peakBytes = max(peakBytes, status.VmHWM)
 	}
 	return peakBytes
+}
+
+func (f *benchmarkFixture) measureIdleReads(b *testing.B) {
+	f.measureReads(b, func() { time.Sleep(idleDuration) })
 }
 
 // measureReads reads open loop while run is running. A failed read counts as infinitely slow.

@@ -2,11 +2,9 @@ package bulk
 
 import (
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,21 +75,4 @@ func TestBatchInterfacesDeleteExactlyTheirPhotosWithAMemberPaused(t *testing.T) 
 	require.Less(t, cluster.SumCounter("bellstore_delete_batches_total", live...), cluster.SumCounter("bellstore_coordinated_deletes_total", live...)/2)
 	cluster.Apply(cluster.Resume, paused)
 	cluster.VerifyPhotos(paused, live[0])
-}
-
-// BenchmarkDelete deletes sealed photos with the command, beside reads. Use -benchtime 1x.
-func BenchmarkDelete(b *testing.B) {
-	const photoCount = 100_000
-	f := &benchmarkFixture{cluster: harness.Start(b, localcluster.Config{MasterCount: 1}), directory: b.TempDir()}
-	f.photos = f.cluster.UploadPhotos(500)
-	f.writeURLFile(b, 2*photoCount)
-	require.NoError(b, newCommand(f.cluster, f.directory, "sh", "-c",
-		fmt.Sprintf("bellstore put --concurrency 256 --from-urls urls.tsv | split -d -l %d - ids", photoCount)).Run())
-	f.cluster.SealAll()
-	measureIdleReads := func(b *testing.B) { f.measureReads(b, func() { time.Sleep(idleDuration) }) }
-	b.Run("idle", measureIdleReads)
-	f.measureCommand(b, "healthy", "delete - < ids00", photoCount)
-	f.cluster.Apply(f.cluster.Kill, f.cluster.ListMembers(f.photos[0])[0])
-	b.Run("idle-member-down", measureIdleReads)
-	f.measureCommand(b, "member-down", "delete - < ids01", photoCount)
 }
