@@ -77,6 +77,14 @@ func (b *batch) recordResult(item string, err error) {
 	}
 }
 
+// stopOnError stops the batch unless err is nil, and returns err.
+func (b *batch) stopOnError(err error) error {
+	if err != nil {
+		b.stop(err)
+	}
+	return err
+}
+
 func isOutage(err error) bool {
 	switch errcode.Classify(err) {
 	case errcode.Unavailable, errcode.Unreachable, errcode.Overloaded, errcode.OutOfSpace:

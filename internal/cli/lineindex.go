@@ -35,16 +35,24 @@ type lineIndex struct {
 	chainMutexes [256]sync.Mutex
 }
 
-// newLineIndex prefers directoryPath, because the system's temporary directory may be in memory.
-func newLineIndex(directoryPath string, estimatedCount int64) (*lineIndex, error) {
-	file, err := os.CreateTemp(directoryPath, ".bellstore-index-")
+// createUnnamedFile prefers directoryPath, because the system's temporary directory may be in memory.
+func createUnnamedFile(directoryPath string) (*os.File, error) {
+	file, err := os.CreateTemp(directoryPath, ".bellstore-")
 	if err != nil {
-		if file, err = os.CreateTemp("", "bellstore-index-"); err != nil {
+		if file, err = os.CreateTemp("", "bellstore-"); err != nil {
 			return nil, err
 		}
 	}
 	if err := os.Remove(file.Name()); err != nil {
 		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func newLineIndex(directoryPath string, estimatedCount int64) (*lineIndex, error) {
+	file, err := createUnnamedFile(directoryPath)
+	if err != nil {
+		return nil, err
 	}
 	buckets := make([]int64, min(estimatedCount+1, maxBucketCount))
 	return &lineIndex{file: file, writer: bufio.NewWriterSize(file, 1<<16), seed: maphash.MakeSeed(), buckets: buckets}, nil

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"path/filepath"
 	"slices"
 	"strconv"
 
@@ -14,7 +16,10 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
-const defaultListConcurrency = 4
+const (
+	defaultListConcurrency = 4
+	listBufferSize         = 64 << 10
+)
 
 func newListCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
@@ -56,7 +61,9 @@ With --output, the file appears only once it is complete, and repeating an inter
 		batch := startBatch(command.Context(), output, "list", *concurrency, 0)
 		batch.totalCount.Store(int64(len(volumes)))
 		for _, volume := range volumes {
-			batch.runItem("volume "+volume, func(context.Context) error { return listVolume(batch, store, volume, file) })
+			batch.runItem("volume "+volume, func(context.Context) error {
+				return listVolume(batch, volume, store.List(batch.stopContext, volume), file)
+			})
 		}
 		if err := batch.waitForItems(); err != nil {
 			return fmt.Errorf("%w; the listing is incomplete", err)
@@ -76,24 +83,39 @@ func normalizeVolumes(arguments []string) (volumes []string, err error) {
 	return slices.Compact(volumes), err
 }
 
-// listVolume buffers the lines of volume, whose photo count is limited. Standard output also gets those of a
-// volume that has failed, so that its known photos can be exported.
-func listVolume(batch *batch, store *client.Client, volume string, file *listFile) (listErr error) {
+// listVolume gives file only a complete volume. Standard output also gets the lines of one that fails, so that its
+// known photos can be exported.
+func listVolume(batch *batch, volume string, entries iter.Seq2[client.ListEntry, error], file *listFile) error {
+	if file == nil {
+		return writeEntries(batch, entries, batch.output.printLines)
+	}
+	spool, err := createUnnamedFile(filepath.Dir(file.path))
+	if err != nil {
+		return batch.stopOnError(err)
+	}
+	defer spool.Close()
+	if err := writeEntries(batch, entries, func(lines []byte) error {
+		_, err := spool.Write(lines)
+		return err
+	}); err != nil {
+		return err
+	}
+	return batch.stopOnError(file.appendVolume(volume, spool))
+}
+
+// writeEntries passes only whole lines to write, because concurrent volumes share standard output.
+func writeEntries(batch *batch, entries iter.Seq2[client.ListEntry, error], write func(lines []byte) error) (listErr error) {
 	var lines bytes.Buffer
-	for entry, err := range store.List(batch.stopContext, volume) {
+	for entry, err := range entries {
 		if err == nil {
 			err = batch.output.writeLine(&lines, entry, entry.ID.String()+"\t"+strconv.Itoa(entry.Size))
 		}
 		listErr = errors.Join(listErr, err)
+		if lines.Len() >= listBufferSize {
+			if err := write(lines.Next(lines.Len())); err != nil {
+				return batch.stopOnError(err)
+			}
+		}
 	}
-	var err error
-	if file == nil {
-		err = batch.output.printLines(lines.Bytes())
-	} else if listErr == nil {
-		err = file.appendVolume(volume, lines.Bytes())
-	}
-	if err != nil {
-		batch.stop(err)
-	}
-	return errors.Join(listErr, err)
+	return errors.Join(listErr, batch.stopOnError(write(lines.Bytes())))
 }

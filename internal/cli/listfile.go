@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -93,17 +94,19 @@ func (f *listFile) selectRemaining(volumes []string) ([]string, error) {
 	return remaining, nil
 }
 
-func (f *listFile) appendVolume(volume string, lines []byte) error {
+// appendVolume copies all of spool to FILE.partial.
+func (f *listFile) appendVolume(volume string, spool io.ReaderAt) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if _, err := f.partial.WriteAt(lines, f.length); err != nil {
+	copiedBytes, err := io.Copy(io.NewOffsetWriter(f.partial, f.length), io.NewSectionReader(spool, 0, math.MaxInt64))
+	if err != nil {
 		return err
 	}
 	if err := f.partial.Sync(); err != nil {
 		return err
 	}
-	f.length += int64(len(lines))
-	_, err := fmt.Fprintln(f.progress, volume, f.length)
+	f.length += copiedBytes
+	_, err = fmt.Fprintln(f.progress, volume, f.length)
 	return err
 }
 
