@@ -13,22 +13,23 @@ const (
 	maxConcurrency     = 1024
 )
 
-// concurrencyValue is a flag value from 1 to maxConcurrency.
-type concurrencyValue int
+// boundedCount is a flag value from 1 to maximum.
+type boundedCount struct{ value, maximum int }
 
 func addConcurrencyFlag(flags *pflag.FlagSet, concurrency int, itemName string) *int {
-	flags.Var((*concurrencyValue)(&concurrency), "concurrency", "number of parallel "+itemName)
-	return &concurrency
+	count := &boundedCount{value: concurrency, maximum: maxConcurrency}
+	flags.Var(count, "concurrency", "number of parallel "+itemName)
+	return &count.value
 }
 
-func (v *concurrencyValue) Set(text string) error {
+func (c *boundedCount) Set(text string) error {
 	value, err := strconv.Atoi(text)
-	if err != nil || value < 1 || value > maxConcurrency {
-		return fmt.Errorf("expected a number from 1 to %d", maxConcurrency)
+	if err != nil || value < 1 || value > c.maximum {
+		return fmt.Errorf("expected a number from 1 to %d", c.maximum)
 	}
-	*v = concurrencyValue(value)
+	c.value = value
 	return nil
 }
 
-func (v *concurrencyValue) String() string { return strconv.Itoa(int(*v)) }
-func (*concurrencyValue) Type() string     { return "int" }
+func (c *boundedCount) String() string { return strconv.Itoa(c.value) }
+func (*boundedCount) Type() string     { return "int" }

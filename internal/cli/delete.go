@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,8 +13,12 @@ import (
 
 const (
 	// One small group starts per interval, because a burst of deletes runs on 14 servers at once and delays their reads.
-	maxDeleteGroupSize  = 100
 	deleteGroupInterval = 7500 * time.Microsecond
+	// defaultDeleteRate, in deletes per second, finishes 100,000 in 10 seconds while a server is down.
+	// A lower one delays reads less: see journal/bulk-pacing.md.
+	defaultDeleteRate = 13_300
+	// maxDeleteRate is the limit of the client.
+	maxDeleteRate = 20_000
 	// maxDeleteGroupCount hides the wait of each group for leases, which is 2 seconds while a server is down.
 	maxDeleteGroupCount = 512
 )
@@ -32,9 +37,11 @@ func newDeleteCommand(output *printer) *cobra.Command {
 		Example: "  bellstore delete - < ids.txt",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	rate := &boundedCount{value: defaultDeleteRate, maximum: maxDeleteRate}
+	command.Flags().Var(rate, "rate", "maximum deletes per second")
 	return attachPhotoAction(command, auth.ScopeWrite, func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error {
 		batch := startBatch(ctx, output, "delete", maxDeleteGroupCount, connection.timeout)
-		batch.readGroups(input, func(group deleteGroup) {
+		batch.readGroups(input, rate.value, func(group deleteGroup) {
 			batch.runWork(len(group.ids), func(ctx context.Context) {
 				batch.deletePhotos(group, func(ids []client.ID) []error {
 					requestContext, cancel := context.WithTimeout(ctx, connection.timeout)
@@ -73,22 +80,23 @@ func (b *batch) deletePhotos(group deleteGroup, deleteBatch func([]client.ID) []
 	}
 }
 
-// readGroups calls visit for groups of the IDs of input. It reads at most one group ahead.
-func (b *batch) readGroups(input idInput, visit func(deleteGroup)) {
+// readGroups calls visit for groups of the IDs of input, with at most idsPerSecond. It reads at most one group ahead.
+func (b *batch) readGroups(input idInput, idsPerSecond int, visit func(deleteGroup)) {
+	groupSize := int(math.Ceil(float64(idsPerSecond) * deleteGroupInterval.Seconds()))
 	type namedID struct {
 		item string
 		id   client.ID
 	}
-	queue := make(chan namedID, maxDeleteGroupSize)
+	queue := make(chan namedID, groupSize)
 	go func() {
 		defer close(queue)
 		b.readIDs(input, func(item string, id client.ID) { queue <- namedID{item, id} })
 	}()
-	ticks := time.Tick(deleteGroupInterval)
+	ticks := time.Tick(time.Duration(groupSize) * time.Second / time.Duration(idsPerSecond))
 	for first := range queue {
 		<-ticks
 		group := deleteGroup{[]string{first.item}, []client.ID{first.id}}
-		for range min(len(queue), maxDeleteGroupSize-1) {
+		for range min(len(queue), groupSize-1) {
 			next := <-queue
 			group.items, group.ids = append(group.items, next.item), append(group.ids, next.id)
 		}
