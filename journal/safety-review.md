@@ -37,3 +37,30 @@ These come from reading, and were not reproduced.
 - If the only holder of an unacknowledged tombstone checks a log and is then lost before a sync, the leader orders the log's drop and its server refuses.
   Compactions and moves of that volume wait until another leader repeats the check.
 - A quota that still admits the probe's small file is not seen. The planner then avoids the server only after a job has failed there.
+
+## Review of 2c70247 to 6048d6b
+
+An independent reading found nothing that loses, denies or returns a photo wrongly, or omits one from a listing. Each finding has a test that failed before its fix.
+
+| Finding | How it was found |
+| --- | --- |
+| An epoch that never got its quorum [blocked the lower priorities](epochs.md#priorities-need-a-reservation) on all of its members | Reading |
+| A large photo [waited twice for nothing](attempt-planner.md#large-photos-around-slow-disks) beside slow disks | A flaky test |
+| A partitioned rack [delayed its own verdict](usable-servers.md) by up to 5 minutes | A flaky test |
+| Tests called a port that they had released, and a log's timer called a test's hook after its end | 5 runs under CPU contention |
+
+| Replaced test | Verdict, by temporary mutants |
+| --- | --- |
+| The paused peer | Weaker: it passed if the replies after a silence were ignored. That case is restored |
+| Malformed compact requests | Weaker: a new field would have made every request a decoding error. The unmutated request must now be valid |
+| Wrong maps | Stricter: only the new test finds a reader that gets one shard's photos from hedges. Neither finds a needless hedge or a cache that is never corrected |
+| The window of epochs | As strict, but it found a missing reservation in 1 run of 10. A new test finds it in all |
+| Salvage records, undecodable blocks, unknown volumes, the lost journal | As strict |
+| The clone rule | As strict for answers. A volume without a quorum ends the wait for the recovery of all, as any fault beyond the tolerance does |
+| Simultaneous kills, and the wait for every master | No assertion changed. Checked by reading |
+
+Left as it is, from reading:
+
+- `mincore` reports every page as cached if the process may not write the file. Such reads stay correct, and bypass the I/O scheduler before Linux 6.5.
+- `FADV_DONTNEED` drains the page lists of every CPU if a page cannot be dropped. A partly cached read could pay for that, which is unmeasured.
+- A reader to which 5 members are silent stops after one coordinator's failure, although another might succeed. That is beyond the tolerance.
