@@ -77,6 +77,15 @@ Seven more runs passed. With volumes of 2 MiB, the second run reported 735, and 
 Wrong guess: something broke 2 s after the kill. The reads had failed since the kill, and only their exemption ended.
 The first errors of a run were all of exempt reads, so a violation now quotes an error of its own volume.
 
+| Option | Outcome |
+| --- | --- |
+| Answer reads with fewer than 10 journals | Rejected. A target has no tombstones, and 8 members share only 4 with a delete's quorum, which may all be on old disks |
+| A target joins 9 live members, as their tenth slot | Not built. It cannot help 8 members, or without a master. In a full volume, the fifth failure must fall between the end of a rebuild and its first epoch |
+| A rebuild requires a quorum | Rejected. No further read would succeed, and a salvage would have fewer shards |
+| The checker requires 10 journals of a sealed volume, as it did of an unsealed one | Chosen. That is the [documented assumption](../docs/guarantees.md#assumptions). It exempts no read unless faults have taken 5 journals |
+
+With that rule, 15 runs of the workload and 10 with volumes of 2 MiB passed. The earlier rule fails 1 and 3 of the same histories.
+
 ## All servers paused
 
 No coordinator fails a read when all are silent, so `workloads/all-paused.json` kept 8,000 reads ranking their options and dialing. Now a stalled

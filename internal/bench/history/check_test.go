@@ -60,6 +60,15 @@ func endFiles(count int, end Time, isDamaged bool) mutation {
 
 func copyFirstShard(h *History) { h.Files = append(h.Files, newFile(datadir.Shards, 20, 0)) }
 
+// addJournals gives a journal to the servers from firstIndex to lastIndex.
+func addJournals(firstIndex, lastIndex int) mutation {
+	return func(h *History) {
+		for index := firstIndex; index <= lastIndex; index++ {
+			h.Files = append(h.Files, newFile(datadir.Journals, index, 0))
+		}
+	}
+}
+
 func changeAddress(h *History) { h.Outages[0].HasNewAddress = true }
 
 func deletePhoto(start, end Time) mutation {
@@ -102,6 +111,10 @@ func TestCheckPromises(t *testing.T) {
 		{"failure with 3 and then 3 down", Failed, 3, []mutation{stopServers(5, 11, 0, 1, 2), stopServers(12, 20, 3, 4, 5)}, "failed"},
 		{"failure with 3 corrupt and 2 down", Failed, 1, []mutation{endFiles(3, 5, true), stopServers(5, 20, 3, 4)}, "exempt"},
 		{"failure after a repair", Failed, 1, []mutation{endFiles(5, 5, true), copyFirstShard}, "failed"},
+		{"failure with 5 down and a copy on a server without a journal", Failed, 1, []mutation{addJournals(0, 13), stopServers(5, 20, 0, 1, 2, 3, 4), copyFirstShard}, "exempt"},
+		{"failure with 5 down and a copy on a new member", Failed, 1, []mutation{addJournals(0, 13), stopServers(5, 20, 0, 1, 2, 3, 4), copyFirstShard, addJournals(20, 20)}, "failed"},
+		{"failure with 4 down after the store dropped a journal", Failed, 1, []mutation{addJournals(0, 12), stopServers(5, 20, 0, 1, 2, 3)}, "failed"},
+		{"failure with 5 corrupt and a copy on a server without a journal", Failed, 1, []mutation{addJournals(0, 13), endFiles(5, 5, true), copyFirstShard}, "failed"},
 		{"failure after the store dropped 5", Failed, 1, []mutation{endFiles(5, 5, false)}, "failed"},
 		{"failure with 2 replicas down", Failed, 1, []mutation{unsealVolume, stopServers(5, 20, 1, 2, 3, 4)}, "failed"},
 		{"failure with 3 replicas down", Failed, 1, []mutation{unsealVolume, stopServers(5, 20, 0, 1, 2)}, "exempt"},
