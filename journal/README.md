@@ -77,6 +77,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | Page | Topic |
 | --- | --- |
 | [transport](transport.md) | One RPC protocol, with one call per connection |
+| [spare-connections](spare-connections.md) | The dials and duplicated trees of an outage's first seconds |
 | [congestion-control](congestion-control.md) | Reno in place of BBR between near peers |
 | [derived-ca](derived-ca.md) | TLS from the cluster key alone |
 
