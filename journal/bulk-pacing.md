@@ -59,3 +59,44 @@ If every request had that window, each photo of an unreadable volume would hold 
 the command will exit with 1 and be repeated anyway.
 
 With 12 of 14 servers paused for 25 s during a `put` of 10,000 files, the command succeeded, and the listing had no orphan.
+
+## A million photos
+
+[The manual](../docs/bulk.md#measure) has the figures. At 100,000 photos every command met the target. The larger size showed one fault and four misses.
+
+`list` buffered each volume whole, and peaked at 118 MB against 30 MB. It now writes 64 KiB at a time and peaks at 28 MB. With `--output`, a volume
+waits in an unnamed file, because `FILE.partial` must hold whole volumes to be resumable.
+
+### `delete`
+
+The cores were 17 to 27% busy, so the misses are not saturation. A coordinator starts a batch every 150 ms however evenly the command sends, and its 14 members then store
+about 250 tombstones each at the same moment. In their profiles, system calls take 30% and `findBucket` 20%, on its two loads from memory. Why a million deletes delay reads more than 100,000 is not established;
+the tombstone tables are ten times as large.
+
+55,000 deletes each, in turn, all servers up. Other work loaded the machine, with an idle p99 of 1.6, 1.6 and 2.7 ms, so only the order counts:
+
+| Variant | Read p99, ms | Verdict |
+| --- | --- | --- |
+| Unchanged, 13,300 deletes/s | 5.8, 4.8, 7.6 | |
+| Half the rate | 2.4, 4.5, 5.3 | Misses the 10,000 deletes/s, so it became the flag `--rate` |
+| A batch every 50 ms | 10.4, 8.2, 9.3 | Wrong guess: a batch's fixed cost outweighs its smaller size |
+| Servers with `GOMAXPROCS=2` | 4.4, 5.9, 5.4 | Within the noise |
+
+On a quiet machine with one server down and an idle p99 of 1.6 ms, 50,000 deletes gave 3.0 and 2.9 ms, and 2.3 and 3.1 ms at half the rate. So the flag's gain is small there.
+A longer interval between batches was not tried, because every concurrent delete would wait for it.
+
+### `list` with a server down
+
+Each photo of a lost shard is reconstructed for its size, 16 at a time, which kept the cores 48% busy. 39% of the servers' samples were system calls, mostly sends.
+One run each with 300,000 photos, on a quiet machine with an idle p99 of 1.6 ms:
+
+| `--concurrency` | Seconds | Read p99, ms |
+| --- | --- | --- |
+| 4, the default | 6.2 | 4.2 |
+| 1 | 9.2 | 1.7 |
+
+The default stays, since it meets the target while all servers are up. One limit on the header reads of all volumes should give both, and has not been built.
+
+### `put`
+
+It missed by 4% with files, and met the target with URLs at a rate that was 10% lower. It was not profiled again. The first table of this page shows what `--concurrency 4` gains and costs.
