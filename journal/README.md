@@ -108,7 +108,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | --- | --- |
 | [simulation](simulation.md) | The decision code under seeded faults, and mutation tests |
 | [whole-cluster-simulation](whole-cluster-simulation.md) | Sweeping disk faults through real servers |
-| [promise-check](promise-check.md) | The first independent check of recorded histories |
+| [promise-check](promise-check.md) | The first and the latest independent check of recorded histories |
 | [release-audit](release-audit.md) | Its repetition with a new recorder and checker |
 | [listing-audit](listing-audit.md) | The third check, after the redesign of request control, and the omissions of `list` |
 | [safety-review](safety-review.md) | Sequences in which two safety mechanisms meet |

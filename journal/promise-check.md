@@ -157,3 +157,95 @@ We expected the master's limit to suffice. But a half-repaired volume has a quor
 epochs passed the limit and filled their queues. Applied to every volume, the limit also made an operation time out in
 a scheduler test with 200 servers, so it covers only volumes with 11 or fewer live members. It fell from 8 to 4 in the
 last row. Shard installs still share the disk's queue, so syncs much slower than 100 ms can exceed the bound.
+
+## Check of 77011d3
+
+A new recorder and checker, by an author who wrote none of the store. They are outside the repository, and use only the `client` package, HTTPS,
+the gateway, the command line and the documented file names. The promises are those of [the third check](listing-audit.md#promises), and two more:
+the bytes of a deleted photo are on no disk after a compaction, and an upgrade from b3288a9 fails requests only while the nodes are stopped.
+
+### Method
+
+3 masters, 20 servers in 5 racks with 2 directories each, a gateway and the clients share 12 cores of one machine, with a cluster key,
+`--volume-size 16MiB` and `--repair-delay 7s`. The data fits in the page cache. The load is open loop: 900 reads, 25 uploads of 1 byte to 10 MB, and about 8 deletes a second.
+Each upload is followed by 2 reads, and each delete by 6. Some reads and deletes name an ID with one flipped bit. Two loops list all photos, and others seal, rebalance, compact and drain.
+Run 2 has 4 MiB volumes, 600 reads and 40 uploads a second.
+
+| Target | Faults |
+| --- | --- |
+| 4 servers of 2 racks | Killed, paused, on new or swapped addresses, wiped, one directory wiped, on disks that are seconds or minutes old, shards, logs and journals corrupted, truncated or removed, a mixture, and a rotation over 8 servers |
+| Masters, beside most of those | All killed, paused, wiped or on old disks. The leader killed, paused or wiped |
+| All nodes | Paused. Killed and restarted: as they were, without masters, without 4 servers, with 4 old disks, with new server addresses, or all on new addresses with empty masters |
+| Beyond the tolerance | 7 servers killed |
+
+The next fault starts once `status` and the file names on the disks both show full redundancy. Only availability has exemptions, from the fault log:
+over 4 servers are down, the HTTP server itself is, or a new or idle client has no master to ask. At the end, all photos are read, all volumes are sealed and compacted,
+every file is searched for the photos' first 32 bytes, and all photos are read again without the masters and 4 random servers.
+We planted 12 violations in a real history, one at a time, and the checker reported each.
+
+### Runs
+
+| Run | 1 | Upgrade | 2 | Final |
+| --- | --- | --- | --- | --- |
+| Commit | `8c79951` | `b3288a9`, then `2834ab9` | `77011d3` | `77011d3` |
+| Seed of the faults | 410199959 | 723412141 | 85434845 | 2060489857 |
+| Minutes of load | 10 | 4 | 8 | 21 |
+| Faults; of them with a fault of masters beside it | 52; 26 | 8; 2 | 25; 12 | 71; 28 |
+| Corrupted shard files | 518 | 72 | 534 | 2,012 |
+| Acknowledged uploads | 15,348 | 5,839 | 17,738 | 31,348 |
+| Deleted photos | 4,344 | 1,134 | 5,402 | 9,192 |
+| Reads | 687,232 | 260,497 | 422,376 | 1,394,822 |
+| Of them, after an acknowledged delete | 167,784 | 36,893 | 125,113 | 393,986 |
+| Complete listings | 173 | 32 | 101 | 329 |
+| Lost uploads, false 404s, wrong answers, returned deletes, wrong listings, deleted bytes on a disk, exits of a node | 0 | 0 | 0 | 0 |
+| Reads judged for availability | 463,990 | 209,491 | 263,933 | 911,759 |
+| Failed; over 2 s | **2; 45** | 0; 0 | **29**; 0 | **1**; 0 |
+| Their p99, s | 0.57 | 0.26 | 0.26 | 0.33 |
+| Uploads or deletes that failed without an exemption or a master down | 0 | 0 | 0 | 0 |
+| Listings that failed within the tolerance | **1** | 0 | **1** | **1** |
+| Longest time until full redundancy, s | 30 | 10 | 77 | 77 |
+
+In run 2, one more read started in a pause of all nodes, and ended over 2 s after it. The last listings had 3, 0, 30 and 3 photos without an acknowledgement.
+Each came from an HTTP upload whose server was killed during the request.
+
+The upgrade followed steps 2 and 3 of the changelog under load, with one server dead for 8 s, after 3,481 uploads and 410 deletes. The old client was replaced by the new one,
+and half of the HTTP requests kept the old token. The nodes were stopped for 2.7 s. No request that started afterwards failed until the next fault, every photo was read back,
+and a scrub found no corrupt file. The steps for systemd, nginx, Prometheus and salvage were not run.
+
+### Reads fail just after all nodes resume (open)
+
+This is [finding 5 of the third check](listing-audit.md#5-a-read-fails-just-after-all-servers-resume-open). It caused 1 failure in run 1, 11 in run 2, and the only one of the final run, which had 4 such pauses.
+A trace of the peer table and a CPU profile of the clients show three steps:
+
+1. The 4 to 7 requests that waited through a 5 s pause raise the peer's average delay to 1 to 2.5 s. The congestion window then holds one call, and each reply removes only an eighth of the average.
+2. The backlog needs new connections. TLS handshakes were 31% of the clients' CPU in the 1.2 s after the resume, and the cores were 80 to 97% busy.
+   A traced call held the one slot for 0.57 s, of which its request took 0.13 s.
+3. A read that has waited 1 s for the window counts as refused. The inflated estimates put its next attempt past the deadline, so it fails with up to half of its 2 s unused.
+
+| Build and load, 5 pauses of 5 s each, in this order | Failed reads that started after the resume |
+| --- | --- |
+| Unchanged, with all reads through Go clients | 0 |
+| Unchanged | 0 |
+| Each sample of the delay capped at 1 s | 32 |
+| Unchanged | 34 |
+
+The cap shows no gain, and was not kept. A wait for the window until the read's deadline would probably turn these failures into successes. It would also double the queue of
+every overload, so it needs the overload and bad-day measurements. We did not try it.
+
+### Failures that the manual allows
+
+- **`list` without a master.** In three final audits, 16 of the 20 servers answered, but the cluster had also had 10 to 20 servers that were since wiped and drained.
+  The listing failed explicitly, as [bulk.md](../docs/bulk.md#list) says. Any cluster that has replaced 10 servers is in that state for good.
+- **HTTP through a wiped server without a master.** On a new address no peer calls it, so it knows no address that answers. It was not ready, and 18 reads of run 2 got 503.
+  In run 1, 4 such reads took 2.1 s while the masters were paused.
+
+### Errors of the check
+
+- In run 1, each node had its own scheduler autogroup, so a restart of all nodes starved the recorder for over a second. 41 reads were slow in those periods, and we attribute 1 failure to a client that had just been replaced.
+  After the correction, 52 restarts of all nodes had no failed or slow read.
+- The first search of the disks looked for a marker and a counter. It found a "deleted photo" in a parity shard of another volume, because a sum of markers can be one too. It now compares content.
+
+### Not covered
+
+Power losses, partitions, slow or full disks, clocks, cloned servers, more than one machine, volumes of real size, overload, salvage and key rotation.
+Operations were load, and their results were not judged: in the final run, 106 finished, 20 failed because the masters were down or had lost their log, and the recorder stopped waiting for 49 after 25 s.
