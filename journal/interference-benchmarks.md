@@ -44,3 +44,16 @@ process of its group. That is more than other file names, and was not built.
 We considered a second module for the plotting and the browser test. A program that imports only `client` has, after `go mod tidy`, neither gonum nor chromedp in its `go.mod`, its
 `go.sum` or its build: module graph pruning already leaves them out. They appear only in `go list -m all`. A nested module is outside `./...`, so `go build ./cmd/...` would
 lose `bellbench`, and `go test ./...` would silently skip the browser test. The module stays whole.
+
+## Runs on an idle machine
+
+Four benchmarks on separate cores still shared a disk, and their [figures](past-figures.md#during-the-redesign) varied too much to use. The published ones now come from one
+benchmark at a time, with the steal time of each workload recorded. To save time, the reference ran once where it only sets the rate.
+
+- `unreadable-volumes` failed reads in 2 of 8 runs of 6048d6b and 6647412: 53 and 125. None started in the first 2 s after the kill, and then they failed at a steady
+  10 or 30 per second, the quoted ones after 2 s. The p99 of those runs was 20 and 52 ms, so this is not saturation. The one error that was captured is `cannot sync volume with 10 slots`.
+  The workload was not repeated on ae1b941.
+- A ratio to the healthy p99 rises when the healthy path improves. Beside a compaction the p99 is 2.7 ms against the reference's 3.5, yet the reference's ratio is 1.4 and ours 2.1.
+- One 3 s sample of the reference's peak sets the rate of a workload. It ranged from 12,058 to 21,159 reads/s for the bad days, so their rows are not comparable with each other.
+- Low steal time does not mean a steady machine. The reference failed reads at 9,790/s on one machine, and served 11,241/s with a p99 of 99 ms on the next.
+- The published plot was redrawn from each second's p99, rounded to within 7%.

@@ -1,6 +1,6 @@
 # Past figures
 
-These figures were published with b3288a9, before the redesign of request control. Each section names the commit that ran.
+Except for the last section, these figures were published with b3288a9, before the redesign of request control. Each section names the commit that ran.
 [Performance](../docs/performance.md) has the current ones.
 
 **The ratios to SeaweedFS here are not reliable.** `bellbench compare` sampled SeaweedFS before it was warm, which understated at least
@@ -112,3 +112,16 @@ servers most of a whole read, because the whole photo is verified. `HEAD` and 30
 
 When one 1.2 MB photo gets 90% of 5,000 reads/s on 10 busy cores, the p99 is 266 / 48 / 287 ms with its owner alive,
 168 / 371 / 38 ms with it killed, and 41 / 93 / 80 ms with it slow ([method](degraded-reads.md#one-viral-photo)).
+
+## During the redesign
+
+Four benchmarks shared one disk in these runs, except for 13f7ea2, so identical runs differed by up to 4 times. `docs/performance.md` of commit 6048d6b has every run.
+
+| Commit | Measure | Result |
+| --- | --- | --- |
+| ee8d28a | Failed reads in `unknown-volumes` | 4,837 / 19,088 / 19,079 |
+| ee8d28a | Failed reads in `unreadable-volumes` | 213 / 18 / 0 |
+| ee8d28a | p99 to healthy p99 | Rebalance 1.4x, compaction 1.7x; repair, seal and bulk delete 2.5x |
+| 3dc1d9c | Failed reads on the bad day, uniform | 45,522 to 195,266; the reference 30,922 to 393,249 |
+| 13f7ea2 | The same, killed, at 11,310/s on an idle machine | 8.5% / 6.4%, refused by admission; the reference 0 / 5.5% / 0 |
+| 3dc1d9c | Times SeaweedFS on 10 cores, the lower of uniform and Zipf | Sealed 8.9, 2 servers killed 4.9, gateway 2.7, replicated 3.3, upload CPU 2.0, seal 0.6 |
