@@ -84,6 +84,7 @@ func (o readOperation) readInline(ctx context.Context, route readState, option r
 		err      error
 	}
 	shared.first.Option, shared.first.Transfer.StartTime = option, o.startTime
+	shared.first.Transfer.Deadline = o.arrivalTime.Add(readRetryWindow)
 	getRecovery := func() *recovery {
 		shared.once.Do(func() {
 			shared.recovery = o.newRecovery(ctx)

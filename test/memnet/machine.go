@@ -29,6 +29,13 @@ type Machine struct {
 // Pause makes the machine complete handshakes and send no data from now on.
 func (m *Machine) Pause() { m.isPaused.Store(true) }
 
+// Stall occupies the machine's resource for duration. The segments that queue meanwhile are handled afterwards.
+func (m *Machine) Stall(duration time.Duration) {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	m.idleTime = time.Now().Add(max(time.Until(m.idleTime), 0) + duration)
+}
+
 // Reset is Pause, but closes the listener and all connections, as the kernel does for a killed process.
 func (m *Machine) Reset() {
 	m.Pause()

@@ -56,13 +56,14 @@ func startCluster(t *testing.T, serverCount int, seed uint64, config photoservic
 	t.Cleanup(func() { time.Sleep(drainTimeout) })
 	c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), network: memnet.New(), volumes: map[clustermap.VolumeID]*volume{}}
 	clusterMap := clustermap.NewMap()
+	config.GetMasters = func() []string { return nil }
 	for index := range serverCount {
 		c.startServer(index, clusterMap, config)
 	}
 	for index := range serverCount / serversPerReader {
 		client := transport.NewClient(transport.ClientConfig{DialContext: c.network.AddMachine(fmt.Sprint("reader", index), 2*serverBytesPerSecond).Dial})
 		t.Cleanup(client.Close)
-		c.readers = append(c.readers, router.New(router.Config{Transport: client, Map: clusterMap, Bootstrap: func() []string { return nil }}))
+		c.readers = append(c.readers, router.New(router.Config{Transport: client, Map: clusterMap, Bootstrap: config.GetMasters}))
 	}
 	for index := range serverCount {
 		c.createVolume(clustermap.VolumeID(index + 1))

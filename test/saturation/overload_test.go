@@ -1,6 +1,7 @@
 package saturation
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -24,13 +25,41 @@ func TestOverloadKeepsGoodputAndEndsWithTheLoad(t *testing.T) {
 						c.readers = append(c.readers, s.service.Reader())
 					}
 				}
-				peak := c.runClosedLoop(6, 2*time.Second)
-				overload := c.runOpenLoop(load.peakFactor*peak.goodput, 4*time.Second)
-				recovery := c.runOpenLoop(peak.goodput/4, 3*time.Second)
-				requireNormalService(t, c.runOpenLoop(peak.goodput/4, time.Second).waitForResult())
-				t.Log(peak, "\n", overload.waitForResult(), "\n", recovery.waitForResult())
-				require.Greater(t, overload.waitForResult().goodput, 0.9*peak.goodput)
+				c.requireGoodputAndRecovery(load.peakFactor)
 			})
 		})
 	}
+}
+
+// A client with few cores has few slots, so its reads wait both for admission and for a congestion window.
+func TestOverloadKeepsGoodputInClientsWithFewCores(t *testing.T) {
+	previousCount := runtime.GOMAXPROCS(8)
+	t.Cleanup(func() { runtime.GOMAXPROCS(previousCount) })
+	// Only the subtest is parallel, so no other test sees the core count.
+	t.Run("4x", func(t *testing.T) {
+		runConfiguredSimulation(t, clustermap.ShardCount, photoservice.Config{}, func(_ *testing.T, c *cluster) { c.requireGoodputAndRecovery(4) })
+	})
+}
+
+func (c *cluster) requireGoodputAndRecovery(peakFactor float64) {
+	peak := c.runClosedLoop(6, 2*time.Second)
+	overload := c.runOpenLoop(peakFactor*peak.goodput, 4*time.Second)
+	recovery := c.runOpenLoop(peak.goodput/4, 3*time.Second)
+	requireNormalService(c.t, c.runOpenLoop(peak.goodput/4, time.Second).waitForResult())
+	c.t.Log(peak, "\n", overload.waitForResult(), "\n", recovery.waitForResult())
+	require.Greater(c.t, overload.waitForResult().goodput, 0.9*peak.goodput)
+}
+
+func TestReadsSucceedBehindTheBacklogOfAStallOfAllServers(t *testing.T) {
+	const rate, stallDuration = 75, 5 * time.Second
+	runConfiguredSimulation(t, clustermap.ShardCount, photoservice.Config{}, func(t *testing.T, c *cluster) {
+		for _, s := range c.servers {
+			s.machine.Stall(stallDuration)
+		}
+		backlog := c.runOpenLoop(rate, stallDuration)
+		measured := c.runOpenLoop(rate, 4*time.Second).waitForResult()
+		t.Log(backlog.waitForResult(), "\n", measured)
+		require.Zero(t, measured.missedCount)
+		require.Greater(t, measured.p99, 500*time.Millisecond, "the backlog must delay the reads")
+	})
 }

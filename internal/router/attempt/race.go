@@ -146,7 +146,7 @@ func (r *Race[Key, Value]) Start(option Option[Key]) {
 
 func (r *Race[Key, Value]) launchAttempt(decision Decision[Key], now time.Time) {
 	started := &Attempt[Key]{Option: *decision.Start, MaxDuration: decision.MaxDuration, IsHedge: decision.IsHedge, wasSilent: r.peers.IsSilent(decision.Start.Address)}
-	started.Transfer.StartTime = now
+	started.Transfer.StartTime, started.Transfer.Deadline = now, r.Deadline
 	r.pending = append(r.pending, started)
 	go func() {
 		growStack()

@@ -37,12 +37,30 @@ func TestCongestionWindowFollowsTheDelay(t *testing.T) {
 			return callCount
 		}
 		require.Equal(t, 3, fillWindow(maxQueuedDelay*2/5))
-		require.ErrorIs(t, peer.AcquireSlot(t.Context()), errcode.Overloaded)
+		require.ErrorIs(t, peer.AcquireSlot(t.Context(), time.Time{}), errcode.Overloaded)
 
 		time.AfterFunc(maxQueuedDelay/2, peer.ReleaseSlot)
 		require.Zero(t, fillWindow(maxQueuedDelay*2/5))
-		require.NoError(t, peer.AcquireSlot(t.Context()))
+		require.NoError(t, peer.AcquireSlot(t.Context(), time.Time{}))
 		require.InDelta(t, 100-3, fillWindow(maxQueuedDelay/100), 1)
+	})
+}
+
+func TestWaitForTheWindowLeavesTimeForTheReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer := New(t.Context(), ignoreProbe).GetPeer(address)
+		require.True(t, peer.tryAcquireSlot())
+		peer.RecordRequest()
+		time.Sleep(maxQueuedDelay)
+		measureWait := func(deadline time.Time) time.Duration {
+			startTime := time.Now()
+			require.ErrorIs(t, peer.AcquireSlot(t.Context(), deadline), errcode.Overloaded)
+			return time.Since(startTime)
+		}
+		require.Equal(t, time.Second, measureWait(time.Time{}))
+		require.Equal(t, 1500*time.Millisecond, measureWait(time.Now().Add(2*time.Second)))
+		require.Equal(t, 300*time.Millisecond, measureWait(time.Now().Add(600*time.Millisecond)))
+		require.Zero(t, measureWait(time.Now().Add(-time.Second)))
 	})
 }
 
@@ -76,16 +94,16 @@ func TestPausedPeerGetsFewCallsAndRecoversItsWindow(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		require.Len(t, sendTimes, 32, "the square root of the calls per maxQueuedDelay")
-		require.ErrorIs(t, peer.AcquireSlot(t.Context()), errcode.Overloaded)
+		require.ErrorIs(t, peer.AcquireSlot(t.Context(), time.Time{}), errcode.Overloaded)
 		peer.markSilent()
-		require.ErrorIs(t, peer.AcquireSlot(t.Context()), errcode.Unreachable)
+		require.ErrorIs(t, peer.AcquireSlot(t.Context(), time.Time{}), errcode.Unreachable)
 
 		for _, sendTime := range sendTimes {
 			peer.RecordDelay(sendTime)
 			peer.ReleaseSlot()
 		}
 		for range 50 {
-			require.NoError(t, peer.AcquireSlot(t.Context()))
+			require.NoError(t, peer.AcquireSlot(t.Context(), time.Time{}))
 			sendTime := peer.RecordRequest()
 			time.Sleep(time.Millisecond)
 			peer.RecordDelay(sendTime)

@@ -9,6 +9,8 @@ import (
 type Transfer struct {
 	// StartTime is when the caller began the request.
 	StartTime time.Time
+	// Deadline, if nonzero, is when the caller needs the reply. It limits only the wait for the congestion window.
+	Deadline time.Time
 
 	size, receivedBytes atomic.Int64
 	// progressAge is the age of the transfer at its last byte.

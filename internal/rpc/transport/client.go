@@ -174,7 +174,11 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 		return err
 	}
 	if call.isPrompt && !call.isUrgent {
-		if err := call.entry.AcquireSlot(ctx); err != nil {
+		var deadline time.Time
+		if call.body.ReplyTransfer != nil {
+			deadline = call.body.ReplyTransfer.Deadline
+		}
+		if err := call.entry.AcquireSlot(ctx, deadline); err != nil {
 			return err
 		}
 		defer call.entry.ReleaseSlot()
