@@ -2,7 +2,8 @@
 
 45 one-core servers in 15 racks, 3 masters and 10 two-core drivers, with links of about 600 Mbit/s. b3288a9 stored 200,000 photos in
 512 MiB volumes, 1.8 GB per server. Every run starts from a copy of that state. 3 servers fail, 5% of the shards move, repair starts
-after 1 s, and 1% of the operations are writes. All reads are uniform and in clear text. The cached figures are in docs/performance.md.
+after 1 s, and 1% of the operations are writes. All reads are uniform and in clear text. From the page cache, 5d31a7c had a p99 of 116 / 94 / 93 ms with killed servers,
+against 220 / 113 / 112 for b3288a9. The current figures are in docs/performance.md.
 
 ## Cached: the links are the limit
 
@@ -39,6 +40,20 @@ good runs at 2,790 did not repeat. What the collapses share:
   evicted index pages, file system metadata or readahead are candidates. A block trace would tell.
 - Shard bytes per byte served rise from 1.55 to as much as 1.96. That metric also counts refused reads.
 - Some runs also lost leases thousands of times, which turns direct reads into reconstructions. Others collapsed with 21 such failures.
+
+## Cold: the cause
+
+The block trace showed two sources of the small reads, and neither is in request control:
+
+- Cold reads evicted the server's own code, which was faulted back in dozens of fragments.
+- The kernel split a range at each page that had outlived its neighbors in the cache. The server also touched every page twice, once to wait for the device
+  and once to send it, which marked all of them as popular.
+
+112cc39 locks the executable, drops the cached pages inside a missed range, and waits without a copy. We have no figure for each of the three alone.
+With them, ae1b941 failed no read in any cold bad day at 3,100 operations/s, while b3288a9 failed reads in all four uniform runs.
+
+Two runs of builds between those commits started right after a restart of all servers and the eviction of their caches. 3 and 25 reads failed in their first 3 seconds, before the fault.
+Two other runs, one of them b3288a9 at 2,300 operations/s, overlapped their set-up and were discarded. The reference's cold capacity therefore has only an upper bound.
 
 ## False alarms
 

@@ -94,3 +94,38 @@ and did not end the failures.
 The window now also counts the time for which requests have had no reply, as the estimate already did. A paused server gets the square root of one second's requests,
 32 of 3,000 in the test, and the special case is gone. A wait for the window of a silent peer ends as unreachable, because an overload would stop the search for another route.
 The larger cause of those failures was [the CPU that blocked reads used](unanswerable-reads.md), which was fixed first, so this change has no gain of its own in failed reads.
+
+## The wait for the window ends with the read's deadline
+
+A call waited at most 1 s for the window, whatever time its read had left. That was wrong in both directions:
+
+- **Too short** behind the backlog of an outage. [Reads failed](promise-check.md) with half of their 2 s unused.
+- **Too long** after a wait for admission. A client with up to 8 cores has 128 slots, so in an overload its reads waited 1.5 s, then 1 s, and were served too late.
+  The overload test failed on every such machine, with a goodput of 76%. We had only run it on 32 cores.
+
+Simulated, with 14 servers and 128 slots per client, one run each. The first figure adds ten cases: all servers stall for 1.5 or 5 s, at five loads through clients or servers.
+It counts the failed or late reads that started after the stall.
+
+| The wait ends | Reads after a stall | Goodput per server at 4 times a peak of 178 |
+| --- | --- | --- |
+| After 1 s | 289 | 137 |
+| 1 s before the deadline | 118 | 237 |
+| **0.5 s before the deadline** | 88 | 261 |
+| 4 times the peer's delay before it, at most 1 s | 127 | 257 |
+| Twice the delay before it, at most 1 s | 87 | 226 |
+| 0.5 s before it, and one fast reply resets the average delay | 298 | 261 |
+
+The kept rule also gives an attempt that starts late half of its remaining time, so that a read that has passed several silent servers is not refused at once.
+That lowers the goodput to 226. In the traced cases that still fail, the backlog saturates a link, or the leases have expired as well.
+Serving the newest read first would only move the failures to the older ones, and would starve a closed loop, so it was not built.
+
+On 8 reserved cores, d3ac425 and ae3465b in turn:
+
+| Workload | Before | After |
+| --- | --- | --- |
+| `all-paused`, worst 10 s p99 in ms; no judged read failed | 3,064 / 3,113 / 3,179 | 2,392 / 2,277 / 1,909 |
+| `cold-overload-2x`, reads over 2 s; goodput in % | 39 / 14 / 40; 97 / 103 / 109 | 2 / 7 / 5; 94 / 92 / 96 |
+| `cold-overload-4x` | 30 / 15 / 7; 87 / 98 / 96 | 2 / 0 / 1; 109 / 101 / 100 |
+| `overload-4x` | 0; 116 / 105 / 120 | 0; 111 / 90 / 106 |
+
+On a busy machine, where the healthy p99 was already 223 ms, one run of `all-paused` with the change failed 5,692 reads.

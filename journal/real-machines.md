@@ -1,6 +1,6 @@
 # Overload on 300 real machines
 
-[docs/scaling.md](../docs/scaling.md#real-machines) has the figures of [builds I and J](#builds-e-to-j). Builds A to D ran on 300 one-core machines:
+[docs/scaling.md](../docs/scaling.md#real-machines) and [a later section](#the-bad-days-of-8ff614d) have the figures of [builds I and J](#builds-e-to-j). Builds A to D ran on 300 one-core machines:
 A to C with 150 drivers and 120,000 photos, and D with 100 drivers, 80,000 photos and volumes of 128 MiB. Every figure is from one run of 10 to 60 s.
 The builds were not alternated, and each also has the unrelated commits up to its base.
 
@@ -205,3 +205,41 @@ Full or sealing volumes refused 11,000 attempts, against 25,000 accepted. That c
 - A server's jobs take turns, so its rebuilds finish together and late. Running the oldest first would restore redundancy sooner.
 - Uploads choose a volume at random, so the slowest machine probably limits the mix.
 - None of these bad days had volumes over 64 MiB, so the share of the tail that is due to frequent epochs and seals is unknown.
+
+## The bad days of 8ff614d
+
+Commit 8ff614d. Each column is one open-loop run of 33 to 35 s, with 15 reads and 0.1 deletes per upload, and a Zipf distribution over each
+driver's own photos. At second 10, the servers of 10 machines stopped and 5% of the shards began to move. The first three runs followed each other on one
+cluster of 298 servers, at half of the peak with uploads. The last ran **1,000 server processes on the same 149 machines**, not on
+1,000 machines. They were ready in 8.4 s, and sealed 500 volumes of 48 MB in 11 s.
+
+| | 20 killed | 20 paused | A rack of 20 killed | 68 of 1,000 killed |
+| --- | --- | --- | --- | --- |
+| Reads/s | 17,100 | 17,000 | 17,000 | 9,900 |
+| Healthy p99 | 57 ms | 63 ms | 60 ms | 44 ms |
+| Worst 10 s p99 | 473 ms | 339 ms | 385 ms | 327 ms |
+| Reads | 597,492 | 562,684 | 562,145 | 347,169 |
+| Failed reads | 0 | 0 | **7** | 0 |
+| Reads over 2 s | **52** | **3** | **29** | 0 |
+| `bellbench check` | Fails | Fails | Fails | Passes |
+| Volumes below 10 shards, and their exempt reads | 1, 35 | 1, 76 | 0, 0 | 1, 282 |
+| Degraded volumes repaired after about 25 s | 23% | 31% | 16% | 72% |
+| Time until all were repaired; the load ended after 23 to 25 s | 34 s | 35 s | 95% after 41 s | 30 s |
+| Photos audited afterwards, all correct | 195,966 | 233,475 | 270,987 | 103,764 |
+
+The moves had not finished at those times. Repair to completion under load was not measured.
+
+The bottleneck is CPU. The median server goes from about 45% to 80% busy, and the slowest saturate. Reconstruction adds 40 to 55% to
+the shard bytes, and servers open 95,000 to 217,000 connections to each other. The tail is worst from 4 to 10 s after the fault, when repairs and
+their epoch changes start. Shards of 3 MB change epochs far more often than shards of 3 GB would.
+
+## 300 servers with the new request control
+
+[docs/performance.md](../docs/performance.md#the-bad-day-on-300-servers) has the three runs of 2834ab9. The servers' machines were 52 to 62% busy, against 80% above,
+and read 1.6 shard bytes per byte served. The loads differ, so that is no measured gain.
+
+**The drivers were too few.** Each two-core driver received about 100 MB/s over TLS. In every run, the host of one driver took 20 to 35% of its CPU, and all failed
+and slow reads were that driver's. In two runs its worst window began before the fault. We take that for an overloaded client, but no run without one confirms it.
+
+A second cluster with 90 drivers was loaded and sealed, but was lost before its first run. The rack, and 1,000 processes, are therefore not measured.
+The next attempt should use 90 drivers, and start the three faults from the same script that loads the cluster.
