@@ -111,8 +111,8 @@ It counts the failed or late reads that started after the stall.
 | After 1 s | 289 | 137 |
 | 1 s before the deadline | 118 | 237 |
 | **0.5 s before the deadline** | 88 | 261 |
-| 4 times the peer's delay before it, at most 1 s | 127 | 257 |
-| Twice the delay before it, at most 1 s | 87 | 226 |
+| 4 times the peer's delay before it, at most 1 s | 130 | 257 |
+| Twice the delay before it, at most 1 s | 103 | 226 |
 | 0.5 s before it, and one fast reply resets the average delay | 298 | 261 |
 
 The kept rule also gives an attempt that starts late half of its remaining time, so that a read that has passed several silent servers is not refused at once.
