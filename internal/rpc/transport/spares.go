@@ -24,7 +24,7 @@ func (c *Client) maintainSpares() {
 	for wait.Sleep(c.ctx, spareCheckInterval) {
 		for address, value := range c.endpoints.Range {
 			target, startTime := value.(*endpoint), time.Now()
-			if expiring, isDue := target.takeExpiringSpare(); isDue {
+			if expiring, isDue := target.takeExpiringSpare(c.dialer.Load().getCredentialID()); isDue {
 				c.refreshSpare(address.(string), target, expiring)
 				wait.Sleep(c.ctx, sparePauseFactor*time.Since(startTime))
 			}
@@ -51,7 +51,7 @@ func (c *Client) refreshSpare(address string, target *endpoint, spare *clientCon
 
 // takeExpiringSpare reports whether the peer has answered an urgent call and lacks a spare. If so, it removes
 // a connection that would expire next from the pool, and returns that or nil.
-func (e *endpoint) takeExpiringSpare() (expiring *clientConnection, isDue bool) {
+func (e *endpoint) takeExpiringSpare(credentialID string) (expiring *clientConnection, isDue bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	hasUrgent, freshCount := false, 0
@@ -59,6 +59,8 @@ func (e *endpoint) takeExpiringSpare() (expiring *clientConnection, isDue bool) 
 		switch {
 		case pooled.isUrgent:
 			hasUrgent = true
+		case pooled.credentialID != credentialID:
+			// No call would use it, so it is left to expire.
 		case pooled.isExpiring:
 			expiring = pooled
 		default:
