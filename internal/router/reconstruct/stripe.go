@@ -28,8 +28,8 @@ func (r *Reconstructor) decodeStripe(
 	ctx context.Context, request Request, location protocol.NeedleLocation, shouldVerify, mayUseTree bool,
 ) (stripe *buffer.Buffer, hasTreeLost bool, err error) {
 	if mayUseTree {
-		if sum := r.planTree(request, location); sum != nil {
-			return r.decodeWithTree(ctx, request, sum)
+		if sum, estimate := r.planTree(request, location); sum != nil {
+			return r.decodeWithTree(ctx, request, sum, estimate)
 		}
 	}
 	stripe, err = r.collectRanges(ctx, request, location, shouldVerify)

@@ -23,11 +23,11 @@ const (
 )
 
 // planTree returns the sum of the 10 best sources, or nil if one decoder is the better choice. Only a lease
-// holder may use a tree, because a sum does not show the epochs of its sources.
-func (r *Reconstructor) planTree(request Request, location protocol.NeedleLocation) *protocol.SumRangesRequest {
+// holder may use a tree, because a sum does not show the epochs of its sources. estimate is the duration of one decoder.
+func (r *Reconstructor) planTree(request Request, location protocol.NeedleLocation) (sum *protocol.SumRangesRequest, estimate time.Duration) {
 	peers, size := r.config.Planner.Peers, int(location.RecordSize)
 	if !request.HasLease || peers.EstimateCompletion("", clustermap.DataShardCount*size)-peers.EstimateCompletion("", 0) < minTreeTransferTime {
-		return nil
+		return nil, 0
 	}
 	// A tree cannot replace a source, and servers fail together. So each source must have replied well after the owner did.
 	owner := request.View.Addresses.GetPeer(request.View.Placement.Members[request.ID.Key.ShardIndex()])
@@ -35,23 +35,23 @@ func (r *Reconstructor) planTree(request Request, location protocol.NeedleLocati
 	isResponsive := func(address string) bool {
 		return address == "" || !peers.IsSilent(address) && peers.GetQuietDuration(address) < maxQuietDuration
 	}
-	sum := &protocol.SumRangesRequest{ID: request.ID, Location: location}
+	sum = &protocol.SumRangesRequest{ID: request.ID, Location: location}
 	var shardIndexes [clustermap.DataShardCount]int
 	for _, option := range r.rankSources(request, size) {
 		count := len(sum.Terms)
 		if count < len(shardIndexes) && isResponsive(option.Address) && !slices.Contains(shardIndexes[:count], option.Key.shardIndex) {
-			shardIndexes[count] = option.Key.shardIndex
+			shardIndexes[count], estimate = option.Key.shardIndex, max(estimate, option.Estimate)
 			sum.Terms = append(sum.Terms, protocol.Term{Source: option.Key.peer, ShardIndex: option.Key.shardIndex})
 		}
 	}
 	coefficients, err := erasure.ComputeCoefficients(shardIndexes, request.ID.Key.ShardIndex())
 	if len(sum.Terms) < len(shardIndexes) || err != nil {
-		return nil
+		return nil, 0
 	}
 	for index := range sum.Terms {
 		sum.Terms[index].Coefficient = coefficients[index]
 	}
-	return sum
+	return sum, EstimateDuration(estimate, size)
 }
 
 // SumRanges returns the sum that request describes. It reads its own range, and deals the other terms into
@@ -123,7 +123,9 @@ func (r *Reconstructor) fetchGroup(ctx context.Context, started *attempt.Attempt
 }
 
 // decodeWithTree prefers a tree, and falls back to one decoder, which can replace single sources, if the tree fails or stalls.
-func (r *Reconstructor) decodeWithTree(ctx context.Context, request Request, sum *protocol.SumRangesRequest) (stripe *buffer.Buffer, hasTreeLost bool, err error) {
+func (r *Reconstructor) decodeWithTree(
+	ctx context.Context, request Request, sum *protocol.SumRangesRequest, estimate time.Duration,
+) (stripe *buffer.Buffer, hasTreeLost bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[bool]) (*buffer.Buffer, error) {
@@ -134,7 +136,7 @@ func (r *Reconstructor) decodeWithTree(ctx context.Context, request Request, sum
 	})
 	race.Discard = (*buffer.Buffer).Release
 	// That cost exceeds every budget. A tree that is only late waits for links, whose load a second decode would double.
-	demand := attempt.Demand[bool]{Count: 1, Options: slices.Values([]attempt.Option[bool]{{Key: true}, {Key: false, Cost: attempt.MaxCost + 1}})}
+	demand := attempt.Demand[bool]{Count: 1, Options: slices.Values([]attempt.Option[bool]{{Key: true}, {Key: false, Estimate: estimate, Cost: attempt.MaxCost + 1}})}
 	for ctx.Err() == nil {
 		race.Advance(demand)
 		if result, hasResult := race.Wait(nil); hasResult {

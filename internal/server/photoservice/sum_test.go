@@ -121,3 +121,22 @@ func TestLateTreeIsNotDuplicated(t *testing.T) {
 		require.Less(t, f.sumCounter(t, "bellstore_shard_read_bytes_total"), 11.0*treePhotoSize)
 	})
 }
+
+func TestTreeOnUniformlySlowSourcesIsNotDuplicated(t *testing.T) {
+	runWithQuietOwner(t, treePhotoSize, func(t *testing.T, f *fixture) {
+		f.Servers[0].Proxy.RejectConnections()
+		for _, server := range f.Servers {
+			server.UpdateState(func(state *servicetest.State) { state.DiskDelay = attempt.StallTimeout * 5 / 4 })
+		}
+		// The first reconstructions give the coordinator its estimates.
+		var previousBytes, previousSumCount float64
+		for range 10 {
+			previousBytes, previousSumCount = f.sumCounter(t, "bellstore_shard_read_bytes_total"), f.countPartialSums(t)
+			f.probeServers(t, f.Servers[1:13])
+			require.NoError(t, f.requestReconstruction(t.Context()))
+			time.Sleep(time.Second)
+		}
+		require.EqualValues(t, 3, f.countPartialSums(t)-previousSumCount)
+		require.Less(t, f.sumCounter(t, "bellstore_shard_read_bytes_total")-previousBytes, 11.0*treePhotoSize)
+	})
+}
