@@ -94,7 +94,10 @@ func (b *batch) readGroups(input idInput, idsPerSecond int, visit func(deleteGro
 	}()
 	ticks := time.Tick(time.Duration(groupSize) * time.Second / time.Duration(idsPerSecond))
 	for first := range queue {
-		<-ticks
+		select {
+		case <-ticks:
+		case <-b.stopContext.Done(): // A stopped batch sends none of the remaining groups.
+		}
 		group := deleteGroup{[]string{first.item}, []client.ID{first.id}}
 		for range min(len(queue), groupSize-1) {
 			next := <-queue

@@ -26,3 +26,12 @@ func TestDeleteGroupsFollowTheRate(t *testing.T) {
 		})
 	}
 }
+
+func TestInterruptedDeleteDoesNotWaitForTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		batch := startBatch(t.Context(), &printer{stderr: io.Discard}, "delete", 1, 0)
+		startTime := time.Now()
+		batch.readGroups(idInput{ids: make([]client.ID, 100)}, 1, func(deleteGroup) { batch.stop(nil) })
+		require.Equal(t, time.Second, time.Since(startTime))
+	})
+}
