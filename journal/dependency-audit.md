@@ -49,6 +49,6 @@ use no library and were not read.
 
 - A cluster with a key may run without TLS, which exposes photos and tokens to the network. TLS needs the operator's certificates.
 - A cluster without a key trusts every local program. A web page could also upload to it, which `http.CrossOriginProtection`
-  now prevents. A page that rebinds its own DNS name to loopback still can, and can see the status, but it has no photo IDs.
-  A check of `Host` would stop that, and would also reject every proxy that forwards the header.
+  now prevents. A check of `Host` also keeps a page that rebinds its own DNS name to loopback from writing, and from seeing the status.
+  Photo reads are exempt, because the page has no IDs and the check would reject every proxy that forwards the header.
 - A server without `--rack` has no protection against the loss of a rack. The rack cannot be inferred.

@@ -44,8 +44,10 @@ func (s *Server) AuthorizeHTTP(request *http.Request, scope auth.Scope) error {
 		if crossOriginProtection.Check(request) != nil {
 			return errcode.Unauthorized.Errorf("a node without a cluster key refuses a %s from a web page of another origin", request.Method)
 		}
-		if (scope == auth.ScopeUpload || scope == auth.ScopeWrite) && mayUseDNSRebinding(request) {
-			return errcode.Unauthorized.Errorf("a node without a cluster key refuses a %s from a web page on a host name without HTTPS", request.Method)
+		// A page sends Origin with each write, but not with a same-origin GET. Reading a photo needs its ID.
+		isPageWrite := (scope == auth.ScopeUpload || scope == auth.ScopeWrite) && request.Header.Get("Origin") != ""
+		if (isPageWrite || scope == auth.ScopeAdmin) && mayUseDNSRebinding(request) {
+			return errcode.Unauthorized.Errorf("a node without a cluster key refuses this %s on a host name without HTTPS; use localhost or an IP address", request.Method)
 		}
 		return nil
 	}
@@ -56,12 +58,10 @@ func (s *Server) AuthorizeHTTP(request *http.Request, scope auth.Scope) error {
 	return s.authorizeCaller(caller, scope)
 }
 
-// mayUseDNSRebinding reports whether request is from a web page whose owner can point its host name at
+// mayUseDNSRebinding reports whether request can be from a web page whose owner points its host name at
 // loopback, which makes the request same-origin. Browsers send Sec-Fetch-Site to HTTPS and localhost.
 func mayUseDNSRebinding(request *http.Request) bool {
-	if request.Header.Get("Origin") == "" || request.Header.Get("Sec-Fetch-Site") != "" {
-		return false
-	}
-	_, err := netip.ParseAddr((&url.URL{Host: request.Host}).Hostname())
-	return err != nil
+	host := (&url.URL{Host: request.Host}).Hostname()
+	_, err := netip.ParseAddr(host)
+	return err != nil && host != "localhost" && request.Header.Get("Sec-Fetch-Site") == ""
 }

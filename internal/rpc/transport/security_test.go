@@ -103,6 +103,24 @@ func TestNodeWithoutAKeyRefusesWritesAfterDNSRebinding(t *testing.T) {
 	}
 }
 
+// A same-origin GET has no Origin header.
+func TestNodeWithoutAKeyRefusesAdminReadsAfterDNSRebinding(t *testing.T) {
+	server := NewServer(ServerConfig{})
+	for _, test := range []struct {
+		host, site string
+		expected   error
+	}{
+		{"page.example:9300", "", errcode.Unauthorized},
+		{"page.example", "same-origin", nil},
+		{"localhost:9300", "", nil},
+		{"127.0.0.1:9300", "", nil},
+	} {
+		request := &http.Request{Method: http.MethodGet, Host: test.host, Header: http.Header{"Sec-Fetch-Site": {test.site}}}
+		require.ErrorIs(t, server.AuthorizeHTTP(request, auth.ScopeAdmin), test.expected, test.host)
+		require.NoError(t, server.AuthorizeHTTP(request, auth.ScopeRead), test.host)
+	}
+}
+
 func TestNodeWithoutAKeyRefusesCrossOriginWrites(t *testing.T) {
 	server := NewServer(ServerConfig{})
 	for _, test := range []struct {
