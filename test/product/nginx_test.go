@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -42,7 +43,7 @@ func startNginx(t *testing.T, upstreamAddress string) *nginxProxy {
 	proxy := &nginxProxy{t: t, address: fmt.Sprintf("127.0.0.1:%d", port), directory: t.TempDir()}
 
 	configuration := readText(t, repositoryRoot, "deploy/nginx/bellstore.conf")
-	configuration = strings.NewReplacer("127.0.0.1:9380", upstreamAddress, "listen 8080", "listen "+proxy.address,
+	configuration = strings.NewReplacer("127.0.0.1:9380", upstreamAddress, "127.0.0.1:8080", proxy.address,
 		"/run/", proxy.directory+"/", "/var/cache", proxy.directory, "/var/log/nginx", proxy.directory).Replace(configuration)
 	configurationPath, logPath := filepath.Join(proxy.directory, "nginx.conf"), filepath.Join(proxy.directory, "stderr.log")
 	require.NoError(t, os.WriteFile(configurationPath, fmt.Appendf(nil, nginxTemplate, configuration), 0o644))
@@ -139,4 +140,12 @@ func TestNginxSendsItsOwnTime(t *testing.T) {
 	seconds, err := strconv.ParseFloat(string(body), 64)
 	require.NoError(t, err)
 	assert.WithinDuration(t, time.Now(), time.Unix(int64(seconds), 0), time.Minute)
+}
+
+func TestNginxListensInClearTextOnlyOnItsOwnMachine(t *testing.T) {
+	directives := regexp.MustCompile(`(?m)^\s*listen .*`).FindAllString(readText(t, repositoryRoot, "deploy/nginx/bellstore.conf"), -1)
+	require.NotEmpty(t, directives)
+	for _, directive := range directives {
+		require.Regexp(t, `listen (127\.0\.0\.1:|unix:|.* ssl\b)`, directive)
+	}
 }
