@@ -92,11 +92,10 @@ These runs do not separate the last two. I kept the last, because it repeats no 
 came from repeats to members that had already confirmed, which kept the CPU saturated. Sending those every 1.5 s cut the
 failures with 4 clusters on 2 cores from 10 of 12 runs to 3. A delete with all members up took 3.7 to 4.2 ms before and after.
 
-## Open
+## A hung directory
 
-A poll persists its deltas before the next poll of the same peer starts. A data directory that hangs without
-returning an error can therefore cost the server its leases on volumes in other directories. Readers then
-reconstruct through other members.
+A poll persisted its deltas before the next poll of the same peer started. A data directory that hung without
+returning an error therefore cost the server its leases on volumes in other directories. [Polls now stop waiting](disk-faults.md#a-hung-disk-stalled-the-whole-server).
 
 ## Grants of the previous epoch
 

@@ -64,3 +64,33 @@ Left as it is, from reading:
 - `mincore` reports every page as cached if the process may not write the file. Such reads stay correct, and bypass the I/O scheduler before Linux 6.5.
 - `FADV_DONTNEED` drains the page lists of every CPU if a page cannot be dropped. A partly cached read could pay for that, which is unmeasured.
 - A reader to which 5 members are silent stops after one coordinator's failure, although another might succeed. That is beyond the tolerance.
+
+## Review of 6048d6b to d3ac425, and of the defaults
+
+An independent reading found nothing that loses, denies or returns a photo wrongly. Each finding has a test that failed before its fix.
+
+| Finding | Fix |
+| --- | --- |
+| After a key rotation, probes kept the old key's spares alive for ever, although no call can use them | They do not count, and expire |
+| A tree that took over 450 ms started a second decode even if all sources were slow: 13 ranges instead of 10, under a fake clock | The flat decoder has its estimate again. Not measured on real machines |
+| An interrupted `delete --rate 1` took a second for each remaining argument | It stops waiting |
+| The shipped nginx served photos in clear text on every address | Loopback, unless TLS is enabled |
+| DNS rebinding could read the status and the profiles of a node without a key | The check of `Host` covers the `admin` scope |
+
+Spares are bounded: with the polls, a server that has 1,000 peers holds about 6,000 descriptors for them. That is calculated.
+
+**`list` without a leader** still needs all but 9 of the servers that the cluster has ever had. A volume is on at least 10, so only that count proves that one has answered.
+
+| Servers not to count | Why that can omit a volume |
+| --- | --- |
+| Those without a slot in any reply | The replies may be stale, and empty servers are the likeliest members of a new volume |
+| Drained ones | `drain --cancel` undoes a drain, and the servers that answer may have missed it. The map lacks that flag too |
+| Those whose address another ID has taken | Their disks may run on another address |
+
+An exact rule needs an irreversible removal of a server ID, which the servers store so that it outlives the masters' disks. It is not built.
+
+Left as it is, from reading:
+
+- That count lacks the servers that joined after every answering one lost the leader. If 10 members of a new volume are silent, and some are such servers, `list` can omit it.
+- Spares are refreshed one at a time, every 30 s. Above a round trip of about 5 ms with 1,000 peers, or 16 ms with 300, some expire and are dialed again.
+- A gateway or a Go client that is paused together with a server can return a deleted photo, as the assumptions say. Only a sync for every read would exclude that.

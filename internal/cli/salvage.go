@@ -27,7 +27,7 @@ func newSalvageCommand(output *printer) *cobra.Command {
 This cannot be undone: a salvaged volume serves no request again, even if its servers return.
 Each undeleted photo is written to DIR/VOLUME/, in a file named after its ID. Upload the files
 with "bellstore put", and then free the volume's space with "bellstore retire".
-In a cluster with a key, the command needs --key-file: no token may list photo IDs.`,
+In a cluster with a key, the command needs --key-file, and accepts no token.`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
