@@ -73,6 +73,7 @@ An independent reading found nothing that loses, denies or returns a photo wrong
 | --- | --- |
 | After a key rotation, probes kept the old key's spares alive for ever, although no call can use them | They do not count, and expire |
 | A tree that took over 450 ms started a second decode even if all sources were slow: 13 ranges instead of 10, under a fake clock | The flat decoder has its estimate again. Not measured on real machines |
+| A partly corrected address book had 11 to 13 distinct addresses, which counted as too few although all answered. The bootstrap then asked a master in 17 of 120 runs of a wrong-map test | A search bootstraps only if at most half of the known addresses, or of 14, have answered |
 | An interrupted `delete --rate 1` took a second for each remaining argument | It stops waiting |
 | The shipped nginx served photos in clear text on every address | Loopback, unless TLS is enabled |
 | DNS rebinding could read the status and the profiles of a node without a key | The check of `Host` covers the `admin` scope |

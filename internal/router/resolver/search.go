@@ -50,8 +50,8 @@ type search struct {
 	err error
 }
 
-// runSearch asks the servers that caches know. If that does not finish query and most of them failed, or they
-// are too few to be a cluster, the address book itself is in doubt, so it asks the servers that the
+// runSearch asks the servers that caches know. If that does not finish query and at most half of them, or
+// of the smallest cluster, have answered, the address book itself is in doubt, so it asks the servers that the
 // bootstrap addresses list. It returns an error if no server answered.
 func (s *sharedState) runSearch(ctx context.Context, query *search, caches ...*Cache) error {
 	listServers := func() (servers []clustermap.Server) {
@@ -83,7 +83,7 @@ func (s *sharedState) runSearch(ctx context.Context, query *search, caches ...*C
 	}
 	var bootstrapErr error
 	query.unansweredCount = len(peers) - int(query.answerCount.Load())
-	if 2*query.unansweredCount >= len(peers) || len(peers) < clustermap.ShardCount {
+	if 2*int(query.answerCount.Load()) <= max(len(peers), clustermap.ShardCount) {
 		bootstrapErr = s.askSeeds(ctx, query, listServers)
 	}
 	if query.answerCount.Load() > 0 {

@@ -2,7 +2,9 @@ package resolver
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,5 +42,35 @@ func TestSilentServersStartAnEarlyBootstrapOnlyIfTheirListIsOld(t *testing.T) {
 			require.Error(t, err)
 			require.Equal(t, []time.Duration{expectedDelay}, delays)
 		})
+	}
+}
+
+// A partly corrected address book has duplicates, and so fewer addresses than a cluster has servers.
+func TestSearchBootstrapsOnlyIfAtMostHalfOfAClusterAnswers(t *testing.T) {
+	listener, err := transport.Listen("127.0.0.1:0", transport.Security{})
+	require.NoError(t, err)
+	server := transport.NewServer(transport.ServerConfig{})
+	protocol.Lookup.Handle(server, func(context.Context, *transport.Call, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+		return new(protocol.LookupResponse), nil
+	})
+	go func() { _ = server.Serve(listener, http.NotFoundHandler()) }()
+	defer server.Drain()
+	connections := transport.NewClient(transport.ClientConfig{DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, listener.Addr().String())
+	}})
+	defer connections.Close()
+	for addressCount, expected := range map[int]bool{clustermap.ShardCount / 2: true, clustermap.ShardCount - 1: false} {
+		hasBootstrapped := false
+		resolver := New(Config{Transport: connections, Planner: &attempt.Planner{Peers: connections.Peers}, Bootstrap: func() []string {
+			hasBootstrapped = true
+			return nil
+		}})
+		response := new(protocol.LookupResponse)
+		for index := range addressCount {
+			response.Servers = append(response.Servers, clustermap.Server{Address: fmt.Sprint("server:", index+1)})
+		}
+		resolver.seeds.Store(&seedList{response: response, fetchTime: time.Now().Add(-minBootstrapInterval)})
+		require.NoError(t, resolver.runSearch(t.Context(), &search{handleAnswer: func(*protocol.LookupResponse) bool { return false }}))
+		require.Equal(t, expected, hasBootstrapped, "%d addresses", addressCount)
 	}
 }
