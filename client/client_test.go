@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -80,6 +81,21 @@ func TestErrorClasses(t *testing.T) {
 	_, err = store.Put(ctx, pngContent, "")
 	require.ErrorIs(t, err, context.Canceled)
 	require.ErrorIs(t, err, client.ErrUnavailable)
+}
+
+func TestCloseEndsARunningListing(t *testing.T) {
+	proxy := servicetest.StartProxy(t)
+	proxy.RejectConnections()
+	store, err := client.New(client.Config{Endpoints: []string{proxy.Address}})
+	require.NoError(t, err)
+	time.AfterFunc(100*time.Millisecond, func() { _ = store.Close() })
+	startTime := time.Now()
+	var errs []error
+	for _, err := range store.Clone().List(t.Context(), "00000001", "00000002") {
+		errs = append(errs, err)
+	}
+	require.Equal(t, []error{client.ErrClosed}, errs)
+	require.Less(t, time.Since(startTime), 5*time.Second, "the retry window of one page is 10 s")
 }
 
 func TestInvalidEndpoints(t *testing.T) {

@@ -22,7 +22,7 @@ var (
 	ErrTooLarge = errors.New("photo too large")
 	// ErrInvalidArgument means that an ID, a content, a content type or an endpoint is malformed.
 	ErrInvalidArgument = errors.New("invalid argument")
-	// ErrClosed means that the client was closed before the call.
+	// ErrClosed means that the client was closed before the call, or during a listing.
 	ErrClosed = errors.New("client is closed")
 )
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"slices"
 
@@ -36,17 +37,21 @@ func (c *Client) ListVolumes(ctx context.Context) ([]string, error) {
 // may or may not show.
 //
 // A volume that cannot be listed completely yields an error after its known photos, and the iteration continues with
-// the next volume. The listing is complete only if it has yielded no error.
+// the next volume. The listing is complete only if it has yielded no error. Close ends it with ErrClosed.
 func (c *Client) List(ctx context.Context, volumes ...string) iter.Seq2[ListEntry, error] {
 	return func(yield func(ListEntry, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(c.original.transport.GetContext(), cancel)()
 		selected, err := c.selectVolumes(ctx, volumes)
 		if err != nil {
-			yield(ListEntry{}, err)
+			yield(ListEntry{}, c.convertListError(err))
 			return
 		}
 		for _, volume := range selected {
 			for photo, err := range c.reader.ListPhotos(ctx, volume) {
-				if !yield(ListEntry{ID{photo.ID}, int(photo.ContentSize)}, convertError(err)) || err != nil && ctx.Err() != nil {
+				err = c.convertListError(err)
+				if !yield(ListEntry{ID{photo.ID}, int(photo.ContentSize)}, err) || errors.Is(err, ErrClosed) || err != nil && ctx.Err() != nil {
 					return
 				}
 			}
@@ -54,18 +59,24 @@ func (c *Client) List(ctx context.Context, volumes ...string) iter.Seq2[ListEntr
 	}
 }
 
+func (c *Client) convertListError(err error) error {
+	if err != nil && c.original.isClosed.Load() {
+		return ErrClosed
+	}
+	return convertError(err)
+}
+
 func (c *Client) selectVolumes(ctx context.Context, names []string) ([]clustermap.VolumeID, error) {
 	if c.original.isClosed.Load() {
 		return nil, ErrClosed
 	}
 	if len(names) == 0 {
-		volumes, err := c.reader.ListVolumes(ctx)
-		return volumes, convertError(err)
+		return c.reader.ListVolumes(ctx)
 	}
 	volumes := make([]clustermap.VolumeID, len(names))
 	for index, name := range names {
 		if err := volumes[index].UnmarshalText([]byte(name)); err != nil {
-			return nil, convertError(errcode.InvalidArgument.Errorf("%v", err))
+			return nil, errcode.InvalidArgument.Errorf("%v", err)
 		}
 	}
 	slices.Sort(volumes)
