@@ -173,12 +173,8 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if call.isPrompt && !call.isUrgent {
-		var deadline time.Time
-		if call.body.ReplyTransfer != nil {
-			deadline = call.body.ReplyTransfer.Deadline
-		}
-		if err := call.entry.AcquireSlot(ctx, deadline); err != nil {
+	if transfer := call.body.ReplyTransfer; call.isPrompt && transfer != nil {
+		if err := call.entry.AcquireSlot(ctx, transfer.Deadline); err != nil {
 			return err
 		}
 		defer call.entry.ReleaseSlot()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 )
 
@@ -37,6 +38,20 @@ func TestUrgentMethodsAndProbesHaveTheirOwnDialSlots(t *testing.T) {
 	require.NoError(t, client.Probe(t.Context(), server.peer.Address, testTimeout))
 	require.NoError(t, <-result, "the waiting call takes the connection of the probe")
 	require.Equal(t, 2, server.connections.countConnections())
+}
+
+func TestOnlyTransfersWaitForTheCongestionWindow(t *testing.T) {
+	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
+	entry := client.Peers.GetPeer(server.peer.Address)
+	require.NoError(t, entry.AcquireSlot(t.Context(), time.Time{}))
+	entry.RecordDelay(entry.RecordRequest() - time.Hour)
+	promptMethod := echoMethod
+	promptMethod.IsPrompt = true
+
+	_, _, err := promptMethod.CallWithBody(t.Context(), client, server.peer, new("text"), Body{ReplyTransfer: &peertable.Transfer{Deadline: time.Now()}})
+	require.ErrorIs(t, err, errcode.Overloaded)
+	_, err = promptMethod.Call(t.Context(), client, server.peer, new("text"))
+	require.NoError(t, err)
 }
 
 func TestAbandonedDialJoinsPool(t *testing.T) {

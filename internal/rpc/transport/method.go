@@ -22,7 +22,7 @@ type Method[Request, Response any] struct {
 	// IsUrgent gives the method connections and dial slots that no other method can occupy.
 	IsUrgent bool
 	// IsPrompt means that an idle server replies at once, so that the delay of a reply measures its load.
-	// That delay limits the calls in flight, unless the method is urgent.
+	// That delay limits the calls in flight that have a Body.ReplyTransfer. Polls and lookups must not wait behind those.
 	IsPrompt bool
 	// SkipsFailureMark is for calls to arbitrary peers: an unreachable one is not marked, and so not probed.
 	SkipsFailureMark bool
