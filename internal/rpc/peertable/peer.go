@@ -69,6 +69,10 @@ func (p *Peer) RecordBytes() { p.lastByteTime.Store(int64(p.table.getTime())) }
 func (p *Peer) RecordReply() {
 	p.RecordBytes()
 	if p.isSilent.Load() && p.isSilent.Swap(false) {
+		// Requests from before the silence may be in TCP's retransmission backoff. Their wait no longer describes the peer.
+		p.mutex.Lock()
+		p.requestTime = 0
+		p.mutex.Unlock()
 		p.table.notifyChange()
 	}
 }

@@ -115,6 +115,22 @@ func TestPausedPeerGetsFewCallsAndRecoversItsWindow(t *testing.T) {
 	})
 }
 
+func TestRequestLostInAPartitionDoesNotCloseTheWindowAfterIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := New(t.Context(), ignoreProbe)
+		peer := table.GetPeer(address)
+		require.True(t, peer.tryAcquireSlot())
+		peer.RecordRequest()
+		time.Sleep(5 * time.Second)
+		peer.markSilent()
+		require.False(t, peer.tryAcquireSlot())
+
+		peer.RecordReply()
+		require.True(t, peer.tryAcquireSlot())
+		require.Zero(t, table.EstimateCompletion(address, 0))
+	})
+}
+
 func TestEstimateGrowsUntilAReplyArrivesOrTheCallEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := New(t.Context(), ignoreProbe)
