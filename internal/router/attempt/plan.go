@@ -70,8 +70,14 @@ type Status struct {
 	Age, IdleTime, RemainingTime time.Duration
 }
 
-// getLag returns how far the attempt is behind. One that makes progress must have twice as long to go.
-func (s Status) getLag() time.Duration { return max(s.IdleTime, min(s.Age, s.RemainingTime/2)) }
+// getLag returns how far the attempt is behind. One that makes progress must have twice as long to go, until it has
+// taken as long as two stalls. Under packet loss, a transfer always seems to be about to finish.
+func (s Status) getLag() time.Duration {
+	if s.Age >= 2*StallTimeout {
+		return s.Age
+	}
+	return max(s.IdleTime, min(s.Age, s.RemainingTime/2))
+}
 
 // Decision is the next step. With neither Start nor WakeTime, only a result or a new option can help.
 type Decision[Key comparable] struct {
@@ -294,7 +300,7 @@ func (p *Plan[Key]) getMaxDuration(now time.Time, pending []Status, isNeeded boo
 		expected = max(expected, now.Sub(p.refusalTime))
 	}
 	for _, status := range pending {
-		expected = max(expected, status.IdleTime, status.RemainingTime)
+		expected = max(expected, status.getLag(), status.RemainingTime)
 	}
 	return expected / 2
 }

@@ -73,6 +73,20 @@ func TestHedgeWaitsForItsAlternativeAndForTheBudget(t *testing.T) {
 	}
 }
 
+func TestTransferThatAlwaysSeemsAboutToFinishIsHedged(t *testing.T) {
+	decideHedge := func(age, alternativeEstimate time.Duration) Decision[int] {
+		s := newScript(Policy{}, 1, 14, alternativeEstimate)
+		s.advance(0)
+		pending := []Status{{Estimate: StallTimeout, Age: age, IdleTime: minLag, RemainingTime: minLag}}
+		return s.Decide(s.now.Add(age), s.demand, pending, func(string) bool { return false })
+	}
+	require.Nil(t, decideHedge(StallTimeout, time.Millisecond).Start)
+	require.Nil(t, decideHedge(3*time.Second, time.Second).Start, "the alternative is not much faster")
+	hedge := decideHedge(time.Second, time.Millisecond)
+	require.True(t, hedge.IsHedge)
+	require.Equal(t, 500*time.Millisecond, hedge.MaxDuration)
+}
+
 func TestSurplusAttemptsAreBounded(t *testing.T) {
 	s := newScript(Policy{}, 1, 14, 0)
 	for range 20 {
