@@ -168,11 +168,22 @@ func TestListFailsForAMarkedLogAndAnIncompleteIndexUntilItIsAcknowledged(t *test
 	require.Equal(t, string(photos[0].Content), readFile(t, directory, "photos", photos[0].ID.String()))
 }
 
-// findEmptyVolume returns a writable volume of a cluster without uploads.
+// findEmptyVolume returns a writable volume that has never had an upload. The cluster's readiness probe has used one of them.
 func findEmptyVolume(cluster *harness.Cluster, connections *transport.Client) protocol.VolumeStatus {
-	status, err := protocol.GetStatus.Call(cluster.T.Context(), connections, transport.Peer{Address: cluster.Masters()[0].Address}, &protocol.StatusRequest{MaxVolumeCount: 1})
+	ctx := cluster.T.Context()
+	status, err := protocol.GetStatus.Call(ctx, connections, transport.Peer{Address: cluster.Masters()[0].Address}, &protocol.StatusRequest{MaxVolumeCount: 8})
 	require.NoError(cluster.T, err)
-	return status.Volumes[0]
+	index := slices.IndexFunc(status.Volumes, func(volume protocol.VolumeStatus) bool {
+		primary := transport.Peer{Address: cluster.FindServer(volume.Replicas[0].String()).Address}
+		var page *protocol.ListPhotosResponse
+		cluster.WaitUntil(func() (err error) {
+			page, err = protocol.ListPhotos.Call(ctx, connections, primary, &protocol.ListPhotosRequest{Start: photoid.ID{Volume: volume.Volume}})
+			return err
+		})
+		return !page.HasUploadMark
+	})
+	require.GreaterOrEqual(cluster.T, index, 0, "every volume has an upload mark")
+	return status.Volumes[index]
 }
 
 func TestEmptyVolumeWithoutReplicasIsListedInOnePass(t *testing.T) {
