@@ -25,9 +25,9 @@ type Peer struct {
 	// probeTime is the start of the first probe that is neither answered nor refused, or zero.
 	probeTime atomic.Int64
 
-	// queueHead is held by the oldest call that waits for the congestion window. It waits for slotReleased.
-	queueHead    chan struct{}
-	slotReleased wait.Signal
+	// queueHead is held by the oldest call that waits for the congestion window. It waits for windowChanged.
+	queueHead     chan struct{}
+	windowChanged wait.Signal
 
 	mutex     sync.Mutex
 	slotCount int
@@ -41,7 +41,7 @@ type Peer struct {
 }
 
 func newPeer(table *Table, address string) *Peer {
-	return &Peer{table: table, address: address, queueHead: make(chan struct{}, 1), slotReleased: wait.NewSignal()}
+	return &Peer{table: table, address: address, queueHead: make(chan struct{}, 1), windowChanged: wait.NewSignal()}
 }
 
 // StartCall counts a call until FinishCall.
@@ -73,6 +73,7 @@ func (p *Peer) RecordReply() {
 		p.mutex.Lock()
 		p.requestTime = 0
 		p.mutex.Unlock()
+		p.windowChanged.Notify()
 		p.table.notifyChange()
 	}
 }

@@ -131,6 +131,29 @@ func TestRequestLostInAPartitionDoesNotCloseTheWindowAfterIt(t *testing.T) {
 	})
 }
 
+func TestEndOfASilenceAdmitsTheCallsThatWaitForTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer := New(t.Context(), ignoreProbe).GetPeer(address)
+		require.True(t, peer.tryAcquireSlot())
+		peer.RecordRequest()
+		time.Sleep(5 * time.Second)
+		peer.markSilent()
+		results := make(chan error, 3)
+		for range cap(results) {
+			go func() { results <- peer.AcquireSlot(t.Context(), time.Time{}) }()
+		}
+		synctest.Wait()
+		require.Empty(t, results)
+
+		replyTime := time.Now()
+		peer.RecordReply()
+		for range cap(results) {
+			require.NoError(t, <-results)
+		}
+		require.Zero(t, time.Since(replyTime))
+	})
+}
+
 func TestEstimateGrowsUntilAReplyArrivesOrTheCallEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := New(t.Context(), ignoreProbe)

@@ -31,7 +31,7 @@ func (p *Peer) AcquireSlot(ctx context.Context, deadline time.Time) error {
 	}
 	for !p.tryAcquireSlot() {
 		select {
-		case <-p.slotReleased:
+		case <-p.windowChanged:
 		case <-timeout:
 			return p.describeTimeout()
 		case <-ctx.Done():
@@ -74,5 +74,5 @@ func (p *Peer) ReleaseSlot() {
 	p.mutex.Lock()
 	p.slotCount--
 	p.mutex.Unlock()
-	p.slotReleased.Notify()
+	p.windowChanged.Notify()
 }
