@@ -115,7 +115,11 @@ func TestStalledSecondaryFailsTheUpload(t *testing.T) {
 	_, unblock := c.blockSyncs(1)
 	_, err := c.uploadPhoto("x")
 	require.ErrorIs(t, err, errcode.Unavailable)
+	stalledAppendCount := &c.getServer(1).getReplica(testVolume).stalledAppendCount
+	c.waitUntil(func() bool { return stalledAppendCount.Load() == 1 })
 	unblock()
+	// The log refuses uploads until the unblocked append has returned.
+	c.waitUntil(func() bool { return stalledAppendCount.Load() == 0 })
 	c.waitUntilCaughtUp()
 	c.requirePhotos(c.uploadPhotos(1), 0, 1, 2)
 }
