@@ -69,14 +69,14 @@ func TestNginxAndGatewayReadAroundAPausedAndAKilledServer(t *testing.T) {
 	cluster, photos := harness.StartSealed(t, localcluster.Config{MasterCount: 1}, 40)
 	gateway, _ := startGateway(t, cluster)
 	proxy := &localcluster.Node{Address: startNginx(t, gateway.Address).address, Directory: "nginx"}
-	members, shardIndex := cluster.ListMembers(photos[0]), cluster.Locate(photos[0]).ShardIndex
+	members := cluster.ListMembers(photos[0])
 	require.NoError(t, cluster.CheckHTTPRead(proxy, photos[0]))
-	cluster.Apply(cluster.Kill, cluster.Masters()[0], members[shardIndex+1])
-	cluster.Apply(cluster.Pause, members[shardIndex])
+	cluster.Apply(cluster.Kill, cluster.Masters()[0], members[1])
+	cluster.Apply(cluster.Pause, members[0])
 	for _, photo := range photos {
 		require.NoError(t, cluster.CheckHTTPRead(proxy, photo))
 	}
-	assert.Positive(t, cluster.SumCounter("bellstore_reconstructions_total", cluster.ListServersExcept(members[shardIndex:][:2]...)...))
+	assert.Positive(t, cluster.SumCounter("bellstore_reconstructions_total", cluster.ListServersExcept(members[:2]...)...))
 }
 
 func TestGatewayDoesNotLendItsKey(t *testing.T) {
