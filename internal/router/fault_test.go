@@ -198,6 +198,23 @@ func TestReadBypassesTwoReplicasThatAreKnownToBeSlow(t *testing.T) {
 	})
 }
 
+func TestReadBypassesAMoveBetweenTwoSlowServers(t *testing.T) {
+	runWithFixture(t, 15, photoSize, func(t *testing.T, f *fixture) {
+		placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
+		placement.Epoch.Counter++
+		placement.MoveTarget, placement.MoveSlot = f.Servers[14].Node.ID, 0
+		f.PublishPlacement(placement, f.Servers)
+		f.reader.Routes().OverwriteRoute(f.Master.Map.GetRoute(servicetest.SealedVolume))
+		f.requirePhotos(f.photos...)
+		f.reader.RecordDelay(f.reader.Routes().GetPeer(f.Servers[1].Node.ID).Address, time.Millisecond)
+		for _, slow := range []*servicetest.Server{f.Servers[0], f.Servers[14]} {
+			slow.UpdateState(func(state *servicetest.State) { state.LeaseDelay, state.LeaseErr = readDeadline/4, errcode.Overloaded })
+			f.reader.RecordDelay(f.reader.Routes().GetPeer(slow.Node.ID).Address, 4*readDeadline)
+		}
+		f.requirePhotos(f.photos[0])
+	})
+}
+
 // A source that has failed may take 750 ms to fail again, which a read can afford only once.
 func TestDeclinedAttemptsDoNotBringBackAFailedSource(t *testing.T) {
 	t.Parallel()

@@ -190,10 +190,16 @@ func (r *recovery) listOptions() []readOption {
 	if r.lacksLease && !r.WasRefused() && route.view.Placement.State == clustermap.Sealed {
 		others = append(others, r.newOption(localTarget, transport.Peer{}, size))
 	}
+	// A stalling source must not precede a much faster reconstruction, except as the first attempt: a backlog would then cost tenfold.
+	mayPostpone := len(options) > 0 && route.view.Placement.State == clustermap.Sealed &&
+		slices.ContainsFunc(others, func(option readOption) bool { return r.CountAttempts(option.Key) > 0 })
 	// getTurn returns the number of coordinators that precede the next attempt at option.
 	getTurn := func(option readOption) int {
 		if option.Key.kind == localTarget {
 			return 2*r.CountAttempts(option.Key) + 1
+		}
+		if mayPostpone && option.Estimate > max(attempt.StallTimeout, attempt.GetLateTime(options[0].Estimate)) {
+			return 2*r.CountAttempts(option.Key) + 2
 		}
 		return 2 * r.CountAttempts(option.Key)
 	}
