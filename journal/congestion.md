@@ -129,3 +129,17 @@ On 8 reserved cores, d3ac425 and ae3465b in turn:
 | `overload-4x` | 0; 116 / 105 / 120 | 0; 111 / 90 / 106 |
 
 On a busy machine, where the healthy p99 was already 223 ms, one run of `all-paused` with the change failed 5,692 reads.
+
+## Partitions, packet loss and slow sources
+
+Traces of [the promise check](promise-check.md) showed four more causes of failed or slow reads. Each fix has a unit test. None has a benchmark of its own.
+
+| Cause | Fix |
+| --- | --- |
+| A lookup waited behind the reads in the window, and its search timed out first | Only calls that fetch a body use the window |
+| After a partition, one request in TCP's retransmission backoff kept the window closed, and the estimate at the length of the partition | At the end of a silence, that wait is cut to 200 ms |
+| Under packet loss, each stall of a transfer was short, and its rest seemed small, so it was hedged after 1.5 s or never | After two stall timeouts, its lag is its age |
+| During a move between two slow disks the target was the next option, and its estimate prevented every hedge | A coordinator precedes a source that is known to stall |
+
+Two first versions made the simulated stall of all servers worse, whose p99 is 0.86 s. Forgetting the whole wait opened the window to the whole backlog: 1.05 to 1.23 s.
+Also postponing a read's first source gave 1.15 to 1.35 s, and failed reads in 4 runs of 8. The kept versions have 0.86 to 0.91 s.

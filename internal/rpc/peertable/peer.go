@@ -70,8 +70,11 @@ func (p *Peer) RecordReply() {
 	p.RecordBytes()
 	if p.isSilent.Load() && p.isSilent.Swap(false) {
 		// Requests from before the silence may be in TCP's retransmission backoff. Their wait no longer describes the peer.
+		// A part of it stays, so that the backlog starts with a few calls and not with a dial for each.
 		p.mutex.Lock()
-		p.requestTime = 0
+		if p.requestTime != 0 {
+			p.requestTime = max(p.requestTime, p.table.getTime()-minSilenceTimeout)
+		}
 		p.mutex.Unlock()
 		p.windowChanged.Notify()
 		p.table.notifyChange()

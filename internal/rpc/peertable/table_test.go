@@ -126,8 +126,11 @@ func TestRequestLostInAPartitionDoesNotCloseTheWindowAfterIt(t *testing.T) {
 		require.False(t, peer.tryAcquireSlot())
 
 		peer.RecordReply()
-		require.True(t, peer.tryAcquireSlot())
-		require.Zero(t, table.EstimateCompletion(address, 0))
+		for range 4 {
+			require.True(t, peer.tryAcquireSlot())
+		}
+		require.False(t, peer.tryAcquireSlot())
+		require.Equal(t, minSilenceTimeout, table.EstimateCompletion(address, 0))
 	})
 }
 
