@@ -130,6 +130,9 @@ func startGroup(t *testing.T, size int) []*testMaster {
 	group := make([]*testMaster, size)
 	for index := range group {
 		group[index] = &testMaster{directory: t.TempDir(), address: sockettest.ReserveAddress(t)}
+		// A later test can get the same port.
+		address := group[index].address
+		t.Cleanup(func() { disconnectedMasters.Delete(address) })
 	}
 	for _, master := range group {
 		master.start(t, group)
