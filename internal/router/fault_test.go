@@ -215,6 +215,20 @@ func TestReadBypassesAMoveBetweenTwoSlowServers(t *testing.T) {
 	})
 }
 
+func TestReadPassesAStallingOwnerAndFourCoordinatorsThatFail(t *testing.T) {
+	const failingCount = 4
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		servers := f.listInAttemptOrder()
+		stallErr := errcode.Unavailable.Errorf("the disk is stalled")
+		updateStates(servers[:1], func(state *servicetest.State) { state.LeaseDelay, state.LeaseErr = 750*time.Millisecond, stallErr })
+		updateStates(servers[1:1+failingCount], func(state *servicetest.State) { state.LeaseDelay, state.LeaseErr = 100*time.Millisecond, stallErr })
+		f.reader.RecordDelay(f.reader.Routes().GetPeer(servers[0].Node.ID).Address, readDeadline)
+		before := f.reader.GetCounters().RequestCount
+		f.requirePhotos(f.photos[0])
+		require.LessOrEqual(t, int(f.reader.GetCounters().RequestCount-before), 1+failingCount+1)
+	})
+}
+
 // A source that has failed may take 750 ms to fail again, which a read can afford only once.
 func TestDeclinedAttemptsDoNotBringBackAFailedSource(t *testing.T) {
 	t.Parallel()

@@ -57,6 +57,8 @@ type recovery struct {
 	isTrial bool
 	// declinedCount is the number of attempts that a coordinator has declined without trying.
 	declinedCount int
+	// stalledTargets have taken attempt.StallTimeout or longer to fail the read.
+	stalledTargets []target
 	// failure is the most relevant error of an attempt, and refreshErr that of the latest refresh.
 	failure, refreshErr error
 }
@@ -198,8 +200,9 @@ func (r *recovery) listOptions() []readOption {
 		if option.Key.kind == localTarget {
 			return 2*r.CountAttempts(option.Key) + 1
 		}
-		if mayPostpone && option.Estimate > max(attempt.StallTimeout, attempt.GetLateTime(options[0].Estimate)) {
-			return 2*r.CountAttempts(option.Key) + 2
+		// A stalling source waits for more coordinators than may be faulty. The read cannot afford it twice before them.
+		if slices.Contains(r.stalledTargets, option.Key) || mayPostpone && option.Estimate > max(attempt.StallTimeout, attempt.GetLateTime(options[0].Estimate)) {
+			return 2*r.CountAttempts(option.Key) + clustermap.ParityShardCount + 1
 		}
 		return 2 * r.CountAttempts(option.Key)
 	}
@@ -230,6 +233,9 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 		return false
 	}
 	r.hasCoordinatorError = r.hasCoordinatorError || result.Key.kind == coordinatorTarget && outcome == attempt.Failed
+	if time.Since(result.Transfer.StartTime) >= attempt.StallTimeout {
+		r.stalledTargets = append(r.stalledTargets, result.Key)
+	}
 	r.lacksLease = r.lacksLease || errors.Is(result.Err, errcode.NoLease)
 	// Only an overload explains a read better than an earlier error does, or than a later overload.
 	if r.failure == nil || outcome != attempt.Misrouted && (r.WasRefused() == (outcome == attempt.Refused)) {
