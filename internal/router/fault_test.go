@@ -243,3 +243,18 @@ func TestDeclinedAttemptsDoNotBringBackAFailedSource(t *testing.T) {
 		require.LessOrEqual(t, int(f.reader.GetCounters().RequestCount-before), 1+decliningCount+1)
 	})
 }
+
+func TestReadReturnsToACoordinatorThatDeclinedAfterAnotherFails(t *testing.T) {
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		servers := f.listInAttemptOrder()
+		stallErr := errcode.Unavailable.Errorf("the disk is stalled")
+		updateStates(servers[:1], func(state *servicetest.State) { state.LeaseErr = stallErr })
+		updateStates(servers[1:2], func(state *servicetest.State) { state.LeaseErr = errcode.Busy.Errorf("the coordinator is busy") })
+		updateStates(servers[2:], func(state *servicetest.State) { state.LeaseDelay, state.LeaseErr = 200*time.Millisecond, stallErr })
+		time.AfterFunc(100*time.Millisecond, func() { updateStates(servers[1:2], func(state *servicetest.State) { state.LeaseErr = nil }) })
+		f.reader.DrainHedgeBudget()
+		before := f.reader.GetCounters().RequestCount
+		f.requirePhotos(f.photos[0])
+		require.Equal(t, 4, int(f.reader.GetCounters().RequestCount-before))
+	})
+}

@@ -55,8 +55,8 @@ type recovery struct {
 	hasCoordinatorError bool
 	// isTrial is set if the read tries a stalled volume on behalf of the others.
 	isTrial bool
-	// declinedCount is the number of attempts that a coordinator has declined without trying.
-	declinedCount int
+	// declinedTargets has an element for each attempt that a coordinator has declined without trying.
+	declinedTargets []target
 	// stalledTargets have taken attempt.StallTimeout or longer to fail the read.
 	stalledTargets []target
 	// failure is the most relevant error of an attempt, and refreshErr that of the latest refresh.
@@ -178,11 +178,11 @@ func (r *recovery) listOptions() []readOption {
 	route := r.state.Load()
 	size := route.recordSize
 	options := r.rankCoordinators(route.view, route.sources, size)
-	coordinatorCount := -r.declinedCount
+	coordinatorCount := -len(r.declinedTargets)
 	for _, option := range options {
 		coordinatorCount += r.CountAttempts(option.Key)
 	}
-	slices.SortStableFunc(options, func(a, b readOption) int { return r.CountAttempts(a.Key) - r.CountAttempts(b.Key) })
+	slices.SortStableFunc(options, func(a, b readOption) int { return r.getCoordinatorRound(a.Key) - r.getCoordinatorRound(b.Key) })
 	var others []readOption
 	for _, source := range route.sources {
 		others = append(others, r.newOption(directTarget, source, size))
@@ -211,6 +211,14 @@ func (r *recovery) listOptions() []readOption {
 	return slices.Concat(others[:dueCount], options, others[dueCount:])
 }
 
+// getCoordinatorRound counts the attempts at key. Once a coordinator has failed, one that has only declined is as promising as an untried one.
+func (r *recovery) getCoordinatorRound(key target) int {
+	if r.hasCoordinatorError && slices.Contains(r.declinedTargets, key) {
+		return r.CountAttempts(key) - 1
+	}
+	return r.CountAttempts(key)
+}
+
 // recordResult reports whether result ends the read.
 func (r *recovery) recordResult(result readResult) (isDone bool) {
 	if result.Err == nil || isFinal(result.Err) {
@@ -227,7 +235,7 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 	outcome := attempt.Classify(result.Err)
 	r.Finish(result.Attempt, outcome)
 	if result.Key.kind == coordinatorTarget && (errors.Is(result.Err, errcode.Busy) || outcome == attempt.Oversized || result.IsHedge && outcome == attempt.Refused) {
-		r.declinedCount++
+		r.declinedTargets = append(r.declinedTargets, result.Key)
 	}
 	if outcome == attempt.Oversized {
 		return false
