@@ -81,3 +81,19 @@ started a tree on the same slow disks, and waited until it was late. A loaded ma
 | Loopback, 10 processes on 2 cores, 60 runs | 1,410, 2,651 | 865, 2,091 |
 
 The last row lacks the CPU that the bound assumes. The tests of the router and the photo service therefore run under a fake clock.
+
+## Five members without a lease
+
+`TestReadsContinueWithFourMembersDownAndFourThatMissedAMove` failed in 1 of 16 runs on a busy machine. Traces showed two causes:
+
+- The owner took 750 ms to fail, and was asked again after two coordinators. A source that has stalled a read now waits for five.
+- The members with a lease had refused the read's hedges, and so ranked behind all members without one. After a failure, such a refusal no longer counts.
+
+With eight clusters at once on 6 shared cores, half of each build, 28 runs each:
+
+| Change | Failed runs before | After |
+| --- | --- | --- |
+| The first | 4 | 2 |
+| Both, while the machine was busier | 19 | 8 |
+
+In the traces that we read of those 8, the CPU was short: attempts of a few milliseconds took half a second.
