@@ -249,3 +249,62 @@ every overload, so it needs the overload and bad-day measurements. We did not tr
 
 Power losses, partitions, slow or full disks, clocks, cloned servers, more than one machine, volumes of real size, overload, salvage and key rotation.
 Operations were load, and their results were not judged: in the final run, 106 finished, 20 failed because the masters were down or had lost their log, and the recorder stopped waiting for 49 after 25 s.
+
+## Check of e460058
+
+Another new recorder and checker outside the repository, by an author who had written none of the store, for the [same promises](listing-audit.md#promises).
+They use only the `client` package, HTTPS, the gateway, the command line and the documented file names. The checker reported each of 19 planted violations.
+
+### Method with partitions
+
+3 masters, 20 servers in 5 racks and a gateway share 12 cores of one machine, and the recorder has 4 more. Each has its own network namespace, and nftables filters the packets between them.
+They use a cluster key, TLS, `--volume-size 16MiB` and `--repair-delay 7s`. Other work loaded the rest of the machine, and in some earlier runs these cores too. Steal time was 9% in the final run.
+The load is open loop: 900 reads, 22 uploads of 1 byte to 8 MB and about 10 single or batch deletes a second, with reads after each write. Loops list, seal, rebalance, compact and drain.
+A key rotation advances about once a minute, during a fault. The data is in the page cache, except in the disk faults.
+
+| Faults in the final run | Kinds |
+| --- | --- |
+| 55 partitions | 4 servers cut from all, from nodes, peers or clients. One-way packets or calls, resets, 20% loss, loss of large packets, flapping, single links, old disks behind a partition, and the leader in a minority or cut one way |
+| 25 server faults | 4 killed, paused, wiped, corrupted, on old disks, or on new or swapped addresses |
+| 9 disk faults | All shards and logs evicted 5 times a second. Up to 4 disks capped at 10 reads a second, or all at 400 |
+| 48 total outages | All nodes paused, partitioned, split in two, or restarted: also on new or swapped addresses, and with late, absent or empty masters |
+
+25 of them also had a fault of the masters. Availability is not judged for a read that overlaps a total outage, or a fault of the HTTP server that it calls.
+An outage ends with the signal, the removal of the rules, or the last answer to `/healthz`. At the end, all photos are read, and again without the masters and 4 servers.
+
+### Results
+
+| Run | First | Final | Repeat |
+| --- | --- | --- | --- |
+| Commit | `d3ac425` | `e460058` | `92b1b54` |
+| Seed of the faults | 199447464 | 4012054480 | 3234387865 |
+| Minutes; faults; key rotation steps | 13; 66; 13 | 30; 137; 30 | 7; 35; 7 |
+| Acknowledged uploads; deleted photos | 16,231; 6,599 | 36,973; 15,950 | 8,642; 3,705 |
+| Reads; of them after an acknowledged delete | 823,717; 137,850 | 1,883,881; 321,552 | 439,846; 73,266 |
+| Complete listings | 107 | 254 | 72 |
+| Lost uploads, false 404s, wrong answers, returned deletes, wrong listings, exits of a node | 0 | 0 | 0 |
+| Reads judged for availability | 580,734 | 1,313,310 | 308,980 |
+| Failed; over 2 s, just after a total outage | **202; 26** | **323; 920** | **70; 95** |
+| Failed; over 2 s, otherwise | **1; 2** | 0; 0 | 0; 0 |
+
+Seven more runs repeated selected faults, three of them with 6 or 8 MiB volumes. Their 2.5 million reads had no wrong answer of any kind either.
+
+| Finding | Measured | Cause and state |
+| --- | --- | --- |
+| Reads fail in the 2 s after a total outage | Final run: 178 after 7 of 8 restarts on new addresses with late masters, 111 after 4 of 7 total partitions, and 34 after 2 of 10 pauses. Successes took up to 3.9 s. The other 23 outages had none | **Open.** The backlog saturates the cores, with 20 to 28% in TLS handshakes, and reads time out in the congestion window. At 250 reads a second, 22 outages had none (`ae3465b`, seed 2152480621) |
+| Reads fail beside 4 slow disks | `8d131af`, seed 1189593513: 50 failed in 7 of 16 faults, some on idle cores, and 15 took up to 5.1 s | **Open.** After a refusal, the next attempt waits 4 times its estimate. If that is past the deadline, the read fails at once, often at 0.5 s. We suspect that one slow body resets a quiet router's typical rate. `e1559c2` fixed the case of a move between two slow disks |
+| Slow reads with 20% packet loss on 4 servers | 6 in 7 faults before `d81eb70`. After it, 9 in 24, of up to 3.7 s | **Open.** A transfer that makes slow progress is hedged late or never. In three traces, the next option had an estimate of seconds |
+| Reads fail as a partition ends | 3 through a server that had just rejoined (`ae3465b`, seed 1529312708), and 1 in a flapping partition | **Open.** Cores were about 90% busy. Not reproduced |
+| A listing continued for 13 minutes after `Close` | First run | Fixed in `67284c0` |
+
+In the final run, 2 deletes timed out while their client reached servers that were cut from their peers, as the guarantees allow.
+
+### Errors of this check
+
+- In a total partition, the recorder's HTTP client opens a connection for each read, which starves the Go clients in its process. Interleaved on `421ac06`, reads failed
+  after 6 of 9 partitions with that backlog, and after 0 of 8 without. The final run has both kinds, and 107 of its 111 such failures had the backlog, as did all 70 of the repeat.
+- The check of an unfinished history showed false 404s, because deletes in flight had no record yet. The complete history had none.
+- In one run, the exit of the recorder's shell sent SIGHUP to all paused nodes. The reads that then failed are not counted above.
+
+Not covered: power losses, slow syncs, full disks, network delay (the kernel lacks netem), clocks, cloned servers, several machines, volumes of real size, overload, salvage, upgrades and the erasure of deleted bytes.
+Operations were load, and their results were not judged: in the final run, 125 finished, 36 failed, and the recorder stopped waiting for 55.
