@@ -143,3 +143,12 @@ Traces of [the promise check](promise-check.md) showed four more causes of faile
 
 Two first versions made the simulated stall of all servers worse, whose p99 is 0.86 s. Forgetting the whole wait opened the window to the whole backlog: 1.05 to 1.23 s.
 Also postponing a read's first source gave 1.15 to 1.35 s, and failed reads in 4 runs of 8. The kept versions have 0.86 to 0.91 s.
+
+## Open: a high estimate ends a refused read
+
+After a refusal, the next attempt waits for 4 times its estimate, and the read fails at once if that passes its deadline. Beside 4 slow disks, reads thus failed after 0.5 s,
+with fast members untried. We capped that wait at 0.9 s. The simulated goodput of clients at 4 times their peak of 179 then fell to 144, because every excess read asked
+coordinators too, so the cap was not kept.
+
+The next thing to try is the estimate. After 2 s without a sample, `median.addSample` takes the next one as the typical value, so one slow body can make every peer
+seem slow. That cause is from reading the code, and is not measured.
