@@ -84,7 +84,7 @@ func (o readOperation) readInline(ctx context.Context, route readState, option r
 		err      error
 	}
 	shared.first.Option, shared.first.Transfer.StartTime = option, o.startTime
-	shared.first.Transfer.Deadline = o.arrivalTime.Add(readRetryWindow)
+	shared.first.Transfer.Deadline = o.getInitialDeadline()
 	getRecovery := func() *recovery {
 		shared.once.Do(func() {
 			shared.recovery = o.newRecovery(ctx)

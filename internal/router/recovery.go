@@ -73,10 +73,13 @@ type readState struct {
 	hasFailure bool
 }
 
+// getInitialDeadline returns the deadline of the inline attempt and of the recovery, until a new route extends it.
+func (o readOperation) getInitialDeadline() time.Time { return o.arrivalTime.Add(readRetryWindow) }
+
 func (o readOperation) newRecovery(ctx context.Context) *recovery {
 	r := &recovery{readOperation: o}
 	r.ctx, r.cancel = applyDefaultTimeout(ctx, defaultReadTimeout)
-	r.Race = attempt.NewRace(r.ctx, o.planner, attempt.Policy{Deadline: o.arrivalTime.Add(readRetryWindow)},
+	r.Race = attempt.NewRace(r.ctx, o.planner, attempt.Policy{Deadline: o.getInitialDeadline()},
 		func(ctx context.Context, started *readAttempt) (reply, error) {
 			return o.runAttempt(ctx, started, *r.state.Load())
 		})
