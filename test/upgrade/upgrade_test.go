@@ -107,8 +107,16 @@ func startWithoutCompactions(t *testing.T, directory string) *harness.Cluster {
 }
 
 func TestClusterOfReleaseB3288a9OpensWhole(t *testing.T) {
+	checkClusterOpensWhole(t, "testdata/b3288a9.tar.gz")
+}
+
+func TestClusterOfRelease9004693OpensWhole(t *testing.T) {
+	checkClusterOpensWhole(t, "testdata/9004693.tar.gz")
+}
+
+func checkClusterOpensWhole(t *testing.T, archivePath string) {
 	t.Parallel()
-	directory := extractArchive(t, "testdata/b3288a9.tar.gz")
+	directory := extractArchive(t, archivePath)
 	shardPaths, status := listShardFiles(t, directory), readJSON[storedStatus](t, filepath.Join(directory, "status.json"))
 
 	cluster := startWithoutCompactions(t, directory)
