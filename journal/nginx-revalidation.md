@@ -19,3 +19,5 @@ and HEAD requests directly after a delete that nginx did not see (nginx 1.22.1).
 stayed linked from a page stayed on disk for good. The inner server now marks every response as storable and expired, so the
 404 replaces the file. The cost is a small entry per invented ID, and a miss after a 503. A timer that empties the cache
 daily was rejected: it is a second file to install, and it discards every live photo too.
+
+The cache was later [removed](K44-nginx-damaged-cache.md), because nothing verified its files.

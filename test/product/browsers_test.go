@@ -65,8 +65,8 @@ func TestCORSAndFileExtensionsOnServersAndThroughNginx(t *testing.T) {
 		header, _ := target.checkRequest(http.StatusNoContent, http.MethodOptions, path+".jpg", preflight, nil)
 		assert.Equal(t, "authorization", strings.ToLower(header.Get("Access-Control-Allow-Headers")))
 	}
-	header, _ = proxy.checkRequest(http.StatusOK, http.MethodGet, path+".png", buildCrossOriginHeader(allowedOrigin), nil)
-	assert.Equal(t, "REVALIDATED", header.Get("X-Cache-Status"), "all extensions share one cache entry")
+	proxy.checkRequest(http.StatusOK, http.MethodGet, path+".png", buildCrossOriginHeader(allowedOrigin), nil)
+	proxy.requireNoStoredCopy([]byte(content))
 	server.checkRequest(http.StatusBadRequest, http.MethodGet, path+".", nil, nil)
 
 	server.checkRequest(http.StatusNoContent, http.MethodDelete, path, buildCrossOriginHeader(allowedOrigin), nil)

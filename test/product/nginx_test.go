@@ -4,14 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
-	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,17 +22,22 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
-// nginxTemplate runs nginx as one process that writes only below its prefix directory.
+// nginxTemplate runs nginx as one process that writes only below its prefix directory. Its http block
+// compresses and caches, as one that is shared with other sites may.
 const nginxTemplate = `daemon off; master_process off; pid nginx.pid; events {}
 http {
   client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
   access_log off;
+  gzip on; gzip_types *;
+  proxy_cache_path shared-cache keys_zone=shared:1m; proxy_cache shared; proxy_cache_valid 1h; proxy_ignore_headers Cache-Control;
   %s
 }`
 
 type nginxProxy struct {
 	t                  *testing.T
 	address, directory string
+	port               int
+	process            *localcluster.Process
 }
 
 // startNginx runs the shipped configuration with only its addresses and paths replaced.
@@ -40,21 +45,25 @@ func startNginx(t *testing.T, upstreamAddress string) *nginxProxy {
 	port, reservation, err := localcluster.ReservePortBlock()
 	require.NoError(t, err)
 	t.Cleanup(func() { reservation.Close() })
-	proxy := &nginxProxy{t: t, address: fmt.Sprintf("127.0.0.1:%d", port), directory: t.TempDir()}
+	proxy := &nginxProxy{t: t, address: fmt.Sprintf("127.0.0.1:%d", port), directory: t.TempDir(), port: port}
 
 	configuration := readText(t, repositoryRoot, "deploy/nginx/bellstore.conf")
 	configuration = strings.NewReplacer("127.0.0.1:9380", upstreamAddress, "127.0.0.1:8080", proxy.address,
 		"/run/", proxy.directory+"/", "/var/cache", proxy.directory, "/var/log/nginx", proxy.directory).Replace(configuration)
-	configurationPath, logPath := filepath.Join(proxy.directory, "nginx.conf"), filepath.Join(proxy.directory, "stderr.log")
-	require.NoError(t, os.WriteFile(configurationPath, fmt.Appendf(nil, nginxTemplate, configuration), 0o644))
-
-	process, err := localcluster.StartProcess([]string{"nginx", "-e", "stderr", "-p", proxy.directory, "-c", configurationPath}, nil, logPath)
-	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, process.Kill()) })
-	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		assert.Error(collect, localcluster.CheckPortIsFree(port), readText(t, logPath))
-	}, harness.Timeout, pollInterval)
+	require.NoError(t, os.WriteFile(filepath.Join(proxy.directory, "nginx.conf"), fmt.Appendf(nil, nginxTemplate, configuration), 0o644))
+	proxy.startProcess()
+	t.Cleanup(func() { assert.NoError(t, proxy.process.Kill()) })
 	return proxy
+}
+
+func (p *nginxProxy) startProcess() {
+	logPath := filepath.Join(p.directory, "stderr.log")
+	var err error
+	p.process, err = localcluster.StartProcess([]string{"nginx", "-e", "stderr", "-p", p.directory, "-c", filepath.Join(p.directory, "nginx.conf")}, nil, logPath)
+	require.NoError(p.t, err)
+	require.EventuallyWithT(p.t, func(collect *assert.CollectT) {
+		assert.Error(collect, localcluster.CheckPortIsFree(p.port), readText(p.t, logPath))
+	}, harness.Timeout, pollInterval)
 }
 
 // checkRequest sends a request, requires expectedStatus, and returns the response's header and body.
@@ -72,12 +81,14 @@ func (p *nginxProxy) checkRequest(expectedStatus int, method, path string, heade
 	return response.Header, content
 }
 
-func (p *nginxProxy) hasCachedBytes(content []byte) bool {
-	paths, _ := filepath.Glob(filepath.Join(p.directory, "bellstore", "*", "*", "*"))
-	return slices.ContainsFunc(paths, func(path string) bool {
-		cached, _ := os.ReadFile(path)
-		return bytes.Contains(cached, content)
-	})
+// requireNoStoredCopy fails if a file of nginx has content, because nothing would verify or erase that copy.
+func (p *nginxProxy) requireNoStoredCopy(content []byte) {
+	require.NoError(p.t, filepath.WalkDir(p.directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			require.False(p.t, strings.Contains(readText(p.t, path), string(content)), "%s has a copy of the photo", path)
+		}
+		return err
+	}))
 }
 
 func TestNginxNeverServesDeletedPhoto(t *testing.T) {
@@ -98,10 +109,9 @@ func TestNginxNeverServesDeletedPhoto(t *testing.T) {
 
 	var header http.Header
 	cluster.Apply(cluster.Kill, servers[1])
-	for _, expectedCacheStatus := range []string{"MISS", "REVALIDATED", "REVALIDATED", "REVALIDATED"} {
+	for range 4 {
 		var body []byte
 		header, body = proxy.checkRequest(http.StatusOK, http.MethodGet, path, nil, nil)
-		assert.Equal(t, expectedCacheStatus, header.Get("X-Cache-Status"))
 		assert.Contains(t, header.Get("Cache-Control"), "no-cache")
 		assert.True(t, bytes.Equal(content, body))
 	}
@@ -110,7 +120,7 @@ func TestNginxNeverServesDeletedPhoto(t *testing.T) {
 	assert.Equal(t, content[10:20], body)
 	proxy.checkRequest(http.StatusNotModified, http.MethodGet, path, conditionalHeader, nil)
 
-	require.True(t, proxy.hasCachedBytes(content))
+	proxy.requireNoStoredCopy(content)
 
 	// nginx does not see this delete.
 	status, _, err := cluster.SendRequest(servers[5], http.MethodDelete, path, nil)
@@ -120,7 +130,6 @@ func TestNginxNeverServesDeletedPhoto(t *testing.T) {
 		proxy.checkRequest(http.StatusNotFound, http.MethodGet, path, requestHeader, nil)
 		proxy.checkRequest(http.StatusNotFound, http.MethodHead, path, requestHeader, nil)
 	}
-	require.Eventually(t, func() bool { return !proxy.hasCachedBytes(content) }, harness.Timeout, pollInterval, "the cache keeps a deleted photo that is still requested")
 	proxy.checkRequest(http.StatusForbidden, http.MethodGet, "/metrics", nil, nil)
 	require.NoError(t, gatewayProcess.Kill())
 	proxy.checkRequest(http.StatusBadGateway, http.MethodGet, path, nil, nil)
@@ -129,17 +138,43 @@ func TestNginxNeverServesDeletedPhoto(t *testing.T) {
 	}
 }
 
-func TestNginxSendsItsOwnTime(t *testing.T) {
+// startNginxBeforeCounter starts an upstream whose nth response has content and "Cache-Control: max-age=n".
+func startNginxBeforeCounter(t *testing.T, content []byte) *nginxProxy {
 	skipUnlessInstalled(t, "nginx")
-	upstream := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		fmt.Fprint(w, strings.Join(request.Header.Values("Bellstore-Time"), ","))
+	var requestCount atomic.Int64
+	upstream := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Cache-Control", fmt.Sprintf("max-age=%d", requestCount.Add(1)))
+		writer.Header().Set("ETag", `"constant"`)
+		http.ServeContent(writer, request, "photo.svg", time.Time{}, bytes.NewReader(content))
 	}))
-	defer upstream.Close()
-	proxy := startNginx(t, upstream.Listener.Addr().String())
-	_, body := proxy.checkRequest(http.StatusOK, http.MethodGet, "/v1/photos/id", http.Header{"Bellstore-Time": {"1.5"}}, nil)
-	seconds, err := strconv.ParseFloat(string(body), 64)
-	require.NoError(t, err)
-	assert.WithinDuration(t, time.Now(), time.Unix(int64(seconds), 0), time.Minute)
+	t.Cleanup(upstream.Close)
+	return startNginx(t, upstream.Listener.Addr().String())
+}
+
+func TestNginxCompressesNoPhoto(t *testing.T) {
+	content := bytes.Repeat([]byte("<svg/>"), 1000)
+	proxy := startNginxBeforeCounter(t, content)
+	for _, encoding := range []string{"gzip", "identity"} {
+		header, body := proxy.checkRequest(http.StatusOK, http.MethodGet, "/v1/photos/id", http.Header{"Accept-Encoding": {encoding}}, nil)
+		assert.True(t, bytes.Equal(content, body), "body for Accept-Encoding %s", encoding)
+		assert.Equal(t, `"constant"`, header.Get("ETag"))
+	}
+}
+
+func TestNginxSendsTheCurrentHeaders(t *testing.T) {
+	proxy := startNginxBeforeCounter(t, []byte("content"))
+	for _, expected := range []string{"max-age=1", "max-age=2"} {
+		header, _ := proxy.checkRequest(http.StatusOK, http.MethodGet, "/v1/photos/id", nil, nil)
+		assert.Equal(t, expected, header.Get("Cache-Control"))
+	}
+}
+
+func TestNginxStartsAfterSIGKILL(t *testing.T) {
+	proxy := startNginxBeforeCounter(t, []byte("content"))
+	proxy.checkRequest(http.StatusOK, http.MethodGet, "/v1/photos/id", http.Header{"Connection": {"close"}}, nil)
+	require.NoError(t, proxy.process.Kill())
+	proxy.startProcess()
+	proxy.checkRequest(http.StatusOK, http.MethodGet, "/v1/photos/id", nil, nil)
 }
 
 func TestNginxListensInClearTextOnlyOnItsOwnMachine(t *testing.T) {
