@@ -49,7 +49,7 @@ func AllowOrigins(handler http.Handler, origins []string) http.Handler {
 	}).Handler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// By these fields, a node without a key refuses the uploads and deletes of other origins. Only a named one is exempt.
 		if origin := request.Header.Get("Origin"); origin != anyOrigin && slices.Contains(origins, origin) {
-			request = request.Clone(request.Context())
+			// A copy of request would not receive the trailer.
 			request.Header.Del("Origin")
 			request.Header.Del("Sec-Fetch-Site")
 		}

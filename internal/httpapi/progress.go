@@ -54,6 +54,7 @@ type progressWriter struct {
 	http.ResponseWriter
 	controller  *http.ResponseController
 	reservation *admission.Reservation
+	deadline    time.Time
 }
 
 // startDownload returns a writer that fails if reservation is evicted.
@@ -65,7 +66,9 @@ func startDownload(writer http.ResponseWriter, reservation *admission.Reservatio
 
 func (w *progressWriter) Write(content []byte) (writtenCount int, err error) {
 	for chunk := range slices.Chunk(content, progressSize) {
-		_ = w.controller.SetWriteDeadline(time.Now().Add(progressTimeout))
+		// Socket buffers admit bytes in bursts, so a chunk also gets the time that the previous one has left unused.
+		w.deadline = time.Now().Add(progressTimeout + min(max(time.Until(w.deadline), 0), progressTimeout))
+		_ = w.controller.SetWriteDeadline(w.deadline)
 		// The extension may have replaced the deadline of an eviction.
 		if err := w.reservation.CheckEviction(); err != nil {
 			_ = w.controller.SetWriteDeadline(time.Now())

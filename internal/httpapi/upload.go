@@ -97,7 +97,7 @@ func (u *upload) readRequest(writer http.ResponseWriter, request *http.Request) 
 	}
 	body := io.TeeReader(http.MaxBytesReader(writer, startUpload(writer, request, u.reservation), maxBodySize), digests)
 	if isMultipart {
-		err = u.readMultipart(request.Context(), multipart.NewReader(body, parameters["boundary"]), bufferLimit)
+		err = u.readMultipart(request.Context(), newFormReader(body, parameters["boundary"]), bufferLimit)
 	} else {
 		err = u.readContent(request.Context(), body, bufferLimit, contentType)
 	}
@@ -131,7 +131,11 @@ func (u *upload) readMultipart(ctx context.Context, parts *multipart.Reader, buf
 			return nil
 		case err != nil:
 			return err
-		case part.FileName() == "":
+		}
+		switch isFile, err := isFilePart(part); {
+		case err != nil:
+			return err
+		case !isFile:
 			continue
 		case u.content != nil:
 			return errcode.InvalidArgument.Errorf("the multipart body has more than one file; upload one photo per request")

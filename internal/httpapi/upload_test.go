@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
@@ -132,4 +133,47 @@ func TestShutdownDrainsUpload(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(response), "HTTP/1.1 201")
 	require.NoError(t, <-shutdownResult)
+}
+
+func TestFormWithAnUnreadablePartStoresNothing(t *testing.T) {
+	f, filePart := startAPI(t, Config{}), encodeFilePart([]byte("content"))
+	requireRefusal := func(form string) {
+		require.Equal(t, 400, f.sendRequest(http.MethodPost, photosPath, strings.NewReader(form), "Content-Type", multipartType).status, form)
+	}
+	complete := filePart + fieldPart + strings.TrimSpace(finalBoundary)
+	for length := range len(complete) {
+		requireRefusal(complete[:length])
+	}
+	for _, parameter := range []string{"filename=my b.jpg", "filename*=iso-8859-1''b.jpg", `filename=""`} {
+		requireRefusal(filePart + strings.Replace(filePart, "filename=a", parameter, 1) + finalBoundary)
+	}
+	require.Empty(t, f.store.photos)
+
+	// A browser sends this part for a file input without a file.
+	emptyInput := strings.Replace(encodeFilePart(nil), "filename=a", `filename=""`, 1)
+	for _, form := range []string{complete, complete + " ", complete + "\r\nepilogue", strings.ReplaceAll(complete, "\r", ""), emptyInput + complete} {
+		require.Equal(t, "content", string(f.sendRequest(http.MethodGet, f.uploadPhoto(strings.NewReader(form), multipartType), nil).body), form)
+	}
+}
+
+func TestHeaderLimitIsExactOnNewAndReusedConnections(t *testing.T) {
+	f := startAPI(t, Config{})
+	for _, precedingSizes := range [][]int{nil, {100}} {
+		for size, expectedStatus := range map[int]int{32 << 10: 200, 32<<10 + 1: 431} {
+			socket, err := net.Dial("tcp", f.address)
+			require.NoError(t, err)
+			defer socket.Close()
+			status := 0
+			for _, size := range append(precedingSizes, size) {
+				const prefix, suffix = "HEAD /healthz HTTP/1.1\r\nHost: localhost\r\nPadding: ", "\r\n\r\n"
+				_, err = io.WriteString(socket, prefix+strings.Repeat("x", size-len(prefix+suffix))+suffix)
+				require.NoError(t, err)
+				response, err := http.ReadResponse(bufio.NewReader(socket), &http.Request{Method: http.MethodHead})
+				require.NoError(t, err)
+				status = response.StatusCode
+				require.NoError(t, response.Body.Close())
+			}
+			require.Equal(t, expectedStatus, status, "header of %d bytes", size)
+		}
+	}
 }
