@@ -33,13 +33,17 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 	if isSameBoot && request.Sequence <= server.sequence || server.Supersedes(request.Server) {
 		return false
 	}
-	server.heartbeatTime = now
 	if request.Server.Version > server.Entry.Version {
 		r.markChanged(server, true)
 		server.Entry = request.Server
 	}
 	isDelta := request.BaseSequence != 0
-	if request.Cluster == 0 || isDelta && (!isSameBoot || server.sequence < request.BaseSequence) {
+	needsInventory = request.Cluster == 0 || isDelta && (!isSameBoot || server.sequence < request.BaseSequence)
+	// A new leader waits for each inventory, so a server that cannot send one must time out.
+	if !needsInventory || !server.isInventoryRequested {
+		server.heartbeatTime = now
+	}
+	if server.isInventoryRequested = needsInventory; needsInventory {
 		return true
 	}
 	if !isSameBoot || !server.isReporting {
@@ -106,7 +110,11 @@ func (r *Registry) ExpireServers(now time.Time) {
 		silence := now.Sub(server.heartbeatTime)
 		isRunning := silence <= maxHeartbeatDelay && now.Sub(server.answerTime) <= HeartbeatTimeout
 		if fault, _ := server.GetFault(); fault != protocol.FaultDown && silence > HeartbeatTimeout && !isRunning {
-			r.markDown(server, now, fmt.Sprintf("no heartbeat for %s", silence.Truncate(time.Second)))
+			format := "no heartbeat for %s"
+			if server.isInventoryRequested {
+				format = "no inventory for %s: it has stopped, or cannot store the cluster ID"
+			}
+			r.markDown(server, now, fmt.Sprintf(format, silence.Truncate(time.Second)))
 		}
 		if server.isReporting {
 			reportingCount++

@@ -30,11 +30,13 @@ type Server struct {
 	// answerTime is a time after which the server has answered a probe under bootID.
 	answerTime time.Time
 	// isReporting is set while the server sends heartbeats and the registry has its whole inventory.
-	isReporting  bool
-	reachability reachability
-	bootID       clustermap.BootID
-	sequence     uint64
-	volumes      map[clustermap.VolumeID]struct{}
+	isReporting bool
+	// isInventoryRequested is set from the first heartbeat that the registry cannot apply until one that it can.
+	isInventoryRequested bool
+	reachability         reachability
+	bootID               clustermap.BootID
+	sequence             uint64
+	volumes              map[clustermap.VolumeID]struct{}
 }
 
 // GetCapacity returns the totals of the directories that are in service.

@@ -90,3 +90,20 @@ func TestSampleHistoryMergesInOrderAndKeepsOneHour(t *testing.T) {
 	assert.Equal(t, samples[10:], history.ListSamples(len(samples)))
 	assert.Equal(t, samples[701:], history.ListSamplesAfter(samples[700].Time))
 }
+
+func TestServerThatSendsNoInventoryIsNotAwaitedForEver(t *testing.T) {
+	for _, cluster := range []clustermap.ClusterID{0, 1} {
+		registry, now := New(nil, startTime, func(clustermap.VolumeID) {}), startTime
+		request := newHeartbeat(1, 1, 1)
+		for request.Cluster = cluster; now.Sub(startTime) < 2*HeartbeatTimeout; now = now.Add(100 * time.Millisecond) {
+			request.Sequence++
+			require.True(t, registry.ApplyHeartbeat(request, now))
+			registry.ExpireServers(now)
+			_, awaitedCount := registry.CountServers()
+			require.Equal(t, now.Sub(startTime) <= HeartbeatTimeout, awaitedCount == 1, "after %s", now.Sub(startTime))
+		}
+		require.False(t, registry.ApplyHeartbeat(newHeartbeat(request.Sequence+1, 0, 1), now))
+		registry.ExpireServers(now)
+		assert.True(t, registry.GetServerState(1).IsLive)
+	}
+}
