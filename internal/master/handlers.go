@@ -100,11 +100,11 @@ func (m *master) getStatus(ctx context.Context, request *protocol.StatusRequest)
 }
 
 // handleLookup needs no leader: the answer is a hint, and an old address book still leads to the servers.
-func (m *master) handleLookup(_ context.Context, call *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+func (m *master) handleLookup(ctx context.Context, call *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	m.metrics.lookupCount.Inc()
 	// The leadership is confirmed before the map is read, because a deposed leader lacks the newest volumes.
 	current := m.scheduler.Load()
-	isMapComplete := request.OmitsAddressBook && current != nil && current.HasKnownAllVolumes() && m.consensus.PollFollowers() == nil
+	isMapComplete := request.OmitsAddressBook && current != nil && current.HasKnownAllVolumes() && m.consensus.PollFollowers(ctx) == nil
 	response := request.Select(m.state.Map)
 	response.Cluster, response.IsMapComplete = m.state.Cluster(), isMapComplete
 	if !request.OmitsAddressBook {
@@ -114,9 +114,9 @@ func (m *master) handleLookup(_ context.Context, call *transport.Call, request *
 }
 
 // handleListVolumes confirms the leadership before it reads the map, because a deposed leader lacks the newest volumes.
-func (m *master) handleListVolumes(_ context.Context, call *transport.Call, _ *protocol.Empty) (*protocol.ListVolumesResponse, error) {
+func (m *master) handleListVolumes(ctx context.Context, call *transport.Call, _ *protocol.Empty) (*protocol.ListVolumesResponse, error) {
 	current := m.scheduler.Load()
-	isComplete := current != nil && current.KnowsAllVolumes() && m.consensus.VerifyLeader() == nil
+	isComplete := current != nil && current.KnowsAllVolumes() && m.consensus.VerifyLeader(ctx) == nil
 	response := protocol.NewListVolumesResponse(m.state.Cluster(), m.state.Map, m.consensus.ListMasters())
 	response.IsComplete = isComplete
 	response.Servers = m.rendezvous.CompleteServers(cmp.Or(response.Cluster, call.GetCluster()), response.Servers)

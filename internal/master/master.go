@@ -51,10 +51,13 @@ func Run(ctx context.Context, config Config) error {
 	}
 	for {
 		err := runMaster(ctx, config)
-		if !errors.Is(err, consensus.ErrLogDiscarded) {
+		if !errors.Is(err, consensus.ErrRestart) {
 			return err
 		}
-		config.Logger.Warn("restarting on an empty directory", "reason", err)
+		if wait.IsClosed(ctx.Done()) {
+			return nil
+		}
+		config.Logger.Warn("restarting the master", "reason", err)
 	}
 }
 

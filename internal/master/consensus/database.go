@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"go.etcd.io/bbolt"
 
@@ -66,15 +67,18 @@ func (r recordSet) removeHeader() error {
 	return nil
 }
 
-// database is the durable copy of a recordSet. Its file is read only at a start, and is then written anew,
+// database is the durable copy of a recordSet. Its file is loaded only at a start, and is then written anew,
 // so bbolt never opens a file with a damaged freelist or branch key. It is not safe for concurrent use.
 type database struct {
 	path   string
 	logger *slog.Logger
 	// file is nil while the next write must replace the file.
-	file     *bbolt.DB
-	digest   digest
-	isClosed bool
+	file *bbolt.DB
+	// descriptor is the open file that file owns.
+	descriptor *os.File
+	scrubTime  time.Time
+	digest     digest
+	isClosed   bool
 }
 
 // writeChanges durably applies changes to records, which is what the database holds. It modifies neither.
@@ -88,17 +92,21 @@ func (d *database) writeChanges(records, changes recordSet) error {
 			next.addRecord(key, records[key], -1)
 			next.addRecord(key, value, 1)
 		}
-		err := d.commitTransaction(changes, next)
+		err := d.checkFile(records, changes)
+		if err == nil {
+			err = d.commitTransaction(changes, next)
+		}
 		if err == nil {
 			return nil
 		}
-		d.logger.Warn("replacing the Raft database after a failed write", "path", d.path, "error", err)
+		d.logger.Warn("replacing the Raft database after damage or a failed write", "path", d.path, "error", err)
 		d.abandonFile()
 	}
 	merged := maps.Clone(records)
 	maps.Copy(merged, changes)
 	if err := d.replaceFile(merged); err != nil {
 		d.abandonFile()
+		_ = os.Remove(d.path + vfs.TemporarySuffix) // It only takes up space.
 		return fmt.Errorf("write %s: %w", d.path, err)
 	}
 	return nil
@@ -109,7 +117,13 @@ func (d *database) replaceFile(records recordSet) (err error) {
 	if err := os.RemoveAll(temporaryPath); err != nil {
 		return err
 	}
-	if d.file, err = bbolt.Open(temporaryPath, 0o600, nil); err != nil {
+	options := *bbolt.DefaultOptions
+	options.OpenFile = func(path string, flags int, mode os.FileMode) (_ *os.File, err error) {
+		d.descriptor, err = os.OpenFile(path, flags, mode)
+		return d.descriptor, err
+	}
+	d.scrubTime = time.Now()
+	if d.file, err = bbolt.Open(temporaryPath, 0o600, &options); err != nil {
 		return err
 	}
 	if err := d.commitTransaction(records, records.computeDigest()); err != nil {
@@ -163,6 +177,7 @@ func (d *database) abandonFile() {
 }
 
 func (d *database) close() error {
+	_ = os.Remove(d.getProbePath()) // Nothing reads it.
 	if d.isClosed = true; d.file == nil {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -29,9 +30,12 @@ const (
 	snapshotEntries = 32768
 )
 
-// ErrLogDiscarded is returned by Open and Run after they have emptied the directory. The caller must open a new
-// node with empty FSMs, which then catches up from the leader.
-var ErrLogDiscarded = errors.New("discarded the Raft log")
+var (
+	// ErrRestart is returned by Open and Run if the caller must open a new node, with empty FSMs.
+	ErrRestart = errors.New("the Raft node must restart")
+	// ErrLogDiscarded is the ErrRestart after the directory was emptied. The new node catches up from the leader.
+	ErrLogDiscarded = fmt.Errorf("%w: discarded the Raft log", ErrRestart)
+)
 
 // Config configures one master's Raft node.
 type Config struct {
@@ -57,6 +61,8 @@ type Node struct {
 	raft    *raft.Raft
 	storage *storage
 	gate    *voteGate
+	// stopped is closed once Raft has shut down, after which it may never complete a future.
+	stopped chan struct{}
 	// isRecovering is set from winning a recovery election until the first command is committed.
 	isRecovering atomic.Bool
 	// checkedTerm is the last term in which gate.isCaughtUp is known to describe the leader's log. A follower
@@ -72,7 +78,7 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	node := &Node{config: config, storage: storage, gate: newVoteGate(config, raftConfig.Logger)}
+	node := &Node{config: config, storage: storage, gate: newVoteGate(config, raftConfig.Logger), stopped: make(chan struct{})}
 	if err = node.readdressMasters(*raftConfig); err == nil {
 		node.raft, err = raft.NewRaft(raftConfig, config.FSM, storage, storage, storage, node.gate)
 	}
@@ -103,16 +109,25 @@ func newRaftConfig(config Config) *raft.Config {
 // the leader, Run calls lead with an FSM that has applied the whole log, and cancels its context when
 // the leadership ends. If isRecovery is set, the log may have lost committed commands, and the first
 // command that lead applies must start a higher incarnation.
+//
+// If the disk fails, Run stops Raft, and returns ErrRestart once the disk takes writes again.
 func (n *Node) Run(ctx context.Context, lead func(ctx context.Context, isRecovery bool)) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return n.runCatchUp(ctx) })
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.runCatchUp(groupCtx) })
+	group.Go(func() error { return n.storage.runProbes(groupCtx) })
 	group.Go(func() error {
-		n.runLeadership(ctx, lead)
+		n.runLeadership(groupCtx, lead)
 		return nil
 	})
 	err := group.Wait()
 	shutdownErr := n.raft.Shutdown().Error()
-	if errors.Is(err, ErrLogDiscarded) {
+	close(n.stopped)
+	switch failure := n.storage.getFailure(); {
+	case failure != nil:
+		n.config.Logger.Error("this master neither votes nor leads until its directory takes writes again", "error", failure)
+		n.storage.waitUntilWritable(ctx)
+		err = fmt.Errorf("%w: %w", ErrRestart, failure)
+	case errors.Is(err, ErrLogDiscarded):
 		err = cmp.Or(n.storage.removeDatabase(), err)
 	}
 	return errors.Join(err, shutdownErr, n.storage.close())
@@ -132,15 +147,36 @@ func (n *Node) Apply(command []byte) (any, error) {
 
 // VerifyLeader confirms that the master was the leader after the call started, by committing an empty entry.
 // The library's VerifyLeader also counts the replies to requests that were sent before the call.
-func (n *Node) VerifyLeader() error { return n.convertError(n.raft.Barrier(enqueueTimeout).Error()) }
+func (n *Node) VerifyLeader(ctx context.Context) error {
+	return n.waitForFuture(ctx, func() raft.Future { return n.raft.Barrier(enqueueTimeout) })
+}
 
 // PollFollowers is VerifyLeader without a write to the log, for requests that any reader can cause. In the moment
 // after a pause, a deposed leader may pass it.
-func (n *Node) PollFollowers() error { return n.convertError(n.raft.VerifyLeader().Error()) }
+func (n *Node) PollFollowers(ctx context.Context) error {
+	// A leader without the replies of a quorum in that time has lost its lease, or waits for its disk.
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+	defer cancel()
+	return n.waitForFuture(ctx, n.raft.VerifyLeader)
+}
+
+// waitForFuture returns the result of the future of start, or fails when ctx ends or Raft stops.
+func (n *Node) waitForFuture(ctx context.Context, start func() raft.Future) error {
+	result := make(chan error, 1)
+	go func() { result <- start().Error() }()
+	select {
+	case err := <-result:
+		return n.convertError(err)
+	case <-n.stopped:
+		return n.convertError(raft.ErrRaftShutdown)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 // IsCaughtUp reports whether the master has caught up since it started, and follows a leader or is one.
 func (n *Node) IsCaughtUp() bool {
-	return n.checkedTerm.Load() == n.raft.CurrentTerm() && n.gate.isCaughtUp.Load() && n.getLeader() != ""
+	return n.checkedTerm.Load() == n.raft.CurrentTerm() && n.gate.isCaughtUp.Load() && n.getLeader() != "" && n.storage.getFailure() == nil
 }
 
 // GetLastIndex returns the index of the last entry in the log.

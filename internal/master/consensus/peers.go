@@ -6,6 +6,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -21,7 +22,7 @@ func (n *Node) getMasterStates(ctx context.Context, addresses []string) []*proto
 	})
 }
 
-// GetMasterState fails for a master of another cluster. One without a cluster ID is an empty peer, unless it leads.
+// GetMasterState fails for a master of another cluster or with a failed disk. One without a cluster ID is an empty peer, unless it leads.
 func (n *Node) GetMasterState(ctx context.Context, address string) (*protocol.MasterState, error) {
 	if address == n.config.Address {
 		return n.handleGetMasterState(ctx, nil, nil)
@@ -37,6 +38,9 @@ func (n *Node) GetMasterState(ctx context.Context, address string) (*protocol.Ma
 }
 
 func (n *Node) handleGetMasterState(context.Context, *transport.Call, *protocol.Empty) (*protocol.MasterState, error) {
+	if failure := n.storage.getFailure(); failure != nil {
+		return nil, errcode.Unavailable.Errorf("%v", failure)
+	}
 	isLeader := n.raft.State() == raft.Leader
 	return &protocol.MasterState{
 		Address:    n.config.Address,

@@ -134,7 +134,7 @@ func (s *storage) removeDatabase() error {
 }
 
 func (s *storage) close() error {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	return errors.Join(s.database.close(), s.lock.Close())
+	return runWithTimeout(func() error {
+		return s.accessDatabase(func() error { return errors.Join(s.database.close(), s.lock.Close()) })
+	})
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,12 +12,16 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/hashicorp/raft"
+
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
 	logBucket      = "logs"
 	stableBucket   = "stable"
 	snapshotBucket = "snapshot"
+	// currentTermKey is Raft's key in stableBucket.
+	currentTermKey = "CurrentTerm"
 )
 
 // The store has one snapshot. An older one is useless, because a recovery leaves a gap in the log after it.
@@ -47,10 +52,15 @@ func (m snapshotMetadata) getID() string { return fmt.Sprintf("%d-%d", m.Term, m
 // store is Raft's log store, stable store and snapshot store. It answers every read from memory, so Raft
 // sees only bytes that were verified at the start or written since.
 type store struct {
-	// writeMutex serializes the writes, and guards database. It is locked before mutex.
-	writeMutex sync.Mutex
+	// writeMutex serializes the writes. It is locked before the other mutexes.
+	writeMutex wait.Mutex
+	// databaseMutex guards database. A write that has timed out still holds it.
+	databaseMutex wait.Mutex
 	// database is nil while the store is being loaded.
 	database *database
+	// failureCtx ends with the first write that fails or times out. No record changes after that.
+	failureCtx context.Context
+	markFailed context.CancelCauseFunc
 
 	// mutex is never held during I/O. A change to the fields below needs both mutexes.
 	mutex                 sync.RWMutex
@@ -60,6 +70,7 @@ type store struct {
 
 func newStore(records recordSet) *store {
 	s := &store{records: recordSet{}}
+	s.failureCtx, s.markFailed = context.WithCancelCause(context.Background())
 	s.applyChanges(records)
 	return s
 }
@@ -82,7 +93,7 @@ func (s *store) commitChanges(listChanges func() (recordSet, error)) error {
 	defer s.writeMutex.Unlock()
 	changes, err := listChanges()
 	if err == nil && s.database != nil {
-		err = s.database.writeChanges(s.records, changes)
+		err = s.runWrite(func() error { return s.database.writeChanges(s.records, changes) })
 	}
 	if err == nil {
 		s.applyChanges(changes)
@@ -176,8 +187,13 @@ func (s *store) Get(key []byte) ([]byte, error) {
 	return nil, errKeyNotFound
 }
 
+// SetUint64 hides the failure to store the current term, on which Raft would panic. A failed store records no
+// vote and no entry, so the master promises nothing in a term that it forgets.
 func (s *store) SetUint64(key []byte, value uint64) error {
-	return s.Set(key, binary.BigEndian.AppendUint64(nil, value))
+	if err := s.Set(key, binary.BigEndian.AppendUint64(nil, value)); string(key) != currentTermKey {
+		return err
+	}
+	return nil
 }
 
 func (s *store) GetUint64(key []byte) (uint64, error) {

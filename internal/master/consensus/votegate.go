@@ -94,6 +94,7 @@ func (g *voteGate) Consumer() <-chan raft.RPC { return g.requests }
 
 func (g *voteGate) Close() error {
 	g.cancel()
+	g.CloseStreams()
 	return g.NetworkTransport.Close()
 }
 

@@ -35,7 +35,7 @@ func (l *fakeLog) Apply(command []byte) (any, error) {
 	return l.state.Apply(&raft.Log{Index: uint64(len(l.entries)), Data: command}), nil
 }
 
-func (*fakeLog) VerifyLeader() error { return nil }
+func (*fakeLog) VerifyLeader(context.Context) error { return nil }
 
 // fakeCluster runs a real scheduler against fake servers.
 type fakeCluster struct {

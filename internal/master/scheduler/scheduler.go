@@ -35,7 +35,7 @@ const (
 type Log interface {
 	// Apply returns once command is committed and applied.
 	Apply(command []byte) (any, error)
-	VerifyLeader() error
+	VerifyLeader(context.Context) error
 }
 
 // Config configures a Scheduler.
@@ -181,7 +181,7 @@ func (s *Scheduler) runCycle(ctx context.Context, isTick bool) error {
 		return err
 	}
 	if current.hasDropOrder {
-		if err := s.config.Log.VerifyLeader(); err != nil {
+		if err := s.config.Log.VerifyLeader(ctx); err != nil {
 			return fmt.Errorf("verify leadership: %w", err)
 		}
 	}
