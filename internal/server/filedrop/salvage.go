@@ -13,12 +13,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
-	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
 )
 
-// salvageFile is described in docs/formats/README.md.
-var salvageFile = datadir.StateFile{Name: "salvage", Format: fileheader.Format{Magic: "BELLSALV", Version: 1}}
-
+// salvageFields is the contents of datadir.SalvageFile.
 type salvageFields struct {
 	Records map[clustermap.VolumeID]*protocol.SalvageRecord `cbor:"1,keyasint"`
 }
@@ -32,7 +29,7 @@ type salvageRecords struct {
 
 func (r *salvageRecords) load(n *node.Node) {
 	fields := &salvageFields{}
-	if err := n.Directories.ReadState(salvageFile, fields); err != nil {
+	if err := n.Directories.ReadState(datadir.SalvageFile, fields); err != nil {
 		if fields = (&salvageFields{}); !errors.Is(err, os.ErrNotExist) {
 			n.Logger.Warn("salvage records are unreadable, so the files of retired volumes are kept", "error", err)
 		}
@@ -53,7 +50,7 @@ func (r *salvageRecords) storeRecord(directories *datadir.Set, volume clustermap
 	next := &salvageFields{Records: map[clustermap.VolumeID]*protocol.SalvageRecord{}}
 	maps.Copy(next.Records, r.stored.Load().Records)
 	next.Records[volume] = record
-	if err := directories.WriteState(salvageFile, next); err != nil {
+	if err := directories.WriteState(datadir.SalvageFile, next); err != nil {
 		return err
 	}
 	r.stored.Store(next)

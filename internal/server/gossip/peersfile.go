@@ -8,10 +8,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
-	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
 )
-
-var peersFile = datadir.StateFile{Name: "peers", Format: fileheader.Format{Magic: "BELLPEER", Version: 1}}
 
 type storedPeers struct {
 	Servers []clustermap.Server `cbor:"1,keyasint"`
@@ -20,7 +17,7 @@ type storedPeers struct {
 
 func (s *Service) loadPeers() {
 	stored := new(storedPeers)
-	if err := s.node.Directories.ReadState(peersFile, stored); err != nil {
+	if err := s.node.Directories.ReadState(datadir.PeersFile, stored); err != nil {
 		s.node.Logger.Debug("starting without persisted peers", "error", err)
 	}
 	s.stored.Store(stored)
@@ -38,7 +35,7 @@ func (s *Service) persistPeers(ctx context.Context) error {
 	if computeDigest(current.Servers) == computeDigest(stored.Servers) && slices.Equal(current.Masters, stored.Masters) {
 		return nil
 	}
-	if err := s.node.Directories.WriteState(peersFile, current); err != nil {
+	if err := s.node.Directories.WriteState(datadir.PeersFile, current); err != nil {
 		return err
 	}
 	s.stored.Store(current)

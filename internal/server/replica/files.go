@@ -108,7 +108,11 @@ func (s *Store) CheckLoaded() error {
 }
 
 func (s *Store) loadLog(id clustermap.VolumeID, file logFile) error {
-	log, err := needlelog.Open(s.node.Directories.FS, file.path, s.getIdentity(id))
+	var log *needlelog.Log // It is read only if the operation has returned.
+	err := file.directory.RunLongOperation(func() (err error) {
+		log, err = needlelog.Open(file.directory.GetWatchedFS(), file.path, s.getIdentity(id))
+		return err
+	})
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	switch {
@@ -133,7 +137,9 @@ func (s *Store) combineLogs(target, source *replica) *replica {
 		target, source = source, target
 	}
 	file := unreadableFile{source.file, source.log}
-	err := target.log.MergeLog(source.log)
+	err := target.file.directory.RunLongOperation(func() error {
+		return source.file.directory.RunLongOperation(func() error { return target.log.MergeLog(source.log) })
+	})
 	if err == nil {
 		err = file.remove(s.node.Directories.FS)
 	}
@@ -236,7 +242,7 @@ func (s *Store) createReplica(id clustermap.VolumeID) (*replica, error) {
 	file := logFile{directory, directory.Join(datadir.Replicas, fmt.Sprintf("%s-%016x%s", id, rand.Uint64(), logSuffix))}
 	var log *needlelog.Log // It is read only if the operation has returned.
 	err = directory.RunOperation(func() (err error) {
-		log, err = needlelog.Create(s.node.Directories.FS, file.path, s.getIdentity(id))
+		log, err = needlelog.Create(directory.GetWatchedFS(), file.path, s.getIdentity(id))
 		return err
 	})
 	if err != nil {

@@ -78,9 +78,16 @@ func (s *Store) describeLog(r *replica) *protocol.ListNeedlesResponse {
 	}
 }
 
-func (s *Store) handleFetchNeedle(_ context.Context, call *transport.Call, request *protocol.FetchNeedleRequest) (_ *protocol.Empty, err error) {
-	call.Reply.Section, err = request.FindRange(s.Find)
-	return nil, err
+func (s *Store) handleFetchNeedle(ctx context.Context, call *transport.Call, request *protocol.FetchNeedleRequest) (*protocol.Empty, error) {
+	section, err := request.FindRange(s.Find)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkReadable(ctx, request.ID, section); err != nil {
+		return nil, err
+	}
+	call.Reply.Section = section
+	return nil, nil
 }
 
 // getCommittedRoute returns the route of the journal's placement, or nil.

@@ -59,8 +59,8 @@ func (s *Store) recoverReplica(ctx context.Context, r *replica) {
 		err := recovery.MergePeers(ctx)
 		if err == nil {
 			s.clearMark(r)
-			if s.hasUnreadableFile(r.volume) {
-				// Only a seal ends the need for the file, which marks the log again at each start.
+			if s.hasUnreadableFile(r.volume) || r.log.GetStatus(0).HasUnreadableBlock {
+				// Only a seal ends the need for such a file.
 				r.isSealRequested.Store(true)
 			}
 			close(r.caughtUp)

@@ -3,13 +3,17 @@ package replica
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needlelog"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 // VerifyNeedle checks the local copy of a needle, if there is one, and replaces a damaged copy from
@@ -23,21 +27,26 @@ func (s *Store) VerifyNeedle(id photoid.ID) {
 // Scrub verifies a volume's log, if there is one, and replaces its damaged parts.
 func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID, counter *progress.Counter) (corruptFileCount int, err error) {
 	r := s.getReplica(id)
-	if r == nil {
+	if r == nil || r.file.directory == nil {
 		return 0, nil
 	}
-	r.log.DropCache()
-	wasDamaged, repairErr := r.log.RepairHeader()
-	isReplaced, err := r.log.DetectReplacement(s.node.Directories.FS, r.file.path)
-	err = errors.Join(repairErr, err)
-	r.file.reportError(err)
-	if isReplaced && s.isOpen(r) {
-		// The open file is still a source for the seal, and would be lost by a restart.
-		s.node.Logger.Error("log has been removed or replaced, so its volume is sealed", "path", r.file.path)
-		wasDamaged = true
-		r.isSealRequested.Store(true)
-		s.node.MarkChanged(id)
+	// runCheck returns when the directory fails, even if check hangs.
+	runCheck := func(check func() (bool, error)) error {
+		var wasDamaged atomic.Bool
+		err := r.file.directory.RunLongOperation(func() error {
+			isDamaged, err := check()
+			wasDamaged.Store(isDamaged)
+			return err
+		})
+		if wasDamaged.Load() {
+			corruptFileCount = 1
+		}
+		return err
 	}
+	headerErr := runCheck(func() (bool, error) {
+		r.log.DropCache()
+		return s.verifyHeader(r)
+	})
 	entries := r.log.ListNeedles()
 	for _, entry := range entries {
 		counter.TotalBytes.Add(int64(entry.RecordSize))
@@ -45,16 +54,39 @@ func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID, counter *prog
 	for _, entry := range entries {
 		finishStep, err := s.node.Pacer.StartStep(ctx, ioscheduler.Scrub)
 		if err != nil {
-			return 0, err
+			return corruptFileCount, err
 		}
-		wasDamaged = s.verifyNeedle(ctx, r, entry.ID) || wasDamaged
-		finishStep()
+		err = runCheck(func() (bool, error) { return s.verifyNeedle(ctx, r, entry.ID), nil })
+		if finishStep(); err != nil {
+			return corruptFileCount, err
+		}
 		counter.DoneBytes.Add(int64(entry.RecordSize))
 	}
-	if wasDamaged {
-		corruptFileCount = 1
+	return corruptFileCount, headerErr
+}
+
+// verifyHeader checks that the next start would find the open file, with an intact header.
+func (s *Store) verifyHeader(r *replica) (wasDamaged bool, err error) {
+	if wasDamaged, err = r.log.RepairHeader(); err == nil {
+		var isReplaced bool
+		if isReplaced, err = r.log.DetectReplacement(r.file.directory.GetWatchedFS(), r.file.path); isReplaced && s.isOpen(r) {
+			// The open file is still a source for the seal, and would be lost by a restart.
+			s.node.Logger.Error("log has been removed or replaced, so its volume is sealed", "path", r.file.path)
+			wasDamaged = true
+		}
 	}
-	return corruptFileCount, err
+	if r.file.reportError(err); wasDamaged {
+		s.reportDamage(r)
+	}
+	return wasDamaged, err
+}
+
+// reportDamage follows each attempt to repair r. It requests a seal if damage remains, or if the device has a bad block.
+func (s *Store) reportDamage(r *replica) {
+	if status := r.log.GetStatus(0); status.IsDamaged || status.HasUnreadableBlock {
+		r.isSealRequested.Store(true)
+	}
+	s.node.MarkChanged(r.volume)
 }
 
 // verifyNeedle shares one check between the concurrent calls for a needle.
@@ -65,6 +97,7 @@ func (s *Store) verifyNeedle(ctx context.Context, r *replica, id photoid.ID) (wa
 			return nil, nil
 		}
 		r.file.reportError(damage)
+		defer s.reportDamage(r)
 		if err := s.healNeedle(ctx, r, id); err != nil {
 			s.node.Logger.Error("cannot replace a damaged needle", "needle", id, "damage", damage, "error", err)
 		} else {
@@ -74,6 +107,26 @@ func (s *Store) verifyNeedle(ctx context.Context, r *replica, id photoid.ID) (wa
 		return nil, damage
 	})
 	return damage != nil
+}
+
+// checkReadable reads a part of the record of id before it is sent. An error of sendfile can only close the connection,
+// so a seal or a catch-up would take a bad block for a network failure, and retry it forever.
+func (s *Store) checkReadable(ctx context.Context, id photoid.ID, section vfs.Section) error {
+	for part, endOffset := section, section.Offset+section.Length; part.Offset < endOffset; part.Offset += part.Length {
+		part.Length = min(endOffset-part.Offset, vfs.MaxLoadSize)
+		contents, err := part.LoadAndRead(ctx)
+		if r := s.getReplica(id.Volume); r != nil && needlelog.IsDamage(err) {
+			r.log.RecordCheck(id, part, err)
+			r.file.reportError(err)
+			s.reportDamage(r)
+			return errcode.Corrupt.Errorf("read needle %s: %v", id.Redacted(), err)
+		} else if err != nil {
+			return err
+		}
+		contents.Release()
+		part.Class = ioscheduler.Required // Only the first part may be refused.
+	}
+	return nil
 }
 
 // healNeedle appends a peer's copy. A frozen log allows that, because its set of needles stays the same.

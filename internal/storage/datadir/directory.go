@@ -35,7 +35,8 @@ type Directory struct {
 	// Scheduler is set if the directory was ever in service.
 	Scheduler *ioscheduler.Scheduler
 
-	set  *Set
+	set *Set
+	// lock is guarded by the mutex of set.
 	lock io.Closer
 	// failure is set once: a failed directory stays out of service until the next start.
 	failure atomic.Pointer[error]
@@ -54,6 +55,10 @@ type Directory struct {
 	usage atomic.Pointer[vfs.Usage]
 	// reserveMutex serializes the changes of the size of the reserve.
 	reserveMutex sync.Mutex
+	// initialStates holds the state files during Open.
+	initialStates map[StateFile]stateCopy
+	// stateMutex serializes the writes of the state files other than expectedFile.
+	stateMutex sync.Mutex
 	// expectedMutex serializes the writes of expectedFile, of which the directory durably holds expectedVersion.
 	expectedMutex   sync.Mutex
 	expectedVersion atomic.Uint64
@@ -116,7 +121,7 @@ func IsResourceError(err error) bool {
 func (d *Directory) probe() error {
 	d.probeMutex.Lock()
 	defer d.probeMutex.Unlock()
-	if err := d.checkPresence(); err != nil {
+	if err := d.verifyStateFiles(new(atomic.Int64)); err != nil {
 		return err
 	}
 	for _, subdirectory := range subdirectories {
@@ -196,13 +201,17 @@ func (d *Directory) prepareSubdirectories() error {
 	return d.set.FS.SyncDirectory(d.Path)
 }
 
-func (d *Directory) open() (err error) {
+func (d *Directory) open() error {
 	if err := d.set.FS.CreateDirectory(d.Path); err != nil {
 		return err
 	}
 	d.Scheduler = d.set.FS.GetScheduler(d.Path)
-	if d.lock, err = d.set.FS.LockDirectory(d.Path); err != nil {
+	lock, err := d.set.FS.LockDirectory(d.Path)
+	if err != nil {
 		return err
 	}
+	d.set.mutex.Lock()
+	d.lock = lock
+	d.set.mutex.Unlock()
 	return errors.Join(d.prepareSubdirectories(), d.updateUsage())
 }

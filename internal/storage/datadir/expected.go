@@ -4,14 +4,12 @@ import (
 	"errors"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
-	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 // expectedFile lists what the server has stored in any directory. Each directory has a copy, so the
@@ -61,38 +59,60 @@ type expectationStore struct {
 	// mutex is never held during I/O.
 	mutex  sync.Mutex
 	merged expectations
-	// version counts the changes of merged. A directory is current if its expectedVersion is equal.
+	// version counts the changes of merged from 1. A directory is current if its expectedVersion is equal.
 	version uint64
+}
+
+// addEntries returns the version that includes added.
+func (s *expectationStore) addEntries(added expectations) (version uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.merged.merge(added) {
+		s.version++
+	}
+	return s.version
+}
+
+// compareCopy returns the latest version, and whether stored holds all of it.
+func (s *expectationStore) compareCopy(stored stateCopy) (version uint64, isCurrent bool) {
+	var fields expectations
+	err := stored.decodeFields(&fields)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.version, (err == nil || errors.Is(err, os.ErrNotExist)) && !fields.merge(s.merged)
 }
 
 // loadExpectations merges the copies, and replaces those that lack an entry or are damaged.
 func (s *Set) loadExpectations() error {
-	copies := map[*Directory]*expectations{}
 	for _, directory := range s.directories {
 		// A directory that is out of service may be the only one to know that the files of another are outdated.
-		var owner identity
-		if directory.IsFailed() && (identityFile.read(s.FS, directory.Path, &owner) != nil || owner.Server != s.ServerID()) {
+		if owner, err := decodeIdentity(directory.getInitialState); directory.IsFailed() && (err != nil || owner.Server != s.ServerID()) {
 			continue
 		}
 		var stored expectations
-		switch err := expectedFile.read(s.FS, directory.Path, &stored); {
-		case errors.Is(err, fileheader.ErrUnsupportedVersion), IsResourceError(err):
-			return err
-		case err == nil, errors.Is(err, os.ErrNotExist):
-			copies[directory] = &stored
-			s.expected.merged.merge(stored)
-		default:
+		if err := directory.getInitialState(expectedFile).decodeFields(&stored); err == nil {
+			s.expected.addEntries(stored)
+		} else if !errors.Is(err, os.ErrNotExist) {
 			s.logger.Warn("cannot read the list of expected files", "path", directory.Path, "error", err)
 		}
 	}
-	s.expected.version = 1
-	for directory, stored := range copies {
-		if !stored.merge(s.expected.merged) {
-			directory.expectedVersion.Store(s.expected.version)
+	for _, directory := range s.List() {
+		if version, isCurrent := s.expected.compareCopy(directory.getInitialState(expectedFile)); isCurrent {
+			directory.expectedVersion.Store(version)
 		}
 	}
-	s.writeExpectations(s.expected.version)
+	s.RecordFiles(Journals, nil)
 	return nil
+}
+
+// restoreExpectations replaces stored, the copy of d, unless it is current.
+func (d *Directory) restoreExpectations(stored stateCopy) error {
+	version, isCurrent := d.set.expected.compareCopy(stored)
+	if isCurrent {
+		return nil
+	}
+	d.expectedVersion.Store(0)
+	return d.writeExpectations(version)
 }
 
 // ListExpectedFiles returns the files that RecordFiles has been given for subdirectory, also before a restart.
@@ -106,13 +126,7 @@ func (s *Set) ListExpectedFiles(subdirectory Subdirectory) Revisions {
 // RecordFiles adds files of subdirectory, which must be durable, to the list in every directory. It does no
 // I/O if the lists are current. It waits at most StallTimeout, and a later call or probe repeats a failed write.
 func (s *Set) RecordFiles(subdirectory Subdirectory, revisions Revisions) {
-	s.expected.mutex.Lock()
-	if s.expected.merged.mergeFiles(subdirectory, revisions) {
-		s.expected.version++
-	}
-	version := s.expected.version
-	s.expected.mutex.Unlock()
-	s.writeExpectations(version)
+	s.writeExpectations(s.expected.addEntries(expectations{Files: map[Subdirectory]Revisions{subdirectory: revisions}}))
 }
 
 func (s *Set) writeExpectations(version uint64) {
@@ -167,7 +181,7 @@ func (d *Directory) writeExpectations(minVersion uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := vfs.ReplaceFile(d.set.FS, filepath.Join(d.Path, expectedFile.Name), contents); err != nil {
+	if err := d.replaceStateFile(expectedFile, contents); err != nil {
 		return err
 	}
 	d.expectedVersion.Store(version)

@@ -10,12 +10,17 @@ import (
 	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 var identityFile = StateFile{Name: "identity", Format: fileheader.Format{Magic: "BELLIDNT", Version: 1}}
+
+// identityBackupFile stands in for a damaged identityFile, without which every file of the directory would be lost.
+var identityBackupFile = StateFile{Name: "identity-backup", Format: identityFile.Format}
+
+// identityFiles is in the order of writing, so the backup is never the older one.
+var identityFiles = []StateFile{identityBackupFile, identityFile}
 
 type identity struct {
 	Server  clustermap.ServerID  `cbor:"1,keyasint"`
@@ -26,9 +31,20 @@ type identity struct {
 
 // ReadServerID returns the ID stored in a data directory, which a running server may own.
 func ReadServerID(path string) (clustermap.ServerID, error) {
-	var stored identity
-	err := identityFile.read(vfs.OS, path, &stored)
+	stored, err := decodeIdentity(func(file StateFile) stateCopy { return file.readCopy(vfs.OS, path) })
 	return stored.Server, err
+}
+
+// decodeIdentity returns the identity of the directory whose files getCopy returns.
+func decodeIdentity(getCopy func(StateFile) stateCopy) (decoded identity, err error) {
+	stored := getCopy(identityFile)
+	if stored.isDamaged() {
+		if backup := getCopy(identityBackupFile); backup.err == nil {
+			stored = backup
+		}
+	}
+	err = stored.decodeFields(&decoded)
+	return decoded, err
 }
 
 // ServerID returns the ID of the server that the directories belong to.
@@ -81,7 +97,7 @@ func (s *Set) updateIdentity(update func(next *identity)) error {
 	if next == *s.identity.Load() {
 		return nil
 	}
-	if err := s.WriteState(identityFile, next); err != nil {
+	if err := s.writeState(identityFiles, next, (*Directory).checkPresence); err != nil {
 		return err
 	}
 	s.identity.Store(&next)
@@ -90,9 +106,10 @@ func (s *Set) updateIdentity(update func(next *identity)) error {
 
 // checkPresence detects a directory that was emptied, unmounted or replaced while its files are still open.
 func (d *Directory) checkPresence() error {
-	var stored identity
-	switch err := identityFile.read(d.set.FS, d.Path, &stored); {
-	case errors.Is(err, errcode.Corrupt):
+	stored, err := decodeIdentity(func(file StateFile) stateCopy { return file.readCopy(d.set.FS, d.Path) })
+	switch {
+	case stateCopy{err: err}.isDamaged():
+		d.startProbe() // It rewrites both files, or takes the directory out of service.
 		return nil
 	case err == nil && stored.Server != d.set.ServerID():
 		return fmt.Errorf("data directory %s now belongs to server %s, expected %s", d.Path, stored.Server, d.set.ServerID())
@@ -127,10 +144,8 @@ func (s *Set) loadIdentity() error {
 	var copies []identity
 	ownedPaths := map[clustermap.ServerID][]string{}
 	for _, directory := range s.List() {
-		var stored identity
-		switch err := identityFile.read(s.FS, directory.Path, &stored); {
-		case errors.Is(err, fileheader.ErrUnsupportedVersion), IsResourceError(err):
-			return err
+		stored, err := decodeIdentity(directory.getInitialState)
+		switch {
 		case err != nil && !errors.Is(err, os.ErrNotExist):
 			directory.MarkFailed(err)
 			continue
@@ -159,7 +174,7 @@ func (s *Set) loadIdentity() error {
 	merged.Server = cmp.Or(merged.Server, clustermap.NewRandomID[clustermap.ServerID]())
 	s.identity.Store(&merged)
 	if !slices.ContainsFunc(copies, func(stored identity) bool { return stored != merged }) {
-		return nil
+		return s.setState(identityFiles, merged)
 	}
-	return s.writeState(identityFile, merged, func(*Directory) error { return nil })
+	return s.writeState(identityFiles, merged, func(*Directory) error { return nil })
 }

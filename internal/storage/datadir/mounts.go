@@ -14,11 +14,13 @@ const overrideFileName = "allow-unmounted"
 func (s *Set) readMountPoints() (map[*Directory][]string, error) {
 	mountPoints := map[*Directory][]string{}
 	for _, directory := range s.directories {
-		var stored expectations
-		if err := expectedFile.read(s.FS, directory.Path, &stored); IsResourceError(err) {
+		if err := directory.loadStateFiles(); err != nil {
 			return nil, err
 		}
-		mountPoints[directory] = stored.MountPoints
+		var stored expectations
+		if directory.getInitialState(expectedFile).decodeFields(&stored) == nil {
+			mountPoints[directory] = stored.MountPoints
+		}
 	}
 	return mountPoints, nil
 }
@@ -46,7 +48,7 @@ func (d *Directory) checkMount(storedMountPoints map[*Directory][]string) error 
 	if current == "/" {
 		return nil
 	}
-	d.set.expected.merged.merge(expectations{MountPoints: []string{current}})
+	d.set.expected.addEntries(expectations{MountPoints: []string{current}})
 	if err := d.set.FS.RecordMountPoint(current); err != nil {
 		d.set.logger.Warn("cannot record a mount point on the host: list it in /etc/fstab", "mount_point", current, "error", err)
 	}

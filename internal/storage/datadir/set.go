@@ -31,6 +31,8 @@ type Set struct {
 	// probes also holds the writes of expectedFile.
 	probes   sync.WaitGroup
 	expected expectationStore
+	// states maps a StateFile other than expectedFile to its latest contents.
+	states sync.Map
 
 	// identityMutex serializes updates. identity changes only after its file is durable.
 	identityMutex sync.Mutex
@@ -49,7 +51,7 @@ func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 	if len(paths) == 0 || slices.Contains(paths, "") {
 		return nil, errors.New("a server needs at least one data directory, and no path may be empty")
 	}
-	set := &Set{FS: fs, logger: logger}
+	set := &Set{FS: fs, logger: logger, expected: expectationStore{version: 1}}
 	for _, path := range paths {
 		set.directories = append(set.directories, &Directory{Path: path, set: set, failed: make(chan struct{})})
 	}
@@ -58,6 +60,7 @@ func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 			return nil, errors.Join(err, set.Close())
 		}
 	}
+	set.selectStates()
 	return set, nil
 }
 
@@ -67,14 +70,20 @@ func (s *Set) openDirectories() error {
 		return err
 	}
 	for _, directory := range s.directories {
-		err := directory.checkMount(mountPoints)
-		if err == nil {
-			err = directory.open()
-		}
+		err := directory.RunOperation(func() error {
+			if err := directory.checkMount(mountPoints); err != nil {
+				return err
+			}
+			return directory.open()
+		})
 		if errors.Is(err, syscall.EWOULDBLOCK) || IsResourceError(err) {
 			return err
 		} else if err != nil {
 			directory.MarkFailed(err)
+		}
+		// The previous owner of the lock may have written since the first read.
+		if err := directory.loadStateFiles(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -106,6 +115,8 @@ func (s *Set) Close() error {
 	s.isClosed = true
 	s.mutex.Unlock()
 	s.probes.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	var err error
 	for _, directory := range s.directories {
 		if directory.lock != nil {
@@ -125,7 +136,11 @@ func (s *Set) List() []*Directory {
 // unlisted ones.
 func (s *Set) WalkFiles(subdirectory Subdirectory, visit func(directory *Directory, name string)) error {
 	for _, directory := range s.List() {
-		names, err := directory.ListFiles(subdirectory)
+		var names []string // It is read only if the operation has returned.
+		err := directory.RunOperation(func() (err error) {
+			names, err = directory.ListFiles(subdirectory)
+			return err
+		})
 		if err != nil {
 			if directory.runProbe(); directory.IsFailed() && len(s.List()) > 0 {
 				continue

@@ -57,6 +57,7 @@ func TestDamagedIdentityIsNotReplaced(t *testing.T) {
 	fs := memfs.New()
 	require.NoError(t, openSet(t, fs, "/a").Close())
 	require.NoError(t, vfs.ReplaceFile(fs, "/a/identity", []byte("damaged")))
+	require.NoError(t, vfs.ReplaceFile(fs, "/a/identity-backup", []byte("damaged")))
 	_, err := Open(fs, []string{"/a"}, logger)
 	require.ErrorIs(t, err, errcode.Corrupt)
 }

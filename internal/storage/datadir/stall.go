@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 const (
@@ -62,14 +63,25 @@ func startGoroutine(operation func()) <-chan struct{} {
 
 // startOperation is startGoroutine with a watchdog.
 func (d *Directory) startOperation(operation func()) <-chan struct{} {
-	done := make(chan struct{})
-	watchdog := time.AfterFunc(StallTimeout, func() { d.watchStalledOperation(done) })
-	go func() {
-		defer close(done)
-		defer watchdog.Stop()
+	stopWatchdog := d.startWatchdog()
+	return startGoroutine(func() {
+		defer stopWatchdog()
 		operation()
-	}()
-	return done
+	})
+}
+
+// GetWatchedFS returns the file system for the work of RunLongOperation. A single call that hangs takes d out of service.
+func (d *Directory) GetWatchedFS() vfs.FS {
+	return vfs.WatchedFS{FS: d.set.FS, StartWatchdog: d.startWatchdog}
+}
+
+func (d *Directory) startWatchdog() (stop func()) {
+	done := make(chan struct{})
+	timer := time.AfterFunc(StallTimeout, func() { d.watchStalledOperation(done) })
+	return func() {
+		timer.Stop()
+		close(done)
+	}
 }
 
 // watchStalledOperation adds up short waits, so that a pause of the process does not count as a hang.

@@ -19,38 +19,123 @@ type StateFile struct {
 	Format fileheader.Format
 }
 
-func (f StateFile) read(fs vfs.FS, directoryPath string, fields any) error {
-	path := filepath.Join(directoryPath, f.Name)
-	contents, err := vfs.ReadFile(fs, path)
-	if err != nil {
-		return err
+// The state files whose fields other packages define. See docs/formats/README.md.
+var (
+	PeersFile   = StateFile{Name: "peers", Format: fileheader.Format{Magic: "BELLPEER", Version: 1}}
+	SalvageFile = StateFile{Name: "salvage", Format: fileheader.Format{Magic: "BELLSALV", Version: 1}}
+)
+
+var stateFiles = []StateFile{identityBackupFile, identityFile, expectedFile, PeersFile, SalvageFile}
+
+// stateCopy is the result of reading one copy of a state file. It is intact if err is nil.
+type stateCopy struct {
+	file     StateFile
+	contents []byte
+	err      error
+}
+
+func (f StateFile) readCopy(fs vfs.FS, directoryPath string) stateCopy {
+	path, stored := filepath.Join(directoryPath, f.Name), stateCopy{file: f}
+	stored.contents, stored.err = vfs.ReadFile(fs, path)
+	if err := stored.decodeFields(&struct{}{}); err != nil {
+		stored.err = fmt.Errorf("read %s: %w", path, err)
 	}
-	if _, err := f.Format.Decode(bytes.NewReader(contents), fields); err != nil {
-		return fmt.Errorf("read %s: %w", path, err)
+	return stored
+}
+
+func (c stateCopy) decodeFields(fields any) error {
+	if c.err != nil {
+		return c.err
+	}
+	_, err := c.file.Format.Decode(bytes.NewReader(c.contents), fields)
+	return err
+}
+
+func (c stateCopy) isDamaged() bool {
+	return errors.Is(c.err, errcode.Corrupt) || vfs.IsMediumError(c.err)
+}
+
+// getFatalError returns the error of a copy that may be intact, and so must be neither ignored nor replaced.
+func (c stateCopy) getFatalError() error {
+	if errors.Is(c.err, fileheader.ErrUnsupportedVersion) || IsResourceError(c.err) {
+		return c.err
 	}
 	return nil
 }
 
-// ReadState decodes the first intact copy of file into fields.
-func (s *Set) ReadState(file StateFile, fields any) error {
-	err := os.ErrNotExist
-	for _, directory := range s.List() {
-		if err = file.read(s.FS, directory.Path, fields); err == nil {
-			break
+// loadStateFiles sets initialStates, unless the directory hangs. Its error fails the start.
+func (d *Directory) loadStateFiles() error {
+	copies := map[StateFile]stateCopy{} // It is read only if the operation has returned.
+	if d.RunOperation(func() error {
+		for _, file := range stateFiles {
+			copies[file] = file.readCopy(d.set.FS, d.Path)
+		}
+		return nil
+	}) == nil {
+		d.initialStates = copies
+	}
+	for _, stored := range d.initialStates {
+		if err := stored.getFatalError(); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+func (d *Directory) getInitialState(file StateFile) stateCopy {
+	if stored, found := d.initialStates[file]; found {
+		return stored
+	}
+	return stateCopy{err: *d.failure.Load()}
+}
+
+// selectStates takes the first intact copy of each file of another package.
+func (s *Set) selectStates() {
+	for _, directory := range s.directories {
+		for _, file := range []StateFile{PeersFile, SalvageFile} {
+			if stored := directory.getInitialState(file); stored.err == nil && !directory.IsFailed() {
+				s.states.LoadOrStore(file, stored.contents)
+			} else if stored.isDamaged() {
+				s.logger.Warn("ignoring a damaged copy of a state file", "error", stored.err)
+			}
+		}
+		directory.initialStates = nil
+	}
+}
+
+// getState returns what every directory should hold.
+func (s *Set) getState(file StateFile) stateCopy {
+	if contents, found := s.states.Load(file); found {
+		return stateCopy{file: file, contents: contents.([]byte)}
+	}
+	return stateCopy{err: os.ErrNotExist}
+}
+
+// ReadState decodes file into fields. The error is os.ErrNotExist if no directory has an intact copy.
+func (s *Set) ReadState(file StateFile, fields any) error {
+	return s.getState(file).decodeFields(fields)
 }
 
 // WriteState durably replaces file in every directory that is still present, and succeeds if at least
 // one has the new copy. Calls for one file must not overlap.
 func (s *Set) WriteState(file StateFile, fields any) error {
-	return s.writeState(file, fields, (*Directory).checkPresence)
+	return s.writeState([]StateFile{file}, fields, (*Directory).checkPresence)
 }
 
-func (s *Set) writeState(file StateFile, fields any, checkDirectory func(*Directory) error) error {
-	contents, err := file.Format.Encode(fields)
-	if err != nil {
+func (s *Set) setState(files []StateFile, fields any) error {
+	for _, file := range files {
+		contents, err := file.Format.Encode(fields)
+		if err != nil {
+			return err
+		}
+		s.states.Store(file, contents)
+	}
+	return nil
+}
+
+// writeState stores fields in each of files, in order.
+func (s *Set) writeState(files []StateFile, fields any, checkDirectory func(*Directory) error) error {
+	if err := s.setState(files, fields); err != nil {
 		return err
 	}
 	directories := s.List()
@@ -60,10 +145,15 @@ func (s *Set) writeState(file StateFile, fields any, checkDirectory func(*Direct
 	var failures []error
 	for _, directory := range directories {
 		err := directory.RunEssentialWrite(func() error {
-			if err := checkDirectory(directory); err != nil {
-				return err
+			directory.stateMutex.Lock()
+			defer directory.stateMutex.Unlock()
+			err := checkDirectory(directory)
+			for _, file := range files {
+				if err == nil {
+					err = directory.replaceStateFile(file, s.getState(file).contents)
+				}
 			}
-			return vfs.ReplaceFile(s.FS, filepath.Join(directory.Path, file.Name), contents)
+			return err
 		})
 		if err != nil {
 			directory.ReportError(err)
@@ -74,4 +164,12 @@ func (s *Set) writeState(file StateFile, fields any, checkDirectory func(*Direct
 		return errors.Join(failures...)
 	}
 	return nil
+}
+
+// replaceStateFile keeps a file of an unknown version.
+func (d *Directory) replaceStateFile(file StateFile, contents []byte) error {
+	if err := file.readCopy(d.set.FS, d.Path).getFatalError(); err != nil {
+		return err
+	}
+	return vfs.ReplaceFile(d.set.FS, filepath.Join(d.Path, file.Name), contents)
 }

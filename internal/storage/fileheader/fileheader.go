@@ -27,6 +27,15 @@ const (
 // corrupt, and must not be repaired or overwritten.
 var ErrUnsupportedVersion = errors.New("unsupported format version")
 
+// fieldsDecoder accepts all that Encode writes: any number of elements that fits, and strings of any bytes.
+var fieldsDecoder = func() cbor.DecMode {
+	mode, err := cbor.DecOptions{MaxArrayElements: maxFieldsSize, MaxMapPairs: maxFieldsSize, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	if err != nil {
+		panic(err)
+	}
+	return mode
+}()
+
 // Format names one file format.
 type Format struct {
 	// Magic has exactly 8 bytes.
@@ -71,7 +80,7 @@ func (f Format) Decode(file io.ReaderAt, fields any) (size int64, err error) {
 	if version := binary.BigEndian.Uint32(header[versionOffset:]); version != f.Version {
 		return 0, fmt.Errorf("%w: %s file has version %d, expected %d", ErrUnsupportedVersion, f.Magic, version, f.Version)
 	}
-	if err := cbor.Unmarshal(header[fieldsOffset:checksumOffset], fields); err != nil {
+	if err := fieldsDecoder.Unmarshal(header[fieldsOffset:checksumOffset], fields); err != nil {
 		return 0, errcode.Corrupt.Errorf("%s header has invalid fields: %v", f.Magic, err)
 	}
 	return int64(len(header)), nil

@@ -6,14 +6,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"os"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 const (
@@ -71,7 +69,7 @@ func parseCheckpoint(area []byte, logSalt salt) (parsed checkpoint, isValid bool
 }
 
 // readFirstBlock pads a short file with zeros.
-func readFirstBlock(file vfs.File) ([]byte, error) {
+func readFirstBlock(file io.ReaderAt) ([]byte, error) {
 	block := make([]byte, firstFrameOffset)
 	if _, err := file.ReadAt(block, 0); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -131,45 +129,4 @@ func (l *Log) scheduleCheckpointSync() {
 // MarkComplete durably records that the log holds every acknowledged upload, whatever it has lost before.
 func (l *Log) MarkComplete(revision uint64) error {
 	return l.updateCheckpoint(func(current *checkpoint) { current.LostDigest, current.Revision = 0, revision })
-}
-
-// RepairHeader rewrites a damaged or outdated file header and checkpoint from memory.
-func (l *Log) RepairHeader() (wasDamaged bool, err error) {
-	if l.file == nil {
-		return false, nil
-	}
-	return l.restoreHeaderArea(l.file, 0)
-}
-
-// DetectReplacement reports whether path names no file, or another one than the open file. It follows
-// RepairHeader. Another file gets the current checkpoint, by which the next Open finds the frames that it lacks.
-func (l *Log) DetectReplacement(fs vfs.FS, path string) (isReplaced bool, err error) {
-	if l.file == nil {
-		return false, nil
-	}
-	file, err := fs.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return true, nil
-	}
-	if err != nil {
-		return false, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	// The file keeps its own header, whose salt it may need.
-	if isReplaced, err = l.restoreHeaderArea(file, checkpointOffset); isReplaced && err == nil {
-		err = file.Sync()
-	}
-	return isReplaced, err
-}
-
-// restoreHeaderArea makes file match headerArea from offset on.
-func (l *Log) restoreHeaderArea(file vfs.File, offset int64) (hasDiffered bool, err error) {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	block, err := readFirstBlock(file)
-	if err != nil || bytes.Equal(block[offset:headerAreaSize], l.headerArea[offset:]) {
-		return false, err
-	}
-	_, err = file.WriteAt(l.headerArea[offset:], offset)
-	return true, err
 }

@@ -19,9 +19,10 @@ const MaxNeedleCount = 1_000_000
 
 // Log is the needle log of one volume. It is safe for concurrent use.
 type Log struct {
-	file     vfs.File
-	identity Identity
-	salt     salt
+	// file and watchedFile are one open file. After Open, only verification keeps the watchdog of a vfs.WatchedFS.
+	file, watchedFile vfs.File
+	identity          Identity
+	salt              salt
 
 	// writeMutex keeps the writes in offset order. They overlap a sync but not each other. It guards
 	// direct, preallocatedSize and headerArea, and is locked before mutex.
@@ -53,6 +54,11 @@ type Log struct {
 	// failure is the first write or sync error. It ends all appends, because the kernel may have
 	// discarded pages that a later sync would report as durable.
 	failure error
+	// damagedNeedles holds the needles whose indexed frame has failed its latest check.
+	damagedNeedles map[indexKey]bool
+	// isHeaderDamaged is set while the file header could not be repaired, and isReplaced once the path has named another file.
+	isHeaderDamaged, isReplaced bool
+	hasUnreadableBlock          bool
 }
 
 // indexKey is a photo ID without its volume.
@@ -88,6 +94,10 @@ type Status struct {
 	IsFull bool
 	// HasLostFrames is set if frames that were synced are unreadable, and their needles have not been stored again.
 	HasLostFrames bool
+	// IsDamaged is set if the log lists a needle that it could not serve, now or after a restart.
+	IsDamaged bool
+	// HasUnreadableBlock is set once the device has failed a read, even if the log has another copy of the contents.
+	HasUnreadableBlock bool
 	// Revision is the argument of the last MarkComplete, or zero.
 	Revision uint64
 	// Failure is the error that ended appends, or nil.
@@ -95,7 +105,10 @@ type Status struct {
 }
 
 func newLog(file vfs.File, identity Identity) *Log {
-	log := &Log{file: file, direct: directWriter{file: file}, identity: identity, index: map[indexKey]indexValue{}}
+	log := &Log{
+		file: file, watchedFile: file, identity: identity,
+		index: map[indexKey]indexValue{}, damagedNeedles: map[indexKey]bool{},
+	}
 	log.syncEnded.L = &log.mutex
 	return log
 }
@@ -169,6 +182,7 @@ func (l *Log) GetStatus(sizeLimit int64) Status {
 	return Status{
 		FileBytes: l.size, NeedleCount: len(l.index), IsFull: l.isFull(sizeLimit),
 		HasLostFrames: l.checkpoint.LostDigest != 0, Revision: l.checkpoint.Revision, Failure: l.failure,
+		IsDamaged: len(l.damagedNeedles) > 0 || l.isHeaderDamaged || l.isReplaced, HasUnreadableBlock: l.hasUnreadableBlock,
 	}
 }
 
@@ -193,6 +207,7 @@ func (l *Log) indexFrame(frame *frameHeader) (addedHash uint64) {
 		addedHash = computeIDHash(frame.needle.ID)
 	}
 	l.index[key] = indexValue{frame.offset + framePrefixSize, uint32(frame.needle.RecordSize())}
+	delete(l.damagedNeedles, key)
 	if frame.endOffset() > l.checkpoint.SyncedSize {
 		l.checkpoint.Digest += addedHash
 		if l.checkpoint.LostDigest != 0 {

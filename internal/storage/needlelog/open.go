@@ -2,6 +2,7 @@ package needlelog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +24,7 @@ const (
 
 // Open recovers the log at path. It reads every frame header, but only the content that a crash may
 // have torn. If the file cannot be written, the log serves reads and reports a Failure.
+// An unreadable block costs only the frames that have bytes in it.
 func Open(fs vfs.FS, path string, identity Identity) (*Log, error) {
 	file, err := fs.Open(path)
 	if err != nil {
@@ -32,12 +34,15 @@ func Open(fs vfs.FS, path string, identity Identity) (*Log, error) {
 	if err := log.loadFile(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open log %s: %w", path, err), file.Close())
 	}
+	log.file = vfs.GetUnwatchedFile(file)
+	log.direct.file = log.file
 	return log, nil
 }
 
 func (l *Log) loadFile() error {
-	if err := l.loadHeaderArea(); err != nil {
-		return err
+	reader := &vfs.TolerantReader{File: l.file}
+	if err := l.loadHeaderArea(reader); err != nil {
+		return errors.Join(reader.Err, err)
 	}
 	fileSize, err := l.file.Size()
 	if err != nil {
@@ -45,12 +50,13 @@ func (l *Log) loadFile() error {
 	}
 	l.size = max(fileSize, firstFrameOffset)
 	l.prefetchHeaders()
-	found, err := l.indexSyncedFrames()
+	found, err := l.indexSyncedFrames(reader)
 	if err != nil {
 		return err
 	}
+	l.recordUnreadableBlocks(reader)
 	for index := range found.tail {
-		if err := l.recoverFrame(&found.tail[index]); err != nil {
+		if err := l.recoverFrame(reader, &found.tail[index]); err != nil {
 			return err
 		}
 	}
@@ -67,6 +73,16 @@ func (l *Log) loadFile() error {
 	return nil
 }
 
+// recordUnreadableBlocks ends all writes if the checkpoint does not account for an unreadable block. The file then stays
+// as it is, for a later Open that can read the block.
+func (l *Log) recordUnreadableBlocks(reader *vfs.TolerantReader) {
+	l.hasUnreadableBlock = reader.Err != nil
+	if min(reader.UnreadableEndOffset, l.size) > l.checkpoint.SyncedSize {
+		l.failure = cmp.Or(l.failure, reader.Err)
+		l.checkpoint.LostDigest += unknownDigest
+	}
+}
+
 // syncTail writes the bytes from offset on again, and syncs them. After a failed sync, the page cache can hold
 // frames and erasures in clean pages that never reached the disk.
 func (l *Log) syncTail(offset int64) error {
@@ -78,12 +94,12 @@ func (l *Log) syncTail(offset int64) error {
 	return l.file.Sync()
 }
 
-func (l *Log) loadHeaderArea() error {
-	block, err := readFirstBlock(l.file)
+func (l *Log) loadHeaderArea(reader io.ReaderAt) error {
+	block, err := readFirstBlock(reader)
 	if err != nil {
 		return err
 	}
-	header, err := l.parseHeader(block)
+	header, err := l.parseHeader(reader, block)
 	if err != nil {
 		return err
 	}
@@ -100,10 +116,10 @@ func (l *Log) loadHeaderArea() error {
 	return nil
 }
 
-func (l *Log) parseHeader(block []byte) (header logHeader, err error) {
+func (l *Log) parseHeader(reader io.ReaderAt, block []byte) (header logHeader, err error) {
 	_, err = logFormat.Decode(bytes.NewReader(block), &header)
 	if errors.Is(err, errcode.Corrupt) {
-		frame, isValid, readErr := l.readFrameHeader(firstFrameOffset)
+		frame, isValid, readErr := l.readFrameHeader(reader, firstFrameOffset)
 		if isValid {
 			return logHeader{Salt: frame.salt, HasCheckpoint: true}, nil
 		}
@@ -117,10 +133,10 @@ func (l *Log) parseHeader(block []byte) (header logHeader, err error) {
 	return header, err
 }
 
-func (l *Log) readFrameHeader(offset int64) (frame frameHeader, isValid bool, err error) {
+func (l *Log) readFrameHeader(reader io.ReaderAt, offset int64) (frame frameHeader, isValid bool, err error) {
 	encoded := buffer.Get(maxFrameHeaderSize)
 	defer encoded.Release()
-	count, err := l.file.ReadAt(encoded.Bytes, offset)
+	count, err := reader.ReadAt(encoded.Bytes, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return frameHeader{}, false, err
 	}
@@ -134,8 +150,9 @@ func (l *Log) prefetchHeaders() {
 	segmentSize := max(l.size/maxSegmentCount+1, minSegmentSize)
 	var walks sync.WaitGroup
 	for start := int64(firstFrameOffset); start < l.size && segmentSize < l.size; start += segmentSize {
+		reader := &vfs.TolerantReader{File: l.file}
 		// indexSyncedFrames reports a read error that matters.
-		walks.Go(func() { _ = l.walkFrames(start, min(start+segmentSize, l.size), func(frameHeader) {}) })
+		walks.Go(func() { _ = l.walkFrames(reader, start, min(start+segmentSize, l.size), func(frameHeader) {}) })
 	}
 	walks.Wait()
 }
@@ -151,13 +168,13 @@ type scanResult struct {
 }
 
 // indexSyncedFrames indexes the frames that the checkpoint or a later frame proves to be synced.
-func (l *Log) indexSyncedFrames() (scanResult, error) {
+func (l *Log) indexSyncedFrames(reader io.ReaderAt) (scanResult, error) {
 	found := scanResult{syncedOffset: firstFrameOffset, missingDigest: l.checkpoint.Digest}
 	if l.checkpoint.SyncedSize <= l.size {
 		found.syncedOffset = max(found.syncedOffset, l.checkpoint.SyncedSize)
 	}
 	found.endOffset = found.syncedOffset
-	err := l.walkFrames(firstFrameOffset, l.size, func(frame frameHeader) {
+	err := l.walkFrames(reader, firstFrameOffset, l.size, func(frame frameHeader) {
 		found.syncedOffset, found.endOffset = max(found.syncedOffset, frame.syncedOffset), max(found.endOffset, frame.endOffset())
 		if frame.endOffset() <= min(l.checkpoint.SyncedSize, l.size) {
 			l.countFrame(&frame)
@@ -174,16 +191,16 @@ func (l *Log) indexSyncedFrames() (scanResult, error) {
 }
 
 // walkFrames calls visit for each valid frame header from offset until endOffset, in order.
-func (l *Log) walkFrames(offset, endOffset int64, visit func(frameHeader)) error {
+func (l *Log) walkFrames(reader io.ReaderAt, offset, endOffset int64, visit func(frameHeader)) error {
 	for offset < endOffset {
-		frame, isValid, err := l.readFrameHeader(offset)
+		frame, isValid, err := l.readFrameHeader(reader, offset)
 		if err != nil {
 			return err
 		}
 		if isValid && frame.salt == l.salt {
 			visit(frame)
 			offset = frame.endOffset()
-		} else if offset, err = l.findSalt(offset+1, endOffset); err != nil {
+		} else if offset, err = l.findSalt(reader, offset+1, endOffset); err != nil {
 			return err
 		}
 	}
@@ -191,11 +208,11 @@ func (l *Log) walkFrames(offset, endOffset int64, visit func(frameHeader)) error
 }
 
 // findSalt returns the first position of the salt at or after offset. The result is at least endOffset if none precedes that.
-func (l *Log) findSalt(offset, endOffset int64) (int64, error) {
+func (l *Log) findSalt(reader io.ReaderAt, offset, endOffset int64) (int64, error) {
 	window := buffer.Get(searchWindowSize)
 	defer window.Release()
 	for ; offset < endOffset; offset += searchWindowSize - (saltSize - 1) {
-		count, err := l.file.ReadAt(window.Bytes, offset)
+		count, err := reader.ReadAt(window.Bytes, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err
 		}
@@ -208,13 +225,14 @@ func (l *Log) findSalt(offset, endOffset int64) (int64, error) {
 
 // recoverFrame settles a frame that may not have been synced, before a new frame declares it synced.
 // It indexes an intact frame, and erases a torn one.
-func (l *Log) recoverFrame(frame *frameHeader) error {
+func (l *Log) recoverFrame(reader *vfs.TolerantReader, frame *frameHeader) error {
 	if frame.endOffset() <= l.size {
-		contents, err := vfs.Section{File: l.file, Offset: frame.offset, Length: frame.size()}.Read()
-		if err != nil {
+		contents := buffer.Get(int(frame.size()))
+		defer contents.Release()
+		if _, err := reader.ReadAt(contents.Bytes, frame.offset); err != nil {
 			return err
 		}
-		defer contents.Release()
+		l.recordUnreadableBlocks(reader)
 		if _, _, err := needle.Verify(frame.needle.ID, contents.Bytes[framePrefixSize:]); err == nil {
 			l.countFrame(frame)
 			l.indexFrame(frame)

@@ -2,6 +2,8 @@ package needlelog
 
 import (
 	"cmp"
+	"errors"
+	"io"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -16,6 +18,33 @@ func (l *Log) VerifyNeedle(id photoid.ID) error {
 	if !found {
 		return nil
 	}
+	err := l.verifyFrame(id, record)
+	l.RecordCheck(id, record, err)
+	return err
+}
+
+// IsDamage reports whether the error of reading a frame is a property of the file.
+func IsDamage(err error) bool {
+	return errors.Is(err, errcode.Corrupt) || errors.Is(err, io.EOF) || vfs.IsMediumError(err)
+}
+
+// RecordCheck enters the result of reading section into the Status, if that is a part of the current record of id.
+func (l *Log) RecordCheck(id photoid.ID, section vfs.Section, result error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	key := newIndexKey(id)
+	if section.File != l.file || section.Offset < l.index[key].recordOffset {
+		return
+	}
+	l.hasUnreadableBlock = l.hasUnreadableBlock || vfs.IsMediumError(result)
+	if result == nil {
+		delete(l.damagedNeedles, key)
+	} else if IsDamage(result) {
+		l.damagedNeedles[key] = true
+	}
+}
+
+func (l *Log) verifyFrame(id photoid.ID, record vfs.Section) error {
 	contents, err := l.readFrame(record.Offset, record.Length)
 	if err != nil {
 		return err
@@ -31,7 +60,7 @@ func (l *Log) VerifyNeedle(id photoid.ID) error {
 // DropCache makes the next reads of the log use the device.
 func (l *Log) DropCache() {
 	if l.file != nil {
-		l.file.DropCache()
+		l.watchedFile.DropCache()
 	}
 }
 
@@ -69,5 +98,5 @@ func (l *Log) MergeLog(source *Log) (firstErr error) {
 }
 
 func (l *Log) readFrame(recordOffset, recordSize int64) (*buffer.Buffer, error) {
-	return vfs.Section{File: l.file, Offset: recordOffset - framePrefixSize, Length: framePrefixSize + recordSize}.Read()
+	return vfs.Section{File: l.watchedFile, Offset: recordOffset - framePrefixSize, Length: framePrefixSize + recordSize}.Read()
 }

@@ -38,12 +38,16 @@ type decodedCopy struct {
 
 // readCopy decodes one file. The bytes that cannot be read count as damage.
 func (f *journalFile) readCopy(source location) (decodedCopy, error) {
-	encoded, readErr := vfs.ReadFile(f.directories.FS, source.path)
+	encoded, readErr := source.readContents()
 	if datadir.IsResourceError(readErr) {
 		return decodedCopy{}, readErr
 	}
 	source.directory.ReportError(readErr)
 	contents, layout, err := f.decodeFile(encoded)
+	if readErr != nil {
+		// The synced size is only a lower bound, so the bytes after it may hold confirmed records too.
+		contents.Condition, layout = Damaged, fileLayout{}
+	}
 	return decodedCopy{contents, layout, encoded[layout.fileSize:], readErr}, err
 }
 
@@ -68,10 +72,10 @@ func (f *journalFile) syncCopy(source location) error {
 	})
 }
 
-func (f *journalFile) hasState(expected State) bool {
+func (f *journalFile) verifyState(expected State) error {
 	// The check may outlive this call, so it uses a copy of f.
 	file := *f
-	return f.directory.RunOperation(func() error { return file.checkState(expected) }) == nil
+	return f.directory.RunOperation(func() error { return file.checkState(expected) })
 }
 
 // checkState compares what the device holds with expected.

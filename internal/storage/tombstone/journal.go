@@ -1,6 +1,7 @@
 package tombstone
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
 )
 
 // Journal is the durable journal of one volume. It is safe for concurrent use.
@@ -119,8 +121,13 @@ func (j *Journal) finishWrite(update Update, err error) error {
 func (j *Journal) Verify() (wasCorrupt bool, err error) {
 	j.writeMutex.Lock()
 	defer j.writeMutex.Unlock()
-	if j.contents.Placement == nil || j.isDurable && j.file.hasState(j.contents.State) {
+	if j.contents.Placement == nil {
 		return false, nil
+	}
+	if j.isDurable {
+		if err := j.file.verifyState(j.contents.State); err == nil || errors.Is(err, fileheader.ErrUnsupportedVersion) {
+			return false, err
+		}
 	}
 	return true, j.restoreFile()
 }

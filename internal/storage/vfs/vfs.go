@@ -95,7 +95,8 @@ type Usage struct {
 	FileSystem string
 }
 
-// ReadFile returns the contents of the file at path.
+// ReadFile returns the contents of the file at path. If some blocks are unreadable, it returns their error together
+// with the contents, in which they are zeros.
 func ReadFile(fs FS, path string) (contents []byte, err error) {
 	file, err := fs.Open(path)
 	if err != nil {
@@ -107,8 +108,9 @@ func ReadFile(fs FS, path string) (contents []byte, err error) {
 		return nil, err
 	}
 	contents = make([]byte, size)
-	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), contents)
-	return contents, err
+	reader := &TolerantReader{File: file}
+	_, err = io.ReadFull(io.NewSectionReader(reader, 0, size), contents)
+	return contents, errors.Join(err, reader.Err)
 }
 
 // ReplaceFile durably replaces the file at path. A crash leaves the old or the new contents.

@@ -23,7 +23,9 @@ func (f *FS) CopyDirectory(source *FS, path string) {
 	copies := map[*inode]*inode{}
 	copyInode := func(original *inode) *inode {
 		if copies[original] == nil {
-			copies[original] = &inode{slices.Clone(original.contents), slices.Clone(original.syncedContents), slices.Clone(original.unsyncedChanges)}
+			copies[original] = &inode{
+				slices.Clone(original.contents), slices.Clone(original.syncedContents), slices.Clone(original.unsyncedChanges), slices.Clone(original.badBlockOffsets),
+			}
 		}
 		return copies[original]
 	}

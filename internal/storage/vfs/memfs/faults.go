@@ -87,7 +87,7 @@ func (f *FS) copyDurableState(isKept func() bool) *FS {
 		}
 		if source != nil {
 			contents := source.copyDurableContents(isKept)
-			crashed.files[path] = &inode{contents: contents, syncedContents: slices.Clone(contents)}
+			crashed.files[path] = &inode{contents: contents, syncedContents: slices.Clone(contents), badBlockOffsets: slices.Clone(source.badBlockOffsets)}
 		}
 	}
 	crashed.syncedFiles = maps.Clone(crashed.files)

@@ -15,6 +15,7 @@ type inode struct {
 	// Applying unsyncedChanges to syncedContents yields contents, unless a Sync has failed.
 	syncedContents  []byte
 	unsyncedChanges []change
+	badBlockOffsets []int64
 }
 
 // change writes data at offset, or truncates the file to offset.
@@ -61,6 +62,11 @@ func (f *file) ReadAt(destination []byte, offset int64) (count int, err error) {
 			return syscall.EINVAL
 		}
 		count = copy(destination, f.inode.contents[min(offset, int64(len(f.inode.contents))):])
+		if f.inode.hasBadBlock(offset, count) {
+			clear(destination)
+			count = 0
+			return syscall.EIO
+		}
 		return nil
 	})
 	if err == nil && count < len(destination) {
@@ -72,6 +78,9 @@ func (f *file) ReadAt(destination []byte, offset int64) (count int, err error) {
 // WriteAt writes the prefix of data that fits the capacity, as the operating system does.
 func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 	err = f.run(Write, func() error {
+		if f.inode.repairBlocks(offset, len(data)); f.inode.hasBadBlock(offset, len(data)) {
+			return syscall.EIO
+		}
 		maxSize := int64(len(f.inode.contents)) + f.fs.countFreeBytes()
 		count = int(max(min(int64(len(data)), maxSize-offset), 0))
 		if count > 0 {
