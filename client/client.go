@@ -130,7 +130,7 @@ func (c *Client) Get(ctx context.Context, id ID) (*Photo, error) {
 	if c.original.isClosed.Load() {
 		return nil, ErrClosed
 	}
-	photo, err := c.reader.Read(ctx, id.value, 0)
+	photo, err := c.reader.Read(ctx, id.value)
 	return photo, convertError(err)
 }
 
@@ -146,7 +146,7 @@ func (c *Client) GetMetadata(ctx context.Context, id ID) (Metadata, error) {
 	if c.original.isClosed.Load() {
 		return Metadata{}, ErrClosed
 	}
-	header, err := c.reader.ReadHeader(ctx, id.value, 0)
+	header, err := c.reader.ReadHeader(ctx, id.value)
 	return Metadata{Size: int(header.ContentSize), ContentType: header.ContentType}, convertError(err)
 }
 

@@ -33,10 +33,10 @@ const (
 type Store interface {
 	// Upload must not use content after it returns.
 	Upload(ctx context.Context, content []byte, contentType string) (photoid.ID, error)
-	// Read takes the caller's wall time in Unix nanoseconds, or zero.
-	Read(ctx context.Context, id photoid.ID, senderTime int64) (*router.Photo, error)
+	// Read returns a verified photo.
+	Read(ctx context.Context, id photoid.ID) (*router.Photo, error)
 	// ReadHeader is Read without the content.
-	ReadHeader(ctx context.Context, id photoid.ID, senderTime int64) (needle.Header, error)
+	ReadHeader(ctx context.Context, id photoid.ID) (needle.Header, error)
 	// DeleteBatch returns a result for each of ids.
 	DeleteBatch(ctx context.Context, ids []photoid.ID) []error
 	Locate(ctx context.Context, id photoid.ID) (*router.Placement, error)

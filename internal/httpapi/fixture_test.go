@@ -28,7 +28,6 @@ const testMaxPhotoSize = 2 << 20
 type memoryStore struct {
 	mutex            sync.Mutex
 	photos           map[photoid.ID]router.Photo
-	lastSenderTime   int64
 	contentReadCount atomic.Int64
 }
 
@@ -40,23 +39,22 @@ func (s *memoryStore) Upload(_ context.Context, content []byte, contentType stri
 	return id, nil
 }
 
-func (s *memoryStore) Read(_ context.Context, id photoid.ID, senderTime int64) (*router.Photo, error) {
+func (s *memoryStore) Read(_ context.Context, id photoid.ID) (*router.Photo, error) {
 	s.contentReadCount.Add(1)
-	return s.findPhoto(id, senderTime)
+	return s.findPhoto(id)
 }
 
-func (s *memoryStore) ReadHeader(_ context.Context, id photoid.ID, senderTime int64) (needle.Header, error) {
-	photo, err := s.findPhoto(id, senderTime)
+func (s *memoryStore) ReadHeader(_ context.Context, id photoid.ID) (needle.Header, error) {
+	photo, err := s.findPhoto(id)
 	if err != nil {
 		return needle.Header{}, err
 	}
 	return needle.Header{ID: id, ContentSize: uint32(len(photo.Content)), ContentType: photo.ContentType}, nil
 }
 
-func (s *memoryStore) findPhoto(id photoid.ID, senderTime int64) (*router.Photo, error) {
+func (s *memoryStore) findPhoto(id photoid.ID) (*router.Photo, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.lastSenderTime = senderTime
 	if photo, found := s.photos[id]; found {
 		return &photo, nil
 	}

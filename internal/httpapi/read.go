@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -15,16 +14,10 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
-)
-
-const (
-	senderTimeHeader     = "Bellstore-Time"
-	maxSenderTimeSeconds = float64(math.MaxInt64 / time.Second)
 )
 
 func buildPhotoHeaders(config Config) http.Header {
@@ -44,38 +37,22 @@ func buildPhotoHeaders(config Config) http.Header {
 	}
 }
 
-// parseSenderTime converts Unix seconds with a fraction to nanoseconds. Empty text is zero.
-func parseSenderTime(text string) (int64, error) {
-	if text == "" {
-		return 0, nil
-	}
-	seconds, err := strconv.ParseFloat(text, 64)
-	if err != nil || math.IsNaN(seconds) || seconds < 0 || seconds > maxSenderTimeSeconds {
-		return 0, errcode.InvalidArgument.Errorf("%s %.40q is not a Unix time in seconds, such as 1700000000.123", senderTimeHeader, text)
-	}
-	return int64(seconds * float64(time.Second)), nil
-}
-
 // handleRead asks the store for every request, so that no response confirms a deleted photo. A response
 // without a body needs only the needle header. For a range, the whole photo is verified.
 func (a *photoAPI) handleRead(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
-	senderTime, err := parseSenderTime(request.Header.Get(senderTimeHeader))
-	if err != nil {
-		return err
-	}
 	if request.Method != http.MethodHead && request.Header["If-None-Match"] == nil {
-		return a.servePhoto(writer, request, id, senderTime)
+		return a.servePhoto(writer, request, id)
 	}
 	var header needle.Header
-	err = callStore(request.Context(), func(ctx context.Context) (err error) {
-		header, err = a.Store.ReadHeader(ctx, id, senderTime)
+	err := callStore(request.Context(), func(ctx context.Context) (err error) {
+		header, err = a.Store.ReadHeader(ctx, id)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	if request.Method != http.MethodHead && !isCachedByCaller(request, header) {
-		return a.servePhoto(writer, request, id, senderTime)
+		return a.servePhoto(writer, request, id)
 	}
 	a.writePhoto(writer, request, header, nil)
 	return nil
@@ -91,13 +68,13 @@ func isCachedByCaller(request *http.Request, photo needle.Header) bool {
 	return condition == "*" || strings.TrimPrefix(condition, "W/") == formatETag(photo)
 }
 
-func (a *photoAPI) servePhoto(writer http.ResponseWriter, request *http.Request, id photoid.ID, senderTime int64) error {
+func (a *photoAPI) servePhoto(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
 	reservation := a.Admission.NewReservation(admission.DownloadPool)
 	defer reservation.Release()
 	var photo *router.Photo
 	err := callStore(request.Context(), func(ctx context.Context) error {
 		return reservation.RunCharged(ctx, func(ctx context.Context) (err error) {
-			photo, err = a.Store.Read(ctx, id, senderTime)
+			photo, err = a.Store.Read(ctx, id)
 			return err
 		})
 	})

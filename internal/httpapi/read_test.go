@@ -69,20 +69,6 @@ func TestResponsesWithoutABodyReadNoContent(t *testing.T) {
 	}
 }
 
-func TestSenderTime(t *testing.T) {
-	f := startAPI(t, Config{})
-	location := f.uploadPhoto(strings.NewReader("content"), "")
-	for text, expected := range map[string]int64{"": 0, "1700000000": 1.7e18, "1700000000.125": 1700000000125e6} {
-		require.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, location, nil, senderTimeHeader, text).status)
-		f.store.mutex.Lock()
-		require.InDelta(t, expected, f.store.lastSenderTime, 1000)
-		f.store.mutex.Unlock()
-	}
-	for _, text := range []string{"now", "NaN", "Inf", "-1", "1700000000125"} {
-		f.sendRequest(http.MethodGet, location, nil, senderTimeHeader, text).requireError(t, 400, "invalid_argument")
-	}
-}
-
 func TestRoutesCheckScopes(t *testing.T) {
 	f := startAPI(t, Config{CacheMaxAge: time.Minute, Authorize: func(request *http.Request, required auth.Scope) error {
 		return allowScope(auth.Scope(request.Header.Get("Scope")))(request, required)

@@ -15,7 +15,7 @@ func BenchmarkRead(b *testing.B) {
 	direct := f.NewReader()
 	b.ReportAllocs()
 	for b.Loop() {
-		photo, err := direct.Read(b.Context(), f.photos[0].ID, 0)
+		photo, err := direct.Read(b.Context(), f.photos[0].ID)
 		require.NoError(b, err)
 		photo.Release()
 	}

@@ -51,7 +51,7 @@ func TestReadWithFiveFailedMembersIsUnavailable(t *testing.T) {
 				}
 				ctx, cancel := context.WithTimeout(t.Context(), 3*readDeadline)
 				defer cancel()
-				_, err := f.reader.Read(ctx, f.photos[0].ID, 0)
+				_, err := f.reader.Read(ctx, f.photos[0].ID)
 				require.ErrorIs(t, err, errcode.Unavailable)
 				require.NoError(t, ctx.Err(), "the read stops by itself")
 				require.Zero(t, f.MasterLookupCount.Load())
@@ -179,7 +179,7 @@ func TestReadEndsWithItsContext(t *testing.T) {
 		for _, timeout := range []time.Duration{0, 5 * time.Millisecond, 200 * time.Millisecond} {
 			ctx, cancel := context.WithCancel(t.Context())
 			time.AfterFunc(timeout, cancel)
-			_, err := f.reader.Read(ctx, f.photos[0].ID, 0)
+			_, err := f.reader.Read(ctx, f.photos[0].ID)
 			require.ErrorIs(t, err, context.Canceled)
 			require.ErrorIs(t, err, errcode.Unavailable)
 		}

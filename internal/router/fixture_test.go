@@ -44,7 +44,7 @@ func (f *fixture) requirePhotos(photos ...servicetest.Photo) {
 	f.t.Helper()
 	for _, expected := range photos {
 		ctx, cancel := context.WithTimeout(f.t.Context(), readDeadline)
-		photo, err := f.reader.Read(ctx, expected.ID, 0)
+		photo, err := f.reader.Read(ctx, expected.ID)
 		cancel()
 		require.NoError(f.t, err)
 		require.True(f.t, bytes.Equal(expected.Content, photo.Content), "content of photo %s", expected.ID.Redacted())
@@ -69,7 +69,7 @@ func (f *fixture) requireDirectReads(owners []*servicetest.Server) {
 }
 
 func (f *fixture) readFirstPhoto() error {
-	_, err := f.reader.Read(f.t.Context(), f.photos[0].ID, 0)
+	_, err := f.reader.Read(f.t.Context(), f.photos[0].ID)
 	return err
 }
 

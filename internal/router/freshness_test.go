@@ -22,7 +22,7 @@ func TestColdClonesAskTheMasterOnce(t *testing.T) {
 		var group sync.WaitGroup
 		for index := range 50 {
 			group.Go(func() {
-				_, err := cold.Clone().Read(t.Context(), f.photos[index%len(f.photos)].ID, 0)
+				_, err := cold.Clone().Read(t.Context(), f.photos[index%len(f.photos)].ID)
 				assert.NoError(t, err)
 			})
 		}
@@ -135,7 +135,7 @@ func TestUnknownVolumeIsUnavailable(t *testing.T) {
 	const serverCount, readCount = 60, 4
 	runWithFixture(t, serverCount, photoSize, func(t *testing.T, f *fixture) {
 		for volume := range clustermap.VolumeID(readCount) {
-			_, err := f.reader.Read(t.Context(), photoid.ID{Volume: 1000 + volume}, 0)
+			_, err := f.reader.Read(t.Context(), photoid.ID{Volume: 1000 + volume})
 			require.ErrorIs(t, err, errcode.Unavailable)
 		}
 		require.Zero(t, f.MasterLookupCount.Load())
@@ -152,7 +152,7 @@ func TestNewVolumeIsFoundWhenAPartitionEndsDuringTheRead(t *testing.T) {
 			server.Proxy.RejectConnections()
 			time.AfterFunc(300*time.Millisecond, func() { server.Proxy.ForwardTo(server) })
 		}
-		_, err := f.reader.Read(t.Context(), photoid.ID{Volume: 2}, 0)
+		_, err := f.reader.Read(t.Context(), photoid.ID{Volume: 2})
 		require.ErrorIs(t, err, errcode.NotFound, "only a replica can answer that")
 	})
 }
@@ -166,7 +166,7 @@ func TestRetriesContinueAfterALateRoute(t *testing.T) {
 			time.AfterFunc(2400*time.Millisecond, func() { server.Proxy.ForwardTo(server) })
 		}
 		time.AfterFunc(1200*time.Millisecond, func() { f.PublishPlacement(placement, f.Servers) })
-		_, err := f.reader.Read(t.Context(), photoid.ID{Volume: 2}, 0)
+		_, err := f.reader.Read(t.Context(), photoid.ID{Volume: 2})
 		require.ErrorIs(t, err, errcode.NotFound, "only a replica can answer that")
 	})
 }
@@ -179,7 +179,7 @@ func TestReaderFollowsTheMapAfterRepeatedMisses(t *testing.T) {
 		f.requirePhotos(f.photos...)
 		require.Zero(t, f.reader.GetCounters().MapFetchCount)
 		for volume := range clustermap.VolumeID(10) {
-			_, err := f.reader.Read(t.Context(), photoid.ID{Volume: 100 + volume}, 0)
+			_, err := f.reader.Read(t.Context(), photoid.ID{Volume: 100 + volume})
 			require.ErrorIs(t, err, errcode.NotFound)
 		}
 		waitUntilCached := func(volume clustermap.VolumeID) {
@@ -213,7 +213,7 @@ func TestServerThatKnowsOnlyItselfUsesTheBootstrapAddresses(t *testing.T) {
 		f.PublishPlacement(f.NewPlacement(100, 0, 1, 2), f.Servers[:14])
 		uninformed := f.NewReader()
 		uninformed.Routes().MergeEntries([]clustermap.Server{{ID: 1, Address: f.Servers[14].Proxy.Address}})
-		_, err := uninformed.Read(t.Context(), photoid.ID{Volume: 100}, 0)
+		_, err := uninformed.Read(t.Context(), photoid.ID{Volume: 100})
 		require.ErrorIs(t, err, errcode.NotFound)
 	})
 }

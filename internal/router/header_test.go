@@ -28,14 +28,14 @@ func TestReadHeaderObservesADeleteThatTheOwnerMissed(t *testing.T) {
 		for _, leaseErr := range []error{nil, errcode.NoLease.Errorf("injected")} {
 			f.Servers[0].UpdateState(func(state *servicetest.State) { state.LeaseErr = leaseErr })
 			for _, through := range readers {
-				header, err := through.ReadHeader(t.Context(), id, 0)
+				header, err := through.ReadHeader(t.Context(), id)
 				require.NoError(t, err)
 				require.Equal(t, needle.Header{ID: id, ContentSize: photoSize, ContentType: servicetest.ContentType}, header)
 			}
 		}
 		updateStates(f.Servers[1:], func(state *servicetest.State) { state.Tombstones[id] = true })
 		for _, through := range readers {
-			_, err := through.ReadHeader(t.Context(), id, 0)
+			_, err := through.ReadHeader(t.Context(), id)
 			require.ErrorIs(t, err, errcode.NotFound)
 		}
 	})

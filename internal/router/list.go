@@ -146,7 +146,7 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 		if longest != nil && isVolumeEmpty(longest) && isSilent(peer) {
 			continue
 		}
-		page, err := callForListing(ctx, l.config.Transport, protocol.ListPhotos, peer, &protocol.ListPhotosRequest{Start: start, SenderTime: time.Now().UnixNano()})
+		page, err := callForListing(ctx, l.config.Transport, protocol.ListPhotos, peer, &protocol.ListPhotosRequest{Start: start})
 		switch {
 		case err == nil && l.isComplete(page):
 			return page, nil
@@ -183,7 +183,7 @@ func (l *volumeListing) readMissingSizes(ctx context.Context, photos []protocol.
 		}
 		reads.Go(func() error {
 			return wait.Retry(ctx, listRetryWindow, maxRetryInterval, func() (bool, error) {
-				header, err := l.ReadHeader(ctx, photo.ID, 0)
+				header, err := l.ReadHeader(ctx, photo.ID)
 				if photos[index].ContentSize = header.ContentSize; err == nil || errors.Is(err, errcode.NotFound) {
 					return false, nil
 				}

@@ -29,7 +29,6 @@ const (
 type readOperation struct {
 	*Reader
 	id           photoid.ID
-	senderTime   int64
 	isHeaderOnly bool
 	// arrivalTime precedes the wait for slot, and startTime follows it.
 	arrivalTime, startTime time.Time
@@ -38,16 +37,15 @@ type readOperation struct {
 	progress *volumeProgress
 }
 
-// Read returns the verified photo id. senderTime is the wall time of a server's HTTP caller in Unix
-// nanoseconds, or zero. A client ignores it, and sends its own time.
-func (r *Reader) Read(ctx context.Context, id photoid.ID, senderTime int64) (*Photo, error) {
-	return r.executeRead(ctx, readOperation{id: id, senderTime: senderTime})
+// Read returns the verified photo id.
+func (r *Reader) Read(ctx context.Context, id photoid.ID) (*Photo, error) {
+	return r.executeRead(ctx, readOperation{id: id})
 }
 
 // ReadHeader is Read for the size and the content type alone. The lease and the journal are checked as
 // for any read, but a direct source neither reads nor sends the content.
-func (r *Reader) ReadHeader(ctx context.Context, id photoid.ID, senderTime int64) (needle.Header, error) {
-	photo, err := r.executeRead(ctx, readOperation{id: id, senderTime: senderTime, isHeaderOnly: true})
+func (r *Reader) ReadHeader(ctx context.Context, id photoid.ID) (needle.Header, error) {
+	photo, err := r.executeRead(ctx, readOperation{id: id, isHeaderOnly: true})
 	if err != nil {
 		return needle.Header{}, err
 	}
@@ -153,11 +151,8 @@ func (o readOperation) runAttempt(ctx context.Context, started *readAttempt, rou
 
 func (o readOperation) requestRecord(ctx context.Context, started *readAttempt, request *protocol.ReadRequest, view resolver.View) (*buffer.Buffer, error) {
 	if started.Address == "" {
-		// A server's own clock cannot show that the server was frozen.
-		request.SenderTime = o.senderTime
 		return o.config.ReadLocal(ctx, request)
 	}
-	request.SenderTime = o.selectSenderTime(time.Now())
 	o.requestCount.Add(1)
 	method, peer := protocol.Read, started.Key.peer
 	// A member without a quorum waits for its polls to fail. That is no queue, so it must neither occupy nor shrink the congestion window.
@@ -174,15 +169,6 @@ func (o readOperation) requestRecord(ctx context.Context, started *readAttempt, 
 		o.popularPhotos.addPhoto(o.id)
 	}
 	return record, nil
-}
-
-// selectSenderTime returns the time of a request to another process. A server's own clock may have been
-// frozen together with the receiver's, so it can only make the time of its caller later.
-func (o readOperation) selectSenderTime(sendTime time.Time) int64 {
-	if o.config.ServerID != 0 && o.senderTime == 0 {
-		return 0
-	}
-	return max(o.senderTime, sendTime.UnixNano())
 }
 
 func (o readOperation) reportCorruption(peer transport.Peer) {

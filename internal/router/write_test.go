@@ -174,7 +174,7 @@ func TestPhotoThatWasNeverStored(t *testing.T) {
 			{Volume: 99}:                            errcode.Unavailable,
 			{Volume: 1, Key: photoid.NewKey(15, 0)}: errcode.InvalidArgument,
 		} {
-			_, err := f.reader.Read(t.Context(), id, 0)
+			_, err := f.reader.Read(t.Context(), id)
 			require.ErrorIs(t, err, expected)
 			require.ErrorIs(t, f.reader.Delete(t.Context(), id), expected)
 		}

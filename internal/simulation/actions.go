@@ -85,14 +85,10 @@ func (w *swarm) drawEarlierIndex(length int) int {
 }
 
 func (w *swarm) readPhotos(*host) {
-	senderTime := w.readClientClock()
-	if w.drawBool(0.05) {
-		senderTime = 0
-	}
-	w.startRead(drawElement(w.simulation, w.hosts[:]...), senderTime)
+	w.startRead(drawElement(w.simulation, w.hosts[:]...))
 	for _, h := range w.listRunningHosts() {
 		if h.server != nil && (h == w.twin || h.server.listMissingTombstones() != 0) && w.drawBool(0.2) {
-			w.startRead(h, senderTime)
+			w.startRead(h)
 		}
 	}
 }
@@ -167,7 +163,7 @@ func (w *swarm) stallGroupDisks(first *host) {
 
 func (w *swarm) pauseServer(h *host) {
 	if h.server != nil {
-		h.server.pauseProcess(w.drawFaultDuration(), w.skewedAddress < 0)
+		h.server.pauseProcess(w.drawFaultDuration(), w.drawBool(0.75))
 	}
 }
 
@@ -178,9 +174,7 @@ func (w *swarm) drawClockError() time.Duration {
 func (w *swarm) skewClock(*host) {
 	clockError := w.drawClockError()
 	w.logEvent("address %d: wall clock error is %s", w.skewedAddress, clockError)
-	if w.skewedAddress == masterAddress {
-		w.clientClockOffset = clockError
-	} else if w.skewedAddress >= 0 {
+	if w.skewedAddress >= 0 {
 		w.hosts[w.skewedAddress].wallClockError = clockError
 	}
 }

@@ -7,10 +7,6 @@ import (
 
 // Clients reach every running server at once. An acknowledgement counts from the server's decision.
 
-func (s *simulation) readClientClock() int64 {
-	return s.driver.readWallClock() + int64(s.clientClockOffset)
-}
-
 func (s *simulation) startUpload() {
 	s.startUploadOn(s.hosts[0].server)
 	if s.twin != nil && getAddress(s.twin.id) == 0 {
@@ -63,13 +59,13 @@ func (s *simulation) acknowledgeDelete(key photoid.Key, branch string, coordinat
 	s.checkSalvagedPhotos()
 	for _, h := range s.listRunningHosts() {
 		if h.server != nil && h.server.listMissingTombstones() != 0 {
-			s.startRead(h, s.readClientClock())
+			s.startRead(h)
 		}
 	}
 }
 
-// startRead reads every photo from h. senderTime is zero for a request that carries no time.
-func (s *simulation) startRead(h *host, senderTime int64) {
+// startRead reads every photo from h.
+func (s *simulation) startRead(h *host) {
 	target, deleted := h.server, s.history.deleted
 	if target == nil {
 		return
@@ -81,20 +77,19 @@ func (s *simulation) startRead(h *host, senderTime int64) {
 	}
 	target.schedule(0, func() {
 		target.checkAbsence()
-		switch read, verdict := target.checkLease(senderTime); verdict {
-		case lease.Allowed:
-			checkJournal()
-		case lease.Waiting:
-			wasStale := deleted&^target.tombstones != 0
-			target.startTask(func() {
-				if target.waitForSync(read, verdict) != nil {
-					s.result.Branches["read refused without a lease"]++
-					return
-				}
-				if checkJournal(); wasStale {
-					s.markBranch("read learned of a delete in its sync", h)
-				}
-			})
+		wasStale := deleted&^target.tombstones != 0
+		read, verdict := target.checkLease()
+		if verdict == lease.NotMember {
+			return
 		}
+		target.startTask(func() {
+			if target.waitForSync(read, verdict) != nil {
+				s.result.Branches["read refused without a lease"]++
+				return
+			}
+			if checkJournal(); wasStale {
+				s.markBranch("read learned of a delete in its sync", h)
+			}
+		})
 	})
 }

@@ -74,9 +74,9 @@ func (s *server) performActions() {
 	}
 }
 
-func (s *server) checkLease(senderTime int64) (lease.Read, lease.Verdict) {
+func (s *server) checkLease() (lease.Read, lease.Verdict) {
 	defer s.performActions()
-	return s.member.StartRead(volumeID, senderTime, s.readClock())
+	return s.member.StartRead(volumeID, s.readClock())
 }
 
 // waitForSync takes the results of checkLease, and returns nil if the read is allowed.
@@ -98,4 +98,12 @@ func (s *server) waitForSync(read lease.Read, verdict lease.Verdict) error {
 	return nil
 }
 
-func (s *server) acquireLease(senderTime int64) error { return s.waitForSync(s.checkLease(senderTime)) }
+func (s *server) acquireLease() error { return s.waitForSync(s.checkLease()) }
+
+func (s *server) acquireUploadLease() error {
+	hasLease := s.member.ReuseLease(volumeID, s.readClock())
+	if s.performActions(); hasLease {
+		return nil
+	}
+	return s.acquireLease()
+}

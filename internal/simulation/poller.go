@@ -94,7 +94,7 @@ func (s *server) handleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		}
 	}
 	defer s.performActions()
-	response := s.member.AnswerPoll(request, s.readWallClock(), s.readClock())
+	response := s.member.AnswerPoll(request, s.readClock())
 	response.Fence = s.disk.fence
 	s.checkGrants(request.Sender.ID, response.Deltas)
 	return response

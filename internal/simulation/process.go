@@ -41,7 +41,9 @@ type process struct {
 	resumeTime time.Duration
 	// frozenDuration is the true time that the monotonic clock has missed, up to resumeTime.
 	frozenDuration time.Duration
-	isStopped      bool
+	// frozenLeaseExpiry is the true time by which the leases from before the last frozen pause have expired.
+	frozenLeaseExpiry time.Duration
+	isStopped         bool
 	// addressBook is nil unless the process is a server.
 	addressBook *clustermap.Map
 	// checkState, if set, checks the process after each of its events.

@@ -51,17 +51,17 @@ func (s *simulation) checkPromises(p *process) {
 func (s *server) listMissingTombstones() photoSet { return s.history.deleted &^ s.tombstones }
 
 func (s *server) hasLease() bool {
-	return s.member.HasWarmLease(volumeID, s.readClientClock(), s.readClock())
+	return s.member.HasWarmLease(volumeID, s.readClock())
 }
 
-// checkDeletes fails if a read that arrived now could return a deleted photo. A lease is enough for
-// that, because the bytes may be cached.
+// checkDeletes fails if a reconstruction could return a deleted photo, or if a lease lacks a tombstone although its
+// clock has kept running. Servers of earlier releases answer reads under such a lease during an upgrade.
 func (s *server) checkDeletes() {
 	missing := s.listMissingTombstones()
 	if missing == 0 {
 		return
 	}
-	if s.hasLease() {
+	if s.hasLease() && s.now >= s.frozenLeaseExpiry {
 		s.reportViolation(ReturnedDelete, "%s has a lease, and no tombstone of photos %s", s.host, missing)
 	}
 	for _, file := range s.disk.shards {

@@ -35,7 +35,7 @@ func (s *simulation) stopFaults() {
 	s.logEvent("faults stop")
 	s.stopTwin()
 	s.healNetwork()
-	s.network, s.onBranch, s.clientClockOffset = network{}, nil, 0
+	s.network, s.onBranch = network{}, nil
 	for _, h := range s.hosts {
 		h.wallClockError, h.placementStallEnd = 0, 0
 	}
@@ -70,7 +70,7 @@ func (s *simulation) requireReads(group addressSet) {
 	s.requireWithin(lease.Duration, func() (problem string) {
 		for _, h := range s.listHosts(group) {
 			if s.masters.getPlacement().HasMember(h.id) && (h.server == nil || !h.server.hasLease()) {
-				s.startRead(h, s.readClientClock())
+				s.startRead(h)
 				problem = fmt.Sprintf("%s answers no reads", h)
 			}
 		}

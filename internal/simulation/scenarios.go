@@ -168,7 +168,7 @@ func (s *simulation) waitForBranch(branch string, subject *host, intercept func(
 // readFromAll makes each server sync, which also keeps its lease warm afterwards.
 func (s *simulation) readFromAll() {
 	for _, h := range s.listRunningHosts() {
-		s.startRead(h, 0)
+		s.startRead(h)
 	}
 	s.driver.sleep(settleDuration)
 }

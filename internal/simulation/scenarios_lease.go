@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"time"
-
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
@@ -28,7 +26,7 @@ func runIsolatedMinority(s *simulation) {
 	s.readRepeatedly()
 }
 
-// runFrozenClockInMinority gives a member that slept through a delete a few grants with the current time.
+// runFrozenClockInMinority reads from a member whose lease seems current, because its clock stood still during a delete.
 func runFrozenClockInMinority(s *simulation) {
 	s.readFromAll()
 	s.isolateAddresses(minority, allTraffic)
@@ -38,9 +36,8 @@ func runFrozenClockInMinority(s *simulation) {
 	s.readRepeatedly()
 }
 
-// runDelayedGrants delivers grants from before a delete late, while the client's clock is slow.
+// runDelayedGrants delivers grants from before a delete late.
 func runDelayedGrants(s *simulation) {
-	s.clientClockOffset = -time.Minute
 	grants := s.bufferMessages(allAddresses, staleMember, syncTraffic)
 	s.readFromAll()
 	s.isolateAddresses(staleMember, allTraffic)

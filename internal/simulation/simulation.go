@@ -84,8 +84,6 @@ type simulation struct {
 	history           history
 	writes            writeHistory
 	budget            lossBudget
-	// clientClockOffset is the error of the wall clock that stamps reads.
-	clientClockOffset time.Duration
 	// onBranch, if set, is called for each branch that runs. subject may be nil.
 	onBranch func(branch string, subject *host)
 }

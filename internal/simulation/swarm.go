@@ -31,8 +31,7 @@ type swarm struct {
 	endTime time.Duration
 	// favorites get most of the faults, so that several faults meet on one host.
 	favorites []*host
-	// skewedAddress is the one machine whose wall clock may jump, or masterAddress for the clients'.
-	// It is negative if clocks freeze instead: the promises allow only one of the two at a time.
+	// skewedAddress is the one machine whose wall clock may jump, or -1.
 	skewedAddress  int
 	destroyedCount int
 }
@@ -52,7 +51,7 @@ func injectRandomFaults(s *simulation) {
 // startSwarm runs the workload, extraActions and a subset of faults for swarmDuration.
 func startSwarm(s *simulation, extraActions, faults []action) *swarm {
 	w := &swarm{simulation: s, endTime: s.now + swarmDuration}
-	w.skewedAddress = drawElement(s, -1, -1, masterAddress, s.random.IntN(clustermap.ShardCount))
+	w.skewedAddress = drawElement(s, -1, -1, s.random.IntN(clustermap.ShardCount))
 	for range maxLossCount {
 		w.favorites = append(w.favorites, s.hosts[s.random.IntN(drawElement(s, clustermap.ReplicaCount, hostCount))])
 	}

@@ -200,7 +200,7 @@ func TestEmptyVolumeWithoutReplicasIsListedInOnePass(t *testing.T) {
 		}
 	}
 	fetchPage := func() error {
-		request := &protocol.ListPhotosRequest{Start: photoid.ID{Volume: volume.Volume}, SenderTime: time.Now().UnixNano()}
+		request := &protocol.ListPhotosRequest{Start: photoid.ID{Volume: volume.Volume}}
 		_, err := protocol.ListPhotos.Call(t.Context(), connections, transport.Peer{Address: others[0].Address}, request)
 		return err
 	}

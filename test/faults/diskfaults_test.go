@@ -155,7 +155,6 @@ func TestHungDiskLeavesOtherDirectoriesInService(t *testing.T) {
 	// The client first asks the server to coordinate these deletes.
 	m.DeletePhotos(affected.listLivePhotos(slices.Index(affected.listMembers(), server))...)
 
-	// A request with no sender time needs a new sync.
 	hasLease := func(v *volume) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), harness.ReadBound)
 		defer cancel()

@@ -108,7 +108,7 @@ func TestCacheWithWrongEntriesAtAHigherEpoch(t *testing.T) {
 			id, err := photoid.Parse(photo.ID.String())
 			require.NoError(t, err)
 			require.NoError(t, photo.CheckRead(func() ([]byte, error) {
-				result, err := misledReader.Read(t.Context(), id, 0)
+				result, err := misledReader.Read(t.Context(), id)
 				if err != nil {
 					return nil, err
 				}

@@ -55,7 +55,7 @@ func (c *cluster) choosePhoto(p *phase) photoid.ID {
 
 func (c *cluster) readPhoto(p *phase, source *router.Reader, id photoid.ID) {
 	startTime := time.Now()
-	photo, err := source.Read(c.t.Context(), id, 0)
+	photo, err := source.Read(c.t.Context(), id)
 	photo.Release()
 	latency := time.Since(startTime)
 	p.mutex.Lock()

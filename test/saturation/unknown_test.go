@@ -97,7 +97,7 @@ func (c *lookupCluster) newReader(clusterMap *clustermap.Map) *router.Reader {
 func (c *lookupCluster) runFlood(reader *router.Reader) (lookupRate float64) {
 	checkRead := func(volume clustermap.VolumeID, expected errcode.Code) {
 		startTime := time.Now()
-		_, err := reader.Read(c.t.Context(), photoid.ID{Volume: volume}, 0)
+		_, err := reader.Read(c.t.Context(), photoid.ID{Volume: volume})
 		assert.Equal(c.t, expected, errcode.Classify(err), "volume %s: %v", volume, err)
 		if expected == errcode.NotFound {
 			assert.Less(c.t, time.Since(startTime), readDeadline, "volume %s", volume)
@@ -162,7 +162,7 @@ func TestBurstOfUnknownVolumesFitsTheRequestSizeLimit(t *testing.T) {
 		var reads sync.WaitGroup
 		for index := range clustermap.VolumeID(7000) {
 			reads.Go(func() {
-				_, err := reader.Read(t.Context(), photoid.ID{Volume: 1<<31 + index}, 0)
+				_, err := reader.Read(t.Context(), photoid.ID{Volume: 1<<31 + index})
 				assert.ErrorIs(t, err, resolver.ErrUnknownVolume)
 			})
 		}

@@ -51,7 +51,7 @@ func BenchmarkFullServer(b *testing.B) {
 
 	readPhoto := func(client *transport.Client, id photoid.ID) {
 		waitUntil(b, "a read of a whole needle", func() bool {
-			request := &protocol.ReadRequest{ID: id, SenderTime: time.Now().UnixNano()}
+			request := &protocol.ReadRequest{ID: id}
 			_, body, err := protocol.Read.CallWithBody(b.Context(), client, transport.Peer{Address: entry.Address}, request, transport.Body{})
 			defer body.Release()
 			return err == nil && len(body.Bytes) == needleBytes

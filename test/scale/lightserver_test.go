@@ -92,7 +92,7 @@ func (s *lightServer) registerHandlers(server *transport.Server) {
 		return nil, nil
 	})
 	protocol.Sync.Handle(server, func(context.Context, *transport.Call, *protocol.SyncRequest) (*protocol.SyncResponse, error) {
-		return &protocol.SyncResponse{WallTime: time.Now().UnixNano(), GrantsAll: true}, nil
+		return &protocol.SyncResponse{GrantsAll: true}, nil
 	})
 }
 

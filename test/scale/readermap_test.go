@@ -42,7 +42,7 @@ func BenchmarkReaderMap(b *testing.B) {
 					if index == readCount/2 {
 						moveSlots(cluster, placements, 0.05, random)
 					}
-					photo, err := coldReader.Read(b.Context(), ids[samplers[popularity]()], 0)
+					photo, err := coldReader.Read(b.Context(), ids[samplers[popularity]()])
 					require.NoError(b, err)
 					photo.Release()
 				}

@@ -145,7 +145,7 @@ func (c *cluster) readThroughClient(checked *photo, source string, reader *route
 	c.checkRead(checked, source, true, nil, func() ([]byte, error) {
 		ctx, cancel := context.WithTimeout(c.ctx, requestTimeout)
 		defer cancel()
-		result, err := reader.Read(ctx, checked.id, 0)
+		result, err := reader.Read(ctx, checked.id)
 		if err != nil {
 			return nil, err
 		}
@@ -183,7 +183,7 @@ func (c *cluster) readFromServer(checked *photo, server *node, address string) {
 	c.checkRead(checked, "an RPC to "+server.name, false, nil, func() ([]byte, error) {
 		ctx, cancel := context.WithTimeout(c.ctx, time.Second)
 		defer cancel()
-		request := &protocol.ReadRequest{ID: checked.id, SenderTime: time.Now().UnixNano(), Reconstruct: true}
+		request := &protocol.ReadRequest{ID: checked.id, Reconstruct: true}
 		_, record, err := protocol.Read.CallWithBody(ctx, c.connections, transport.Peer{Address: address}, request, transport.Body{})
 		if err != nil {
 			return nil, err

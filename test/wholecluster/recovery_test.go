@@ -165,7 +165,7 @@ func (c *cluster) checkHealthyVolumes() {
 		if c.runLocked(func() { live = c.listLivePhotos(volume) }); len(live) == 0 || volume == c.acknowledgedVolume || !c.isListedAsHealthy(volume) {
 			continue
 		}
-		_, err := c.reader.ReadHeader(c.ctx, live[0].id, 0)
+		_, err := c.reader.ReadHeader(c.ctx, live[0].id)
 		if err == nil || errors.Is(err, errcode.NotFound) {
 			continue
 		}

@@ -33,7 +33,7 @@ type Config struct {
 	GetStatus func(context.Context, *protocol.StatusRequest) (*protocol.ClusterStatus, error)
 	Map       *clustermap.Map
 	// ReadHeader reads a photo's header as any client would.
-	ReadHeader func(ctx context.Context, id photoid.ID, senderTime int64) (needle.Header, error)
+	ReadHeader func(ctx context.Context, id photoid.ID) (needle.Header, error)
 	// HasTombstone calls protocol.HasTombstone on member.
 	HasTombstone func(ctx context.Context, member transport.Peer, id photoid.ID) (bool, error)
 	Authorize    func(*http.Request, auth.Scope) error

@@ -86,7 +86,7 @@ func (m *fakeMaster) getStatus(_ context.Context, request *protocol.StatusReques
 	return &status, nil
 }
 
-func (m *fakeMaster) readHeader(_ context.Context, id photoid.ID, _ int64) (needle.Header, error) {
+func (m *fakeMaster) readHeader(_ context.Context, id photoid.ID) (needle.Header, error) {
 	switch {
 	case m.isUnreadable.Load():
 		return needle.Header{}, errcode.Unavailable.Errorf("no member has a lease")

@@ -62,7 +62,7 @@ func (c *Config) locatePhoto(request *http.Request) (any, error) {
 func (c *Config) checkPhoto(ctx context.Context, id photoid.ID, route *clustermap.Route) (result verdict, reason string) {
 	readCtx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	header, err := c.ReadHeader(readCtx, id, 0)
+	header, err := c.ReadHeader(readCtx, id)
 	switch {
 	case err == nil:
 		return verdictReadable, fmt.Sprintf("%d bytes, content type %q", header.ContentSize, header.ContentType)

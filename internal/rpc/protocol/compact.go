@@ -24,7 +24,7 @@ func codePeer(c *transport.FieldCoder, peer *transport.Peer) {
 // CodeFields encodes or decodes r.
 func (r *ReadRequest) CodeFields(c *transport.FieldCoder) {
 	codePhotoID(c, &r.ID)
-	transport.CodeInteger(c, &r.SenderTime)
+	transport.CodeInteger(c, new(int64)) // Reserved: sent as zero, and ignored.
 	transport.CodeInteger(c, &r.MaxDuration)
 	transport.CodeInteger(c, &r.MaxRecordSize)
 	c.CodeFlags(&r.Reconstruct, &r.MayDecline, &r.IsHeaderOnly)

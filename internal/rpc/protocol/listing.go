@@ -15,10 +15,9 @@ var (
 )
 
 // ListPhotosRequest selects the photos in the volume and the data shard of Start that do not sort before it.
+// Key 2 is reserved.
 type ListPhotosRequest struct {
 	Start photoid.ID `cbor:"1,keyasint"`
-	// SenderTime has the same meaning as in ReadRequest.
-	SenderTime int64 `cbor:"2,keyasint,omitempty"`
 }
 
 // ListPhotosResponse holds the first of the selected photos, sorted by photoid.Compare.

@@ -46,10 +46,8 @@ type JournalCursor struct {
 	Index  uint32            `cbor:"2,keyasint"`
 }
 
-// SyncResponse answers a poll.
+// SyncResponse answers a poll. Key 1 is reserved.
 type SyncResponse struct {
-	// WallTime, in Unix nanoseconds, was read before the journals.
-	WallTime int64 `cbor:"1,keyasint"`
 	// GrantsAll is set if the digests are equal and the responder has caught up on every shared volume.
 	GrantsAll bool           `cbor:"2,keyasint,omitempty"`
 	Deltas    []JournalDelta `cbor:"3,keyasint,omitempty"`

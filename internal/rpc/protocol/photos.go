@@ -41,9 +41,6 @@ type PhotoRequest struct {
 // ReadRequest asks for one photo.
 type ReadRequest struct {
 	ID photoid.ID
-	// SenderTime is a wall time in Unix nanoseconds, read by a client after the read started.
-	// Zero makes the receiver wait for a sync.
-	SenderTime int64
 	// Reconstruct asks a member that lacks the photo to act as its reconstruction coordinator.
 	Reconstruct bool
 	// KnownSources lists the owners and replicas that the caller has tried or skipped. A coordinator

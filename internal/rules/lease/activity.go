@@ -6,18 +6,18 @@ const (
 	// activityDuration is the longest time after a read for which the volume's lease is kept warm.
 	activityDuration = 20 * time.Second
 	// A server with more than smallClusterPeerCount peers renews leases only while renewing with all of them
-	// costs at most maxRenewalsPerRead polls per read. Otherwise a read whose lease has expired waits for a
+	// costs at most maxRenewalsPerRead polls per request. Otherwise an upload whose lease has expired waits for a
 	// sync. See journal/scaling.md.
 	smallClusterPeerCount = 64
 	maxRenewalsPerRead    = 4
 )
 
-// readRate counts the calls of StartRead in windows of one renewal interval.
+// readRate counts reads and uploads in windows of one renewal interval.
 type readRate struct {
 	windowEnd Instant
 	readCount int
 	// busyExpiry is the time until which reads start renewals. No volume has a later activityRenewal, so
-	// after it HasWarmLease fails and every read is counted.
+	// after it HasWarmLease fails and every upload is counted.
 	busyExpiry Instant
 }
 

@@ -18,7 +18,7 @@ func TestServerWithManyPeersRenewsLeasesOnlyWhileBusy(t *testing.T) {
 	requireSyncOnDemand := func() {
 		for range 2 {
 			c.advanceTime(Duration)
-			read, verdict := server.StartRead(testVolume, c.getWallTime(), c.now)
+			read, verdict := server.StartRead(testVolume, c.now)
 			require.Equal(t, Waiting, verdict)
 			c.deliverPolls()
 			require.Equal(t, Allowed, server.CheckRead(read))
@@ -29,11 +29,11 @@ func TestServerWithManyPeersRenewsLeasesOnlyWhileBusy(t *testing.T) {
 
 	for range 2 * activityDuration / timeStep {
 		for range busyReadsPerStep {
-			require.True(t, server.HasWarmLease(testVolume, c.getWallTime(), c.now) || c.hasLease(server))
+			require.True(t, server.HasWarmLease(testVolume, c.now) || c.hasLease(server))
 		}
 		c.advanceTime(timeStep)
 	}
-	require.True(t, server.HasWarmLease(testVolume, c.getWallTime(), c.now))
+	require.True(t, server.HasWarmLease(testVolume, c.now))
 
 	c.advanceTime(activityDuration)
 	requireSyncOnDemand()

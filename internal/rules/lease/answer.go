@@ -11,8 +11,8 @@ const maxTombstonesPerResponse = 16384
 
 // AnswerPoll answers a poll, after the caller has merged its sender into the address book and tried to
 // persist the routes of its queries.
-func (m *Member) AnswerPoll(request *protocol.SyncRequest, wallTime int64, now Instant) *protocol.SyncResponse {
-	response := &protocol.SyncResponse{WallTime: wallTime}
+func (m *Member) AnswerPoll(request *protocol.SyncRequest, now Instant) *protocol.SyncResponse {
+	response := new(protocol.SyncResponse)
 	if known, _ := m.boot.addressBook.GetServer(request.Sender.ID); known.Version > request.Sender.Version {
 		response.Successor = &known
 		return response

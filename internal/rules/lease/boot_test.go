@@ -27,11 +27,11 @@ func TestEstablishedBootLeavesItsVolumesToALaterOne(t *testing.T) {
 	earlier := c.servers[3]
 	entry := earlier.boot.RefreshEntry()
 	c.servers[0].boot.addressBook.MergeServers(clustermap.Server{ID: entry.ID, Address: "later", Version: entry.Version + 1})
-	earlier.StartRead(testVolume, 0, c.now)
+	earlier.StartRead(testVolume, c.now)
 	c.deliverPolls()
 	require.ErrorContains(t, earlier.boot.CheckCurrent(), "superseded by a later start on later")
 	require.Equal(t, entry, earlier.boot.RefreshEntry())
-	_, verdict := earlier.StartRead(testVolume, c.getWallTime(), c.now)
+	_, verdict := earlier.StartRead(testVolume, c.now)
 	require.Equal(t, NotMember, verdict)
 }
 

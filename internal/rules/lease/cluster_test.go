@@ -38,7 +38,6 @@ type testServer struct {
 	isIsolated bool
 	// hasStalledDisk makes the server answer polls without persisting anything.
 	hasStalledDisk bool
-	clockSkew      time.Duration
 }
 
 func buildRoute(placement *clustermap.Placement) *clustermap.Route {
@@ -131,8 +130,11 @@ func storeTombstones(servers []*testServer, firstKey, count int) {
 func (s *testServer) countTombstones() int { return len(s.journals[testVolume].Log.Entries) }
 
 func (c *testCluster) hasLease(server *testServer) bool {
-	_, verdict := server.StartRead(testVolume, c.getWallTime(), c.now)
-	return verdict == Allowed
+	hasLease := server.ReuseLease(testVolume, c.now)
+	if !hasLease {
+		server.StartRead(testVolume, c.now)
+	}
+	return hasLease
 }
 
 // sendPolls sends the due polls of sender, and returns a function for each that delivers its result.
@@ -158,7 +160,7 @@ func (c *testCluster) answerPoll(sender, receiver *testServer, poll *Poll) (deli
 		receiver.persistUpdate(query.Volume, query.Route, nil)
 	}
 	receiver.boot.addressBook.MergeServers(poll.Request.Sender)
-	response := receiver.AnswerPoll(poll.Request, c.getWallTime()+int64(receiver.clockSkew), c.now)
+	response := receiver.AnswerPoll(poll.Request, c.now)
 	return func() {
 		previousCount := c.tombstoneCount
 		for _, delta := range response.Deltas {

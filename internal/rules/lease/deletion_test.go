@@ -36,7 +36,7 @@ func TestDeletionOutlastsTheLeaseOfARemovedMember(t *testing.T) {
 	c := newCluster(t)
 	c.advanceTime(Duration)
 	removed := c.servers[13]
-	removed.StartRead(testVolume, 0, c.now)
+	removed.StartRead(testVolume, c.now)
 	c.deliverPolls()
 	removed.isIsolated = true
 	deletion := NewDeletion(c.placement, c.now)

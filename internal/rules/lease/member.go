@@ -167,7 +167,7 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 	}
 	isNewEpoch := v.Placement == nil || v.Placement.Epoch != state.Placement.Epoch
 	if isNewEpoch {
-		// Renewals only store grants, and the reads until the next poll need the lease that those give.
+		// Renewals only store grants, and the uploads until the next poll need the lease that those give.
 		m.updateLease(v, now)
 	}
 	digest := computeDigest(state)

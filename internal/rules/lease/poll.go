@@ -184,7 +184,7 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 	p.isPolling = false
 	m.markAnswering(p)
 	defer m.continueSyncs(now)
-	received := grant{sequence: poll.sequence, expiry: poll.startTime + grantLifetime, wallTime: response.WallTime}
+	received := grant{sequence: poll.sequence, expiry: poll.startTime + grantLifetime}
 	poll.received = received
 	if response.GrantsAll {
 		p.refreshTime = poll.startTime
@@ -257,7 +257,7 @@ func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, received gran
 			l.priority = noQuery
 		}
 	}
-	// Otherwise the next read that outlives the current lease computes the new one.
+	// Otherwise the next request computes the new one.
 	if v.awaitsGrants() {
 		m.updateLease(v, now)
 	}

@@ -34,7 +34,7 @@ func TestDeletesInFlightCostSmallDeltasAndDelayNoGrant(t *testing.T) {
 	for index := range 14 {
 		storeTombstones(c.servers[index:index+1], 2000+index, 1)
 	}
-	read, _ := c.servers[0].StartRead(testVolume, 0, c.now)
+	read, _ := c.servers[0].StartRead(testVolume, c.now)
 	c.servers[0].WidenSync(read)
 	deliverResults(c.sendPolls(c.servers[0]))
 	require.Equal(t, Allowed, c.servers[0].CheckRead(read))
@@ -48,7 +48,7 @@ func TestTruncatedDeltaIsNoGrant(t *testing.T) {
 	server := c.servers[0]
 	storeTombstones(c.servers[:1], 0, 300)
 	storeTombstones(c.servers[1:2], 300, maxTombstonesPerResponse+1)
-	read, _ := server.StartRead(testVolume, 0, c.now)
+	read, _ := server.StartRead(testVolume, c.now)
 	deliverResults(c.sendPolls(server))
 	require.Equal(t, Waiting, server.CheckRead(read))
 	deliverResults(c.sendPolls(server))
@@ -59,12 +59,12 @@ func TestTruncatedDeltaIsNoGrant(t *testing.T) {
 func TestCursorOfAnEarlierBootIsIgnored(t *testing.T) {
 	c := newCluster(t)
 	storeTombstones(c.servers[1:2], 0, 5)
-	c.servers[0].StartRead(testVolume, 0, c.now)
+	c.servers[0].StartRead(testVolume, c.now)
 	deliverResults(c.sendPolls(c.servers[0]))
 	c.servers[1].journals[testVolume] = &tombstone.Contents{State: tombstone.State{Placement: c.placement}}
 	c.restartServers(c.servers[1])
 	storeTombstones(c.servers[1:2], 5, 5)
-	c.servers[0].StartRead(testVolume, 0, c.now)
+	c.servers[0].StartRead(testVolume, c.now)
 	deliverResults(c.sendPolls(c.servers[0]))
 	require.Equal(t, 10, c.servers[0].countTombstones())
 }
@@ -73,7 +73,7 @@ func TestPollFromBeforeADropDoesNotCountAfterARejoin(t *testing.T) {
 	c := newCluster(t)
 	storeTombstones(c.servers[:14], 0, 5)
 	server := c.servers[13]
-	read, _ := server.StartRead(testVolume, 0, c.now)
+	read, _ := server.StartRead(testVolume, c.now)
 	server.WidenSync(read)
 	var delayed []*Poll
 	for _, receiver := range c.servers[:13] {
@@ -113,7 +113,7 @@ func TestOldDiskLearnsManyMissingVolumesAtOnce(t *testing.T) {
 func TestMemberGivesNoGrantBeforeCatchUp(t *testing.T) {
 	c := newCluster(t)
 	c.restartServers(c.servers[9:]...)
-	read, _ := c.servers[0].StartRead(testVolume, 0, c.now)
+	read, _ := c.servers[0].StartRead(testVolume, c.now)
 	deliverResults(c.sendPolls(c.servers[0]))
 	require.Equal(t, Waiting, c.servers[0].CheckRead(read))
 	c.deliverPolls()
@@ -144,7 +144,7 @@ func TestDeltaOfAnOlderEpochIsNoGrant(t *testing.T) {
 	c := newCluster(t)
 	server, oldEpoch := c.servers[0], c.placement.Epoch
 	storeTombstones(c.servers[1:14], 0, 1)
-	server.StartRead(testVolume, 0, c.now)
+	server.StartRead(testVolume, c.now)
 	oldEpochReplies := c.sendPolls(server)
 	c.replaceLastMember()
 	deliverResults(oldEpochReplies)
@@ -156,12 +156,12 @@ func TestFailedPeerIsRetriedQuicklyOnlyForAWaitingRead(t *testing.T) {
 	c := newCluster(t)
 	server, failed := c.servers[0], c.placement.Members[13]
 	setIsolated(c.servers[13:], true)
-	read, _ := server.StartRead(testVolume, 0, c.now)
+	read, _ := server.StartRead(testVolume, c.now)
 	server.WidenSync(read)
 	c.deliverPolls()
 	_, dueTime := server.StartPoll(failed, c.now)
 	require.Equal(t, c.now+minRenewalInterval, dueTime)
-	read, _ = server.StartRead(testVolume, 0, c.now)
+	read, _ = server.StartRead(testVolume, c.now)
 	server.WidenSync(read)
 	require.Contains(t, server.TakeActions().PollPeers, failed)
 	_, dueTime = server.StartPoll(failed, c.now)

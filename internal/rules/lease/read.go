@@ -23,29 +23,36 @@ type Read struct {
 	arrivalTime Instant
 }
 
-// HasWarmLease is the fast path of StartRead. It does not modify m, and false only means that
-// StartRead must decide.
-func (m *Member) HasWarmLease(id clustermap.VolumeID, senderTime int64, now Instant) bool {
+// HasWarmLease is the fast path of ReuseLease. It does not modify m, and false only means that
+// ReuseLease must decide.
+func (m *Member) HasWarmLease(id clustermap.VolumeID, now Instant) bool {
 	v := m.volumes[id]
-	return v != nil && now < v.activityRenewal && v.hasLease(senderTime, now)
+	return v != nil && now < v.activityRenewal && now < v.leaseExpiry
 }
 
-func (v *volume) hasLease(senderTime int64, now Instant) bool {
-	return now < v.leaseExpiry && senderTime > 0 && senderTime < v.senderTimeLimit
+// ReuseLease reports whether earlier grants give a lease, and then keeps it warm. That suffices for an upload,
+// but never for a read: the clock of now may have been stopped while a delete bypassed this member.
+func (m *Member) ReuseLease(id clustermap.VolumeID, now Instant) bool {
+	v := m.volumes[id]
+	if v == nil || !v.isMember {
+		return false
+	}
+	if m.updateLease(v, now); now >= v.leaseExpiry {
+		return false
+	}
+	m.recordActivity(v, now)
+	return true
 }
 
-// StartRead checks a read that has arrived. senderTime is another process's wall time in Unix
-// nanoseconds, or zero. If the verdict is Waiting, the caller passes the Read to CheckRead later.
-func (m *Member) StartRead(id clustermap.VolumeID, senderTime int64, now Instant) (Read, Verdict) {
+// StartRead starts the sync of a read that has arrived. The verdict is NotMember or Waiting, after which the
+// caller passes the Read to CheckRead.
+func (m *Member) StartRead(id clustermap.VolumeID, now Instant) (Read, Verdict) {
 	v := m.volumes[id]
 	if v == nil || !v.isMember {
 		return Read{}, NotMember
 	}
 	m.recordActivity(v, now)
 	m.updateLease(v, now)
-	if v.hasLease(senderTime, now) {
-		return Read{}, Allowed
-	}
 	v.awaitedSequence = m.nextSequence
 	m.queueSync(v, now)
 	return Read{volume: v, sequence: m.nextSequence, arrivalTime: now}, Waiting

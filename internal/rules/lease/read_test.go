@@ -2,7 +2,6 @@ package lease
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,24 +37,23 @@ func TestBothHoldersOfASlotCountOnce(t *testing.T) {
 func TestGrantExpiresRelativeToTheStartOfItsPoll(t *testing.T) {
 	c := newCluster(t)
 	server := c.servers[0]
-	read, _ := server.StartRead(testVolume, 0, c.now)
+	read, _ := server.StartRead(testVolume, c.now)
 	delayed := c.sendPolls(server)
-	senderTime := c.getWallTime()
 	c.now += grantLifetime
 	deliverResults(delayed)
 	require.Equal(t, Allowed, server.CheckRead(read), "a sync after the arrival needs no clock")
-	_, verdict := server.StartRead(testVolume, senderTime, c.now)
-	require.Equal(t, Waiting, verdict)
+	require.False(t, c.hasLease(server))
 }
 
-func TestReadWithoutSenderTimeIgnoresEarlierPolls(t *testing.T) {
+func TestReadIgnoresTheLeaseAndEarlierPolls(t *testing.T) {
 	c := newCluster(t)
 	server := c.servers[0]
-	first, verdict := server.StartRead(testVolume, 0, c.now)
+	require.True(t, c.hasLease(server))
+	first, verdict := server.StartRead(testVolume, c.now)
 	require.Equal(t, Waiting, verdict)
 	earlier := c.sendPolls(server)
-	second, _ := server.StartRead(testVolume, 0, c.now)
-	third, _ := server.StartRead(testVolume, 0, c.now)
+	second, _ := server.StartRead(testVolume, c.now)
+	third, _ := server.StartRead(testVolume, c.now)
 	deliverResults(earlier)
 	require.Equal(t, Allowed, server.CheckRead(first))
 
@@ -73,33 +71,21 @@ func TestWaitingReadFailsOnceFiveSlotsHaveFailed(t *testing.T) {
 	c := newCluster(t)
 	server := c.servers[0]
 	setIsolated(c.servers[9:], true)
-	read, _ := server.StartRead(testVolume, 0, c.now)
+	read, _ := server.StartRead(testVolume, c.now)
 	c.advanceTime(2 * timeStep)
 	require.Equal(t, NoQuorum, server.CheckRead(read))
 
 	setIsolated(c.servers, false)
-	read, _ = server.StartRead(testVolume, 0, c.now)
+	read, _ = server.StartRead(testVolume, c.now)
 	require.Equal(t, Waiting, server.CheckRead(read), "failures before the arrival must not count")
 	c.advanceTime(activeRetryInterval)
 	require.Equal(t, Allowed, server.CheckRead(read))
 }
 
-func TestSenderTimeDetectsAFrozenClockDespiteOneWrongPeerClock(t *testing.T) {
-	for _, skew := range []time.Duration{-time.Minute, 0, time.Minute} {
-		c := newCluster(t)
-		c.servers[5].clockSkew = skew
-		server := c.servers[0]
-		server.StartRead(testVolume, 0, c.now)
-		c.deliverPolls()
-		require.True(t, server.HasWarmLease(testVolume, c.getWallTime()+int64(grantLifetime)-1, c.now))
-		require.False(t, server.HasWarmLease(testVolume, c.getWallTime()+int64(grantLifetime), c.now))
-	}
-}
-
 func TestReadsContinueAcrossAnEpochChange(t *testing.T) {
 	c := newCluster(t)
 	server := c.servers[0]
-	read, _ := server.StartRead(testVolume, 0, c.now)
+	read, _ := server.StartRead(testVolume, c.now)
 	oldEpochReplies := c.sendPolls(server)
 	c.replaceLastMember()
 	require.True(t, c.hasLease(server))
@@ -118,7 +104,7 @@ func TestRemovedMemberGetsThePlacementInsteadOfAGrant(t *testing.T) {
 	c := newCluster(t)
 	c.replaceLastMember()
 	c.deliverPolls()
-	read, verdict := c.servers[13].StartRead(testVolume, 0, c.now)
+	read, verdict := c.servers[13].StartRead(testVolume, c.now)
 	require.Equal(t, Waiting, verdict)
 	c.deliverPolls()
 	require.Equal(t, NotMember, c.servers[13].CheckRead(read))
@@ -136,7 +122,7 @@ func TestVolumeWithAWaitingReadCatchesUpFirst(t *testing.T) {
 		}
 	}
 	c.restartServers(members...)
-	read, verdict := members[0].StartRead(lastVolume, c.getWallTime(), c.now)
+	read, verdict := members[0].StartRead(lastVolume, c.now)
 	require.Equal(t, Waiting, verdict)
 	roundCount := 0
 	for ; members[0].CheckRead(read) == Waiting && roundCount < 20; roundCount++ {
@@ -155,7 +141,7 @@ func TestWaitingReadPollsNinePeersThatAnswer(t *testing.T) {
 	// The failures of the first read's polls start those of the spare peers.
 	for _, expectedPollCount := range []int{13, 9} {
 		c.pollCount = 0
-		read, _ := server.StartRead(testVolume, 0, c.now)
+		read, _ := server.StartRead(testVolume, c.now)
 		c.deliverPolls()
 		require.Equal(t, Allowed, server.CheckRead(read))
 		require.Equal(t, expectedPollCount, c.pollCount)
@@ -165,7 +151,7 @@ func TestWaitingReadPollsNinePeersThatAnswer(t *testing.T) {
 func TestWidenSyncBypassesASilentPeer(t *testing.T) {
 	c := newCluster(t)
 	server := c.servers[0]
-	read, _ := server.StartRead(testVolume, 0, c.now)
+	read, _ := server.StartRead(testVolume, c.now)
 	deliverResults(c.sendPolls(server)[1:])
 	require.Equal(t, Waiting, server.CheckRead(read))
 	server.WidenSync(read)
@@ -197,7 +183,7 @@ func TestGrantOfAnOlderEpochNeedsAPollUnderTheCurrentOne(t *testing.T) {
 	c := newCluster(t)
 	server := c.servers[0]
 	c.now += 2 * Duration
-	read, _ := server.StartRead(testVolume, 0, c.now)
+	read, _ := server.StartRead(testVolume, c.now)
 	storeTombstones(c.servers[1:], 0, 1) // The digests differ, so each reply is a delta.
 	earlierPolls := c.sendPolls(server)
 

@@ -10,12 +10,12 @@ func TestReadsWithoutAPossibleQuorumPollNoPeerUntilOneReturns(t *testing.T) {
 	c := newCluster(t)
 	server, returning := c.servers[0], c.servers[9]
 	setIsolated(c.servers[9:], true)
-	server.StartRead(testVolume, 0, c.now)
+	server.StartRead(testVolume, c.now)
 	c.advanceTime(2 * timeStep)
 
 	var read Read
 	for range 100 {
-		read, _ = server.StartRead(testVolume, 0, c.now)
+		read, _ = server.StartRead(testVolume, c.now)
 		server.WidenSync(read)
 		require.Empty(t, c.sendPolls(server))
 	}

@@ -68,7 +68,7 @@ func TestLeaseOfTheRenewalsCoversTheWaitForAnEpochPoll(t *testing.T) {
 func TestWaitingReadDoesNotWaitForAnEpochPoll(t *testing.T) {
 	c := newBusyCluster(t, 1)
 	c.pushEpoch(testVolume, c.servers[:1])
-	read, _ := c.servers[0].StartRead(testVolume, 0, c.now)
+	read, _ := c.servers[0].StartRead(testVolume, c.now)
 	c.deliverPolls()
 	require.Equal(t, Allowed, c.servers[0].CheckRead(read))
 }
@@ -83,9 +83,9 @@ func TestBusyMemberDeliversAnEpochThatTheLeaderDidNot(t *testing.T) {
 func TestOverlappingReadsPollOneQuorum(t *testing.T) {
 	c := newBusyCluster(t, 1)
 	server := c.servers[0]
-	server.StartRead(testVolume, 0, c.now)
+	server.StartRead(testVolume, c.now)
 	inFlight := c.sendPolls(server)
-	second, _ := server.StartRead(testVolume, 0, c.now)
+	second, _ := server.StartRead(testVolume, c.now)
 	deliverResults(inFlight)
 	c.deliverPolls()
 	require.Equal(t, Allowed, server.CheckRead(second))
@@ -95,11 +95,11 @@ func TestOverlappingReadsPollOneQuorum(t *testing.T) {
 func TestReadsThatArriveDuringASyncShareTheNext(t *testing.T) {
 	c := newBusyCluster(t, 2)
 	server := c.servers[0]
-	server.StartRead(testVolume, 0, c.now)
+	server.StartRead(testVolume, c.now)
 	inFlight := c.sendPolls(server)
 	var reads []Read
 	for _, deliver := range inFlight {
-		read, _ := server.StartRead(testVolume+1, 0, c.now)
+		read, _ := server.StartRead(testVolume+1, c.now)
 		reads = append(reads, read)
 		c.deliverPolls()
 		deliver()
@@ -114,9 +114,9 @@ func TestReadsThatArriveDuringASyncShareTheNext(t *testing.T) {
 func TestQueuedReadBypassesALateSync(t *testing.T) {
 	c := newBusyCluster(t, 2)
 	server := c.servers[0]
-	server.StartRead(testVolume, 0, c.now)
+	server.StartRead(testVolume, c.now)
 	deliverResults(c.sendPolls(server)[1:])
-	read, _ := server.StartRead(testVolume+1, 0, c.now)
+	read, _ := server.StartRead(testVolume+1, c.now)
 	c.now += WidenDelay
 	server.WidenSync(read)
 	c.deliverPolls()

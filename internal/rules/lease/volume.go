@@ -26,9 +26,8 @@ type volume struct {
 	// isCaughtUp implies isMember.
 	isCaughtUp bool
 
-	// The lease covers a read that arrives before leaseExpiry with a sender time below senderTimeLimit.
-	leaseExpiry     Instant
-	senderTimeLimit int64
+	// The lease covers an upload that arrives before leaseExpiry.
+	leaseExpiry Instant
 	// leaseEpochStart is the time of the first lease whose grants were all of leaseEpoch.
 	leaseEpoch      clustermap.Epoch
 	leaseEpochStart Instant
@@ -85,7 +84,6 @@ type link struct {
 type grant struct {
 	sequence uint64
 	expiry   Instant
-	wallTime int64
 }
 
 func computeDigest(state tombstone.State) uint64 {
@@ -194,8 +192,9 @@ func (m *Member) updateCatchUp(v *volume) {
 	}
 }
 
-// sortGrants returns the latest grant of each other slot, the newest first, and the oldest one that a quorum needs.
-func (v *volume) sortGrants(getGrant func(*link) grant) (grants [clustermap.ShardCount]grant, oldest grant) {
+// findQuorumGrant returns the oldest grant that a quorum needs, among the latest of each other slot.
+func (v *volume) findQuorumGrant(getGrant func(*link) grant) grant {
+	var grants [clustermap.ShardCount]grant
 	for _, l := range v.links {
 		if latest := getGrant(l); l.slot != v.slot && latest.sequence > grants[l.slot].sequence {
 			grants[l.slot] = latest
@@ -204,14 +203,14 @@ func (v *volume) sortGrants(getGrant func(*link) grant) (grants [clustermap.Shar
 	// A later poll expires no earlier, so this order is by expiry too.
 	slices.SortFunc(grants[:], func(a, b grant) int { return cmp.Compare(b.sequence, a.sequence) })
 	const peerGrantCount = clustermap.QuorumSize - 1
-	return grants, grants[peerGrantCount-1]
+	return grants[peerGrantCount-1]
 }
 
 func (m *Member) updateLease(v *volume, now Instant) {
 	if !v.isCaughtUp {
 		return
 	}
-	grants, oldest := v.sortGrants((*link).getReadGrant)
+	oldest := v.findQuorumGrant((*link).getReadGrant)
 	if oldest.sequence > v.syncedSequence {
 		m.wakeReads(v)
 		v.syncedSequence = oldest.sequence
@@ -220,24 +219,11 @@ func (m *Member) updateLease(v *volume, now Instant) {
 		return
 	}
 	v.leaseExpiry = oldest.expiry
-	v.senderTimeLimit = computeMedianWallTime(grants[:], now) + grantLifetime.Nanoseconds()
 	if v.hasLeasedEpoch() {
 		return
 	}
-	if _, oldest = v.sortGrants((*link).getLatestGrant); oldest.expiry > now {
+	if oldest = v.findQuorumGrant((*link).getLatestGrant); oldest.expiry > now {
 		v.leaseEpoch, v.leaseEpochStart, v.isAwaitedByPeer = v.Placement.Epoch, now, false
 		m.actions.ReportVolumes = append(m.actions.ReportVolumes, v.id)
 	}
-}
-
-// computeMedianWallTime returns the lower median over the unexpired grants.
-func computeMedianWallTime(grants []grant, now Instant) int64 {
-	wallTimes := make([]int64, 0, clustermap.ShardCount)
-	for _, g := range grants {
-		if g.expiry > now {
-			wallTimes = append(wallTimes, g.wallTime)
-		}
-	}
-	slices.Sort(wallTimes)
-	return wallTimes[(len(wallTimes)-1)/2]
 }

@@ -18,15 +18,11 @@ func startDiskCluster(b *testing.B) *testCluster {
 
 func BenchmarkAcquireLease(b *testing.B) {
 	table := startDiskCluster(b).tables[0]
-	for name, senderTime := range map[string]int64{"warm": time.Now().UnixNano(), "sync": 0} {
-		b.Run(name, func(b *testing.B) {
-			b.ReportAllocs()
-			for b.Loop() {
-				if err := table.AcquireLease(b.Context(), testVolume, senderTime); err != nil || table.IsDeleted(testPhoto) {
-					b.Fatal(err)
-				}
-			}
-		})
+	b.ReportAllocs()
+	for b.Loop() {
+		if err := table.AcquireLease(b.Context(), testVolume); err != nil || table.IsDeleted(testPhoto) {
+			b.Fatal(err)
+		}
 	}
 }
 

@@ -93,6 +93,6 @@ func (c *testCluster) waitForLeases(tables ...*Table) {
 // readIsDeleted retries until the server has a lease, and then checks its journal.
 func (c *testCluster) readIsDeleted(table *Table, id photoid.ID) bool {
 	c.t.Helper()
-	c.waitUntil(func() bool { return table.AcquireLease(c.t.Context(), id.Volume, time.Now().UnixNano()) == nil })
+	c.waitUntil(func() bool { return table.AcquireLease(c.t.Context(), id.Volume) == nil })
 	return table.IsDeleted(id)
 }

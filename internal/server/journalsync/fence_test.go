@@ -52,7 +52,7 @@ func TestBlockedFenceDelaysOnlyTheCatchUp(t *testing.T) {
 				require.NoError(t, table.ApplyRoute(&clustermap.Route{Placement: &other}))
 			}
 			time.Sleep(lease.Duration)
-			require.NoError(t, slow.AcquireLease(t.Context(), testVolume, 0), "a volume that had caught up has lost its lease")
+			require.NoError(t, slow.AcquireLease(t.Context(), testVolume), "a volume that had caught up has lost its lease")
 			require.False(t, slow.IsCaughtUp(other.Volume), "a volume has caught up before the fence is durable")
 			releaseFence()
 			c.waitUntil(func() bool { return slow.IsCaughtUp(other.Volume) })

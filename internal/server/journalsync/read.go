@@ -17,24 +17,12 @@ const (
 )
 
 // AcquireLease returns nil once the journal is known to hold every delete that was acknowledged
-// before the read started. The caller checks IsDeleted afterwards. senderTime is the wall time of
-// the request in Unix nanoseconds, read by another process; zero forces a sync.
-// The errors are errcode.Moved and errcode.NoLease.
-func (t *Table) AcquireLease(ctx context.Context, volume clustermap.VolumeID, senderTime int64) error {
-	now := time.Now()
-	if senderTime > 0 {
-		// A suspend stops only the monotonic clock, and the sender's wall clock may be the wrong one.
-		senderTime = max(senderTime, now.UnixNano())
-	}
-	t.mutex.RLock()
-	isWarm := t.member.HasWarmLease(volume, senderTime, now.Sub(t.startTime))
-	t.mutex.RUnlock()
-	if isWarm {
-		return nil
-	}
+// before the read started. The caller checks IsDeleted afterwards. It always waits for a sync, and so
+// depends on no clock. The errors are errcode.Moved and errcode.NoLease.
+func (t *Table) AcquireLease(ctx context.Context, volume clustermap.VolumeID) error {
 	var read lease.Read
 	var verdict lease.Verdict
-	t.applyEvent(func() { read, verdict = t.member.StartRead(volume, senderTime, t.readClock()) })
+	t.applyEvent(func() { read, verdict = t.member.StartRead(volume, t.readClock()) })
 	if verdict == lease.Waiting {
 		t.metrics.leaseWaits.Inc()
 		verdict = t.waitForSync(ctx, volume, read)
@@ -48,6 +36,21 @@ func (t *Table) AcquireLease(ctx context.Context, volume clustermap.VolumeID, se
 		t.metrics.leaseFailures.Inc()
 		return errcode.NoLease.Errorf("server %s cannot sync volume %s with %d slots", t.node.ID, volume, clustermap.QuorumSize)
 	}
+}
+
+// AcquireUploadLease is AcquireLease unless a lease is current by this server's clock, which may have been stopped.
+// Success is therefore no proof that the journal holds every acknowledged delete.
+func (t *Table) AcquireUploadLease(ctx context.Context, volume clustermap.VolumeID) error {
+	t.mutex.RLock()
+	hasLease := t.member.HasWarmLease(volume, t.readClock())
+	t.mutex.RUnlock()
+	if !hasLease {
+		t.applyEvent(func() { hasLease = t.member.ReuseLease(volume, t.readClock()) })
+	}
+	if hasLease {
+		return nil
+	}
+	return t.AcquireLease(ctx, volume)
 }
 
 func (t *Table) newNotMemberError(volume clustermap.VolumeID) error {

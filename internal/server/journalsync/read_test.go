@@ -21,7 +21,7 @@ func startUnansweredRead() (*Table, lease.Read) {
 	}
 	member := lease.NewMember(lease.NewBoot(clustermap.NewMap(), clustermap.Server{ID: placement.Members[0]}, 1, time.Now().UnixNano), nil)
 	member.LoadJournal(tombstone.State{Placement: placement})
-	read, _ := member.StartRead(testVolume, 0, 0)
+	read, _ := member.StartRead(testVolume, 0)
 	member.TakeActions()
 	return &Table{
 		member:        member,
@@ -72,8 +72,8 @@ func TestFailedWriteEndsOnlyTheSyncWaitsInProgress(t *testing.T) {
 	})
 }
 
-// The server's monotonic clock stops during a suspend, and the one wrong wall clock is the sender's.
-func TestSlowSenderClockDoesNotExtendALeaseAcrossASuspend(t *testing.T) {
+// The server's clock stops during a suspend, so its lease seems current afterwards.
+func TestLeaseServesNoReadAfterASuspend(t *testing.T) {
 	c := startCluster(t, clustermap.ShardCount, newMemoryFS)
 	suspended := c.tables[13]
 	require.False(t, c.readIsDeleted(suspended, testPhoto))
@@ -82,6 +82,6 @@ func TestSlowSenderClockDoesNotExtendALeaseAcrossASuspend(t *testing.T) {
 	require.NoError(t, c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}))
 	suspended.startTime = suspended.startTime.Add(time.Since(suspendTime))
 
-	err := suspended.AcquireLease(t.Context(), testVolume, time.Now().Add(-time.Minute).UnixNano())
+	err := suspended.AcquireLease(t.Context(), testVolume)
 	require.True(t, err != nil || suspended.IsDeleted(testPhoto), "the server has a lease and lacks an acknowledged tombstone")
 }

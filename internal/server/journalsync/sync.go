@@ -168,7 +168,7 @@ func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protoc
 	// is, this server polls the sender, which then polls back.
 	t.runWrites(writes)
 	var response *protocol.SyncResponse
-	t.applyEvent(func() { response = t.member.AnswerPoll(request, time.Now().UnixNano(), t.readClock()) })
+	t.applyEvent(func() { response = t.member.AnswerPoll(request, t.readClock()) })
 	response.Fence = t.node.Directories.Fence()
 	return response, nil
 }

@@ -77,8 +77,8 @@ func TestNineMembersAnswerNoReadAndNoDeleteButBecomeReady(t *testing.T) {
 	stopServers(c.tables[8:]...)
 	table := c.startServer(getFS(c.tables[8]).Crash())
 	require.False(t, table.IsReady())
-	require.ErrorIs(t, table.AcquireLease(t.Context(), testVolume, time.Now().UnixNano()), errcode.NoLease)
-	require.ErrorIs(t, c.tables[0].AcquireLease(t.Context(), testVolume, 0), errcode.NoLease)
+	require.ErrorIs(t, table.AcquireLease(t.Context(), testVolume), errcode.NoLease)
+	require.ErrorIs(t, c.tables[0].AcquireLease(t.Context(), testVolume), errcode.NoLease)
 	require.ErrorIs(t, c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}), errcode.Unavailable)
 	c.waitUntil(table.IsReady)
 	require.False(t, table.IsCaughtUp(testVolume))
@@ -95,7 +95,7 @@ func TestConcurrentDeletesStayDeletedAcrossEpochsAndAFullDisk(t *testing.T) {
 			id := photoid.ID{Volume: testVolume, Key: photoid.Key(index), Cookie: testPhoto.Cookie}
 			assert.NoError(t, c.tables[index%13].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: id, RecordSize: 1}))
 			for _, table := range c.tables {
-				if table.AcquireLease(t.Context(), testVolume, time.Now().UnixNano()) == nil {
+				if table.AcquireLease(t.Context(), testVolume) == nil {
 					assert.True(t, table.IsDeleted(id))
 				}
 			}
@@ -106,7 +106,7 @@ func TestConcurrentDeletesStayDeletedAcrossEpochsAndAFullDisk(t *testing.T) {
 		}
 	}
 	deletes.Wait()
-	require.ErrorIs(t, full.AcquireLease(t.Context(), testVolume, 0), errcode.NoLease)
+	require.ErrorIs(t, full.AcquireLease(t.Context(), testVolume), errcode.NoLease)
 	getFS(full).SetCapacity(memfs.DefaultCapacity)
 	require.True(t, c.readIsDeleted(full, testPhoto))
 }
@@ -143,7 +143,7 @@ func TestOldRouteDoesNotRestoreADroppedJournal(t *testing.T) {
 	require.Nil(t, source.GetPlacement(testVolume))
 	require.Empty(t, source.ListVolumes())
 	require.EqualValues(t, 3, source.HighestIncarnation())
-	require.ErrorIs(t, source.AcquireLease(t.Context(), testVolume, 0), errcode.Moved)
+	require.ErrorIs(t, source.AcquireLease(t.Context(), testVolume), errcode.Moved)
 	require.ErrorIs(t, source.Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.Moved)
 }
 

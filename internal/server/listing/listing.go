@@ -59,12 +59,7 @@ func (s *Service) Register() {
 func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
 	volume := request.Start.Volume
 	dropCount := s.Members.CountJournalDrops(volume)
-	senderTime := request.SenderTime
-	if !s.Members.HasUploadMark(volume) {
-		// An upload does not wait for the leases that lack the mark, so only a new sync proves its absence.
-		senderTime = 0
-	}
-	if err := s.Members.AcquireLease(ctx, volume, senderTime); err != nil {
+	if err := s.Members.AcquireLease(ctx, volume); err != nil {
 		return nil, err
 	}
 	isGarbage, _ := s.Members.SnapshotTombstones(volume)

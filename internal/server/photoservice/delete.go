@@ -67,7 +67,7 @@ func (s *Service) deletePhotos(ctx context.Context, ids []photoid.ID) ([]error, 
 	var leaseErr error
 	dropCount := s.members.CountJournalDrops(volume)
 	if slices.ContainsFunc(checks, func(check existenceCheck) bool { return errors.Is(check.err, errcode.NotFound) }) {
-		leaseErr = s.members.AcquireLease(ctx, volume, 0)
+		leaseErr = s.members.AcquireLease(ctx, volume)
 	}
 	errs := make([]error, len(ids))
 	var targets []lease.DeleteTarget

@@ -100,7 +100,7 @@ func (s *Service) serveRead(ctx context.Context, request *protocol.ReadRequest) 
 // journal, both after the request has arrived.
 func (s *Service) findRecord(ctx context.Context, request *protocol.ReadRequest) (record, error) {
 	dropCount := s.members.CountJournalDrops(request.ID.Volume)
-	leaseErr := s.members.AcquireLease(ctx, request.ID.Volume, request.SenderTime)
+	leaseErr := s.members.AcquireLease(ctx, request.ID.Volume)
 	if err := s.checkJournal(request.ID); err != nil {
 		return record{}, err
 	}

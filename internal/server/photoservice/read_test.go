@@ -2,7 +2,6 @@ package photoservice_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,7 +17,7 @@ func TestLeaseDoesNotCoverAJournalThatIsDroppedDuringTheRead(t *testing.T) {
 		owner := f.Servers[f.id.Key.ShardIndex()]
 		f.addTombstones(f.Servers...)
 		owner.UpdateState(func(state *servicetest.State) { state.DropsJournalAfterLease = true })
-		request := &protocol.ReadRequest{ID: f.id, SenderTime: time.Now().UnixNano()}
+		request := &protocol.ReadRequest{ID: f.id}
 		_, _, err := protocol.Read.CallWithBody(t.Context(), f.Master.Client, f.Master.GetPeer(owner.Node.ID), request, transport.Body{})
 		require.ErrorIs(t, err, errcode.NoLease)
 	})

@@ -22,7 +22,7 @@ import (
 
 // Membership is the part of a journalsync.Table that the service uses.
 type Membership interface {
-	AcquireLease(ctx context.Context, volume clustermap.VolumeID, senderTime int64) error
+	AcquireLease(ctx context.Context, volume clustermap.VolumeID) error
 	IsDeleted(id photoid.ID) bool
 	CountJournalDrops(volume clustermap.VolumeID) int
 	GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch

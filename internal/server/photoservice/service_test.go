@@ -144,31 +144,15 @@ func TestLocalTombstoneDoesNotAnswerADelete(t *testing.T) {
 	})
 }
 
-func TestServerNeverSuppliesItsOwnTimeToItself(t *testing.T) {
+func TestLocalReadsCountAsTraffic(t *testing.T) {
 	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
 		owner := f.Servers[0]
-		for _, callerTime := range []int64{12345, 0} {
-			_, err := owner.Service.Reader().Read(t.Context(), f.id, callerTime)
+		for range 2 {
+			_, err := owner.Service.Reader().Read(t.Context(), f.id)
 			require.NoError(t, err)
-			require.Equal(t, callerTime, owner.GetState().LastSenderTime)
 		}
 		require.EqualValues(t, 2, owner.Service.TakeTraffic().ReadCount)
 		require.Zero(t, owner.Service.TakeTraffic().ReadCount)
-	})
-}
-
-// The clocks of the gateway and the owner have stopped in one pause, so the caller's time is ahead of both.
-func TestGatewayForwardsTheTimeOfItsCallerAndNeverOnlyItsOwn(t *testing.T) {
-	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
-		forwardTime := func(callerTime int64) int64 {
-			_, err := f.coordinator.Service.Reader().Read(t.Context(), f.id, callerTime)
-			require.NoError(t, err)
-			return f.Servers[0].GetState().LastSenderTime
-		}
-		startTime := time.Now()
-		assert.Equal(t, startTime.Add(time.Hour).UnixNano(), forwardTime(startTime.Add(time.Hour).UnixNano()))
-		assert.Zero(t, forwardTime(0), "a request without a time must wait for a sync")
-		assert.GreaterOrEqual(t, forwardTime(12345), startTime.UnixNano(), "a slow clock of the caller must not hide a pause of the owner")
 	})
 }
 

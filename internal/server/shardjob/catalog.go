@@ -68,8 +68,8 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 			return nil, result.indexErr
 		}
 	}
-	// A sender time of zero forces a sync, so the snapshot has every delete acknowledged before the job.
-	if err := e.members.AcquireLease(ctx, e.placement.Volume, 0); err != nil {
+	// After the sync, the snapshot has every delete acknowledged before the job.
+	if err := e.members.AcquireLease(ctx, e.placement.Volume); err != nil {
 		return nil, err
 	}
 	result.isDeleted, result.tombstones = e.members.SnapshotTombstones(e.placement.Volume)

@@ -38,7 +38,7 @@ type fakeJournal struct {
 	isCorrupt bool
 }
 
-func (j *fakeJournal) AcquireLease(context.Context, clustermap.VolumeID, int64) error {
+func (j *fakeJournal) AcquireLease(context.Context, clustermap.VolumeID) error {
 	return j.leaseErr
 }
 

@@ -28,7 +28,7 @@ const maxRunningJobCount = 32
 
 // Membership is the part of journalsync.Table that jobs use.
 type Membership interface {
-	AcquireLease(ctx context.Context, volume clustermap.VolumeID, senderTime int64) error
+	AcquireLease(ctx context.Context, volume clustermap.VolumeID) error
 	SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, log tombstone.Log)
 	VerifyJournal(volume clustermap.VolumeID) (wasCorrupt bool, err error)
 }

@@ -34,8 +34,6 @@ type State struct {
 	// DeleteDelay delays every delete that the server coordinates.
 	DeleteDelay time.Duration
 
-	// LastSenderTime is the argument of the last lease check.
-	LastSenderTime int64
 	// UploadCount counts the upload requests, failed ones too.
 	UploadCount int
 	// WasCorruptionFound is set when a verification finds the shard corrupt.
@@ -88,8 +86,7 @@ func (s *store) newSection(contents []byte) vfs.Section {
 
 type fakeMembership struct{ *Server }
 
-func (m fakeMembership) AcquireLease(ctx context.Context, _ clustermap.VolumeID, senderTime int64) error {
-	m.UpdateState(func(state *State) { state.LastSenderTime = senderTime })
+func (m fakeMembership) AcquireLease(ctx context.Context, _ clustermap.VolumeID) error {
 	state := m.GetState()
 	if state.LeaseDelay > 0 {
 		wait.Sleep(ctx, state.LeaseDelay)
