@@ -72,6 +72,9 @@ func (b *batch) recordResult(item string, err error) {
 	}
 	b.failureCount.Add(1)
 	b.output.printItemError(item, err)
+	if _, isSourceError := errors.AsType[*sourceError](err); isSourceError {
+		return
+	}
 	if errors.Is(err, errcode.Unauthorized) || isOutage(err) && b.consecutiveOutageCount.Add(1) >= maxConsecutiveOutageCount {
 		b.stop(err)
 	}

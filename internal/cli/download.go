@@ -5,11 +5,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -44,6 +45,12 @@ type download struct {
 	reservedBytes int64
 }
 
+// sourceError is the failure of a download. Whatever its code, it says nothing about the cluster.
+type sourceError struct{ cause error }
+
+func (e *sourceError) Error() string { return "download: " + e.cause.Error() }
+func (e *sourceError) Unwrap() error { return e.cause }
+
 func newDownloader(memory *semaphore.Weighted, concurrency int, timeout time.Duration) *downloader {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.DisableCompression, transport.MaxIdleConns, transport.MaxIdleConnsPerHost = true, maxConcurrency, concurrency
@@ -54,7 +61,7 @@ func newDownloader(memory *semaphore.Weighted, concurrency int, timeout time.Dur
 }
 
 // checkRedirect allows only the same object on another host, which is how SeaweedFS and S3 redirect. Another
-// path may be a login page or a placeholder image.
+// path or query may be a login page or a placeholder image.
 func checkRedirect(request *http.Request, previous []*http.Request) error {
 	request.Header.Del("Referer")
 	switch original := previous[0].URL; {
@@ -62,10 +69,29 @@ func checkRedirect(request *http.Request, previous []*http.Request) error {
 		return errcode.InvalidArgument.Errorf("the source redirects more than %d times", maxRedirectCount)
 	case request.URL.Path != original.Path:
 		return errcode.InvalidArgument.Errorf("the source redirects to another path; list the final URL")
+	case !keepsQuery(original, request.URL):
+		return errcode.InvalidArgument.Errorf("the source redirects to another query; list the final URL")
 	case original.Scheme == "https" && request.URL.Scheme != "https":
 		return errcode.InvalidArgument.Errorf("the source redirects from HTTPS to an unencrypted URL")
 	}
 	return nil
+}
+
+// routingParameterPattern matches the query parameters that select no resource: those that the redirects of
+// SeaweedFS and S3 add, and those of a presigned S3 URL.
+var routingParameterPattern = regexp.MustCompile(`^(proxied|rk|AWSAccessKeyId|Expires|Signature|(?i:x-amz-.+))$`)
+
+// keepsQuery reports whether the queries of original and target differ only in routing parameters.
+func keepsQuery(original, target *url.URL) bool {
+	originalQuery, originalErr := url.ParseQuery(original.RawQuery)
+	targetQuery, targetErr := url.ParseQuery(target.RawQuery)
+	if originalErr != nil || targetErr != nil {
+		return original.RawQuery == target.RawQuery
+	}
+	for _, query := range []url.Values{originalQuery, targetQuery} {
+		maps.DeleteFunc(query, func(name string, _ []string) bool { return routingParameterPattern.MatchString(name) })
+	}
+	return maps.EqualFunc(originalQuery, targetQuery, slices.Equal)
 }
 
 func parseSourceURL(text string) (*url.URL, error) {
@@ -91,7 +117,7 @@ func (d *downloader) downloadPhoto(stopContext context.Context, source *url.URL)
 		d.memory.Release(result.reservedBytes)
 		err = redactDownloadError(err)
 		if attemptCount == maxDownloadAttemptCount || !isOutage(err) || !wait.Sleep(stopContext, getRetryDelay(attemptCount)) {
-			return nil, fmt.Errorf("download: %w", err)
+			return nil, &sourceError{err}
 		}
 	}
 }

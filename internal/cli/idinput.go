@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
 // idInput holds the arguments "ID... | -" of a command.
@@ -38,11 +39,12 @@ func (b *batch) readIDs(input idInput, visit func(item string, id client.ID)) {
 	if input.lines == nil {
 		return
 	}
-	b.readLines(input.lines, func(line inputLine) {
-		if id, err := client.ParseID(line.cells[0]); err != nil {
-			b.recordResult(line.getItemName(), err)
-		} else {
-			visit(line.getItemName(), id)
-		}
-	})
+	readItems(b, input.lines, parseIDLine, visit)
+}
+
+func parseIDLine(line inputLine) (client.ID, error) {
+	if line.cells[0] == "" {
+		return client.ID{}, errcode.InvalidArgument.Errorf("the first column is empty, expected a photo ID")
+	}
+	return client.ParseID(line.cells[0])
 }

@@ -1,44 +1,39 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"iter"
 	"os"
-	"strconv"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
 // standardInputArgument stands for standard input among the arguments of a command.
 const standardInputArgument = "-"
 
-// inputLine is a line of tab-separated cells. Its number starts at 1.
+// inputLine is a line of tab-separated cells. Its number starts at 1, and is that of the line on which its first cell ends.
 type inputLine struct {
 	number int
-	cells  []string
+	// cells has no padding or quotes. It includes the empty cells, and so has at least one element.
+	cells []string
+	// isUnterminated is set if nothing marks the end of the last cell, so that it may be truncated.
+	isUnterminated bool
+	// continuations holds the text of the further lines that quoted cells span.
+	continuations []string
 }
 
 // getItemName names the line in an error message. The line itself may hold an ID or a signature.
 func (l inputLine) getItemName() string { return fmt.Sprintf("line %d", l.number) }
 
-// splitCells returns the nonempty cells of a line, without padding and quotes. A cell with a tab is always quoted.
-func splitCells(text string) (cells []string) {
-	// Concatenated files have byte order marks inside, and a power loss may leave NUL bytes.
-	for cell := range strings.SplitSeq(strings.Trim(text, "\ufeff\x00 "), "\t") {
-		if cell = strings.TrimSpace(cell); cell == "" {
-			continue
-		}
-		if unquoted, err := strconv.Unquote(cell); err == nil && cell[0] == '"' {
-			cell = unquoted
-		}
-		cells = append(cells, cell)
-	}
-	return cells
+func (l inputLine) isBlank() bool {
+	return !slices.ContainsFunc(l.cells, func(cell string) bool { return cell != "" })
 }
 
 // scanInput yields the lines of input that are not blank. An error is the last element. It ends with ctx, also
@@ -52,23 +47,21 @@ func scanInput(ctx context.Context, input io.Reader) iter.Seq2[inputLine, error]
 			_, err := io.Copy(writer, transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 			writer.CloseWithError(err)
 		}()
-		scanner := bufio.NewScanner(reader)
-		scanner.Split(scanLinesWithEnds)
-		number := 1
-		// After a read error, the scanner returns the incomplete rest as a line.
-		for ; scanner.Scan() && scanner.Err() == nil && ctx.Err() == nil; number++ {
-			if cells := splitCells(scanner.Text()); len(cells) > 0 && !yield(inputLine{number, cells}, nil) {
+		parser := newInputParser(reader)
+		for line, found := parser.readRow(); found && ctx.Err() == nil && parser.scanner.Err() == nil; line, found = parser.readRow() {
+			if !line.isBlank() && !yield(line, nil) {
 				return
 			}
 		}
-		if err := scanner.Err(); err != nil && ctx.Err() == nil {
-			yield(inputLine{number: number}, fmt.Errorf("read the input: %w", err))
+		if err := parser.scanner.Err(); err != nil && ctx.Err() == nil {
+			yield(inputLine{number: parser.consumedCount + 1}, fmt.Errorf("read the input: %w", err))
 		}
 	}
 }
 
-// readLines calls visit for each line of input until the batch stops. A read error stops the batch.
-func (b *batch) readLines(input io.Reader, visit func(inputLine)) {
+// readItems calls visit for each line of input until b stops. A line that parse rejects is a failed item. A read
+// error stops b.
+func readItems[Item any](b *batch, input io.Reader, parse func(inputLine) (Item, error), visit func(name string, item Item)) {
 	if file, isFile := input.(*os.File); isFile && b.progress != nil {
 		go b.countLines(file)
 	}
@@ -77,7 +70,20 @@ func (b *batch) readLines(input io.Reader, visit func(inputLine)) {
 			b.stop(fmt.Errorf("%s: %w", line.getItemName(), err))
 			return
 		}
-		visit(line)
+		if item, err := parse(line); err != nil {
+			b.recordResult(line.getItemName(), err)
+		} else {
+			visit(line.getItemName(), item)
+		}
+		// Two unrelated quotes in a file without quoting may enclose items, which must not be skipped in silence.
+		for index, text := range line.continuations {
+			enclosed, _ := newInputParser(strings.NewReader(text)).readRow()
+			enclosed.number = line.number + 1 + index
+			if _, err := parse(enclosed); err == nil {
+				b.recordResult(enclosed.getItemName(), errcode.InvalidArgument.Errorf(
+					"skipped, because it is within a quoted cell of line %d; remove that column or its quotes", line.number))
+			}
+		}
 	}
 }
 

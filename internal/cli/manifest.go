@@ -4,19 +4,23 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
-	"strings"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/client"
-	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
+
+// maxManifestLineSize exceeds the size of any key of the input after quoteName.
+const maxManifestLineSize = 16 * maxInputLineSize
 
 // manifestKind says what follows the ID in the lines of a manifest.
 type manifestKind int
@@ -28,11 +32,19 @@ const (
 	keyManifest
 )
 
-// manifest is an append-only file of "ID<TAB>name" lines. A nil *manifest is empty and records nothing.
+// manifest is a file of "ID<TAB>name" lines. A nil *manifest is empty and records nothing.
 type manifest struct {
-	file             *os.File
-	kind             manifestKind
-	workingDirectory string
+	file *os.File
+	kind manifestKind
+	// path and workingDirectory have no symbolic links.
+	path, workingDirectory string
+	lastDirectory          atomic.Pointer[resolvedDirectory]
+	// stateMutex guards state.Unconfirmed while items are in flight.
+	stateMutex sync.Mutex
+	state      manifestState
+	// appendMutex guards appendErr, the first failure of appendLine.
+	appendMutex sync.Mutex
+	appendErr   error
 	// The indexes cover the lines of earlier runs. Only a pathManifest has byID and unassigned. The latter has
 	// the lines, by checksum, that are not yet known to belong to an existing file.
 	byName, byID, unassigned *lineIndex
@@ -47,6 +59,9 @@ func openManifest(path string, kind manifestKind) (*manifest, error) {
 		return nil, nil
 	}
 	workingDirectory, err := os.Getwd()
+	if err == nil {
+		workingDirectory, err = filepath.EvalSymlinks(workingDirectory)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -70,8 +85,21 @@ func (m *manifest) loadUploads() error {
 	if err != nil {
 		return err
 	}
+	if m.path, err = filepath.EvalSymlinks(m.file.Name()); err != nil {
+		return err
+	}
+	if current, err := os.Stat(m.path); err != nil || !os.SameFile(info, current) {
+		return errors.New("replaced by another put command; repeat this one")
+	}
+	if err := m.loadState(); err != nil {
+		return err
+	}
+	recordedDirectory := m.state.BaseDirectory
 	indexes := []**lineIndex{&m.byName}
 	if m.kind == pathManifest {
+		if err := m.selectBaseDirectory(); err != nil {
+			return err
+		}
 		indexes = append(indexes, &m.byID, &m.unassigned)
 	}
 	for _, index := range indexes {
@@ -83,12 +111,33 @@ func (m *manifest) loadUploads() error {
 	for _, index := range indexes {
 		err = errors.Join(err, (*index).finishWrites())
 	}
+	if err == nil && m.state.BaseDirectory != "" && m.state.BaseDirectory != recordedDirectory {
+		err = m.saveState()
+	}
 	return err
 }
 
-func (m *manifest) indexLines() error {
-	scanner := bufio.NewScanner(m.file)
+// newScanner reads the lines from the start of the file.
+func (m *manifest) newScanner() *bufio.Scanner {
+	scanner := bufio.NewScanner(io.NewSectionReader(m.file, 0, math.MaxInt64))
+	scanner.Buffer(nil, maxManifestLineSize)
 	scanner.Split(scanLinesWithEnds)
+	return scanner
+}
+
+// removeLastLine moves line, which starts at offset, to the unconfirmed lines.
+func (m *manifest) removeLastLine(line manifestLine, offset int64) error {
+	if line.name != "" {
+		if err := m.addUnconfirmed(unconfirmedLine{ID: line.id, Key: quotedText(line.name)}); err != nil {
+			return err
+		}
+	}
+	m.removedLine = line
+	return m.file.Truncate(offset)
+}
+
+func (m *manifest) indexLines() error {
+	scanner := m.newScanner()
 	var offset int64
 	isTerminated := true
 	for lineNumber := 1; scanner.Scan() && scanner.Err() == nil; lineNumber++ {
@@ -97,12 +146,12 @@ func (m *manifest) indexLines() error {
 		if err != nil && !truncatedIDPattern.MatchString(text) {
 			return errcode.InvalidArgument.Errorf(`line %d is not of the form "ID<TAB>path" or "ID<TAB>KEY"`, lineNumber)
 		}
-		if isTerminated = strings.ContainsAny(text, "\r\n"); !isTerminated && err == nil && m.kind == keyManifest {
-			m.removedLine = line
-			return m.file.Truncate(offset)
+		if isTerminated = hasLineEnd(text); !isTerminated && err == nil && m.kind == keyManifest {
+			return m.removeLastLine(line, offset)
 		}
-		if err == nil && m.kind == keyManifest && line.name == "" {
-			return errcode.InvalidArgument.Errorf("line %d has no key after its ID, so its photo would be uploaded again", lineNumber)
+		// Only a path can be verified by its checksum, and so may be in a later column.
+		if err == nil && m.kind == keyManifest && (line.name == "" || line.hasEmptyCell) {
+			return errcode.InvalidArgument.Errorf("line %d has no key in its second column, so its photo would be uploaded again", lineNumber)
 		}
 		if err == nil {
 			m.indexLine(line, lineRange{offset, uint32(len(text))})
@@ -116,22 +165,26 @@ func (m *manifest) indexLines() error {
 }
 
 func (m *manifest) indexLine(line manifestLine, location lineRange) {
-	m.byName.addLine(m.buildNameKey(line.name, line.fields.Checksum), location)
+	m.byName.addLine(m.buildLineKey(line), location)
 	if m.kind == pathManifest {
 		m.byID.addLine(line.id.String(), location)
 		m.unassigned.addLine(fmt.Sprint(line.fields.Checksum), location)
 	}
 }
 
-// buildNameKey removes the spaces around a path, which a line cannot tell from padding.
+// buildNameKey returns the key in byName for a path or a key of this run.
 func (m *manifest) buildNameKey(name string, contentChecksum uint32) string {
 	if m.kind == keyManifest {
 		return name
 	}
-	if name = strings.TrimSpace(name); !filepath.IsAbs(name) {
-		name = filepath.Join(m.workingDirectory, name)
+	return fmt.Sprint(contentChecksum, ":", m.resolvePath(joinPath(m.workingDirectory, name)))
+}
+
+func (m *manifest) buildLineKey(line manifestLine) string {
+	if m.kind == keyManifest {
+		return line.name
 	}
-	return fmt.Sprint(contentChecksum, ":", filepath.Clean(name))
+	return m.buildNameKey(m.getLinePath(line), line.fields.Checksum)
 }
 
 func (m *manifest) readLine(location lineRange) (manifestLine, error) {
@@ -166,24 +219,24 @@ func (m *manifest) findByName(name string, contentChecksum uint32) (id client.ID
 	found, err = m.byName.searchLines(key, func(location lineRange) (lineVerdict, error) {
 		line, isCurrent, err := m.readCurrentLine(location)
 		id = line.id
-		return lineVerdict{isMatch: isCurrent && m.buildNameKey(line.name, line.fields.Checksum) == key}, err
+		return lineVerdict{isMatch: isCurrent && m.buildLineKey(line) == key}, err
 	})
 	return id, found, err
 }
 
 // findRenamed returns the ID of a line whose path no longer has its content, and whose photo passes isEqual.
 // A checksum alone does not identify a file among millions. Each line is returned at most once.
-func (m *manifest) findRenamed(contentChecksum uint32, isEqual func(client.ID) (bool, error)) (id client.ID, found bool, err error) {
+func (m *manifest) findRenamed(contentChecksum uint32, isEqual func(manifestLine) (bool, error)) (id client.ID, found bool, err error) {
 	if m == nil {
 		return id, false, nil
 	}
 	found, err = m.unassigned.searchLines(fmt.Sprint(contentChecksum), func(location lineRange) (lineVerdict, error) {
 		line, isCurrent, err := m.readCurrentLine(location)
-		if err != nil || !isCurrent || hasChecksum(line.name, line.fields.Checksum) {
+		if err != nil || !isCurrent || !m.hasLostFile(line) {
 			return lineVerdict{removesLine: true}, err
 		}
 		id = line.id
-		isMatch, err := isEqual(id)
+		isMatch, err := isEqual(line)
 		return lineVerdict{isMatch: isMatch, removesLine: isMatch}, err
 	})
 	return id, found, err
@@ -197,21 +250,25 @@ func (m *manifest) getRemovedLine() manifestLine {
 	return m.removedLine
 }
 
-// hasChecksum reports whether path is a readable regular file with the expected checksum. No photo is empty.
-func hasChecksum(path string, expected uint32) bool {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() > needle.MaxContentSize {
-		return false
+// appendUpload records the absolute path of a file, unless this run is in the base directory.
+func (m *manifest) appendUpload(id client.ID, name string) error {
+	if m == nil {
+		return nil
 	}
-	content, err := os.ReadFile(path)
-	return err == nil && len(content) > 0 && checksum.Compute(content) == expected
+	if m.kind == pathManifest && string(m.state.BaseDirectory) != m.workingDirectory {
+		name = joinPath(m.workingDirectory, name)
+	}
+	return m.appendLine(formatManifestLine(id, name))
 }
 
-// appendLine is safe for concurrent use: os.File serializes whole writes.
-func (m *manifest) appendLine(line string) (err error) {
-	if m != nil {
-		_, err = m.file.WriteString(line + "\n")
+// appendLine is safe for concurrent use. It writes nothing after an error, because the text would complete a partial line.
+func (m *manifest) appendLine(line string) error {
+	m.appendMutex.Lock()
+	defer m.appendMutex.Unlock()
+	if m.appendErr == nil {
+		_, m.appendErr = m.file.WriteString(line + "\n")
 	}
-	return err
+	return m.appendErr
 }
 
 // Close syncs and unlocks the file.
@@ -219,7 +276,7 @@ func (m *manifest) Close() error {
 	if m == nil {
 		return nil
 	}
-	return errors.Join(m.file.Sync(), vfs.OS.SyncDirectory(filepath.Dir(m.file.Name())), m.closeFiles())
+	return errors.Join(m.file.Sync(), vfs.OS.SyncDirectory(filepath.Dir(m.path)), m.removeSupersededLines(), m.closeFiles())
 }
 
 func (m *manifest) closeFiles() error {

@@ -3,6 +3,8 @@ package cli
 import (
 	"bytes"
 	"regexp"
+	"strconv"
+	"strings"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -16,18 +18,64 @@ type manifestLine struct {
 	id     client.ID
 	fields photoid.ID
 	name   string
+	// paddedName is an unquoted name with the spaces around it, which may be part of a path. It is "" if there are none.
+	paddedName string
+	// hasEmptyCell is set if an empty cell precedes the name.
+	hasEmptyCell bool
 }
 
 func formatManifestLine(id client.ID, name string) string {
-	return id.String() + "\t" + quoteIfNeeded(name)
+	return id.String() + "\t" + quoteName(name)
 }
 
-// parseManifestLine ignores the columns after the name.
+// quoteName also quotes a name whose outer spaces would look like padding.
+func quoteName(name string) string {
+	if name != strings.TrimSpace(name) {
+		return strconv.Quote(name)
+	}
+	return quoteIfNeeded(name)
+}
+
+// unquoteIfNeeded is the inverse of quoteIfNeeded.
+func unquoteIfNeeded(text string) string {
+	if unquoted, err := strconv.Unquote(text); err == nil && text[0] == '"' {
+		return unquoted
+	}
+	return text
+}
+
+// unquoteManifestCell reads escapes only in a cell that formatManifestLine would have quoted. Any other quotes are
+// those of a spreadsheet that has saved the manifest.
+func unquoteManifestCell(cell string) string {
+	if !strings.HasPrefix(cell, `"`) {
+		return cell
+	}
+	if name := unquoteIfNeeded(cell); name != cell && quoteName(name) != name {
+		return name
+	}
+	row, _ := newInputParser(strings.NewReader(cell)).readRow()
+	return unquoteIfNeeded(row.cells[0])
+}
+
+// parseManifestLine takes the first two cells that are not empty.
 func parseManifestLine(text string) (line manifestLine, err error) {
-	cells := append(splitCells(text), "", "")
-	line.name = cells[1]
-	if line.fields, err = photoid.Parse(cells[0]); err == nil {
-		line.id, err = client.ParseID(cells[0])
+	var idText string
+	// Concatenated files have byte order marks inside, and a power loss may leave NUL bytes.
+	for paddedCell := range strings.SplitSeq(strings.TrimRight(strings.TrimLeft(text, "\ufeff\x00 "), "\x00\r\n"), "\t") {
+		cell := strings.TrimSpace(paddedCell)
+		if cell == "" {
+			line.hasEmptyCell = true
+		} else if idText == "" {
+			idText = unquoteManifestCell(cell)
+		} else {
+			if line.name = unquoteManifestCell(cell); line.name == cell && cell != paddedCell {
+				line.paddedName = paddedCell
+			}
+			break
+		}
+	}
+	if line.fields, err = photoid.Parse(idText); err == nil {
+		line.id, err = client.ParseID(idText)
 	}
 	return line, err
 }

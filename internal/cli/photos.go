@@ -55,7 +55,7 @@ type getResult struct {
 
 func newGetCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "get (ID [-o FILE] | --output-directory DIR (ID... | -))",
+		Use:   "get (ID [-o FILE] | (--output-directory DIR | --print-missing) (ID... | -))",
 		Short: "Download photos",
 		Long: `Download one photo, or with --output-directory any number. "-" reads one ID per line from standard input.
 
@@ -67,11 +67,16 @@ Each file in the directory is named by its ID. One that has the right checksum a
 	export := &exporter{output: output}
 	command.Flags().StringVar(&export.directoryPath, "output-directory", "", "write each photo to a file in this `directory`")
 	command.Flags().BoolVar(&export.ignoresMissing, "ignore-missing", false, "with --output-directory, skip the photos that are deleted or were never stored")
+	printsMissing := command.Flags().Bool("print-missing", false, "download nothing, and print the IDs that are deleted or were never stored")
 	concurrency := addConcurrencyFlag(command.Flags(), defaultConcurrency, "downloads")
 	return attachPhotoAction(command, auth.ScopeShards, func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error {
 		export.getPhoto = bindRequest(connection, store.Get)
 		id, err := input.getSingleID()
 		switch {
+		case *printsMissing && (export.directoryPath != "" || *path != ""):
+			return errcode.InvalidArgument.Errorf("--print-missing excludes --output and --output-directory")
+		case *printsMissing:
+			return startBatch(ctx, output, "get", *concurrency, connection.timeout).printMissingIDs(input, bindRequest(connection, store.GetMetadata))
 		case export.directoryPath != "" && *path != "":
 			return errcode.InvalidArgument.Errorf("--output and --output-directory exclude each other")
 		case export.directoryPath != "":

@@ -9,8 +9,10 @@ import (
 	"io"
 	"mime"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 	"unicode/utf8"
 
@@ -21,6 +23,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/contenttype"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
@@ -51,6 +54,8 @@ type uploader struct {
 	output      *printer
 	// timeout is the value of --timeout.
 	timeout time.Duration
+	// verifiesNames is the value of --verify-names.
+	verifiesNames bool
 
 	batch  *batch
 	memory *semaphore.Weighted
@@ -72,26 +77,32 @@ With --manifest, repeating the command uploads only the items that are missing, 
 	connection := addConnectionFlags(command.Flags(), defaultPhotoTimeout)
 	manifestPath := command.Flags().String("manifest", "", "append each upload to this `file`, and skip the items that it lists")
 	urlFilePath := command.Flags().String("from-urls", "", "download the photos that this `file` lists; - is standard input")
+	verifiesNames := command.Flags().Bool("verify-names", false, "fail each file whose content does not match the ID in its name, as in a damaged backup")
 	concurrency := addConcurrencyFlag(command.Flags(), defaultConcurrency, "uploads")
 
 	command.RunE = func(_ *cobra.Command, paths []string) error {
 		if (len(paths) == 0) == (*urlFilePath == "") {
 			return errcode.InvalidArgument.Errorf("expected either PATH arguments or --from-urls")
 		}
-		store, err := connection.openPhotoClient(command.Context(), auth.ScopeWrite)
+		if *verifiesNames && *urlFilePath != "" {
+			return errcode.InvalidArgument.Errorf("--verify-names and --from-urls exclude each other")
+		}
+		ctx, stop := handleOutputSignals(command.Context())
+		defer stop()
+		store, err := connection.openPhotoClient(ctx, auth.ScopeWrite)
 		if err != nil {
 			return err
 		}
 		defer store.Close()
-		u := &uploader{output: output, timeout: connection.timeout}
+		u := &uploader{output: output, timeout: connection.timeout, verifiesNames: *verifiesNames}
 		u.putPhoto = func(ctx context.Context, content []byte, contentType string) (client.ID, error) {
 			return runRequest(ctx, connection, func(ctx context.Context) (client.ID, error) { return store.Put(ctx, content, contentType) })
 		}
 		u.getMetadata, u.getPhoto = bindRequest(connection, store.GetMetadata), bindRequest(connection, store.Get)
-		kind, upload := pathManifest, func() error { return u.uploadPaths(command.Context(), paths, *concurrency) }
+		kind, upload := pathManifest, func() error { return u.uploadPaths(ctx, paths, *concurrency) }
 		if *urlFilePath != "" {
 			kind, upload = keyManifest, func() error {
-				return u.uploadURLFile(command.Context(), *urlFilePath, command.InOrStdin(), *concurrency)
+				return u.uploadURLFile(ctx, *urlFilePath, command.InOrStdin(), *concurrency)
 			}
 		}
 		if u.manifest, err = openManifest(*manifestPath, kind); err != nil {
@@ -100,6 +111,16 @@ With --manifest, repeating the command uploads only the items that are missing, 
 		return errors.Join(upload(), u.manifest.Close())
 	}
 	return command
+}
+
+// handleOutputSignals lets the uploads in flight be recorded when the output is closed: a write to a closed pipe
+// fails with EPIPE, and SIGHUP ends the returned context unless nohup has disabled it.
+func handleOutputSignals(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Ignore(syscall.SIGPIPE)
+	if signal.Ignored(syscall.SIGHUP) {
+		return context.WithCancel(ctx)
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
 func (u *uploader) startUploads(ctx context.Context, concurrency int) {
@@ -112,12 +133,18 @@ func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency 
 	u.excludeOutput(u.output.stderr)
 	if u.manifest != nil {
 		u.excludeOutput(u.manifest.file)
+		if info, err := os.Stat(u.manifest.getStatePath()); err == nil {
+			u.outputFiles = append(u.outputFiles, info)
+		}
 	}
 	u.startUploads(ctx, concurrency)
 	if u.batch.progress != nil {
 		go walkFiles(u.batch.stopContext, paths, func(string, error) { u.batch.totalCount.Add(1) })
 	}
 	walkFiles(u.batch.stopContext, paths, func(path string, listError error) {
+		if u.verifiesNames && isTemporaryFile(path) {
+			return
+		}
 		info, err := os.Stat(path)
 		if err := cmp.Or(listError, err); err != nil {
 			u.batch.recordResult(path, stripPath(err))
@@ -152,6 +179,11 @@ func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo
 	if err != nil {
 		return stripPath(err)
 	}
+	if u.verifiesNames {
+		if err := verifyFileName(path, content); err != nil {
+			return err
+		}
+	}
 	result := putResult{Path: path, Size: len(content)}
 	if err := u.resumeUpload(ctx, &result, content); err != nil {
 		return describeResumeFailure(err)
@@ -179,6 +211,11 @@ func (u *uploader) resumeByName(ctx context.Context, result *putResult, contentC
 	if result.ID, result.isListed, err = u.manifest.findByName(result.getName(), contentChecksum); err != nil || !result.isListed {
 		return err
 	}
+	return u.resumeByID(ctx, result)
+}
+
+// resumeByID completes result from the stored photo with result.ID.
+func (u *uploader) resumeByID(ctx context.Context, result *putResult) error {
 	metadata, err := retryRequest(u.batch, func() (client.Metadata, error) { return u.getMetadata(ctx, result.ID) })
 	result.IsResumed, result.Size = true, metadata.Size
 	return err
@@ -190,11 +227,20 @@ func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content 
 	if err := u.resumeByName(ctx, result, contentChecksum); err != nil || result.IsResumed {
 		return err
 	}
-	result.ID, result.IsResumed, err = u.manifest.findRenamed(contentChecksum, func(id client.ID) (bool, error) { return u.hasContent(ctx, id, content) })
+	result.ID, result.IsResumed, err = u.manifest.findRenamed(contentChecksum, func(line manifestLine) (bool, error) {
+		// Files that are named by two IDs are two photos, whatever their content.
+		if u.verifiesNames && !mayHaveSameID(line.name, result.Path) {
+			return false, nil
+		}
+		return u.hasContent(ctx, line.id, content)
+	})
 	return err
 }
 
 func (u *uploader) hasContent(ctx context.Context, id client.ID, content []byte) (bool, error) {
+	if fields, err := photoid.Parse(id.String()); err != nil || fields.Checksum != checksum.Compute(content) {
+		return false, err
+	}
 	photo, err := retryRequest(u.batch, func() (*client.Photo, error) { return u.getPhoto(ctx, id) })
 	if err != nil {
 		return false, err
@@ -206,7 +252,7 @@ func (u *uploader) hasContent(ctx context.Context, id client.ID, content []byte)
 func (u *uploader) recordUpload(result putResult) (err error) {
 	line := formatManifestLine(result.ID, result.getName())
 	if !result.isListed {
-		err = u.manifest.appendLine(line)
+		err = u.manifest.appendUpload(result.ID, result.getName())
 	}
 	if !utf8.ValidString(result.getName()) { // JSON would replace the invalid bytes.
 		result.Path, result.Key = quoteIfNeeded(result.Path), quoteIfNeeded(result.Key)

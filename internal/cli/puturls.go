@@ -2,17 +2,42 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 
+	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
+const urlDigestSize = 2 * sha256.Size
+
+// urlLine is one "KEY<TAB>URL" line.
+type urlLine struct {
+	key      string
+	location *url.URL
+	// urlDigest identifies the URL in files, without revealing its signature.
+	urlDigest string
+	// mayBeTruncated is set if the input ends with the URL.
+	mayBeTruncated bool
+}
+
+// importer is one run of "put --from-urls".
+type importer struct {
+	*uploader
+	source *downloader
+	keys   *importedKeys
+}
+
 // uploadURLFile uploads the "KEY<TAB>URL" lines of the file at path, or of standardInput.
 func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput io.Reader, concurrency int) error {
+	if removed := u.manifest.getRemovedLine(); removed.id != (client.ID{}) {
+		u.output.printError(fmt.Errorf("the manifest's last line, for photo %s, had no line end and was removed; it returns if its key's URL has that photo", removed.id.Redacted()))
+	}
 	input := standardInput
 	if path != standardInputArgument {
 		file, err := os.Open(path)
@@ -22,59 +47,124 @@ func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput
 		defer file.Close()
 		input = file
 	}
-	if removed := u.manifest.getRemovedLine(); removed.name != "" {
-		u.output.printError(fmt.Errorf("the manifest's last line, for photo %s, had no line end and was removed; it returns if its key's URL has that photo", removed.id.Redacted()))
+	indexDirectory := "."
+	if u.manifest != nil {
+		indexDirectory = filepath.Dir(u.manifest.path)
 	}
+	keys, err := newImportedKeys(indexDirectory)
+	if err != nil {
+		return err
+	}
+	defer keys.Close()
 	u.startUploads(ctx, concurrency)
-	source := newDownloader(u.memory, concurrency, u.timeout)
-	defer source.client.CloseIdleConnections()
-	u.batch.readLines(input, func(line inputLine) {
-		key, location, err := parseURLLine(line)
-		if err != nil {
-			u.batch.recordResult(line.getItemName(), err)
-			return
-		}
+	run := &importer{uploader: u, source: newDownloader(u.memory, concurrency, u.timeout), keys: keys}
+	defer run.source.client.CloseIdleConnections()
+	readItems(u.batch, input, parseURLLine, func(name string, line urlLine) {
 		// A key may itself be a signed URL.
-		keyPrefix, _, _ := strings.Cut(key, "?")
-		u.batch.runItem(fmt.Sprintf("%s (%s)", line.getItemName(), keyPrefix), func(ctx context.Context) error {
-			return u.uploadURL(ctx, source, key, location)
-		})
+		keyPrefix, _, _ := strings.Cut(line.key, "?")
+		u.batch.runItem(fmt.Sprintf("%s (%s)", name, keyPrefix), keys.serializeItem(u.batch.stopContext, line.key, func(ctx context.Context) error {
+			return run.importLine(ctx, line)
+		}))
 	})
 	return u.batch.waitForItems()
 }
 
 // parseURLLine ignores the columns after the URL.
-func parseURLLine(line inputLine) (key string, location *url.URL, err error) {
-	if key = strings.TrimSpace(line.cells[0]); key == "" || len(line.cells) < 2 {
-		return "", nil, errcode.InvalidArgument.Errorf(`expected "KEY<TAB>URL", with a tab between the two`)
+func parseURLLine(line inputLine) (urlLine, error) {
+	switch {
+	case len(line.cells) < 2:
+		return urlLine{}, errcode.InvalidArgument.Errorf(`expected "KEY<TAB>URL", with a tab between the two`)
+	case line.cells[0] == "":
+		return urlLine{}, errcode.InvalidArgument.Errorf("the first column is empty, expected a key")
 	}
-	location, err = parseSourceURL(line.cells[1])
-	return key, location, err
+	location, err := parseSourceURL(line.cells[1])
+	return urlLine{
+		key: line.cells[0], location: location, urlDigest: fmt.Sprintf("%x", sha256.Sum256([]byte(line.cells[1]))),
+		mayBeTruncated: line.isUnterminated && len(line.cells) == 2,
+	}, err
 }
 
-func (u *uploader) uploadURL(ctx context.Context, source *downloader, key string, location *url.URL) (err error) {
-	result := putResult{Key: key}
-	if err := u.resumeByName(ctx, &result, 0); err != nil {
+func (i *importer) importLine(ctx context.Context, line urlLine) error {
+	first, isRepeated, err := i.keys.findKey(line.key)
+	if err != nil {
+		return i.batch.stopOnError(err)
+	}
+	if isRepeated {
+		return i.repeatKey(ctx, line, first)
+	}
+	result := putResult{Key: line.key}
+	listedID, isListed, err := i.manifest.findByName(line.key, 0)
+	if err != nil {
 		return describeResumeFailure(err)
 	}
+	if isListed {
+		result.ID, result.isListed = listedID, true
+	}
+	unconfirmed, isUnconfirmed := i.manifest.findUnconfirmed(line.key, result.ID)
+	if isListed && (!isUnconfirmed || unconfirmed.URLDigest == line.urlDigest) {
+		if err := i.resumeByID(ctx, &result); err != nil {
+			return describeResumeFailure(err)
+		}
+	} else if err := i.transferPhoto(ctx, line, unconfirmed.ID, &result); err != nil {
+		return err
+	}
+	if err := i.recordUpload(result); err != nil {
+		return err
+	}
+	if isUnconfirmed && result.ID == unconfirmed.ID && !line.mayBeTruncated {
+		if err := i.manifest.removeUnconfirmed(unconfirmed); err != nil {
+			return i.batch.stopOnError(err)
+		}
+	}
+	return i.batch.stopOnError(i.keys.addKey(line.key, importedKey{result.ID, line.urlDigest}))
+}
+
+// transferPhoto downloads the photo of line and completes result. It uploads the photo unless unconfirmedID, which
+// may be zero, has the same bytes.
+func (i *importer) transferPhoto(ctx context.Context, line urlLine, unconfirmedID client.ID, result *putResult) error {
+	photo, err := i.source.downloadPhoto(i.batch.stopContext, line.location)
+	if err != nil {
+		return err
+	}
+	defer i.memory.Release(photo.reservedBytes)
+	result.ID, result.Size = unconfirmedID, len(photo.content)
+	if unconfirmedID != (client.ID{}) {
+		if result.IsResumed, err = i.hasContent(ctx, unconfirmedID, photo.content); err != nil {
+			return fmt.Errorf("%s: %w", quoteIfNeeded(i.manifest.getStatePath()), describeResumeFailure(err))
+		}
+	}
 	if !result.IsResumed {
-		photo, err := source.downloadPhoto(u.batch.stopContext, location)
+		if result.ID, err = i.uploadContent(ctx, photo.content, photo.contentType); err != nil {
+			return err
+		}
+		if result.isListed {
+			i.output.printError(fmt.Errorf("photo %s replaces %s, which came from an input line that was truncated", result.ID.Redacted(), unconfirmedID.Redacted()))
+		}
+		result.isListed = false
+	}
+	if !line.mayBeTruncated {
+		return nil
+	}
+	return i.batch.stopOnError(i.manifest.addUnconfirmed(unconfirmedLine{result.ID, quotedText(line.key), line.urlDigest}))
+}
+
+// repeatKey prints the ID of the key's first line again, unless line has another photo.
+func (i *importer) repeatKey(ctx context.Context, line urlLine, first importedKey) error {
+	if line.urlDigest != first.urlDigest {
+		photo, err := i.source.downloadPhoto(i.batch.stopContext, line.location)
 		if err != nil {
 			return err
 		}
-		defer u.memory.Release(photo.reservedBytes)
-		result.Size = len(photo.content)
-		if removed := u.manifest.getRemovedLine(); removed.name == key {
-			result.ID = removed.id
-			if result.IsResumed, err = u.hasContent(ctx, removed.id, photo.content); err != nil {
-				return describeResumeFailure(err)
-			}
-		}
-		if !result.IsResumed {
-			if result.ID, err = u.uploadContent(ctx, photo.content, photo.contentType); err != nil {
-				return err
-			}
+		defer i.memory.Release(photo.reservedBytes)
+		if isEqual, err := i.hasContent(ctx, first.id, photo.content); err != nil {
+			return err
+		} else if !isEqual {
+			return errcode.InvalidArgument.Errorf("an earlier line has the same key and another photo")
 		}
 	}
-	return u.recordUpload(result)
+	result := putResult{ID: first.id, Key: line.key, isListed: true}
+	if err := i.resumeByID(ctx, &result); err != nil {
+		return err
+	}
+	return i.recordUpload(result)
 }

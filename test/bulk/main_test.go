@@ -28,12 +28,21 @@ func newCommand(cluster *harness.Cluster, directory string, argv ...string) *exe
 	return command
 }
 
-// runDocumentedScript runs the first bash block after a heading of docs/bulk.md.
+// readDocumentedScript returns the first shell block after a heading of a page in docs/.
+func readDocumentedScript(t testing.TB, page, heading string) string {
+	_, section, _ := strings.Cut(readFile(t, "../../docs", page), "## "+heading+"\n")
+	script := regexp.MustCompile("(?s)```(?:ba)?sh\n(.*?)```").FindStringSubmatch(section)
+	require.NotNil(t, script, heading)
+	return script[1]
+}
+
+// runDocumentedScript runs a script of docs/bulk.md.
 func runDocumentedScript(cluster *harness.Cluster, directory, heading string, environment ...string) error {
-	_, section, _ := strings.Cut(readFile(cluster.T, "../../docs/bulk.md"), "## "+heading+"\n")
-	script := regexp.MustCompile("(?s)```bash\n(.*?)```").FindStringSubmatch(section)
-	require.NotNil(cluster.T, script, heading)
-	command := newCommand(cluster, directory, "bash", "-c", script[1])
+	return runScriptOfPage(cluster, directory, "bulk.md", heading, environment...)
+}
+
+func runScriptOfPage(cluster *harness.Cluster, directory, page, heading string, environment ...string) error {
+	command := newCommand(cluster, directory, "bash", "-c", readDocumentedScript(cluster.T, page, heading))
 	command.Env = append(command.Env, environment...)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w: %s", heading, err, output)

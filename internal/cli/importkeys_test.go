@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// startPathSource enters a new working directory, and serves photos whose content is their path. It returns a
+// function that imports input, in which "@" stands for the source's address.
+func startPathSource(t *testing.T) func(input string) putOutcome {
+	createPhotos(t, 1)
+	source := startRawSource(t, func(request *http.Request) string {
+		if request.URL.RawQuery == "expired" {
+			return formatResponse("403 Forbidden", "")
+		}
+		return formatResponse("200 OK", request.URL.Path)
+	})
+	return func(input string) putOutcome { return runPutURLs(t, strings.ReplaceAll(input, "@", source)) }
+}
+
+func readManifestLines(t *testing.T) []string {
+	content, err := os.ReadFile(testManifestPath)
+	require.NoError(t, err)
+	return slices.Sorted(strings.Lines(string(content)))
+}
+
+func TestImportFailsLinesWithAnEmptyCell(t *testing.T) {
+	runImport := startPathSource(t)
+	outcome := runImport("1\t\t@/thumbnail\n\t2\t@/2\n3\t@/3\t\t@/thumbnail\n")
+	assert.ErrorContains(t, outcome.err, "2 of 3 failed")
+	require.Equal(t, map[string]string{"3": "/3"}, mapKeysToContents(t, outcome))
+
+	require.NoError(t, os.WriteFile(testManifestPath, []byte(strings.Replace(outcome.lines[0], "\t3", "\t\t4", 1)), 0o600))
+	assert.ErrorContains(t, runImport("4\t@/4\n").err, "line 1 has no key")
+}
+
+func TestImportReadsQuotedKeysAsASpreadsheetDoes(t *testing.T) {
+	runImport := startPathSource(t)
+	input, expected := "", map[string]string{}
+	for index, key := range []string{`albums\beach\new.jpg`, `DCIM\100CANON\123.jpg`, `C:\Photos\a.jpg`, `12" vinyl`, `"quoted"`, "a\tb", "a\nb"} {
+		expected[key] = fmt.Sprint("/", index)
+		input += fmt.Sprintf("\"%s\"\t\"@/%d\"\r\n", strings.ReplaceAll(key, `"`, `""`), index)
+	}
+	outcome := runImport(input)
+	assert.Equal(t, expected, mapKeysToContents(t, outcome))
+	assert.Equal(t, putOutcome{lines: outcome.lines}, runImport(input))
+}
+
+func TestImportCorrectsAKeyWhoseURLWasTruncated(t *testing.T) {
+	runImport := startPathSource(t)
+	require.NoError(t, runImport("1\t@/1\n123\t@/1").err)
+	require.NoError(t, runImport("1\t@/1\n123\t@/12").err)
+	require.ErrorContains(t, runImport("1\t@/1\n123\t@/123?expired\n").err, "1 of 2 failed")
+	outcome := runImport("1\t@/1\n123\t@/123\n")
+	require.NoError(t, outcome.err)
+	assert.Equal(t, map[string]string{"1": "/1", "123": "/123"}, mapKeysToContents(t, outcome))
+	assert.Contains(t, outcome.stderr, "truncated")
+	assert.Equal(t, outcome.lines, readManifestLines(t))
+	assert.Equal(t, putOutcome{lines: outcome.lines}, runImport("1\t@/1?expired\n123\t@/123?expired\n"))
+}
+
+func TestImportKeepsTheIDOfACompleteURLWithoutALineEnd(t *testing.T) {
+	runImport := startPathSource(t)
+	lines := runImport("1\t@/1?old").lines
+	require.Len(t, lines, 1)
+	for _, input := range []string{"1\t@/1?old", "1\t@/1?new", "1\t@/1?newer\n", "1\t@/1?expired\n"} {
+		assert.Equal(t, putOutcome{lines: lines}, runImport(input), input)
+	}
+	assert.Equal(t, lines, readManifestLines(t))
+}
+
+func TestUnterminatedManifestLineOutlastsFailedImports(t *testing.T) {
+	runImport := startPathSource(t)
+	lines := runImport("\xff\t@/1\n").lines
+	require.NoError(t, os.Truncate(testManifestPath, int64(len(lines[0])-1)))
+	mistyped := runUploader(keyManifest, nil, func(u *uploader) error { return u.uploadURLFile(t.Context(), "absent.tsv", nil, 1) })
+	require.ErrorIs(t, mistyped.err, os.ErrNotExist)
+	assert.Contains(t, mistyped.stderr, "removed")
+	require.Error(t, runImport("\xff\t@/1?expired\n").err)
+	assert.Equal(t, putOutcome{lines: lines}, runImport("\xff\t@/1\n"))
+	assert.Equal(t, lines, readManifestLines(t))
+}
+
+func TestImportGivesARepeatedKeyOneID(t *testing.T) {
+	runImport := startPathSource(t)
+	for _, expectedUploadCount := range []int{2, 0} {
+		outcome := runImport(strings.Repeat("1\t@/1\n", 10) + strings.Repeat("2\t@/2\n", 10) + "1\t@/1?signature\n1\t@/other\n")
+		assert.ErrorContains(t, outcome.err, "1 of 22 failed")
+		assert.Contains(t, outcome.stderr, "line 22 (1): an earlier line")
+		assert.Equal(t, expectedUploadCount, outcome.uploadCount)
+		assert.Equal(t, map[string]string{"1": "/1", "2": "/2"}, mapKeysToContents(t, outcome))
+		assert.Equal(t, slices.Compact(outcome.lines), readManifestLines(t))
+	}
+}
+
+func TestImportContinuesAfterAnyNumberOfSourceFailures(t *testing.T) {
+	createPhotos(t, 1)
+	failing := startRawSource(t, func(*http.Request) string { return formatResponse("500 Error", "") })
+	working := startRawSource(t, func(*http.Request) string { return formatResponse("200 OK", testContent) })
+	var input strings.Builder
+	for index := range 2 * maxConsecutiveOutageCount {
+		fmt.Fprintf(&input, "%d\t%s\n", index, failing)
+	}
+	fmt.Fprintf(&input, "last\t%s\n", working)
+	outcome := runUploader(keyManifest, nil, func(u *uploader) error {
+		u.timeout = downloadTimeout
+		return u.uploadURLFile(t.Context(), standardInputArgument, strings.NewReader(input.String()), maxConsecutiveOutageCount)
+	})
+	assert.ErrorContains(t, outcome.err, "128 of 129 failed")
+	assert.Equal(t, map[string]string{"last": testContent}, mapKeysToContents(t, outcome))
+}
+
+func TestImportFollowsOnlyRedirectsThatKeepTheQuery(t *testing.T) {
+	target := startRawSource(t, func(*http.Request) string { return formatResponse("200 OK", testContent) })
+	for _, test := range []struct {
+		originalQuery, targetQuery string
+		isFollowed                 bool
+	}{
+		{"id=2", "id=placeholder", false},
+		{"id=2", "", false},
+		{"id=2", "id=2&id=3", false},
+		{"id=2", "id=2&fallback=1", false},
+		{"id=2;size=9", "id=3;size=9", false},
+		{"id=2&size=9", "size=9&id=2", true},
+		{"collection=a", "collection=a&proxied=true", true},
+		{"versionId=1&" + testSignature, "versionId=1&rk=e2c69a31&" + testSignature, true},
+	} {
+		createPhotos(t, 1)
+		source := startRawSource(t, func(*http.Request) string {
+			return formatResponse("302 Found\r\nLocation: "+target+"/image?"+test.targetQuery, "")
+		})
+		outcome := runPutURLs(t, "key\t"+source+"/image?"+test.originalQuery+"\n")
+		assert.Equal(t, test.isFollowed, outcome.err == nil, test)
+		assert.Equal(t, test.isFollowed, outcome.uploadCount == 1, test)
+	}
+}

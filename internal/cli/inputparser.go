@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"strings"
+)
+
+// maxInputLineSize bounds the part of a line that is parsed, and the search of later lines for a closing quote.
+const maxInputLineSize = 1 << 20
+
+// inputParser splits tab-separated text into rows. A cell is quoted as in a spreadsheet's export. A quote that does
+// not enclose a whole cell is an ordinary character, as SQL clients write it. encoding/csv would consume the
+// lines after such a quote, has no size limit, and accepts neither CR line ends nor padding after a quote.
+type inputParser struct {
+	scanner *bufio.Scanner
+	// lines holds the lines that are read and not yet consumed, with their line ends.
+	lines         []string
+	consumedCount int
+	// skipsLine is set within the remainder of a line that exceeds maxInputLineSize.
+	skipsLine bool
+}
+
+// inputPosition is a byte offset in an element of inputParser.lines.
+type inputPosition struct{ lineIndex, offset int }
+
+func newInputParser(input io.Reader) *inputParser {
+	p := &inputParser{scanner: bufio.NewScanner(input)}
+	p.scanner.Buffer(nil, maxInputLineSize)
+	p.scanner.Split(p.splitLine)
+	return p
+}
+
+// splitLine is scanLinesWithEnds, but returns only the cells that end within maxInputLineSize. A longer first
+// cell is truncated, and is then neither an ID nor followed by a URL.
+func (p *inputParser) splitLine(data []byte, isAtEOF bool) (advance int, token []byte, err error) {
+	advance, token, err = scanLinesWithEnds(data, isAtEOF)
+	isTooLong := advance == 0 && len(data) >= maxInputLineSize
+	if isTooLong {
+		// The last byte may be a CR.
+		advance, token = len(data)-1, data[:len(data)-1]
+		if tabIndex := bytes.LastIndexByte(token, '\t'); tabIndex > 0 {
+			token = token[:tabIndex+1]
+		}
+	}
+	if advance > 0 {
+		if p.skipsLine {
+			token = []byte{}
+		}
+		p.skipsLine = isTooLong
+	}
+	return advance, token, err
+}
+
+// loadLine reports whether p.lines has lineIndex, after reading as far as necessary.
+func (p *inputParser) loadLine(lineIndex int) bool {
+	// After a read error, the scanner returns the incomplete rest as a line.
+	for lineIndex >= len(p.lines) && p.scanner.Scan() && p.scanner.Err() == nil {
+		if text := p.scanner.Text(); text != "" {
+			p.lines = append(p.lines, text)
+		}
+	}
+	return lineIndex < len(p.lines)
+}
+
+// readRow returns false at the end of the input, and after an error of p.scanner.
+func (p *inputParser) readRow() (row inputLine, found bool) {
+	if !p.loadLine(0) {
+		return row, false
+	}
+	// Concatenated files have byte order marks inside, and a power loss may leave NUL bytes.
+	p.lines[0] = strings.TrimLeft(p.lines[0], "\ufeff\x00")
+	var position inputPosition
+	for {
+		cell, end, isQuoted := p.readQuotedCell(position)
+		isFirstCell := len(row.cells) == 0
+		// No key has both a tab and a line end, so those quotes belong to two keys.
+		if isFirstCell && end.lineIndex > 0 && strings.Contains(cell, "\t") {
+			isQuoted = false
+		}
+		if !isQuoted {
+			cell, end = p.readPlainCell(position)
+		}
+		if isFirstCell {
+			row.number = p.consumedCount + 1 + end.lineIndex
+		}
+		row.cells = append(row.cells, strings.TrimSpace(cell))
+		if text := p.lines[end.lineIndex]; end.offset == len(text) {
+			row.isUnterminated = !isQuoted && !hasLineEnd(text)
+			row.continuations = p.lines[row.number-p.consumedCount : end.lineIndex+1]
+			p.lines, p.consumedCount = p.lines[end.lineIndex+1:], p.consumedCount+end.lineIndex+1
+			return row, true
+		}
+		position = inputPosition{end.lineIndex, end.offset + 1}
+	}
+}
+
+// readPlainCell returns the text from start to end, which is the next tab or follows the line end.
+func (p *inputParser) readPlainCell(start inputPosition) (cell string, end inputPosition) {
+	cell, _, _ = strings.Cut(p.lines[start.lineIndex][start.offset:], "\t")
+	return cell, inputPosition{start.lineIndex, start.offset + len(cell)}
+}
+
+// readQuotedCell is readPlainCell for a cell in quotes, which may hold tabs, line ends and doubled quotes.
+func (p *inputParser) readQuotedCell(start inputPosition) (cell string, end inputPosition, isQuoted bool) {
+	lineIndex := start.lineIndex
+	rest, isOpened := strings.CutPrefix(strings.TrimLeft(p.lines[lineIndex][start.offset:], " "), `"`)
+	if !isOpened {
+		return "", start, false
+	}
+	var content strings.Builder
+	for {
+		text, afterQuote, hasQuote := strings.Cut(rest, `"`)
+		content.WriteString(text)
+		switch {
+		case strings.HasPrefix(afterQuote, `"`):
+			content.WriteByte('"')
+			rest = afterQuote[1:]
+		case hasQuote:
+			padding, end := p.readPlainCell(inputPosition{lineIndex, len(p.lines[lineIndex]) - len(afterQuote)})
+			return content.String(), end, strings.TrimSpace(padding) == ""
+		case content.Len() < maxInputLineSize && hasLineEnd(rest) && p.loadLine(lineIndex+1):
+			lineIndex++
+			rest = p.lines[lineIndex]
+		default:
+			return "", start, false
+		}
+	}
+}
+
+func hasLineEnd(text string) bool {
+	return strings.HasSuffix(text, "\n") || strings.HasSuffix(text, "\r")
+}

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+)
+
+// parseFileName returns the ID in a name that "get --output-directory" or "salvage" has given to a file.
+func parseFileName(name string) (photoid.ID, error) {
+	text, _, _ := strings.Cut(name, ".")
+	return photoid.Parse(text)
+}
+
+// verifyFileName fails unless content has the checksum of the ID in the name of path.
+func verifyFileName(path string, content []byte) error {
+	id, err := parseFileName(filepath.Base(path))
+	if err != nil {
+		return fmt.Errorf("--verify-names needs an ID as the file name: %w", err)
+	}
+	if checksum.Compute(content) != id.Checksum {
+		return errcode.InvalidArgument.Errorf("the file is damaged: its checksum differs from that of the ID in its name")
+	}
+	return nil
+}
+
+// mayHaveSameID is true also if recordedPath is truncated before the end of its ID.
+func mayHaveSameID(recordedPath, path string) bool {
+	recordedID, err := parseFileName(filepath.Base(recordedPath))
+	id, _ := parseFileName(filepath.Base(path))
+	return err != nil || recordedID == id
+}
+
+// isTemporaryFile reports whether path is an incomplete file of a killed "get --output-directory" or "salvage".
+func isTemporaryFile(path string) bool {
+	name, isHidden := strings.CutPrefix(filepath.Base(path), ".")
+	_, err := parseFileName(name[:min(len(name), photoid.TextSize)])
+	return isHidden && err == nil || err != nil && filepath.Base(filepath.Dir(path)) == temporaryDirectoryName
+}
