@@ -141,3 +141,9 @@ func TestImportFollowsOnlyRedirectsThatKeepTheQuery(t *testing.T) {
 		assert.Equal(t, test.isFollowed, outcome.uploadCount == 1, test)
 	}
 }
+
+func TestImportReadsTheLinesBetweenTwoUnrelatedQuotes(t *testing.T) {
+	outcome := startPathSource(t)("\"1\t@/1\n2\t@/2\n3\"\t@/3\n")
+	require.NoError(t, outcome.err)
+	assert.Equal(t, map[string]string{`"1`: "/1", "2": "/2", `3"`: "/3"}, mapKeysToContents(t, outcome))
+}

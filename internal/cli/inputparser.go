@@ -75,8 +75,8 @@ func (p *inputParser) readRow() (row inputLine, found bool) {
 	for {
 		cell, end, isQuoted := p.readQuotedCell(position)
 		isFirstCell := len(row.cells) == 0
-		// No key has both a tab and a line end, so those quotes belong to two keys.
-		if isFirstCell && end.lineIndex > 0 && strings.Contains(cell, "\t") {
+		// Quotes that enclose a "KEY<TAB>URL" line belong to two keys.
+		if isFirstCell && end.lineIndex > 0 && strings.Contains(strings.ToLower(cell), "\thttp") {
 			isQuoted = false
 		}
 		if !isQuoted {
