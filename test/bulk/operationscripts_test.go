@@ -1,0 +1,82 @@
+package bulk
+
+import (
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/test/harness"
+)
+
+func (f *scriptFixture) runOperationsScript(heading string, environment ...string) error {
+	return runScriptOfPage(f.Cluster, f.directory, "operations.md", heading, environment...)
+}
+
+// test/operations covers salvage and retire. Here they are replaced, so that the cluster accepts the uploads.
+func TestSalvageScriptRetiresOnlyAfterEveryPhotoHasANewID(t *testing.T) {
+	f := startScriptFixture(t)
+	for _, photo := range f.photos {
+		f.writeFile("saved/0000000a/"+photo.ID.String()+".jpeg", string(photo.Content))
+	}
+	f.writeFile("saved/0000000a/."+f.photos[0].ID.String()+"123456", "incomplete")
+	path := f.wrapProgram("bellstore", `[ "$1" != "$FAILING_COMMAND" ] || exit 1
+case $1 in
+status) echo '{"volumes": [{"volume": "0000000a", "member_count": 9}, {"volume": "0000000b", "member_count": 10}]}'; exit 4 ;;
+salvage) echo report ;;
+retire) echo "$@" > retired.txt ;;
+*) exec bellstore "$@" ;;
+esac`)
+	requireFailure := func(command string) {
+		require.Error(t, f.runOperationsScript("Salvage", path, "FAILING_COMMAND="+command), command)
+		require.NoFileExists(t, f.getPath("retired.txt"), command)
+		require.NoFileExists(t, f.getPath("old-to-new.tsv"), command)
+	}
+	for _, command := range []string{"status", "salvage", "put"} {
+		requireFailure(command)
+	}
+	damagedName := "saved/0000000a/" + f.photos[0].ID.String() + ".jpeg"
+	f.writeFile(damagedName, "damaged")
+	requireFailure("")
+
+	f.writeFile(damagedName, string(f.photos[0].Content))
+	require.NoError(t, f.runOperationsScript("Salvage", path))
+	f.requireMapping(f.photos)
+	require.Equal(t, "report\n", readFile(t, f.getPath("salvage.txt")))
+	require.Equal(t, "retire 0000000a --wait\n", readFile(t, f.getPath("retired.txt")))
+}
+
+func TestRestartScriptStopsAtTheFirstFailure(t *testing.T) {
+	f := startScriptFixture(t)
+	const heading = "Upgrade, or restart every node"
+	path := f.wrapProgram("ssh", `echo "$5" >> restarts.txt; [ "$5" != "$FAILING_UNIT" ]`)
+	f.writeFile("wrap-ssh/curl", "#!/bin/sh\n")
+	require.Error(t, f.runOperationsScript(heading, path, "BELLSTORE_TIMEOUT=invalid"))
+	require.Error(t, f.runOperationsScript(heading, path, "FAILING_UNIT=bellstore-master"))
+	require.Equal(t, "bellstore-master\n", readFile(t, f.getPath("restarts.txt")))
+	require.NoError(t, f.runOperationsScript(heading, path))
+	require.Equal(t, len(f.Servers()), strings.Count(readFile(t, f.getPath("restarts.txt")), "bellstore-server"))
+}
+
+func TestKeyRotationScriptCreatesANewKeyEachTime(t *testing.T) {
+	t.Parallel()
+	f := &scriptFixture{Cluster: &harness.Cluster{T: t}, directory: t.TempDir()}
+	require.NoError(t, exec.Command(harness.Binary, "keygen", f.getPath("cluster.key")).Run())
+	rotateKey := func(catBody string) error {
+		command := exec.Command("sh", "-c", readDocumentedScript(t, "operations.md", "Rotate the key and renew certificates"))
+		command.Dir, command.Env = f.directory, append(os.Environ(), f.wrapProgram("cat", catBody))
+		return command.Run()
+	}
+	keys := []string{readFile(t, f.getPath("cluster.key"))}
+	for range 2 {
+		require.NoError(t, rotateKey(`exec cat "$@"`))
+		key := readFile(t, f.getPath("cluster.key"))
+		require.False(t, slices.Contains(keys, key))
+		keys = append(keys, key)
+	}
+	require.Error(t, rotateKey("exit 1"))
+	require.Equal(t, keys[2], readFile(t, f.getPath("cluster.key")))
+}
