@@ -73,6 +73,13 @@ func (s *expectationStore) addEntries(added expectations) (version uint64) {
 	return s.version
 }
 
+func (s *expectationStore) encodeLatest() (contents []byte, version uint64, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	contents, err = expectedFile.Format.Encode(s.merged)
+	return contents, s.version, err
+}
+
 // compareCopy returns the latest version, and whether stored holds all of it.
 func (s *expectationStore) compareCopy(stored stateCopy) (version uint64, isCurrent bool) {
 	var fields expectations
@@ -124,12 +131,15 @@ func (s *Set) ListExpectedFiles(subdirectory Subdirectory) Revisions {
 }
 
 // RecordFiles adds files of subdirectory, which must be durable, to the list in every directory. It does no
-// I/O if the lists are current. It waits at most StallTimeout, and a later call or probe repeats a failed write.
+// I/O if the lists are current. It waits at most StallTimeout for the directories and hostWriteTimeout for the host,
+// and a later call or probe repeats a failed write.
 func (s *Set) RecordFiles(subdirectory Subdirectory, revisions Revisions) {
 	s.writeExpectations(s.expected.addEntries(expectations{Files: map[Subdirectory]Revisions{subdirectory: revisions}}))
 }
 
 func (s *Set) writeExpectations(version uint64) {
+	s.startHostWrite(version)
+	defer s.writeHostCopy(version)
 	var writes []chan struct{}
 	for _, directory := range s.directories {
 		if directory.IsFailed() || directory.expectedVersion.Load() >= version {
@@ -173,11 +183,7 @@ func (d *Directory) writeExpectations(minVersion uint64) error {
 	if err := d.checkPresence(); err != nil {
 		return err
 	}
-	store := &d.set.expected
-	store.mutex.Lock()
-	version := store.version
-	contents, err := expectedFile.Format.Encode(store.merged)
-	store.mutex.Unlock()
+	contents, version, err := d.set.expected.encodeLatest()
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,7 @@ type Set struct {
 	// probes also holds the writes of expectedFile.
 	probes   sync.WaitGroup
 	expected expectationStore
+	host     hostCopy
 	// states maps a StateFile other than expectedFile to its latest contents.
 	states sync.Map
 
@@ -55,7 +56,7 @@ func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 	for _, path := range paths {
 		set.directories = append(set.directories, &Directory{Path: path, set: set, failed: make(chan struct{})})
 	}
-	for _, runStep := range []func() error{set.openDirectories, set.loadIdentity, set.loadExpectations} {
+	for _, runStep := range []func() error{set.openDirectories, set.loadIdentity, set.loadHostCopy, set.loadExpectations} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, set.Close())
 		}

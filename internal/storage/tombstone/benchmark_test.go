@@ -16,7 +16,7 @@ func BenchmarkOpen(b *testing.B) {
 	directories := openDirectories(b, vfs.OS, b.TempDir())
 	for volume := clustermap.VolumeID(1); volume <= volumeCount; volume++ {
 		file := journalFile{codec: codec{volume}, directories: directories}
-		require.NoError(b, file.replaceContents(State{Placement: newPlacement(1), Log: Log{Entries: newTombstones(0, tombstoneCount)}}))
+		require.NoError(b, file.replaceContents(State{}, State{Placement: newPlacement(1), Log: Log{Entries: newTombstones(0, tombstoneCount)}}))
 	}
 	var store *Store
 	for b.Loop() {
@@ -39,7 +39,7 @@ func BenchmarkOpenAfterPowerLoss(b *testing.B) {
 		b.StopTimer()
 		for volume := clustermap.VolumeID(1); volume <= volumeCount; volume++ {
 			journal := journalFile{codec: codec{volume}, directories: directories}
-			require.NoError(b, journal.replaceContents(State{Placement: newPlacement(1), Log: Log{Entries: newTombstones(0, tombstoneCount)}}))
+			require.NoError(b, journal.replaceContents(State{}, State{Placement: newPlacement(1), Log: Log{Entries: newTombstones(0, tombstoneCount)}}))
 			records, err := journal.encodeRecords(nil, newTombstones(tombstoneCount, 1))
 			require.NoError(b, err)
 			file, err := vfs.OS.Open(journal.getPath(journal.directory))

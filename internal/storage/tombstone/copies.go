@@ -3,8 +3,8 @@ package tombstone
 // Copy is what one file of a journal holds.
 type Copy struct {
 	Contents
-	// Revision rises whenever a file is written as Intact. Only a copy with the latest revision has received
-	// every append, so a directory that returns may hold an outdated one.
+	// Revision rises whenever a file is written as Intact, unless it stays empty. Only a copy with the latest revision has
+	// received every append, so a directory that returns may hold an outdated one.
 	Revision uint64
 }
 
@@ -42,7 +42,9 @@ func MergeCopies(copies []Copy, expected Expectation) Copy {
 	hasCurrentCopy, conditionCounts := false, map[Condition]int{}
 	for index, stored := range copies {
 		conditionCounts[stored.Condition]++
-		hasCurrentCopy = hasCurrentCopy || stored.Condition == Intact && stored.Revision == merged.Revision
+		// An empty copy was never recorded, so a record of its revision describes a replacement in another directory.
+		isSuperseded := expected.IsRecorded && !stored.NeedsRecord() && stored.Revision <= expected.Revision
+		hasCurrentCopy = hasCurrentCopy || stored.Condition == Intact && stored.Revision == merged.Revision && !isSuperseded
 		if index == 0 {
 			merged.Contents = stored.Contents
 			continue

@@ -144,10 +144,10 @@ func (f *journalFile) writeRecords(records []byte, expectedSize int64) (err erro
 }
 
 // replaceContents atomically replaces the file, in another directory if its own is failed or full.
-func (f *journalFile) replaceContents(state State) (err error) {
+func (f *journalFile) replaceContents(oldState, state State) (err error) {
 	previous := f.directory
 	if previous != nil && !previous.IsFailed() {
-		if err = f.writeCopy(previous, state); err == nil {
+		if err = f.writeCopy(previous, oldState, state); err == nil {
 			return nil
 		}
 	}
@@ -155,7 +155,7 @@ func (f *journalFile) replaceContents(state State) (err error) {
 	if chooseErr != nil {
 		return errors.Join(err, chooseErr)
 	}
-	if err := f.writeCopy(chosen, state); err != nil {
+	if err := f.writeCopy(chosen, oldState, state); err != nil {
 		return err
 	}
 	if previous != nil {
@@ -164,8 +164,12 @@ func (f *journalFile) replaceContents(state State) (err error) {
 	return nil
 }
 
-func (f *journalFile) writeCopy(directory *datadir.Directory, state State) error {
+func (f *journalFile) writeCopy(directory *datadir.Directory, oldState, state State) error {
 	revision := state.Condition.GetNextRevision(f.revision, f.attemptedRevision)
+	if !oldState.NeedsRecord() && !state.NeedsRecord() && f.revision >= max(f.attemptedRevision, 1) {
+		// An unrecorded revision must not exceed the one that a replacement of the journal would get.
+		revision = f.revision
+	}
 	f.attemptedRevision = max(f.attemptedRevision, revision)
 	encoded, layout, err := f.encodeFile(f.directories.Cluster(), state, revision)
 	if err != nil {

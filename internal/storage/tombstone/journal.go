@@ -101,7 +101,7 @@ func (j *Journal) rewriteFile(update Update) error {
 	updated := Contents{State: j.contents.State}
 	updated.Log.Entries = slices.Clip(updated.Log.Entries)
 	updated.Apply(update)
-	return j.finishWrite(update, j.file.replaceContents(updated.State))
+	return j.finishWrite(update, j.file.replaceContents(j.contents.State, updated.State))
 }
 
 func (j *Journal) finishWrite(update Update, err error) error {
@@ -151,7 +151,7 @@ func (j *Journal) Drop(owner clustermap.ServerID) error {
 	if err != nil {
 		return err
 	}
-	err = j.file.replaceContents(dropped)
+	err = j.file.replaceContents(j.contents.State, dropped)
 	if err == nil {
 		j.mutex.Lock()
 		j.contents = Contents{State: dropped}

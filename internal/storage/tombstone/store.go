@@ -155,7 +155,7 @@ func (s *Store) LeaveFailedDirectories() {
 	s.RecordJournals(s.List()...)
 }
 
-// RecordJournals makes a later loss of journals detectable. It waits at most datadir.StallTimeout.
+// RecordJournals makes a later loss of journals detectable. It waits as datadir.Set.RecordFiles does.
 func (s *Store) RecordJournals(journals ...*Journal) {
 	revisions := datadir.Revisions{}
 	for _, journal := range journals {

@@ -44,6 +44,18 @@ func (osFS) RecordMountPoint(mountPoint string) error {
 	return getHostMounts().recordMountPoint(mountPoint)
 }
 
+func (osFS) ReadHostFile(name string) ([]byte, error) {
+	return os.ReadFile(filepath.Join(getStateDirectory(), name))
+}
+
+func (fs osFS) ReplaceHostFile(name string, contents []byte) error {
+	directory := getStateDirectory()
+	if err := fs.CreateDirectory(directory); err != nil {
+		return err
+	}
+	return ReplaceFile(fs, filepath.Join(directory, name), contents)
+}
+
 func (h hostMounts) getMounts(path string) (Mounts, error) {
 	absolutePath, err := filepath.Abs(path)
 	if err != nil {

@@ -42,6 +42,9 @@ type FS interface {
 	GetMounts(path string) (Mounts, error)
 	// RecordMountPoint durably adds mountPoint to Mounts.Expected. The record is kept by the host, not under mountPoint.
 	RecordMountPoint(mountPoint string) error
+	// ReadHostFile and ReplaceHostFile are ReadFile and ReplaceFile in the state directory of the host.
+	ReadHostFile(name string) ([]byte, error)
+	ReplaceHostFile(name string, contents []byte) error
 }
 
 // File is an open file, safe for concurrent use. A file of the operating system is also a syscall.Conn.

@@ -31,7 +31,8 @@ type FS struct {
 	files       map[string]*inode
 	// syncedFiles holds the directory entries that survive a crash.
 	syncedFiles map[string]*inode
-	// mountPoints and recordedMountPoints survive a crash.
+	// The fields below survive a crash.
+	hostFiles                        map[string][]byte
 	mountPoints, recordedMountPoints map[string]bool
 }
 
@@ -46,7 +47,7 @@ func New() *FS {
 		files:       map[string]*inode{},
 		syncedFiles: map[string]*inode{},
 
-		mountPoints: map[string]bool{}, recordedMountPoints: map[string]bool{},
+		hostFiles: map[string][]byte{}, mountPoints: map[string]bool{}, recordedMountPoints: map[string]bool{},
 	}
 }
 

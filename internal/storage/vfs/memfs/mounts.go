@@ -1,6 +1,7 @@
 package memfs
 
 import (
+	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -31,5 +32,24 @@ func (f *FS) RecordMountPoint(mountPoint string) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.recordedMountPoints[mountPoint] = true
+	return nil
+}
+
+// ReadHostFile implements vfs.FS. It does not call the hook.
+func (f *FS) ReadHostFile(name string) ([]byte, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	contents, found := f.hostFiles[name]
+	if !found {
+		return nil, fs.ErrNotExist
+	}
+	return slices.Clone(contents), nil
+}
+
+// ReplaceHostFile implements vfs.FS. It does not call the hook.
+func (f *FS) ReplaceHostFile(name string, contents []byte) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.hostFiles[name] = slices.Clone(contents)
 	return nil
 }
