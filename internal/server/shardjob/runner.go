@@ -204,12 +204,13 @@ func (e *execution) dispatchKind(ctx context.Context) error {
 
 func (e *execution) scrubVolume(ctx context.Context) error {
 	volume := e.placement.Volume
+	corruptStateFileCount, stateErr := e.node.Directories.VerifyStateFiles()
 	wasJournalCorrupt, journalErr := e.members.VerifyJournal(volume)
 	corruptShardCount, shardErr := e.shards.Scrub(ctx, volume, &e.progress)
 	corruptLogCount, logErr := e.replicas.Scrub(ctx, volume, &e.progress)
-	e.result.CorruptFileCount = corruptShardCount + corruptLogCount
+	e.result.CorruptFileCount = corruptStateFileCount + corruptShardCount + corruptLogCount
 	if wasJournalCorrupt {
 		e.result.CorruptFileCount++
 	}
-	return errors.Join(journalErr, shardErr, logErr)
+	return errors.Join(stateErr, journalErr, shardErr, logErr)
 }
