@@ -72,6 +72,8 @@ type JournalDelta struct {
 	IsCaughtUp  bool `cbor:"7,keyasint,omitempty"`
 	// IsDamaged is set if the journal may lack tombstones that it once confirmed.
 	IsDamaged bool `cbor:"8,keyasint,omitempty"`
+	// HasFailedWrite is set if the responder has lately failed to write the journal.
+	HasFailedWrite bool `cbor:"9,keyasint,omitempty"`
 }
 
 // TombstoneRequest asks a member to persist tombstones of the volume of Route.

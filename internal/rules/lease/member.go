@@ -133,11 +133,11 @@ func (m *Member) ResumeCatchUp(fence uint64) {
 	}
 }
 
-// HasJoiningMembers reports whether the epoch is recent, and a member that answers polls has not caught up.
+// HasJoiningMembers reports whether the epoch is recent, and a member that answers polls and can write has not caught up.
 func (m *Member) HasJoiningMembers(id clustermap.VolumeID, now Instant) bool {
 	v := m.volumes[id]
 	return v != nil && now < v.leaseEpochStart+joinTimeout &&
-		slices.ContainsFunc(v.links, func(l *link) bool { return !l.isPeerCaughtUp && !l.peer.isFailing })
+		slices.ContainsFunc(v.links, func(l *link) bool { return !l.isPeerCaughtUp && !l.peer.isFailing && !l.hasFailedWrite })
 }
 
 // PlanUpdate returns what the server must persist of a received placement, which may be nil, and tombstones.

@@ -233,6 +233,7 @@ func (m *Member) applySharedGrant(p *peer, received grant, now Instant) {
 
 func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, received grant, now Instant) {
 	v := l.volume
+	l.hasFailedWrite = delta.HasFailedWrite
 	if delta.Epoch != v.Placement.Epoch {
 		if l.recordOlderEpochGrant(delta, received) && v.hasWaitingReads() {
 			m.updateLease(v, now)

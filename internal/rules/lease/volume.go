@@ -70,6 +70,8 @@ type link struct {
 	needsRoute     bool
 	cursor         protocol.JournalCursor
 	isPeerCaughtUp bool
+	// hasFailedWrite is that of the latest delta.
+	hasFailedWrite bool
 	// isSpare is set if the latest waiting read has not queried the peer.
 	isSpare bool
 	// isMerged is set once all of the peer's journal is persisted here, and isIntact if it was undamaged.

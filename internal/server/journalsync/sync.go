@@ -169,6 +169,11 @@ func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protoc
 	t.runWrites(writes)
 	var response *protocol.SyncResponse
 	t.applyEvent(func() { response = t.member.AnswerPoll(request, t.readClock()) })
+	for index := range response.Deltas {
+		delta := &response.Deltas[index]
+		// A failure after pollWriteTimeout is reported to the next poll, which an active volume sends within a lease duration.
+		delta.HasFailedWrite = !delta.IsCaughtUp && t.hasFailedWriteSince(delta.Volume, time.Now().Add(-lease.Duration))
+	}
 	response.Fence = t.node.Directories.Fence()
 	return response, nil
 }
