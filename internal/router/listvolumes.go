@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -23,6 +24,7 @@ const maxVolumeListCount = 64
 // volumeSearch merges the volumes that nodes know.
 type volumeSearch struct {
 	transport *transport.Client
+	resolver  *resolver.Resolver
 
 	mutex   sync.Mutex
 	volumes map[clustermap.VolumeID]bool
@@ -32,14 +34,19 @@ type volumeSearch struct {
 	hasAnswered map[transport.Peer]bool
 	isComplete  bool
 	failure     error
+	// incompleteReason is that of a leader.
+	incompleteReason string
 }
 
 // ListVolumes returns, in order, a set of volumes that holds every upload acknowledged before the call.
 func (r *Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error) {
 	var search *volumeSearch
 	err := wait.Retry(ctx, listRetryWindow, maxRetryInterval, func() (bool, error) {
+		if err := r.resolver.SelectCluster(ctx); err != nil {
+			return !isFinal(err), err
+		}
 		search = &volumeSearch{
-			transport: r.config.Transport, masters: slices.Clone(r.config.Bootstrap()),
+			transport: r.config.Transport, resolver: r.resolver, masters: slices.Clone(r.config.Bootstrap()),
 			volumes: map[clustermap.VolumeID]bool{}, servers: map[clustermap.ServerID]clustermap.Server{}, hasAnswered: map[transport.Peer]bool{},
 		}
 		for _, server := range r.Routes().ListServers() {
@@ -96,11 +103,7 @@ func (s *volumeSearch) recordResult(peer transport.Peer, response *protocol.List
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil {
-		// A cluster without volumes may still change its ID.
-		if len(response.Volumes) > 0 {
-			s.transport.PinCluster(response.Cluster)
-		}
-		err = transport.CheckCluster(s.transport.GetCluster(), response.Cluster)
+		err = s.resolver.AcceptCluster(response.Cluster, len(response.Volumes) > 0)
 	}
 	if err != nil {
 		if s.failure == nil || errors.Is(err, errcode.Unauthorized) {
@@ -110,6 +113,7 @@ func (s *volumeSearch) recordResult(peer transport.Peer, response *protocol.List
 	}
 	// A leader without volumes may be a new cluster's, or may have lost its disk while the servers are down.
 	s.hasAnswered[peer], s.isComplete = true, s.isComplete || response.IsComplete && len(response.Volumes) > 0
+	s.incompleteReason = cmp.Or(response.IncompleteReason, s.incompleteReason)
 	for _, volume := range response.Volumes {
 		s.volumes[volume] = true
 	}
@@ -137,8 +141,10 @@ func (s *volumeSearch) checkCompleteness() error {
 	switch {
 	case s.isComplete, len(s.volumes) > 0 && answerCount >= clustermap.QuorumSize && len(s.servers)-answerCount < clustermap.QuorumSize:
 		return nil
-	case answerCount == 0 && s.failure != nil && len(s.servers) == 0:
+	case s.failure != nil && !slices.Contains(slices.Collect(maps.Values(s.hasAnswered)), true):
 		return s.failure
+	case s.incompleteReason != "":
+		return errcode.Unavailable.Errorf("%s", s.incompleteReason)
 	}
 	return errcode.Unavailable.Errorf("no leading master has confirmed the volumes, and only %d of %d known servers have answered: %v",
 		answerCount, len(s.servers), cmp.Or(s.failure, errors.New("the cluster may have no volume yet")))

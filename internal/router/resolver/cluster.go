@@ -38,24 +38,33 @@ func (s *sharedState) getExpectedCluster() clustermap.ClusterID {
 }
 
 // requireCluster precedes a search whose answers could come from any cluster.
-func (s *sharedState) requireCluster() error {
+func (s *sharedState) requireCluster(ctx context.Context) error {
 	if s.config.Transport.GetCluster() != 0 {
 		return nil
 	}
 	// The search itself reports a failure to get the server list.
-	_ = s.startBootstrap(0).Wait(context.Background())
+	if _ = s.startBootstrap(0).Wait(ctx); ctx.Err() != nil {
+		return ctx.Err()
+	}
 	if err := s.identified.Load().err; err != nil {
 		return (&search{err: err}).describeFailure("cannot identify the cluster")
 	}
 	return nil
 }
 
-// acceptAnswer fails for an answer of another cluster, and otherwise may bind the client to its cluster.
-func (s *sharedState) acceptAnswer(address string, response *protocol.LookupResponse) error {
-	if expected := s.getExpectedCluster(); len(response.Placements) > 0 && transport.CheckCluster(expected, response.Cluster) == nil {
-		s.config.Transport.PinCluster(cmp.Or(expected, response.Cluster))
+// SelectCluster identifies the cluster of the endpoints, for a caller that then passes its answers to AcceptCluster.
+func (r *Resolver) SelectCluster(ctx context.Context) error { return r.requireCluster(ctx) }
+
+// AcceptCluster fails for an answer of another cluster. An answer that has volumes binds the client to its cluster.
+func (s *sharedState) AcceptCluster(cluster clustermap.ClusterID, hasVolumes bool) error {
+	if expected := s.getExpectedCluster(); hasVolumes && transport.CheckCluster(expected, cluster) == nil {
+		s.config.Transport.PinCluster(cmp.Or(expected, cluster))
 	}
-	if err := transport.CheckCluster(s.getExpectedCluster(), response.Cluster); err != nil {
+	return transport.CheckCluster(s.getExpectedCluster(), cluster)
+}
+
+func (s *sharedState) acceptAnswer(address string, response *protocol.LookupResponse) error {
+	if err := s.AcceptCluster(response.Cluster, len(response.Placements) > 0); err != nil {
 		return errcode.Unavailable.Errorf("lookup on %s: %v", address, err)
 	}
 	return nil

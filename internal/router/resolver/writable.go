@@ -59,7 +59,7 @@ func (r *Resolver) RefreshWritable(ctx context.Context) error {
 }
 
 func (r *Resolver) fetchWritable() error {
-	if err := r.requireCluster(); err != nil {
+	if err := r.requireCluster(context.Background()); err != nil {
 		return err
 	}
 	query := &search{request: protocol.LookupRequest{Writable: true}}

@@ -46,11 +46,13 @@ type ListVolumesResponse struct {
 	Cluster clustermap.ClusterID `cbor:"1,keyasint,omitempty"`
 	// Volumes includes the retired ones.
 	Volumes []clustermap.VolumeID `cbor:"2,keyasint,omitempty"`
-	// IsComplete is set by a master that was the leader after the request arrived, and has adopted the volumes of most servers.
+	// IsComplete is set by a master that was the leader after the request arrived, and whose map has every volume.
 	IsComplete bool `cbor:"3,keyasint,omitempty"`
 	// Servers has the address book, and an entry without an address for each other member of a volume.
 	Servers []clustermap.Server `cbor:"4,keyasint,omitempty"`
 	Masters []string            `cbor:"5,keyasint,omitempty"`
+	// IncompleteReason says why a leader has not set IsComplete.
+	IncompleteReason string `cbor:"6,keyasint,omitempty"`
 }
 
 // NewListVolumesResponse describes clusterMap.
