@@ -1,11 +1,14 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -20,7 +23,22 @@ const (
 )
 
 type deletesRequest struct {
-	IDs []string `json:"ids"`
+	IDs []string
+}
+
+// decodeObject accepts only the one field. Decoding into a struct would let a repeated field replace the first.
+func (r *deletesRequest) decodeObject(decoder *json.Decoder) error {
+	requireToken := func(expected json.Token) error {
+		token, err := decoder.Token()
+		if name, isText := token.(string); isText {
+			token = strings.ToLower(name)
+		}
+		if err == nil && token != expected {
+			return fmt.Errorf("expected %v before byte %d", expected, decoder.InputOffset())
+		}
+		return err
+	}
+	return cmp.Or(requireToken(json.Delim('{')), requireToken("ids"), decoder.Decode(&r.IDs), requireToken(json.Delim('}')))
 }
 
 type deletesResponse struct {
@@ -56,7 +74,7 @@ func (a *photoAPI) handleDeletes(writer http.ResponseWriter, request *http.Reque
 	var ids []photoid.ID
 	var indexes []int
 	for index, text := range texts {
-		if id, err := photoid.Parse(text); err != nil {
+		if id, err := photoid.Parse(trimExtension(text)); err != nil {
 			results[index] = newDeleteResult(text, err)
 		} else {
 			ids, indexes = append(ids, id), append(indexes, index)
@@ -88,9 +106,8 @@ func (a *photoAPI) deletePhotos(request *http.Request, ids []photoid.ID) (errs [
 // readDeletesRequest refuses unknown fields, because one such as "dry_run" must not be ignored.
 func readDeletesRequest(writer http.ResponseWriter, request *http.Request) ([]string, error) {
 	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxDeletesBodySize))
-	decoder.DisallowUnknownFields()
 	var body deletesRequest
-	err := decoder.Decode(&body)
+	err := body.decodeObject(decoder)
 	if err == nil {
 		if _, endErr := decoder.Token(); !errors.Is(endErr, io.EOF) {
 			err = errors.New("the body does not end after the object")

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"path"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -36,6 +39,7 @@ func TestMalformedBatchDeletesNothing(t *testing.T) {
 	}
 	for _, body := range []string{
 		"", "null", "{}", listIDs(1), listIDs(1) + `, "dry_run": true}`, listIDs(1) + "} {}", listIDs(maxDeleteCount+1) + "}", listIDs(10*maxDeleteCount) + "}",
+		listIDs(1) + `, "ids": []}`, listIDs(1) + `, "IDS": []}`, `{"ids": null}`,
 	} {
 		f.sendRequest(http.MethodPost, deletesPath, strings.NewReader(body)).requireError(t, 400, "invalid_argument")
 	}
@@ -46,4 +50,25 @@ func TestMalformedBatchDeletesNothing(t *testing.T) {
 func TestBatchDeleteNeedsTheWriteScope(t *testing.T) {
 	f := startAPI(t, Config{Authorize: allowScope(auth.ScopeUpload)})
 	f.sendRequest(http.MethodPost, deletesPath, strings.NewReader(`{"ids": []}`)).requireError(t, 401, "unauthorized")
+}
+
+func TestDeletesAcceptAnExtensionAndRepeatedSlashes(t *testing.T) {
+	f := startAPI(t, Config{})
+	location := f.uploadPhoto(bytes.NewReader(generatePNG(100)), "")
+	f.sendRequest(http.MethodPost, deletesPath, strings.NewReader(fmt.Sprintf(`{"ids": ["%s.jpg"]}`, path.Base(location))))
+	assert.Empty(t, f.store.photos)
+
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, "http://"+f.address+"/"+f.uploadPhoto(bytes.NewReader(generatePNG(100)), ""), nil)
+	require.NoError(t, err)
+	// RoundTrip follows no redirect, like curl.
+	response, err := http.DefaultTransport.RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusNoContent, response.StatusCode)
+}
+
+func TestNodeWithoutPhotosAnswersNoBatchDeleteWithNotFound(t *testing.T) {
+	recorder := httptest.NewRecorder()
+	NewMux(prometheus.NewRegistry(), nil).ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, deletesPath, nil))
+	require.Equal(t, http.StatusBadRequest, recorder.Code)
 }

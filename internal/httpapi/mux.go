@@ -32,7 +32,7 @@ func NewMux(registry *prometheus.Registry, isReady func() bool) *http.ServeMux {
 		response := errorResponse{"unknown_path", "this node has no such path; servers, not masters, serve photos at " + photoPath}
 		// A caller takes 404 for proof that a photo does not exist, so nothing that may name a photo gets it.
 		status := http.StatusNotFound
-		if strings.Contains(strings.ToLower(request.URL.Path), "/photo") {
+		if path := strings.ToLower(request.URL.Path); strings.Contains(path, "/photo") || strings.Contains(path, "/delete") {
 			status = http.StatusBadRequest
 		}
 		WriteJSON(writer, status, response)

@@ -158,7 +158,7 @@ func (s *Server) serveHTTP(handler http.Handler) {
 		handler = http.NotFoundHandler()
 	}
 	httpServer := &http.Server{
-		Handler: limitHeaderSize(handler),
+		Handler: limitHeaderSize(mergeSlashes(handler)),
 		// Handlers that transfer photos or profiles extend the read and write deadlines.
 		ReadTimeout:    s.progressTimeout,
 		WriteTimeout:   idleTimeout,
