@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/contenttype"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -28,6 +29,9 @@ type Config struct {
 	// GetToken, if not nil, renews the token in the background, after half of its remaining lifetime. After an
 	// error, the client keeps its token and tries again. If Token is empty, New calls GetToken for the first one.
 	GetToken func(context.Context) (string, error)
+	// MaxTokenRenewalInterval, if positive, is the longest time between calls of GetToken, so that the client
+	// follows a key rotation. A changed token replaces the connections.
+	MaxTokenRenewalInterval time.Duration
 	// TLS, if not nil, verifies the nodes instead of the token's CA. Beyond loopback, a client without a
 	// token needs it, with the output of "bellstore ca" in RootCAs.
 	TLS *tls.Config
@@ -64,14 +68,14 @@ func New(config Config) (*Client, error) {
 		return nil, convertError(err)
 	}
 	if config.GetToken != nil && strings.TrimSpace(config.Token) == "" {
-		if config.Token, err = tokenSource(config.GetToken).requestToken(context.Background()); err != nil {
+		if config.Token, err = transport.TokenSource(config.GetToken).RequestToken(context.Background()); err != nil {
 			return nil, convertError(err)
 		}
 	}
 	security := transport.Security{TLS: config.TLS, InsecureCleartext: config.InsecureCleartext}
 	connections := transport.NewClient(transport.ClientConfig{Security: security, Token: config.Token})
 	if config.GetToken != nil {
-		go tokenSource(config.GetToken).runRenewals(connections, config.Token)
+		go transport.TokenSource(config.GetToken).RunRenewals(connections, config.Token, config.MaxTokenRenewalInterval)
 	}
 	client := &Client{
 		reader:    router.New(router.Config{Transport: connections, Bootstrap: func() []string { return endpoints }}),

@@ -27,8 +27,9 @@ const (
 	// defaultAdminTimeout covers a leader election, and defaultPhotoTimeout the transfer of a large photo.
 	defaultAdminTimeout = 10 * time.Second
 	defaultPhotoTimeout = time.Minute
-	// commandTokenLifetime outlasts any operation, such as the drain of a full server. Photo commands renew it.
+	// commandTokenLifetime outlasts most operations, even if the key file becomes unreadable.
 	commandTokenLifetime = 7 * 24 * time.Hour
+	keyFileCheckInterval = 500 * time.Millisecond
 )
 
 // connectionFlags are the flags of every client command.
@@ -65,7 +66,7 @@ func (f *connectionFlags) buildConfig(ctx context.Context, scope auth.Scope) (co
 		return config, errcode.InvalidArgument.Errorf("--timeout must be positive")
 	}
 	if config.Token == "" && f.keyFile != "" {
-		config.GetToken = func(context.Context) (string, error) { return issueToken(f.keyFile, scope, commandTokenLifetime) }
+		config.GetToken, config.MaxTokenRenewalInterval = newKeyFileTokenSource(f.keyFile, scope), keyFileCheckInterval
 		if config.Token, err = config.GetToken(ctx); err != nil {
 			return config, err
 		}
@@ -80,6 +81,19 @@ func (f *connectionFlags) buildConfig(ctx context.Context, scope auth.Scope) (co
 		}
 	}
 	return config, checkReachable(ctx, f.endpoints)
+}
+
+// newKeyFileTokenSource repeats its token until the signing key changes or half of the lifetime has passed.
+func newKeyFileTokenSource(keyFile string, scope auth.Scope) transport.TokenSource {
+	var token, keyID string
+	return func(context.Context) (string, error) {
+		keyring, err := auth.LoadKeyring(keyFile)
+		if err == nil && (keyring.SigningKeyID() != keyID || time.Until(auth.ReadExpiry(token)) < commandTokenLifetime/2) {
+			keyID = keyring.SigningKeyID()
+			token, err = keyring.IssueToken(scope, commandTokenLifetime)
+		}
+		return token, err
+	}
 }
 
 func getSecurity(config client.Config) transport.Security {
@@ -151,6 +165,9 @@ func (f *connectionFlags) openLeaderClient(ctx context.Context) (leader *leaderc
 	transportClient := transport.NewClient(transport.ClientConfig{Security: getSecurity(config), Token: config.Token})
 	if err := f.pinCluster(ctx, transportClient); err != nil {
 		return nil, nil, err
+	}
+	if config.GetToken != nil {
+		go transport.TokenSource(config.GetToken).RunRenewals(transportClient, config.Token, config.MaxTokenRenewalInterval)
 	}
 	return leaderclient.New(transportClient, f.endpoints), transportClient.Close, nil
 }

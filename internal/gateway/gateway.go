@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
 	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -72,6 +73,7 @@ func Run(ctx context.Context, config Config) error {
 			Security: listenerSecurity, Address: address, RequireReadToken: config.RequireReadToken, Admission: controller, Logger: config.Logger,
 		}),
 	}
+	leaderclient.RedirectCommands(g.server, address+" is a gateway", func() []string { return config.Endpoints })
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	ctx, cancel := context.WithCancel(ctx)

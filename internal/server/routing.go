@@ -3,7 +3,7 @@ package server
 import (
 	"context"
 
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -20,14 +20,5 @@ func (s *server) registerRouting() {
 		return protocol.NewListVolumesResponse(s.Directories.Cluster(), s.Map, s.masters.Addresses()), nil
 	})
 	protocol.GetMap.Handle(s.Server, maptransfer.NewSender(s.Map).HandleRequest)
-	redirectToMasters(s, protocol.GetStatus)
-	redirectToMasters(s, protocol.StartOperation)
-	redirectToMasters(s, protocol.WaitForOperation)
-	redirectToMasters(s, protocol.CheckStop)
-}
-
-func redirectToMasters[Request, Response any](s *server, method transport.Method[Request, Response]) {
-	method.Handle(s.Server, func(context.Context, *transport.Call, *Request) (*Response, error) {
-		return nil, &errcode.Error{Code: errcode.NotLeader, Message: s.Self().Address + " is a storage server", Masters: s.masters.Addresses()}
-	})
+	leaderclient.RedirectCommands(s.Server, s.Self().Address+" is a storage server", s.masters.Addresses)
 }

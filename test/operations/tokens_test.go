@@ -1,9 +1,13 @@
 package operations
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"os/exec"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -82,4 +86,30 @@ func TestClientRenewsItsTokenAcrossExpiryAndKeyRotation(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
+}
+
+func TestRunningCommandFollowsItsRotatedKeyFile(t *testing.T) {
+	t.Parallel()
+	keyFile := generateKeyFile(t)
+	oldKey, newKey := readFile(t, keyFile), readFile(t, generateKeyFile(t))
+	cluster := harness.Start(t, localcluster.Config{MasterCount: 1, KeyFile: keyFile})
+	photos := cluster.UploadPhotos(2)
+	command := exec.CommandContext(t.Context(), harness.Binary, "delete", "-", "--key-file", keyFile, "--endpoints", cluster.Masters()[0].Address)
+	var standardError strings.Builder
+	command.Stderr = &standardError
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	fmt.Fprintln(input, photos[0].ID)
+	require.True(t, bufio.NewScanner(output).Scan())
+	for _, keys := range []string{oldKey + newKey, newKey + oldKey, newKey} {
+		require.NoError(t, renameio.WriteFile(keyFile, []byte(keys), 0o600))
+		// Nodes and commands apply the file within a second.
+		time.Sleep(2 * time.Second)
+	}
+	fmt.Fprintln(input, photos[1].ID)
+	require.NoError(t, input.Close())
+	require.NoError(t, command.Wait(), "%s", &standardError)
 }

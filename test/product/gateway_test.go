@@ -64,6 +64,13 @@ func TestGatewayOnlyReads(t *testing.T) {
 	assert.Positive(t, cluster.SumCounter("bellstore_http_errors_total", gateway))
 }
 
+func TestCommandsFindTheLeaderThroughAGateway(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, localcluster.Config{MasterCount: 1})
+	gateway, _ := startGateway(t, cluster)
+	cluster.RunCommand("seal", "--all", "--wait", "--endpoints", gateway.Address+","+cluster.Masters()[0].Address)
+}
+
 func TestNginxAndGatewayReadAroundAPausedAndAKilledServer(t *testing.T) {
 	skipUnlessInstalled(t, "nginx")
 	cluster, photos := harness.StartSealed(t, localcluster.Config{MasterCount: 1}, 40)

@@ -1,4 +1,4 @@
-package client
+package transport
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -21,10 +20,11 @@ const (
 	maxTokenRetryInterval = time.Minute
 )
 
-// tokenSource is Config.GetToken.
-type tokenSource func(context.Context) (string, error)
+// TokenSource returns a fresh token.
+type TokenSource func(context.Context) (string, error)
 
-func (s tokenSource) requestToken(ctx context.Context) (string, error) {
+// RequestToken calls s under a timeout, and checks the expiry of its token.
+func (s TokenSource) RequestToken(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, tokenRequestTimeout)
 	defer cancel()
 	token, err := s(ctx)
@@ -37,23 +37,29 @@ func (s tokenSource) requestToken(ctx context.Context) (string, error) {
 	return token, nil
 }
 
-// runRenewals replaces token after half of its remaining lifetime, until connections is closed.
-func (s tokenSource) runRenewals(connections *transport.Client, token string) {
+// RunRenewals replaces token after half of its remaining lifetime, or after a shorter positive maxInterval,
+// until connections is closed.
+func (s TokenSource) RunRenewals(connections *Client, token string, maxInterval time.Duration) {
 	ctx := connections.GetContext()
 	getHalfLifetime := func() time.Duration { return time.Until(auth.ReadExpiry(token)) / 2 }
 	for delay := getHalfLifetime(); ; {
+		if maxInterval > 0 {
+			delay = min(delay, maxInterval)
+		}
 		for renewalTime := time.Now().Add(delay).Round(0); time.Now().Before(renewalTime); {
 			if !wait.Sleep(ctx, tokenCheckInterval) {
 				return
 			}
 		}
-		renewed, err := s.requestToken(ctx)
+		renewed, err := s.RequestToken(ctx)
 		if err != nil {
 			delay = min(max(getHalfLifetime(), minTokenRetryInterval), maxTokenRetryInterval)
 			continue
 		}
-		token = renewed
-		connections.SetToken(token)
+		if renewed != token {
+			token = renewed
+			connections.SetToken(token)
+		}
 		delay = getHalfLifetime()
 	}
 }
