@@ -13,9 +13,11 @@ import (
 const (
 	// A queue sheds from an overflow until it has refused nothing for sheddingDuration.
 	sheddingDuration = time.Second
-	// A shedding queue accepts a delay of the time since its overflow divided by recoveryDivisor. A fixed delay
-	// would forever refuse a closed loop that is wider than the slots, once a stall had started the shedding.
+	// A shedding queue accepts a delay of the time since its overflow divided by recoveryDivisor, and at least TargetDelay.
+	// A fixed delay would forever refuse a closed loop that is wider than the slots, once a stall had started the shedding.
 	recoveryDivisor = 32
+	// The callers' own timeouts are an overflow once minTimeoutCount have expired within sheddingDuration.
+	minTimeoutCount = 16
 )
 
 // slotQueue holds the slots of one class and serves its queue in arrival order. The queue absorbs any burst that
@@ -29,8 +31,11 @@ type slotQueue struct {
 	slotCount, usedCount int
 	// waiting and yielded hold *Slot, the oldest first. waiting is empty while a slot is free.
 	waiting, yielded list.List
-	// overflowTime is when a request last exceeded maxWait, maxLength or the timeout of its caller.
+	// overflowTime is when a request last exceeded maxWait, maxLength or many the timeouts of their callers.
 	overflowTime, refusalTime time.Time
+	// timeoutCount callers have given up at the head of the queue since timeoutWindowStart.
+	timeoutCount       int
+	timeoutWindowStart time.Time
 }
 
 type slotState int
@@ -91,11 +96,20 @@ func (q *slotQueue) acquireSlot(ctx context.Context, queueDelay time.Duration) (
 		return slot, nil
 	}
 	// Callers whose timeout is below maxWait give up at the head of the queue. Other cancellations are rarely there.
-	if now := time.Now(); ctx.Err() == nil || slot.element == q.waiting.Front() && q.getDelay(now) > TargetDelay {
+	if now := time.Now(); ctx.Err() == nil || slot.element == q.waiting.Front() && q.getDelay(now) > TargetDelay && q.countTimeout(now) >= minTimeoutCount {
 		q.overflowTime, q.refusalTime = now, now
 	}
 	q.waiting.Remove(slot.element)
 	return nil, cmp.Or(ctx.Err(), q.errOverloaded)
+}
+
+// countTimeout records the timeout of a caller, and returns the number of recent ones.
+func (q *slotQueue) countTimeout(now time.Time) int {
+	if now.Sub(q.timeoutWindowStart) > sheddingDuration {
+		q.timeoutWindowStart, q.timeoutCount = now, 0
+	}
+	q.timeoutCount++
+	return q.timeoutCount
 }
 
 // addRequest returns a held slot, or a waiting one whose channel granted is set.
@@ -111,7 +125,7 @@ func (q *slotQueue) addRequest() (*Slot, error) {
 	if isOverflow {
 		q.overflowTime = now
 	}
-	if isOverflow || now.Sub(q.refusalTime) < sheddingDuration && q.getDelay(now) > now.Sub(q.overflowTime)/recoveryDivisor {
+	if isOverflow || now.Sub(q.refusalTime) < sheddingDuration && q.getDelay(now) > max(now.Sub(q.overflowTime)/recoveryDivisor, TargetDelay) {
 		q.refusalTime = now
 		return nil, q.errOverloaded
 	}

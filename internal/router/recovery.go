@@ -9,10 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
@@ -79,7 +81,7 @@ func (o readOperation) getInitialDeadline() time.Time { return o.arrivalTime.Add
 func (o readOperation) newRecovery(ctx context.Context) *recovery {
 	r := &recovery{readOperation: o}
 	r.ctx, r.cancel = applyDefaultTimeout(ctx, defaultReadTimeout)
-	r.Race = attempt.NewRace(r.ctx, o.planner, attempt.Policy{Deadline: o.getInitialDeadline()},
+	r.Race = attempt.NewRace(r.ctx, o.planner, attempt.Policy{Deadline: o.getInitialDeadline(), CapsEstimates: true},
 		func(ctx context.Context, started *readAttempt) (reply, error) {
 			return o.runAttempt(ctx, started, *r.state.Load())
 		})
@@ -124,7 +126,7 @@ func (r *recovery) advanceRead() bool {
 		r.addSources(view, view)
 		options = r.listOptions()
 	}
-	decision := r.Advance(attempt.Demand[target]{Count: 1, Options: slices.Values(options)})
+	decision := r.Advance(attempt.Demand[target]{Count: 1, Options: slices.Values(options), HasSpareCapacity: r.hasSpareCapacity(view)})
 	now := time.Now()
 	if !shouldAttempt && !r.hasCoordinatorError {
 		r.WakeBy(now.Add(resolver.RetryInterval))
@@ -134,12 +136,13 @@ func (r *recovery) advanceRead() bool {
 		return true
 	}
 	if decision.IsFinal || now.After(r.Deadline) {
-		// A search has its own timeouts, and may take longer than the window on a distant or busy client.
-		return r.refresh != nil && r.failure == nil
+		// The first search may take longer than the window on a distant or busy client, to which nodes do reply.
+		isSearching := r.refresh != nil && r.failure == nil && r.refreshErr == nil && r.planner.Peers.HasReplyWithin(peertable.ProbeTimeout)
+		return isSearching || !decision.WakeTime.IsZero()
 	}
 	r.WakeBy(r.Deadline.Add(time.Nanosecond))
 	// Members that agree with the cache do not make a refresh unnecessary: they may all be former members with old maps.
-	if r.refresh == nil && !r.WasRefused() && !now.Before(r.refreshTime) {
+	if r.refresh == nil && (!r.WasRefused() || !r.canReachQuorum(view)) && !now.Before(r.refreshTime) {
 		r.refresh, r.refreshTime = r.resolver.StartRefresh(r.id.Volume, view.Placement), now.Add(resolver.RetryInterval)
 	}
 	if r.refresh == nil && now.Before(r.refreshTime) {
@@ -167,6 +170,14 @@ func (r *recovery) shouldAttempt(view resolver.View) bool {
 func (s *sharedState) canReachQuorum(view resolver.View) bool {
 	isSilent := func(member transport.Peer) bool { return s.planner.Peers.IsSilent(member.Address) }
 	return len(slices.DeleteFunc(view.ListMembers(), isSilent)) >= clustermap.QuorumSize
+}
+
+// hasSpareCapacity reports whether enough holders of view for a lease and a reconstruction reply without queueing.
+func (s *sharedState) hasSpareCapacity(view resolver.View) bool {
+	isBusy := func(member transport.Peer) bool {
+		return s.planner.Peers.IsSilent(member.Address) || s.planner.Peers.EstimateCompletion(member.Address, 0) > admission.TargetDelay
+	}
+	return len(slices.DeleteFunc(view.ListMembers(), isBusy)) >= clustermap.QuorumSize
 }
 
 func (r *recovery) addSources(current, other resolver.View) {
@@ -243,7 +254,7 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 	if outcome == attempt.Oversized {
 		return false
 	}
-	r.hasCoordinatorError = r.hasCoordinatorError || result.Key.kind == coordinatorTarget && outcome == attempt.Failed
+	r.hasCoordinatorError = r.hasCoordinatorError || result.Key.kind == coordinatorTarget && (outcome == attempt.Failed || outcome == attempt.Unleased)
 	if time.Since(result.Transfer.StartTime) >= attempt.StallTimeout {
 		r.stalledTargets = append(r.stalledTargets, result.Key)
 	}

@@ -49,12 +49,18 @@ type Demand[Key comparable] struct {
 	Window int
 	// Options are in order of preference.
 	Options iter.Seq[Option[Key]]
+	// HasSpareCapacity is set if enough peers reply promptly. A refusal then describes one peer, and not the cluster.
+	HasSpareCapacity bool
 }
 
 // Policy describes an operation.
 type Policy struct {
-	// Deadline, if nonzero, lets an option be retried. Once a peer has replied with an error, no attempt starts after it.
+	// Deadline, if nonzero, lets an option be retried. Once a peer has replied with an error, no retry starts after it,
+	// and no first attempt at an option more than StallTimeout after it.
 	Deadline time.Time
+	// CapsEstimates is for reads, whose alternatives must start in time even if the estimates are wrong. While there is
+	// spare capacity or budget, an estimate delays an attempt by at most StallTimeout, after which it is not optional.
+	CapsEstimates bool
 	// Widens is for small requests of which only a few peers may answer. While the budget lasts, each finished
 	// attempt adds one to the demand, and each late one lateFactor-1.
 	Widens bool
@@ -84,7 +90,7 @@ type Decision[Key comparable] struct {
 	Start *Option[Key]
 	// MaxDuration is nonzero if Start is optional. The attempt helps only if it takes less.
 	MaxDuration time.Duration
-	// IsHedge is set if Start is optional because enough attempts are in flight.
+	// IsHedge is set if enough attempts are in flight without Start.
 	IsHedge bool
 	// WakeTime, if nonzero, is when the decision changes without an event.
 	WakeTime time.Time
@@ -102,7 +108,9 @@ const (
 	Succeeded Outcome = iota
 	// Misrouted means that the peer has failed or was the wrong one, so that another is the remedy.
 	Misrouted
-	// Refused means that the peer is overloaded. Every further attempt is optional.
+	// Unleased means that the peer has no lease, which says little of the others.
+	Unleased
+	// Refused means that the peer is overloaded. Further attempts are optional, except by Policy.CapsEstimates.
 	Refused
 	// Oversized means that a hedge has only learned the size of the reply, for which the next one is planned.
 	Oversized
@@ -118,6 +126,8 @@ func Classify(err error) Outcome {
 	switch errcode.Classify(err) {
 	case errcode.Moved, errcode.Busy, errcode.WrongServer, errcode.Unreachable:
 		return Misrouted
+	case errcode.NoLease:
+		return Unleased
 	case errcode.Overloaded:
 		return Refused
 	case errcode.TooLarge:
@@ -145,6 +155,7 @@ type Plan[Key comparable] struct {
 
 	options       map[Key]optionState
 	finishedCount int
+	hasErrorReply bool
 	backoff       time.Duration
 	// retryTime is the end of the backoff, and hedgeTime that of the pause after a refused hedge.
 	retryTime, hedgeTime time.Time
@@ -188,10 +199,13 @@ func (p *Plan[Key]) RecordEnd(now time.Time, key Key, outcome Outcome) {
 	case p.Deadline.IsZero() || outcome == Misrouted && state.attemptCount == 1:
 		// Without retries, the number of options bounds the attempts, and nothing needs a backoff.
 		return
+	case outcome == Unleased && state.attemptCount == 1 && !p.WasRefused():
+		p.hasErrorReply = true
+		return
 	case outcome == Refused && !p.WasRefused():
 		p.refusalTime = state.startTime
 	}
-	p.retryTime = now.Add(p.backoff)
+	p.retryTime, p.hasErrorReply = now.Add(p.backoff), true
 	p.backoff = min(max(2*p.backoff, MinBackoff), StallTimeout/2)
 }
 
@@ -205,6 +219,12 @@ func (p *Plan[Key]) Decide(now time.Time, demand Demand[Key], pending []Status, 
 		return decision
 	}
 	lateTime, retryTime := GetLateTime(next.Estimate), p.retryTime
+	// In an overload, the attempts that ignore their estimates soon exhaust the budget, because none is refunded.
+	overdueCost := min(next.Cost, MaxCost)
+	isCapped := p.CapsEstimates && (demand.HasSpareCapacity || p.Budget.CanSpend(now, overdueCost))
+	if isCapped {
+		lateTime = min(lateTime, StallTimeout)
+	}
 	// A refused attempt counts as a slow one: the alternative starts only when it would be a hedge.
 	if hedgeTime := p.refusalTime.Add(lateTime); p.WasRefused() && hedgeTime.After(retryTime) {
 		retryTime = hedgeTime
@@ -213,7 +233,7 @@ func (p *Plan[Key]) Decide(now time.Time, demand Demand[Key], pending []Status, 
 		retryTime = p.hedgeTime
 	}
 	switch {
-	case p.backoff > 0 && (now.After(p.Deadline) || retryTime.After(p.Deadline)):
+	case p.isTooLate(next.Key, now) || p.isTooLate(next.Key, retryTime):
 		decision.IsFinal = true
 		return decision
 	case now.Before(retryTime):
@@ -232,13 +252,25 @@ func (p *Plan[Key]) Decide(now time.Time, demand Demand[Key], pending []Status, 
 		}
 		return decision
 	}
-	p.Budget.Spend(charge)
 	state, maxDuration := optionState{startTime: now, charge: charge}, p.getMaxDuration(now, pending, isNeeded)
 	if !isNeeded {
 		state.hedgeDuration = maxDuration
 	}
+	if isOverdue := isCapped && 2*maxDuration >= StallTimeout; isOverdue {
+		if maxDuration = 0; !demand.HasSpareCapacity {
+			charge, state.charge = overdueCost, 0
+		}
+	}
+	p.Budget.Spend(charge)
 	p.recordStart(next.Key, state)
 	return Decision[Key]{Start: &next, MaxDuration: maxDuration, IsHedge: !isNeeded}
+}
+
+func (p *Plan[Key]) isTooLate(key Key, startTime time.Time) bool {
+	if p.CountAttempts(key) == 0 {
+		startTime = startTime.Add(-StallTimeout)
+	}
+	return p.hasErrorReply && startTime.After(p.Deadline)
 }
 
 // chooseOption returns the first option that may start. It returns none if too few remain to meet the demand,

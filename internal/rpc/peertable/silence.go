@@ -139,3 +139,13 @@ func (p *Peer) startProbe() {
 func (t *Table) GetQuietDuration(address string) time.Duration {
 	return t.getTime() - time.Duration(t.GetPeer(address).lastByteTime.Load())
 }
+
+// HasReplyWithin reports whether any peer has sent a byte in the last duration.
+func (t *Table) HasReplyWithin(duration time.Duration) bool {
+	for _, value := range t.peers.Range {
+		if t.getTime()-time.Duration(value.(*Peer).lastByteTime.Load()) < duration {
+			return true
+		}
+	}
+	return false
+}

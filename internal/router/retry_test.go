@@ -1,0 +1,100 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
+)
+
+const typicalPhotoSize = 300_000
+
+func setLeaseError(servers []*servicetest.Server, delay time.Duration, err error) {
+	updateStates(servers, func(state *servicetest.State) { state.LeaseDelay, state.LeaseErr = delay, err })
+}
+
+func TestHighEstimatesDoNotKeepAReadFromIdleMembers(t *testing.T) {
+	for name, injectFault := range map[string]func(*servicetest.State){
+		"owner refuses": func(state *servicetest.State) { state.LeaseErr = errcode.Overloaded },
+		"owner stalls":  func(state *servicetest.State) { state.DiskDelay = time.Minute },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, 14, typicalPhotoSize, func(t *testing.T, f *fixture) {
+				for range 25 {
+					f.requirePhotos(f.photos...)
+				}
+				f.reader.DrainHedgeBudget()
+				for range 200 {
+					f.reader.Planner().Peers.GetPeer(f.Servers[0].Proxy.Address).RecordBody(typicalPhotoSize, 200*time.Millisecond)
+				}
+				f.Servers[0].UpdateState(injectFault)
+				f.requirePhotos(f.photos[0])
+			})
+		})
+	}
+}
+
+func TestReadFindsNewAddressesAfterARefusal(t *testing.T) {
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		setLeaseError(f.Servers, 0, errcode.Overloaded)
+		time.AfterFunc(5*time.Millisecond, func() {
+			for _, server := range f.Servers {
+				server.Proxy.RejectConnections()
+				f.AnnounceAddress(server, server.DirectAddress)
+			}
+			setLeaseError(f.Servers, 0, nil)
+		})
+		f.requirePhotos(f.photos[0])
+	})
+}
+
+func TestRefusedReadAcceptsASlowReconstructionThatMeetsTheDeadline(t *testing.T) {
+	const diskDelay = 300 * time.Millisecond
+	runWithFixture(t, 14, typicalPhotoSize, func(t *testing.T, f *fixture) {
+		failed, slow := f.Servers[:4], f.Servers[12:]
+		updateStates(slow, func(state *servicetest.State) { state.DiskDelay = diskDelay })
+		for _, server := range f.Servers[4:] {
+			for _, peer := range failed {
+				peer.Proxy.RejectConnections()
+				server.Node.Client.Peers.MarkFailed(peer.Proxy.Address)
+			}
+			for index := range 100 {
+				server.Service.Reader().RecordDelay(slow[index%2].Proxy.Address, 2*diskDelay)
+			}
+		}
+		setLeaseError(f.Servers, 0, errcode.Overloaded)
+		time.AfterFunc(20*time.Millisecond, func() { setLeaseError(f.Servers, 0, nil) })
+		f.requirePhotos(f.photos[0])
+	})
+}
+
+func TestReadPassesMembersWithoutALeaseWithNoBackoff(t *testing.T) {
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		servers := f.listInAttemptOrder()
+		setLeaseError(servers[:1], 750*time.Millisecond, errcode.NoLease)
+		setLeaseError(servers[1:6], 250*time.Millisecond, errcode.NoLease)
+		// With two epochs, no reconstruction succeeds without a lease.
+		placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
+		placement.Epoch.Counter++
+		f.PublishPlacement(placement, f.Servers[7:])
+		f.reader.DrainHedgeBudget()
+		f.requirePhotos(f.photos[0])
+	})
+}
+
+func TestReadFailsOnTimeWhileNoNodeAnswers(t *testing.T) {
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		for _, server := range f.Servers {
+			server.Proxy.DiscardRequests()
+		}
+		for range 5 {
+			startTime := time.Now()
+			require.ErrorIs(t, f.readFirstPhoto(), errcode.Unavailable)
+			require.Less(t, time.Since(startTime), readDeadline+100*time.Millisecond)
+		}
+	})
+}
