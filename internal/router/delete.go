@@ -90,6 +90,7 @@ type deleteRace struct {
 	batch  *deleteBatch
 	// unfinished holds the deletes that have no result. Its slice is immutable.
 	unfinished atomic.Pointer[[]*pendingDelete]
+	refusals   credentialRefusals
 }
 
 func (r *Reader) runDeleteBatch(ctx context.Context, batch *deleteBatch) {
@@ -180,7 +181,7 @@ func (r *deleteRace) recordResult(result attempt.Result[transport.Peer, deleteAt
 	// The unfinished deletes are a subset of those that any attempt has sent.
 	r.unfinished.Store(new(slices.DeleteFunc(slices.Clone(*r.unfinished.Load()), func(pending *pendingDelete) bool {
 		err := results[pending]
-		if err != nil && !isFinal(err) {
+		if err != nil && !r.refusals.isFinalReply(result.Key.ID, err) {
 			failure = cmp.Or(failure, err)
 			return false
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -27,6 +28,21 @@ func validateID(id photoid.ID) error {
 func isFinal(err error) bool {
 	return errors.Is(err, errcode.NotFound) || errors.Is(err, errcode.Unauthorized) || errors.Is(err, admission.ErrMemoryExhausted) ||
 		errors.Is(err, errcode.InvalidArgument) || errors.Is(err, resolver.ErrUnknownVolume) || errors.Is(err, resolver.ErrFencedVolume)
+}
+
+// credentialRefusals holds the servers that have refused the credentials of one operation.
+type credentialRefusals []clustermap.ServerID
+
+// isFinalReply is isFinal for the reply of server, which it records. A server with a fast clock or an outdated key
+// file refuses valid credentials, so a refusal is final only once more servers agree than may be faulty.
+func (r *credentialRefusals) isFinalReply(server clustermap.ServerID, err error) bool {
+	if !errors.Is(err, errcode.Unauthorized) {
+		return isFinal(err)
+	}
+	if !slices.Contains(*r, server) {
+		*r = append(*r, server)
+	}
+	return len(*r) > clustermap.ParityShardCount
 }
 
 // describeFailure returns the error of an operation that has stopped retrying. Classes that only guide

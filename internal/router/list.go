@@ -142,6 +142,7 @@ func (l *volumeListing) refreshRoute(ctx context.Context, failed *clustermap.Pla
 func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, start photoid.ID) (longest *protocol.ListPhotosResponse, failure error) {
 	peers := view.AppendCoordinators(view.AppendSources(nil, start.Key), start.Key)
 	isSilent := func(peer transport.Peer) bool { return l.planner.Peers.IsSilent(peer.Address) }
+	var refusals credentialRefusals
 	for _, peer := range append(slices.DeleteFunc(slices.Clone(peers), isSilent), slices.DeleteFunc(peers, func(peer transport.Peer) bool { return !isSilent(peer) })...) {
 		if longest != nil && isVolumeEmpty(longest) && isSilent(peer) {
 			continue
@@ -152,10 +153,12 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 			return page, nil
 		case err == nil && (longest == nil || len(page.Photos) > len(longest.Photos)):
 			longest = page
-		case isFinal(err) || ctx.Err() != nil:
+		case refusals.isFinalReply(peer.ID, err) || ctx.Err() != nil:
 			return nil, err
 		case err != nil:
-			failure = cmp.Or(failure, err)
+			if failure == nil || errors.Is(failure, errcode.Unauthorized) {
+				failure = err
+			}
 			l.resolver.ApplyCorrection(view.Placement, peer, err)
 		}
 	}

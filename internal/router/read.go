@@ -105,7 +105,7 @@ func (o readOperation) readInline(ctx context.Context, route readState, option r
 		getRecovery().Deliver(result)
 		shared.done.Wait()
 		return shared.photo, shared.err
-	case result.Err == nil || isFinal(result.Err):
+	case result.Err == nil || new(credentialRefusals).isFinalReply(option.Key.peer.ID, result.Err):
 		o.planner.Budget.RecordUseful(shared.first.Transfer.GetSize())
 		return result.Value.photo, result.Err
 	}

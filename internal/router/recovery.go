@@ -61,6 +61,7 @@ type recovery struct {
 	declinedTargets []target
 	// stalledTargets have taken attempt.StallTimeout or longer to fail the read.
 	stalledTargets []target
+	refusals       credentialRefusals
 	// failure is the most relevant error of an attempt, and refreshErr that of the latest refresh.
 	failure, refreshErr error
 }
@@ -235,7 +236,7 @@ func (r *recovery) getCoordinatorRound(key target) int {
 
 // recordResult reports whether result ends the read.
 func (r *recovery) recordResult(result readResult) (isDone bool) {
-	if result.Err == nil || isFinal(result.Err) {
+	if result.Err == nil || r.refusals.isFinalReply(result.Key.peer.ID, result.Err) {
 		r.Finish(result.Attempt, attempt.Succeeded)
 		return true
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
@@ -72,11 +73,13 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 		startTime := time.Now()
 		id, err := current.uploadToVolume(ctx, view, failureCounts[errcode.Unreachable])
 		slot.Release()
-		if err == nil || isFinal(err) || errors.Is(err, errcode.TooLarge) {
+		// Few servers may be primaries, so the refusals of credentials are counted by attempt, and not by server.
+		if err == nil || isFinal(err) && !errors.Is(err, errcode.Unauthorized) || errors.Is(err, errcode.TooLarge) {
 			return id, err
 		}
 		failure, current.isRetry = err, true
-		if failureCounts[errcode.Classify(err)]++; ctx.Err() != nil || failureCounts[errcode.Overloaded] >= maxOverloadCount {
+		if failureCounts[errcode.Classify(err)]++; ctx.Err() != nil || failureCounts[errcode.Overloaded] >= maxOverloadCount ||
+			failureCounts[errcode.Unauthorized] > clustermap.ParityShardCount {
 			break
 		}
 		r.excludeVolume(view.Placement.Volume, min(max(time.Since(startTime), minExclusionTime), maxExclusionTime))

@@ -29,7 +29,8 @@ func (f *uploadFailures) recordAttempt(replicas []clustermap.ServerID, err error
 		switch {
 		case err == nil:
 			delete(f.servers, server)
-		case !isFinal(err) && !errors.Is(err, errcode.TooLarge) && !errors.Is(err, errcode.Conflict) && !errors.Is(err, errcode.Moved):
+		case errors.Is(err, errcode.Unauthorized),
+			!isFinal(err) && !errors.Is(err, errcode.TooLarge) && !errors.Is(err, errcode.Conflict) && !errors.Is(err, errcode.Moved):
 			f.servers[server] = serverFailures{f.servers[server].count + 1, time.Now()}
 		}
 	}

@@ -124,7 +124,7 @@ func Classify(err error) Outcome {
 		return Succeeded
 	}
 	switch errcode.Classify(err) {
-	case errcode.Moved, errcode.Busy, errcode.WrongServer, errcode.Unreachable:
+	case errcode.Moved, errcode.Busy, errcode.WrongServer, errcode.Unreachable, errcode.Unauthorized:
 		return Misrouted
 	case errcode.NoLease:
 		return Unleased

@@ -99,7 +99,12 @@ func (p *Peer) runProbes() {
 	t := p.table
 	if !p.isSilent.Load() {
 		p.startProbe()
-		if wait.Sleep(t.ctx, t.GetSilenceTimeout(p.address)) && p.getSilenceDuration(t.getTime()) > 0 {
+		// A pause of this process, in which it reads no reply, uses up only one of the steps.
+		step := t.GetSilenceTimeout(p.address) / silenceFactor
+		for range silenceFactor {
+			wait.Sleep(t.ctx, step)
+		}
+		if t.ctx.Err() == nil && p.getSilenceDuration(t.getTime()) > 0 {
 			p.markSilent()
 		}
 	}

@@ -183,11 +183,14 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 	if err != nil {
 		return err
 	}
+	if isPooled {
+		acquired.liveness.watchReuse()
+	}
 	err = target.exchangeFrames(ctx, acquired, call)
 	if _, isLocal := errors.AsType[*sendError](err); err == nil || !isPooled || isLocal || call.hasReplyStarted || ctx.Err() != nil {
 		return err
 	}
-	// The peer restarted or evicted the connection. The rest of the pool has been idle for longer.
+	// The peer restarted, or it or a firewall dropped the connection. The rest of the pool has been idle for longer.
 	target.closeIdle()
 	dialed, err := c.dialConnection(ctx, call.peer.Address, false)
 	if err != nil {

@@ -41,4 +41,6 @@ func (*tcpSocket) limitUnsentBytes() {}
 
 func (*tcpSocket) getTimeSinceArrival() time.Duration { return 0 }
 
+func (*tcpSocket) getAcknowledgementDelay() (time.Duration, bool) { return 0, false }
+
 func getDescriptorLimit() uint64 { return math.MaxUint64 }

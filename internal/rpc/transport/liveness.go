@@ -11,6 +11,8 @@ const (
 	keepAliveInterval = time.Second
 	// acknowledgementTimeout is the time for which the peer's kernel may leave such a connection unanswered.
 	acknowledgementTimeout = 5 * time.Second
+	// lossCheckInterval exceeds the time until the kernel's first retransmission timeout, which follows a loss probe.
+	lossCheckInterval = 450 * time.Millisecond
 )
 
 // livenessMonitor fails a slow call whose connection the peer's host has lost, for example in a power loss.
@@ -18,8 +20,8 @@ const (
 // server answers it. Idle connections and fast calls cause no packet and no system call.
 type livenessMonitor struct {
 	// socket is nil if the connection is not TCP.
-	socket *tcpSocket
-	timer  *time.Timer
+	socket           *tcpSocket
+	timer, lossTimer *time.Timer
 }
 
 func newLivenessMonitor(socket net.Conn) livenessMonitor {
@@ -35,8 +37,32 @@ func (m *livenessMonitor) startCall() {
 	}
 }
 
+// watchReuse closes the connection if the peer's kernel acknowledges neither the next request nor its retransmission.
+// A firewall may have dropped its state while it was in the pool, and the caller then dials a new one.
+func (m *livenessMonitor) watchReuse() {
+	if m.socket == nil {
+		return
+	}
+	if m.lossTimer == nil {
+		m.lossTimer = time.AfterFunc(lossCheckInterval, m.closeIfLost)
+	}
+	m.lossTimer.Reset(lossCheckInterval)
+}
+
+func (m *livenessMonitor) closeIfLost() {
+	switch quietDuration, hasTimedOut := m.socket.getAcknowledgementDelay(); {
+	case hasTimedOut && quietDuration >= lossCheckInterval*9/10: // The kernel's clock is coarse.
+		_ = m.socket.Close()
+	case quietDuration > 0:
+		m.lossTimer.Reset(lossCheckInterval)
+	}
+}
+
 // finishCall may overtake the timer's function. The idle connection then sends needless keep-alives until it expires.
 func (m *livenessMonitor) finishCall() {
+	if m.lossTimer != nil {
+		m.lossTimer.Stop()
+	}
 	if !m.timer.Stop() {
 		m.setKeepAlive(false)
 	}

@@ -24,6 +24,16 @@ func (s *tcpSocket) getTimeSinceArrival() time.Duration {
 	return time.Duration(s.getInfo().Last_data_recv) * time.Millisecond
 }
 
+// getAcknowledgementDelay returns the time since the last acknowledgement, or zero if no segment awaits one, and
+// whether a retransmission timeout has expired since.
+func (s *tcpSocket) getAcknowledgementDelay() (quietDuration time.Duration, hasTimedOut bool) {
+	info := s.getInfo()
+	if info.Unacked == 0 {
+		return 0, false
+	}
+	return time.Duration(info.Last_ack_recv) * time.Millisecond, info.Retransmits > 0
+}
+
 // getInfo returns the zero value if s is closed.
 func (s *tcpSocket) getInfo() (info unix.TCPInfo) {
 	_ = s.raw.Control(func(descriptor uintptr) {
