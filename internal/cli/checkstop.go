@@ -20,7 +20,8 @@ func newCheckStopCommand(output *printer) *cobra.Command {
 		Short: "Tell whether servers can be stopped safely now",
 		Long: `Tell whether every volume stays readable if the given servers stop now.
 
-A server counts only if it is usable and a peer can connect to it during the check.
+A server counts only if it is usable, a peer connects to it, and it reads from each of its disks during
+the check. A log counts only if it has caught up and is undamaged. Any doubt makes the stop unsafe.
 SERVER is an ID or an address. The exit status is 0 if the stop is safe, and 4 if it is not.`,
 		Example:           "  bellstore check-stop 10.0.0.7:9300 && ssh 10.0.0.7 systemctl restart bellstore-server",
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -57,7 +58,7 @@ func judgeStop(response *protocol.CheckStopResponse) (verdict string, exitError 
 	if len(volumes) == 0 {
 		return fmt.Sprintf("SAFE: all data stays readable without %s. %s", servers, formatTolerance(response.FailureTolerance)), nil
 	}
-	return fmt.Sprintf("UNSAFE: stopping %s leaves %s unreadable, including %v.",
+	return fmt.Sprintf("UNSAFE: stopping %s may leave %s unreadable, including %v.",
 		servers, formatCount(len(volumes), "volume"), volumes[:min(len(volumes), maxListedVolumeCount)]), exitUnreadable
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/filecheck"
 	"github.com/bellhaven-photos/bellstore/internal/server/filedrop"
 	"github.com/bellhaven-photos/bellstore/internal/server/gossip"
 	"github.com/bellhaven-photos/bellstore/internal/server/journalsync"
@@ -44,6 +45,7 @@ type server struct {
 	shards   *shardstore.Store
 	jobs     *shardjob.Runner
 	drops    *filedrop.Service
+	files    *filecheck.Checker
 	photos   *photoservice.Service
 	// closers run in reverse order.
 	closers []func() error
@@ -133,6 +135,7 @@ func (s *server) openServices(config *Config) (err error) {
 	}
 	s.members.ExpectJournals(s.shards.ListVolumes())
 	s.drops = filedrop.Open(filedrop.Config{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards, ApplyOrder: s.applyOrder})
+	s.files = &filecheck.Checker{Node: s.Node, Stores: []filecheck.Store{s.shards, s.replicas}}
 	s.jobs = shardjob.New(s.Node, s.shards, s.members, s.replicas)
 	s.closers = append(s.closers, s.shards.Close, adaptCloser(s.jobs.Close))
 	(&listing.Service{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards}).Register()
@@ -173,7 +176,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	defer stopLoops()
-	for _, run := range []func(context.Context){s.Directories.Run, s.gossip.Run, s.members.Run, s.shards.Run} {
+	for _, run := range []func(context.Context){s.Directories.Run, s.gossip.Run, s.members.Run, s.shards.Run, s.files.Run} {
 		loops.Go(func() { run(loopCtx) })
 	}
 	reportCtx, stopReports := context.WithCancel(loopCtx)

@@ -25,6 +25,8 @@ type testCase struct {
 	// Victims is a key of victimSelectors, for Damage.
 	Victims      string
 	MasterDamage *masterDamage
+	// Scenario is a key of scenarios, or empty. It replaces the other fields.
+	Scenario string
 }
 
 type caseResult struct {
@@ -49,6 +51,8 @@ func (tc *testCase) String() string {
 		name += "-" + tc.Precondition
 	}
 	switch {
+	case tc.Scenario != "":
+		return tc.Scenario
 	case tc.Operation == "":
 		return fmt.Sprint(tc.Seed)
 	case tc.CallFault != nil:

@@ -147,6 +147,10 @@ func (c *cluster) runRequest(received *request) caseResult {
 	}
 	loaded, err := readImage(received.ImagePath)
 	require.NoError(c.t, err)
+	if received.Case.Scenario != "" {
+		c.runScenario(received.Case.Scenario, loaded)
+		return caseResult{}
+	}
 	if received.Case.Operation == "" {
 		return c.runRandomCase(loaded)
 	}

@@ -14,17 +14,19 @@ type packedReport struct {
 	server                                             clustermap.ServerID
 	epoch, leaseEpoch                                  clustermap.Epoch
 	deletedBytes, deletedCount, excludedCount          int64
+	surplusDeletedCount                                int64
 	generation                                         clustermap.Generation
 	installID                                          clustermap.InstallID
 	fileBytes, needleCount, needleBytes, excludedBytes int64
 	shardIndex                                         uint8
 	hasUploadMark, isCorrupt, isIncomplete, isVerified bool
+	isSurplusUnknown                                   bool
 	// isOverflow means that the report is in reportTable.overflow, and only server is set.
 	isOverflow bool
 }
 
 func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packedReport {
-	if len(report.Shards) != 1 || report.Replica != nil || report.Salvage != nil || report.HasUnreadableLog || report.HasDamagedJournal {
+	if len(report.Shards) != 1 || report.Replica != nil || report.Salvage != nil || report.HasUnreadableLog || report.HasDamagedJournal || report.HasStalledFile {
 		return packedReport{server: server, isOverflow: true}
 	}
 	shard := &report.Shards[0]
@@ -36,6 +38,7 @@ func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packe
 		deletedCount: report.DeletedCount, generation: shard.Generation, shardIndex: uint8(shard.ShardIndex), installID: shard.InstallID,
 		fileBytes: shard.FileBytes, needleCount: shard.NeedleCount, needleBytes: shard.NeedleBytes, excludedBytes: shard.ExcludedBytes,
 		isCorrupt: shard.IsCorrupt, isIncomplete: shard.IsIncomplete, isVerified: shard.IsVerified, excludedCount: shard.ExcludedCount,
+		surplusDeletedCount: report.SurplusDeletedCount, isSurplusUnknown: report.IsSurplusUnknown,
 	}
 }
 
@@ -48,6 +51,7 @@ func (p *packedReport) unpackReport(volume clustermap.VolumeID, shards []protoco
 	}
 	return protocol.VolumeReport{
 		Volume: volume, Epoch: p.epoch, LeaseEpoch: p.leaseEpoch, DeletedBytes: p.deletedBytes, DeletedCount: p.deletedCount, HasUploadMark: p.hasUploadMark, Shards: shards,
+		SurplusDeletedCount: p.surplusDeletedCount, IsSurplusUnknown: p.isSurplusUnknown,
 	}
 }
 

@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -17,26 +19,36 @@ import (
 // probeWaitTimeout is the time after which CheckStop counts a server that no peer has reached as stopped.
 const probeWaitTimeout = 4 * protocol.HeartbeatInterval
 
+// fileCheckWaitTimeout is that time for a server that has not confirmed its files. It allows for two heartbeats.
+const fileCheckWaitTimeout = protocol.FileCheckTimeout + 2*protocol.HeartbeatInterval
+
 // CheckStop implements protocol.CheckStop.
 func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRequest) (*protocol.CheckStopResponse, error) {
 	if err := s.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
-	isReached := s.listReachedServers(ctx)
+	var isReached map[clustermap.ServerID]bool
+	var probes sync.WaitGroup
+	probes.Go(func() { isReached = s.listReachedServers(ctx) })
+	unleasedVolumes := s.checkFiles(ctx)
+	probes.Wait()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	isStopped, err := s.selectServers(request)
 	if err != nil {
 		return nil, err
 	}
-	getServer := func(id clustermap.ServerID) lifecycle.ServerState {
-		return lifecycle.ServerState{IsLive: !isStopped[id] && isReached[id] && s.registry.GetServerState(id).IsLive}
-	}
+	environment := &lifecycle.Environment{Now: time.Now(), Incarnation: s.state.Incarnation()}
 	response := &protocol.CheckStopResponse{ServerCount: len(isStopped), UnreadableVolumes: []clustermap.VolumeID{}, FailureTolerance: clustermap.ParityShardCount}
 	for _, record := range s.listUnfencedRecords() {
-		status := lifecycle.AssessVolume(record.Placement, s.registry.GetReports(record.Volume), getServer)
-		response.FailureTolerance = min(response.FailureTolerance, status.FailureTolerance)
-		if status.Health == protocol.Unreadable {
+		environment.GetServer = func(id clustermap.ServerID) lifecycle.ServerState {
+			isUnleased, isChecked := unleasedVolumes[id]
+			isServing := isReached[id] && isChecked && !isUnleased[record.Volume]
+			return lifecycle.ServerState{IsLive: !isStopped[id] && isServing && s.registry.GetServerState(id).IsLive}
+		}
+		tolerance := lifecycle.GetProvenFailureTolerance(environment, record, s.registry.GetReports(record.Volume))
+		response.FailureTolerance = min(response.FailureTolerance, tolerance)
+		if tolerance < 0 {
 			response.UnreadableVolumes = append(response.UnreadableVolumes, record.Volume)
 		}
 	}
@@ -65,6 +77,35 @@ func (s *Scheduler) selectServers(request *protocol.CheckStopRequest) (map[clust
 		}
 	}
 	return selected, nil
+}
+
+// checkFiles makes the live servers renew their reports. It returns the set of volumes without a lease for each
+// server that has done so.
+func (s *Scheduler) checkFiles(ctx context.Context) map[clustermap.ServerID]map[clustermap.VolumeID]bool {
+	ctx, cancel := context.WithTimeout(ctx, fileCheckWaitTimeout)
+	defer cancel()
+	var servers []clustermap.ServerID
+	s.mutex.Lock()
+	for _, server := range s.registry.ListServers() {
+		if server.IsLive {
+			servers = append(servers, server.Entry.ID)
+		}
+	}
+	s.mutex.Unlock()
+	unleasedVolumes := map[clustermap.ServerID]map[clustermap.VolumeID]bool{}
+	for reply := range parallel.Stream(servers, func(server clustermap.ServerID) (*protocol.CheckFilesResponse, error) {
+		return s.config.Servers.CheckFiles(ctx, s.getPeer(server))
+	}) {
+		if reply.Err != nil {
+			s.config.Logger.Warn("check-stop counts a server as stopped, because it has not confirmed its files", "server", reply.Item, "error", reply.Err)
+			continue
+		}
+		unleasedVolumes[reply.Item] = map[clustermap.VolumeID]bool{}
+		for _, volume := range reply.Value.UnleasedVolumes {
+			unleasedVolumes[reply.Item][volume] = true
+		}
+	}
+	return unleasedVolumes
 }
 
 // listReachedServers has the live servers probed, and returns those that a peer reaches. Liveness alone lags a

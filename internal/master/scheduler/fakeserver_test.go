@@ -279,6 +279,10 @@ func (c *fakeCluster) installShards(job *protocol.Job, generation clustermap.Gen
 	return nil
 }
 
+func (c *fakeCluster) CheckFiles(ctx context.Context, peer transport.Peer) (*protocol.CheckFilesResponse, error) {
+	return &protocol.CheckFilesResponse{}, c.callServer(ctx, peer, nil, time.Millisecond, func(*fakeServer) error { return nil })
+}
+
 // ListNeedles fails, because the fake logs have no content.
 func (*fakeCluster) ListNeedles(context.Context, transport.Peer, *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
 	return nil, errcode.Unavailable

@@ -134,7 +134,9 @@ func (s *Scheduler) addVolumeIntents(current *batch, operation *masterstate.Oper
 }
 
 func (s *Scheduler) hasLogs(record *lifecycle.Record) bool {
-	return len(record.Placement.Replicas) > 0 || s.getVolume(record.Volume).status.ReplicaCount > 0
+	return len(record.Placement.Replicas) > 0 || slices.ContainsFunc(s.registry.GetReports(record.Volume), func(report lifecycle.Report) bool {
+		return report.Replica != nil && s.registry.GetServerState(report.Server).IsLive
+	})
 }
 
 func (s *Scheduler) addMoveIntent(current *batch, operation *masterstate.Operation, request *protocol.Operation) error {

@@ -36,7 +36,9 @@ func (s *Scheduler) describeOutage(entry *volume) volumeOutage {
 	case clustermap.Writable, clustermap.Sealing:
 		outage.missingCount, outage.replicas = max(clustermap.QuorumSize-status.MemberCount, 0), listAwaited(entry.placement.Replicas)
 		hasLiveReplica := status.NeedleCount == 0 && len(outage.replicas) < len(entry.placement.Replicas)
-		outage.needsReplica = status.ReplicaCount == 0 && (!hasLiveReplica || outage.missingCount == 0)
+		// Without a quorum, no log can catch up.
+		hasLiveLog := status.ReplicaCount > 0 || status.NeedleCount > 0 && outage.missingCount > 0
+		outage.needsReplica = !hasLiveLog && (!hasLiveReplica || outage.missingCount == 0)
 	default:
 		// No server's return brings back a volume that is being salvaged.
 		outage.missingCount = len(outage.members) + 1

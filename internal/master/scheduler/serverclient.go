@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -17,6 +18,7 @@ type ServerClient interface {
 	RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error)
 	Drop(ctx context.Context, peer transport.Peer, orders []protocol.DropOrder) error
 	ListNeedles(ctx context.Context, peer transport.Peer, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error)
+	CheckFiles(ctx context.Context, peer transport.Peer) (*protocol.CheckFilesResponse, error)
 	// ExchangeCalls takes the replies in a heartbeat of server, and returns the calls for the response.
 	ExchangeCalls(server clustermap.ServerID, replies []transport.EmbeddedReply) []transport.EmbeddedCall
 }
@@ -64,6 +66,15 @@ func (c networkClient) RunJob(ctx context.Context, peer transport.Peer, job *pro
 func (c networkClient) Drop(ctx context.Context, peer transport.Peer, orders []protocol.DropOrder) error {
 	_, err := callServer(ctx, c, protocol.Drop, peer, &orders)
 	return err
+}
+
+func (c networkClient) CheckFiles(ctx context.Context, peer transport.Peer) (*protocol.CheckFilesResponse, error) {
+	response, err := callServer(ctx, c, protocol.CheckFiles, peer, &protocol.Empty{})
+	// A rolling upgrade depends on CheckStop, so the reports alone describe a server that lacks the method.
+	if errors.Is(err, errcode.Unavailable) && strings.Contains(err.Error(), "the node has no handler") {
+		return &protocol.CheckFilesResponse{}, nil
+	}
+	return response, err
 }
 
 func (c networkClient) ListNeedles(ctx context.Context, peer transport.Peer, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {

@@ -71,12 +71,19 @@ type VolumeReport struct {
 	Replica      *ReplicaReport `cbor:"6,keyasint,omitempty"`
 	// DeletedCount is the number of tombstones of photos and of canceled uploads.
 	DeletedCount int64 `cbor:"9,keyasint,omitempty"`
+	// SurplusDeletedCount is the number of tombstones, beyond those that the encoder applied, that remove no further
+	// needle of the server's shard or log. An abandoned upload may have no needle, or two tombstones.
+	SurplusDeletedCount int64 `cbor:"15,keyasint,omitempty"`
+	// IsSurplusUnknown is set if the journal has cancellations that the server has not compared with the needles.
+	IsSurplusUnknown bool `cbor:"16,keyasint,omitempty"`
 	// HasUploadMark is set if the volume is known to have acknowledged an upload.
 	HasUploadMark bool `cbor:"7,keyasint,omitempty"`
 	// HasUnreadableLog is set if the server keeps a log file that it could not open or merge.
 	HasUnreadableLog bool `cbor:"8,keyasint,omitempty"`
 	// HasDamagedJournal is set if the journal may lack tombstones that it once confirmed, and has not caught up.
 	HasDamagedJournal bool `cbor:"10,keyasint,omitempty"`
+	// HasStalledFile is set while a shard or the log is in a data directory that completes no read.
+	HasStalledFile bool `cbor:"14,keyasint,omitempty"`
 	// Salvage is nil unless an operator's command has stored a record on the server.
 	Salvage *SalvageRecord `cbor:"20,keyasint,omitempty"`
 }
@@ -127,6 +134,8 @@ type ReplicaReport struct {
 	NeedsSeal bool `cbor:"4,keyasint,omitempty"`
 	// IsMarked is set if the log has not caught up since the server detected a loss.
 	IsMarked bool `cbor:"5,keyasint,omitempty"`
+	// IsDamaged is set if a needle is unreadable and was not replaced, or if a restart would not find the whole file.
+	IsDamaged bool `cbor:"6,keyasint,omitempty"`
 }
 
 // TrafficReport counts the requests that a server has answered since its previous heartbeat.

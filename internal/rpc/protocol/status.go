@@ -149,7 +149,7 @@ type ServerStatus struct {
 	Directories  []clustermap.DirectoryReport `json:"directories"`
 }
 
-// VolumeStatus describes one volume. Its counts include only intact files on live servers.
+// VolumeStatus describes one volume. Its counts include only intact files on live servers, and only logs that have caught up.
 type VolumeStatus struct {
 	Volume clustermap.VolumeID `json:"volume"`
 	State  clustermap.State    `json:"state"`

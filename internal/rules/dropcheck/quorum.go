@@ -70,6 +70,7 @@ func (v *Verification) listWitnesses() (witnesses []witness) {
 		member := witness{evidence, server, slot, v.findKeptShard(server, slot)}
 		switch {
 		case member.shard == nil && v.placement.State == clustermap.Sealed:
+		case evidence.Report.HasStalledFile:
 		case server == v.self: // The local witness is asked first, which needs no message.
 			witnesses = slices.Insert(witnesses, 0, member)
 		default:

@@ -15,11 +15,14 @@ func TestMissingLogsMatterOnlyAfterAnUpload(t *testing.T) {
 		placement.Members[slot] = clustermap.ServerID(slot + 1)
 	}
 	getLiveServer := func(clustermap.ServerID) ServerState { return ServerState{IsLive: true} }
-	require.Equal(t, protocol.Healthy, AssessVolume(placement, nil, getLiveServer).Health)
+	var reports []Report
+	for _, member := range placement.Members {
+		reports = append(reports, Report{member, protocol.VolumeReport{LeaseEpoch: clustermap.Epoch{Counter: 1}}})
+	}
+	require.Equal(t, protocol.Healthy, AssessVolume(placement, reports, getLiveServer).Health)
 
-	report := Report{Server: 4}
-	report.HasUploadMark = true
-	require.Equal(t, protocol.Unreadable, AssessVolume(placement, []Report{report}, getLiveServer).Health)
+	reports[3].HasUploadMark = true
+	require.Equal(t, protocol.Unreadable, AssessVolume(placement, reports, getLiveServer).Health)
 }
 
 func TestMarkedLogDegradesItsVolume(t *testing.T) {

@@ -92,7 +92,7 @@ func (p *pass) keepsDamagedFiles() bool {
 	if p.decision.Status.IsIncomplete && p.findIrreplaceableShard() != nil {
 		return true
 	}
-	return len(p.describeGeneration().RetainedGenerations) > 0 || p.logs.hasMissingNeedles && p.decision.Status.ReplicaCount > 0 ||
+	return len(p.describeGeneration().RetainedGenerations) > 0 || p.logs.hasMissingNeedles && p.countLogs() > 0 ||
 		p.decision.Status.IsIncomplete && slices.ContainsFunc(p.reports, func(report *Report) bool { return report.HasUnreadableLog })
 }
 

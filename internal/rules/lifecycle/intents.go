@@ -52,7 +52,7 @@ func (p *pass) finishIntents() bool {
 		isDone := intent.IsCommitted
 		switch {
 		case intent.Kind == protocol.OperationSeal:
-			areLogsDropped := len(p.placement.Replicas) == 0 && p.decision.Status.ReplicaCount == 0
+			areLogsDropped := len(p.placement.Replicas) == 0 && p.countLogs() == 0
 			// Like a compaction, a seal does not wait for the files that are kept for lost photos.
 			isDone = p.isSealed() && (areLogsDropped || p.hasOnlyCorruptNeedlesLeft() && p.decision.Status.ShardCount == clustermap.ShardCount)
 		case intent.Kind == protocol.OperationAcknowledge && !p.isLossAcknowledged():

@@ -19,6 +19,8 @@ type inventory struct {
 	unreachableReports []*Report
 	liveSlotCount      int
 	liveReplicaCount   int
+	// isNew is the result of isNewVolume.
+	isNew bool
 }
 
 func newInventory(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) inventory {
@@ -107,7 +109,8 @@ func (v *inventory) hasVerifiedShard(holder Holder) bool {
 // of epoch. Any other member still accepts a drop order of earlier masters, to which generation is abandoned.
 func (v *inventory) countFencedShards(generation clustermap.Generation, epoch clustermap.Epoch) int {
 	return v.countSlots(func(holder Holder) bool {
-		return v.findIntactShard(holder, generation) != nil && v.getReport(holder.Server).Epoch.Incarnation >= epoch.Incarnation
+		return v.findIntactShard(holder, generation) != nil && !v.getReport(holder.Server).HasStalledFile &&
+			v.getReport(holder.Server).Epoch.Incarnation >= epoch.Incarnation
 	})
 }
 
@@ -131,12 +134,11 @@ func (v *inventory) hasUploadMark() bool {
 	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasUploadMark })
 }
 
+// hasMarkedLog reports whether a server has detected a loss in its log.
 func (v *inventory) hasMarkedLog() bool {
-	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.Replica != nil && report.Replica.IsMarked })
-}
-
-func (v *inventory) hasCaughtUpLog() bool {
-	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.hasLog() && report.Replica.IsCaughtUp })
+	return slices.ContainsFunc(v.reports, func(report *Report) bool {
+		return report.Replica != nil && (report.Replica.IsMarked || report.Replica.IsDamaged)
+	})
 }
 
 // listCopies returns the shards of the current generation in reports that match, on members or elsewhere.
@@ -184,7 +186,7 @@ func (v *inventory) describeGeneration() protocol.ShardReport {
 func (v *inventory) getStatus() protocol.VolumeStatus {
 	generation := v.describeGeneration()
 	status := protocol.VolumeStatus{
-		Volume: v.placement.Volume, State: v.placement.State, Health: protocol.Healthy,
+		Volume: v.placement.Volume, State: v.placement.State, ReplicaCount: v.countReports((*Report).hasCompleteLog),
 		MemberCount: v.liveSlotCount, ShardCount: v.countSlots(v.hasIntactShard),
 		NeedleCount: generation.NeedleCount, NeedleBytes: generation.NeedleBytes, IsIncomplete: generation.IsIncomplete,
 	}
@@ -195,37 +197,16 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 				status.GarbageCount = int64(math.Round(float64(report.DeletedCount) * float64(garbageBytes) / float64(report.DeletedBytes)))
 			}
 		}
-		if !report.hasLog() {
-			continue
-		}
-		status.ReplicaCount++
-		if !v.isSealed() {
+		if report.hasLog() && !v.isSealed() {
 			status.NeedleCount = max(status.NeedleCount, report.Replica.NeedleCount)
 			status.NeedleBytes = max(status.NeedleBytes, report.Replica.FileBytes)
 		}
 	}
-	// With an incomplete index, some photos may exist only in the logs.
-	isFullyRedundant := status.ShardCount == clustermap.ShardCount && (!generation.IsIncomplete || len(v.placement.Replicas) == 0)
-	status.FailureTolerance = status.ShardCount - clustermap.DataShardCount
 	// A volume whose replica died at its creation has an incomplete index too, but no photo to lack.
 	status.MayLackPhotos = status.IsIncomplete && v.hasUploadMark()
 	if !v.isSealed() {
-		status.MayLackPhotos = v.hasMarkedLog() && !v.hasCaughtUpLog()
-		replicaCount := status.ReplicaCount
-		if status.NeedleCount == 0 && !v.hasUploadMark() {
-			// The replicas of a new volume report their logs a moment later, and have no photo to lack.
-			replicaCount = v.liveReplicaCount
-		}
-		isFullyRedundant = status.MemberCount == clustermap.ShardCount && replicaCount >= clustermap.ReplicaCount && !v.hasMarkedLog()
-		status.FailureTolerance = min(status.MemberCount-clustermap.QuorumSize, replicaCount-1)
+		status.MayLackPhotos = v.hasMarkedLog() && status.ReplicaCount == 0
 	}
-	status.FailureTolerance = min(status.FailureTolerance, v.countIntactJournals()-clustermap.MinIntactJournalCount)
-	if status.FailureTolerance < 0 {
-		status.Health = protocol.Unreadable
-	} else if !isFullyRedundant {
-		status.Health = protocol.Degraded
-	} else if status.MayLackPhotos {
-		status.Health = protocol.Incomplete
-	}
+	v.assessRedundancy(&status)
 	return status
 }

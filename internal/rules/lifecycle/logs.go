@@ -70,7 +70,7 @@ func (p *pass) hasOnlyCorruptNeedlesLeft() bool {
 // retireLogs makes the logs of a sealed volume obsolete, once the shards hold all of their needles.
 func (p *pass) retireLogs() bool {
 	status := &p.decision.Status
-	if !p.isSealed() || status.ReplicaCount == 0 && len(p.placement.Replicas) == 0 || status.ShardCount == 0 {
+	if !p.isSealed() || p.countLogs() == 0 && len(p.placement.Replicas) == 0 || status.ShardCount == 0 {
 		return false
 	}
 	if p.logs.generation != p.placement.Generation {

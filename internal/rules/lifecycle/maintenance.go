@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -59,6 +60,27 @@ func (p *pass) compactVolume() bool {
 	return p.hasAction()
 }
 
+func (p *progress) recordScrubError(server clustermap.ServerID, err error) {
+	if p.scrubErrors == nil {
+		p.scrubErrors = map[clustermap.ServerID]error{}
+	}
+	p.scrubErrors[server] = err
+}
+
+// reportFailedScrubs degrades the volume while a live server has files that it could not verify.
+func (p *pass) reportFailedScrubs() {
+	for _, server := range slices.Sorted(maps.Keys(p.scrubErrors)) {
+		if !p.GetServer(server).IsLive || p.getReport(server).IsEmpty() {
+			delete(p.scrubErrors, server)
+			continue
+		}
+		p.waitFor("%s job on server %s failed: %v", protocol.JobScrub, server, p.scrubErrors[server])
+		if status := &p.decision.Status; status.Health == protocol.Healthy {
+			status.Health = protocol.Degraded
+		}
+	}
+}
+
 // scrubVolume verifies the files of each live member in turn. Repairs run between its jobs.
 func (p *pass) scrubVolume() {
 	intent, isRequested := p.findIntent(protocol.OperationScrub)
@@ -66,6 +88,10 @@ func (p *pass) scrubVolume() {
 	if isRequested {
 		job.Priority, job.Reason = PriorityRequested, describeIntent(intent)
 	} else if !p.hasReached(p.record.ScrubTime.Add(p.ScrubInterval)) {
+		if len(p.scrubErrors) > 0 {
+			// The operation has failed. The scrub stays due, also under another leader.
+			p.changeRecord().ScrubTime = time.Time{}
+		}
 		return
 	}
 	if p.scrub.operation != intent.Operation {

@@ -46,8 +46,10 @@ type progress struct {
 	prepared []Holder
 	logs     logProgress
 	scrub    scrubProgress
-	damage   damageProgress
-	failures failureHistory
+	// scrubErrors holds the failure of each server whose last scrub job did not finish.
+	scrubErrors map[clustermap.ServerID]error
+	damage      damageProgress
+	failures    failureHistory
 	// epochTime is when this planner last issued an epoch.
 	epochTime time.Time
 	// Each of these is when a condition was first seen, and is zero while the condition is false.
@@ -91,7 +93,11 @@ func (p *Planner) Plan(environment *Environment, record *Record, reports []Repor
 		inventory:   newInventory(record.Placement, reports, environment.GetServer),
 		record:      record,
 	}
-	current.planVolume()
+	current.isNew = isNewVolume(environment, record)
+	if current.planVolume(); record.Placement != nil {
+		current.reportFailedScrubs()
+		current.explainUncountedCopies()
+	}
 	current.decision.LaggingServers = current.listLaggingServers()
 	if current.isIdle() {
 		p.progress = nil
@@ -140,6 +146,7 @@ func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time
 			state.damage.recoverableGeneration = job.Generation
 		}
 	case protocol.JobScrub:
+		delete(state.scrubErrors, job.Executor)
 		state.scrub.servers = append(state.scrub.servers, job.Executor)
 		state.scrub.corruptFileCount += status.CorruptFileCount
 	}
@@ -147,6 +154,9 @@ func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time
 
 func (p *progress) recordJobFailure(job *Job, err error, now time.Time) {
 	p.failures.recordFailure(job.Kind, fmt.Sprintf("%s job on server %s failed: %v", job.Kind, job.Executor, err), now)
+	if job.Kind == protocol.JobScrub {
+		p.recordScrubError(job.Executor, err)
+	}
 	// A rebuild with fewer than 10 intact shards depends on the blocks of corrupt ones.
 	if job.Kind == protocol.JobRebuild && job.FailureTolerance < 0 && errors.Is(err, errcode.Unavailable) {
 		p.damage.undecodableGeneration = job.Generation

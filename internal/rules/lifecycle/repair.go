@@ -19,9 +19,14 @@ const (
 
 func (p *pass) isUrgent() bool {
 	if p.isSealed() {
-		return p.decision.Status.ShardCount <= urgentSurvivorCount
+		// A member that catches up after a start does not end the grace period of the others.
+		isReadable := func(holder Holder) bool {
+			return p.hasIntactShard(holder) && !p.getReport(holder.Server).HasStalledFile
+		}
+		return p.countSlots(isReadable) <= urgentSurvivorCount
 	}
-	return p.liveSlotCount <= urgentSurvivorCount || p.decision.Status.ReplicaCount == 1
+	// Two logs that wait for the third to catch up are not urgent, because their seal would be incomplete.
+	return p.liveSlotCount <= urgentSurvivorCount || p.decision.Status.ReplicaCount == 1 && !p.isEmpty() || p.countLogs() == 1
 }
 
 // GetGracePeriod returns how long a server with fault is given to return, which is at most delay.

@@ -54,9 +54,13 @@ type Reporter struct {
 	mutex sync.Mutex
 	// changed holds every volume whose report may differ from the last one that was sent.
 	changed map[clustermap.VolumeID]struct{}
+	// nextFlush is closed once the leader has applied a heartbeat that is not built yet. It is nil without a waiter.
+	nextFlush chan struct{}
 
 	sequence             uint64
 	acknowledgedSequence uint64
+	// startedFlushes are closed once the leader has applied any further heartbeat.
+	startedFlushes []chan struct{}
 	// requestedGap is the MinGap of the last response.
 	requestedGap time.Duration
 }
@@ -80,6 +84,25 @@ func (r *Reporter) QueueReport(volume clustermap.VolumeID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.changed[volume] = struct{}{}
+}
+
+// FlushReports returns nil once the leader has every report that changed before the call.
+func (r *Reporter) FlushReports(ctx context.Context) error {
+	r.mutex.Lock()
+	if r.nextFlush == nil {
+		r.nextFlush = make(chan struct{})
+	}
+	flushed := r.nextFlush
+	r.mutex.Unlock()
+	r.wakeUp.Notify()
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	select {
+	case <-flushed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // IsClusterEmpty reports whether the last response of the leader showed that no volume exists.
@@ -124,6 +147,9 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 	r.mutex.Lock()
 	volumes := r.changed
 	r.changed = map[clustermap.VolumeID]struct{}{}
+	if r.nextFlush != nil {
+		r.startedFlushes, r.nextFlush = append(r.startedFlushes, r.nextFlush), nil
+	}
 	r.mutex.Unlock()
 	switch r.acknowledgedSequence {
 	case initialSequence:
@@ -170,6 +196,11 @@ func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request
 	if response.NeedsInventory {
 		r.acknowledgedSequence = 0
 		r.wakeUp.Notify()
+	} else {
+		for _, flushed := range r.startedFlushes {
+			close(flushed)
+		}
+		r.startedFlushes = nil
 	}
 	if response.Cluster == 0 {
 		return nil

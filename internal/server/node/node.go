@@ -4,6 +4,7 @@ package node
 import (
 	"errors"
 	"log/slog"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -36,6 +37,14 @@ type Node struct {
 	MarkChanged func(clustermap.VolumeID)
 	// QueueReport is MarkChanged for a report that can wait for the next heartbeat.
 	QueueReport func(clustermap.VolumeID)
+	// StalledDirectories maps a *datadir.Directory to the result of IsStalled.
+	StalledDirectories sync.Map
+}
+
+// IsStalled reports whether directory has completed no read for seconds.
+func (n *Node) IsStalled(directory *datadir.Directory) bool {
+	isStalled, found := n.StalledDirectories.Load(directory)
+	return found && isStalled.(bool)
 }
 
 // GetPeer returns the current address of a server. The address is empty if the server is unknown.

@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/server/filecheck"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
@@ -99,6 +100,22 @@ func (s *Store) detectRemovedFiles(directory *datadir.Directory) {
 			}
 		}
 	})
+}
+
+// ListFiles implements filecheck.Store.
+func (s *Store) ListFiles(directory *datadir.Directory) (files []filecheck.File) {
+	for _, stored := range s.listDirectoryCopies(directory) {
+		files = append(files, filecheck.File{
+			Volume: stored.name.Volume,
+			CheckSize: func() {
+				if !stored.isCorrupt.Load() {
+					_ = s.recordError(stored, stored.file.VerifySize()) // The report shows the result.
+				}
+			},
+			CheckHeader: func() { s.checkHeader(vfs.DirectReadFS{FS: s.node.Directories.FS}, stored) },
+		})
+	}
+	return files
 }
 
 func (s *Store) listDirectoryCopies(directory *datadir.Directory) []*storedCopy {

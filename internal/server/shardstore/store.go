@@ -90,6 +90,7 @@ func (s *Store) FillReport(report *protocol.VolumeReport) {
 			s.checkPresence(stored)
 		}
 		report.Shards = append(report.Shards, stored.buildReport())
+		report.HasStalledFile = report.HasStalledFile || s.node.IsStalled(stored.directory)
 	}
 }
 

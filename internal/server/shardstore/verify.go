@@ -89,11 +89,13 @@ func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, counter *pro
 
 // checkPresence marks stored as corrupt if its file was removed, resized or replaced by another shard.
 func (s *Store) checkPresence(stored *storedCopy) {
-	stored.directory.RunCheck(func() {
-		if file, err := s.reopenFile(s.node.Directories.FS, stored); err == nil {
-			_ = file.Close() // The descriptor was only read.
-		}
-	})
+	stored.directory.RunCheck(func() { s.checkHeader(s.node.Directories.FS, stored) })
+}
+
+func (s *Store) checkHeader(fs vfs.FS, stored *storedCopy) {
+	if file, err := s.reopenFile(fs, stored); err == nil {
+		_ = file.Close() // The descriptor was only read.
+	}
 }
 
 // reopenFile opens stored by its path, because its own descriptor still reads a file that was removed

@@ -1,0 +1,22 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// FileCheckTimeout bounds the time for which CheckFiles waits for disks and leases.
+const FileCheckTimeout = 3 * time.Second
+
+// CheckFiles makes a server check its disks, files and leases. It replies once the leader has acknowledged the
+// resulting reports, and fails if a data directory has completed no check.
+var CheckFiles = transport.Method[Empty, CheckFilesResponse]{ID: 64, Name: "CheckFiles", Scope: auth.ScopeNode}
+
+// CheckFilesResponse holds what no VolumeReport shows.
+type CheckFilesResponse struct {
+	// UnleasedVolumes lists the volumes of which the server is a member that gets no lease.
+	UnleasedVolumes []clustermap.VolumeID `cbor:"1,keyasint,omitempty"`
+}

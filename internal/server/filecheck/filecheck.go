@@ -1,0 +1,123 @@
+// Package filecheck finds the shards and logs that cannot be read, before a read or a scrub meets them.
+package filecheck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	checkInterval = 2 * time.Second
+	// stallTimeout is the duration of a check after which the files of its directory stop counting as copies.
+	stallTimeout = 10 * time.Second
+	// headerReadDuration bounds the time for which CheckDirectories reads headers from one device.
+	headerReadDuration = time.Second
+)
+
+// File is a shard or a log. Its checks record any damage in the volume's report.
+type File struct {
+	Volume clustermap.VolumeID
+	// CheckSize detects a truncation, and usually needs no operation of the device.
+	CheckSize func()
+	// CheckHeader reads from the device.
+	CheckHeader func()
+}
+
+// Store owns files.
+type Store interface {
+	ListFiles(directory *datadir.Directory) []File
+}
+
+// Checker is safe for concurrent use.
+type Checker struct {
+	Node   *node.Node
+	Stores []Store
+}
+
+// Run checks each directory periodically, and maintains Node.StalledDirectories, until ctx ends.
+func (c *Checker) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	for _, directory := range c.Node.Directories.List() {
+		loops.Go(func() {
+			for wait.Sleep(ctx, checkInterval) && !directory.IsFailed() {
+				c.watchCheck(ctx, directory, c.startCheck(directory, 0))
+			}
+		})
+	}
+	loops.Wait()
+}
+
+// watchCheck adds up short waits, so that a pause of the process does not count as a stall.
+func (c *Checker) watchCheck(ctx context.Context, directory *datadir.Directory, result <-chan error) {
+	for elapsed := datadir.StallTimeout; ; elapsed += datadir.StallTimeout {
+		select {
+		case <-ctx.Done():
+			return
+		case <-result:
+			c.setStalled(directory, directory.IsFailed())
+			return
+		case <-time.After(datadir.StallTimeout):
+			c.setStalled(directory, elapsed >= stallTimeout)
+		}
+	}
+}
+
+func (c *Checker) setStalled(directory *datadir.Directory, isStalled bool) {
+	if c.Node.IsStalled(directory) == isStalled {
+		return
+	}
+	c.Node.StalledDirectories.Store(directory, isStalled)
+	for _, file := range c.listFiles(directory) {
+		c.Node.MarkChanged(file.Volume)
+	}
+}
+
+// CheckDirectories checks the size of every file, and as many headers as headerReadDuration allows. It fails
+// unless every directory in service completes that before ctx ends.
+func (c *Checker) CheckDirectories(ctx context.Context) error {
+	return errors.Join(parallel.Map(c.Node.Directories.List(), func(directory *datadir.Directory) error {
+		// Each further check of a stalled directory would block a thread.
+		if !c.Node.IsStalled(directory) {
+			select {
+			case err := <-c.startCheck(directory, headerReadDuration):
+				return err
+			case <-ctx.Done():
+			}
+		}
+		return fmt.Errorf("data directory %s completes no read", directory.Path)
+	})...)
+}
+
+// startCheck reads the headers of random files for readDuration. A check that hangs takes directory out of service.
+func (c *Checker) startCheck(directory *datadir.Directory, readDuration time.Duration) <-chan error {
+	result := make(chan error, 1)
+	go func() {
+		result <- directory.RunOperation(func() error {
+			files, deadline := c.listFiles(directory), time.Now().Add(readDuration)
+			for _, index := range rand.Perm(len(files)) {
+				if files[index].CheckSize(); time.Now().Before(deadline) {
+					files[index].CheckHeader()
+				}
+			}
+			return directory.ProbeRead()
+		})
+	}()
+	return result
+}
+
+func (c *Checker) listFiles(directory *datadir.Directory) (files []File) {
+	for _, store := range c.Stores {
+		files = append(files, store.ListFiles(directory)...)
+	}
+	return files
+}

@@ -1,0 +1,28 @@
+package wholecluster
+
+import "testing"
+
+// scenarios are directed cases. Each starts on a healthy cluster, with the roles of the two volumes of the image.
+var scenarios = map[string]func(c *cluster, writable, sealed roles){
+	"check-stop-with-an-empty-log":       (*cluster).checkStopWithEmptyLog,
+	"check-stop-with-a-truncated-shard":  (*cluster).checkStopWithTruncatedShard,
+	"check-stop-with-a-hung-device":      (*cluster).checkStopWithHungDevice,
+	"status-with-a-member-without-fence": (*cluster).checkStatusWithoutFence,
+}
+
+func TestScenarios(t *testing.T) {
+	t.Parallel()
+	r := newRunner(t)
+	for name := range scenarios {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r.runCase(t, testCase{Scenario: name})
+		})
+	}
+}
+
+func (c *cluster) runScenario(name string, loaded *image) {
+	c.startFromImage(loaded)
+	scenarios[name](c, c.fetchRoles(c.writableVolume), c.fetchRoles(c.sealedVolume))
+	c.finishFaults()
+}
