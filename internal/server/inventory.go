@@ -30,7 +30,9 @@ func (s *server) ListVolumes() []clustermap.VolumeID {
 }
 
 func (s *server) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport {
-	return s.drops.BuildReport(volume)
+	report := s.drops.BuildReport(volume)
+	s.counter.FillReport(&report)
+	return report
 }
 
 func (s *server) JoinCluster(cluster clustermap.ClusterID) error {

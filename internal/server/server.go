@@ -25,6 +25,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/listing"
 	"github.com/bellhaven-photos/bellstore/internal/server/masterlink"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/server/photocount"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
 	"github.com/bellhaven-photos/bellstore/internal/server/replica"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardjob"
@@ -46,6 +47,7 @@ type server struct {
 	jobs     *shardjob.Runner
 	drops    *filedrop.Service
 	files    *filecheck.Checker
+	counter  *photocount.Counter
 	photos   *photoservice.Service
 	// closers run in reverse order.
 	closers []func() error
@@ -136,6 +138,7 @@ func (s *server) openServices(config *Config) (err error) {
 	s.members.ExpectJournals(s.shards.ListVolumes())
 	s.drops = filedrop.Open(filedrop.Config{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards, ApplyOrder: s.applyOrder})
 	s.files = &filecheck.Checker{Node: s.Node, Stores: []filecheck.Store{s.shards, s.replicas}}
+	s.counter = &photocount.Counter{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards}
 	s.jobs = shardjob.New(s.Node, s.shards, s.members, s.replicas)
 	s.closers = append(s.closers, s.shards.Close, adaptCloser(s.jobs.Close))
 	(&listing.Service{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards}).Register()
@@ -176,7 +179,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	defer stopLoops()
-	for _, run := range []func(context.Context){s.Directories.Run, s.gossip.Run, s.members.Run, s.shards.Run, s.files.Run} {
+	for _, run := range []func(context.Context){s.Directories.Run, s.gossip.Run, s.members.Run, s.shards.Run, s.files.Run, s.counter.Run} {
 		loops.Go(func() { run(loopCtx) })
 	}
 	reportCtx, stopReports := context.WithCancel(loopCtx)

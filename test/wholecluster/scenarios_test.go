@@ -7,6 +7,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"check-stop-with-an-empty-log":       (*cluster).checkStopWithEmptyLog,
 	"check-stop-with-a-truncated-shard":  (*cluster).checkStopWithTruncatedShard,
 	"check-stop-with-a-hung-device":      (*cluster).checkStopWithHungDevice,
+	"photo-count-after-cancellations":    (*cluster).countPhotosAfterCancellations,
 	"status-with-a-member-without-fence": (*cluster).checkStatusWithoutFence,
 }
 

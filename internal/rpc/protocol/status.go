@@ -164,7 +164,7 @@ type VolumeStatus struct {
 	NeedleBytes      int64 `json:"needle_bytes"`
 	GarbageBytes     int64 `json:"garbage_bytes"`
 	// GarbageCount is the deleted part of NeedleCount. It is estimated if the shards record only the bytes of the
-	// tombstones that their encoder applied, and the volume has later ones.
+	// tombstones that their encoder applied, and the volume has later ones, or until a server has matched the canceled uploads.
 	GarbageCount            int64 `json:"garbage_count"`
 	IsGarbageCountEstimated bool  `json:"garbage_count_estimated,omitempty"`
 	// IsIncomplete is set if the sealed index may lack acknowledged photos.

@@ -202,6 +202,7 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 			status.NeedleBytes = max(status.NeedleBytes, report.Replica.FileBytes)
 		}
 	}
+	v.correctGarbageCount(&status, generation.ExcludedCount)
 	// A volume whose replica died at its creation has an incomplete index too, but no photo to lack.
 	status.MayLackPhotos = status.IsIncomplete && v.hasUploadMark()
 	if !v.isSealed() {

@@ -18,6 +18,16 @@ func (s *Store) ListNeedleIDs(volume clustermap.VolumeID) (ids []photoid.ID) {
 	return ids
 }
 
+// ListSyncedNeedleIDs returns the needles that ReplicaReport.NeedleCount counts. It waits for no append.
+func (s *Store) ListSyncedNeedleIDs(volume clustermap.VolumeID) (ids []photoid.ID) {
+	if r := s.getReplica(volume); r != nil {
+		for _, entry := range r.log.ListNeedles() {
+			ids = append(ids, entry.ID)
+		}
+	}
+	return ids
+}
+
 // HasIntactNeedle reports whether an open log holds a copy of the needle that passes verification.
 func (s *Store) HasIntactNeedle(id photoid.ID) bool {
 	r := s.getReplica(id.Volume)

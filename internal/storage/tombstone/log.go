@@ -14,6 +14,8 @@ type Log struct {
 	DeletedBytes int64
 	// DeletedCount is the number of Entries that have the size of a needle.
 	DeletedCount int64
+	// CancellationCount is the number of Entries that cancel an upload.
+	CancellationCount int64
 }
 
 // ListPrefixDigests returns the input of another server's FindCommonPrefix.
@@ -56,5 +58,8 @@ func (l *Log) addToTotals(tombstone Tombstone, sign int64) {
 	l.DeletedBytes += sign * int64(tombstone.RecordSize)
 	if tombstone.RecordSize > UnknownRecordSize {
 		l.DeletedCount += sign
+	}
+	if tombstone.IsCancellation() {
+		l.CancellationCount += sign
 	}
 }

@@ -49,6 +49,9 @@ func NewCancellation(id photoid.ID, recordSize uint32) Tombstone {
 	return Tombstone{Key: photoid.NewKey(cancellationShardIndex, id.Checksum&photoid.MaxSequence), Cookie: id.Cookie, RecordSize: recordSize}
 }
 
+// IsCancellation reports whether t is a result of NewCancellation.
+func (t Tombstone) IsCancellation() bool { return t.Key.ShardIndex() == cancellationShardIndex }
+
 func (t Tombstone) appendEncoding(destination []byte) []byte {
 	destination = binary.BigEndian.AppendUint32(destination, uint32(t.Key))
 	destination = binary.BigEndian.AppendUint64(destination, t.Cookie)
