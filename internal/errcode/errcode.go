@@ -67,11 +67,19 @@ type Error struct {
 	MayHaveWritten bool `cbor:"5,keyasint,omitempty"`
 	// RecordSize is set if a hedge is refused as TooLarge.
 	RecordSize int `cbor:"6,keyasint,omitempty"`
+	// IsIOError is set if a file counts as Corrupt because a read has failed. Its bytes may be intact.
+	IsIOError bool `cbor:"12,keyasint,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }
 
 func (e *Error) Unwrap() error { return e.Code }
+
+// ErrIO matches an Error with IsIOError.
+var ErrIO = errors.New("read has failed with an I/O error")
+
+// Is implements the match with ErrIO.
+func (e *Error) Is(target error) bool { return e.IsIOError && target == ErrIO }
 
 // Classify returns the class of err, which must not be nil.
 func Classify(err error) Code {
@@ -92,6 +100,7 @@ func Convert(err error) *Error {
 	converted := &Error{Code: Classify(err), Message: err.Error()}
 	if cause, found := errors.AsType[*Error](err); found {
 		converted.Route, converted.Masters, converted.MayHaveWritten, converted.RecordSize = cause.Route, cause.Masters, cause.MayHaveWritten, cause.RecordSize
+		converted.IsIOError = cause.IsIOError
 	}
 	return converted
 }

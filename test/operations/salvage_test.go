@@ -57,13 +57,11 @@ func (f *salvageFixture) waitForMemberCount(expected int) {
 	})
 }
 
-// waitForOtherVolumes waits until every volume but f.volume has 10 members and is readable. The exception
-// is an unsealed volume whose 3 replicas are all among the 4 stopped servers.
+// waitForOtherVolumes waits until every volume but f.volume has 10 members and is readable.
 func (f *salvageFixture) waitForOtherVolumes() {
 	f.WaitUntil(func() error {
 		for _, volume := range getStatus(f.Cluster).Volumes {
-			hasLostAllReplicas := volume.State == clustermap.Sealing && volume.WaitReason == "no replica is live"
-			hasRecovered := volume.MemberCount == clustermap.QuorumSize && (volume.Health != protocol.Unreadable || hasLostAllReplicas)
+			hasRecovered := volume.MemberCount == clustermap.QuorumSize && volume.Health != protocol.Unreadable
 			if hasRecovered == (volume.Volume.String() == f.volume) {
 				return fmt.Errorf("volume %s was salvaged, and found the status %+v", f.volume, volume)
 			}

@@ -153,9 +153,6 @@ func (c *cluster) armCallFault(fault *callFault, roles roles) (listVictims func(
 		}
 		c.markFaults(unreadable, server)
 		failedPaths[server] = path
-		if fault.IsPersistent && fault.Errno == "EIO" && observed.Operation == memfs.Read {
-			c.runLocked(func() { c.badSectors = append(c.badSectors, server.fs.ReadFiles()[path]...) })
-		}
 		return errnos[fault.Errno]
 	})
 	return func() []*node {

@@ -69,8 +69,6 @@ type cluster struct {
 	hasFlippedBits                     bool
 	// volumesWithoutQuorum have exceeded their tolerance by the removal of a clone.
 	volumesWithoutQuorum []clustermap.VolumeID
-	// badSectors concatenates the files of which every read fails with EIO.
-	badSectors []byte
 	// recoveryTime is when the cluster was last found with full redundancy.
 	recoveryTime time.Time
 }

@@ -1,7 +1,6 @@
 package wholecluster
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -167,13 +166,7 @@ func (c *cluster) acknowledgeLoss(roles roles) error {
 			break
 		}
 	}
-	c.runLocked(func() {
-		c.acknowledgedVolume = roles.volume
-		// No server can tell that the sectors will be readable again.
-		for _, listed := range c.listLivePhotos(roles.volume) {
-			listed.isReleased = listed.isReleased || bytes.Contains(c.badSectors, listed.content)
-		}
-	})
+	c.runLocked(func() { c.acknowledgedVolume = roles.volume })
 	return c.runOperation(protocol.Operation{Kind: protocol.OperationAcknowledge, Volumes: []clustermap.VolumeID{roles.volume}, IsForced: true})
 }
 

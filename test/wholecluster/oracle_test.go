@@ -53,7 +53,7 @@ type photo struct {
 	uploadTime             time.Time
 	// hasCopy is set if content was on a disk after the latest fault that exceeded the tolerance.
 	hasCopy bool
-	// isReleased is set once the store may erase the photo, because of a salvage or an acknowledged loss.
+	// isReleased is set once the store may erase the photo, because of a salvage.
 	isReleased bool
 }
 

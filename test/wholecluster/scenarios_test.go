@@ -8,6 +8,11 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"check-stop-with-a-truncated-shard":  (*cluster).checkStopWithTruncatedShard,
 	"check-stop-with-a-hung-device":      (*cluster).checkStopWithHungDevice,
 	"photo-count-after-cancellations":    (*cluster).countPhotosAfterCancellations,
+	"acknowledge-with-an-io-error":       (*cluster).acknowledgeWithIOError,
+	"drain-with-retained-files":          (*cluster).drainWithRetainedFiles,
+	"drain-after-a-retirement":           (*cluster).drainAfterRetirement,
+	"drain-of-a-reused-address":          (*cluster).drainReusedAddress,
+	"empty-volume-without-replicas":      (*cluster).loseReplicasOfEmptyVolume,
 	"status-with-a-member-without-fence": (*cluster).checkStatusWithoutFence,
 }
 

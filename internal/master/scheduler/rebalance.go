@@ -3,11 +3,13 @@ package scheduler
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
@@ -31,6 +33,9 @@ func (s *Scheduler) prepareDrain(operation *masterstate.Operation, request *prot
 	if err != nil {
 		return err
 	}
+	if err := s.checkUnambiguous(request.Server, drained); err != nil {
+		return err
+	}
 	remainingCount := 0
 	for _, server := range s.registry.ListServers() {
 		if server != drained && server.IsLive && !server.IsDraining {
@@ -42,6 +47,26 @@ func (s *Scheduler) prepareDrain(operation *masterstate.Operation, request *prot
 	}
 	operation.Server = drained.Entry.ID
 	s.registry.SetDraining(operation.Server, true)
+	return nil
+}
+
+// checkUnambiguous refuses an address that selected shares with another server, such as the one that it has replaced.
+func (s *Scheduler) checkUnambiguous(name string, selected *registry.Server) error {
+	describeServer := func(server *registry.Server) string {
+		if server.IsLive {
+			return server.Entry.ID.String() + " (live)"
+		}
+		return server.Entry.ID.String() + " (not live)"
+	}
+	candidates := []string{describeServer(selected)}
+	for _, server := range s.registry.ListServers() {
+		if server != selected && strings.EqualFold(server.Entry.Address, strings.TrimSpace(name)) {
+			candidates = append(candidates, describeServer(server))
+		}
+	}
+	if len(candidates) > 1 {
+		return errcode.InvalidArgument.Errorf("address %s is ambiguous; give one of the server IDs %s", selected.Entry.Address, strings.Join(candidates, ", "))
+	}
 	return nil
 }
 
@@ -101,7 +126,8 @@ func (s *Scheduler) addDrainIntents(current *batch, operation *masterstate.Opera
 	for _, record := range s.state.ListRecords() {
 		// A former member may still hold files. Its intent has nothing to commit, and waits for their drop.
 		slot, isMember := record.Placement.FindSlot(operation.Server)
-		if isMember || s.registry.GetServer(operation.Server).ReportsVolume(record.Volume) {
+		if isMember || s.registry.GetServer(operation.Server).ReportsVolume(record.Volume) &&
+			!lifecycle.KeepsOnlyRetiredJournal(record.Placement, operation.Server, s.registry.GetReports(record.Volume), s.registry.GetServerState) {
 			current.addIntent(operation, record.Volume, lifecycle.Intent{Slot: slot, Source: operation.Server, IsCommitted: !isMember})
 		}
 	}

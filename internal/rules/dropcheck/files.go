@@ -19,7 +19,7 @@ type Server interface {
 	ListShardNeedles(shard protocol.ShardCopy) ([]photoid.ID, error)
 	// ListLogNeedles returns the needles of every local log that is open.
 	ListLogNeedles() []photoid.ID
-	// IsLogNeedleIntact reads a needle of ListLogNeedles back.
+	// IsLogNeedleIntact reads a needle of ListLogNeedles back. It is true after an I/O error, which proves no damage.
 	IsLogNeedleIntact(id photoid.ID) bool
 	GetTombstones() tombstone.Log
 
@@ -149,10 +149,10 @@ func (c fileCheck) checkShard(ctx context.Context, shard protocol.ShardCopy) err
 	if current := c.witnesses[0].shard; current != nil && slices.Contains(current.RetainedGenerations, shard.Generation) {
 		return errcode.Conflict.Errorf("generation %s retains it", current.Generation)
 	}
-	if c.isDiscarding() && !c.isDecodable(shard.Generation) {
+	needles, err := c.server.ListShardNeedles(shard)
+	if c.isDiscarding() && !c.isDecodable(shard.Generation) && !errors.Is(err, errcode.ErrIO) {
 		return nil
 	}
-	needles, err := c.server.ListShardNeedles(shard)
 	if errors.Is(err, errcode.Corrupt) {
 		return c.requireCompleteIndex()
 	} else if err != nil {

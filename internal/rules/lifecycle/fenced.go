@@ -100,10 +100,23 @@ func (p *pass) planFencedVolume() {
 		awaitsDrops := intent.Kind == protocol.OperationRetire || intent.Kind == protocol.OperationDrain
 		if !isRetired || !awaitsDrops {
 			p.failIntent(intent, fmt.Sprintf("the volume is %s", p.placement.State))
-		} else if !hasPendingDrops {
+		} else if !hasPendingDrops || intent.Kind == protocol.OperationDrain && !p.hasPendingDrop(p.getReport(intent.Source)) {
 			p.endIntent(intent, Outcome{})
 		}
 	}
+}
+
+func (r *Report) hasPhotos() bool { return len(r.Shards) > 0 || r.Replica != nil || r.HasUnreadableLog }
+
+// hasPendingDrop reports whether report lists a file of a retired volume, other than a journal that stays.
+func (v *inventory) hasPendingDrop(report *Report) bool {
+	return report.hasPhotos() || !report.IsEmpty() && v.isSalvageExhaustive()
+}
+
+// KeepsOnlyRetiredJournal reports whether the volume is retired, and server has at most the journal that stays for a later salvage.
+func KeepsOnlyRetiredJournal(placement *clustermap.Placement, server clustermap.ServerID, reports []Report, getServer func(clustermap.ServerID) ServerState) bool {
+	view := newInventory(placement, reports, getServer)
+	return placement.State == clustermap.Retired && !view.hasPendingDrop(view.getReport(server))
 }
 
 // dropRetiredFiles proposes every file, and reports whether a drop is awaited. It needs no lease quorum, because
@@ -114,7 +127,7 @@ func (p *pass) dropRetiredFiles() (hasPendingDrops bool) {
 		for _, shard := range report.Shards {
 			order.Shards = append(order.Shards, shard.ShardCopy)
 		}
-		hasPhotos := len(report.Shards) > 0 || report.Replica != nil || report.HasUnreadableLog
+		hasPhotos := report.hasPhotos()
 		interval := orderRetryInterval
 		switch {
 		case p.isSalvageExhaustive() || hasPhotos && report.Salvage.CoversPhotos(&report.VolumeReport):

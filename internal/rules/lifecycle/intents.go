@@ -76,7 +76,10 @@ func (p *pass) finishIntents() bool {
 // failStalledIntents gives the operator the reason why the volume makes no progress. Seals and
 // repairs continue without an intent.
 func (p *pass) failStalledIntents() {
-	isWaiting := len(p.record.Intents) > 0 && p.decision.Change == nil && p.decision.Job == nil && p.decision.QueuedEpochPriority == nil
+	// A periodic check ends no wait, however often it runs.
+	job := p.decision.Job
+	isWorking := job != nil && job.Kind != protocol.JobCheckRetained && (job.Kind != protocol.JobScrub || job.Priority != PriorityBackground)
+	isWaiting := len(p.record.Intents) > 0 && p.decision.Change == nil && !isWorking && p.decision.QueuedEpochPriority == nil
 	if p.hasLasted(isWaiting, &p.waitTime, intentTimeout) || isWaiting && p.failures.count >= maxIntentFailureCount {
 		reason := p.decision.WaitReason
 		if p.failures.count >= maxIntentFailureCount {
@@ -85,5 +88,6 @@ func (p *pass) failStalledIntents() {
 		for _, intent := range p.record.Intents {
 			p.failIntent(intent, reason)
 		}
+		p.decision.Job = nil
 	}
 }

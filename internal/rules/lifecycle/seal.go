@@ -86,8 +86,7 @@ func (p *pass) findSealReason() string {
 func (p *pass) encodeFrozenLogs() bool {
 	logs := p.listLogs()
 	if len(logs) == 0 {
-		p.waitFor("no replica is live")
-		return false
+		return p.encodeWithoutLogs()
 	}
 	// An encode needs all of its sources. One caught-up log is enough, so a faulty one cannot block it.
 	if only := logs[p.failures.count%len(logs)]; p.failures.count >= len(logs) && p.getReport(only.Server).Replica.IsCaughtUp {
@@ -95,6 +94,20 @@ func (p *pass) encodeFrozenLogs() bool {
 	}
 	if p.requireFreeze() {
 		p.proposeEncode(logs, PriorityRedundancy, "the volume is frozen")
+	}
+	return true
+}
+
+// encodeWithoutLogs seals a volume that has acknowledged no upload. Its index is incomplete, so it proves no
+// absence, and a log that returns is still compared with it.
+func (p *pass) encodeWithoutLogs() bool {
+	if p.liveReplicaCount > 0 || !p.isEmpty() {
+		p.waitFor("no replica is live")
+		return false
+	}
+	// The freeze needs a quorum of members that have caught up, one of which would report the upload mark.
+	if p.requireFreeze() {
+		p.proposeEncode(nil, PriorityRedundancy, "the volume is empty, and no replica is live")
 	}
 	return true
 }
@@ -160,7 +173,7 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 // getRequiredShardCount returns the number of shards that a new generation needs. It replaces the old
 // one, so it may be degraded only while the listed replicas still hold every photo.
 func (p *pass) getRequiredShardCount(logs []Holder) int {
-	if len(logs) == 0 || len(p.placement.Replicas) == 0 {
+	if len(logs) == 0 && p.isSealed() || len(p.placement.Replicas) == 0 {
 		return clustermap.ShardCount
 	}
 	return clustermap.DataShardCount
@@ -219,7 +232,7 @@ func (p *pass) commitGeneration() bool {
 		}
 	}
 	kind := protocol.OperationSeal
-	if len(job.Sources) == 0 {
+	if len(job.Sources) == 0 && p.isSealed() {
 		kind = protocol.OperationCompact
 	}
 	p.describeChange(string(kind), fmt.Sprintf("encoded generation %s on %d members", job.Generation, shardCount), job.Reason)

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"errors"
+	"io"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needlelog"
 )
@@ -28,11 +31,13 @@ func (s *Store) ListSyncedNeedleIDs(volume clustermap.VolumeID) (ids []photoid.I
 	return ids
 }
 
-// HasIntactNeedle reports whether an open log holds a copy of the needle that passes verification.
+// HasIntactNeedle reports whether an open log holds a copy of the needle that passes verification, or whose
+// verification ends in an I/O error.
 func (s *Store) HasIntactNeedle(id photoid.ID) bool {
 	r := s.getReplica(id.Volume)
 	return r != nil && slices.ContainsFunc(append(s.listUnmergedLogs(r), r.log), func(log *needlelog.Log) bool {
 		_, found := log.Find(id)
-		return found && log.VerifyNeedle(id) == nil
+		err := log.VerifyNeedle(id)
+		return found && !errors.Is(err, errcode.Corrupt) && !errors.Is(err, io.EOF)
 	})
 }

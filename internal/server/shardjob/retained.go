@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
@@ -81,6 +82,9 @@ func (e *execution) recoverOmittedNeedles(ctx context.Context, needles *catalog)
 func (e *execution) checkDiscard(readErr error) error {
 	if e.job.DiscardsOmitted && isTransient(readErr) {
 		return fmt.Errorf("omitted photos are kept until every source has replied: %w", readErr)
+	}
+	if e.job.DiscardsOmitted && errors.Is(readErr, errcode.ErrIO) {
+		return fmt.Errorf("omitted photos are kept while a shard file has an I/O error; repair its disk, or remove the file: %w", readErr)
 	}
 	return nil
 }

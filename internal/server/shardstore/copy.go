@@ -2,6 +2,8 @@ package shardstore
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"sync/atomic"
 
@@ -15,8 +17,9 @@ import (
 type storedCopy struct {
 	name      shard.Name
 	directory *datadir.Directory
-	// file is nil if the header is unreadable, in which case isCorrupt is set.
-	file *shard.File
+	// file is nil if the header is unreadable, in which case openErr and isCorrupt are set.
+	file    *shard.File
+	openErr error
 
 	// isCorrupt is never cleared: a repair installs another copy.
 	isCorrupt  atomic.Bool
@@ -84,7 +87,13 @@ func (s *Store) recordError(stored *storedCopy, err error) error {
 		}
 		s.node.MarkChanged(stored.name.Volume)
 	}
-	return errcode.Corrupt.Errorf("shard file %s is corrupt: %v", stored.name, err)
+	return stored.newCorruptError(err)
+}
+
+// newCorruptError tells a read that has failed from one that has shown wrong or missing bytes.
+func (c *storedCopy) newCorruptError(cause error) error {
+	isProven := errors.Is(cause, errcode.Corrupt) || errors.Is(cause, io.EOF) || errors.Is(cause, io.ErrUnexpectedEOF) || errors.Is(cause, os.ErrNotExist)
+	return &errcode.Error{Code: errcode.Corrupt, Message: fmt.Sprintf("shard file %s is corrupt: %v", c.name, cause), IsIOError: !isProven}
 }
 
 // isTransientError reports whether err is a condition of the process rather than of the file.

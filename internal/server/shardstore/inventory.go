@@ -57,7 +57,7 @@ func (s *Store) loadFile(stored *storedCopy) (err error) {
 		s.node.Logger.Warn("shard file is ignored", "path", stored.getPath(), "error", err)
 		return nil
 	}
-	if err == nil {
+	if stored.openErr = err; err == nil {
 		err = stored.file.VerifySize()
 	}
 	err = s.recordError(stored, err)

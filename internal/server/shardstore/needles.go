@@ -23,7 +23,7 @@ func (s *Store) ListCopyNeedles(volume clustermap.VolumeID, shardCopy protocol.S
 	case stored == nil:
 		return nil, errcode.Moved.Errorf("server %s lacks shard file %s of volume %s", s.node.ID, shardCopy.InstallID, volume)
 	case stored.file == nil:
-		return nil, errcode.Corrupt.Errorf("shard file %s has an unreadable header", stored.name)
+		return nil, stored.newCorruptError(stored.openErr)
 	default:
 		ids, err := stored.file.ListNeedleIDs()
 		return ids, s.recordError(stored, err)

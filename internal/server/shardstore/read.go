@@ -34,7 +34,7 @@ func (s *Store) readAnyCopy(selected selector, read func(*storedCopy) error) (er
 		switch {
 		case !selected.matchCopy(stored):
 		case stored.file == nil:
-			err = errcode.Corrupt.Errorf("shard file %s has an unreadable header", stored.name)
+			err = stored.newCorruptError(stored.openErr)
 		case stored.isCorrupt.Load():
 			candidates = append(candidates, stored)
 		default:

@@ -1,0 +1,95 @@
+package wholecluster
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+)
+
+// runUntilEnd is runOperation with enough time for the leader to fail the operation.
+func (c *cluster) runUntilEnd(request protocol.Operation) error {
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Minute)
+	defer cancel()
+	_, err := leaderclient.RunOperation(ctx, c.leader, &request, nil)
+	return err
+}
+
+func (c *cluster) waitForVolume(volume clustermap.VolumeID, matches func(protocol.VolumeStatus) bool) {
+	c.waitUntil("the volume has the expected status", func() error {
+		if status := c.fetchVolumeStatus(volume); !matches(status) {
+			return fmt.Errorf("status is %+v", status)
+		}
+		return nil
+	})
+}
+
+// retainGeneration makes one block undecodable, and returns once the other photos are in a new generation.
+func (c *cluster) retainGeneration(sealed roles) {
+	c.applyDamage(damage{flipBit, shardKind.name, "record-content", true}, sealed.volume, victimSelectors["five"](sealed), nil)
+	c.readAllPhotos()
+	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return status.Health == protocol.Incomplete })
+}
+
+func (c *cluster) acknowledgeWithIOError(_, sealed roles) {
+	holder := sealed.members[clustermap.DataShardCount-1]
+	var path string
+	c.runLocked(func() { path = shardKind.findFiles(holder, sealed.volume)[0] })
+	c.failCalls(holder, memfs.Read, path, syscall.EIO)
+	c.retainGeneration(sealed)
+	c.runLocked(func() { c.acknowledgedVolume = sealed.volume })
+	request := protocol.Operation{Kind: protocol.OperationAcknowledge, Volumes: []clustermap.VolumeID{sealed.volume}, IsForced: true}
+	err := c.runUntilEnd(request)
+	c.checkCopies()
+	require.ErrorContains(c.t, err, "I/O error")
+	c.diskHook.Store(nil)
+	require.NoError(c.t, c.runUntilEnd(request))
+}
+
+func (c *cluster) drainWithRetainedFiles(_, sealed roles) {
+	c.retainGeneration(sealed)
+	err := c.runUntilEnd(protocol.Operation{Kind: protocol.OperationDrain, Server: sealed.members[0].address})
+	require.ErrorContains(c.t, err, "keeps files for photos that the index omits")
+}
+
+func (c *cluster) drainAfterRetirement(_, sealed roles) {
+	lost := victimSelectors["five"](sealed)
+	c.runLocked(func() { c.salvagedVolume = sealed.volume })
+	c.stopNodes(kill, lost...)
+	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return status.MemberCount < clustermap.QuorumSize })
+	require.NoError(c.t, c.savePhotos(sealed.volume))
+	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
+	// Their files, which no salvage has read, must not delay the drain of another server.
+	c.startNodes(lost...)
+	time.Sleep(3 * time.Second)
+	require.NoError(c.t, c.runUntilEnd(protocol.Operation{Kind: protocol.OperationDrain, Server: sealed.members[len(lost)].address}))
+}
+
+func (c *cluster) drainReusedAddress(_, sealed roles) {
+	replaced := sealed.members[0]
+	oldIDs, _ := readServerIDs(replaced.fs)
+	c.applyDamage(damage{Kind: loseDirectory}, 0, []*node{replaced}, nil)
+	time.Sleep(3 * time.Second)
+	require.ErrorContains(c.t, c.runUntilEnd(protocol.Operation{Kind: protocol.OperationDrain, Server: replaced.address}), oldIDs[0].String()+" (not live)")
+	require.NoError(c.t, c.runUntilEnd(protocol.Operation{Kind: protocol.OperationDrain, Server: oldIDs[0].String()}))
+}
+
+func (c *cluster) loseReplicasOfEmptyVolume(_, _ roles) {
+	placements := c.waitForRecovery()
+	empty := c.fetchRoles(placements[slices.IndexFunc(placements, func(placement *clustermap.Placement) bool {
+		return placement.State == clustermap.Writable && placement.Volume != c.writableVolume
+	})].Volume)
+	c.stopNodes(kill, empty.members[:clustermap.ReplicaCount]...)
+	time.Sleep(15 * time.Second)
+	status := c.fetchVolumeStatus(empty.volume)
+	require.Equal(c.t, protocol.Degraded, status.Health, "13 servers are left")
+	require.False(c.t, status.MayLackPhotos)
+}
