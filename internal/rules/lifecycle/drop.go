@@ -22,8 +22,8 @@ func (p *pass) dropObsoleteFiles() (hasObsoleteFiles bool) {
 			continue
 		}
 		interval := keptFileRetryInterval
-		if !isRefused(&order, report) {
-			hasObsoleteFiles, interval = hasObsoleteFiles || index < len(p.reports), orderRetryInterval
+		if isLive := index < len(p.reports); !isRefused(&order, report) && (isLive || !order.Replica) {
+			hasObsoleteFiles, interval = hasObsoleteFiles || isLive, orderRetryInterval
 		}
 		if p.hasOwnEpoch() && p.requireLeaseQuorum() {
 			p.repeatOrder(order, interval)
@@ -67,8 +67,14 @@ func (p *pass) buildDropOrder(report *Report) Order {
 			order.Shards = append(order.Shards, shard.ShardCopy)
 		}
 	}
-	order.Replica = p.getReport(report.Server).hasLog() && len(p.placement.Replicas) == 0 &&
-		p.decision.Status.ShardCount == clustermap.ShardCount && p.isLogRedundant(report.Server)
+	if report.hasLog() && len(p.placement.Replicas) == 0 && p.decision.Status.ShardCount == clustermap.ShardCount {
+		if p.GetServer(report.Server).IsLive {
+			order.Replica = p.isLogRedundant(report.Server)
+		} else {
+			// No job can read this log. Its server compares it with the index before the drop, as every server does.
+			order.Replica = !p.decision.Status.IsIncomplete
+		}
+	}
 	order.UnreadableLog = report.HasUnreadableLog && !p.needsUnreadableLogs()
 	keepsFiles := len(order.Shards) < len(report.Shards) || report.Replica != nil && !order.Replica || report.HasUnreadableLog && !order.UnreadableLog
 	order.Journal = !keepsFiles && report.Epoch != (clustermap.Epoch{}) && !p.placement.HasMember(report.Server)

@@ -24,7 +24,14 @@ type scrubProgress struct {
 }
 
 func (p *pass) isGarbageExpired() bool {
-	return !p.record.GarbageTime.IsZero() && p.decision.Status.GarbageBytes > 0 && p.hasReached(p.record.GarbageTime.Add(p.MaxGarbageAge))
+	return !p.record.GarbageTime.IsZero() && p.hasReached(p.record.GarbageTime.Add(p.MaxGarbageAge))
+}
+
+// hasLostTombstones reports whether every live journal lacks a tombstone that the encoder applied, as one that was
+// never acknowledged may be. GarbageBytes then misses as many bytes of later deletes, until the next encode.
+func (p *pass) hasLostTombstones() bool {
+	excludedBytes := p.describeGeneration().ExcludedBytes
+	return excludedBytes > 0 && p.countReports(func(report *Report) bool { return report.DeletedBytes >= excludedBytes }) == 0
 }
 
 // compactVolume tracks the age of the garbage, and encodes a generation without it.
@@ -34,7 +41,7 @@ func (p *pass) compactVolume() bool {
 		p.waitFor("the volume is unreadable")
 		return false
 	}
-	hasGarbage := status.GarbageBytes > 0
+	hasGarbage := status.GarbageBytes > 0 || !p.record.GarbageTime.IsZero() || p.hasLostTombstones()
 	if hasGarbage && p.record.GarbageTime.IsZero() {
 		p.changeRecord().GarbageTime = p.Now
 		return true
@@ -42,7 +49,7 @@ func (p *pass) compactVolume() bool {
 	if !p.isSealed() {
 		return false
 	}
-	exceedsThreshold := hasGarbage && float64(status.GarbageBytes) >= p.GarbageThreshold*float64(status.NeedleBytes)
+	exceedsThreshold := status.GarbageBytes > 0 && float64(status.GarbageBytes) >= p.GarbageThreshold*float64(status.NeedleBytes)
 	isThresholdDue := p.hasLasted(exceedsThreshold, &p.thresholdTime, compactionDelay)
 	intent, isRequested := p.findIntent(protocol.OperationCompact)
 	switch {

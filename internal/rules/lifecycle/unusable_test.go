@@ -143,7 +143,7 @@ func TestUnreachableLogDoesNotBlockTheChecksOfOthers(t *testing.T) {
 		f.runFor(15*time.Minute, 0, returnNoError)
 		assert.Empty(t, f.record.Placement.Replicas)
 		assert.False(t, f.editReport(1).hasLog())
-		assert.True(t, f.editReport(2).hasLog(), "a log was dropped without a check")
+		assert.Equal(t, isIncomplete, f.editReport(2).hasLog(), "only the drop of a log that cannot complete the index is left to its server's verification")
 
 		delete(f.downTimes, 2)
 		f.runFor(2*time.Minute, 0, returnNoError)
