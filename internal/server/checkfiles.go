@@ -28,7 +28,7 @@ func (s *server) handleCheckFiles(ctx context.Context, _ *transport.Call, _ *pro
 // listUnleasedVolumes waits for the leases until ctx ends.
 func (s *server) listUnleasedVolumes(ctx context.Context) []clustermap.VolumeID {
 	volumes := parallel.Map(s.members.ListVolumes(), func(volume clustermap.VolumeID) clustermap.VolumeID {
-		for errors.Is(s.members.AcquireLease(ctx, volume, 0), errcode.NoLease) {
+		for errors.Is(s.members.AcquireLease(ctx, volume), errcode.NoLease) {
 			if !wait.Sleep(ctx, leaseRetryInterval) {
 				return volume
 			}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
@@ -17,6 +18,8 @@ import (
 type Disks struct {
 	FS    vfs.FS
 	Paths []string
+	// IgnoredVolumes may have any files in CheckFiles.
+	IgnoredVolumes []clustermap.VolumeID
 }
 
 // ListFiles returns the paths of the files in subdirectory whose names match pattern.
@@ -61,6 +64,9 @@ func (d Disks) CheckFiles(id clustermap.ServerID, placements []*clustermap.Place
 	for _, volume := range incompleteVolumes {
 		keptPaths := d.ListFiles(datadir.Replicas, volume.String()+"-*.log")
 		obsoletePaths = slices.DeleteFunc(obsoletePaths, func(path string) bool { return slices.Contains(keptPaths, path) })
+	}
+	for _, volume := range d.IgnoredVolumes {
+		obsoletePaths = slices.DeleteFunc(obsoletePaths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), volume.String()) })
 	}
 	if len(obsoletePaths) > 0 {
 		return errors.Join(failures, fmt.Errorf("obsolete files remain: %v", obsoletePaths))

@@ -166,7 +166,11 @@ func TestHungDiskLeavesOtherDirectoriesInService(t *testing.T) {
 		require.True(t, hasLease(unaffected))
 	}
 	require.True(t, hasHungJournal.Load())
-	require.Equal(t, protocol.Healthy, m.getStatus().Health, "the server still sends heartbeats")
+	for _, listed := range m.getStatus().Servers {
+		require.True(t, listed.IsLive, "the server still sends heartbeats")
+	}
+	request := &protocol.StatusRequest{MaxVolumeCount: 1, Volumes: protocol.VolumeQuery{IDPart: unaffected.id.String()}}
+	require.Equal(t, protocol.Healthy, callLeader(m.cluster, protocol.GetStatus, request).Volumes[0].Health)
 	m.VerifyPhotos(excludeNodes(m.listRunningServers(), server)...)
 	endHang()
 	m.verifyRecovery()

@@ -67,7 +67,7 @@ func (c *cluster) checkRedundancy() (placements []*clustermap.Placement, err err
 	if err != nil {
 		return nil, err
 	}
-	status.Volumes = slices.DeleteFunc(status.Volumes, c.isLostEmptyVolume)
+	status.Volumes = slices.DeleteFunc(status.Volumes, func(volume protocol.VolumeStatus) bool { return slices.Contains(c.volumesWithoutQuorum, volume.Volume) })
 	if status.TaskCount > 0 || status.VolumeCounts.AcceptingUploads < 2 {
 		return nil, fmt.Errorf("%d tasks remain, and %d volumes accept uploads: %+v %s", status.TaskCount, status.VolumeCounts.AcceptingUploads, status.Tasks, status.PoolFailure)
 	}
@@ -95,19 +95,9 @@ func (c *cluster) checkRedundancy() (placements []*clustermap.Placement, err err
 		if index < 0 || !status.Servers[index].IsReady {
 			return nil, fmt.Errorf("%s is not live and ready", server.name)
 		}
-		err = errors.Join(err, diskfiles.Disks{FS: server.fs, Paths: dataDirectories}.CheckFiles(status.Servers[index].ID, placements, incompleteVolumes...))
+		err = errors.Join(err, diskfiles.Disks{FS: server.fs, Paths: dataDirectories, IgnoredVolumes: c.volumesWithoutQuorum}.CheckFiles(status.Servers[index].ID, placements, incompleteVolumes...))
 	}
 	return placements, err
-}
-
-// isLostEmptyVolume reports whether the faults have taken all replicas of a volume without photos. That exceeds
-// its tolerance, and it stays unreadable until an operator retires it.
-func (c *cluster) isLostEmptyVolume(volume protocol.VolumeStatus) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	hasPhotos := slices.ContainsFunc(c.photos, func(listed *photo) bool { return listed.id.Volume == volume.Volume })
-	return !hasPhotos && volume.State == clustermap.Sealing && volume.MemberCount == clustermap.ShardCount && volume.ReplicaCount == 0 &&
-		countFaulty(c.servers, permanentFaults) >= clustermap.ReplicaCount
 }
 
 // mayBeIncomplete reports whether a seal may have run while no log could prove that it had every photo.
@@ -136,24 +126,28 @@ func (c *cluster) waitForRecovery() (placements []*clustermap.Placement) {
 	return placements
 }
 
-// canRecover reports whether the permanent faults are within the tolerance of every volume.
+// canRecover reports whether the permanent faults are within the tolerance of every volume but the volumesWithoutQuorum.
 func (c *cluster) canRecover() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.volumesWithoutQuorum) == 0 && !slices.ContainsFunc(c.photos, func(checked *photo) bool { return !c.isWithinTolerance(checked, permanentFaults) })
+	return !slices.ContainsFunc(c.photos, func(checked *photo) bool {
+		return !slices.Contains(c.volumesWithoutQuorum, checked.id.Volume) && !c.isWithinTolerance(checked, permanentFaults)
+	}) && countFaulty(c.servers, permanentFaults) <= clustermap.ParityShardCount
 }
 
 // finishFaults ends the temporary faults, and requires what the permanent ones allow.
 func (c *cluster) finishFaults() {
 	c.readAllPhotos()
 	c.endFaults()
-	if c.canRecover() {
-		c.scrubDamage()
-		c.waitForRecovery()
-	} else {
+	canRecover := c.canRecover()
+	if !canRecover || len(c.volumesWithoutQuorum) > 0 {
 		time.Sleep(observationDuration)
 		c.checkCopies()
 		c.checkHealthyVolumes()
+	}
+	if canRecover {
+		c.scrubDamage()
+		c.waitForRecovery()
 	}
 	c.readAllPhotos()
 }
@@ -186,7 +180,19 @@ func (c *cluster) isListedAsHealthy(volume clustermap.VolumeID) bool {
 // scrubDamage finds the flipped bits that no read has met, without waiting for the periodic scrub.
 func (c *cluster) scrubDamage() {
 	if c.hasFlippedBits {
-		c.waitUntil("a scrub succeeds", func() error { return c.runOperation(protocol.Operation{Kind: protocol.OperationScrub, All: true}) })
+		c.waitUntil("a scrub succeeds", func() error {
+			status, err := c.fetchStatus()
+			if err != nil {
+				return err
+			}
+			request := protocol.Operation{Kind: protocol.OperationScrub}
+			for _, volume := range status.Volumes {
+				if volume.State <= clustermap.Sealed && !slices.Contains(c.volumesWithoutQuorum, volume.Volume) {
+					request.Volumes = append(request.Volumes, volume.Volume)
+				}
+			}
+			return c.runOperation(request)
+		})
 		c.hasFlippedBits = false
 	}
 }

@@ -63,13 +63,7 @@ func (c *cluster) checkStopWithEmptyLog(writable, _ roles) {
 func (c *cluster) checkStopWithTruncatedShard(_, sealed roles) {
 	stopped := sealed.members[clustermap.DataShardCount:]
 	require.NotContains(c.t, c.checkStop(stopped...), sealed.volume)
-	// No repair may replace the shard.
-	c.setDiskHook(func(_ *node, operation memfs.Operation, path string) error {
-		if operation == memfs.Create && strings.Contains(path, ".shard") {
-			return syscall.EMFILE
-		}
-		return nil
-	})
+	c.preventNewShards()
 	// No read of a photo meets this damage.
 	truncation := damage{truncateFile, shardKind.name, "block-checksums", true}
 	c.applyDamage(truncation, sealed.volume, stopped[:1], nil)
@@ -110,4 +104,32 @@ func (c *cluster) checkStatusWithoutFence(_, sealed roles) {
 	require.Equal(c.t, protocol.Degraded, status.Health)
 	require.Contains(c.t, status.WaitReason, "has not caught up")
 	require.Contains(c.t, c.checkStop(sealed.members[1:][:clustermap.ParityShardCount]...), sealed.volume)
+}
+
+// preventNewShards fails every seal and repair.
+func (c *cluster) preventNewShards() {
+	c.setDiskHook(func(_ *node, operation memfs.Operation, path string) error {
+		if operation == memfs.Create && strings.Contains(path, ".shard") {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+}
+
+func (c *cluster) checkStopWithDamagedLogs(writable, _ roles) {
+	c.preventNewShards()
+	c.applyDamage(damage{Kind: loseFile, File: logKind.name, IsLive: true}, writable.volume, writable.members[:1], nil)
+	c.applyDamage(damage{truncateFile, logKind.name, "last-content", true}, writable.volume, writable.members[1:2], nil)
+	require.Contains(c.t, c.checkStop(writable.members[2]), writable.volume)
+}
+
+func (c *cluster) checkStatusWithCorruptLogs(writable, _ roles) {
+	c.preventNewShards()
+	require.NoError(c.t, c.uploadToVolume(writable.volume))
+	c.applyDamage(damage{flipBit, logKind.name, "last-content", true}, writable.volume, victimSelectors["three"](writable), nil)
+	c.readAllPhotos()
+	time.Sleep(protocol.HeartbeatInterval)
+	status := c.fetchVolumeStatus(writable.volume)
+	require.Equal(c.t, protocol.Degraded, status.Health)
+	require.True(c.t, status.MayLackPhotos)
 }
