@@ -85,29 +85,20 @@ func (p *pass) findSealReason() string {
 
 func (p *pass) encodeFrozenLogs() bool {
 	logs := p.listLogs()
-	if len(logs) == 0 {
-		return p.encodeWithoutLogs()
-	}
-	// An encode needs all of its sources. One caught-up log is enough, so a faulty one cannot block it.
-	if only := logs[p.failures.count%len(logs)]; p.failures.count >= len(logs) && p.getReport(only.Server).Replica.IsCaughtUp {
-		logs = []Holder{only}
-	}
-	if p.requireFreeze() {
-		p.proposeEncode(logs, PriorityRedundancy, "the volume is frozen")
-	}
-	return true
-}
-
-// encodeWithoutLogs seals a volume that has acknowledged no upload. Its index is incomplete, so it proves no
-// absence, and a log that returns is still compared with it.
-func (p *pass) encodeWithoutLogs() bool {
-	if p.liveReplicaCount > 0 || !p.isEmpty() {
+	// A volume without uploads needs no log. The freeze takes a quorum of members that have caught up, one of which
+	// would report the upload mark. The index is incomplete, and a log that returns is still compared with it.
+	if len(logs) == 0 && (p.liveReplicaCount > 0 || !p.isEmpty()) {
 		p.waitFor("no replica is live")
 		return false
 	}
-	// The freeze needs a quorum of members that have caught up, one of which would report the upload mark.
+	// An encode needs all of its sources. One caught-up log is enough, so a faulty one cannot block it.
+	if len(logs) > 1 && p.failures.count >= len(logs) {
+		if only := logs[p.failures.count%len(logs)]; p.getReport(only.Server).Replica.IsCaughtUp {
+			logs = []Holder{only}
+		}
+	}
 	if p.requireFreeze() {
-		p.proposeEncode(nil, PriorityRedundancy, "the volume is empty, and no replica is live")
+		p.proposeEncode(logs, PriorityRedundancy, "the volume is frozen")
 	}
 	return true
 }

@@ -63,7 +63,10 @@ func (c *Checker) watchCheck(ctx context.Context, directory *datadir.Directory, 
 		select {
 		case <-ctx.Done():
 			return
-		case <-result:
+		case err := <-result:
+			if err != nil {
+				c.Node.Logger.Debug("read probe failed", "path", directory.Path, "error", err)
+			}
 			c.setStalled(directory, directory.IsFailed())
 			return
 		case <-time.After(datadir.StallTimeout):
