@@ -61,6 +61,9 @@ type memoryLimit struct {
 
 	mutex sync.Mutex
 	used  poolSizes
+	// oversized holds the reservation of each pool, if any, that far exceeds a share and is charged for only that.
+	// So a photo that was stored under a higher size limit is still served.
+	oversized [poolCount]*Reservation
 	// waiters holds *memoryWaiter, the newest first, so a backlog of stalled clients does not delay later requests.
 	waiters list.List
 	// transfers holds the *Reservation between StartTransfer and FinishTransfer.
@@ -102,17 +105,26 @@ func (m *memoryLimit) getRequiredFreeBytes(r *Reservation, size int64) int64 {
 
 func (m *memoryLimit) setSize(r *Reservation, size int64) {
 	m.used[r.pool] += size - r.size
-	r.size = size
+	if r.size = size; size == 0 && m.oversized[r.pool] == r {
+		m.oversized[r.pool] = nil
+	}
 }
 
 // tryGrow reports whether r needs no further wait to reach size.
 func (m *memoryLimit) tryGrow(r *Reservation, size int64) bool {
-	if size <= r.size || r.isReleased || r.isEvicted.Load() {
+	if size <= r.size || r.isReleased || r.isEvicted.Load() || m.oversized[r.pool] == r {
 		return true
+	}
+	// The buffers for a photo within the size limit exceed a share by less than a quarter.
+	isOversized := size > max(m.size, minMemoryLimit)/shareCount*5/4 && r.pool != JobPool && m.oversized[r.pool] == nil
+	if isOversized {
+		size = max(r.size, m.size/shareCount)
 	}
 	canGrow := m.getFreeBytes(m.used, r.pool) >= m.getRequiredFreeBytes(r, size)
 	if canGrow {
-		m.setSize(r, size)
+		if m.setSize(r, size); isOversized {
+			m.oversized[r.pool] = r
+		}
 	}
 	return canGrow
 }

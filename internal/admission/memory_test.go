@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -173,5 +174,32 @@ func TestReconnectingStalledClientsFailNoOrdinaryRequest(t *testing.T) {
 				require.Zero(t, controller.memory.used)
 			})
 		})
+	}
+}
+
+func TestPhotoOfAnEarlierSizeLimitFitsAndLocksOutNoOther(t *testing.T) {
+	controller := New(Config{MemoryLimit: GetMemoryLimit(64 << 20)})
+	for range 2 {
+		var held []*Reservation
+		for _, pool := range requestPools {
+			oversized := fillPool(t, controller, pool, 256<<20+100)
+			require.Len(t, oversized, 1, "pool %d", pool)
+			held = append(held, oversized...)
+		}
+		ordinary := fillPool(t, controller, DownloadPool, ordinarySize)
+		require.NotEmpty(t, ordinary)
+		for _, reservation := range append(held, ordinary...) {
+			reservation.Release()
+		}
+	}
+}
+
+func TestUploadIsChargedForAtMostTwiceItsBytes(t *testing.T) {
+	for _, size := range []int{40_000, 600_000, 2_000_000, 12_000_000} {
+		reservation := New(Config{}).NewReservation(UploadPool)
+		contents, err := reservation.ReadAtMost(t.Context(), bytes.NewReader(make([]byte, size)), largestSize)
+		require.NoError(t, err)
+		require.Len(t, contents.Bytes, size)
+		assert.LessOrEqual(t, reservation.size, int64(2*size))
 	}
 }

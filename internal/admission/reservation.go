@@ -17,7 +17,7 @@ import (
 // full, so a stalled sender holds memory in proportion to what it sent, not to what it declared.
 const (
 	initialReadSize  = 32 << 10
-	readGrowthFactor = 16
+	readGrowthFactor = 2
 )
 
 // Reservation is the part of the memory limit that one request holds. It is safe for concurrent use.
