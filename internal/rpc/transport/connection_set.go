@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"cmp"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -11,6 +13,8 @@ const (
 	maxConnectionCount = 1 << 17
 	// evictionSampleSize is the number of connections that compete for one eviction.
 	evictionSampleSize = 64
+	// evictionGracePeriod outlasts the handshakes of a new connection, and the time between the syncs of two nodes.
+	evictionGracePeriod = 2 * time.Second
 )
 
 // connectionState orders connections for eviction, the lowest first. The states leave room for a time.
@@ -44,7 +48,22 @@ func newConnectionSet() *connectionSet {
 }
 
 func (s *connectionSet) setState(member *serverConnection, state connectionState) {
-	member.evictionRank.Store(int64(state) + time.Since(s.startTime).Microseconds())
+	now := time.Since(s.startTime)
+	if previous := member.evictionRank.Swap(int64(state) + now.Microseconds()); previous >= int64(stateNodeRequest) || state == stateNodeRequest {
+		member.nodeUseDeadline.Store(int64(now + evictionGracePeriod))
+	}
+}
+
+// getProtection orders connections for eviction before their state does. A handshake and the pooled connection of
+// a node are idle, but their eviction would fail a node's next call.
+func (s *connectionSet) getProtection(member *serverConnection, now time.Time) int {
+	switch {
+	case int64(now.Sub(s.startTime)) < member.nodeUseDeadline.Load():
+		return 2
+	case now.Sub(member.acceptTime) < evictionGracePeriod:
+		return 1
+	}
+	return 0
 }
 
 func (s *connectionSet) recordHTTPState(accepted net.Conn, state http.ConnState) {
@@ -63,6 +82,7 @@ func (s *connectionSet) addConnection(accepted *serverConnection) (wasAdded bool
 	if s.countConnections() >= s.limit && !s.evictConnection() {
 		return false
 	}
+	accepted.acceptTime = time.Now()
 	s.setState(accepted, stateIdle)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -87,15 +107,16 @@ func (s *connectionSet) closeConnection(member *serverConnection) {
 	s.removeConnection(member)
 }
 
-// evictConnection closes the longest-idle connection of a sample, or else its oldest client request.
+// evictConnection closes, of the least protected connections of a sample, the longest-idle one or else the oldest client request.
 // Sampling spares requests the lock that an LRU list would need.
 func (s *connectionSet) evictConnection() (wasEvicted bool) {
 	var selected *serverConnection
-	lowestRank, sampleCount := int64(stateNodeRequest), 0
+	now, lowestProtection, lowestRank, sampleCount := time.Now(), math.MaxInt, int64(0), 0
 	s.mutex.Lock()
 	for member := range s.members {
-		if rank := member.evictionRank.Load(); rank < lowestRank {
-			selected, lowestRank = member, rank
+		protection, rank := s.getProtection(member, now), member.evictionRank.Load()
+		if rank < int64(stateNodeRequest) && cmp.Or(cmp.Compare(protection, lowestProtection), cmp.Compare(rank, lowestRank)) < 0 {
+			selected, lowestProtection, lowestRank = member, protection, rank
 		}
 		if sampleCount++; sampleCount == evictionSampleSize {
 			break

@@ -21,7 +21,10 @@ type serverConnection struct {
 	server *Server
 	// evictionRank is the connectionState plus the time at which it was entered.
 	evictionRank atomic.Int64
-	identity     identity
+	acceptTime   time.Time
+	// nodeUseDeadline is the age of the connectionSet until which the connection counts as used by a node.
+	nodeUseDeadline atomic.Int64
+	identity        identity
 	// replyTime is when the previous call ended.
 	replyTime time.Time
 	// challenge is set between GetChallenge and ProveKey.
