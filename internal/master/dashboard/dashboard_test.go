@@ -27,7 +27,7 @@ func TestEndpoints(t *testing.T) {
 		{"placement", http.MethodPost, "api/placement", adminToken, storedPhotoID.String(), http.StatusOK, "10.1.1.13:9310"},
 		{"malformed ID", http.MethodPost, "api/placement", adminToken, "abc", http.StatusBadRequest, "3 characters"},
 		{"oversized body", http.MethodPost, "api/placement", adminToken, strings.Repeat("a", 1<<20), http.StatusBadRequest, "too large"},
-		{"unknown volume", http.MethodPost, "api/placement", adminToken, photoid.ID{Volume: 9}.String(), http.StatusOK, `"unknown_id","reason":"volume 00000009`},
+		{"unknown volume", http.MethodPost, "api/placement", adminToken, photoid.ID{Volume: 9}.String(), http.StatusOK, `"unknown_volume","reason":"volume 00000009`},
 		{"malformed query", http.MethodGet, `api/status?volumes={"server":"x"}`, adminToken, "", http.StatusBadRequest, "16 hexadecimal digits"},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -31,6 +31,8 @@ const (
 	verdictUnreadable verdict = "unreadable"
 	// verdictAbsent means that the photo is deleted or was never stored, and too few members answer to tell which.
 	verdictAbsent verdict = "absent"
+	// verdictUnknownVolume proves no absence, because a master's map can be outdated or incomplete.
+	verdictUnknownVolume verdict = "unknown_volume"
 )
 
 type photoLocation struct {
@@ -52,7 +54,7 @@ func (c *Config) locatePhoto(request *http.Request) (any, error) {
 	}
 	route := c.Map.GetRoute(id.Volume)
 	if route == nil {
-		return photoLocation{Verdict: verdictUnknownID, Reason: fmt.Sprintf("volume %s is not in this master's map", id.Volume)}, nil
+		return photoLocation{Verdict: verdictUnknownVolume, Reason: fmt.Sprintf("volume %s is not in this master's map", id.Volume)}, nil
 	}
 	location := photoLocation{Placement: router.BuildPlacement(id, route)}
 	location.Verdict, location.Reason = c.checkPhoto(request.Context(), id, route)

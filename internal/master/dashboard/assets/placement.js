@@ -8,6 +8,7 @@ const VERDICTS = {
   readable: { label: "Readable", tone: "ok", meaning: "A server has just answered a read of this photo's header." },
   deleted: { label: "Deleted", tone: "neutral", meaning: "This photo was deleted, or its upload was canceled." },
   unknown_id: { label: "No such photo", tone: "warning", meaning: "The ID is mistyped, or belongs to another cluster." },
+  unknown_volume: { label: "Unknown volume", tone: "warning", meaning: "The ID is mistyped or belongs to another cluster, or this master has not heard of its volume. The photo may exist." },
   absent: { label: "Not found", tone: "warning", meaning: "This photo was deleted or never stored." },
   unreadable: { label: "Unreadable", tone: "critical", meaning: "The read has failed. The photo may still exist." },
 };
