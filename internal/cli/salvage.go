@@ -33,6 +33,7 @@ In a cluster with a key, the command needs --key-file, and accepts no token.`,
 	}
 	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
 	directory := command.Flags().StringP("output", "o", "", "`directory` for the photos")
+	trustsRestarted := command.Flags().Bool("trust-restarted-members", false, "state that no live member was restored from a backup or has lost files; otherwise deleted photos may be saved")
 	requireFlags(command, "output")
 	cobra.CheckErr(command.Flags().MarkHidden("token"))
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -49,6 +50,7 @@ In a cluster with a key, the command needs --key-file, and accepts no token.`,
 		}
 		defer client.Close()
 		salvager := &salvage.Salvager{Client: client, Leader: leaderclient.New(client, connection.endpoints), OutputDirectory: *directory, Timeout: connection.timeout}
+		salvager.TrustsRestartedMembers = *trustsRestarted
 		return salvageVolumes(command.Context(), output, salvager, volumes)
 	}
 	return command

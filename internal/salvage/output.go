@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -29,6 +30,9 @@ const maxConcurrentPhotoCount = 16
 func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, export *shardjob.Export, tombstones *tombstone.Contents) (*Result, error) {
 	directory := filepath.Join(s.OutputDirectory, volume.String())
 	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	if err := removeDeletedPhotos(directory, tombstones); err != nil {
 		return nil, err
 	}
 	ids := export.ListIDs()
@@ -59,6 +63,20 @@ func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, e
 		err = errors.Join(err, vfs.OS.SyncDirectory(created))
 	}
 	return result, err
+}
+
+// removeDeletedPhotos removes the files of an earlier run whose tombstones only the servers that have returned since hold.
+func removeDeletedPhotos(directory string, tombstones *tombstone.Contents) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		text, _, _ := strings.Cut(entry.Name(), ".")
+		if id, parseErr := photoid.Parse(text); parseErr == nil && tombstones.IsGarbage(id) {
+			if err := os.Remove(filepath.Join(directory, entry.Name())); err != nil {
+				return fmt.Errorf("remove the file of deleted photo %s: %w", id.Redacted(), errors.Unwrap(err)) // The path in err holds the cookie.
+			}
+		}
+	}
+	return err
 }
 
 func savePhoto(ctx context.Context, export *shardjob.Export, id photoid.ID, directory string) error {

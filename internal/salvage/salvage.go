@@ -29,6 +29,8 @@ type Salvager struct {
 	// Timeout bounds each request to the leader, and each request for a journal.
 	Timeout    time.Duration
 	OnProgress func(doneCount, totalCount int64)
+	// TrustsRestartedMembers is the operator's statement that no live member's disk has returned to an earlier state.
+	TrustsRestartedMembers bool
 }
 
 // Result describes the salvage of one volume. It holds no cookie.

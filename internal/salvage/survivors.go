@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -16,12 +17,19 @@ import (
 
 // Survivors is the union of what the live servers store of a fenced volume.
 type Survivors struct {
-	Placement    *clustermap.Placement
-	Tombstones   tombstone.Contents
-	logHolders   []protocol.ShardHolder
-	shardHolders map[clustermap.Generation][]protocol.ShardHolder
+	Placement *clustermap.Placement
+	// TrustsRestartedMembers is that of Salvager.
+	TrustsRestartedMembers bool
+	Tombstones             tombstone.Contents
+	logHolders             []protocol.ShardHolder
+	shardHolders           map[clustermap.Generation][]protocol.ShardHolder
 	// intactJournalCount counts the last members that have persisted the fence in an intact journal.
 	intactJournalCount int
+	// fencedMemberCount also counts those whose journal is not intact.
+	fencedMemberCount int
+	// restartedAddresses names the members of intactJournalCount that have not met a quorum since their start.
+	// Nothing on a disk shows whether it has returned to an earlier state.
+	restartedAddresses []string
 	// records describes the files that each server has offered.
 	records map[clustermap.ServerID]protocol.SalvageRecord
 }
@@ -29,7 +37,7 @@ type Survivors struct {
 // fenceServers persists the fenced placement on servers and merges their journals. Every one must reply:
 // the photos of a silent server would be reported as lost.
 func (s *Salvager) fenceServers(ctx context.Context, placement *clustermap.Placement, servers []clustermap.Server) (*Survivors, error) {
-	found := &Survivors{Placement: placement}
+	found := &Survivors{Placement: placement, TrustsRestartedMembers: s.TrustsRestartedMembers}
 	var mutex sync.Mutex
 	err := parallel.RunUntilError(ctx, servers, maxConcurrentCallCount, func(ctx context.Context, server clustermap.Server) error {
 		response, tombstones, err := s.exportJournal(ctx, server, placement)
@@ -64,6 +72,13 @@ func (s *Survivors) CheckJournals() error {
 		return errcode.Unavailable.Errorf("%d live members have an intact journal, and salvage needs %d to exclude every deleted photo",
 			s.intactJournalCount, clustermap.MinIntactJournalCount)
 	}
+	// A quorum tolerates as many old disks here as in the catch-up before a read.
+	currentCount := s.intactJournalCount - len(s.restartedAddresses)
+	if currentCount < clustermap.MinIntactJournalCount && s.fencedMemberCount < clustermap.QuorumSize && !s.TrustsRestartedMembers {
+		return errcode.Unavailable.Errorf("%d live members have an intact journal that is known to be current, and salvage needs %d to exclude every deleted photo. "+
+			"These have had no quorum since their start: %s. Stop each one that was restored from a backup or a snapshot, or has lost files, and repeat with --trust-restarted-members",
+			currentCount, clustermap.MinIntactJournalCount, strings.Join(slices.Sorted(slices.Values(s.restartedAddresses)), ", "))
+	}
 	return nil
 }
 
@@ -97,9 +112,17 @@ func (s *Survivors) AddServer(server clustermap.Server, response *protocol.Expor
 	// A journal that was lost on one disk with the shard starts again as intact, and is complete only after a lease.
 	wasIntact := report.Salvage != nil && report.Salvage.HasIntactJournal // A retirement has dropped its shard.
 	mayBeRecreated := s.Placement.Generation != 0 && len(report.Shards) == 0 && !wasIntact && report.LeaseEpoch == clustermap.Epoch{}
-	if response.IsIntact && !mayBeRecreated && report.Epoch == s.Placement.Epoch && slices.Contains(s.Placement.Members[:], server.ID) {
+	isFencedMember := report.Epoch == s.Placement.Epoch && slices.Contains(s.Placement.Members[:], server.ID)
+	if isFencedMember {
+		s.fencedMemberCount++
+	}
+	if response.IsIntact && !mayBeRecreated && isFencedMember {
 		s.intactJournalCount++
 		record.HasIntactJournal = true
+		// A journal that an earlier salvage has accepted was fenced then, and so has confirmed no later delete.
+		if report.LeaseEpoch == (clustermap.Epoch{}) && !wasIntact {
+			s.restartedAddresses = append(s.restartedAddresses, server.Address)
+		}
 	}
 	s.records[server.ID] = record
 }

@@ -22,3 +22,26 @@ func TestRecordCoversNoCorruptShard(t *testing.T) {
 	record.ExcludeFailedShards([]protocol.ShardReport{unopened, corrupt, failing, intact})
 	require.Equal(t, []protocol.ShardCopy{intact.ShardCopy}, record.Shards)
 }
+
+func TestRestartedMembersCountOnlyInAQuorumOrIfTrusted(t *testing.T) {
+	placement := &clustermap.Placement{Epoch: clustermap.Epoch{Incarnation: 1}}
+	for index := range placement.Members {
+		placement.Members[index] = clustermap.ServerID(index + 1)
+	}
+	for _, test := range []struct {
+		leasedCount, restartedCount int
+		isTrusted, isAccepted       bool
+	}{
+		{6, 0, false, true}, {5, 4, false, false}, {0, 9, false, false}, {0, 10, false, true}, {0, 6, true, true}, {0, 5, true, false},
+	} {
+		found := &Survivors{Placement: placement, TrustsRestartedMembers: test.isTrusted}
+		for index, id := range placement.Members[:test.leasedCount+test.restartedCount] {
+			report := protocol.VolumeReport{Epoch: placement.Epoch}
+			if index < test.leasedCount {
+				report.LeaseEpoch = placement.Epoch
+			}
+			found.AddServer(clustermap.Server{ID: id}, &protocol.ExportJournalResponse{Report: report, IsIntact: true}, nil)
+		}
+		require.Equal(t, test.isAccepted, found.CheckJournals() == nil, test)
+	}
+}

@@ -52,7 +52,7 @@ func (s *simulation) salvageVolume() (isFinished bool) {
 			liveIDs = append(liveIDs, registered.Entry.ID)
 		}
 	}
-	survivors, command := salvage.Survivors{Placement: s.masters.getPlacement()}, s.newProcess(s.newMachine(masterAddress))
+	survivors, command := salvage.Survivors{Placement: s.masters.getPlacement(), TrustsRestartedMembers: true}, s.newProcess(s.newMachine(masterAddress))
 	journals, err := callServers(command, liveIDs, listingMethod, func(target *server) (exportedJournal, error) {
 		target.persistReceived(buildRoute(survivors.Placement), nil)
 		isIntact := target.journal.Placement != nil && target.journal.Condition == tombstone.Intact

@@ -81,8 +81,8 @@ func (f *salvageFixture) listSalvageArguments() []string {
 }
 
 // salvageVolume checks that each undeleted photo is either saved exactly or reported, and that no other is saved.
-func (f *salvageFixture) salvageVolume() (result salvage.Result) {
-	require.NoError(f.T, json.Unmarshal([]byte(f.RunCommand(append(f.listSalvageArguments(), f.volume)...)), &result))
+func (f *salvageFixture) salvageVolume(flags ...string) (result salvage.Result) {
+	require.NoError(f.T, json.Unmarshal([]byte(f.RunCommand(slices.Concat(f.listSalvageArguments(), flags, []string{f.volume})...)), &result))
 	for _, photo := range f.undeleted {
 		if !slices.Contains(result.Lost, photo.ID.Redacted()) {
 			content, err := os.ReadFile(filepath.Join(f.outputDirectory, f.volume, photo.ID.String()+".jpeg"))
@@ -129,7 +129,8 @@ func TestSealedVolumeIsSalvagedAndRetired(t *testing.T) {
 	f.requireFailure("needs the cluster key", "salvage", "--output", f.outputDirectory)
 	f.requireFailure("is not salvaged", "retire")
 
-	result := f.salvageVolume()
+	f.requireFailure("--trust-restarted-members", f.listSalvageArguments()...)
+	result := f.salvageVolume("--trust-restarted-members")
 	for _, photo := range f.undeleted {
 		placement := f.Locate(photo)
 		isOwnerLost := !f.IsRunning(f.FindServer(placement.Members[placement.ShardIndex].Server))
