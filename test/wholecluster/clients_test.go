@@ -55,8 +55,7 @@ func (c *cluster) uploadPhoto(send func(ctx context.Context, content []byte) (ph
 	for len(replicas) < clustermap.ReplicaCount {
 		replicas = append(replicas, &node{faults: permanentFaults}) // Its log has disappeared during the upload.
 	}
-	interrupted := slices.DeleteFunc(slices.Clone(replicas), func(replica *node) bool { return replica.faults&unreadable == 0 && replica.cancel != nil })
-	c.photos = append(c.photos, &photo{id: id, content: content, replicas: replicas, uncheckpointedReplicas: interrupted, uploadTime: time.Now()})
+	c.photos = append(c.photos, &photo{id: id, content: content, replicas: replicas})
 	return nil
 }
 

@@ -232,9 +232,6 @@ const (
 // A master's files are real, and it keeps every write in each mode.
 func (c *cluster) stopNodes(mode stopMode, nodes ...*node) {
 	c.markFaults(unavailable, nodes...)
-	if mode == cutPower || mode == cutPowerTorn {
-		c.markFaults(lostPower, nodes...)
-	}
 	if mode == shutDown {
 		c.cancelAndWait(nodes)
 	}

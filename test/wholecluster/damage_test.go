@@ -178,13 +178,9 @@ func (d damage) getFaults() faultSet {
 		return unreadable
 	case rollBack, clone:
 		return rolledBack
-	case flipBit, truncateFile:
-		if d.File == logKind.name {
-			return damaged | corruptedLog
-		}
-	case loseFile, loseDirectory:
+	default:
+		return damaged
 	}
-	return damaged
 }
 
 // damageDisks needs c.mutex.

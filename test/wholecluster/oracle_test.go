@@ -12,7 +12,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
-	"github.com/bellhaven-photos/bellstore/internal/storage/needlelog"
 )
 
 const (
@@ -32,10 +31,6 @@ const (
 	damaged
 	// rolledBack is a return to an earlier, consistent state.
 	rolledBack
-	// corruptedLog accompanies damaged if the bytes of a log have changed.
-	corruptedLog
-	// lostPower accompanies unavailable.
-	lostPower
 
 	permanentFaults = damaged | rolledBack
 	allFaults       = unavailable | unreadable | permanentFaults
@@ -48,9 +43,6 @@ type photo struct {
 	isDeleteInvoked, isDeleted bool
 	// replicas is empty if the volume is sealed.
 	replicas []*node
-	// uncheckpointedReplicas stopped or had disk errors so soon after uploadTime that they may take a damaged copy for a torn one.
-	uncheckpointedReplicas []*node
-	uploadTime             time.Time
 	// hasCopy is set if content was on a disk after the latest fault that exceeded the tolerance.
 	hasCopy bool
 	// isReleased is set once the store may erase the photo, because of a salvage.
@@ -71,9 +63,6 @@ func (c *cluster) markFaults(faults faultSet, nodes ...*node) {
 	defer c.mutex.Unlock()
 	for _, marked := range nodes {
 		marked.getOriginal().faults |= faults
-		if faults&(unavailable|unreadable) != 0 {
-			c.recordInterruption(marked)
-		}
 	}
 }
 
@@ -150,22 +139,11 @@ func (c *cluster) checkRead(checked *photo, source string, isRouted bool, gatewa
 	}
 }
 
-// mayForgetUpload reports the undetectable damage to an upload: every log is back in a state from before it,
-// or has a corrupt copy and has lost the checkpoint that covered it.
+// mayForgetUpload reports the undetectable damage to an upload: every log is back in a state from before it.
 func mayForgetUpload(checked *photo) bool {
 	return len(checked.replicas) > 0 && !slices.ContainsFunc(checked.replicas, func(replica *node) bool {
-		mayLackCheckpoint := replica.faults&(lostPower|unreadable) != 0 && slices.Contains(checked.uncheckpointedReplicas, replica)
-		return replica.faults&rolledBack == 0 && (replica.faults&corruptedLog == 0 || !mayLackCheckpoint)
+		return replica.faults&rolledBack == 0
 	})
-}
-
-// recordInterruption needs c.mutex. A process that stops, or whose disk returns errors, may not sync its latest checkpoints.
-func (c *cluster) recordInterruption(server *node) {
-	for _, recorded := range c.photos {
-		if time.Since(recorded.uploadTime) <= needlelog.CheckpointSyncDelay {
-			recorded.uncheckpointedReplicas = append(recorded.uncheckpointedReplicas, server.getOriginal())
-		}
-	}
 }
 
 // mayForgetDeletes reports the undetectable damage to a delete: so many journals are back in a state from before

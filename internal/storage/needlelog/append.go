@@ -22,8 +22,6 @@ type PendingAppend struct {
 	content []byte
 	// isCached is set if the needle is written through the page cache.
 	isCached bool
-	// isSynced is guarded by the mutex of log.
-	isSynced bool
 }
 
 // ID returns the ID of the needle.
@@ -115,12 +113,13 @@ func (l *Log) writeBatch(batch []*PendingAppend) error {
 	return err
 }
 
-// Commit returns once the needle is durable and indexed. Concurrent calls share one sync.
+// Commit returns once the needle is durable and indexed, and a durable checkpoint covers it, so that no Open takes
+// damage to it for a torn write. That takes two syncs, each of which concurrent calls share.
 func (p *PendingAppend) Commit() error {
 	log := p.log
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	for !p.isSynced {
+	for log.committedSize < p.frame.endOffset() {
 		if log.isSyncing {
 			log.syncEnded.Wait()
 			continue
@@ -135,7 +134,7 @@ func (p *PendingAppend) Commit() error {
 
 // syncReservedFrames is called with the mutex held, and releases it during the write and the sync.
 func (l *Log) syncReservedFrames() error {
-	batchLength := len(l.unsynced)
+	batchLength, coveredSize := len(l.unsynced), l.writtenCheckpointSize
 	l.isSyncing = true
 	l.mutex.Unlock()
 	err := l.writeReservedFrames()
@@ -151,17 +150,14 @@ func (l *Log) syncReservedFrames() error {
 		l.failure = cmp.Or(l.failure, err)
 		return err
 	}
+	l.committedSize = coveredSize
 	for _, pending := range l.unsynced[:batchLength] {
-		pending.isSynced = true
 		l.indexFrame(&pending.frame)
 		l.checkpoint.SyncedSize = pending.frame.endOffset()
 	}
 	l.unsynced = slices.Delete(l.unsynced, 0, batchLength)
-	if batchLength > 0 {
-		l.scheduleCheckpointSync()
-	}
 	l.mutex.Unlock()
-	_, _ = l.writeCheckpoint() // The frames are durable, and a failure ends the later appends.
+	_, _ = l.writeCheckpoint() // The next sync returns the failure.
 	l.mutex.Lock()
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -20,9 +19,6 @@ const (
 	checkpointSize   = 4*8 + checksum.Size
 	headerAreaSize   = checkpointOffset + 2*checkpointSize
 
-	// CheckpointSyncDelay is the time after which an idle log syncs its checkpoint.
-	CheckpointSyncDelay = time.Second
-
 	// FirstRevision is the revision of a log that was written without checkpoints.
 	FirstRevision = 1
 	// unknownDigest stands for the needles that a log without a readable checkpoint may have lost.
@@ -30,7 +26,7 @@ const (
 )
 
 // checkpoint describes the durable frames, so that Open can tell lost frames from torn ones. It is written
-// after each sync, and so may be one sync behind after a power loss within CheckpointSyncDelay.
+// after each sync, and an append is committed only by the sync that follows.
 type checkpoint struct {
 	SyncedSize int64
 	// Digest is the sum of the hashes of the distinct IDs before SyncedSize.
@@ -84,17 +80,19 @@ func (l *Log) writeCheckpoint() (hasChanged bool, err error) {
 	l.mutex.RLock()
 	area, err := encodeHeaderArea(logHeader{Identity: l.identity, Salt: l.salt}, l.checkpoint)
 	err = cmp.Or(l.failure, err)
+	syncedSize := l.checkpoint.SyncedSize
 	l.mutex.RUnlock()
 	if err != nil || bytes.Equal(area, l.headerArea) {
 		return false, err
 	}
-	if _, err := l.file.WriteAt(area, 0); err != nil {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
+	_, err = l.file.WriteAt(area, 0)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err != nil {
 		l.failure = cmp.Or(l.failure, err)
 		return false, err
 	}
-	l.headerArea = area
+	l.headerArea, l.writtenCheckpointSize = area, syncedSize
 	return true, nil
 }
 
@@ -116,14 +114,6 @@ func (l *Log) syncCheckpoint() error {
 		l.syncEnded.Wait()
 	}
 	return l.syncReservedFrames()
-}
-
-// scheduleCheckpointSync is called with the mutex held. Under load, the next append's sync comes first.
-func (l *Log) scheduleCheckpointSync() {
-	if l.checkpointTimer == nil {
-		l.checkpointTimer = time.AfterFunc(CheckpointSyncDelay, func() { _ = l.syncCheckpoint() }) // An error is the log's Failure.
-	}
-	l.checkpointTimer.Reset(CheckpointSyncDelay)
 }
 
 // MarkComplete durably records that the log holds every acknowledged upload, whatever it has lost before.

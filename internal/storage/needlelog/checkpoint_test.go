@@ -5,8 +5,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -110,14 +108,17 @@ func TestLogWithoutACheckpointOpensWholeAndGetsOne(t *testing.T) {
 	require.True(t, hasLostFrames(openLog(t, fs)))
 }
 
-func TestDamagedLastFrameOfAnIdleLogIsNotTakenForTorn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+func TestDamagedLastFrameIsNotTakenForTornAfterAnImmediatePowerLoss(t *testing.T) {
+	for callIndex, hasFailed := 0, func() bool { return true }; hasFailed(); callIndex++ {
 		fs, log := createLog(t)
-		uploadPhotos(t, log, []byte("only"))
-		time.Sleep(2 * CheckpointSyncDelay)
+		hasFailed = fs.FailCall(callIndex, syscall.EIO)
+		if _, err := uploadContent(log, []byte("only"), noSizeLimit); err != nil {
+			require.True(t, hasFailed())
+			continue
+		}
 		entry := log.ListNeedles()[0]
 		fs = fs.Crash()
 		flipByte(t, fs, entry.RecordOffset+int64(entry.RecordSize)-1)
-		require.Len(t, openLog(t, fs).ListNeedles(), 1)
-	})
+		require.Len(t, openLog(t, fs).ListNeedles(), 1, "call %d", callIndex)
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -37,8 +36,9 @@ type Log struct {
 	// index holds synced needles only. Of several frames with one ID it holds the last.
 	index map[indexKey]indexValue
 	// checkpoint describes index.
-	checkpoint      checkpoint
-	checkpointTimer *time.Timer
+	checkpoint checkpoint
+	// writtenCheckpointSize is the SyncedSize of the checkpoint that was last written, and committedSize that of the durable one.
+	writtenCheckpointSize, committedSize int64
 	// size, frameCount, shardBytes and nextSequence include the appends in progress, so concurrent
 	// appends get distinct keys and spread over the shards.
 	size         int64
@@ -144,11 +144,6 @@ func (l *Log) Close() error {
 	if l.file == nil {
 		return nil
 	}
-	l.mutex.Lock()
-	if l.checkpointTimer != nil {
-		l.checkpointTimer.Stop()
-	}
-	l.mutex.Unlock()
 	return l.file.Close()
 }
 

@@ -195,7 +195,7 @@ func TestConcurrentAppendsShareSyncs(t *testing.T) {
 		assert.Empty(t, log.ListNeedles())
 		close(syncAllowed)
 		uploads.Wait()
-		require.EqualValues(t, 2, syncCount.Load())
+		require.EqualValues(t, 3, syncCount.Load(), "two batches, and the checkpoint of the second")
 		require.Len(t, readPhotos(t, openLog(t, fs.Crash())), 20)
 	})
 }

@@ -148,8 +148,10 @@ func TestContentIsNeverTakenForAFrame(t *testing.T) {
 func TestOpenReadsOnlyTheContentOfTheTail(t *testing.T) {
 	const needleCount, fileHeaderReadCount, tailReadCount = 50, 1, 2
 	fs, log := createLog(t)
-	uploadPhotos(t, log, slices.Repeat([][]byte{buildContent(0)}, needleCount)...)
-	fs = fs.Crash() // The checkpoint of the last sync is lost.
+	uploadPhotos(t, log, slices.Repeat([][]byte{buildContent(0)}, needleCount-1)...)
+	_, err := log.StartAppendWithNewKey(buildHeader(buildContent(0)), buildContent(0), noSizeLimit)
+	require.NoError(t, errors.Join(err, log.file.Sync()))
+	fs = fs.Crash() // No checkpoint covers the last frame.
 	callCounts := map[memfs.Operation]int{}
 	fs.SetHook(func(operation memfs.Operation, _ string) error {
 		callCounts[operation]++
