@@ -52,7 +52,16 @@ func (s *Store) isKnown(name shard.Name) bool {
 
 // loadFile adds a damaged file too, so that the master repairs and drops it.
 func (s *Store) loadFile(stored *storedCopy) (err error) {
-	stored.file, err = s.openFile(s.node.Directories.FS, stored)
+	var file *shard.File // It is read only if the operation has returned.
+	err = stored.directory.RunOperation(func() (err error) {
+		file, err = s.openFile(s.node.Directories.FS, stored)
+		return err
+	})
+	if err == nil {
+		stored.file = file
+	} else if stored.directory.IsFailed() {
+		return nil
+	}
 	if isForeignFile(err) {
 		s.node.Logger.Warn("shard file is ignored", "path", stored.getPath(), "error", err)
 		return nil

@@ -61,7 +61,11 @@ func newFailedDirectoryError(stored *storedCopy) error {
 
 func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, counter *progress.Counter) error {
 	// Cached pages would hide damage on the device, and evicting them would slow the reads of popular photos.
-	file, err := s.reopenFile(vfs.DirectReadFS{FS: s.node.Directories.FS}, stored)
+	var file *shard.File // It is read only if the operation has returned.
+	err := stored.directory.RunOperation(func() (err error) {
+		file, err = s.reopenFile(vfs.DirectReadFS{FS: s.node.Directories.FS}, stored)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -75,7 +79,9 @@ func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, counter *pro
 		if err != nil {
 			return err
 		}
-		err = stored.directory.Scheduler.Run(ctx, class, func() error { return file.VerifyBlocks(offset, length) })
+		err = stored.directory.Scheduler.Run(ctx, class, func() error {
+			return stored.directory.RunOperation(func() error { return file.VerifyBlocks(offset, length) })
+		})
 		if finishStep(); err != nil {
 			return s.recordError(stored, err)
 		}
