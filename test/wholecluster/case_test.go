@@ -25,6 +25,8 @@ type testCase struct {
 	// Victims is a key of victimSelectors, for Damage.
 	Victims      string
 	MasterDamage *masterDamage
+	// FileFault replaces the fields other than Seed.
+	FileFault *fileFault
 	// Scenario is a key of scenarios, or empty. It replaces the other fields.
 	Scenario string
 }
@@ -53,6 +55,8 @@ func (tc *testCase) String() string {
 	switch {
 	case tc.Scenario != "":
 		return tc.Scenario
+	case tc.FileFault != nil:
+		return tc.FileFault.String()
 	case tc.Operation == "":
 		return fmt.Sprint(tc.Seed)
 	case tc.CallFault != nil:

@@ -151,6 +151,9 @@ func (c *cluster) runRequest(received *request) caseResult {
 		c.runScenario(received.Case.Scenario, loaded)
 		return caseResult{}
 	}
+	if received.Case.FileFault != nil {
+		return c.runFileFaultCase(received.Case.FileFault, loaded)
+	}
 	if received.Case.Operation == "" {
 		return c.runRandomCase(loaded)
 	}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+)
+
+func TestNeedleThatNoPeerCanReplaceIsReportedUntilOneCan(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	id, err := c.uploadPhoto("photo")
+	require.NoError(t, err)
+	c.corruptNeedle(0, id)
+	c.corruptNeedle(1, id)
+	c.getServer(2).stop()
+	c.getServer(0).VerifyNeedle(id)
+	require.True(t, c.getReport(0).IsDamaged)
+	require.True(t, c.getReport(0).NeedsSeal)
+
+	c.startServer(2, c.snapshotDisk(2))
+	c.waitUntilCaughtUp()
+	c.getServer(0).VerifyNeedle(id)
+	require.False(t, c.getReport(0).IsDamaged)
+}
+
+func TestFetchOfALargeNeedleWithABadBlockFailsAsCorrupt(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	content := make([]byte, 2*vfs.MaxLoadSize)
+	id := photoid.ID{Volume: testVolume, Checksum: checksum.Compute(content)}
+	header, err := buildHeader(id, "image/jpeg", content)
+	require.NoError(t, err)
+	require.NoError(t, c.getServer(0).getReplica(testVolume).log.Append(header, content))
+	c.getServer(0).disk.DamageBlock(c.getLogFile(0).path, int64(len(content))*9/10)
+	_, _, err = protocol.FetchNeedle.CallWithBody(t.Context(), c.client, c.getPeer(0), &protocol.FetchNeedleRequest{ID: id}, transport.Body{})
+	require.ErrorIs(t, err, errcode.Corrupt)
+	require.True(t, c.getReport(0).NeedsSeal)
+}
+
+func TestHungScrubEndsWhenItsDirectoryFails(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	server := c.getServer(1)
+	c.hangLogOperation(server, memfs.Read)
+	var err error
+	c.requireReturn(func() { _, err = server.Scrub(t.Context(), testVolume, new(progress.Counter)) })
+	require.ErrorIs(t, err, errcode.Unavailable)
+}
