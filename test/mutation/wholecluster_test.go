@@ -47,7 +47,7 @@ var diskBugs = []diskBug{
 	{
 		"a volume without a lease counts as healthy", "^upload$/^lose-file-journal$/stopped/all",
 		slices.Concat(assumeFalse("rules/lifecycle/inventory.go", "return «v.getReport(holder.Server).HasDamagedJournal» })"),
-			assumeTrue("rules/lifecycle/redundancy.go", "r.LeaseEpoch != (clustermap.Epoch{})")),
+			assumeTrue("rules/lifecycle/redundancy.go", "r.LeaseEpoch != (clustermap.Epoch{})"), assumeTrue("rules/lifecycle/redundancy.go", "r.Replica.IsCaughtUp")),
 	},
 	{
 		"an unreadable journal is replaced", "^start$/^EIO$/open-sealed.journal-1/all",
