@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"fmt"
+	"io"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
@@ -44,6 +45,10 @@ func (c *serverConnection) negotiateSecurity() (firstByte byte, err error) {
 			return 0, c.refuseCleartext(prefix[0], reason)
 		}
 		return prefix[0], nil
+	}
+	// After a pause, most connections in the backlog are abandoned.
+	if plain, isTCP := c.socket.(*tcpSocket); isTCP && plain.isClosedByPeer() {
+		return 0, io.ErrUnexpectedEOF
 	}
 	received, _ := c.reader.Peek(c.reader.Buffered())
 	c.Conn = tls.Server(&tlsSocket{Conn: c.socket, unread: bytes.Clone(received)}, c.server.tlsConfig)

@@ -54,6 +54,8 @@ type clientConnection struct {
 	checkBoot  func(clustermap.ServerID, uint64) error
 	// sentCluster and receivedCluster are those of the last request and reply.
 	sentCluster, receivedCluster clustermap.ClusterID
+	// connectDuration is that of the TCP handshake, which does not wait for the peer's process.
+	connectDuration time.Duration
 	// isUrgent reserves the connection for urgent methods.
 	isUrgent bool
 	// isBroken means that a request was not sent completely.
@@ -65,14 +67,27 @@ type clientConnection struct {
 }
 
 func (c *Client) dialConnection(ctx context.Context, address string, isStream bool) (*clientConnection, error) {
+	return c.dialInPhases(ctx, ctx, address, isStream)
+}
+
+// dialInPhases runs the TCP handshake under connectCtx, and the others under ctx.
+func (c *Client) dialInPhases(connectCtx, ctx context.Context, address string, isStream bool) (*clientConnection, error) {
+	startTime := time.Now()
+	connectCtx, cancelConnect := context.WithTimeout(connectCtx, dialTimeout)
+	defer cancelConnect()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	// If the key or the token changes during the handshakes, the pool must discard the connection.
 	dialer := c.dialer.Load()
 	credentialID := dialer.getCredentialID()
-	socket, err := c.config.DialContext(ctx, "tcp", address)
+	socket, err := c.config.DialContext(connectCtx, "tcp", address)
 	if err != nil {
 		return nil, err
+	}
+	connectDuration := time.Since(startTime)
+	if target := c.findEndpoint(address); target != nil {
+		target.handshakeCount.Add(1)
+		defer target.handshakeCount.Add(-1)
 	}
 	socket = wrapSocket(socket)
 	stream, err := dialer.secureSocket(ctx, socket, address)
@@ -80,7 +95,7 @@ func (c *Client) dialConnection(ctx context.Context, address string, isStream bo
 		return nil, err
 	}
 	dialed := &clientConnection{connection: newConnection(stream, socket), credentialID: credentialID, liveness: newLivenessMonitor(socket)}
-	dialed.getCluster, dialed.checkBoot = c.GetCluster, c.config.CheckBoot
+	dialed.getCluster, dialed.checkBoot, dialed.connectDuration = c.GetCluster, c.config.CheckBoot, connectDuration
 	stopAbort := context.AfterFunc(ctx, dialed.abort)
 	err = dialed.authenticate(ctx, dialer.config)
 	if err == nil && isStream {

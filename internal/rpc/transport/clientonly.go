@@ -43,4 +43,6 @@ func (*tcpSocket) getTimeSinceArrival() time.Duration { return 0 }
 
 func (*tcpSocket) getAcknowledgementDelay() (time.Duration, bool) { return 0, false }
 
+func (*tcpSocket) isClosedByPeer() bool { return false }
+
 func getDescriptorLimit() uint64 { return math.MaxUint64 }

@@ -21,6 +21,8 @@ const (
 	maxDialCount = 8
 	// slowDialDuration is the time after which a dial between two nodes has waited for a CPU.
 	slowDialDuration = 50 * time.Millisecond
+	// dialRoundTripCount covers the TCP, TLS and authentication handshakes.
+	dialRoundTripCount = 4
 	// A connection outlives an abandoned call if the reply arrives within drainTimeout and has at most
 	// maxDrainSize bytes. Otherwise each timeout would cost a server that is already late a handshake.
 	drainTimeout = 5 * time.Second
@@ -35,14 +37,18 @@ var errReplyTooLargeToDrain = errors.New("the reply to an abandoned call costs m
 type endpoint struct {
 	// wasDialFast is set if the last dial succeeded within slowDialDuration.
 	wasDialFast atomic.Bool
+	// wasDialQueued is set if the last dial failed, or took slowDialDuration longer than the distance explains.
+	wasDialQueued atomic.Bool
 	// wasUsed is cleared once per expiryInterval.
 	wasUsed    atomic.Bool
 	drainCount atomic.Int64
+	// handshakeCount is the number of dials that the peer's kernel has accepted, and that wait for its process.
+	handshakeCount atomic.Int64
 
 	dialSlots chan struct{}
 	// singleDialSlot replaces dialSlots while the address is silent. In an overload, every client
 	// finds most servers silent at once, and its searches then call all of them. A node also uses it unless
-	// wasDialFast. A client does not, because its slow dials may be distance and not queueing.
+	// wasDialFast. A client does only if wasDialQueued, because its slow dials may be distance.
 	singleDialSlot chan struct{}
 	// priorityDialSlots serves urgent calls and probes. One that waited behind the dials of an outage would
 	// detect its end late.
@@ -93,9 +99,10 @@ func (e *endpoint) selectDialSlots(call *outgoingCall, isNode bool) (slots chan 
 	switch {
 	case call.isUrgent:
 		return e.priorityDialSlots, nil
-	case call.methodID == probeMethod.ID:
+	// Further connections cannot find a paused process sooner, and their handshakes would delay it when it resumes.
+	case call.methodID == probeMethod.ID && (!call.entry.IsSilent() || e.handshakeCount.Load() == 0):
 		return e.priorityDialSlots, e.connectionReturned
-	case call.entry.IsSilent(), isNode && !e.wasDialFast.Load():
+	case call.entry.IsSilent(), e.wasDialQueued.Load(), isNode && !e.wasDialFast.Load():
 		return e.singleDialSlot, e.connectionReturned
 	}
 	return e.dialSlots, e.connectionReturned
@@ -106,11 +113,16 @@ func (e *endpoint) selectDialSlots(call *outgoingCall, isNode bool) (slots chan 
 // short timeouts would otherwise dial faster than it accepts.
 func (c *Client) dialInSlot(ctx context.Context, target *endpoint, call *outgoingCall, slots <-chan struct{}) (*clientConnection, error) {
 	var dialed *clientConnection
-	result := make(chan error)
+	result, connectCtx := make(chan error), context.WithoutCancel(ctx)
+	// At the end of a partition, all the dials that it has delayed would otherwise start their handshakes.
+	if c.Peers.GetProbedPeer(call.peer.Address).IsSilent() {
+		connectCtx = ctx
+	}
 	go func() {
 		var err error
 		startTime := time.Now()
-		dialed, err = c.dialConnection(context.WithoutCancel(ctx), call.peer.Address, false)
+		dialed, err = c.dialInPhases(connectCtx, context.WithoutCancel(ctx), call.peer.Address, false)
+		target.wasDialQueued.Store(err != nil || time.Since(startTime) > slowDialDuration+dialRoundTripCount*dialed.connectDuration)
 		target.wasDialFast.Store(err == nil && time.Since(startTime) < slowDialDuration)
 		select {
 		case result <- err:

@@ -34,6 +34,8 @@ func (s *tcpSocket) getAcknowledgementDelay() (quietDuration time.Duration, hasT
 	return time.Duration(info.Last_ack_recv) * time.Millisecond, info.Retransmits > 0
 }
 
+func (s *tcpSocket) isClosedByPeer() bool { return s.getInfo().State == unix.BPF_TCP_CLOSE_WAIT }
+
 // getInfo returns the zero value if s is closed.
 func (s *tcpSocket) getInfo() (info unix.TCPInfo) {
 	_ = s.raw.Control(func(descriptor uintptr) {
