@@ -29,11 +29,27 @@ func (m *Member) recordActivity(v *volume, now Instant) {
 	}
 	v.activityRenewal = m.readRate.busyExpiry
 	for _, l := range v.links {
-		if now >= l.peer.activityExpiry {
-			m.actions.PollPeers = append(m.actions.PollPeers, l.peer.id)
-		}
-		l.peer.activityExpiry = now + activityDuration
+		m.extendActivity(l.peer, activityDuration, now)
 	}
+}
+
+// retryFailingPeers keeps failing peers from waiting for an idle poll while a read of v may need their grants.
+func (m *Member) retryFailingPeers(v *volume, now Instant) {
+	if v.hasSpareMembers() {
+		return
+	}
+	for _, l := range v.links {
+		if l.peer.isFailing {
+			m.extendActivity(l.peer, PollTimeout, now)
+		}
+	}
+}
+
+func (m *Member) extendActivity(p *peer, duration time.Duration, now Instant) {
+	if now >= p.activityExpiry {
+		m.actions.PollPeers = append(m.actions.PollPeers, p.id)
+	}
+	p.activityExpiry = max(p.activityExpiry, now+duration)
 }
 
 func (m *Member) countRead(now Instant) {

@@ -38,3 +38,18 @@ func TestServerWithManyPeersRenewsLeasesOnlyWhileBusy(t *testing.T) {
 	c.advanceTime(activityDuration)
 	requireSyncOnDemand()
 }
+
+func TestReadRetriesFailingPeersOnAServerThatRenewsNoLeases(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	for id := clustermap.ServerID(1000); len(server.peers) <= smallClusterPeerCount; id++ {
+		server.peers[id] = &peer{id: id}
+	}
+	setIsolated(c.servers[9:], true)
+	server.StartRead(testVolume, c.now)
+	c.advanceTime(2 * Duration)
+	setIsolated(c.servers, false)
+	read, _ := server.StartRead(testVolume, c.now)
+	c.advanceTime(activeRetryInterval)
+	require.Equal(t, Allowed, server.CheckRead(read))
+}

@@ -52,6 +52,7 @@ func (m *Member) StartRead(id clustermap.VolumeID, now Instant) (Read, Verdict) 
 		return Read{}, NotMember
 	}
 	m.recordActivity(v, now)
+	m.retryFailingPeers(v, now)
 	m.updateLease(v, now)
 	v.awaitedSequence = m.nextSequence
 	m.queueSync(v, now)
