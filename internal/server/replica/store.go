@@ -33,7 +33,7 @@ const sizeReportInterval = time.Second
 // Store holds the replicas of one server. It is safe for concurrent use.
 type Store struct {
 	node         *node.Node
-	members      memberTable
+	members      *journalsync.Table
 	maxPhotoSize int64
 	metrics      metrics
 	uploadCount  atomic.Uint64
@@ -93,7 +93,7 @@ func (r *replica) isCaughtUp() bool { return wait.IsClosed(r.caughtUp) }
 // Open lists the logs and registers the RPC handlers. The caller calls LoadLogs next.
 func Open(n *node.Node, members *journalsync.Table, maxPhotoSize int64) *Store {
 	s := &Store{
-		node: n, members: memberTable{members}, maxPhotoSize: maxPhotoSize, metrics: newMetrics(n.Metrics),
+		node: n, members: members, maxPhotoSize: maxPhotoSize, metrics: newMetrics(n.Metrics),
 		scanSignal: wait.NewSignal(), mergeSlots: semaphore.NewWeighted(maxConcurrentMerges),
 		unreadableFiles: map[clustermap.VolumeID][]unreadableFile{}, replicas: map[clustermap.VolumeID]*replica{},
 	}
