@@ -32,10 +32,13 @@ func (s *server) handlePlacements(_ context.Context, _ *transport.Call, orders *
 }
 
 func (s *server) handleFence(_ context.Context, _ *transport.Call, request *protocol.FenceRequest) (*protocol.FenceResponse, error) {
+	// A recovering leader needs the placements in either case. Without an incarnation, they confirm no fence.
+	response := &protocol.FenceResponse{}
 	if err := s.Directories.RaiseFence(request.Incarnation); err != nil {
-		return nil, err
+		s.Logger.Warn("cannot store the fence", "error", err)
+	} else {
+		response.Incarnation = s.getHighestIncarnation()
 	}
-	response := &protocol.FenceResponse{Incarnation: s.getHighestIncarnation()}
 	for _, volume := range request.Volumes {
 		if placement := s.members.GetPlacement(volume); placement != nil {
 			response.Placements = append(response.Placements, placement)

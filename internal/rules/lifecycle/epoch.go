@@ -110,9 +110,21 @@ func (p *pass) adoptPlacement() bool {
 	}
 	if newest.Epoch.IsAfter(epoch) {
 		p.decision.IsAdopting = true
-		p.sendOrder(Order{Kind: OrderFence, Server: newest.Server})
+		p.requestPlacement(newest)
 	}
 	return p.decision.IsAdopting
+}
+
+// requestPlacement asks the server of report for its placement. A retry asks every server with that epoch.
+func (p *pass) requestPlacement(report *Report) {
+	isRetry := slices.ContainsFunc(p.sentOrders, func(sent sentOrder) bool {
+		return sent.Kind == OrderFence && p.hasReached(sent.sendTime.Add(orderRetryInterval))
+	})
+	for _, other := range p.reports {
+		if other == report || isRetry && other.Epoch == report.Epoch {
+			p.sendOrder(Order{Kind: OrderFence, Server: other.Server})
+		}
+	}
 }
 
 // pushPlacement sends the placement to the live members, replicas and former members that lack it.
