@@ -3,16 +3,20 @@ package consensus
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/test/memnet"
 )
 
 // disconnectedMasters holds the addresses of the masters that exchange no bytes with the others.
@@ -44,7 +48,11 @@ func (m *testMaster) dialMaster(ctx context.Context, network, address string) (_
 	if connection.isDisconnected() {
 		return nil, errDisconnected
 	}
-	if connection.Conn, err = new(net.Dialer).DialContext(ctx, network, address); err != nil {
+	dial := new(net.Dialer).DialContext
+	if m.machine != nil {
+		dial = m.machine.Dial
+	}
+	if connection.Conn, err = dial(ctx, network, address); err != nil {
 		return nil, err
 	}
 	return connection, nil
@@ -78,8 +86,22 @@ func TestVoterOfALostRecoveryFollowsALowerTerm(t *testing.T) {
 }
 
 // A master that starts in a partition raises its term to the clock, which is far ahead of an old leader's term.
+// The fake clock keeps a lack of CPU from delaying a poll past an election.
 func TestHigherTermOfAReturningMasterIsAdopted(t *testing.T) {
-	group := startGroup(t, 3)
+	t.Parallel()
+	synctest.Test(t, checkHigherTermIsAdopted)
+}
+
+func checkHigherTermIsAdopted(t *testing.T) {
+	t.Cleanup(func() { time.Sleep(time.Hour) })
+	network, group := memnet.New(), make([]*testMaster, 3)
+	for index := range group {
+		address := fmt.Sprintf("master%d:1", index)
+		group[index] = &testMaster{directory: t.TempDir(), address: address, machine: network.AddMachine(address, 1e9)}
+	}
+	for _, master := range group {
+		master.start(t, group)
+	}
 	applyCommand(t, group, "first")
 	waitForCommands(t, group, recoveryCommand, "first")
 	returning, term := group[2], group[0].node.raft.CurrentTerm()

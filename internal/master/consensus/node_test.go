@@ -20,6 +20,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
+	"github.com/bellhaven-photos/bellstore/test/memnet"
 )
 
 const (
@@ -70,10 +71,16 @@ type testMaster struct {
 	stop      func()
 	// runErr receives the result of Run, which must be nil unless the test takes it.
 	runErr chan error
+	// machine, if set, replaces the real network.
+	machine *memnet.Machine
 }
 
 func (m *testMaster) start(t *testing.T, group []*testMaster) {
-	listener, err := transport.Listen(m.address, transport.Security{})
+	var network transport.Network
+	if m.machine != nil {
+		network.OpenListener = m.machine.Listen
+	}
+	listener, err := network.Listen(m.address, transport.Security{})
 	require.NoError(t, err)
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("master", m.address)
 	m.fsm = &listFSM{}
