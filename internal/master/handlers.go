@@ -38,9 +38,10 @@ func (m *master) registerMethods(processCtx context.Context) {
 	})
 	protocol.ExchangeAddresses.Handle(m.server, m.rendezvous.HandleExchange)
 	protocol.Heartbeat.Handle(m.server, func(ctx context.Context, _ *transport.Call, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
-		m.rendezvous.RecordServer(request.Cluster, request.Server)
-		return runOnLeader(ctx, m, request, m.handleHeartbeat)
+		return m.receiveHeartbeat(ctx, m.address, request)
 	})
+	protocol.FindProxy.Handle(m.server, m.handleFindProxy)
+	protocol.ForwardHeartbeat.Handle(m.server, m.handleForwardHeartbeat)
 	handleOnLeader(m, protocol.GetStatus, m.getLeaderStatus)
 	handleOnLeader(m, protocol.StartOperation, (*scheduler.Scheduler).StartOperation)
 	handleOnLeader(m, protocol.WaitForOperation, (*scheduler.Scheduler).WaitForOperation)
@@ -71,11 +72,23 @@ func (m *master) newRedirect(message string) error {
 	return &errcode.Error{Code: errcode.NotLeader, Message: message, Masters: m.consensus.ListMasters()}
 }
 
+// receiveHeartbeat answers a heartbeat that its server has sent to the node on firstHop.
+func (m *master) receiveHeartbeat(ctx context.Context, firstHop string, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
+	m.rendezvous.RecordServer(request.Cluster, request.Server)
+	if request.Cluster != 0 && request.Cluster == m.identity.getCluster() {
+		if m.consensus.RecordServerReport(request.MasterSet) {
+			return nil, &errcode.Error{Code: errcode.NotLeader, Message: "this master is replaced", Masters: request.MasterSet.Addresses}
+		}
+		m.paths.recordPath(heartbeatPath{request.Server.ID, firstHop})
+	}
+	return runOnLeader(ctx, m, request, m.handleHeartbeat)
+}
+
 func (m *master) handleHeartbeat(current *scheduler.Scheduler, ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
 	response, err := current.HandleHeartbeat(ctx, request)
 	if err == nil {
 		m.monitor.recordServer(request.Server.ID, request.Info)
-		response.Masters = m.consensus.ListMasters()
+		response.Masters, response.MasterSet = m.consensus.ListMasters(), m.consensus.GetMasterSet()
 		response.MayHaveVolumes = !current.IsSettled() || m.state.Map.CountVolumes() > 0
 		response.IsOutOfSpace = current.IsOutOfSpace()
 	}

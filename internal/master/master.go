@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/master/consensus"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
@@ -42,6 +43,7 @@ type master struct {
 	monitor   *nodeMonitor
 	metrics   *metrics
 	samples   registry.SampleHistory
+	paths     heartbeatPaths
 }
 
 // Run serves until ctx ends.
@@ -84,11 +86,15 @@ func runMaster(ctx context.Context, config Config) error {
 	m.consensus, err = consensus.Open(consensus.Config{
 		Directory: config.Directory, Address: address, Peers: config.Peers, FSM: m.state, ReplayFSM: replayed,
 		Client: m.client, Server: m.server, CheckCluster: m.checkMasterCluster, Logger: config.Logger,
+		ListServers: func() []clustermap.Server {
+			return m.rendezvous.CompleteServers(m.identity.getCluster(), m.state.Map.ListServers())
+		},
 	})
 	if err != nil {
 		return err
 	}
-	m.identity.learnFinalCluster(replayed)
+	// The servers of the stored log can tell the master that it is replaced, before it votes.
+	m.rendezvous.CompleteServers(m.identity.learnFinalCluster(replayed), replayed.Map.ListServers())
 	group, ctx := errgroup.WithContext(ctx)
 	m.monitor, m.metrics = newNodeMonitor(m.consensus), newMetrics(m)
 	m.registerMethods(ctx)
@@ -142,5 +148,6 @@ func (m *master) runScheduler(ctx context.Context, current *scheduler.Scheduler)
 	defer monitor.Wait()
 	defer cancel()
 	monitor.Go(func() { m.monitor.run(ctx, current) })
+	monitor.Go(func() { m.watchHeartbeatPaths(ctx) })
 	return current.Run(ctx)
 }

@@ -13,12 +13,17 @@ const (
 	catchUpInterval = 100 * time.Millisecond
 	// leaderlessDelay gives the masters that have caught up time to elect a leader among themselves.
 	leaderlessDelay = 4 * electionTimeout
+	// readdressDelay gives the stored configuration time to elect a leader.
+	readdressDelay = 3 * leaderlessDelay
 )
 
 // catchUp is the state of the loop that decides when the master may vote.
 type catchUp struct {
 	*Node
 	lastLeaderTime time.Time
+	isJoinRefused  bool
+	// checkedLeader is the leader of checkedTerm until it is lost. Masters that forgot that term may repeat it.
+	checkedLeader string
 	// minTerm is the Unix time of the start in seconds. It exceeds every term that the disk may have
 	// forgotten, because on average terms rise more slowly than the clock.
 	minTerm uint64
@@ -48,22 +53,25 @@ func (n *Node) runCatchUp(ctx context.Context) error {
 	}
 }
 
-// checkSnapshot returns ErrLogDiscarded if the stored snapshot is from a term after the leader's last recovery,
-// and does not descend from that recovery. Raft takes a snapshot as committed, so it would neither
+// checkSnapshot returns ErrLogDiscarded if the stored snapshot descends from another recovery than the leader's
+// log, and is not older. Raft takes a snapshot as committed, so it would neither
 // apply the leader's entries at lower indexes nor keep the leader's snapshot of a lower term.
 func (c *catchUp) checkSnapshot(ctx context.Context) error {
 	address, term := c.getLeader(), c.raft.CurrentTerm()
-	if address == "" || address == c.config.Address || term == c.checkedTerm.Load() {
+	if address != c.checkedLeader {
+		c.checkedLeader = ""
+	}
+	if address == "" || address == c.config.Address || term == c.checkedTerm.Load() && address == c.checkedLeader {
 		return nil
 	}
 	// The snapshot is listed first, so that one from this leader is not newer than the leader's reply.
-	snapshots, err := c.storage.List()
+	snapshot, _, err := c.storage.getSnapshot()
 	leader, leaderErr := c.GetMasterState(ctx, address)
 	if isKnown := err == nil && leaderErr == nil; !isKnown || !leader.IsLeader || leader.Term != term {
 		return nil
 	}
-	recoveryTerm := leader.LastIndex >> termIndexBits
-	if len(snapshots) == 0 || snapshots[0].Term <= recoveryTerm || snapshots[0].Index>>termIndexBits == recoveryTerm {
+	if !hasConflict(snapshot, leader) {
+		c.checkedLeader = address
 		c.checkedTerm.Store(term)
 		return nil
 	}
@@ -75,12 +83,22 @@ func (c *catchUp) checkSnapshot(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("%w: leader %s recovered in term %d, and lacks the snapshot with index %d and term %d",
-		ErrLogDiscarded, address, recoveryTerm, snapshots[0].Index, snapshots[0].Term)
+		ErrLogDiscarded, address, leader.LastIndex>>termIndexBits, snapshot.Index, snapshot.Term)
+}
+
+// hasConflict reports whether snapshot is neither part of the log of leader, nor older than its snapshot.
+func hasConflict(snapshot snapshotMetadata, leader *protocol.MasterState) bool {
+	recoveryTerm := leader.LastIndex >> termIndexBits
+	return snapshot.Term > recoveryTerm && snapshot.Index>>termIndexBits != recoveryTerm ||
+		snapshot.Index > leader.LastIndex || snapshot.Term > leader.SnapshotTerm && snapshot.Index < leader.SnapshotIndex
 }
 
 func (c *catchUp) pollMasters(ctx context.Context) error {
 	voters := c.listVoters()
 	addresses := mergeAddresses(c.config.Peers, voters)
+	if newest := c.sets.getSets().Newest; newest.Contains(c.config.Address) {
+		addresses = mergeAddresses(addresses, newest.Addresses)
+	}
 	states := c.getMasterStates(ctx, addresses)
 	isColdStart, hasAnyLog, term := true, false, uint64(0)
 	for index, state := range states {
@@ -102,7 +120,10 @@ func (c *catchUp) pollMasters(ctx context.Context) error {
 			hasAnyLog, term = true, max(term, state.Term)
 		}
 	}
-	isLeaderless := isColdStart || time.Since(c.lastLeaderTime) > leaderlessDelay
+	if time.Since(c.lastLeaderTime) > readdressDelay && c.isConfigurationOutdated(states) {
+		return errOutdatedConfiguration
+	}
+	isLeaderless := c.sets.isMember.Load() && (isColdStart || time.Since(c.lastLeaderTime) > leaderlessDelay)
 	if isLeaderless && !hasAnyLog {
 		c.bootstrap()
 	}
@@ -144,10 +165,13 @@ func (c *catchUp) followLeader(ctx context.Context, leader *protocol.MasterState
 	case !leader.IsCaughtUp:
 		// The leader has not committed its recovery yet.
 	case !slices.Contains(leader.Masters, c.config.Address):
-		c.requestJoin(ctx, leader.Address)
+		c.mergeReportedSet(leader.MasterSet)
+		if !c.isJoinRefused && !c.sets.getSets().isReplaced(c.config.Address) {
+			c.isJoinRefused = c.requestJoin(ctx, leader.Address)
+		}
 	default:
 		// The target trails the leader by one poll, so that a busy log can be caught.
-		isFollowing := c.getLeader() == leader.Address && c.checkedTerm.Load() == leader.Term
+		isFollowing := c.sets.isMember.Load() && c.getLeader() == leader.Address && c.checkedTerm.Load() == leader.Term
 		if isFollowing && c.targetIndex != 0 && c.raft.AppliedIndex() >= c.targetIndex {
 			c.gate.isCaughtUp.Store(true)
 		}

@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/hashicorp/raft"
@@ -11,8 +13,11 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
-func mergeAddresses(first, second []string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+var errOutdatedConfiguration = fmt.Errorf("%w: the stored masters elect no leader, and --peers replaces them", ErrRestart)
+
+// mergeAddresses returns the sorted union of lists.
+func mergeAddresses(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
 // isDisjoint reports whether two configurations have masters, but none in common.
@@ -45,9 +50,9 @@ func (n *Node) bootstrap() {
 	}
 }
 
-// readdressMasters replaces a stored configuration of which every address has changed. No master
+// loadConfiguration replaces a stored configuration of which every address has changed. No master
 // would otherwise find itself in it, so none could be elected.
-func (n *Node) readdressMasters(raftConfig raft.Config) error {
+func (n *Node) loadConfiguration(raftConfig raft.Config) error {
 	raftConfig.NoSnapshotRestoreOnStart = true
 	_, unconnected := raft.NewInmemTransport("")
 	stored, err := raft.GetConfiguration(&raftConfig, n.config.FSM, n.storage, n.storage, n.storage, unconnected)
@@ -55,37 +60,84 @@ func (n *Node) readdressMasters(raftConfig raft.Config) error {
 		return err
 	}
 	addresses := listAddresses(stored)
-	if len(addresses) != len(n.config.Peers) || !isDisjoint(addresses, n.config.Peers) {
-		return nil
+	if err := n.loadSets(addresses); err != nil || len(addresses) != len(n.config.Peers) || !isDisjoint(addresses, n.config.Peers) {
+		return err
 	}
 	n.config.Logger.Info("every master has a new address", "previous", addresses, "current", n.config.Peers)
-	return raft.RecoverCluster(&raftConfig, n.config.FSM, n.storage, n.storage, n.storage, unconnected, n.buildConfiguration())
+	return n.readdressMasters()
 }
 
-func (n *Node) requestJoin(ctx context.Context, leader string) {
+// readdressMasters makes Config.Peers the stored configuration. Raft must not be running.
+func (n *Node) readdressMasters() error {
+	n.sets.replaceOwnSet(protocol.MasterSet{})
+	if err := n.storeSets(); err != nil {
+		return err
+	}
+	_, unconnected := raft.NewInmemTransport("")
+	return raft.RecoverCluster(newRaftConfig(n.config), n.config.FSM, n.storage, n.storage, n.storage, unconnected, n.buildConfiguration())
+}
+
+// isConfigurationOutdated reports whether a master without a leader may replace its configuration by Config.Peers.
+// Every peer must agree, and no other voter may run. Too few have caught up to elect a leader without a recovery, which
+// replaces the snapshot of readdressMasters. A shorter list may be a forgotten flag, and would allow two quorums.
+func (n *Node) isConfigurationOutdated(states []*protocol.MasterState) bool {
+	peers, voters := n.config.Peers, mergeAddresses(n.listVoters())
+	if len(voters) == 0 || len(peers) < len(voters) || slices.Equal(peers, voters) || n.gate.isCaughtUp.Load() {
+		return false
+	}
+	agreeingCount, caughtUpCount := 0, 0
+	for _, state := range states {
+		switch {
+		case state == nil || state.IsExcluded:
+			continue
+		case state.HasLeader || !slices.Equal(state.Peers, peers):
+			return false
+		case state.IsCaughtUp:
+			caughtUpCount++
+		}
+		agreeingCount++
+	}
+	return agreeingCount == len(peers) && caughtUpCount <= len(peers)/2
+}
+
+// requestJoin reports whether the request must not be repeated. It would replace a running master at its next restart.
+func (n *Node) requestJoin(ctx context.Context, leader string) (isRefused bool) {
 	request := &protocol.JoinMastersRequest{Address: n.config.Address, Peers: n.config.Peers}
-	if _, err := protocol.JoinMasters.CallWithTimeout(ctx, enqueueTimeout, n.config.Client, transport.Peer{Address: leader}, request); err != nil {
+	_, err := protocol.JoinMasters.CallWithTimeout(ctx, enqueueTimeout, n.config.Client, transport.Peer{Address: leader}, request)
+	if err != nil {
 		n.config.Logger.Warn("cannot join the masters", "leader", leader, "error", err)
 	}
+	return errors.Is(err, errcode.Conflict)
 }
 
-// handleJoinMasters removes before it adds, so that the quorum never grows to need an empty master.
+// handleJoinMasters leaves only voters that request.Peers lists, or changes nothing. It removes before it adds,
+// so that the quorum never grows to need an empty master.
 func (n *Node) handleJoinMasters(ctx context.Context, _ *transport.Call, request *protocol.JoinMastersRequest) (*protocol.Empty, error) {
+	if !n.isJoinRunning.CompareAndSwap(false, true) {
+		return nil, errcode.Unavailable.Errorf("the leader is adding another master")
+	}
+	defer n.isJoinRunning.Store(false)
 	if _, err := n.GetMasterState(ctx, request.Address); err != nil {
 		return nil, errcode.Unavailable.Errorf("leader cannot reach the advertised address %s: %v", request.Address, err)
 	}
-	for _, address := range n.listVoters() {
-		if slices.Contains(request.Peers, address) {
-			continue
+	omitted := slices.DeleteFunc(n.listVoters(), func(address string) bool { return slices.Contains(request.Peers, address) })
+	for index, state := range n.getMasterStates(ctx, omitted) {
+		if state != nil && !state.IsExcluded {
+			return nil, errcode.Conflict.Errorf("the --peers of %s omit the running master %s: to replace that one, stop it and restart the new one", request.Address, omitted[index])
 		}
-		if _, err := n.GetMasterState(ctx, address); err == nil {
-			continue
-		}
+	}
+	// A call that ctx has ended shows nothing about its master.
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	for _, address := range omitted {
 		n.config.Logger.Info("removing a replaced master", "address", address, "replacement", request.Address)
-		if err := n.raft.RemoveServer(raft.ServerID(address), 0, enqueueTimeout).Error(); err != nil {
-			return nil, n.convertError(err)
+		if err := n.waitForFuture(ctx, func() raft.Future { return n.raft.RemoveServer(raft.ServerID(address), 0, enqueueTimeout) }); err != nil {
+			return nil, err
 		}
 	}
 	n.config.Logger.Info("adding a master", "address", request.Address)
-	return nil, n.convertError(n.raft.AddVoter(raft.ServerID(request.Address), raft.ServerAddress(request.Address), 0, enqueueTimeout).Error())
+	return nil, n.waitForFuture(ctx, func() raft.Future {
+		return n.raft.AddVoter(raft.ServerID(request.Address), raft.ServerAddress(request.Address), 0, enqueueTimeout)
+	})
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/hashicorp/raft"
@@ -12,6 +13,10 @@ import (
 // termIndexBits sets the log index at which a recovery continues: term << termIndexBits. That is above
 // every index of an earlier term, including those that only a returning master has.
 const termIndexBits = 32
+
+// maxRecoveryOffset bounds a random addition to that index. Masters with empty disks and a slow clock can repeat
+// a term, and Raft takes two entries with equal terms and indexes for the same one.
+const maxRecoveryOffset = 1 << (termIndexBits - 1)
 
 func (n *Node) runLeadership(ctx context.Context, lead func(ctx context.Context, isRecovery bool)) {
 	for isLeader := false; ctx.Err() == nil; {
@@ -34,6 +39,11 @@ func (n *Node) runLeadership(ctx context.Context, lead func(ctx context.Context,
 func (n *Node) leadTerm(ctx context.Context, lead func(ctx context.Context, isRecovery bool)) {
 	n.gate.isLeadRunning.Store(true)
 	defer n.gate.isLeadRunning.Store(false)
+	for !n.sets.isMember.Load() {
+		if !wait.Sleep(ctx, catchUpInterval) {
+			return
+		}
+	}
 	term := n.raft.CurrentTerm()
 	if n.gate.recoveryTerm.Load() == term {
 		n.gate.isCaughtUp.Store(false)
@@ -69,7 +79,7 @@ func (n *Node) prepareLog(term uint64, isRecovery bool) error {
 		return err
 	}
 	defer contents.Close()
-	metadata.Index = term << termIndexBits
+	metadata.Index = term<<termIndexBits + rand.Uint64N(maxRecoveryOffset)
 	return n.raft.Restore(metadata, contents, enqueueTimeout)
 }
 
@@ -80,5 +90,12 @@ func (n *Node) transferLeadership() {
 	}
 	if err := n.raft.LeadershipTransfer().Error(); err != nil {
 		n.config.Logger.Info("leadership was not transferred", "error", err)
+	}
+}
+
+// TransferLeadership asks the master on address to take over. The caller must be the lead function of Run.
+func (n *Node) TransferLeadership(address string) {
+	if err := n.raft.LeadershipTransferToServer(raft.ServerID(address), raft.ServerAddress(address)).Error(); err != nil {
+		n.config.Logger.Info("leadership was not transferred", "master", address, "error", err)
 	}
 }

@@ -52,7 +52,9 @@ type Config struct {
 	Server    *transport.Server
 	// CheckCluster fails unless a master of the given cluster may lead this one. Server must apply it to streams.
 	CheckCluster func(clustermap.ClusterID) error
-	Logger       *slog.Logger
+	// ListServers, if set, returns the servers that the master has heard of.
+	ListServers func() []clustermap.Server
+	Logger      *slog.Logger
 }
 
 // Node is one master's member of the Raft group.
@@ -61,6 +63,9 @@ type Node struct {
 	raft    *raft.Raft
 	storage *storage
 	gate    *voteGate
+	sets    masterSets
+	// isJoinRunning is set while the leader changes the configuration.
+	isJoinRunning atomic.Bool
 	// stopped is closed once Raft has shut down, after which it may never complete a future.
 	stopped chan struct{}
 	// isRecovering is set from winning a recovery election until the first command is committed.
@@ -79,7 +84,8 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	node := &Node{config: config, storage: storage, gate: newVoteGate(config, raftConfig.Logger), stopped: make(chan struct{})}
-	if err = node.readdressMasters(*raftConfig); err == nil {
+	node.gate.isOutsider = node.isOutsider
+	if err = node.loadConfiguration(*raftConfig); err == nil {
 		node.raft, err = raft.NewRaft(raftConfig, config.FSM, storage, storage, storage, node.gate)
 	}
 	if err != nil {
@@ -114,6 +120,7 @@ func newRaftConfig(config Config) *raft.Config {
 func (n *Node) Run(ctx context.Context, lead func(ctx context.Context, isRecovery bool)) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.runCatchUp(groupCtx) })
+	group.Go(func() error { return n.runSetChecks(groupCtx) })
 	group.Go(func() error { return n.storage.runProbes(groupCtx) })
 	group.Go(func() error {
 		n.runLeadership(groupCtx, lead)
@@ -127,6 +134,8 @@ func (n *Node) Run(ctx context.Context, lead func(ctx context.Context, isRecover
 		n.config.Logger.Error("this master neither votes nor leads until its directory takes writes again", "error", failure)
 		n.storage.waitUntilWritable(ctx)
 		err = fmt.Errorf("%w: %w", ErrRestart, failure)
+	case errors.Is(err, errOutdatedConfiguration):
+		err = cmp.Or(n.readdressMasters(), err)
 	case errors.Is(err, ErrLogDiscarded):
 		err = cmp.Or(n.storage.removeDatabase(), err)
 	}
@@ -192,6 +201,14 @@ func (n *Node) ListMasters() []string {
 		addresses[0], addresses[index] = addresses[index], addresses[0]
 	}
 	return addresses
+}
+
+// GetLiveLeader returns the address of the leader, or "" unless it has sent a request within an election timeout.
+func (n *Node) GetLiveLeader() string {
+	if n.raft.State() != raft.Leader && time.Since(n.raft.LastContact()) > electionTimeout || !n.sets.isMember.Load() {
+		return ""
+	}
+	return n.getLeader()
 }
 
 func (n *Node) getLeader() string {

@@ -41,16 +41,27 @@ func (n *Node) handleGetMasterState(context.Context, *transport.Call, *protocol.
 	if failure := n.storage.getFailure(); failure != nil {
 		return nil, errcode.Unavailable.Errorf("%v", failure)
 	}
-	isLeader := n.raft.State() == raft.Leader
+	snapshot, _, err := n.storage.getSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	// The only voter of a configuration elects itself even if it is replaced.
+	isMember := n.sets.isMember.Load()
+	isLeader := isMember && n.raft.State() == raft.Leader
 	return &protocol.MasterState{
-		Address:    n.config.Address,
-		Cluster:    n.config.Client.GetCluster(),
-		IsLeader:   isLeader,
-		HasLeader:  n.getLeader() != "",
-		IsCaughtUp: n.IsCaughtUp() || !isLeader && n.gate.isCaughtUp.Load(),
-		LastIndex:  n.raft.LastIndex(),
-		Term:       n.raft.CurrentTerm(),
-		Masters:    n.listVoters(),
-		Info:       protocol.GetNodeInfo(n.config.Client),
+		Address:       n.config.Address,
+		Cluster:       n.config.Client.GetCluster(),
+		IsLeader:      isLeader,
+		HasLeader:     isMember && n.getLeader() != "",
+		IsCaughtUp:    n.IsCaughtUp() || !isLeader && n.gate.isCaughtUp.Load(),
+		LastIndex:     n.raft.LastIndex(),
+		Term:          n.raft.CurrentTerm(),
+		Masters:       n.listVoters(),
+		Info:          protocol.GetNodeInfo(n.config.Client),
+		Peers:         n.config.Peers,
+		MasterSet:     n.GetMasterSet(),
+		IsExcluded:    !isMember,
+		SnapshotIndex: snapshot.Index,
+		SnapshotTerm:  snapshot.Term,
 	}, nil
 }

@@ -32,6 +32,8 @@ type voteGate struct {
 	requests chan raft.RPC
 	ctx      context.Context
 	cancel   context.CancelFunc
+	// isOutsider reports whether a leader belongs to another group, whose higher term would replace this master's log.
+	isOutsider func(address string) bool
 
 	// isCaughtUp is set once the log holds everything that a leader had after this process started.
 	isCaughtUp atomic.Bool
@@ -67,16 +69,17 @@ func (g *voteGate) canVote() bool { return g.isCaughtUp.Load() || g.isLeaderless
 // with this master alone, and start no recovery.
 func (g *voteGate) isLeaderRefused(command any) bool {
 	var term uint64
+	var leader []byte
 	switch request := command.(type) {
 	case *raft.AppendEntriesRequest:
-		term = request.Term
+		term, leader = request.Term, request.ID
 	case *raft.InstallSnapshotRequest:
-		term = request.Term
+		term, leader = request.Term, request.ID
 	default:
 		return false
 	}
 	minTerm := g.minLeaderTerm.Load()
-	return !g.isCaughtUp.Load() && (minTerm == unknownTerm || term < minTerm)
+	return !g.isCaughtUp.Load() && (minTerm == unknownTerm || term < minTerm) || g.isOutsider(string(leader))
 }
 
 // SetHeartbeatHandler filters the heartbeats, which bypass Consumer and confirm a leadership.

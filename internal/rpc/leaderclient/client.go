@@ -13,6 +13,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -32,6 +33,9 @@ type Client struct {
 	mutex     sync.Mutex
 	addresses []string
 	proxies   proxySelector
+	masterSet protocol.MasterSet
+	// masterSetTime is that of the last response of a leader of masterSet.
+	masterSetTime time.Time
 }
 
 // New returns a client that starts from addresses, which may name masters or servers.
@@ -75,6 +79,11 @@ func (c *Client) moveAddress(address string, targetIndex int) {
 // Call sends request to the leader, and retries until a leader replies or ctx ends. The request may be
 // executed more than once. A refusal of the credentials ends the call if no other address accepts them.
 func Call[Request, Response any](ctx context.Context, c *Client, method transport.Method[Request, Response], request *Request) (*Response, error) {
+	return callWithFallback(ctx, c, method, request, func() *Response { return nil })
+}
+
+// callWithFallback calls fallback when an address is silent, and returns its response unless that is nil.
+func callWithFallback[Request, Response any](ctx context.Context, c *Client, method transport.Method[Request, Response], request *Request, fallback func() *Response) (*Response, error) {
 	if len(c.Addresses()) == 0 {
 		return nil, errcode.InvalidArgument.Errorf("call %s: no master address is configured", method.Name)
 	}
@@ -94,7 +103,7 @@ func Call[Request, Response any](ctx context.Context, c *Client, method transpor
 		address := candidates[0]
 		attempted = append(attempted, address)
 		if c.transport.Peers.IsSilent(address) {
-			if response := callThroughProxy(ctx, c, method, request); response != nil {
+			if response := fallback(); response != nil {
 				return response, nil
 			}
 		}
@@ -130,14 +139,18 @@ func (c *Client) recordResult(address string, err error) {
 }
 
 func (c *Client) recordFailure(address string, err error) {
-	hints := errcode.Convert(err).Masters
+	c.applyHints(errcode.Convert(err).Masters)
+	c.moveAddress(address, maxAddressCount)
+}
+
+// applyHints takes the first of hints for the leader.
+func (c *Client) applyHints(hints []string) {
 	c.AddAddresses(hints)
 	if len(hints) > 0 {
 		// In a full list, a later hint has replaced the first.
 		c.AddAddresses(hints[:1])
 		c.moveAddress(hints[0], 0)
 	}
-	c.moveAddress(address, maxAddressCount)
 }
 
 // attemptCall aborts the call, and marks peer as silent, when peer stops answering probes.

@@ -36,6 +36,8 @@ type HeartbeatRequest struct {
 	// Replies answers HeartbeatResponse.Calls.
 	Replies []transport.EmbeddedReply `cbor:"12,keyasint,omitempty"`
 	Info    NodeInfo                  `cbor:"20,keyasint,omitzero"`
+	// MasterSet is the newest one of any response. It tells a master that it is replaced.
+	MasterSet MasterSet `cbor:"21,keyasint,omitzero"`
 }
 
 // HeartbeatResponse acknowledges a heartbeat.
@@ -56,6 +58,8 @@ type HeartbeatResponse struct {
 	Calls []transport.EmbeddedCall `cbor:"7,keyasint,omitempty"`
 	// IsOutOfSpace is set if no volume accepts uploads, and none can be created for lack of space.
 	IsOutOfSpace bool `cbor:"10,keyasint,omitempty"`
+	// MasterSet is that of the leader.
+	MasterSet MasterSet `cbor:"21,keyasint,omitzero"`
 }
 
 // VolumeReport is everything that one server stores of one volume. It replaces the previous report.

@@ -31,6 +31,14 @@ type MasterState struct {
 	// Masters is the Raft configuration.
 	Masters []string
 	Info    NodeInfo
+	// Peers is the sorted configuration that the master was started with.
+	Peers []string
+	// MasterSet is the last set in which the master was caught up.
+	MasterSet MasterSet
+	// IsExcluded is set if the master is replaced, or has not checked that yet.
+	IsExcluded bool
+	// SnapshotIndex and SnapshotTerm describe the last entry of the stored snapshot.
+	SnapshotIndex, SnapshotTerm uint64
 }
 
 // MasterRole is the state of a master as the leader sees it.

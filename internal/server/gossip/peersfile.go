@@ -11,8 +11,9 @@ import (
 )
 
 type storedPeers struct {
-	Servers []clustermap.Server `cbor:"1,keyasint"`
-	Masters []string            `cbor:"2,keyasint"`
+	Servers   []clustermap.Server `cbor:"1,keyasint"`
+	Masters   []string            `cbor:"2,keyasint"`
+	MasterSet protocol.MasterSet  `cbor:"3,keyasint,omitzero"`
 }
 
 func (s *Service) loadPeers() {
@@ -23,6 +24,7 @@ func (s *Service) loadPeers() {
 	s.stored.Store(stored)
 	s.node.Map.MergeServers(stored.Servers...)
 	s.masters.AddAddresses(stored.Masters)
+	s.masters.MergeMasterSet(stored.MasterSet)
 }
 
 // persistPeers returns nil once the entries that the address book had at the call are durable.
@@ -32,7 +34,8 @@ func (s *Service) persistPeers(ctx context.Context) error {
 	}
 	defer s.writeSlot.Release(1)
 	stored, current := s.stored.Load(), &storedPeers{Servers: s.node.Map.ListServers(), Masters: slices.Sorted(slices.Values(s.masters.Addresses()))}
-	if computeDigest(current.Servers) == computeDigest(stored.Servers) && slices.Equal(current.Masters, stored.Masters) {
+	current.MasterSet = s.masters.GetMasterSet()
+	if computeDigest(current.Servers) == computeDigest(stored.Servers) && slices.Equal(current.Masters, stored.Masters) && current.MasterSet.Version == stored.MasterSet.Version {
 		return nil
 	}
 	if err := s.node.Directories.WriteState(datadir.PeersFile, current); err != nil {

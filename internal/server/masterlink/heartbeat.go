@@ -176,7 +176,7 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request *protocol.HeartbeatRequest) error {
 	callCtx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
-	response, err := leaderclient.Call(callCtx, r.masters, protocol.Heartbeat, request)
+	response, err := r.masters.SendHeartbeat(callCtx, request)
 	if err != nil {
 		for _, report := range request.Volumes {
 			r.MarkChanged(report.Volume)

@@ -1,12 +1,12 @@
 package masterlink
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
@@ -23,20 +23,36 @@ func (r *Reporter) ServePeers(n *node.Node) {
 	protocol.GetBootID.Handle(n.Server, func(context.Context, *transport.Call, *protocol.Empty) (*clustermap.BootID, error) {
 		return new(n.BootID), nil
 	})
-	protocol.Heartbeat.Handle(n.Server, r.forwardHeartbeat)
-	r.masters.UseProxies(func() (peers []transport.Peer) {
-		for _, server := range n.Map.ListServers() {
-			if server.ID != n.ID {
-				peers = append(peers, transport.NewPeer(server))
-			}
-		}
-		return peers
+	protocol.GetMasterSet.Handle(n.Server, func(context.Context, *transport.Call, *protocol.Empty) (*protocol.MasterSetReport, error) {
+		return r.masters.BuildMasterSetReport(), nil
 	})
+	protocol.FindProxy.Handle(n.Server, func(context.Context, *transport.Call, *protocol.Empty) (*transport.Peer, error) {
+		return new(cmp.Or(r.masters.GetProxy(), transport.NewPeer(n.Self()))), r.checkLeaderAnswers()
+	})
+	protocol.ForwardHeartbeat.Handle(n.Server, func(ctx context.Context, _ *transport.Call, request *protocol.ForwardedHeartbeat) (*protocol.HeartbeatResponse, error) {
+		if err := r.checkLeaderAnswers(); err != nil {
+			return nil, err
+		}
+		return r.masters.ForwardHeartbeat(ctx, n.Self().Address, request)
+	})
+	protocol.RunProbe.Handle(n.Server, func(ctx context.Context, _ *transport.Call, probe *protocol.Probe) (*protocol.ProbeResult, error) {
+		return new(executeProbe(ctx, n.Client, *probe)), nil
+	})
+	r.masters.UseProxies(func() []transport.Peer { return listPeers(n) })
 }
 
-func (r *Reporter) forwardHeartbeat(ctx context.Context, _ *transport.Call, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
-	if responseTime := r.responseTime.Load(); responseTime == nil || time.Since(*responseTime) > maxProxyResponseAge {
-		return nil, errcode.Unavailable.Errorf("the proxy has had no response of the leader for %s", maxProxyResponseAge)
+func listPeers(n *node.Node) (peers []transport.Peer) {
+	for _, server := range n.Map.ListServers() {
+		if server.ID != n.ID {
+			peers = append(peers, transport.NewPeer(server))
+		}
 	}
-	return leaderclient.Forward(ctx, r.masters, protocol.Heartbeat, request)
+	return peers
+}
+
+func (r *Reporter) checkLeaderAnswers() error {
+	if responseTime := r.responseTime.Load(); responseTime == nil || time.Since(*responseTime) > maxProxyResponseAge {
+		return errcode.Unavailable.Errorf("the proxy has had no response of the leader for %s", maxProxyResponseAge)
+	}
+	return nil
 }
