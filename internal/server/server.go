@@ -33,6 +33,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 type server struct {
@@ -54,7 +55,19 @@ type server struct {
 }
 
 // Run serves until ctx ends, then drains the requests in flight.
-func Run(ctx context.Context, config Config) (err error) {
+func Run(ctx context.Context, config Config) error {
+	for {
+		err := runBoot(ctx, config)
+		if !errors.Is(err, errSuccessorStopped) {
+			return err
+		}
+		if wait.IsClosed(ctx.Done()) {
+			return nil
+		}
+	}
+}
+
+func runBoot(ctx context.Context, config Config) (err error) {
 	if err := config.normalize(); err != nil {
 		return err
 	}
@@ -183,8 +196,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 		loops.Go(func() { run(loopCtx) })
 	}
 	reportCtx, stopReports := context.WithCancel(loopCtx)
-	loops.Go(func() { s.watchBoot(loopCtx, stopReports) })
-	failures := make(chan error, 2)
+	failures := make(chan error, 3)
+	loops.Go(func() { failures <- s.watchBoot(loopCtx, stopReports) })
 	// Full logs take seconds to scan, and shards, leases and deletes do not need them.
 	loops.Go(func() {
 		if err := s.replicas.LoadLogs(); err != nil {
