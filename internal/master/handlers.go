@@ -128,10 +128,17 @@ func (m *master) handleLookup(ctx context.Context, call *transport.Call, request
 
 // handleListVolumes confirms the leadership before it reads the map, because a deposed leader lacks the newest volumes.
 func (m *master) handleListVolumes(ctx context.Context, call *transport.Call, _ *protocol.Empty) (*protocol.ListVolumesResponse, error) {
-	current := m.scheduler.Load()
-	isComplete := current != nil && current.KnowsAllVolumes() && m.consensus.VerifyLeader(ctx) == nil
+	var isComplete bool
+	var incompleteReason string
+	if current := m.scheduler.Load(); current != nil {
+		if err := current.CheckVolumeSet(); err != nil {
+			incompleteReason = err.Error()
+		} else {
+			isComplete = m.consensus.VerifyLeader(ctx) == nil
+		}
+	}
 	response := protocol.NewListVolumesResponse(m.state.Cluster(), m.state.Map, m.consensus.ListMasters())
-	response.IsComplete = isComplete
+	response.IsComplete, response.IncompleteReason = isComplete, incompleteReason
 	response.Servers = m.rendezvous.CompleteServers(cmp.Or(response.Cluster, call.GetCluster()), response.Servers)
 	return response, nil
 }

@@ -134,6 +134,7 @@ func (s *server) openNode(config *Config) error {
 		MarkChanged: s.reporter.MarkChanged,
 		QueueReport: s.reporter.QueueReport,
 	}
+	s.reporter.ListServers = s.Map.ListServers
 	s.reporter.OnResponse = func(response *protocol.HeartbeatResponse) { s.Map.IsOutOfSpace.Store(response.IsOutOfSpace) }
 	return nil
 }

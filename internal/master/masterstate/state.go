@@ -46,6 +46,8 @@ type contents struct {
 	// events is sorted oldest first.
 	events []protocol.Event
 	loads  map[clustermap.ServerID]Load
+	// confirmedIncarnation is the highest Command.ConfirmedIncarnation.
+	confirmedIncarnation uint64
 }
 
 func newContents() contents {
@@ -66,6 +68,7 @@ func (c *contents) applyCommand(command *Command, revision uint64) *clustermap.D
 		c.cluster = command.Cluster
 	}
 	c.incarnation = max(c.incarnation, command.Incarnation)
+	c.confirmedIncarnation = max(c.confirmedIncarnation, command.ConfirmedIncarnation)
 	delta := &clustermap.Delta{}
 	for _, server := range command.Servers {
 		if c.servers[server.Entry.ID].Entry != server.Entry {
@@ -167,6 +170,13 @@ func (s *State) Incarnation() uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.incarnation
+}
+
+// HasAllVolumes reports whether a leader has confirmed the volumes since the log may last have lost entries.
+func (s *State) HasAllVolumes() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.incarnation != 0 && s.confirmedIncarnation == s.incarnation
 }
 
 // GetRecord returns the record of volume, or nil.

@@ -45,6 +45,7 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest, cluster c
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.observeIncarnation(request.Incarnation)
+	s.peers.mergeEntries(request.AddressBook)
 	server := s.registry.GetServer(request.Server.ID)
 	if server != nil && server.Supersedes(request.Server) {
 		return &protocol.HeartbeatResponse{Cluster: cluster} // The probes and orders are for the later boot.

@@ -29,6 +29,7 @@ const (
 )
 
 func (s *Scheduler) prepareDrain(operation *masterstate.Operation, request *protocol.Operation) error {
+	s.registerAbsentServer(request.Server)
 	drained, err := s.findServer(request.Server)
 	if err != nil {
 		return err

@@ -83,6 +83,7 @@ type Scheduler struct {
 	outboxes        map[clustermap.ServerID]*outbox
 	pool            pool
 	startup         startup
+	peers           peerSet
 	random          *rand.Rand
 	// pendingFences has an entry for each server with a running fence worker.
 	pendingFences map[clustermap.ServerID]fenceBatch
@@ -105,7 +106,7 @@ func New(config Config) *Scheduler {
 		config: config, state: config.State, inventories: newInventoryLimiter(),
 		wake: wait.NewSignal(), committed: make(chan struct{}), settled: make(chan struct{}), stopped: make(chan struct{}),
 		volumes: map[clustermap.VolumeID]*volume{}, epochs: epochQueue{backlogs: map[clustermap.ServerID]int{}},
-		jobs: newJobQueue(), operationBaselines: map[uint64]operationBaseline{},
+		jobs: newJobQueue(), peers: peerSet{}, operationBaselines: map[uint64]operationBaseline{},
 		outboxes: map[clustermap.ServerID]*outbox{}, pendingFences: map[clustermap.ServerID]fenceBatch{},
 		startup: startup{startTime: now, incarnations: lifecycle.IncarnationTracker{NeedsIncarnation: config.IsRecovery}},
 		random:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -220,6 +221,7 @@ func (s *Scheduler) fillBatch(current *batch, isTick bool) {
 	}
 	s.refillPool(current)
 	if isTick {
+		s.confirmVolumes(current)
 		s.startAutomaticRebalance(current)
 	}
 }

@@ -36,6 +36,8 @@ type HeartbeatRequest struct {
 	// Replies answers HeartbeatResponse.Calls.
 	Replies []transport.EmbeddedReply `cbor:"12,keyasint,omitempty"`
 	Info    NodeInfo                  `cbor:"20,keyasint,omitzero"`
+	// AddressBook is sent with the whole inventory.
+	AddressBook []clustermap.Server `cbor:"30,keyasint,omitempty"`
 	// MasterSet is the newest one of any response. It tells a master that it is replaced.
 	MasterSet MasterSet `cbor:"21,keyasint,omitzero"`
 }

@@ -41,6 +41,8 @@ type Inventory interface {
 type Reporter struct {
 	// OnResponse, if set before Run, is called with each response of the leader.
 	OnResponse func(*protocol.HeartbeatResponse)
+	// ListServers, if set before Run, returns the server's address book.
+	ListServers func() []clustermap.Server
 
 	masters        *leaderclient.Client
 	logger         *slog.Logger
@@ -167,6 +169,9 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 	request := inventory.DescribeServer()
 	r.sequence++
 	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports
+	if request.BaseSequence == 0 && r.ListServers != nil {
+		request.AddressBook = r.ListServers()
+	}
 	if r.executor != nil {
 		r.executor.moveResults(request)
 	}

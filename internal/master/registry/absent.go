@@ -1,0 +1,17 @@
+package registry
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+)
+
+// IsReporting reports whether the server sends heartbeats and the registry has its whole inventory.
+func (s *Server) IsReporting() bool { return s.isReporting }
+
+// RegisterDownServer registers a server that has sent no heartbeat.
+func (r *Registry) RegisterDownServer(entry clustermap.Server, now time.Time) {
+	r.servers[entry.ID] = &Server{Server: masterstate.Server{Entry: entry}}
+	r.markDown(r.servers[entry.ID], now, "no heartbeat since the masters started")
+}
