@@ -17,7 +17,9 @@ const maxConcurrentCallCount = 32
 func (s *Salvager) DiscardVolumes(ctx context.Context, volumes []clustermap.VolumeID) error {
 	servers, err := s.listLiveServers(ctx)
 	for index := 0; index < len(volumes) && err == nil; index++ {
-		err = s.storeRecords(ctx, volumes[index], servers, func(clustermap.ServerID) protocol.SalvageRecord { return protocol.SalvageRecord{CoversAll: true} })
+		err = s.storeRecords(ctx, volumes[index], servers, func(clustermap.ServerID) protocol.SalvageRecord {
+			return protocol.SalvageRecord{CoversAll: true, IsLocal: true}
+		})
 	}
 	return err
 }

@@ -27,7 +27,9 @@ func (c *cluster) checkStop(servers ...*node) []clustermap.VolumeID {
 func (c *cluster) fetchVolumeStatus(volume clustermap.VolumeID) protocol.VolumeStatus {
 	status, err := c.fetchStatus()
 	require.NoError(c.t, err)
-	return status.Volumes[slices.IndexFunc(status.Volumes, func(listed protocol.VolumeStatus) bool { return listed.Volume == volume })]
+	index := slices.IndexFunc(status.Volumes, func(listed protocol.VolumeStatus) bool { return listed.Volume == volume })
+	require.GreaterOrEqual(c.t, index, 0, "the status omits volume %s", volume)
+	return status.Volumes[index]
 }
 
 // failCalls makes operation fail on server for each path that contains pathPart.

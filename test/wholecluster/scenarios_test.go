@@ -10,6 +10,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"photo-count-after-cancellations":    (*cluster).countPhotosAfterCancellations,
 	"acknowledge-with-an-io-error":       (*cluster).acknowledgeWithIOError,
 	"drain-with-retained-files":          (*cluster).drainWithRetainedFiles,
+	"upload-after-a-forced-retirement":   (*cluster).uploadAfterForcedRetirement,
 	"drain-after-a-retirement":           (*cluster).drainAfterRetirement,
 	"drain-of-a-reused-address":          (*cluster).drainReusedAddress,
 	"empty-volume-without-replicas":      (*cluster).loseReplicasOfEmptyVolume,

@@ -38,8 +38,11 @@ type SalvageRecord struct {
 	LogNeedleCount int64 `cbor:"2,keyasint,omitempty"`
 	// HasIntactJournal is set if the salvage counted the server's journal as intact.
 	HasIntactJournal bool `cbor:"3,keyasint,omitempty"`
-	// CoversAll is set if the salvage lost no photo, or the operator has discarded the rest. It holds for every server.
+	// CoversAll is set if the salvage lost no photo, or the operator has discarded the rest.
 	CoversAll bool `cbor:"4,keyasint,omitempty"`
+	// IsLocal limits CoversAll to the server that stores the record. It is set for the discard of an unsealed volume,
+	// whose absent members may form a quorum and acknowledge further uploads.
+	IsLocal bool `cbor:"9,keyasint,omitempty"`
 }
 
 // ExcludeFailedShards keeps only the shards that current lists as intact. One that has proved corrupt
@@ -66,5 +69,8 @@ func (r *SalvageRecord) CoversPhotos(report *VolumeReport) bool {
 	return !slices.ContainsFunc(report.Shards, isUncovered) && r.CoversLog(report.Replica) && (!report.HasUnreadableLog || r.CoversVolume())
 }
 
-// CoversVolume reports whether every file of the volume is obsolete, journals included.
+// CoversPeers reports whether CoversVolume holds for every server.
+func (r *SalvageRecord) CoversPeers() bool { return r.CoversVolume() && !r.IsLocal }
+
+// CoversVolume reports whether each of the server's files of the volume is obsolete, journals included.
 func (r *SalvageRecord) CoversVolume() bool { return r != nil && r.CoversAll }

@@ -132,7 +132,7 @@ func (v *Verification) isDecodable(generation clustermap.Generation) bool {
 // findSalvageRecord returns a record that covers every file, from any server, or else the local one, which may be nil.
 func (v *Verification) findSalvageRecord() *protocol.SalvageRecord {
 	for _, evidence := range v.evidence {
-		if record := evidence.Report.Salvage; record.CoversVolume() {
+		if record := evidence.Report.Salvage; record.CoversPeers() {
 			return record
 		}
 	}

@@ -81,7 +81,7 @@ func describeUnsalvagedFiles(report *Report) string {
 }
 
 func (v *inventory) isSalvageExhaustive() bool {
-	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.Salvage.CoversVolume() })
+	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.Salvage.CoversPeers() })
 }
 
 // planFencedVolume keeps every file until the volume is retired.
@@ -110,13 +110,23 @@ func (r *Report) hasPhotos() bool { return len(r.Shards) > 0 || r.Replica != nil
 
 // hasPendingDrop reports whether report lists a file of a retired volume, other than a journal that stays.
 func (v *inventory) hasPendingDrop(report *Report) bool {
-	return report.hasPhotos() || !report.IsEmpty() && v.isSalvageExhaustive()
+	return report.hasPhotos() || !report.IsEmpty() && (v.isSalvageExhaustive() || report.Salvage.CoversVolume())
 }
 
 // KeepsOnlyRetiredJournal reports whether the volume is retired, and server has at most the journal that stays for a later salvage.
 func KeepsOnlyRetiredJournal(placement *clustermap.Placement, server clustermap.ServerID, reports []Report, getServer func(clustermap.ServerID) ServerState) bool {
 	view := newInventory(placement, reports, getServer)
 	return placement.State == clustermap.Retired && !view.hasPendingDrop(view.getReport(server))
+}
+
+// HasUndiscardedLog reports whether a live server that has missed the discard of a retired volume holds needles in
+// a log. They may have been acknowledged after the retirement.
+func HasUndiscardedLog(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) bool {
+	view := newInventory(placement, reports, getServer)
+	isSalvaged := view.countReports(func(report *Report) bool { return report.Salvage != nil && !report.Salvage.IsLocal }) > 0
+	return !isSalvaged && view.countReports(func(report *Report) bool {
+		return report.Salvage == nil && report.hasLog() && report.Replica.NeedleCount > 0
+	}) > 0
 }
 
 // dropRetiredFiles proposes every file, and reports whether a drop is awaited. It needs no lease quorum, because
@@ -130,7 +140,7 @@ func (p *pass) dropRetiredFiles() (hasPendingDrops bool) {
 		hasPhotos := report.hasPhotos()
 		interval := orderRetryInterval
 		switch {
-		case p.isSalvageExhaustive() || hasPhotos && report.Salvage.CoversPhotos(&report.VolumeReport):
+		case p.isSalvageExhaustive() || report.Salvage.CoversVolume() || hasPhotos && report.Salvage.CoversPhotos(&report.VolumeReport):
 			hasPendingDrops = true
 			p.waitFor("server %s has not dropped its files", report.Server)
 		case hasPhotos:

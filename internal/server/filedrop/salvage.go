@@ -7,12 +7,15 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // salvageFields is the contents of datadir.SalvageFile.
@@ -57,13 +60,31 @@ func (r *salvageRecords) storeRecord(directories *datadir.Set, volume clustermap
 	return nil
 }
 
-func (s *Service) handleRecordSalvage(_ context.Context, _ *transport.Call, request *protocol.RecordSalvageRequest) (*protocol.Empty, error) {
+func (s *Service) waitUntilFenced(ctx context.Context, volume clustermap.VolumeID) error {
+	const timeout, interval = 5 * time.Second, 20 * time.Millisecond
+	return wait.Retry(ctx, timeout, interval, func() (shouldRetry bool, err error) {
+		if placement := s.Members.GetPlacement(volume); placement != nil && !placement.IsFenced() {
+			return true, errcode.Unavailable.Errorf("server %s has not persisted the retirement of volume %s", s.Node.ID, volume)
+		}
+		return false, nil
+	})
+}
+
+func (s *Service) handleRecordSalvage(ctx context.Context, _ *transport.Call, request *protocol.RecordSalvageRequest) (*protocol.Empty, error) {
 	if err := s.Replicas.LoadLogs(); err != nil {
 		return nil, err
 	}
 	report := s.BuildReport(request.Volume)
 	if report.IsEmpty() {
 		return nil, nil
+	}
+	if placement := s.Members.GetPlacement(request.Volume); placement != nil && placement.Generation != 0 {
+		request.Record.IsLocal = false
+	} else if placement != nil && request.Record.IsLocal {
+		// The record must not cover an upload that this server can still acknowledge.
+		if err := s.waitUntilFenced(ctx, request.Volume); err != nil {
+			return nil, err
+		}
 	}
 	request.Record.ExcludeFailedShards(report.Shards)
 	defer s.Node.MarkChanged(request.Volume)
