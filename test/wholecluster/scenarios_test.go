@@ -11,6 +11,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"acknowledge-with-an-io-error":       (*cluster).acknowledgeWithIOError,
 	"drain-with-retained-files":          (*cluster).drainWithRetainedFiles,
 	"upload-after-a-forced-retirement":   (*cluster).uploadAfterForcedRetirement,
+	"acknowledge-with-io-errors-in-logs": (*cluster).acknowledgeWithIOErrorInLogs,
 	"drain-after-a-retirement":           (*cluster).drainAfterRetirement,
 	"drain-of-a-reused-address":          (*cluster).drainReusedAddress,
 	"empty-volume-without-replicas":      (*cluster).loseReplicasOfEmptyVolume,

@@ -14,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/salvage"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // runUntilEnd is runOperation with enough time for the leader to fail the operation.
@@ -113,9 +114,35 @@ func (c *cluster) uploadAfterForcedRetirement(writable, _ roles) {
 	time.Sleep(observationDuration)
 	c.checkCopies()
 	require.Contains(c.t, c.fetchVolumeStatus(writable.volume).WaitReason, "no salvage has read")
+	knownbug.ExpectFailure(c.t, "K100", func() error {
+		_, err := c.reader.ReadHeader(c.ctx, c.photos[len(c.photos)-1].id)
+		return err
+	})
 
 	require.NoError(c.t, c.savePhotos(writable.volume))
 	c.runLocked(func() { require.True(c.t, c.photos[len(c.photos)-1].isReleased, "the salvage has saved the upload") })
 	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, writable.volume))
 	require.False(c.t, c.hasFile(returning[0], logKind, writable.volume))
+}
+
+func (c *cluster) acknowledgeWithIOErrorInLogs(writable, _ roles) {
+	replicas := victimSelectors["three"](writable)
+	var paths []string
+	for _, replica := range replicas {
+		c.runLocked(func() { paths = append(paths, logKind.findFiles(replica, writable.volume)...) })
+	}
+	c.markFaults(unreadable|damaged, replicas...)
+	c.recordCopies()
+	c.stopNodes(kill, replicas...)
+	c.setDiskHook(func(_ *node, operation memfs.Operation, path string) error {
+		if operation == memfs.Read && slices.Contains(paths, path) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.startNodes(replicas...)
+	require.NoError(c.t, c.runUntilEnd(protocol.Operation{Kind: protocol.OperationSeal, Volumes: []clustermap.VolumeID{writable.volume}}))
+	c.runLocked(func() { c.acknowledgedVolume = writable.volume })
+	require.Error(c.t, c.runOperation(protocol.Operation{Kind: protocol.OperationAcknowledge, Volumes: []clustermap.VolumeID{writable.volume}, IsForced: true}))
+	c.checkCopies()
 }

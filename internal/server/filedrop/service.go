@@ -72,7 +72,8 @@ func (s *Service) buildReportWithoutLogs(volume clustermap.VolumeID) protocol.Vo
 // pendingDrop is an order that waits for its evidence.
 type pendingDrop struct {
 	*dropcheck.Verification
-	volume clustermap.VolumeID
+	volume          clustermap.VolumeID
+	discardsOmitted bool
 }
 
 // handleDrop continues after an order that fails, and returns every failure.
@@ -85,7 +86,7 @@ func (s *Service) handleDrop(ctx context.Context, _ *transport.Call, orders *[]p
 			if err := lifecycle.CheckDropOrder(s.Node.ID, order, report); err != nil || report.IsEmpty() {
 				return err
 			}
-			drops[index] = &pendingDrop{dropcheck.NewVerification(s.Node.ID, order, report), report.Volume}
+			drops[index] = &pendingDrop{dropcheck.NewVerification(s.Node.ID, order, report), report.Volume, order.DiscardsOmitted}
 			return nil
 		})
 	})
@@ -113,6 +114,10 @@ func (s *Service) finishDrop(ctx context.Context, drop *pendingDrop) error {
 	verdict := drop.SelectFiles(ctx, volumeFiles{s, drop.volume})
 	for _, shard := range verdict.Irreplaceable {
 		s.Shards.MarkIrreplaceable(drop.volume, shard)
+	}
+	if err := s.Replicas.CheckIOErrors(drop.volume); err != nil && drop.discardsOmitted && verdict.Approved.UnreadableLog {
+		s.Node.Logger.Warn("acknowledged loss does not release a log", "error", err)
+		verdict.Approved.UnreadableLog, verdict.Refusal = false, errors.Join(verdict.Refusal, err)
 	}
 	if verdict.Approved.IsEmpty() {
 		return verdict.Refusal

@@ -36,6 +36,8 @@ type unreadableFile struct {
 	logFile
 	// unmergedLog is nil if the file could not be opened. It serves reads and listings, and takes no appends.
 	unmergedLog *needlelog.Log
+	// hasIOError is set if a call has failed, so the bytes of the file may be intact.
+	hasIOError bool
 }
 
 func (f unreadableFile) close() {
@@ -136,7 +138,7 @@ func (s *Store) combineLogs(target, source *replica) *replica {
 	if target.log.GetStatus(0).NeedleCount < source.log.GetStatus(0).NeedleCount {
 		target, source = source, target
 	}
-	file := unreadableFile{source.file, source.log}
+	file := unreadableFile{source.file, source.log, source.log.GetStatus(0).HasUnreadableBlock}
 	err := target.file.directory.RunLongOperation(func() error {
 		return source.file.directory.RunLongOperation(func() error { return target.log.MergeLog(source.log) })
 	})
@@ -154,6 +156,7 @@ func (s *Store) combineLogs(target, source *replica) *replica {
 func (s *Store) keepUnreadableFile(id clustermap.VolumeID, file unreadableFile, err error) {
 	s.node.Logger.Error("log cannot be read whole or merged, and is kept until its photos are known to be stored elsewhere", "path", file.path, "error", err)
 	file.reportError(err)
+	file.hasIOError = file.hasIOError || vfs.IsMediumError(err) || !errors.Is(err, errcode.Corrupt)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unreadableFiles[id] = append(s.unreadableFiles[id], file)
@@ -163,6 +166,18 @@ func (s *Store) hasUnreadableFile(id clustermap.VolumeID) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return len(s.unreadableFiles[id]) > 0
+}
+
+// CheckIOErrors returns errcode.Conflict if an unreadable file of the volume may be intact.
+func (s *Store) CheckIOErrors(id clustermap.VolumeID) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, file := range s.unreadableFiles[id] {
+		if file.hasIOError {
+			return errcode.Conflict.Errorf("log %s is kept after an I/O error; repair its disk, or remove the file", file.path)
+		}
+	}
+	return nil
 }
 
 // listUnmergedLogs returns the other logs of the volume of r, which may hold needles that r lacks.
@@ -266,7 +281,7 @@ func (s *Store) Drop(id clustermap.VolumeID) error {
 		return nil
 	}
 	if r.log.GetStatus(0).HasLostFrames {
-		s.keepUnreadableFile(id, unreadableFile{logFile: r.file}, errcode.Corrupt.Errorf("log of volume %s has lost frames", id))
+		s.keepUnreadableFile(id, unreadableFile{logFile: r.file, hasIOError: r.log.GetStatus(0).HasUnreadableBlock}, errcode.Corrupt.Errorf("log of volume %s has lost frames", id))
 	} else if err := r.file.remove(s.node.Directories.FS); err != nil {
 		return err
 	}
