@@ -30,5 +30,5 @@ var dropRules = []rule{
 	{"a server compares its log with the index", "delayed-log-drop", assumeFalse(dropFilesPath, "err == nil && «len(missing) > 0»")},
 	{"a retired volume drops only the shards of a salvage record", "retirement-after-servers-return", assumeTrue(dropFilesPath, "record.CoversShard(shard)")},
 	{"a volume with unread files is not retired", "retirement-after-servers-return", uncheckedSalvageRecords},
-	{"a server accepts the exhaustive salvage record of a peer", "premature-salvage", assumeFalse(dropQuorumPath, "record.CoversVolume()")},
+	{"a server accepts the exhaustive salvage record of a peer", "premature-salvage", assumeFalse(dropQuorumPath, "record.CoversPeers()")},
 }
