@@ -12,7 +12,7 @@ Drained and replaced servers do not count, and `drain` accepts the ID of a serve
 
 **Cost.** Masters cannot tell their own directories from backups. So if 10 undrained servers are absent from the start of all masters on, `list` fails until one returns or is drained. The error has the IDs.
 
-**Test.** `bulk.TestListAfterALossOfTheMastersLogFailsUntilAbsentServersAreDrained` runs real processes, and fails without the fix. `TestNextLeaderConfirmsTheVolumesWhileAMinorityOfServersIsDown` guards the commit.
+**Test.** `bulk.TestListAfterALossOfTheMastersLogOmitsNoVolumeOfAbsentServers` runs real processes, and fails without the fix. `TestNextLeaderConfirmsTheVolumesWhileAMinorityOfServersIsDown` guards the commit.
 
 ## (b) No master answers, and the volume is on servers that joined later: open
 

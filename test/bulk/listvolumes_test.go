@@ -1,0 +1,222 @@
+package bulk
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/test/harness"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
+)
+
+var smallestCluster = localcluster.Config{MasterCount: 1, ServerCount: clustermap.ShardCount}
+
+func listAddresses(nodes ...*localcluster.Node) (addresses []string) {
+	for _, node := range nodes {
+		addresses = append(addresses, node.Address)
+	}
+	return addresses
+}
+
+func addServers(cluster *harness.Cluster, count int) []*localcluster.Node {
+	added := make([]*localcluster.Node, count)
+	var starts errgroup.Group
+	for index := range added {
+		starts.Go(func() (err error) {
+			added[index], err = cluster.AddServer(cluster.T.Context(), "")
+			return err
+		})
+	}
+	require.NoError(cluster.T, starts.Wait())
+	return added
+}
+
+// waitForVolumeList waits until one of nodes gives an answer to protocol.ListVolumes that isExpected accepts.
+func waitForVolumeList(cluster *harness.Cluster, isExpected func(*protocol.ListVolumesResponse) bool, nodes ...*localcluster.Node) (answering *localcluster.Node) {
+	cluster.T.Helper()
+	connections := transport.NewClient(transport.ClientConfig{})
+	defer connections.Close()
+	cluster.WaitUntil(func() error {
+		for _, answering = range nodes {
+			response, err := protocol.ListVolumes.Call(cluster.T.Context(), connections, transport.Peer{Address: answering.Address}, &protocol.Empty{})
+			if err == nil && isExpected(response) {
+				return nil
+			}
+		}
+		return errors.New("no node has the expected list of volumes")
+	})
+	return answering
+}
+
+func isConfirmed(response *protocol.ListVolumesResponse) bool { return response.IsComplete }
+
+func TestListUsesTheClusterOfMostEndpoints(t *testing.T) {
+	t.Parallel()
+	cluster, other := harness.Start(t, smallestCluster), harness.Start(t, smallestCluster)
+	photo, slowEndpoints := cluster.UploadPhotos(1)[0], cluster.Servers()[:2]
+	store := cluster.NewClient(append(listAddresses(slowEndpoints...), other.Masters()[0].Address)...)
+	waitForVolumeList(other, isConfirmed, other.Masters()...)
+	cluster.Apply(cluster.Pause, slowEndpoints...)
+	time.AfterFunc(200*time.Millisecond, func() {
+		assert.NoError(t, errors.Join(cluster.Resume(slowEndpoints[0]), cluster.Resume(slowEndpoints[1])))
+	})
+	volumes, err := store.ListVolumes(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, volumes, decodeID(photo).Volume.String())
+	id, err := store.Put(t.Context(), photo.Content, "image/jpeg")
+	require.NoError(t, err)
+	require.NoError(t, cluster.CheckClientRead(cluster.Client, cluster.RecordPhoto(id, photo.Content)))
+}
+
+func TestUploadAvoidsAnotherClusterThatHasMostEndpoints(t *testing.T) {
+	t.Parallel()
+	cluster, other := harness.Start(t, smallestCluster), harness.Start(t, smallestCluster)
+	store, content := cluster.NewClient(append(listAddresses(other.Servers()[:2]...), cluster.Masters()[0].Address)...), harness.GenerateContent(100)
+	knownbug.ExpectFailure(t, "K7", func() error {
+		id, err := store.Put(t.Context(), content, "image/jpeg")
+		if err != nil {
+			return nil
+		}
+		if _, err := other.Client.Get(t.Context(), id); err == nil {
+			return errors.New("the other cluster has acknowledged the upload")
+		}
+		return nil
+	})
+}
+
+func TestListOfAUsedClientReportsARefusedToken(t *testing.T) {
+	t.Parallel()
+	config := smallestCluster
+	config.KeyFile = filepath.Join(t.TempDir(), "cluster.key")
+	require.NoError(t, exec.Command(harness.Binary, "keygen", config.KeyFile).Run())
+	cluster := harness.Start(t, config)
+	token, err := cluster.IssueToken(t.Context(), "read")
+	require.NoError(t, err)
+	store, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Token: token})
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Get(t.Context(), cluster.UploadPhotos(1)[0].ID)
+	require.NoError(t, err)
+	_, err = store.ListVolumes(t.Context())
+	require.ErrorIs(t, err, client.ErrUnauthorized)
+}
+
+func TestLeaderConfirmsNoVolumesOnceItsServersStopReporting(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, smallestCluster)
+	waitForVolumeList(cluster, isConfirmed, cluster.Masters()...)
+	cluster.KillNodes(cluster.Servers()...)
+	waitForVolumeList(cluster, func(response *protocol.ListVolumesResponse) bool { return !response.IsComplete }, cluster.Masters()...)
+}
+
+// startDisjointGroups returns two groups of servers without a common volume. The first is stopped, and has not heard of the second.
+func startDisjointGroups(t *testing.T, masterCount int) (cluster *harness.Cluster, first, second []*localcluster.Node, secondVolume string) {
+	t.Parallel()
+	cluster = harness.Start(t, localcluster.Config{MasterCount: masterCount, ServerCount: clustermap.ShardCount})
+	first = cluster.Servers()
+	cluster.KillNodes(first...)
+	cluster.WaitUntil(func() error {
+		var status protocol.ClusterStatus
+		output, _ := cluster.TryCommand("status", "--json")
+		if json.Unmarshal([]byte(output), &status) != nil || slices.ContainsFunc(status.Servers, func(server protocol.ServerStatus) bool { return server.IsLive }) {
+			return fmt.Errorf("expected a status without a live server: %s", output)
+		}
+		return nil
+	})
+	second = addServers(cluster, clustermap.ShardCount)
+	cluster.WaitUntil(func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		id, err := cluster.Client.Put(ctx, []byte("content"), "image/jpeg")
+		secondVolume = decodeID(&harness.Photo{ID: id}).Volume.String()
+		return err
+	})
+	return cluster, first, second, secondVolume
+}
+
+func TestListAfterALossOfTheMastersLogOmitsNoVolumeOfAbsentServers(t *testing.T) {
+	cluster, first, second, _ := startDisjointGroups(t, 1)
+	// Without a master, the groups learn of each other and exchange no shard.
+	master := cluster.Masters()[0]
+	cluster.KillNodes(master)
+	cluster.RestartNodes(first...)
+	waitForVolumeList(cluster, func(response *protocol.ListVolumesResponse) bool {
+		return len(response.Servers) == len(cluster.Servers())
+	}, first...)
+	cluster.KillNodes(second...)
+	require.NoError(t, os.RemoveAll(master.Directory))
+	cluster.RestartNodes(master)
+	_, err := cluster.TryCommand("list")
+	require.ErrorContains(t, err, "14 servers have been absent")
+}
+
+// startWithTenDrainedServers returns a cluster whose masters and drained servers are stopped.
+func startWithTenDrainedServers(t *testing.T) (cluster *harness.Cluster, drained []*localcluster.Node) {
+	t.Parallel()
+	cluster = harness.Start(t, smallestCluster)
+	drained = addServers(cluster, clustermap.QuorumSize)
+	for _, server := range drained {
+		cluster.RunCommand("drain", server.ID, "--wait")
+	}
+	waitForVolumeList(cluster, func(response *protocol.ListVolumesResponse) bool {
+		return len(response.Servers) == len(cluster.Servers())
+	}, cluster.Servers()[0])
+	cluster.KillNodes(append(drained, cluster.Masters()...)...)
+	return cluster, drained
+}
+
+func TestListAfterALossOfTheMastersLogFailsUntilAbsentServersAreDrained(t *testing.T) {
+	cluster, drained := startWithTenDrainedServers(t)
+	require.NoError(t, os.RemoveAll(cluster.Masters()[0].Directory))
+	cluster.RestartNodes(cluster.Masters()...)
+	_, err := cluster.TryCommand("list")
+	require.ErrorContains(t, err, drained[0].ID)
+	cluster.RunCommand("drain", drained[0].ID, "--wait")
+	cluster.RunCommand("list")
+}
+
+func TestNextLeaderConfirmsTheVolumesWhileAMinorityOfServersIsDown(t *testing.T) {
+	cluster, first, second, secondVolume := startDisjointGroups(t, 3)
+	cluster.RestartNodes(first...)
+	cluster.KillNodes(append(second[:clustermap.QuorumSize], waitForVolumeList(cluster, isConfirmed, cluster.Masters()...))...)
+	waitForVolumeList(cluster, isConfirmed, cluster.Masters()...)
+	volumes, err := cluster.Client.ListVolumes(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, volumes, secondVolume)
+}
+
+func TestListWithoutAMasterOmitsNoVolumeOfUnknownServers(t *testing.T) {
+	cluster, first, second, secondVolume := startDisjointGroups(t, 1)
+	cluster.KillNodes(append(second, cluster.Masters()...)...)
+	cluster.RestartNodes(first...)
+	knownbug.ExpectFailure(t, "K5", func() error {
+		if volumes, err := cluster.NewClient(cluster.Endpoints()...).ListVolumes(t.Context()); err == nil && !slices.Contains(volumes, secondVolume) {
+			return fmt.Errorf("the listing omits volume %s", secondVolume)
+		}
+		return nil
+	})
+}
+
+func TestListWithoutAMasterSucceedsAfterTenServersWereDrained(t *testing.T) {
+	cluster, _ := startWithTenDrainedServers(t)
+	knownbug.ExpectFailure(t, "K25", func() error {
+		_, err := cluster.Client.ListVolumes(t.Context())
+		return err
+	})
+}
