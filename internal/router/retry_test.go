@@ -98,3 +98,18 @@ func TestReadFailsOnTimeWhileNoNodeAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedReadContinuesWhenTheMembersBecomeIdle(t *testing.T) {
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		recordDelays := func(delay time.Duration) {
+			for index := range 100 * len(f.Servers) {
+				f.reader.RecordDelay(f.Servers[index%len(f.Servers)].Proxy.Address, delay)
+			}
+		}
+		recordDelays(time.Second)
+		f.reader.DrainHedgeBudget()
+		setLeaseError(f.Servers[:1], 0, errcode.Overloaded)
+		time.AfterFunc(time.Second, func() { recordDelays(time.Millisecond) })
+		f.requirePhotos(f.photos[0])
+	})
+}

@@ -18,8 +18,9 @@ const (
 	minLag     = 10 * time.Millisecond
 	// A late attempt with a lag of StallTimeout counts as failed. That passes 4 faulty members within 2 seconds.
 	StallTimeout = 450 * time.Millisecond
-	// The delay after an error reply is zero at first, and then doubles from MinBackoff to half of StallTimeout.
+	// The delay after an error reply is zero at first, and then doubles from MinBackoff to maxBackoff.
 	MinBackoff = 25 * time.Millisecond
+	maxBackoff = StallTimeout / 2
 	// maxSurplusCount bounds the attempts beyond those that are needed. More than a volume may lose share one cause.
 	// Attempts above MaxCost get half as many.
 	maxSurplusCount = clustermap.ParityShardCount
@@ -206,7 +207,7 @@ func (p *Plan[Key]) RecordEnd(now time.Time, key Key, outcome Outcome) {
 		p.refusalTime = state.startTime
 	}
 	p.retryTime, p.hasErrorReply = now.Add(p.backoff), true
-	p.backoff = min(max(2*p.backoff, MinBackoff), StallTimeout/2)
+	p.backoff = min(max(2*p.backoff, MinBackoff), maxBackoff)
 }
 
 // Decide returns the next step, and registers it if it is a start. pending describes the attempts in flight.
@@ -233,6 +234,10 @@ func (p *Plan[Key]) Decide(now time.Time, demand Demand[Key], pending []Status, 
 		retryTime = p.hedgeTime
 	}
 	switch {
+	case p.CapsEstimates && now.Before(p.Deadline) && retryTime.After(now.Add(maxBackoff)):
+		// Capacity or budget may return before the deadline.
+		decision.WakeTime = now.Add(maxBackoff)
+		return decision
 	case p.isTooLate(next.Key, now) || p.isTooLate(next.Key, retryTime):
 		decision.IsFinal = true
 		return decision
