@@ -15,8 +15,15 @@ import (
 // isolatedMasters holds the IDs of the masters that neither send nor receive appends.
 var isolatedMasters sync.Map
 
+// pausedLeaders holds the IDs of the masters that get successful replies to their heartbeats, as from before a pause.
+var pausedLeaders sync.Map
+
 // AppendEntries hides the method of the embedded transport, in tests only.
 func (g *voteGate) AppendEntries(id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+	if _, wasPaused := pausedLeaders.Load(string(request.ID)); wasPaused && len(request.Entries) == 0 {
+		response.Term, response.Success = request.Term, true
+		return nil
+	}
 	for _, master := range []string{string(id), string(request.ID)} {
 		if _, isIsolated := isolatedMasters.Load(master); isIsolated {
 			return errors.New("master is isolated")
@@ -65,6 +72,20 @@ func TestDeposedLeaderCannotCommitThroughAnEmptyMaster(t *testing.T) {
 		commands := group[2].fsm.listCommands()
 		return slices.Contains(commands, "first") && commands[len(commands)-1] == recoveryCommand
 	}, testTimeout, pollInterval)
+}
+
+func TestPollFollowersIgnoresRepliesFromBeforeAnElection(t *testing.T) {
+	group := startGroup(t, 3)
+	applyCommand(t, group, "first")
+	waitForCommands(t, group, recoveryCommand, "first")
+	deposed := group[0]
+	require.Eventually(t, func() bool { return deposed.node.PollFollowers(t.Context()) == nil }, testTimeout, pollInterval)
+	pausedLeaders.Store(deposed.address, true)
+	defer pausedLeaders.Delete(deposed.address)
+	isolatedMasters.Store(deposed.address, true)
+	defer isolatedMasters.Delete(deposed.address)
+	applyCommand(t, group[1:], "second")
+	require.Error(t, deposed.node.PollFollowers(t.Context()))
 }
 
 // The scheduler builds a command, and its goroutine is delayed while another leader commits.

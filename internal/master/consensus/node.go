@@ -160,13 +160,16 @@ func (n *Node) VerifyLeader(ctx context.Context) error {
 	return n.waitForFuture(ctx, func() raft.Future { return n.raft.Barrier(enqueueTimeout) })
 }
 
-// PollFollowers is VerifyLeader without a write to the log, for requests that any reader can cause. In the moment
-// after a pause, a deposed leader may pass it.
+// PollFollowers is VerifyLeader without a write to the log, for requests that any reader can cause.
 func (n *Node) PollFollowers(ctx context.Context) error {
 	// A leader without the replies of a quorum in that time has lost its lease, or waits for its disk.
 	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
-	return n.waitForFuture(ctx, n.raft.VerifyLeader)
+	term := n.raft.CurrentTerm()
+	if err := n.waitForFuture(ctx, n.raft.VerifyLeader); err != nil {
+		return err
+	}
+	return n.confirmTerm(ctx, term)
 }
 
 // waitForFuture returns the result of the future of start, or fails when ctx ends or Raft stops.

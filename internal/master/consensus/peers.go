@@ -22,6 +22,29 @@ func (n *Node) getMasterStates(ctx context.Context, addresses []string) []*proto
 	})
 }
 
+// confirmTerm returns nil once a majority of the voters has reported term, so that no later term had a leader
+// at the start of the call.
+func (n *Node) confirmTerm(ctx context.Context, term uint64) error {
+	voters := n.listVoters()
+	results := make(chan bool, len(voters))
+	for _, address := range voters {
+		go func() {
+			state, err := n.GetMasterState(ctx, address)
+			results <- err == nil && state.Term == term
+		}()
+	}
+	confirmationCount := 0
+	for range voters {
+		if <-results {
+			confirmationCount++
+		}
+		if 2*confirmationCount > len(voters) {
+			return nil
+		}
+	}
+	return errcode.Unavailable.Errorf("only %d of %d masters have confirmed term %d", confirmationCount, len(voters), term)
+}
+
 // GetMasterState fails for a master of another cluster or with a failed disk. One without a cluster ID is an empty peer, unless it leads.
 func (n *Node) GetMasterState(ctx context.Context, address string) (*protocol.MasterState, error) {
 	if address == n.config.Address {
