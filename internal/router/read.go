@@ -95,6 +95,9 @@ func (o readOperation) readInline(ctx context.Context, route readState, option r
 	timer := time.AfterFunc(attempt.GetWatchDelay(option.Estimate), func() {
 		defer shared.done.Done()
 		defer cancelInline()
+		if !o.isHeaderOnly && shared.first.Transfer.GetSize() == 0 {
+			o.recordLateRead()
+		}
 		shared.photo, shared.err = getRecovery().run()
 	})
 
@@ -111,6 +114,14 @@ func (o readOperation) readInline(ctx context.Context, route readState, option r
 	}
 	getRecovery().recordResult(result)
 	return getRecovery().run()
+}
+
+// recordLateRead makes a photo popular at its second late reply. An owner that it saturates would report that too late.
+func (o readOperation) recordLateRead() {
+	if o.latePhotos.hasPhoto(o.id) {
+		o.popularPhotos.addPhoto(o.id)
+	}
+	o.latePhotos.addPhoto(o.id)
 }
 
 func (s *sharedState) getMeanSize() int { return int(s.meanSize.Load()) }

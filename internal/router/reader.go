@@ -48,8 +48,8 @@ type sharedState struct {
 	planner       *attempt.Planner
 	reconstructor *reconstruct.Reconstructor
 	deleteQueue   *deleteQueue
-	// popularPhotos were reported as such by a server.
-	popularPhotos photoSet
+	// popularPhotos were reported as such by a server, or were added to latePhotos repeatedly.
+	popularPhotos, latePhotos photoSet
 	// meanSize is the moving average of the sizes of the records that were read.
 	meanSize atomic.Int64
 	// volumeProgress holds a *volumeProgress for each volume that was read.

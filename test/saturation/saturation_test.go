@@ -60,7 +60,14 @@ func TestBadDayFailsNoRead(t *testing.T) {
 
 func TestPopularPhotoLeavesItsSaturatedOwner(t *testing.T) {
 	// The photo gets a third of its owner's reads, so it is not viral, but it needs 80% of the owner's link.
-	const popularRate, duration = 35, 8 * time.Second
+	requirePopularPhotoIsServed(t, time.Second/35, 8*time.Second)
+}
+
+func TestPopularPhotoThatExceedsItsOwnersLinkFailsNoRead(t *testing.T) {
+	requirePopularPhotoIsServed(t, time.Second/70, 4*time.Second)
+}
+
+func requirePopularPhotoIsServed(t *testing.T, readInterval, duration time.Duration) {
 	runConfiguredSimulation(t, *serverCount, photoservice.Config{ReconstructionCacheSize: 16 << 20}, func(t *testing.T, c *cluster) {
 		slowServer := c.servers[1].node.ID
 		id := c.photos[slices.IndexFunc(c.photos, func(id photoid.ID) bool {
@@ -70,7 +77,7 @@ func TestPopularPhotoLeavesItsSaturatedOwner(t *testing.T) {
 		c.injectFault(killServer)
 		popular, endTime := c.newPhase(duration)
 		popular.reads.Go(func() {
-			for ; time.Now().Before(endTime); time.Sleep(time.Second / popularRate) {
+			for ; time.Now().Before(endTime); time.Sleep(readInterval) {
 				popular.reads.Go(func() { c.readPhoto(popular, c.readers[0], id) })
 			}
 		})
