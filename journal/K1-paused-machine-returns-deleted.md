@@ -8,6 +8,8 @@ Found by the project's safety review. In a QEMU guest that was paused during a d
 Servers ignore `Bellstore-Time` and the time in the requests of older clients. Grants no longer carry a wall time.
 `HEAD`, 304, the coordinators' caches and shared reconstructions all follow the same check in `findRecord`. A reconstruction without a lease asks 10 journals itself.
 Only uploads still reuse a lease. Deletes wait as before, because servers of 9004693 rely on that until they are upgraded.
+A server with over 64 peers and few reads polled failed peers only every 30 s, even for a waiting read. A read now resumes those polls
+(`lease.TestReadRetriesFailingPeersOnAServerThatRenewsNoLeases`).
 
 **Cost.** Each read waits for one more round trip, and causes up to 9 polls, which concurrent reads share. A lease no longer covers a short loss of the quorum.
 
