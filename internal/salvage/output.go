@@ -32,7 +32,7 @@ func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, e
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := removeDeletedPhotos(directory, tombstones); err != nil {
+	if err := removeObsoleteFiles(directory, tombstones); err != nil {
 		return nil, err
 	}
 	ids := export.ListIDs()
@@ -65,14 +65,15 @@ func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, e
 	return result, err
 }
 
-// removeDeletedPhotos removes the files of an earlier run whose tombstones only the servers that have returned since hold.
-func removeDeletedPhotos(directory string, tombstones *tombstone.Contents) error {
+// removeObsoleteFiles removes the temporary files of a killed run, and the photos of an earlier run whose tombstones
+// only the servers that have returned since hold.
+func removeObsoleteFiles(directory string, tombstones *tombstone.Contents) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		text, _, _ := strings.Cut(entry.Name(), ".")
-		if id, parseErr := photoid.Parse(text); parseErr == nil && tombstones.IsGarbage(id) {
+		name, isTemporary := strings.CutPrefix(entry.Name(), ".")
+		if id, parseErr := photoid.Parse(name[:min(len(name), photoid.TextSize)]); parseErr == nil && (isTemporary || tombstones.IsGarbage(id)) {
 			if err := os.Remove(filepath.Join(directory, entry.Name())); err != nil {
-				return fmt.Errorf("remove the file of deleted photo %s: %w", id.Redacted(), errors.Unwrap(err)) // The path in err holds the cookie.
+				return fmt.Errorf("remove an obsolete file of photo %s: %w", id.Redacted(), errors.Unwrap(err)) // The path in err holds the cookie.
 			}
 		}
 	}

@@ -30,6 +30,9 @@ type Survivors struct {
 	// restartedAddresses names the members of intactJournalCount that have not met a quorum since their start.
 	// Nothing on a disk shows whether it has returned to an earlier state.
 	restartedAddresses []string
+	// shardlessCount counts those of them that lack a shard of a sealed volume. Each has either missed its
+	// shard, or lost it together with an earlier journal.
+	shardlessCount int
 	// records describes the files that each server has offered.
 	records map[clustermap.ServerID]protocol.SalvageRecord
 }
@@ -73,8 +76,9 @@ func (s *Survivors) CheckJournals() error {
 			s.intactJournalCount, clustermap.MinIntactJournalCount)
 	}
 	// A quorum tolerates as many old disks here as in the catch-up before a read.
+	hasQuorum := s.fencedMemberCount >= clustermap.QuorumSize && s.intactJournalCount-s.shardlessCount >= clustermap.MinIntactJournalCount
 	currentCount := s.intactJournalCount - len(s.restartedAddresses)
-	if currentCount < clustermap.MinIntactJournalCount && s.fencedMemberCount < clustermap.QuorumSize && !s.TrustsRestartedMembers {
+	if currentCount < clustermap.MinIntactJournalCount && !hasQuorum && !s.TrustsRestartedMembers {
 		return errcode.Unavailable.Errorf("%d live members have an intact journal that is known to be current, and salvage needs %d to exclude every deleted photo. "+
 			"These have had no quorum since their start: %s. Stop each one that was restored from a backup or a snapshot, or has lost files, and repeat with --trust-restarted-members",
 			currentCount, clustermap.MinIntactJournalCount, strings.Join(slices.Sorted(slices.Values(s.restartedAddresses)), ", "))
@@ -109,19 +113,20 @@ func (s *Survivors) AddServer(server clustermap.Server, response *protocol.Expor
 		}
 		s.shardHolders[shard.Generation] = append(s.shardHolders[shard.Generation], protocol.ShardHolder{Server: server, ShardIndex: shard.ShardIndex})
 	}
-	// A journal that was lost on one disk with the shard starts again as intact, and is complete only after a lease.
 	wasIntact := report.Salvage != nil && report.Salvage.HasIntactJournal // A retirement has dropped its shard.
-	mayBeRecreated := s.Placement.Generation != 0 && len(report.Shards) == 0 && !wasIntact && report.LeaseEpoch == clustermap.Epoch{}
 	isFencedMember := report.Epoch == s.Placement.Epoch && slices.Contains(s.Placement.Members[:], server.ID)
 	if isFencedMember {
 		s.fencedMemberCount++
 	}
-	if response.IsIntact && !mayBeRecreated && isFencedMember {
+	if response.IsIntact && isFencedMember {
 		s.intactJournalCount++
 		record.HasIntactJournal = true
 		// A journal that an earlier salvage has accepted was fenced then, and so has confirmed no later delete.
 		if report.LeaseEpoch == (clustermap.Epoch{}) && !wasIntact {
 			s.restartedAddresses = append(s.restartedAddresses, server.Address)
+			if s.Placement.Generation != 0 && len(report.Shards) == 0 {
+				s.shardlessCount++
+			}
 		}
 	}
 	s.records[server.ID] = record

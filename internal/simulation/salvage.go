@@ -42,7 +42,9 @@ type exportedJournal struct {
 
 // salvageVolume counts every photo without a merged tombstone as saved, whichever shards survive. Its records
 // cover only the files of the live servers.
-func (s *simulation) salvageVolume() (isFinished bool) {
+func (s *simulation) salvageVolume() (isFinished bool) { return s.runSalvage(true) }
+
+func (s *simulation) runSalvage(trustsRestartedMembers bool) (isFinished bool) {
 	if !s.requestFence(protocol.OperationSalvage, clustermap.Salvaging) {
 		return false
 	}
@@ -52,7 +54,7 @@ func (s *simulation) salvageVolume() (isFinished bool) {
 			liveIDs = append(liveIDs, registered.Entry.ID)
 		}
 	}
-	survivors, command := salvage.Survivors{Placement: s.masters.getPlacement(), TrustsRestartedMembers: true}, s.newProcess(s.newMachine(masterAddress))
+	survivors, command := salvage.Survivors{Placement: s.masters.getPlacement(), TrustsRestartedMembers: trustsRestartedMembers}, s.newProcess(s.newMachine(masterAddress))
 	journals, err := callServers(command, liveIDs, listingMethod, func(target *server) (exportedJournal, error) {
 		target.persistReceived(buildRoute(survivors.Placement), nil)
 		isIntact := target.journal.Placement != nil && target.journal.Condition == tombstone.Intact

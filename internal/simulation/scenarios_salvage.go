@@ -12,10 +12,17 @@ func runSalvageWithLostJournals(s *simulation) {
 	s.sealVolume()
 	runIsolatedMinority(s)
 	s.isolateAddresses(selectAddresses(0, 7), allTraffic)
+	// The operator knows of an erased disk, but not of a truncated journal.
+	hasErasedDisk := false
 	for _, h := range s.listHosts(selectAddresses(8, 9)) {
-		s.replaceDisk(h, drawElement(s, h.disk.truncateJournal(0), disk{}), 0)
+		contents := h.disk.truncateJournal(0)
+		if drawElement(s, false, true) {
+			contents, hasErasedDisk = disk{}, true
+		}
+		s.replaceDisk(h, contents, 0)
 	}
-	s.salvageFrom(selectAddresses(8, staleAddress))
+	s.isolateSurvivors(selectAddresses(8, staleAddress))
+	s.runSalvage(!hasErasedDisk)
 }
 
 // runSalvageWithFormerMembers repeats a salvage with 4 members and 6 former members, which have all missed a delete.
@@ -27,11 +34,15 @@ func runSalvageWithFormerMembers(s *simulation) {
 
 // salvageFrom attempts a salvage while only group is live.
 func (s *simulation) salvageFrom(group addressSet) {
+	s.isolateSurvivors(group)
+	s.salvageVolume()
+}
+
+func (s *simulation) isolateSurvivors(group addressSet) {
 	s.healNetwork()
 	s.isolateAddresses(serverAddresses&^group, allTraffic)
 	s.isolateAddresses(quorumOverlap|minority, syncTraffic)
 	s.driver.sleep(taskDuration)
-	s.salvageVolume()
 }
 
 // runPrematureSalvage issues each command too early, and then deletes a photo through members that

@@ -2,11 +2,16 @@ package operations
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 )
 
 func TestSalvageSavesNoDeletedPhotoFromMembersOnBackups(t *testing.T) {
@@ -42,4 +47,42 @@ func TestSalvageSavesNoDeletedPhotoFromMembersOnBackups(t *testing.T) {
 		return errors.New("the restarted member is not live")
 	})
 	f.salvageVolume()
+}
+
+func TestSalvageCountsATrustedMemberThatMissedTheSeal(t *testing.T) {
+	f := startSalvageFixture(t)
+	f.DeletePhotos(f.deleted...)
+	replicas := f.Locate(f.undeleted[0]).Replicas
+	others := slices.DeleteFunc(slices.Clone(f.members), func(member *localcluster.Node) bool { return slices.Contains(replicas, member.Address) })
+	f.KillNodes(others[0])
+	f.waitForMemberCount(13)
+	f.RunCommand("seal", f.volume)
+	f.WaitUntil(func() error {
+		if state := f.Locate(f.undeleted[0]).State; state != "sealed" {
+			return fmt.Errorf("the volume is %s, expected sealed", state)
+		}
+		return nil
+	})
+	f.KillNodes(others[1:9]...)
+	f.waitForMemberCount(5)
+	f.Apply(f.Restart, others[0])
+	f.waitForMemberCount(6)
+	f.requireFailure("--trust-restarted-members", f.listSalvageArguments()...)
+	require.Empty(t, f.salvageVolume("--trust-restarted-members").Lost)
+}
+
+func TestSalvageRemovesTheTemporaryFilesOfAKilledRun(t *testing.T) {
+	f := startSalvageFixture(t)
+	f.DeletePhotos(f.deleted...)
+	f.SealAll()
+	f.KillNodes(f.members[9:]...)
+	f.waitForMemberCount(9)
+	directory := filepath.Join(f.outputDirectory, f.volume)
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	for _, extension := range []string{"", ".jpeg"} {
+		file, err := renameio.NewPendingFile(filepath.Join(directory, f.undeleted[0].ID.String()+extension), renameio.WithTempDir(directory))
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+	f.salvageVolume() // It compares the number of files with that of the saved photos.
 }
