@@ -10,6 +10,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestReplicasOnDisksOlderThanTheVolumeCompleteItsIndex(t *testing.T) {
@@ -39,4 +40,36 @@ func TestReplicasOnDisksOlderThanTheVolumeCompleteItsIndex(t *testing.T) {
 	waitForSeal()
 	require.Zero(t, c.getStatus().VolumeCounts.Incomplete)
 	c.verifyRecovery()
+}
+
+func TestRollingRestartBesideADeadReplicaLeavesItsVolumeComplete(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{MasterCount: 1})
+	v := c.fillVolume()
+	replicas := v.listReplicas()
+	c.KillNodes(replicas[0])
+	for _, replica := range replicas[1:] {
+		if _, err := c.TryCommand("check-stop", replica.ID); err == nil {
+			c.KillNodes(replica)
+			c.RestartNodes(replica)
+		}
+	}
+	v.runOperation("seal")
+	c.RunCommand("list", v.id.String())
+}
+
+func TestVolumeIsCompleteAfterATotalRestartWithTwoWipedReplicas(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{MasterCount: 1})
+	v := c.fillVolume()
+	replicas := v.listReplicas()
+	c.KillNodes(replicas...)
+	c.wipeServers(replicas[1:]...)
+	c.RestartNodes(replicas[0])
+	v.runOperation("seal")
+	c.verifyReads()
+	knownbug.ExpectFailure(t, "K24", func() error {
+		_, err := c.TryCommand("list", v.id.String())
+		return err
+	})
 }

@@ -111,7 +111,7 @@ func TestCheckPromises(t *testing.T) {
 		{"failure with 3 and then 3 down", Failed, 3, []mutation{stopServers(5, 11, 0, 1, 2), stopServers(12, 20, 3, 4, 5)}, "failed"},
 		{"failure with 3 corrupt and 2 down", Failed, 1, []mutation{endFiles(3, 5, true), stopServers(5, 20, 3, 4)}, "exempt"},
 		{"failure after a repair", Failed, 1, []mutation{endFiles(5, 5, true), copyFirstShard}, "failed"},
-		{"failure with 5 down and a copy on a server without a journal", Failed, 1, []mutation{addJournals(0, 13), stopServers(5, 20, 0, 1, 2, 3, 4), copyFirstShard}, "exempt"},
+		{"failure with 5 down and a copy on a server without a journal", Failed, 1, []mutation{addJournals(0, 13), stopServers(5, 20, 0, 1, 2, 3, 4), copyFirstShard}, "failed"},
 		{"failure with 5 down and a copy on a new member", Failed, 1, []mutation{addJournals(0, 13), stopServers(5, 20, 0, 1, 2, 3, 4), copyFirstShard, addJournals(20, 20)}, "failed"},
 		{"failure with 4 down after the store dropped a journal", Failed, 1, []mutation{addJournals(0, 12), stopServers(5, 20, 0, 1, 2, 3)}, "failed"},
 		{"failure with 5 corrupt and a copy on a server without a journal", Failed, 1, []mutation{addJournals(0, 13), endFiles(5, 5, true), copyFirstShard}, "failed"},

@@ -64,18 +64,15 @@ func (x *faultIndex) findExcessIntervals(volume clustermap.VolumeID) (intervals 
 }
 
 func (x *faultIndex) exceedsToleranceAt(volume clustermap.VolumeID, t Time) bool {
-	// The files of a replaced server stay on its disk, so losses count only while too few others remain.
-	// A shard on a server without a journal replaces no member: that server has none of the volume's tombstones.
-	memberCount, lostMemberCount := x.countFiles(volume, datadir.Journals, t)
-	if memberCount < clustermap.QuorumSize && lostMemberCount > maxLostShardCount {
-		return true
-	}
 	shardCount, lostShardCount := x.countFiles(volume, datadir.Shards, t)
 	if shardCount+lostShardCount == clustermap.ShardCount {
 		return lostShardCount > maxLostShardCount
 	}
+	// The files of a replaced server stay on its disk, so losses count only while too few others remain.
 	replicaCount, lostReplicaCount := x.countFiles(volume, datadir.Replicas, t)
-	return replicaCount == 0 && lostReplicaCount > maxLostReplicaCount
+	memberCount, lostMemberCount := x.countFiles(volume, datadir.Journals, t)
+	return replicaCount == 0 && lostReplicaCount > maxLostReplicaCount ||
+		memberCount < clustermap.DataShardCount && lostMemberCount > maxLostShardCount
 }
 
 // countFiles counts distinct shard indexes, or distinct servers for the other kinds.
