@@ -111,8 +111,8 @@ type Job struct {
 	ShardHolders []ShardHolder
 	// DiscardsOmitted makes JobEncode stop retaining the generations whose omitted needles it cannot recover.
 	DiscardsOmitted bool
-	// SkippableTargetCount is the number of Targets that the job may skip if their transfers cannot begin.
-	// It is safe only with a nonzero MaxGenerationOffset. A server that ignores one field ignores both.
+	// SkippableTargetCount is the number of Targets that the job may skip if their transfers fail.
+	// For JobEncode it is safe only with a nonzero MaxGenerationOffset. A server that ignores one field ignores both.
 	SkippableTargetCount int
 	// IsUrgent gives JobRebuild a larger share of the time beside foreground work.
 	IsUrgent bool
@@ -129,6 +129,8 @@ type JobStatus struct {
 	IsDone     bool
 	DoneBytes  int64
 	TotalBytes int64
+	// FailedTargets lists the targets whose transfers have failed so far. A job that fails reports them once before its error.
+	FailedTargets []clustermap.ServerID
 	// GenerationOffset is the result of JobEncode, whose shards have Job.Generation plus this number.
 	GenerationOffset uint64
 	// MissingNeedleCount is the result of JobCheckReplica.

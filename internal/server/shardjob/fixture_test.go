@@ -18,6 +18,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
@@ -88,10 +89,14 @@ func startCluster(t testing.TB) *testCluster {
 }
 
 func startClusterOn(t testing.TB, newFS func() vfs.FS) *testCluster {
+	return startClusterWith(t, func(clusterMap *clustermap.Map) *node.Node { return nodetest.Start(t, newFS(), clusterMap) })
+}
+
+func startClusterWith(t testing.TB, startNode func(*clustermap.Map) *node.Node) *testCluster {
 	c := &testCluster{t: t, placement: clustermap.Placement{Volume: shardtest.Volume, State: clustermap.Sealing}}
 	clusterMap := clustermap.NewMap()
 	for range firstSpare + clustermap.ParityShardCount {
-		n, log := nodetest.Start(t, newFS(), clusterMap), &fakeLog{sections: map[photoid.ID]vfs.Section{}}
+		n, log := startNode(clusterMap), &fakeLog{sections: map[photoid.ID]vfs.Section{}}
 		shards, err := shardstore.Open(n)
 		require.NoError(t, err)
 		runner := New(n, shards, &c.journal, log)

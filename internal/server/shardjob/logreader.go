@@ -8,14 +8,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
+
+// localReadTimeout bounds a read of the local log. The reads of 10 data shards may queue at the minimum rate of one disk.
+const localReadTimeout = time.Minute
 
 // errNoIntactLog means that every log that lists a needle has replied, and that each copy is corrupt.
 var errNoIntactLog = errcode.Corrupt.Errorf("no log has an intact copy of the needle")
@@ -24,12 +30,13 @@ var errNoIntactLog = errcode.Corrupt.Errorf("no log has an intact copy of the ne
 type logReader struct {
 	node     *node.Node
 	replicas ReplicaStore
+	progress *progress.Counter
 	// isDemoted is set for a server whose last request has failed for another reason than a corrupt needle.
 	isDemoted map[clustermap.ServerID]*atomic.Bool
 }
 
 func (e *execution) newLogReader() *logReader {
-	reader := &logReader{node: e.node, replicas: e.replicas, isDemoted: map[clustermap.ServerID]*atomic.Bool{}}
+	reader := &logReader{node: e.node, replicas: e.replicas, progress: &e.progress, isDemoted: map[clustermap.ServerID]*atomic.Bool{}}
 	for _, holder := range e.job.Sources {
 		reader.isDemoted[holder.Server.ID] = &atomic.Bool{}
 	}
@@ -53,9 +60,16 @@ func (r *logReader) openRecord(ctx context.Context, entry *catalogEntry, firstSe
 		if index == len(entry.logServers)-1 {
 			timeout += requestTimeout
 		}
+		isVerifying := true
 		record := &recordStream{entry: entry, readRange: func(ctx context.Context, entry *catalogEntry, offset int, segment []byte) error {
 			request := &protocol.FetchNeedleRequest{ID: entry.ID, Offset: uint32(offset), Length: uint32(len(segment)), Class: ioscheduler.GetJobClass(ctx)}
-			return r.readRange(ctx, server, timeout, request, segment)
+			err := r.readRange(ctx, server, timeout, request, segment)
+			if err == nil && isVerifying && offset > 0 {
+				// No stripe is sent until the whole record is verified.
+				r.progress.TotalBytes.Add(int64(len(segment)))
+				r.progress.DoneBytes.Add(int64(len(segment)))
+			}
+			return err
 		}}
 		err := record.readSegment(ctx, firstSegment)
 		if err == nil {
@@ -64,6 +78,7 @@ func (r *logReader) openRecord(ctx context.Context, entry *catalogEntry, firstSe
 		hasFailed := err != nil && !errors.Is(err, errcode.Corrupt)
 		r.isDemoted[server].Store(hasFailed)
 		if err == nil {
+			isVerifying, timeout = false, timeout+requestTimeout
 			return record, nil
 		}
 		if hasFailed {
@@ -76,12 +91,9 @@ func (r *logReader) openRecord(ctx context.Context, entry *catalogEntry, firstSe
 func (r *logReader) readRange(ctx context.Context, server clustermap.ServerID, timeout time.Duration, request *protocol.FetchNeedleRequest, segment []byte) error {
 	if server == r.node.ID {
 		// After a local error, the RPC distinguishes a damaged file from a closed one.
-		if section, err := request.FindRange(r.replicas.Find); err == nil {
-			if section.Load(ctx) == nil {
-				if _, err := section.File.ReadAt(segment, section.Offset); err == nil {
-					return nil
-				}
-			}
+		if contents, err := r.readLocalRange(ctx, request); err == nil {
+			copyAndRelease(segment, contents)
+			return nil
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -91,4 +103,16 @@ func (r *logReader) readRange(ctx context.Context, server clustermap.ServerID, t
 		copyAndRelease(segment, reply)
 	}
 	return err
+}
+
+func (r *logReader) readLocalRange(ctx context.Context, request *protocol.FetchNeedleRequest) (*buffer.Buffer, error) {
+	ctx, cancel := context.WithTimeout(ctx, localReadTimeout)
+	defer cancel()
+	return wait.CallBlocking(ctx, 0, func() (*buffer.Buffer, error) {
+		section, err := request.FindRange(r.replicas.Find)
+		if err != nil {
+			return nil, err
+		}
+		return section.LoadAndRead(ctx)
+	})
 }

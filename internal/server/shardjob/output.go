@@ -3,7 +3,6 @@ package shardjob
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,7 +11,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardstore"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
@@ -65,7 +63,7 @@ type output struct {
 	finishStripe func(context.Context, *stripe) error
 }
 
-// installShards streams out to the targets of the job. No target commits before all have every block.
+// installShards streams out to the targets of the job. No target commits before each has every block or is skipped.
 func (e *execution) installShards(ctx context.Context, out *output) (err error) {
 	if len(e.job.Targets) == 0 {
 		return errcode.InvalidArgument.Errorf("job %d has no targets", e.job.ID)
@@ -84,56 +82,23 @@ func (e *execution) installShards(ctx context.Context, out *output) (err error) 
 	for _, target := range e.job.Targets {
 		transfers = append(transfers, e.shards.NewTransfer(target.Server.ID, out.manifest.GetHeader(target.ShardIndex)))
 	}
-	defer func() {
-		if err != nil {
-			// A transfer that cannot be aborted expires.
-			_ = callEach(context.WithoutCancel(ctx), transfers, abortTimeout, (*shardstore.Transfer).Abort)
-		}
-	}()
-	if transfers, err = e.beginTransfers(ctx, transfers); err != nil {
+	defer func() { e.abortTransfers(ctx, transfers, err != nil) }()
+	if err := e.callTargets(ctx, transfers, requestTimeout, (*shardstore.Transfer).Begin); err != nil {
 		return err
 	}
 	for _, transfer := range transfers {
 		e.progress.TotalBytes.Add(out.manifest.GetBodySize(transfer.Header.ShardIndex))
 	}
+	renewalCtx, stopRenewal := context.WithCancel(ctx)
+	defer stopRenewal()
+	go renewTransfers(renewalCtx, transfers)
 	if err := e.sendIndex(ctx, transfers, out); err != nil {
 		return err
 	}
 	if err := e.sendStripes(ctx, transfers, out); err != nil {
 		return err
 	}
-	return callEach(ctx, transfers, commitTimeout, (*shardstore.Transfer).Commit)
-}
-
-// beginTransfers returns the transfers that have begun, or all of them and an error if more than the job's
-// SkippableTargetCount have not.
-func (e *execution) beginTransfers(ctx context.Context, transfers []*shardstore.Transfer) ([]*shardstore.Transfer, error) {
-	var mutex sync.Mutex
-	var begun []*shardstore.Transfer
-	err := callEach(ctx, transfers, requestTimeout, func(transfer *shardstore.Transfer, ctx context.Context) error {
-		err := transfer.Begin(ctx)
-		if err == nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			begun = append(begun, transfer)
-		}
-		return err
-	})
-	skippedCount := len(transfers) - len(begun)
-	if skippedCount > e.job.SkippableTargetCount {
-		return transfers, err
-	}
-	if err != nil {
-		e.node.Logger.Warn("job skips targets", "volume", e.placement.Volume, "skipped_count", skippedCount, "error", err)
-	}
-	return begun, nil
-}
-
-// callEach calls method on all transfers at once, waits for all, and returns the first error.
-func callEach(ctx context.Context, transfers []*shardstore.Transfer, timeout time.Duration, method func(*shardstore.Transfer, context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	return parallel.RunAll(transfers, len(transfers), func(transfer *shardstore.Transfer) error { return method(transfer, ctx) })
+	return e.callTargets(ctx, transfers, commitTimeout, (*shardstore.Transfer).Commit)
 }
 
 func (e *execution) sendIndex(ctx context.Context, transfers []*shardstore.Transfer, out *output) error {
@@ -176,7 +141,7 @@ func (e *execution) sendStripes(ctx context.Context, transfers []*shardstore.Tra
 			if err := out.finishStripe(ctx, current); err != nil {
 				return err
 			}
-			// A data shard that has ended gets empty writes, which keep its transfer from expiring.
+			// A data shard that has ended gets empty writes.
 			return e.sendChunks(ctx, transfers, func(shardIndex int) (int64, []byte) {
 				storedLength := getStoredLength(out.manifest, shardIndex, current.offset, current.length)
 				return min(current.offset, out.manifest.GetDataSize(shardIndex)), current.chunks[shardIndex][:storedLength]
@@ -200,7 +165,7 @@ func (e *execution) sendChunks(ctx context.Context, transfers []*shardstore.Tran
 		byteCount += len(blocks)
 	}
 	defer e.progress.DoneBytes.Add(int64(byteCount))
-	return callEach(ctx, transfers, requestTimeout, func(transfer *shardstore.Transfer, ctx context.Context) error {
+	return e.callTargets(ctx, transfers, requestTimeout, func(transfer *shardstore.Transfer, ctx context.Context) error {
 		offset, blocks := getChunk(transfer.Header.ShardIndex)
 		return transfer.WriteBlocks(ctx, offset, blocks)
 	})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,9 +23,14 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-const maxRunningJobCount = 32
+const (
+	maxRunningJobCount = 32
+	// cancellationTimeout is how long a cancelled job keeps its slot while it waits for a disk.
+	cancellationTimeout = 3 * abortTimeout
+)
 
 // Membership is the part of journalsync.Table that jobs use.
 type Membership interface {
@@ -61,7 +67,10 @@ type execution struct {
 	cancel    context.CancelFunc
 	expiry    *time.Timer
 
-	progress progress.Counter
+	progress      progress.Counter
+	failedTargets targetFailures
+	// areFailedTargetsReported is set once the status of a job that has failed was returned.
+	areFailedTargetsReported atomic.Bool
 
 	// done is closed once result and err are final.
 	done   chan struct{}
@@ -101,15 +110,17 @@ func (r *Runner) RunJob(ctx context.Context, job *protocol.Job) (*protocol.JobSt
 	var status protocol.JobStatus
 	select {
 	case <-running.done:
-		if running.err != nil {
+		if running.err == nil {
+			status = running.result
+			status.IsDone = true
+		} else if len(running.failedTargets.listServers()) == 0 || running.areFailedTargetsReported.Swap(true) {
 			return nil, running.err
 		}
-		status = running.result
-		status.IsDone = true
 	case <-time.After(protocol.JobPollTimeout):
 	case <-ctx.Done():
 	}
 	status.DoneBytes, status.TotalBytes = running.progress.DoneBytes.Load(), running.progress.TotalBytes.Load()
+	status.FailedTargets = running.failedTargets.listServers()
 	return &status, nil
 }
 
@@ -159,7 +170,9 @@ func (e *execution) runAndLog(ctx context.Context) {
 	for _, holder := range slices.Concat(e.job.Sources, e.job.Targets, e.job.ShardHolders) {
 		e.node.Map.MergeServers(holder.Server)
 	}
-	err := e.dispatchKind(ioscheduler.WithJobClass(ctx, getJobClass(e.job)))
+	_, err := wait.CallBlocking(ctx, cancellationTimeout, func() (struct{}, error) {
+		return struct{}{}, e.dispatchKind(ioscheduler.WithJobClass(ctx, getJobClass(e.job)))
+	})
 	logger := e.node.Logger.With("kind", e.job.Kind, "volume", e.placement.Volume, "bytes", e.progress.DoneBytes.Load(), "duration", time.Since(startTime))
 	if err != nil {
 		// The master shows the error on one status line, and errors.Join separates causes with newlines.

@@ -3,8 +3,10 @@ package shardstore
 import (
 	"context"
 	"errors"
-	"sync"
+	"math"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -15,7 +17,8 @@ import (
 const (
 	maxTransferCount = 256
 	// transferExpiry is the time without a request after which a transfer is aborted.
-	transferExpiry = 30 * time.Second
+	transferExpiry  = 30 * time.Second
+	exclusiveWeight = math.MaxInt32
 )
 
 // incomingTransfer is a shard file that is being received.
@@ -25,10 +28,15 @@ type incomingTransfer struct {
 	// expiryTime is guarded by Store.mutex.
 	expiryTime time.Time
 
-	// mutex is shared by writes, and exclusive while the transfer begins or ends.
-	mutex sync.RWMutex
+	// lock is shared by writes, and held with exclusiveWeight while the transfer begins or ends.
+	lock *semaphore.Weighted
 	// writer is nil once the transfer has ended.
 	writer *shard.Writer
+}
+
+func (t *incomingTransfer) acquireExclusiveLock() (release func()) {
+	_ = t.lock.Acquire(context.Background(), exclusiveWeight) // Only a context can make it fail.
+	return func() { t.lock.Release(exclusiveWeight) }
 }
 
 func (s *Store) beginTransfer(request *protocol.BeginTransferRequest) (*protocol.Empty, error) {
@@ -44,9 +52,8 @@ func (s *Store) beginTransfer(request *protocol.BeginTransferRequest) (*protocol
 		return nil, err
 	}
 	stored := &storedCopy{name: header.GetName(request.InstallID), directory: directory}
-	transfer := &incomingTransfer{header: header, stored: stored, expiryTime: time.Now().Add(transferExpiry)}
-	transfer.mutex.Lock()
-	defer transfer.mutex.Unlock()
+	transfer := &incomingTransfer{header: header, stored: stored, expiryTime: time.Now().Add(transferExpiry), lock: semaphore.NewWeighted(exclusiveWeight)}
+	defer transfer.acquireExclusiveLock()()
 	if err := s.registerTransfer(transfer); err != nil {
 		return nil, err
 	}
@@ -89,15 +96,14 @@ func (s *Store) unregisterTransfer(installID clustermap.InstallID) {
 	delete(s.transfers, installID)
 }
 
-// renewTransfer postpones the expiry of a transfer. For an unknown installID it returns one that has ended.
+// renewTransfer postpones the expiry of a transfer. For an unknown installID it returns nil.
 func (s *Store) renewTransfer(installID clustermap.InstallID) *incomingTransfer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	transfer := s.transfers[installID]
-	if transfer == nil {
-		return &incomingTransfer{}
+	if transfer != nil {
+		transfer.expiryTime = time.Now().Add(transferExpiry)
 	}
-	transfer.expiryTime = time.Now().Add(transferExpiry)
 	return transfer
 }
 
@@ -107,8 +113,13 @@ func newEndedTransferError(installID clustermap.InstallID) error {
 
 func (s *Store) writeBlocks(ctx context.Context, request *protocol.WriteBlocksRequest, blocks []byte) error {
 	transfer := s.renewTransfer(request.InstallID)
-	transfer.mutex.RLock()
-	defer transfer.mutex.RUnlock()
+	if transfer == nil {
+		return newEndedTransferError(request.InstallID)
+	}
+	if err := transfer.lock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer transfer.lock.Release(1)
 	if transfer.writer == nil {
 		return newEndedTransferError(request.InstallID)
 	}
@@ -138,19 +149,23 @@ func (s *Store) abortTransfer(request *protocol.TransferRequest) (*protocol.Empt
 	return &protocol.Empty{}, s.endTransfer(request.InstallID, func(transfer *incomingTransfer) error { return transfer.writer.Abort() })
 }
 
-// endTransfer calls finish once the writes in progress have returned.
+// endTransfer calls finish once the writes in progress have returned. It stops waiting when the directory goes out of service.
 func (s *Store) endTransfer(installID clustermap.InstallID, finish func(*incomingTransfer) error) error {
 	transfer := s.renewTransfer(installID)
-	transfer.mutex.Lock()
-	defer transfer.mutex.Unlock()
-	if transfer.writer == nil {
+	if transfer == nil {
 		return newEndedTransferError(installID)
 	}
-	err := finish(transfer)
-	transfer.writer = nil
-	s.unregisterTransfer(installID)
-	transfer.stored.directory.ReportError(err)
-	return err
+	return transfer.stored.directory.RunLongOperation(func() error {
+		defer transfer.acquireExclusiveLock()()
+		if transfer.writer == nil {
+			return newEndedTransferError(installID)
+		}
+		err := finish(transfer)
+		transfer.writer = nil
+		s.unregisterTransfer(installID)
+		transfer.stored.directory.ReportError(err)
+		return err
+	})
 }
 
 func (s *Store) expireTransfers(now time.Time) (err error) {
@@ -163,10 +178,7 @@ func (s *Store) expireTransfers(now time.Time) (err error) {
 	}
 	s.mutex.RUnlock()
 	for _, stored := range expiredCopies {
-		abortErr := stored.directory.RunLongOperation(func() error {
-			_, err := s.abortTransfer(&protocol.TransferRequest{InstallID: stored.name.InstallID})
-			return err
-		})
+		_, abortErr := s.abortTransfer(&protocol.TransferRequest{InstallID: stored.name.InstallID})
 		switch {
 		case stored.directory.IsFailed():
 			s.unregisterTransfer(stored.name.InstallID) // The next start removes the temporary file.

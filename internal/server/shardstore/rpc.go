@@ -10,8 +10,10 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 func (s *Store) registerHandlers() {
@@ -48,7 +50,7 @@ func callMethod[Request, Response any](ctx context.Context, store *Store, server
 	method transport.Method[Request, Response], handler func(*Request) (*Response, error), request *Request,
 ) (*Response, error) {
 	if server == store.node.ID {
-		return handler(request)
+		return wait.CallBlocking(ctx, datadir.StallTimeout, func() (*Response, error) { return handler(request) })
 	}
 	return method.Call(ctx, store.node.Client, store.node.GetPeer(server), request)
 }
@@ -117,21 +119,21 @@ func (s *Store) readBlocks(ctx context.Context, server clustermap.ServerID, requ
 // Transfer writes one shard file to a server, which may be this one.
 type Transfer struct {
 	Header *shard.Header
+	Server clustermap.ServerID
 
 	store     *Store
-	server    clustermap.ServerID
 	installID clustermap.InstallID
 }
 
 // NewTransfer returns a transfer that has not begun.
 func (s *Store) NewTransfer(server clustermap.ServerID, header *shard.Header) *Transfer {
-	return &Transfer{Header: header, store: s, server: server, installID: clustermap.NewRandomID[clustermap.InstallID]()}
+	return &Transfer{Header: header, store: s, Server: server, installID: clustermap.NewRandomID[clustermap.InstallID]()}
 }
 
 // Begin creates the temporary file.
 func (t *Transfer) Begin(ctx context.Context) error {
 	request := &protocol.BeginTransferRequest{InstallID: t.installID, Header: *t.Header}
-	_, err := callMethod(ctx, t.store, t.server, protocol.BeginTransfer, t.store.beginTransfer, request)
+	_, err := callMethod(ctx, t.store, t.Server, protocol.BeginTransfer, t.store.beginTransfer, request)
 	return t.annotateError(err)
 }
 
@@ -140,23 +142,30 @@ func (t *Transfer) Begin(ctx context.Context) error {
 func (t *Transfer) WriteBlocks(ctx context.Context, offset int64, blocks []byte) error {
 	n := t.store.node
 	request := &protocol.WriteBlocksRequest{InstallID: t.installID, Offset: offset, Checksums: t.Header.ComputeChecksums(offset, blocks), Class: ioscheduler.GetJobClass(ctx)}
-	if t.server == n.ID {
-		return t.annotateError(t.store.writeBlocks(ctx, request, blocks))
+	if t.Server == n.ID {
+		// The caller reuses blocks after a timeout, when the write may still be running.
+		copied := buffer.Get(len(blocks))
+		copy(copied.Bytes, blocks)
+		_, err := wait.CallBlocking(ctx, datadir.StallTimeout, func() (struct{}, error) {
+			defer copied.Release()
+			return struct{}{}, t.store.writeBlocks(ctx, request, copied.Bytes)
+		})
+		return t.annotateError(err)
 	}
-	_, reply, err := protocol.WriteBlocks.CallWithBody(ctx, n.Client, n.GetPeer(t.server), request, transport.Body{Parts: [][]byte{blocks}})
+	_, reply, err := protocol.WriteBlocks.CallWithBody(ctx, n.Client, n.GetPeer(t.Server), request, transport.Body{Parts: [][]byte{blocks}})
 	reply.Release()
 	return t.annotateError(err)
 }
 
 // Commit durably installs the file. It fails if a block is missing.
 func (t *Transfer) Commit(ctx context.Context) error {
-	_, err := callMethod(ctx, t.store, t.server, protocol.CommitTransfer, t.store.commitTransfer, &protocol.TransferRequest{InstallID: t.installID})
+	_, err := callMethod(ctx, t.store, t.Server, protocol.CommitTransfer, t.store.commitTransfer, &protocol.TransferRequest{InstallID: t.installID})
 	return t.annotateError(err)
 }
 
 // Abort removes the temporary file. It never removes a committed one.
 func (t *Transfer) Abort(ctx context.Context) error {
-	_, err := callMethod(ctx, t.store, t.server, protocol.AbortTransfer, t.store.abortTransfer, &protocol.TransferRequest{InstallID: t.installID})
+	_, err := callMethod(ctx, t.store, t.Server, protocol.AbortTransfer, t.store.abortTransfer, &protocol.TransferRequest{InstallID: t.installID})
 	return t.annotateError(err)
 }
 
@@ -164,7 +173,7 @@ func (t *Transfer) annotateError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("transfer shard %d to server %s: %w", t.Header.ShardIndex, t.server, err)
+	return fmt.Errorf("transfer shard %d to server %s: %w", t.Header.ShardIndex, t.Server, err)
 }
 
 // NewRemote returns a store without files, for a process that only fetches from servers.

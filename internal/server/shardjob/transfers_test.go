@@ -1,0 +1,172 @@
+package shardjob
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard/shardtest"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+	"github.com/bellhaven-photos/bellstore/test/memnet"
+)
+
+// runSimulatedCluster calls test under a fake clock, with servers that expire their transfers.
+func runSimulatedCluster(t *testing.T, test func(*testing.T, *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		network, machineCount := memnet.New(), 0
+		t.Cleanup(func() { time.Sleep(time.Minute) }) // The last segments and timers drain.
+		c := startClusterWith(t, func(clusterMap *clustermap.Map) *node.Node {
+			machineCount++
+			machine := network.AddMachine(fmt.Sprintf("10.0.0.%d:1", machineCount), 1<<30)
+			return nodetest.StartOnNetwork(t, machine.Listen(), transport.ClientConfig{DialContext: machine.Dial}, memfs.New(), clusterMap)
+		})
+		for _, server := range c.servers {
+			go server.shards.Run(t.Context())
+		}
+		test(t, c)
+	})
+}
+
+// injectFault calls fault before each operation on the files of a server whose path ends in suffix.
+func (c *testCluster) injectFault(serverIndex int, operation memfs.Operation, suffix string, fault func() error) {
+	c.getFS(serverIndex).SetHook(func(actual memfs.Operation, path string) error {
+		if actual == operation && strings.HasSuffix(path, suffix) {
+			return fault()
+		}
+		return nil
+	})
+}
+
+func (c *testCluster) blockUntilTestEnd() error {
+	<-c.t.Context().Done()
+	return syscall.EIO
+}
+
+func (c *testCluster) newSealJob(logCount, skippableCount int) protocol.Job {
+	return protocol.Job{
+		Order: protocol.Order{Route: &clustermap.Route{Placement: new(c.placement)}}, Kind: protocol.JobEncode, Generation: 1,
+		Sources: c.listMembers(0, logCount), Targets: c.listMembers(0, firstSpare), SkippableTargetCount: skippableCount,
+	}
+}
+
+func TestHungWritesLeaveMemoryForLaterJobs(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *testCluster) {
+		needles := shardtest.MakeNeedles(5000, 6000)
+		c.writeLog(0, needles, true)
+		for id := range uint64(8) {
+			// The header of the file is written, and its first block hangs.
+			var writeCount atomic.Int64
+			c.injectFault(0, memfs.Write, ".shard.tmp", func() error {
+				if writeCount.Add(1) == 1 {
+					return nil
+				}
+				return c.blockUntilTestEnd()
+			})
+			job := c.newSealJob(1, 0)
+			job.ID = id
+			_, err := c.servers[0].RunJob(t.Context(), &job)
+			require.NoError(t, err)
+			time.Sleep(2 * protocol.JobExpiry)
+			require.EqualValues(t, 2, writeCount.Load(), "job %d has not reached its first block", id)
+		}
+		c.getFS(0).SetHook(nil)
+		require.NoError(t, c.encodeVolume(1))
+		c.requireVolume(needles, true)
+	})
+}
+
+func TestHungScrubsLeaveSlotsForLaterJobs(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *testCluster) {
+		c.sealVolume(shardtest.MakeNeedles(5000))
+		c.injectFault(0, memfs.Open, ".shard", c.blockUntilTestEnd)
+		for id := range uint64(maxRunningJobCount + 1) {
+			job := newScrubJob(id)
+			job.Route.Placement = &c.placement
+			_, err := c.servers[0].RunJob(t.Context(), job)
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestSealReadsAnotherLogIfTheLocalOneHangs(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *testCluster) {
+		needles := shardtest.MakeNeedles(5000, 6000)
+		c.writeLog(0, needles, true)
+		c.writeLog(1, needles, true)
+		c.injectFault(0, memfs.Read, "/log", c.blockUntilTestEnd)
+		_, err := c.pollJob(c.newSealJob(2, 0), 2*localReadTimeout)
+		require.NoError(t, err)
+		c.placement.Generation = 1
+		c.requireVolume(needles, true)
+	})
+}
+
+// pollJob runs job on server 0, and returns its last status and its error. DoneBytes must change within each stallTimeout.
+func (c *testCluster) pollJob(job protocol.Job, stallTimeout time.Duration) (last protocol.JobStatus, err error) {
+	for progressTime := time.Now(); !last.IsDone; {
+		require.Less(c.t, time.Since(progressTime), stallTimeout, "the job reports no progress")
+		status, err := c.servers[0].RunJob(c.t.Context(), &job)
+		if err != nil {
+			return last, err
+		}
+		if status.DoneBytes != last.DoneBytes {
+			progressTime = time.Now()
+		}
+		last = *status
+	}
+	return last, nil
+}
+
+func TestSealOfALargePhotoOnASlowDiskMakesProgress(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *testCluster) {
+		needles := shardtest.MakeNeedles(4*maxSegmentSize, 5000)
+		c.writeLog(0, needles, true)
+		c.injectFault(0, memfs.Read, "/log", func() error { time.Sleep(20 * time.Second); return nil })
+		_, err := c.pollJob(c.newSealJob(1, 0), time.Minute)
+		require.NoError(t, err)
+		c.placement.Generation = 1
+		c.requireVolume(needles, true)
+	})
+}
+
+func TestJobNamesOrSkipsATargetThatFailsAfterItsTransferBegan(t *testing.T) {
+	for _, operation := range []memfs.Operation{memfs.Write, memfs.Sync} {
+		for _, faultyIndex := range []int{0, 12} {
+			runSimulatedCluster(t, func(t *testing.T, c *testCluster) {
+				needles, expected := shardtest.MakeNeedles(5000, 6000), []clustermap.ServerID{c.servers[faultyIndex].node.ID}
+				c.writeLog(0, needles, true)
+				for skippableCount := range 2 {
+					var callCount atomic.Int64
+					c.injectFault(faultyIndex, operation, ".shard.tmp", func() error {
+						if operation == memfs.Write && callCount.Add(1) == 1 {
+							return nil
+						}
+						return syscall.EIO
+					})
+					job := c.newSealJob(1, skippableCount)
+					job.Generation += clustermap.Generation(skippableCount)
+					job.ID = uint64(job.Generation)
+					status, err := c.pollJob(job, time.Minute)
+					require.Equal(t, skippableCount == 0, err != nil, "%s on server %d: %v", operation, faultyIndex, err)
+					require.Equal(t, expected, status.FailedTargets)
+					synctest.Wait() // The write probe removes its file.
+					c.requireNoFiles(faultyIndex)
+				}
+				c.placement.Generation = 2
+				c.requireShards(needles, slices.Delete(c.listMembers(0, firstSpare), faultyIndex, faultyIndex+1))
+			})
+		}
+	}
+}
