@@ -72,6 +72,14 @@ groups:
           summary: "{{ $value }} volumes are degraded, and redundancy has been reduced for 2 hours."
           description: "'bellstore status' lists what each volume is waiting for."
 
+      - alert: BellstoreWorkStalled
+        expr: max(bellstore_master_stalled_volumes) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Seals, repairs, compactions or drops of {{ $value }} volumes make no progress."
+          description: "'bellstore status' lists what each volume is waiting for."
+
       - alert: BellstoreServersUnusable
         expr: max(bellstore_master_unusable_servers) > 0
         for: 10m

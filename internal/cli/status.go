@@ -22,7 +22,7 @@ func newStatusCommand(output *printer) *cobra.Command {
 		Short: "Tell whether the data is safe, and summarize the cluster",
 		Long: `Tell whether the data is safe, and summarize the cluster.
 
-The exit status is 0 with full redundancy, 3 if a volume is degraded or incomplete,
+The exit status is 0 with full redundancy, 3 if a volume is degraded, incomplete or stalled,
 a master is down, or a server that is not drained is unusable, 4 if a volume is unreadable,
 and 1 if no leading master answers.`,
 		Args: cobra.NoArgs,
@@ -70,6 +70,9 @@ func judgeSafety(status *protocol.ClusterStatus) (verdict string, exitError erro
 	case downMasterCount > 0:
 		return fmt.Sprintf("DEGRADED: all data has full redundancy, but the leader cannot reach %s. %s",
 			formatCount(downMasterCount, "master"), formatTolerance(status.FailureTolerance)), exitDegraded
+	case counts.Stalled > 0:
+		return fmt.Sprintf("DEGRADED: all data has full redundancy, but work on %s makes no progress. %s",
+			formatCount(counts.Stalled, "volume"), formatTolerance(status.FailureTolerance)), exitDegraded
 	case counts.Writable+counts.Sealing+counts.Sealed == 0:
 		return "HEALTHY: the cluster has no volumes yet.", nil
 	default:

@@ -83,6 +83,7 @@ func (w gaugeWriter) writeVolumeGauges(status *protocol.ClusterStatus) {
 	w.writeGauge("incomplete_volumes", "Volumes with all shards whose index may lack photos.", int64(counts.Incomplete))
 	w.writeGauge("degraded_volumes", "Readable volumes with reduced redundancy.", int64(counts.Degraded))
 	w.writeGauge("unreadable_volumes", "Volumes with too few live members, shards or replicas.", int64(counts.Unreadable))
+	w.writeGauge("stalled_volumes", "Volumes whose jobs or drops keep failing or cannot start.", int64(counts.Stalled))
 	w.writeGauge("volumes_accepting_uploads", "Writable volumes with a quorum, three live replicas and space.", int64(counts.AcceptingUploads))
 	w.writeGauge("failure_tolerance", "Further server failures that every volume survives.", int64(status.FailureTolerance))
 	w.writeGauge("tasks", "Queued and running jobs.", int64(status.TaskCount))

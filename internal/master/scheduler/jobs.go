@@ -18,7 +18,7 @@ const (
 	maxGenerationOffset = 1 << 40
 )
 
-var errJobCanceled = errors.New("canceled because a server is down")
+var errJobCanceled = errors.New("canceled because a server is down or other work is more urgent")
 
 // updateTask makes the volume's task agree with decision.
 func (s *Scheduler) updateTask(entry *volume, decision *lifecycle.Decision) {
@@ -81,12 +81,16 @@ func (s *Scheduler) pollJob(ctx context.Context, running *task) (*protocol.JobSt
 		Sources: s.resolveHolders(job.Sources), Targets: s.resolveHolders(job.Targets), ShardHolders: s.resolveHolders(job.ShardHolders),
 		MaxGenerationOffset: maxGenerationOffset, SkippableTargetCount: job.SkippableTargetCount, IsUrgent: job.Priority == lifecycle.PriorityUrgent,
 	}
+	var lastStatus *protocol.JobStatus
 	for progressTime := time.Now(); time.Since(progressTime) < jobStallTimeout; {
 		pollCtx, cancel := context.WithTimeout(ctx, protocol.JobExpiry)
 		status, err := s.config.Servers.RunJob(pollCtx, s.getPeer(job.Executor), request)
 		cancel()
-		if err != nil || status.IsDone {
-			return status, err
+		if err != nil {
+			return lastStatus, err
+		}
+		if lastStatus = status; status.IsDone {
+			return status, nil
 		}
 		s.mutex.Lock()
 		if status.DoneBytes != running.status.DoneBytes {
@@ -95,7 +99,7 @@ func (s *Scheduler) pollJob(ctx context.Context, running *task) (*protocol.JobSt
 		running.status.DoneBytes, running.status.TotalBytes = status.DoneBytes, status.TotalBytes
 		s.mutex.Unlock()
 	}
-	return nil, fmt.Errorf("no progress for %s", jobStallTimeout)
+	return lastStatus, fmt.Errorf("no progress for %s", jobStallTimeout)
 }
 
 func (s *Scheduler) resolveHolders(holders []lifecycle.Holder) []protocol.ShardHolder {

@@ -75,6 +75,9 @@ func addVolumeTotals(status *protocol.ClusterStatus, volume *protocol.VolumeStat
 		counts.Sealed++
 		counts.BySurvivingShards[volume.ShardCount]++
 	}
+	if volume.IsStalled {
+		counts.Stalled++
+	}
 	if volume.MayLackPhotos {
 		counts.MayLackPhotos++
 	}

@@ -56,8 +56,16 @@ func compareVolumes(order protocol.VolumeOrder, a, b *protocol.VolumeStatus) int
 	case protocol.OrderByGarbage:
 		return cmp.Compare(getGarbageFraction(b), getGarbageFraction(a))
 	default:
-		return cmp.Or(getSeverity(b.Health)-getSeverity(a.Health), a.FailureTolerance-b.FailureTolerance)
+		return cmp.Or(getSeverity(b.Health)-getSeverity(a.Health), getStallRank(a)-getStallRank(b), a.FailureTolerance-b.FailureTolerance)
 	}
+}
+
+// getStallRank sorts a stalled volume before the other healthy ones.
+func getStallRank(status *protocol.VolumeStatus) int {
+	if status.IsStalled && status.Health == protocol.Healthy {
+		return 0
+	}
+	return 1
 }
 
 func getGarbageFraction(status *protocol.VolumeStatus) float64 {

@@ -119,6 +119,8 @@ type VolumeCounts struct {
 	Unreadable int `json:"unreadable"`
 	// MayLackPhotos counts the volumes with that field. Incomplete omits those that are also degraded.
 	MayLackPhotos int `json:"may_lack_photos"`
+	// Stalled counts the volumes with VolumeStatus.IsStalled, whatever their health.
+	Stalled int `json:"stalled"`
 	// AcceptingUploads counts the writable volumes with a quorum, three live replicas and space.
 	AcceptingUploads int `json:"accepting_uploads"`
 	// BySurvivingShards[i] counts the sealed volumes with i intact shards on live servers.
@@ -175,6 +177,8 @@ type VolumeStatus struct {
 	AcknowledgedGeneration clustermap.Generation `json:"acknowledged_generation,omitempty"`
 	// WaitReason is the condition that unfinished work on the volume waits for, or empty.
 	WaitReason string `json:"wait_reason,omitempty"`
+	// IsStalled is set while that work keeps failing or cannot start.
+	IsStalled bool `json:"stalled,omitempty"`
 	// Members, in shard order, and Replicas are set only in ClusterStatus.Volumes.
 	Members  []clustermap.ServerID `json:"members,omitempty"`
 	Replicas []clustermap.ServerID `json:"replicas,omitempty"`

@@ -162,7 +162,7 @@ type Job struct {
 	ShardHolders []Holder
 	// DiscardsOmitted is set for the encode of an acknowledge operation.
 	DiscardsOmitted bool
-	// SkippableTargetCount is nonzero only for the retry of an encode whose result may be degraded.
+	// SkippableTargetCount is nonzero only for a rebuild, and for the retry of an encode whose result may be degraded.
 	SkippableTargetCount int
 	Priority             Priority
 	// FailureTolerance is that of the volume when the job was planned.

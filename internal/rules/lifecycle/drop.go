@@ -11,25 +11,43 @@ import (
 // keptFileRetryInterval is the time between orders for files that a server has refused to drop.
 const keptFileRetryInterval = time.Minute
 
-// dropObsoleteFiles reports whether a live server has obsolete files. It orders their removal once a
+// dropTimeout is how long obsolete files delay the moves, compactions and scrubs of their volume. It is below intentTimeout.
+const dropTimeout = 20 * time.Second
+
+// dropObsoleteFiles returns the live servers that have obsolete files. It orders their removal once a
 // quorum has had a lease under an epoch of this incarnation. Under an older incarnation, a placement
 // that needs the files may still exist on an unreachable member. A server that only sends heartbeats
 // gets its orders too, so that it erases deleted photos, but nothing waits for it.
-func (p *pass) dropObsoleteFiles() (hasObsoleteFiles bool) {
+func (p *pass) dropObsoleteFiles() (servers []clustermap.ServerID) {
 	for index, report := range append(slices.Clip(p.reports), p.unreachableReports...) {
 		order := p.buildDropOrder(report)
-		if len(order.Shards) == 0 && !order.Replica && !order.UnreadableLog && !order.Journal {
+		if !order.hasFiles() {
 			continue
 		}
 		interval := keptFileRetryInterval
 		if isLive := index < len(p.reports); !isRefused(&order, report) && (isLive || !order.Replica) {
-			hasObsoleteFiles, interval = hasObsoleteFiles || isLive, orderRetryInterval
+			if interval = orderRetryInterval; isLive {
+				servers = append(servers, report.Server)
+			}
 		}
 		if p.hasOwnEpoch() && p.requireLeaseQuorum() {
 			p.repeatOrder(order, interval)
 		}
 	}
-	return hasObsoleteFiles
+	return servers
+}
+
+func (o *Order) hasFiles() bool {
+	return len(o.Shards) > 0 || o.Replica || o.UnreadableLog || o.Journal
+}
+
+// trackOverdueDrops reports whether the volume has had obsolete files for dropTimeout. servers hold them now.
+func (p *pass) trackOverdueDrops(servers []clustermap.ServerID) bool {
+	p.undroppedServers = nil
+	if p.hasLasted(len(servers) > 0 && p.hasOwnEpoch(), &p.dropTime, dropTimeout) {
+		p.undroppedServers = servers
+	}
+	return len(p.undroppedServers) > 0
 }
 
 // isRefused reports whether order names only shards that the server has kept, and the journal that they keep.
@@ -53,11 +71,15 @@ func (p *pass) findIrreplaceableShard() *Report {
 	return nil
 }
 
-func (p *pass) waitForDrops() {
+func (p *pass) waitForDrops(server clustermap.ServerID) {
 	if !p.hasOwnEpoch() {
 		p.issueEpoch()
 	}
-	p.waitFor("a live server has not dropped its obsolete files")
+	p.waitForDropOn(server)
+}
+
+func (p *pass) waitForDropOn(server clustermap.ServerID) {
+	p.waitFor("server %s has not dropped its obsolete files", server)
 }
 
 func (p *pass) buildDropOrder(report *Report) Order {

@@ -46,7 +46,17 @@ func (p *pass) failIntent(intent Intent, reason string) {
 	p.describeChange(string(intent.Kind), describeIntent(intent)+" failed", reason)
 }
 
-// finishIntents ends the intents whose work is committed. The caller has found no obsolete file.
+// isAwaitingDrop reports whether the result of intent depends on an obsolete file that is overdue.
+func (p *pass) isAwaitingDrop(intent Intent) bool {
+	return slices.ContainsFunc(p.undroppedServers, func(server clustermap.ServerID) bool {
+		if intent.Kind == protocol.OperationMove {
+			return !p.placement.HasMember(server)
+		}
+		return intent.Kind != protocol.OperationSeal && (intent.Source == 0 || intent.Source == server)
+	})
+}
+
+// finishIntents ends the intents whose work is committed. The caller has found no obsolete file outside undroppedServers.
 func (p *pass) finishIntents() bool {
 	for _, intent := range p.record.Intents {
 		isDone := intent.IsCommitted
@@ -66,7 +76,7 @@ func (p *pass) finishIntents() bool {
 			p.waitFor("server %s still holds files that the volume needs", intent.Source)
 			isDone = false
 		}
-		if isDone && p.requireLeaseQuorum() {
+		if isDone && !p.isAwaitingDrop(intent) && p.requireLeaseQuorum() {
 			p.endIntent(intent, Outcome{})
 		}
 	}

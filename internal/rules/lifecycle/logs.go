@@ -67,13 +67,20 @@ func (p *pass) hasOnlyCorruptNeedlesLeft() bool {
 	return p.logs.hasMissingNeedles && containsAll(p.logs.encoded, p.logs.checked)
 }
 
+// hasPassedCheckExpired reports whether logs have outlasted the check that released them. Their servers keep them if
+// the check relied on an unacknowledged tombstone whose only holder is lost.
+func (p *pass) hasPassedCheckExpired() bool {
+	return len(p.undroppedServers) > 0 && len(p.placement.Replicas) == 0 && len(p.logs.checked) > 0 && !p.logs.hasMissingNeedles &&
+		p.hasReached(p.logs.checkTime.Add(logCheckInterval))
+}
+
 // retireLogs makes the logs of a sealed volume obsolete, once the shards hold all of their needles.
 func (p *pass) retireLogs() bool {
 	status := &p.decision.Status
 	if !p.isSealed() || p.countLogs() == 0 && len(p.placement.Replicas) == 0 || status.ShardCount == 0 {
 		return false
 	}
-	if p.logs.generation != p.placement.Generation {
+	if p.logs.generation != p.placement.Generation || p.hasPassedCheckExpired() {
 		p.logs = logProgress{generation: p.placement.Generation}
 	}
 	if logs := p.listLogs(); len(logs) > 0 {

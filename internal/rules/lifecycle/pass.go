@@ -16,6 +16,8 @@ type pass struct {
 	inventory
 	record   *Record
 	decision Decision
+	// isBackingOff is set if a job waits for its retry time, and lacksTargets if an encode has too few targets.
+	isBackingOff, lacksTargets bool
 }
 
 func (p *pass) planVolume() {
@@ -34,7 +36,7 @@ func (p *pass) planVolume() {
 	}
 	p.pushPlacement()
 	if p.runningJob != nil {
-		p.decision.CancelsJob = p.shouldCancelJob()
+		p.decision.CancelsJob = p.shouldCancelJob() || p.preemptJob()
 		return
 	}
 	if p.placement.IsFenced() {
@@ -57,13 +59,17 @@ func (p *pass) runSteps() {
 		return
 	}
 	p.prepared = slices.DeleteFunc(p.prepared, func(target Holder) bool { return !p.isUsefulCopy(target) })
-	hasObsoleteFiles := p.dropObsoleteFiles()
+	obsoleteServers := p.dropObsoleteFiles()
+	isDropOverdue := p.trackOverdueDrops(obsoleteServers)
 	if p.commitGeneration() || p.resolveMoveTarget() || p.sealVolume() || p.repairVolume() || p.retireLogs() || p.verifyBeforeDrop() {
 		return
 	}
-	if hasObsoleteFiles {
-		p.waitForDrops()
-		return
+	if len(obsoleteServers) > 0 {
+		// The reason of any other step comes first.
+		defer p.waitForDrops(obsoleteServers[0])
+		if !isDropOverdue {
+			return
+		}
 	}
 	if p.finishIntents() || p.startMove() || p.compactVolume() || p.recoverOmittedNeedles() {
 		return
@@ -133,7 +139,7 @@ func (p *pass) describeChange(kind, message, reason string) {
 // proposeJob puts job into the decision, unless a job of its kind has failed recently.
 func (p *pass) proposeJob(job Job) {
 	if job.Kind == p.failures.kind && !p.hasReached(p.failures.retryTime) {
-		p.decision.WaitReason = p.failures.message
+		p.decision.WaitReason, p.isBackingOff = p.failures.message, true
 		return
 	}
 	job.Incarnation, job.Placement, job.intents = p.Incarnation, p.placement, p.record.Intents
@@ -157,7 +163,8 @@ func (p *pass) shouldCancelJob() bool {
 	}
 	// A rebuild that started before the volume became urgent is paced to last much longer than its replacement.
 	isPreemptible := job.Priority > PriorityRedundancy || job.Priority == PriorityRedundancy && job.Kind == protocol.JobRebuild
-	return isPreemptible && p.isUrgent() && status.FailureTolerance < job.FailureTolerance
+	p.isPreempted = p.isPreempted || isPreemptible && p.isUrgent() && status.FailureTolerance < job.FailureTolerance
+	return p.isPreempted
 }
 
 // waitForJobReports keeps the reports from before a job from being mistaken for its result.

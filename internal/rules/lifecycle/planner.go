@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,6 +35,13 @@ type progress struct {
 	sentOrders []sentOrder
 	fence      fenceProgress
 	runningJob *Job
+	// isPreempted is set once runningJob is canceled for more urgent work, which has been due since preemptionTime.
+	isPreempted    bool
+	preemptionTime time.Time
+	// preemptedCorruptFileCount stands for the result of a preempted scrub job.
+	preemptedCorruptFileCount int
+	// undroppedServers lists the live servers with obsolete files, once dropTimeout has passed since dropTime.
+	undroppedServers []clustermap.ServerID
 	// installIDs are the shard copies that were reported when the last job started.
 	installIDs []clustermap.InstallID
 	// unreportedJob succeeded at jobEndTime, and its results may not be reported yet.
@@ -53,7 +61,7 @@ type progress struct {
 	// epochTime is when this planner last issued an epoch.
 	epochTime time.Time
 	// Each of these is when a condition was first seen, and is zero while the condition is false.
-	freezeTime, moveTime, laggingLogTime, thresholdTime, noGarbageTime, waitTime time.Time
+	freezeTime, moveTime, laggingLogTime, thresholdTime, noGarbageTime, waitTime, dropTime, noTargetsTime time.Time
 }
 
 // failureHistory describes the failures since the volume last made progress.
@@ -62,6 +70,11 @@ type failureHistory struct {
 	kind      protocol.JobKind
 	message   string
 	retryTime time.Time
+	// consecutiveCount counts the failures from startTime until a job of kind succeeds. Unlike count, it outlasts an intent.
+	consecutiveCount int
+	startTime        time.Time
+	// transferFailureCounts counts the encodes that have failed on each target.
+	transferFailureCounts map[clustermap.ServerID]int
 	// outOfSpaceCount counts the encodes that failed on a full target.
 	outOfSpaceCount int
 	// excluded lists the servers that are avoided as targets.
@@ -72,6 +85,18 @@ func (h *failureHistory) recordFailure(kind protocol.JobKind, message string, no
 	h.kind, h.message = kind, message
 	h.retryTime = now.Add(minRetryDelay << min(h.count, maxRetryDoublingCount))
 	h.count++
+	if h.consecutiveCount++; h.consecutiveCount == 1 {
+		h.startTime = now
+	}
+}
+
+func (h *failureHistory) recordTransferFailures(servers []clustermap.ServerID) {
+	if h.transferFailureCounts == nil {
+		h.transferFailureCounts = map[clustermap.ServerID]int{}
+	}
+	for _, server := range servers {
+		h.transferFailureCounts[server]++
+	}
 }
 
 func (h *failureHistory) excludeServer(server clustermap.ServerID) {
@@ -95,6 +120,7 @@ func (p *Planner) Plan(environment *Environment, record *Record, reports []Repor
 	}
 	current.isNew = isNewVolume(environment, record)
 	if current.planVolume(); record.Placement != nil {
+		current.reportStall()
 		current.reportFailedScrubs()
 		current.explainUncountedCopies()
 	}
@@ -108,6 +134,7 @@ func (p *Planner) Plan(environment *Environment, record *Record, reports []Repor
 // StartJob records that job, from the latest decision, is running. reports are those of that decision.
 func (p *Planner) StartJob(job *Job, reports []Report) {
 	p.progress.runningJob, p.progress.installIDs = job, nil
+	p.progress.isPreempted, p.progress.preemptionTime, p.progress.preemptedCorruptFileCount = false, time.Time{}, 0
 	for _, report := range reports {
 		for _, shard := range report.Shards {
 			p.progress.installIDs = append(p.progress.installIDs, shard.InstallID)
@@ -115,16 +142,27 @@ func (p *Planner) StartJob(job *Job, reports []Report) {
 	}
 }
 
-// FinishJob records the result of the running job: status if it succeeded, and otherwise err.
+// FinishJob records the result of the running job. If err is set, status is the last one received, or nil.
 func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time) {
 	state, job := p.progress, p.progress.runningJob
 	state.runningJob, state.jobEndTime = nil, now
 	if job.Kind == protocol.JobCheckRetained {
 		state.damage.checkTime = now
 	}
-	if err != nil {
-		state.recordJobFailure(job, err, now)
+	if err != nil && state.isPreempted {
+		state.scrub.corruptFileCount += state.preemptedCorruptFileCount
 		return
+	}
+	if err != nil {
+		state.recordJobFailure(job, cmp.Or(status, &protocol.JobStatus{}).FailedTargets, err, now)
+		return
+	}
+	if job.Kind == state.failures.kind {
+		state.failures.consecutiveCount = 0
+	}
+	if job.Kind == protocol.JobRebuild {
+		job = new(*job)
+		job.Targets = slices.DeleteFunc(slices.Clone(job.Targets), func(target Holder) bool { return slices.Contains(status.FailedTargets, target.Server) })
 	}
 	if len(job.Targets) > 0 || status.CorruptFileCount > 0 {
 		state.unreportedJob = job
@@ -152,7 +190,7 @@ func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time
 	}
 }
 
-func (p *progress) recordJobFailure(job *Job, err error, now time.Time) {
+func (p *progress) recordJobFailure(job *Job, failedTargets []clustermap.ServerID, err error, now time.Time) {
 	p.failures.recordFailure(job.Kind, fmt.Sprintf("%s job on server %s failed: %v", job.Kind, job.Executor, err), now)
 	if job.Kind == protocol.JobScrub {
 		p.recordScrubError(job.Executor, err)
@@ -165,11 +203,16 @@ func (p *progress) recordJobFailure(job *Job, err error, now time.Time) {
 		if errors.Is(err, errcode.OutOfSpace) {
 			p.failures.outOfSpaceCount++
 		}
+		// If every remote target fails, the fault is the executor's.
+		if len(failedTargets) < len(job.Targets)-1 {
+			p.failures.recordTransferFailures(failedTargets)
+		}
 		return
 	}
 	excludesMembers := errors.Is(err, errcode.OutOfSpace) || p.failures.count >= maxInPlaceFailureCount
 	for _, target := range job.Targets {
-		if excludesMembers || !job.Placement.HasMember(target.Server) {
+		isSuspect := len(failedTargets) == 0 || slices.Contains(failedTargets, target.Server)
+		if isSuspect && (excludesMembers || !job.Placement.HasMember(target.Server)) {
 			p.failures.excludeServer(target.Server)
 		}
 	}

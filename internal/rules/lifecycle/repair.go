@@ -133,7 +133,7 @@ func (p *pass) rebuildShards(targets []Holder) bool {
 		}
 		p.proposeJob(Job{
 			Kind: protocol.JobRebuild, Executor: p.chooseExecutor(nil, targets), Sources: sources, Targets: targets,
-			Priority: priority, Reason: reason,
+			Priority: priority, Reason: reason, SkippableTargetCount: len(targets) - 1,
 		})
 		return true
 	}

@@ -139,7 +139,7 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 	if len(targets) < requiredCount {
 		p.waitFor("%d members are live with space for a shard, expected %d", len(targets), requiredCount)
 		p.wakeAt(p.Now.Add(targetRetryInterval))
-		p.replaceUnusableMember(requiredCount, priority)
+		p.lacksTargets = !p.replaceUnusableMember(requiredCount, priority)
 		return
 	}
 	keepsFailing := p.failures.kind == protocol.JobEncode && p.failures.count >= maxInPlaceFailureCount
@@ -151,7 +151,7 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 	}
 	optionalCount := 0
 	if p.failures.count > 0 {
-		// A member may send heartbeats although the executor cannot reach it.
+		// A member may send heartbeats although the executor cannot reach it, or its writes fail.
 		optionalCount = len(targets) - requiredCount
 	}
 	p.proposeJob(Job{

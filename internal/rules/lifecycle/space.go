@@ -25,9 +25,10 @@ func (p *pass) canStoreShard(server clustermap.ServerID) bool {
 
 // hasSpaceForEncode doubles the estimate of the shard size while encodes keep running out of space. It only
 // selects the members to replace: the space may have been short for a moment, so the encode is still retried.
+// The reported space of a server does not count once its transfers keep failing.
 func (p *pass) hasSpaceForEncode(server clustermap.ServerID, shardCount int64) bool {
 	doublingCount := min(p.failures.outOfSpaceCount/maxInPlaceFailureCount, maxSizeDoublingCount)
-	return p.hasFreeBytes(server, shardCount*p.estimateShardSize()<<doublingCount)
+	return p.failures.transferFailureCounts[server] < maxInPlaceFailureCount && p.hasFreeBytes(server, shardCount*p.estimateShardSize()<<doublingCount)
 }
 
 // replaceUnusableMember starts to move one slot to a server with space, for an encode of requiredCount shards,
