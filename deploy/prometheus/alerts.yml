@@ -142,6 +142,29 @@ groups:
           summary: "{{ $labels.instance }} cannot write its deletion journals."
           description: "Check its disks for errors and free space."
 
+      - alert: BellstoreShardWriteErrors
+        expr: increase(bellstore_shard_write_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write shards."
+          description: "Check its disks for errors, free space and quotas."
+
+      - alert: BellstoreLeaderCannotReachServer
+        expr: increase(bellstore_embedded_calls_total[30m]) > 0
+        for: 40m
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader cannot connect to {{ $labels.instance }}."
+          description: "Its orders travel in heartbeats, which is slower. Check the network from the masters to this server."
+
+      - alert: BellstoreServerCannotReachLeader
+        expr: max_over_time(bellstore_uses_heartbeat_proxy[2m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot connect to the leader."
+          description: "A peer forwards its heartbeats. Check the network from this server to the masters."
+
       - alert: BellstoreSlowReads
         expr: histogram_quantile(0.99, sum by (le) (rate(bellstore_read_duration_seconds_bucket[5m]))) > 0.5
         for: 10m

@@ -116,6 +116,8 @@ type Job struct {
 	SkippableTargetCount int
 	// IsUrgent gives JobRebuild a larger share of the time beside foreground work.
 	IsUrgent bool
+	// IsOverdue does the same for a JobEncode or a JobScrub that has fallen behind.
+	IsOverdue bool
 }
 
 // ShardHolder pairs a server with a shard. ShardIndex is unused where the source is a log.

@@ -165,6 +165,8 @@ type Job struct {
 	// SkippableTargetCount is nonzero only for a rebuild, and for the retry of an encode whose result may be degraded.
 	SkippableTargetCount int
 	Priority             Priority
+	// IsOverdue is set for a seal or a periodic scrub that has fallen behind. It gets a larger share of the servers' time.
+	IsOverdue bool
 	// FailureTolerance is that of the volume when the job was planned.
 	FailureTolerance int
 	Reason           string

@@ -143,7 +143,7 @@ func (p *pass) proposeJob(job Job) {
 		return
 	}
 	job.Incarnation, job.Placement, job.intents = p.Incarnation, p.placement, p.record.Intents
-	job.FailureTolerance = p.decision.Status.FailureTolerance
+	job.FailureTolerance, job.IsOverdue = p.decision.Status.FailureTolerance, p.isOverdue(job.Kind)
 	if job.Generation == 0 {
 		job.Generation = p.placement.Generation
 	}

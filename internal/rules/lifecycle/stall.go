@@ -5,10 +5,25 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// stallTimeout is how long work may make no progress before the volume's status reports it.
-const stallTimeout = time.Minute
+const (
+	// stallTimeout is how long work may make no progress before the volume's status reports it.
+	stallTimeout = time.Minute
+	// maxSealDelay is the time from the freeze after which an encode that has not started is overdue.
+	maxSealDelay = time.Hour
+	// A scrub is overdue once it is late by the scrub interval over scrubDelayDivisor.
+	scrubDelayDivisor = 10
+)
+
+func (p *pass) isOverdue(kind protocol.JobKind) bool {
+	if kind == protocol.JobScrub {
+		// A scrub that keeps failing gains nothing from a larger share.
+		return len(p.scrubErrors) == 0 && p.hasReached(p.record.ScrubTime.Add(p.ScrubInterval).Add(p.ScrubInterval/scrubDelayDivisor))
+	}
+	return kind == protocol.JobEncode && !p.isSealed() && p.hasReached(p.freezeTime.Add(maxSealDelay))
+}
 
 // reportStall marks a volume whose job keeps failing, whose encode lacks targets, or whose obsolete files stay.
 func (p *pass) reportStall() {

@@ -178,3 +178,15 @@ func TestLogThatStaysAfterItsCheckIsCheckedAndEncodedAgain(t *testing.T) {
 	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 1})
 	assert.Len(t, f.runJob(protocol.JobEncode, protocol.JobStatus{}).Sources, clustermap.ReplicaCount)
 }
+
+func TestSealAndScrubThatFallBehindAreOverdue(t *testing.T) {
+	f := newFixture(t, clustermap.Sealing)
+	assert.False(t, f.planAfter(0).Job.IsOverdue)
+	assert.True(t, f.planAfter(maxSealDelay).Job.IsOverdue)
+
+	f = newFixture(t, clustermap.Sealed)
+	decision := f.planAfter(f.environment.ScrubInterval)
+	assert.False(t, decision.Job.IsOverdue)
+	f.environment.Now = decision.WakeTime
+	assert.True(t, f.planAfter(0).Job.IsOverdue)
+}

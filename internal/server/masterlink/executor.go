@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -19,7 +21,8 @@ type executor struct {
 	node  *node.Node
 	tasks errgroup.Group
 	// onResult must not block.
-	onResult func()
+	onResult  func()
+	callCount prometheus.Counter
 
 	mutex        sync.Mutex
 	probeResults []protocol.ProbeResult
@@ -28,6 +31,9 @@ type executor struct {
 
 func newExecutor(n *node.Node, onResult func()) *executor {
 	e := &executor{node: n, onResult: onResult}
+	e.callCount = promauto.With(n.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "bellstore_embedded_calls_total", Help: "Calls that the leader sent in heartbeat responses, because it could not connect to this server.",
+	})
 	e.tasks.SetLimit(maxRunningTaskCount)
 	return e
 }
@@ -38,6 +44,7 @@ func (e *executor) startTasks(ctx context.Context, response *protocol.HeartbeatR
 		return
 	}
 	for _, call := range response.Calls {
+		e.callCount.Inc()
 		startTask(e, &e.replies, func() transport.EmbeddedReply { return e.node.Server.AnswerEmbedded(ctx, call) })
 	}
 	for _, probe := range response.Probes {

@@ -5,6 +5,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -37,6 +40,14 @@ func (r *Reporter) ServePeers(n *node.Node) {
 	})
 	protocol.RunProbe.Handle(n.Server, func(ctx context.Context, _ *transport.Call, probe *protocol.Probe) (*protocol.ProbeResult, error) {
 		return new(executeProbe(ctx, n.Client, *probe)), nil
+	})
+	promauto.With(n.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "bellstore_uses_heartbeat_proxy", Help: "1 while a peer forwards this server's heartbeats to the leader.",
+	}, func() float64 {
+		if r.masters.GetProxy().Address == "" {
+			return 0
+		}
+		return 1
 	})
 	r.masters.UseProxies(func() []transport.Peer { return listPeers(n) })
 }

@@ -52,7 +52,7 @@ func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID, counter *prog
 		counter.TotalBytes.Add(int64(entry.RecordSize))
 	}
 	for _, entry := range entries {
-		finishStep, err := s.node.Pacer.StartStep(ctx, ioscheduler.Scrub)
+		finishStep, err := s.node.Pacer.StartStep(ctx, ioscheduler.GetJobClass(ctx))
 		if err != nil {
 			return corruptFileCount, err
 		}

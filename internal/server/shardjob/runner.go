@@ -189,6 +189,8 @@ func getJobClass(job *protocol.Job) ioscheduler.Class {
 		return ioscheduler.UrgentRepair
 	case job.Kind == protocol.JobRebuild:
 		return ioscheduler.Repair
+	case job.IsOverdue:
+		return ioscheduler.Overdue
 	case job.Kind == protocol.JobCopy:
 		return ioscheduler.Move
 	case job.Kind == protocol.JobScrub:

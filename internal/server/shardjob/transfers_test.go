@@ -17,6 +17,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard/shardtest"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 	"github.com/bellhaven-photos/bellstore/test/memnet"
@@ -169,4 +171,49 @@ func TestJobNamesOrSkipsATargetThatFailsAfterItsTransferBegan(t *testing.T) {
 			})
 		}
 	}
+}
+
+// One of 300 servers scrubs 4.2 TB in 14 days, and seals shards of 3 GB every 3,750 s at 8,000 uploads per second.
+func TestMinimumRatesOfOverdueJobsKeepUpAtFullScale(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stepCount = 100
+		// measureRate returns the bytes per second of steps that run beside reads of 200 ms each.
+		measureRate := func(stepSize func() int64, runStep func(), runRead func()) float64 {
+			var isDone atomic.Bool
+			go func() {
+				for !isDone.Load() {
+					runRead()
+				}
+			}()
+			time.Sleep(time.Minute)
+			startTime := time.Now()
+			for range stepCount {
+				runStep()
+			}
+			rate := float64((stepCount-1)*stepSize()) / time.Since(startTime).Seconds()
+			isDone.Store(true)
+			time.Sleep(time.Second)
+			return rate
+		}
+		const readDuration = 200 * time.Millisecond
+		disk, scrubClass := ioscheduler.New(), getJobClass(&protocol.Job{Kind: protocol.JobScrub, IsOverdue: true})
+		require.Greater(t, measureRate(
+			func() int64 { return shard.ChunkSize },
+			func() { require.NoError(t, disk.Run(t.Context(), scrubClass, func() error { return nil })) },
+			func() {
+				_ = disk.Run(t.Context(), ioscheduler.Read, func() error { time.Sleep(readDuration); return nil })
+			},
+		), 4.2e12/(14*24*3600))
+
+		pacer, sealClass := ioscheduler.NewServerPacer(), getJobClass(&protocol.Job{Kind: protocol.JobEncode, IsOverdue: true})
+		require.Greater(t, measureRate(
+			func() int64 { return pacer.GetStepSize(shard.ChunkSize) },
+			func() {
+				finishStep, err := pacer.StartStep(t.Context(), sealClass)
+				require.NoError(t, err)
+				finishStep()
+			},
+			func() { pacer.RecordForeground(readDuration); time.Sleep(readDuration) },
+		), 3e9/3750.0)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -59,7 +60,7 @@ func (s *Store) beginTransfer(request *protocol.BeginTransferRequest) (*protocol
 	}
 	if transfer.writer, err = shard.Create(s.node.Directories.FS, stored.getPath(), header); err != nil {
 		s.unregisterTransfer(request.InstallID)
-		directory.ReportError(err)
+		s.reportWriteError(transfer, err)
 	}
 	return &protocol.Empty{}, err
 }
@@ -107,6 +108,14 @@ func (s *Store) renewTransfer(installID clustermap.InstallID) *incomingTransfer 
 	return transfer
 }
 
+// reportWriteError counts the errors of the disk, which may still pass its write probe. err may be nil.
+func (s *Store) reportWriteError(transfer *incomingTransfer, err error) {
+	transfer.stored.directory.ReportError(err)
+	if _, isDiskError := errors.AsType[syscall.Errno](err); isDiskError {
+		s.writeErrorCount.Inc()
+	}
+}
+
 func newEndedTransferError(installID clustermap.InstallID) error {
 	return errcode.Conflict.Errorf("shard transfer %s has ended or expired", installID)
 }
@@ -127,7 +136,7 @@ func (s *Store) writeBlocks(ctx context.Context, request *protocol.WriteBlocksRe
 	if err == nil {
 		err = transfer.writer.WriteBack(ctx, request.Class, request.Offset, int64(len(blocks)))
 	}
-	transfer.stored.directory.ReportError(err)
+	s.reportWriteError(transfer, err)
 	return err
 }
 
@@ -163,7 +172,7 @@ func (s *Store) endTransfer(installID clustermap.InstallID, finish func(*incomin
 		err := finish(transfer)
 		transfer.writer = nil
 		s.unregisterTransfer(installID)
-		transfer.stored.directory.ReportError(err)
+		s.reportWriteError(transfer, err)
 		return err
 	})
 }

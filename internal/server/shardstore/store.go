@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
@@ -19,7 +22,8 @@ const maintenanceInterval = 2 * time.Second
 
 // Store is the shard files of one server. It is safe for concurrent use.
 type Store struct {
-	node *node.Node
+	node            *node.Node
+	writeErrorCount prometheus.Counter
 	// loadedCluster is the cluster whose files have been loaded. After Open, only Run uses it.
 	loadedCluster clustermap.ClusterID
 
@@ -37,6 +41,9 @@ func Open(n *node.Node) (*Store, error) {
 		volumes:   map[clustermap.VolumeID][]*storedCopy{},
 		transfers: map[clustermap.InstallID]*incomingTransfer{},
 	}
+	store.writeErrorCount = promauto.With(n.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "bellstore_shard_write_errors_total", Help: "Writes of shard files that a disk or a quota refused.",
+	})
 	n.Directories.OnFailure(store.forgetDirectory)
 	if err := store.loadFiles(); err != nil {
 		return nil, errors.Join(err, store.Close())

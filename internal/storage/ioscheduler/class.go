@@ -22,6 +22,8 @@ const (
 	Repair
 	Seal
 	Move
+	// Overdue is a seal or a scrub that has fallen behind.
+	Overdue
 	Scrub
 	classCount
 )

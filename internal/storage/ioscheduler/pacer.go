@@ -20,7 +20,7 @@ const (
 )
 
 // intervalFactors holds the time from the start of a step to the start of the next, in multiples of its cost.
-var intervalFactors = [classCount]time.Duration{UrgentRepair: 4, Repair: 8, Seal: 10, Move: 16, Scrub: 16}
+var intervalFactors = [classCount]time.Duration{UrgentRepair: 4, Repair: 8, Seal: 10, Move: 16, Overdue: 2, Scrub: 16}
 
 // Pacer gives each class of jobs a share of a resource while foreground work uses it too. The cost of a step is its
 // duration plus the current delay of the foreground, so the share falls as that delay rises.

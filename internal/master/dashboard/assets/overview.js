@@ -20,6 +20,7 @@ function listFaults(status) {
   return [
     failureRate > 0 && `${formatCompact(failureRate)} HTTP reads fail per second.`,
     unusableCount > 0 && `${formatCount(unusableCount, "server")} ${unusableCount === 1 ? "is" : "are"} unusable.`,
+    status.volume_counts.stalled > 0 && `Work on ${formatCount(status.volume_counts.stalled, "volume")} makes no progress.`,
     ...status.master_statuses.filter((master) => master.state === "down").map((master) => `Master ${master.address} is down.`),
   ].filter(Boolean);
 }
