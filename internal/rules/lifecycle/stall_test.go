@@ -23,9 +23,9 @@ func (f *fixture) startJob(kind protocol.JobKind) *Job {
 	return job
 }
 
-func (f *fixture) failJob(kind protocol.JobKind, failedTargets ...clustermap.ServerID) {
+func (f *fixture) failEncode(failedTargets ...clustermap.ServerID) {
 	f.t.Helper()
-	f.startJob(kind)
+	f.startJob(protocol.JobEncode)
 	f.planner.FinishJob(&protocol.JobStatus{FailedTargets: failedTargets}, syscall.EIO, f.environment.Now)
 }
 
@@ -49,7 +49,7 @@ func TestCompactionReplacesAMemberWhoseTransfersKeepFailing(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
 	f.addExpiredGarbage()
 	for range maxInPlaceFailureCount {
-		f.failJob(protocol.JobEncode, 5)
+		f.failEncode(5)
 	}
 	f.environment.Now = f.environment.Now.Add(time.Minute)
 	assert.Equal(t, []Holder{{spareServer + 4, 4}}, f.runJob(protocol.JobCopy, protocol.JobStatus{}).Targets)
@@ -146,12 +146,12 @@ func TestCompactOperationFailsWhileAnOldShardStays(t *testing.T) {
 func TestCompactionThatMakesNoProgressIsStalled(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
 	f.addExpiredGarbage()
-	f.failJob(protocol.JobEncode)
+	f.failEncode()
 	f.startJob(protocol.JobEncode)
 	assert.False(t, f.planAfter(stallTimeout).Status.IsStalled, "one failure is no stall")
 	f.planner.FinishJob(nil, syscall.EIO, f.environment.Now)
-	f.failJob(protocol.JobEncode)
-	f.failJob(protocol.JobEncode)
+	f.failEncode()
+	f.failEncode()
 	assert.True(t, f.planAfter(0).Status.IsStalled)
 	f.startJob(protocol.JobEncode)
 	assert.Contains(t, f.planAfter(0).WaitReason, syscall.EIO.Error())
