@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -41,9 +40,12 @@ func Open(n *node.Node) (*Store, error) {
 		volumes:   map[clustermap.VolumeID][]*storedCopy{},
 		transfers: map[clustermap.InstallID]*incomingTransfer{},
 	}
-	store.writeErrorCount = promauto.With(n.Metrics).NewCounter(prometheus.CounterOpts{
+	store.writeErrorCount = prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "bellstore_shard_write_errors_total", Help: "Writes of shard files that a disk or a quota refused.",
 	})
+	// Like the handlers, the counter replaces that of an earlier store of n.
+	n.Metrics.Unregister(store.writeErrorCount)
+	n.Metrics.MustRegister(store.writeErrorCount)
 	n.Directories.OnFailure(store.forgetDirectory)
 	if err := store.loadFiles(); err != nil {
 		return nil, errors.Join(err, store.Close())
