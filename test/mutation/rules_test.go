@@ -114,7 +114,7 @@ var lifecycleRules = []rule{
 	{"an urgent repair has no grace period", "three-members-down", assumeFalse("rules/lifecycle/repair.go", "(«p.isUrgent()» || p.hasReached")},
 	{"a volume with a lost replica is sealed", "lost-replica", assumeFalse("rules/lifecycle/seal.go", "p.isLost(server, min(p.RepairDelay, maxReplicaDelay))")},
 	{"the decodable photos of a damaged generation are encoded again", "undecodable-photo", assumeFalse("rules/lifecycle/repair.go", "p.encodeDecodableNeedles()")},
-	{"a retained generation is not dropped", "undecodable-photo", assumeFalse("rules/lifecycle/drop.go", "slices.Contains(p.describeGeneration().RetainedGenerations, shard.Generation)")},
+	{"a retained generation is not dropped", "undecodable-photo", withTrustingServer(assumeFalse("rules/lifecycle/drop.go", "slices.Contains(p.describeGeneration().RetainedGenerations, shard.Generation)"))},
 	{"only an acknowledgement discards omitted photos", "undecodable-photo", assumeTrue("rules/lifecycle/damage.go", "p.hasIntent(protocol.OperationAcknowledge) && p.isLossAcknowledged()")},
 	{"an acknowledgement discards omitted photos", "acknowledged-loss", assumeFalse("rules/lifecycle/damage.go", "case «p.isDiscardingOmitted()»")},
 	{"an acknowledgement does not cover a later loss", "acknowledged-loss", assumeFalse("rules/lifecycle/damage.go", "retained >= acknowledged")},
