@@ -9,6 +9,7 @@ were not counted. Separately, a log was dropped only after a job had read it, wh
 The leader orders the drop of an unreachable server's log once the index is complete. That server compares the log with the index itself, as every server does before a drop.
 
 **Limits.** A delete of exactly the lost size, in the seconds before the leader sees the encoder as down, still escapes until the next delete.
+`TestDeleteOfTheSizeOfAnUnnoticedLostTombstoneIsCompacted` is its expected failure. A fix needs a digest of the applied tombstones in the shards, and was not tried.
 A log on an unreachable server stays if it holds a needle that is neither indexed nor deleted, or if the index is incomplete: it may be the last copy.
 
 **Cost.** At most one further compaction for each such loss.

@@ -12,6 +12,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"drain-with-retained-files":          (*cluster).drainWithRetainedFiles,
 	"upload-after-a-forced-retirement":   (*cluster).uploadAfterForcedRetirement,
 	"acknowledge-with-io-errors-in-logs": (*cluster).acknowledgeWithIOErrorInLogs,
+	"recovery-beside-a-lost-quorum":      (*cluster).loseQuorumOfOneVolume,
 	"drain-after-a-retirement":           (*cluster).drainAfterRetirement,
 	"drain-of-a-reused-address":          (*cluster).drainReusedAddress,
 	"empty-volume-without-replicas":      (*cluster).loseReplicasOfEmptyVolume,

@@ -146,3 +146,17 @@ func (c *cluster) acknowledgeWithIOErrorInLogs(writable, _ roles) {
 	require.Error(c.t, c.runOperation(protocol.Operation{Kind: protocol.OperationAcknowledge, Volumes: []clustermap.VolumeID{writable.volume}, IsForced: true}))
 	c.checkCopies()
 }
+
+// loseQuorumOfOneVolume leaves finishFaults to require the recovery of another volume.
+func (c *cluster) loseQuorumOfOneVolume(writable, sealed roles) {
+	c.stopNodes(kill, sealed.members...)
+	c.runLocked(func() {
+		c.volumesWithoutQuorum = []clustermap.VolumeID{sealed.volume}
+		for _, member := range sealed.members {
+			c.damageDisks(damage{Kind: loseFile, File: journalKind.name}, sealed.volume, member, nil)
+		}
+	})
+	c.startNodes(sealed.members...)
+	c.applyDamage(damage{flipBit, logKind.name, "first-content", true}, writable.volume, writable.members[:1], nil)
+	require.True(c.t, c.canRecover())
+}

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestLostTombstoneHidesNoLaterDelete(t *testing.T) {
@@ -24,4 +26,19 @@ func TestLostTombstoneHidesNoLaterDelete(t *testing.T) {
 		}
 		require.Equal(t, 1, countJobs(f.runFor(3*f.environment.MaxGarbageAge, 0, returnNoError), protocol.JobEncode))
 	}
+}
+
+func TestDeleteOfTheSizeOfAnUnnoticedLostTombstoneIsCompacted(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.environment.MaxGarbageAge = time.Minute
+	// The first reports after the loss already hold the other tombstone.
+	for index := range f.reports {
+		f.reports[index].Shards[0].ExcludedBytes, f.reports[index].DeletedBytes = 100, 100
+	}
+	knownbug.ExpectFailure(t, "K8", func() error {
+		if countJobs(f.runFor(3*f.environment.MaxGarbageAge, 0, returnNoError), protocol.JobEncode) == 0 {
+			return errors.New("no compaction has started")
+		}
+		return nil
+	})
 }
