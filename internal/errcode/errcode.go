@@ -69,7 +69,21 @@ type Error struct {
 	RecordSize int `cbor:"6,keyasint,omitempty"`
 	// IsIOError is set if a file counts as Corrupt because a read has failed. Its bytes may be intact.
 	IsIOError bool `cbor:"12,keyasint,omitempty"`
+	// Reason, if not empty, refines Code.
+	Reason Reason `cbor:"17,keyasint,omitempty"`
 }
+
+// Reason tells a caller that a retry is useless, although the class allows one. errors.Is matches it like a Code.
+type Reason string
+
+const (
+	// NoQuorum means that too few members confirm a delete, through no fault of its coordinator.
+	NoQuorum Reason = "no_quorum"
+	// VolumeFull means that the volume takes no further upload.
+	VolumeFull Reason = "volume_full"
+)
+
+func (r Reason) Error() string { return string(r) }
 
 func (e *Error) Error() string { return e.Message }
 
@@ -78,8 +92,8 @@ func (e *Error) Unwrap() error { return e.Code }
 // ErrIO matches an Error with IsIOError.
 var ErrIO = errors.New("read has failed with an I/O error")
 
-// Is implements the match with ErrIO.
-func (e *Error) Is(target error) bool { return e.IsIOError && target == ErrIO }
+// Is implements the matches with ErrIO and with a Reason.
+func (e *Error) Is(target error) bool { return e.IsIOError && target == ErrIO || target == e.Reason }
 
 // Classify returns the class of err, which must not be nil.
 func Classify(err error) Code {
@@ -100,7 +114,7 @@ func Convert(err error) *Error {
 	converted := &Error{Code: Classify(err), Message: err.Error()}
 	if cause, found := errors.AsType[*Error](err); found {
 		converted.Route, converted.Masters, converted.MayHaveWritten, converted.RecordSize = cause.Route, cause.Masters, cause.MayHaveWritten, cause.RecordSize
-		converted.IsIOError = cause.IsIOError
+		converted.IsIOError, converted.Reason = cause.IsIOError, cause.Reason
 	}
 	return converted
 }

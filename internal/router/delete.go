@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,8 +19,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-// deleteRetryWindow outlasts one coordinator that finds no quorum.
-const deleteRetryWindow = 6 * time.Second
+const (
+	// deleteRetryWindow leaves the last coordinator the time to find that it reaches no quorum, within 5 seconds in all.
+	deleteRetryWindow = 3500 * time.Millisecond
+	// minCoordinatorCount members are tried whatever the time, because all but one of them may be faulty.
+	minCoordinatorCount = clustermap.ParityShardCount + 1
+)
 
 // Delete returns nil once no later read can return the photo id. Repeating it succeeds. A photo that
 // was never stored is errcode.NotFound. After any other error the delete may still take effect.
@@ -91,12 +96,14 @@ type deleteRace struct {
 	// unfinished holds the deletes that have no result. Its slice is immutable.
 	unfinished atomic.Pointer[[]*pendingDelete]
 	refusals   credentialRefusals
+	// failedCoordinators holds the servers at which an attempt has failed.
+	failedCoordinators map[clustermap.ServerID]bool
 }
 
 func (r *Reader) runDeleteBatch(ctx context.Context, batch *deleteBatch) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	race := &deleteRace{Reader: r, volume: batch.deletes[0].id.Volume, batch: batch}
+	race := &deleteRace{Reader: r, volume: batch.deletes[0].id.Volume, batch: batch, failedCoordinators: map[clustermap.ServerID]bool{}}
 	race.unfinished.Store(&batch.deletes)
 	race.Race = attempt.NewRace(ctx, r.planner, attempt.Policy{Deadline: time.Now().Add(deleteRetryWindow)}, race.callCoordinator)
 	err := race.runAttempts(ctx)
@@ -181,7 +188,7 @@ func (r *deleteRace) recordResult(result attempt.Result[transport.Peer, deleteAt
 	// The unfinished deletes are a subset of those that any attempt has sent.
 	r.unfinished.Store(new(slices.DeleteFunc(slices.Clone(*r.unfinished.Load()), func(pending *pendingDelete) bool {
 		err := results[pending]
-		if err != nil && !r.refusals.isFinalReply(result.Key.ID, err) {
+		if err != nil && !errors.Is(err, errcode.NoQuorum) && !r.refusals.isFinalReply(result.Key.ID, err) {
 			failure = cmp.Or(failure, err)
 			return false
 		}
@@ -196,5 +203,17 @@ func (r *deleteRace) recordResult(result attempt.Result[transport.Peer, deleteAt
 	if r.Finish(result.Attempt, outcome); failure != nil {
 		r.deleteQueue.recordFailure(r.batch, failure)
 		r.resolver.ApplyCorrection(result.Value.placement, result.Key, failure)
+		r.extendDeadline(result.Key.ID)
+	}
+}
+
+// extendDeadline lets another coordinator start after each of the first ones has failed, however long that took.
+func (r *deleteRace) extendDeadline(server clustermap.ServerID) {
+	if r.failedCoordinators[server] {
+		return
+	}
+	r.failedCoordinators[server] = true
+	if deadline := time.Now().Add(attempt.StallTimeout); len(r.failedCoordinators) < minCoordinatorCount && deadline.After(r.Deadline) {
+		r.Deadline = deadline
 	}
 }

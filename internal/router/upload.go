@@ -19,14 +19,17 @@ const (
 	// defaultUploadTimeout applies if the context has no deadline.
 	defaultUploadTimeout = 2 * time.Minute
 	// uploadRetryWindow is the time after which an upload stops waiting for a usable volume, and stops
-	// retrying once it has made minUploadAttemptCount attempts. It covers a master failover.
+	// retrying once it has made minUploadAttemptCount attempts, unless hasUnaffectedVolume. It covers a master failover.
 	uploadRetryWindow     = 8 * time.Second
 	minUploadAttemptCount = 4
 	// maxUnreachableWait ends the wait for a volume sooner while no server answers at all.
 	maxUnreachableWait = 2 * time.Second
-	// No upload goes to a volume for as long as its failed attempt took, within these bounds.
+	// No upload goes to a volume for as long as its failed attempt took, or half as long as that upload has
+	// been retrying, within these bounds.
 	minExclusionTime = 200 * time.Millisecond
 	maxExclusionTime = 2 * time.Second
+	// fullExclusionTime is long, because only a master removes a full volume from the pool.
+	fullExclusionTime = 10 * time.Minute
 	// firstAttemptAvoidanceTime is the time after a server's last failure for which first attempts avoid it too.
 	firstAttemptAvoidanceTime = 10 * time.Second
 	// maxOverloadCount is the number of errcode.Overloaded replies after which an upload fails.
@@ -44,8 +47,11 @@ type upload struct {
 	content     []byte
 	contentType string
 	checksum    uint32
-	// isRetry is set once an attempt has failed.
-	isRetry bool
+	startTime   time.Time
+	// failedAttemptCounts has an entry for each volume at which an attempt has failed.
+	failedAttemptCounts map[clustermap.VolumeID]int
+	// failedReplicaSets holds the replicas of each attempt that failed by the fault of one of them.
+	failedReplicaSets [][]clustermap.ServerID
 	// cancellations holds a channel for each abandoned attempt, which is closed when its cancellation ends.
 	cancellations []chan struct{}
 }
@@ -58,11 +64,12 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 	ctx, cancel := applyDefaultTimeout(ctx, defaultUploadTimeout)
 	defer cancel()
 	current := &upload{Reader: r, content: content, contentType: contentType, checksum: checksum.Compute(content)}
+	current.startTime, current.failedAttemptCounts = time.Now(), map[clustermap.VolumeID]int{}
 	defer current.waitForCancellations(ctx)
 	failureCounts := map[errcode.Code]int{}
-	deadline := time.Now().Add(uploadRetryWindow)
+	deadline := current.startTime.Add(uploadRetryWindow)
 	var failure error
-	for attemptCount := 0; attemptCount < minUploadAttemptCount || time.Now().Before(deadline); attemptCount++ {
+	for attemptCount := 0; attemptCount < minUploadAttemptCount || time.Now().Before(deadline) || current.hasUnaffectedVolume(); attemptCount++ {
 		view, slot, err := current.admitUpload(ctx, deadline)
 		if err != nil {
 			if failure == nil || errors.Is(err, errcode.OutOfSpace) {
@@ -77,12 +84,12 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 		if err == nil || isFinal(err) && !errors.Is(err, errcode.Unauthorized) || errors.Is(err, errcode.TooLarge) {
 			return id, err
 		}
-		failure, current.isRetry = err, true
+		failure = err
 		if failureCounts[errcode.Classify(err)]++; ctx.Err() != nil || failureCounts[errcode.Overloaded] >= maxOverloadCount ||
 			failureCounts[errcode.Unauthorized] > clustermap.ParityShardCount {
 			break
 		}
-		r.excludeVolume(view.Placement.Volume, min(max(time.Since(startTime), minExclusionTime), maxExclusionTime))
+		r.excludeVolume(view.Placement.Volume, min(max(time.Since(startTime), time.Since(current.startTime)/2, minExclusionTime), maxExclusionTime))
 		_ = r.resolver.RefreshWritable(ctx) // The cached pool may still have a usable volume.
 	}
 	return photoid.ID{}, describeFailure(ctx, "upload", failure)
@@ -121,10 +128,23 @@ func (u *upload) uploadToVolume(ctx context.Context, view resolver.View, retryCo
 		}
 		return err
 	})
-	u.uploadFailures.recordAttempt(view.Placement.Replicas, err)
+	u.recordAttempt(view.Placement, err)
 	u.resolver.ApplyCorrection(view.Placement, replicas[0], err)
 	if err != nil && mayHaveWritten(err) {
 		cancelIfSent()
 	}
 	return id, err
+}
+
+func (u *upload) recordAttempt(placement *clustermap.Placement, err error) {
+	u.uploadFailures.recordAttempt(placement.Replicas, err)
+	if err == nil {
+		return
+	}
+	u.failedAttemptCounts[placement.Volume]++
+	if errors.Is(err, errcode.VolumeFull) {
+		u.excludeVolume(placement.Volume, fullExclusionTime)
+	} else if isReplicaFault(err) {
+		u.failedReplicaSets = append(u.failedReplicaSets, placement.Replicas)
+	}
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +22,23 @@ type serverFailures struct {
 	lastTime time.Time
 }
 
-// recordAttempt ignores the errors that concern the request or the volume, such as a full log or a joining member.
+// isReplicaFault is false for the errors that concern the request or the volume, such as a full log or a joining member.
+func isReplicaFault(err error) bool {
+	return errors.Is(err, errcode.Unauthorized) ||
+		!isFinal(err) && !errors.Is(err, errcode.TooLarge) && !errors.Is(err, errcode.Conflict) && !errors.Is(err, errcode.Moved)
+}
+
+// canExplainFailures reports whether up to maxCount servers, none of which is in healthy, include one of each of replicaSets.
+func canExplainFailures(replicaSets [][]clustermap.ServerID, healthy []clustermap.ServerID, maxCount int) bool {
+	if len(replicaSets) == 0 {
+		return true
+	}
+	return maxCount > 0 && slices.ContainsFunc(replicaSets[0], func(suspect clustermap.ServerID) bool {
+		hasSuspect := func(replicas []clustermap.ServerID) bool { return slices.Contains(replicas, suspect) }
+		return !hasSuspect(healthy) && canExplainFailures(slices.DeleteFunc(slices.Clone(replicaSets), hasSuspect), healthy, maxCount-1)
+	})
+}
+
 func (f *uploadFailures) recordAttempt(replicas []clustermap.ServerID, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -29,8 +46,7 @@ func (f *uploadFailures) recordAttempt(replicas []clustermap.ServerID, err error
 		switch {
 		case err == nil:
 			delete(f.servers, server)
-		case errors.Is(err, errcode.Unauthorized),
-			!isFinal(err) && !errors.Is(err, errcode.TooLarge) && !errors.Is(err, errcode.Conflict) && !errors.Is(err, errcode.Moved):
+		case isReplicaFault(err):
 			f.servers[server] = serverFailures{f.servers[server].count + 1, time.Now()}
 		}
 	}

@@ -55,7 +55,6 @@ func (u *upload) waitForVolume(ctx context.Context, deadline time.Time) (resolve
 
 // chooseVolume returns a random usable volume of the lowest cost.
 func (u *upload) chooseVolume() (chosen resolver.View, found bool) {
-	isSilent := func(peer transport.Peer) bool { return u.planner.Peers.IsSilent(peer.Address) }
 	placements := u.resolver.ListWritable()
 	var lowestCost int
 	for _, index := range rand.Perm(len(placements)) {
@@ -64,10 +63,8 @@ func (u *upload) chooseVolume() (chosen resolver.View, found bool) {
 		if found && cost >= lowestCost {
 			continue
 		}
-		view := resolver.View{Placement: placement, Addresses: u.Routes()}
-		replicas := view.ListReplicas()
-		_, isExcluded := u.excludedVolumes.Load(placement.Volume)
-		if isExcluded || len(replicas) != clustermap.ReplicaCount || slices.ContainsFunc(replicas, isSilent) {
+		view, isUsable := u.getUsableView(placement)
+		if !isUsable {
 			continue
 		}
 		if chosen, lowestCost, found = view, cost, true; cost == 0 {
@@ -77,22 +74,50 @@ func (u *upload) chooseVolume() (chosen resolver.View, found bool) {
 	return chosen, found
 }
 
+func (u *upload) getUsableView(placement *clustermap.Placement) (view resolver.View, isUsable bool) {
+	isSilent := func(peer transport.Peer) bool { return u.planner.Peers.IsSilent(peer.Address) }
+	view = resolver.View{Placement: placement, Addresses: u.Routes()}
+	replicas := view.ListReplicas()
+	_, isExcluded := u.excludedVolumes.Load(placement.Volume)
+	return view, !isExcluded && len(replicas) == clustermap.ReplicaCount && !slices.ContainsFunc(replicas, isSilent)
+}
+
 // computeCost makes a server prefer the volumes of which it is the primary, which saves one transfer between
 // machines. Each failure outweighs that. First attempts ignore old failures, and so find a server that has recovered.
+// For a retry, all of those together weigh less than one refusal by the volume.
 func (u *upload) computeCost(placement *clustermap.Placement) (cost int) {
-	const remoteCost, failureCost = 1, 2
+	const remoteCost, oldFailuresCost, failureCost = 1, 2, 4
 	if slices.Index(placement.Replicas, u.config.ServerID) != 0 {
 		cost = remoteCost
 	}
-	maxAge := firstAttemptAvoidanceTime
-	if u.isRetry {
-		maxAge = math.MaxInt64
+	if isRetry := len(u.failedAttemptCounts) > 0; isRetry && u.uploadFailures.sumCounts(placement.Replicas, math.MaxInt64) > 0 {
+		cost += oldFailuresCost
 	}
-	return cost + failureCost*u.uploadFailures.sumCounts(placement.Replicas, maxAge)
+	recentCount := u.uploadFailures.sumCounts(placement.Replicas, time.Since(u.startTime)+firstAttemptAvoidanceTime)
+	return cost + failureCost*(recentCount+u.failedAttemptCounts[placement.Volume])
 }
 
+// hasUnaffectedVolume reports whether a tolerated number of faulty servers can have caused all failures so far,
+// and have left an untried volume intact. The slower those servers fail, the less a time limit says.
+func (u *upload) hasUnaffectedVolume() bool {
+	return len(u.failedReplicaSets) > 0 && slices.ContainsFunc(u.resolver.ListWritable(), func(placement *clustermap.Placement) bool {
+		_, isUsable := u.getUsableView(placement)
+		return isUsable && u.failedAttemptCounts[placement.Volume] == 0 &&
+			canExplainFailures(u.failedReplicaSets, placement.Replicas, clustermap.ParityShardCount)
+	})
+}
+
+// excludeVolume never shortens an exclusion. The values of excludedVolumes are the end times.
 func (s *sharedState) excludeVolume(volume clustermap.VolumeID, duration time.Duration) {
-	if _, isExcluded := s.excludedVolumes.LoadOrStore(volume, nil); !isExcluded {
-		time.AfterFunc(duration, func() { s.excludedVolumes.Delete(volume) })
+	endTime := time.Now().Add(duration)
+	for {
+		previous, isExcluded := s.excludedVolumes.LoadOrStore(volume, endTime)
+		if previousEndTime, _ := previous.(time.Time); isExcluded && !endTime.After(previousEndTime) {
+			return
+		}
+		if !isExcluded || s.excludedVolumes.CompareAndSwap(volume, previous, endTime) {
+			time.AfterFunc(duration, func() { s.excludedVolumes.CompareAndDelete(volume, endTime) })
+			return
+		}
 	}
 }

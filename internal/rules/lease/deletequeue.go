@@ -18,6 +18,15 @@ const (
 	maxStartDelay  = 150 * time.Millisecond
 )
 
+// A batch costs each member a journal sync, whatever its size, so a window bounds the batches that await their
+// quorums. It shrinks with each batch that takes longer than maxStartDelay, and grows with each other one.
+const (
+	minWindowSize = 4
+	maxWindowSize = 32
+	// windowTimeout keeps a batch that finds no quorum from blocking those of other volumes.
+	windowTimeout = time.Second
+)
+
 // Never is a wake time that does not arrive.
 const Never Instant = math.MaxInt64
 
@@ -25,6 +34,8 @@ const Never Instant = math.MaxInt64
 type DeleteTarget struct {
 	ID         photoid.ID
 	RecordSize uint32
+	// IsUrgent starts the batch even if the window is full, because an upload waits for it.
+	IsUrgent bool
 }
 
 // Batch holds the deletes of one volume that share their rounds and their wait for the leases.
@@ -36,21 +47,27 @@ type Batch struct {
 
 	ids       []photoid.ID
 	placement *clustermap.Placement
-	// deletion is nil until the batch starts.
-	deletion *Deletion
+	isUrgent  bool
+	// deletion is nil until the batch starts, at startTime.
+	deletion  *Deletion
+	startTime Instant
 }
 
 // HasQuorum reports whether the tombstones are durable, so that every lease from Duration later on has them.
 func (b *Batch) HasQuorum() bool { return b.deletion != nil && b.deletion.quorumRound != nil }
 
 // DeleteQueue coordinates all deletes of one server. The batches of all volumes start together, so that
-// their rounds can share one call to each peer. The zero value is empty.
+// their rounds can share one call to each peer. A batch that waits for the window collects the further deletes of its
+// volume, so a higher load makes the batches larger, and not more frequent. The zero value is empty.
 type DeleteQueue struct {
 	// batches holds the unfinished batches, the oldest first.
 	batches        []*Batch
 	batchesByID    map[photoid.ID]*Batch
 	latestByVolume map[clustermap.VolumeID]*Batch
 	lastStarted    []*Batch
+	// window holds the started batches that await their quorums. Its size is maxWindowSize less windowReduction.
+	window          []*Batch
+	windowReduction int
 	// The next start is between these two times.
 	minStartTime, maxStartTime Instant
 }
@@ -90,6 +107,7 @@ func (q *DeleteQueue) AddDelete(placement *clustermap.Placement, target DeleteTa
 		q.batches, q.latestByVolume[placement.Volume] = append(q.batches, batch), batch
 	}
 	batch.placement, batch.ids = placement, append(batch.ids, target.ID)
+	batch.isUrgent = batch.isUrgent || target.IsUrgent
 	batch.Tombstones = append(batch.Tombstones, tombstone.New(target.ID, target.RecordSize))
 	q.batchesByID[target.ID] = batch
 	return batch
@@ -119,26 +137,51 @@ func (q *DeleteQueue) Advance(now Instant) QueueStep {
 
 // startBatches returns the time at which the batches that still wait may start.
 func (q *DeleteQueue) startBatches(now Instant) Instant {
-	if len(q.batches) == 0 || q.batches[len(q.batches)-1].deletion != nil {
-		return Never
-	}
-	startTime := q.minStartTime
-	if slices.ContainsFunc(q.lastStarted, func(batch *Batch) bool { return !batch.HasQuorum() }) {
-		startTime = q.maxStartTime
-	}
-	if now < startTime {
+	q.updateWindow(now)
+	if startTime := q.getStartTime(); now < startTime {
 		return startTime
 	}
 	deleteCount := 0
 	q.lastStarted = nil
 	for _, batch := range q.batches {
-		if batch.deletion == nil {
-			batch.deletion = NewDeletion(batch.placement, now)
+		if q.canStart(batch) {
+			batch.deletion, batch.startTime, q.window = NewDeletion(batch.placement, now), now, append(q.window, batch)
 			q.lastStarted, deleteCount = append(q.lastStarted, batch), deleteCount+len(batch.ids)
 		}
 	}
 	q.minStartTime, q.maxStartTime = now+min(time.Duration(deleteCount-1)*delayPerDelete, maxStartDelay), now+maxStartDelay
-	return Never
+	return q.getStartTime()
+}
+
+func (q *DeleteQueue) canStart(batch *Batch) bool {
+	return batch.deletion == nil && (batch.isUrgent || len(q.window) < maxWindowSize-q.windowReduction)
+}
+
+// getStartTime returns the time of the next start, unless a reply or a delete arrives first.
+func (q *DeleteQueue) getStartTime() Instant {
+	switch {
+	case !slices.ContainsFunc(q.batches, func(batch *Batch) bool { return batch.deletion == nil }):
+		return Never
+	case !slices.ContainsFunc(q.batches, q.canStart):
+		return q.window[0].startTime + windowTimeout
+	case slices.ContainsFunc(q.lastStarted, func(batch *Batch) bool { return !batch.HasQuorum() }):
+		return q.maxStartTime
+	}
+	return q.minStartTime
+}
+
+func (q *DeleteQueue) updateWindow(now Instant) {
+	q.window = slices.DeleteFunc(q.window, func(batch *Batch) bool {
+		switch age := now - batch.startTime; {
+		case !batch.HasQuorum() && age < windowTimeout:
+			return false
+		case age > maxStartDelay:
+			q.windowReduction = min(q.windowReduction+1, maxWindowSize-minWindowSize)
+		default:
+			q.windowReduction = max(q.windowReduction-1, 0)
+		}
+		return true
+	})
 }
 
 func (q *DeleteQueue) forgetBatch(batch *Batch) {

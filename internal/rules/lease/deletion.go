@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// QuorumTimeout is the time after which a delete that no quorum has confirmed fails.
-	QuorumTimeout = 5 * time.Second
+	// QuorumTimeout is the time after which a delete that no quorum has confirmed fails. Its caller knows within 5 seconds.
+	QuorumTimeout = 4900 * time.Millisecond
 	roundInterval = 250 * time.Millisecond
 )
 

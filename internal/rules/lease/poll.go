@@ -21,6 +21,8 @@ const (
 	activeRetryInterval = 200 * time.Millisecond
 	idlePollInterval    = 30 * time.Second
 	maxQueriesPerPoll   = 256
+	// scanIntervalPerQuery bounds the rate at which a server queries volumes only to find those that differ.
+	scanIntervalPerQuery = time.Millisecond
 )
 
 // peer is another server that shares, or once shared, a volume with this one.
@@ -42,9 +44,13 @@ type peer struct {
 	epochPollTime Instant
 	// hasReadQuery is set if a read waits for the next poll, which other reads can therefore share.
 	hasReadQuery bool
-	// refreshTime is the start of the last poll that renewed, or led to a query of, every link.
+	// refreshTime is the start of the last poll that renewed every link, or led to scanLinks.
 	refreshTime    Instant
 	activityExpiry Instant
+	// scanIndex is the index in links of the last one that scanLinks has queried in turn.
+	scanIndex int
+	// replyTime is the arrival of the last reply to a poll.
+	replyTime Instant
 	// isPolling is set while the poll that started at pollTime is in flight.
 	isPolling bool
 	pollTime  Instant
@@ -181,7 +187,7 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 		return
 	}
 	p := poll.peer
-	p.isPolling = false
+	p.isPolling, p.replyTime = false, now
 	m.markAnswering(p)
 	defer m.continueSyncs(now)
 	received := grant{sequence: poll.sequence, expiry: poll.startTime + grantLifetime}
@@ -194,14 +200,31 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 	for index := range response.Deltas {
 		m.applyPolledDelta(poll, &response.Deltas[index], now)
 	}
-	// The digest does not say which volume differs, so all are queried, but only once per interval.
 	if poll.startTime >= m.getRefreshDueTime(p, poll.startTime) {
-		p.refreshTime = poll.startTime
-		for _, l := range p.links {
-			if l.grant.sequence != poll.sequence {
-				l.queueQuery()
-			}
+		m.scanLinks(poll)
+	}
+}
+
+// scanLinks queries the links of a peer in turn, because the digest does not say which volume differs. Its rate is
+// bounded, because the digests differ for as long as any deletes run. A link that has yet to settle its epoch does
+// not wait for its turn, and a read queries its own volume.
+func (m *Member) scanLinks(poll *Poll) {
+	p := poll.peer
+	queueUnlessGranted := func(l *link) {
+		if l.grant.sequence != poll.sequence {
+			l.queueQuery()
 		}
+	}
+	queryCount := 1 + int((poll.startTime-p.refreshTime)/scanIntervalPerQuery)/len(m.peers)
+	p.refreshTime = poll.startTime
+	for _, l := range p.links {
+		if l.volume.awaitsGrants() || l.needsRoute || !l.isPeerCaughtUp {
+			queueUnlessGranted(l)
+		}
+	}
+	for range min(queryCount, len(p.links)) {
+		p.scanIndex = (p.scanIndex + 1) % len(p.links)
+		queueUnlessGranted(p.links[p.scanIndex])
 	}
 }
 

@@ -76,6 +76,13 @@ func (m *Member) CheckRead(read Read) Verdict {
 	return Waiting
 }
 
+// HasQuorumReplied reports whether the server and the peers that have answered a poll after startTime hold a quorum
+// of the volume's slots. That shows that they are reachable, and nothing about any journal.
+func (m *Member) HasQuorumReplied(id clustermap.VolumeID, startTime Instant) bool {
+	v := m.volumes[id]
+	return v != nil && v.isMember && v.selectSlots(true, func(l *link) bool { return l.peer.replyTime > max(startTime, 0) }).IsQuorum()
+}
+
 func (m *Member) wakeReads(v *volume) {
 	if v.hasWaitingReads() {
 		m.actions.WakeReads = append(m.actions.WakeReads, v.id)

@@ -14,6 +14,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
+// maxReplyAge is the time for which the reply to a poll shows a coordinator that the peer is reachable.
+const maxReplyAge = 250 * time.Millisecond
+
 var errClosed = errcode.Unavailable.Errorf("server is shutting down")
 
 // deleteCoordinator runs the lease.DeleteQueue of a server on one goroutine.
@@ -46,6 +49,21 @@ func (p *pendingBatch) closeStored() {
 	}
 }
 
+// newTimeoutError blames the volume only if more members answer this server than may be cut off with it.
+func (p *pendingBatch) newTimeoutError() error {
+	answeringCount := 0
+	for _, calls := range p.members {
+		if calls.isAnswering {
+			answeringCount++
+		}
+	}
+	err := errcode.Convert(errcode.Unavailable.Errorf("fewer than %d slots confirmed the delete: %s", clustermap.QuorumSize, p.lastFailure))
+	if answeringCount > clustermap.ParityShardCount {
+		err.Reason = errcode.NoQuorum
+	}
+	return err
+}
+
 func newDeleteCoordinator() *deleteCoordinator {
 	return &deleteCoordinator{added: wait.NewSignal(), replies: make(chan []roundReply), batches: map[*lease.Batch]*pendingBatch{}}
 }
@@ -55,6 +73,24 @@ func newDeleteCoordinator() *deleteCoordinator {
 // ctx ends, so that a retry can join them.
 func (t *Table) Delete(ctx context.Context, volume clustermap.VolumeID, targets ...lease.DeleteTarget) error {
 	return t.deleteUntil(ctx, volume, targets, func(pending *pendingBatch) chan struct{} { return pending.done })
+}
+
+// CheckQuorumIsReachable fails like AcquireLease, long before lease.QuorumTimeout, which leaves the caller of a delete
+// time for other coordinators. The replies to a sync suffice without its lease, because a coordinator needs no working disk.
+func (t *Table) CheckQuorumIsReachable(ctx context.Context, volume clustermap.VolumeID) error {
+	startTime := t.readClock() - maxReplyAge
+	hasQuorumReplied := func() bool {
+		t.mutex.RLock()
+		defer t.mutex.RUnlock()
+		return t.member.HasQuorumReplied(volume, startTime)
+	}
+	if hasQuorumReplied() {
+		return nil
+	}
+	if err := t.AcquireLease(ctx, volume); err != nil && !hasQuorumReplied() {
+		return err
+	}
+	return nil
 }
 
 // deleteUntil starts or joins the deletes of targets, and waits for one stage of each of their batches.
@@ -161,7 +197,7 @@ func (t *Table) advanceDeletes(replies []roundReply) lease.Instant {
 	for _, batch := range step.Finished {
 		pending := d.batches[batch]
 		if batch.Outcome == lease.TimedOut {
-			pending.err = errcode.Unavailable.Errorf("fewer than %d slots confirmed the delete: %s", clustermap.QuorumSize, pending.lastFailure)
+			pending.err = pending.newTimeoutError()
 		}
 		t.metrics.deletes[batch.Outcome].Add(float64(len(batch.Tombstones)))
 		t.metrics.deleteBatches.Inc()

@@ -35,6 +35,8 @@ type memberCalls struct {
 	resendTime time.Time
 	// hasTimedOut gives the batch calls of its own, because another volume of the call may be on a hung disk.
 	hasTimedOut bool
+	// isAnswering is set if the last finished call has succeeded.
+	isAnswering bool
 }
 
 func (c *memberCalls) isCallDue() bool {
@@ -43,7 +45,7 @@ func (c *memberCalls) isCallDue() bool {
 }
 
 func (c *memberCalls) recordReply(reply roundReply) {
-	c.isInFlight = false
+	c.isInFlight, c.isAnswering = false, reply.err == nil
 	if errors.Is(reply.err, context.DeadlineExceeded) {
 		// A batch that has its quorum is about to end, and any other one repeats its round.
 		*c = memberCalls{hasTimedOut: true}
@@ -117,6 +119,7 @@ func (t *Table) callMember(server clustermap.ServerID, requests ...roundRequest)
 	}
 	results, err := t.sendTombstones(server, &message)
 	replies := make([]roundReply, len(requests))
+	var routeWrites []journalWrite
 	for index, request := range requests {
 		reply := roundReply{rounds: request.rounds, server: server, err: err}
 		if err == nil {
@@ -124,7 +127,10 @@ func (t *Table) callMember(server clustermap.ServerID, requests ...roundRequest)
 			if reply.response = &result.Response; result.Error != nil {
 				reply.err = result.Error
 			} else if route := result.Response.Route; route != nil {
-				reply.err = t.persistReceived(request.rounds[0].Placement.Volume, route, nil)
+				volume := request.rounds[0].Placement.Volume
+				if reply.err = t.mergeRoute(volume, route); reply.err == nil {
+					routeWrites = append(routeWrites, journalWrite{volume, func() error { return t.persistReceived(volume, route, nil) }})
+				}
 			}
 		}
 		replies[index] = reply
@@ -133,6 +139,8 @@ func (t *Table) callMember(server clustermap.ServerID, requests ...roundRequest)
 	case t.deletes.replies <- replies:
 	case <-t.lifetime.Done():
 	}
+	// A newer route is committed, so the delete restarts under it whether or not this server's disk works.
+	t.runWrites(routeWrites)
 }
 
 // sendTombstones waits no longer than the leases last. A slower write continues, and the next call joins it.

@@ -26,17 +26,26 @@ func validateRoute(route *clustermap.Route) error {
 	return nil
 }
 
+// mergeRoute validates a received route of volume, and merges it into the map.
+func (t *Table) mergeRoute(volume clustermap.VolumeID, route *clustermap.Route) error {
+	if err := validateRoute(route); err != nil {
+		return err
+	}
+	if route.Placement.Volume != volume {
+		return errcode.InvalidArgument.Errorf("route is for volume %s, expected %s", route.Placement.Volume, volume)
+	}
+	t.node.Map.MergeRoute(route)
+	return nil
+}
+
 // persistReceived persists the route, which may be nil, and the tombstones of a message.
 func (t *Table) persistReceived(volume clustermap.VolumeID, route *clustermap.Route, tombstones []tombstone.Tombstone) error {
 	var placement *clustermap.Placement
 	if route != nil {
-		if err := validateRoute(route); err != nil {
+		if err := t.mergeRoute(volume, route); err != nil {
 			return err
 		}
-		if placement = route.Placement; placement.Volume != volume {
-			return errcode.InvalidArgument.Errorf("route is for volume %s, expected %s", placement.Volume, volume)
-		}
-		t.node.Map.MergeRoute(route)
+		placement = route.Placement
 	}
 	t.mutex.RLock()
 	update := t.member.PlanUpdate(volume, placement, tombstones)

@@ -19,7 +19,7 @@ func (t *Table) HasUploadMark(volume clustermap.VolumeID) bool {
 
 // StoreUploadMark returns nil once a quorum has the mark. It does not wait for the leases that lack it to expire.
 func (t *Table) StoreUploadMark(ctx context.Context, volume clustermap.VolumeID) error {
-	return t.deleteUntil(ctx, volume, []lease.DeleteTarget{{ID: getUploadMark(volume)}}, func(pending *pendingBatch) chan struct{} { return pending.stored })
+	return t.deleteUntil(ctx, volume, []lease.DeleteTarget{{ID: getUploadMark(volume), IsUrgent: true}}, func(pending *pendingBatch) chan struct{} { return pending.stored })
 }
 
 // MustDelayFirstUpload reports whether an empty volume waits for members to catch up. They give no grant

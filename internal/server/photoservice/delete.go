@@ -62,6 +62,9 @@ func (s *Service) deletePhotos(ctx context.Context, ids []photoid.ID) ([]error, 
 	if err != nil {
 		return nil, err
 	}
+	if err := s.members.CheckQuorumIsReachable(ctx, volume); err != nil {
+		return nil, err
+	}
 	checks := s.runExistenceChecks(ctx, ids, view)
 	// A deleted needle is also missing from a later index, and its tombstone may not be here until a sync.
 	var leaseErr error

@@ -26,6 +26,7 @@ type Membership interface {
 	IsDeleted(id photoid.ID) bool
 	CountJournalDrops(volume clustermap.VolumeID) int
 	GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch
+	CheckQuorumIsReachable(ctx context.Context, volume clustermap.VolumeID) error
 	Delete(ctx context.Context, volume clustermap.VolumeID, targets ...lease.DeleteTarget) error
 	CheckJournalCapacity(volume clustermap.VolumeID) error
 	ListLatePeers() []clustermap.ServerID

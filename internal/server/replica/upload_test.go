@@ -77,6 +77,7 @@ func TestFullVolumeRequestsSeal(t *testing.T) {
 	require.Greater(t, c.getServer(0).changeCount.Load(), changeCount)
 	_, err = c.uploadPhoto("x")
 	require.ErrorIs(t, err, errcode.Conflict)
+	require.ErrorIs(t, err, errcode.VolumeFull)
 }
 
 func TestFullVolumeRequestsNoSealDuringAnUpload(t *testing.T) {

@@ -56,7 +56,9 @@ func (l *Log) reserveFrameWithNewKey(header needle.Header, content []byte, sizeL
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isFull(sizeLimit) {
-		return nil, errcode.Conflict.Errorf("volume %s is full: it has %d bytes and %d needles", l.identity.Volume, l.size, l.frameCount)
+		err := errcode.Convert(errcode.Conflict.Errorf("volume %s is full: it has %d bytes and %d needles", l.identity.Volume, l.size, l.frameCount))
+		err.Reason = errcode.VolumeFull
+		return nil, err
 	}
 	shardIndex := slices.Index(l.shardBytes[:], slices.Min(l.shardBytes[:]))
 	header.ID.Key = photoid.NewKey(shardIndex, l.nextSequence)

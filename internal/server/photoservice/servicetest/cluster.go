@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,6 +105,7 @@ func (c *Cluster) StartServer() *Server {
 
 func (s *Server) handleUpload(_ context.Context, call *transport.Call, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {
 	s.UpdateState(func(state *State) { state.UploadCount++ })
+	time.Sleep(s.GetState().UploadDelay)
 	if err := s.GetState().UploadErr; err != nil {
 		return nil, err
 	}

@@ -23,16 +23,20 @@ type State struct {
 	// LeaseErr is returned by every lease check, after LeaseDelay.
 	LeaseErr   error
 	LeaseDelay time.Duration
+	// IsCutFromQuorum applies LeaseErr and LeaseDelay to the check that precedes a delete too.
+	IsCutFromQuorum bool
 	// DiskDelay delays every access to the shard.
 	DiskDelay time.Duration
 	// DiskRate, if not zero, limits each read of a shard or a log, in bytes per second.
 	DiskRate       int
 	IsShardCorrupt bool
 	IsIndexCorrupt bool
-	// UploadErr is returned by every upload.
-	UploadErr error
-	// DeleteDelay delays every delete that the server coordinates.
+	// UploadErr is returned by every upload, after UploadDelay.
+	UploadErr   error
+	UploadDelay time.Duration
+	// DeleteDelay delays every delete that the server coordinates, which then fails with DeleteErr if that is set.
 	DeleteDelay time.Duration
+	DeleteErr   error
 
 	// UploadCount counts the upload requests, failed ones too.
 	UploadCount int
@@ -100,6 +104,13 @@ func (m fakeMembership) AcquireLease(ctx context.Context, _ clustermap.VolumeID)
 	return state.LeaseErr
 }
 
+func (m fakeMembership) CheckQuorumIsReachable(ctx context.Context, volume clustermap.VolumeID) error {
+	if !m.GetState().IsCutFromQuorum {
+		return nil
+	}
+	return m.AcquireLease(ctx, volume)
+}
+
 func (m fakeMembership) IsDeleted(id photoid.ID) (isDeleted bool) {
 	m.UpdateState(func(state *State) { isDeleted = state.Tombstones[id] })
 	return isDeleted
@@ -119,6 +130,9 @@ func (m fakeMembership) GetMemberEpoch(volume clustermap.VolumeID, slot int) clu
 func (m fakeMembership) Delete(ctx context.Context, _ clustermap.VolumeID, targets ...lease.DeleteTarget) error {
 	if !wait.Sleep(ctx, m.GetState().DeleteDelay) {
 		return ctx.Err()
+	}
+	if err := m.GetState().DeleteErr; err != nil {
+		return err
 	}
 	for _, server := range m.cluster.Servers {
 		server.UpdateState(func(state *State) {
