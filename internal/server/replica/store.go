@@ -134,10 +134,10 @@ func (s *Store) Find(id photoid.ID) (vfs.Section, error) {
 	if r := s.getReplica(id.Volume); r != nil {
 		// The flag is read first: a merge may add the needle and finish after the lookup.
 		isCaughtUp := r.isCaughtUp()
-		if record, found := r.log.Find(id); found {
+		if record, found := r.log.Find(id); found && !r.log.IsNeedleDamaged(id) {
 			return record, nil
 		}
-		for _, log := range s.listUnmergedLogs(r) {
+		for _, log := range append(s.listUnmergedLogs(r), r.log) {
 			if record, found := log.Find(id); found {
 				return record, nil
 			}

@@ -23,6 +23,13 @@ func (l *Log) VerifyNeedle(id photoid.ID) error {
 	return err
 }
 
+// IsNeedleDamaged reports whether the current frame of id has failed its latest check.
+func (l *Log) IsNeedleDamaged(id photoid.ID) bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.damagedNeedles[newIndexKey(id)]
+}
+
 // IsDamage reports whether the error of reading a frame is a property of the file.
 func IsDamage(err error) bool {
 	return errors.Is(err, errcode.Corrupt) || errors.Is(err, io.EOF) || vfs.IsMediumError(err)
@@ -73,11 +80,12 @@ func (l *Log) AppendRecord(id photoid.ID, record []byte) error {
 	return l.Append(header, content)
 }
 
-// MergeLog appends the needles of source that l lacks. It continues after an error, and returns the first.
+// MergeLog appends the needles of source of which l has no intact copy. It continues after an error, and returns the first.
 // After a success l can replace source, because source has lost no frames and l has its revision.
 func (l *Log) MergeLog(source *Log) (firstErr error) {
+	l.DropCache()
 	for _, entry := range source.ListNeedles() {
-		if _, found := l.Find(entry.ID); found {
+		if _, found := l.Find(entry.ID); found && l.VerifyNeedle(entry.ID) == nil {
 			continue
 		}
 		contents, err := source.readFrame(entry.RecordOffset, int64(entry.RecordSize))
