@@ -2,9 +2,7 @@ package filedrop
 
 import (
 	"context"
-	"errors"
 	"maps"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,10 +29,18 @@ type salvageRecords struct {
 }
 
 func (r *salvageRecords) load(n *node.Node) {
-	fields := &salvageFields{}
-	if err := n.Directories.ReadState(datadir.SalvageFile, fields); err != nil {
-		if fields = (&salvageFields{}); !errors.Is(err, os.ErrNotExist) {
-			n.Logger.Warn("salvage records are unreadable, so the files of retired volumes are kept", "error", err)
+	fields := &salvageFields{Records: map[clustermap.VolumeID]*protocol.SalvageRecord{}}
+	copies := datadir.DecodeInitialCopies[salvageFields](n.Directories, datadir.SalvageFile)
+	for _, stored := range copies {
+		for volume, record := range stored.Records {
+			if !fields.Records[volume].CoversVolume() {
+				fields.Records[volume] = record
+			}
+		}
+	}
+	if len(copies) > 1 {
+		if err := n.Directories.WriteState(datadir.SalvageFile, fields); err != nil {
+			n.Logger.Warn("cannot persist the merged salvage records", "error", err)
 		}
 	}
 	r.stored.Store(fields)

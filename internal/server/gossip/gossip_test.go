@@ -55,3 +55,29 @@ func TestConfirmedBootSurvivesAPowerLoss(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []clustermap.Server{claim}, response.Replicas)
 }
+
+func TestReturningDirectoryUndoesNoConfirmedBoot(t *testing.T) {
+	disk := memfs.New()
+	// runMember starts the member with paths, and returns the versions that it knows of servers 7 and 8.
+	runMember := func(paths []string, claims ...clustermap.Server) []clustermap.Server {
+		disk = disk.Crash()
+		member := nodetest.Start(t, disk, clustermap.NewMap(), paths...)
+		defer nodetest.Stop(member)
+		_, err := member.Directories.VerifyStateFiles() // A probe may precede Open.
+		require.NoError(t, err)
+		service := openService(t, member)
+		require.NoError(t, service.persistPeers(t.Context()))
+		for _, claim := range claims {
+			_, err := service.handleConfirmBoots(t.Context(), nil, &protocol.BootRequest{Claim: &claim})
+			require.NoError(t, err)
+		}
+		return member.Boot.AnswerQuery(&protocol.BootRequest{Replicas: []clustermap.ServerID{7, 8}}).Replicas
+	}
+	expected := []clustermap.Server{{ID: 7, Version: 2}, {ID: 8, Version: 2}}
+	runMember([]string{"/a", "/b"}, clustermap.Server{ID: 7, Version: 1}, clustermap.Server{ID: 8, Version: 1})
+	runMember([]string{"/a"}, expected[0])
+	runMember([]string{"/b"}, expected[1])
+	for _, paths := range [][]string{{"/a", "/b"}, {"/a"}, {"/b"}} {
+		require.Equal(t, expected, runMember(paths), "directories %v", paths)
+	}
+}

@@ -16,15 +16,21 @@ type storedPeers struct {
 	MasterSet protocol.MasterSet  `cbor:"3,keyasint,omitzero"`
 }
 
+// loadPeers merges the copies of all directories. If they differ, the first persistPeers replaces them.
 func (s *Service) loadPeers() {
-	stored := new(storedPeers)
-	if err := s.node.Directories.ReadState(datadir.PeersFile, stored); err != nil {
-		s.node.Logger.Debug("starting without persisted peers", "error", err)
+	copies := datadir.DecodeInitialCopies[storedPeers](s.node.Directories, datadir.PeersFile)
+	for _, stored := range copies {
+		s.node.Map.MergeServers(stored.Servers...)
+		s.masters.AddAddresses(stored.Masters)
+		// A copy without a set has no cluster ID, so it would replace the set of another copy.
+		if stored.MasterSet.Version > 0 {
+			s.masters.MergeMasterSet(stored.MasterSet)
+		}
 	}
-	s.stored.Store(stored)
-	s.node.Map.MergeServers(stored.Servers...)
-	s.masters.AddAddresses(stored.Masters)
-	s.masters.MergeMasterSet(stored.MasterSet)
+	s.stored.Store(new(storedPeers))
+	if len(copies) == 1 {
+		s.stored.Store(copies[0])
+	}
 }
 
 // persistPeers returns nil once the entries that the address book had at the call are durable.

@@ -34,6 +34,8 @@ type Set struct {
 	host     hostCopy
 	// states maps a StateFile other than expectedFile to its latest contents.
 	states sync.Map
+	// initialCopies holds the input of DecodeInitialCopies. It does not change after Open.
+	initialCopies map[StateFile][]stateCopy
 
 	// identityMutex serializes updates. identity changes only after its file is durable.
 	identityMutex sync.Mutex

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
@@ -89,17 +90,26 @@ func (d *Directory) getInitialState(file StateFile) stateCopy {
 	return stateCopy{err: *d.failure.Load()}
 }
 
-// selectStates takes the first intact copy of each file of another package.
+// selectStates collects the intact copies of each file of another package. Copies that differ stay as they are
+// until that package has merged them, because each may hold fields that the others lack.
 func (s *Set) selectStates() {
+	s.initialCopies = map[StateFile][]stateCopy{}
 	for _, directory := range s.directories {
 		for _, file := range []StateFile{PeersFile, SalvageFile} {
-			if stored := directory.getInitialState(file); stored.err == nil && !directory.IsFailed() {
-				s.states.LoadOrStore(file, stored.contents)
+			stored := directory.getInitialState(file)
+			isDuplicate := slices.ContainsFunc(s.initialCopies[file], func(other stateCopy) bool { return bytes.Equal(other.contents, stored.contents) })
+			if stored.err == nil && !directory.IsFailed() && !isDuplicate {
+				s.initialCopies[file] = append(s.initialCopies[file], stored)
 			} else if stored.isDamaged() {
 				s.logger.Warn("ignoring a damaged copy of a state file", "error", stored.err)
 			}
 		}
 		directory.initialStates = nil
+	}
+	for file, copies := range s.initialCopies {
+		if len(copies) == 1 {
+			s.states.Store(file, copies[0].contents)
+		}
 	}
 }
 
@@ -111,9 +121,18 @@ func (s *Set) getState(file StateFile) stateCopy {
 	return stateCopy{err: os.ErrNotExist}
 }
 
-// ReadState decodes file into fields. The error is os.ErrNotExist if no directory has an intact copy.
-func (s *Set) ReadState(file StateFile, fields any) error {
-	return s.getState(file).decodeFields(fields)
+// DecodeInitialCopies returns the fields of each distinct, intact copy of file that Open found. There are several
+// if a directory has missed a write. The caller must then merge them, and pass the result to WriteState.
+func DecodeInitialCopies[Fields any](s *Set, file StateFile) (copies []*Fields) {
+	for _, stored := range s.initialCopies[file] {
+		fields := new(Fields)
+		if err := stored.decodeFields(fields); err != nil {
+			s.logger.Warn("ignoring a copy of a state file with invalid fields", "file", file.Name, "error", err)
+		} else {
+			copies = append(copies, fields)
+		}
+	}
+	return copies
 }
 
 // WriteState durably replaces file in every directory that is still present, and succeeds if at least
