@@ -11,17 +11,32 @@ import (
 // may drop a file, so a full disk without a reserve could never be emptied.
 const (
 	reserveFileName = "reserve"
-	reserveSize     = 1 << 20
+	reserveSize     = 2 << 20
+	// essentialReserveSize is the part that tombstones cannot take, because their number has no bound.
+	essentialReserveSize = 1 << 20
 	// reserveStepSize is small because a log or a shard may take the released space first.
 	reserveStepSize = 32 << 10
 )
 
 // RunEssentialWrite is RunOperation for a small, repeatable write that must succeed on a full disk.
 func (d *Directory) RunEssentialWrite(write func() error) error {
+	return d.runWriteWithReserve(0, write)
+}
+
+// RunTombstoneWrite is RunEssentialWrite for a write that adds tombstones. It leaves essentialReserveSize bytes of the reserve.
+func (d *Directory) RunTombstoneWrite(write func() error) error {
+	return d.runWriteWithReserve(essentialReserveSize, write)
+}
+
+func (d *Directory) runWriteWithReserve(minReserveSize int64, write func() error) error {
 	return d.RunOperation(func() error {
-		err := write()
-		for isSpaceError(err) && d.shrinkReserve() {
-			err = write()
+		hasReleasedSpace, err := false, write()
+		for isSpaceError(err) && d.shrinkReserve(minReserveSize) {
+			hasReleasedSpace, err = true, write()
+		}
+		if hasReleasedSpace {
+			// This takes back the released space that write has not used, and so usually ends with ENOSPC.
+			_ = d.growReserve(essentialReserveSize)
 		}
 		return err
 	})
@@ -29,7 +44,7 @@ func (d *Directory) RunEssentialWrite(write func() error) error {
 
 func (d *Directory) getReservePath() string { return filepath.Join(d.Path, reserveFileName) }
 
-func (d *Directory) shrinkReserve() (hasReleasedSpace bool) {
+func (d *Directory) shrinkReserve(minSize int64) (hasReleasedSpace bool) {
 	d.reserveMutex.Lock()
 	defer d.reserveMutex.Unlock()
 	file, err := d.set.FS.Open(d.getReservePath())
@@ -38,14 +53,19 @@ func (d *Directory) shrinkReserve() (hasReleasedSpace bool) {
 	}
 	defer file.Close()
 	size, err := file.Size()
-	return err == nil && size > 0 && file.Truncate(max(size-reserveStepSize, 0)) == nil
+	return err == nil && size > minSize && file.Truncate(max(size-reserveStepSize, minSize)) == nil
 }
 
 // fillReserve leaves at least as much space free as it takes.
-func (d *Directory) fillReserve() (err error) {
-	if err := d.updateUsage(); err != nil || d.usage.Load().FreeBytes < 2*reserveSize {
+func (d *Directory) fillReserve() error {
+	if err := d.updateUsage(); err != nil || d.usage.Load().FreeBytes < 2*essentialReserveSize {
 		return err
 	}
+	return d.growReserve(min(reserveSize, d.usage.Load().FreeBytes/2))
+}
+
+// growReserve keeps the bytes that fit if the disk fills before the reserve has targetSize bytes.
+func (d *Directory) growReserve(targetSize int64) (err error) {
 	d.reserveMutex.Lock()
 	defer d.reserveMutex.Unlock()
 	file, err := d.set.FS.Open(d.getReservePath())
@@ -57,11 +77,11 @@ func (d *Directory) fillReserve() (err error) {
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	size, err := file.Size()
-	if err != nil || size >= reserveSize {
+	if err != nil || size >= targetSize {
 		return err
 	}
 	// A file system that compresses would store zeros in no space.
-	filler := make([]byte, reserveSize-size)
+	filler := make([]byte, targetSize-size)
 	_, _ = rand.Read(filler) // crypto/rand.Read never returns an error.
 	if _, err := file.WriteAt(filler, size); err != nil {
 		return err

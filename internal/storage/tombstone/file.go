@@ -99,7 +99,7 @@ func (f *journalFile) appendUpdate(update Update) error {
 	if err != nil {
 		return err
 	}
-	return f.appendRecords(records, 0)
+	return f.appendRecords(records, 0, len(update.Tombstones) > 0)
 }
 
 // syncTail makes the records that follow the synced size durable. It writes them again, because
@@ -108,14 +108,22 @@ func (f *journalFile) syncTail(tail []byte) error {
 	if len(tail) == 0 {
 		return nil
 	}
-	return f.appendRecords(tail, int64(len(tail)))
+	return f.appendRecords(tail, int64(len(tail)), false)
+}
+
+// runWrite selects the part of the reserve of directory that write may use.
+func runWrite(directory *datadir.Directory, addsTombstones bool, write func() error) error {
+	if addsTombstones {
+		return directory.RunTombstoneWrite(write)
+	}
+	return directory.RunEssentialWrite(write)
 }
 
 // appendRecords writes records at the synced size. The file holds their first storedSize bytes already.
-func (f *journalFile) appendRecords(records []byte, storedSize int64) error {
+func (f *journalFile) appendRecords(records []byte, storedSize int64, addsTombstones bool) error {
 	// The write may outlive this call, so it uses a copy of f.
 	file := *f
-	if err := f.directory.RunEssentialWrite(func() error { return file.writeRecords(records, file.layout.fileSize+storedSize) }); err != nil {
+	if err := runWrite(f.directory, addsTombstones, func() error { return file.writeRecords(records, file.layout.fileSize+storedSize) }); err != nil {
 		return err
 	}
 	f.layout.fileSize += int64(len(records))
@@ -177,7 +185,7 @@ func (f *journalFile) writeCopy(directory *datadir.Directory, oldState, state St
 	}
 	path := f.getPath(directory)
 	var hasUnsyncedRename atomic.Bool // The write may be repeated, and may outlive this call.
-	err = directory.RunEssentialWrite(func() error {
+	err = runWrite(directory, len(state.Log.Entries) > len(oldState.Log.Entries), func() error {
 		err := vfs.ReplaceFile(f.directories.FS, path, encoded)
 		if errors.Is(err, vfs.ErrUnsyncedRename) {
 			hasUnsyncedRename.Store(true)

@@ -61,6 +61,12 @@ func (j *Journal) Append(update Update) error {
 		return nil
 	}
 	joined.commitOnce.Do(func() { joined.err = j.commitNextBatch() })
+	if joined.err != nil && errcode.Classify(joined.err) == errcode.OutOfSpace && len(update.Tombstones) == 0 && len(joined.contents.Log.Entries) > 0 {
+		// Without the tombstones of the other calls, update may use the whole reserve.
+		j.writeMutex.Lock()
+		defer j.writeMutex.Unlock()
+		return j.commitUpdate(update)
+	}
 	return joined.err
 }
 
@@ -86,8 +92,12 @@ func (j *Journal) commitNextBatch() error {
 	next := j.nextBatch
 	j.nextBatch = nil
 	j.mutex.Unlock()
+	return j.commitUpdate(Update{next.contents.Placement, next.contents.Log.Entries, next.isCaughtUp})
+}
 
-	update := j.contents.selectChanges(Update{next.contents.Placement, next.contents.Log.Entries, next.isCaughtUp})
+// commitUpdate persists the part of update that the journal lacks. The caller holds writeMutex.
+func (j *Journal) commitUpdate(update Update) error {
+	update = j.contents.selectChanges(update)
 	// The condition is in the header, so only a rewrite changes it.
 	canAppend := j.isDurable && !update.IsCaughtUp && j.contents.Condition != Dropped
 	if canAppend && (update.IsEmpty() || j.finishWrite(update, j.file.appendUpdate(update)) == nil) {
