@@ -10,4 +10,4 @@
 
 **Cost.** Reads compete with a larger share while work is overdue. A single saturated disk per server still cannot seal a sustained peak of uploads, and a periodic scrub still waits until its server runs no other job.
 
-**Tests.** `shardjob.TestMinimumRatesOfOverdueJobsKeepUpAtFullScale` and `lifecycle.TestSealAndScrubThatFallBehindAreOverdue`.
+**Tests.** `shardjob.TestMinimumRatesOfOverdueJobsKeepUpAtFullScale` and `lifecycle.TestSealAndScrubThatFallBehindAreOverdue`. In one rerun of the scenario, the longest time between scrubs fell from 53 to 28 s, and the p99 of the reads rose from 70 to 90 ms. The number of scrubs only rose from 35 to 38, and other work shared the cores in the first run, so the comparison is weak.

@@ -10,4 +10,4 @@
 
 **Cost.** The canceled job loses its progress. The corrupt files that a canceled scrub had already repaired are missing from the count of its operation.
 
-**Tests.** `lifecycle.TestSealCancelsAScrub` and `TestRepairCancelsAScrubOrAMoveWhichThenResumes`.
+**Tests.** `lifecycle.TestSealCancelsAScrub` and `TestRepairCancelsAScrubOrAMoveWhichThenResumes`. In the original scenario, the volume stays writable for 34 s.

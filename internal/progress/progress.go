@@ -7,3 +7,9 @@ import "sync/atomic"
 type Counter struct {
 	DoneBytes, TotalBytes atomic.Int64
 }
+
+// AddUnplannedBytes counts finished work that TotalBytes did not include.
+func (c *Counter) AddUnplannedBytes(byteCount int) {
+	c.TotalBytes.Add(int64(byteCount))
+	c.DoneBytes.Add(int64(byteCount))
+}

@@ -26,6 +26,8 @@ type dataStream struct {
 	window           []byte
 	windowOffset     int64
 	windowGeneration *generationReader
+	// windowUsedLength counts the bytes that were copied from window.
+	windowUsedLength int
 }
 
 // fillChunk overwrites chunk with the next bytes of the shard.
@@ -99,7 +101,9 @@ func (s *dataStream) readIndexedRange(ctx context.Context, entry *catalogEntry, 
 				return err
 			}
 		}
-		filledLength += copy(segment[filledLength:], s.window[offset-s.windowOffset:])
+		copiedLength := copy(segment[filledLength:], s.window[offset-s.windowOffset:])
+		filledLength += copiedLength
+		s.windowUsedLength += copiedLength
 	}
 	return nil
 }
@@ -108,7 +112,9 @@ func (s *dataStream) readIndexedRange(ctx context.Context, entry *catalogEntry, 
 // It returns errUndecodable if every source has replied, and too few have the first block intact.
 func (s *dataStream) advanceWindow(ctx context.Context, entry *catalogEntry, offset int64) (err error) {
 	shardIndex := entry.ID.Key.ShardIndex()
-	s.windowGeneration, s.windowOffset = nil, offset
+	// One stripe can span any number of deleted needles, so their bytes count as progress.
+	s.logs.progress.AddUnplannedBytes(len(s.window) - s.windowUsedLength)
+	s.windowGeneration, s.windowOffset, s.windowUsedLength = nil, offset, 0
 	for maxLength := entry.generation.pacer.GetStepSize(shard.ChunkSize); maxLength >= shard.BlockSize; maxLength /= 2 {
 		length := getStoredLength(entry.generation.manifest, shardIndex, offset, maxLength)
 		s.window = slices.Grow(s.window[:0], int(length))[:length]

@@ -66,8 +66,7 @@ func (r *logReader) openRecord(ctx context.Context, entry *catalogEntry, firstSe
 			err := r.readRange(ctx, server, timeout, request, segment)
 			if err == nil && isVerifying && offset > 0 {
 				// No stripe is sent until the whole record is verified.
-				r.progress.TotalBytes.Add(int64(len(segment)))
-				r.progress.DoneBytes.Add(int64(len(segment)))
+				r.progress.AddUnplannedBytes(len(segment))
 			}
 			return err
 		}}

@@ -217,3 +217,38 @@ func TestMinimumRatesOfOverdueJobsKeepUpAtFullScale(t *testing.T) {
 		), 3e9/3750.0)
 	})
 }
+
+func TestCompactionOfSparseSurvivorsFromASlowSourceMakesProgress(t *testing.T) {
+	runSimulatedCluster(t, func(t *testing.T, c *testCluster) {
+		sizes := slices.Repeat([]int{shardtest.MinRecordSize}, 24*clustermap.DataShardCount)
+		needleCount := 0
+		for index, small := range shardtest.MakeNeedles(sizes...) {
+			if small.ID.Key.ShardIndex() != 0 {
+				continue
+			}
+			if needleCount++; needleCount%2 == 0 {
+				sizes[index] = shard.ChunkSize
+			}
+		}
+		needles := shardtest.MakeNeedles(sizes...)
+		c.sealVolume(needles)
+		var survivors []shardtest.Needle
+		for _, stored := range needles {
+			if len(stored.Record) == shard.ChunkSize {
+				c.journal.deleted = append(c.journal.deleted, stored)
+			} else {
+				survivors = append(survivors, stored)
+			}
+		}
+		for serverIndex := range firstSpare {
+			// The hook gets the path with which the file was created.
+			c.injectFault(serverIndex, memfs.Read, ".shard.tmp", func() error { time.Sleep(4 * time.Second); return nil })
+		}
+		job := c.newSealJob(0, 0)
+		job.Generation = c.placement.Generation + 1
+		_, err := c.pollJob(job, 30*time.Second)
+		require.NoError(t, err)
+		c.placement.Generation = job.Generation
+		c.requireVolume(survivors, true)
+	})
+}
