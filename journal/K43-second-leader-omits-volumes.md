@@ -9,3 +9,4 @@
 **Fix.** `CheckVolumeSet` counts the servers that report now. Without a confirmation, the listing merges the maps of the servers.
 
 **Test.** `bulk.TestLeaderConfirmsNoVolumesOnceItsServersStopReporting` fails without the fix.
+The tester's script now stops in its set-up, because it cannot get a second leader since the fix of K80.

@@ -10,6 +10,8 @@
 It commits that fact for its incarnation. Without the commit, every listing would fail while 20 of 300 servers are down, or a later leader would trust an unconfirmed log.
 Drained and replaced servers do not count, and `drain` accepts the ID of a server that only address books name.
 
+A first version also discounted a server whose address another one had taken. A tester of the fix (a model) omitted half of the photos with that, by restarting servers on those addresses.
+
 **Cost.** Masters cannot tell their own directories from backups. So if 10 undrained servers are absent from the start of all masters on, `list` fails until one returns or is drained. The error has the IDs.
 
 **Test.** `bulk.TestListAfterALossOfTheMastersLogOmitsNoVolumeOfAbsentServers` runs real processes, and fails without the fix. `TestNextLeaderConfirmsTheVolumesWhileAMinorityOfServersIsDown` guards the commit.
@@ -24,7 +26,7 @@ Every byte that the listing can reach is the same as in a cluster whose masters 
 | Require a leader | Sound, but no backup could then run in an outage of the masters, which is far more common |
 | Create no volume until 10 older servers know its members | Refuses uploads beside a leader, such as those of a salvage |
 
-The same happens if masters that lost their log lead only the first group. `bulk.TestListWithoutAMasterOmitsNoVolumeOfUnknownServers` is the expected failure.
+The same happens if masters that lost their log lead only the first group, or if masters on a backup count the volume's servers as drained or replaced. `bulk.TestListWithoutAMasterOmitsNoVolumeOfUnknownServers` is the expected failure.
 
 ## (c) A volume of b3288a9 lost its primary just after its first upload: open
 

@@ -160,6 +160,10 @@ func TestListAfterALossOfTheMastersLogOmitsNoVolumeOfAbsentServers(t *testing.T)
 		return len(response.Servers) == len(cluster.Servers())
 	}, first...)
 	cluster.KillNodes(second...)
+	// Another server on an address proves nothing about the disks that were there.
+	for index, server := range first[:5] {
+		require.NoError(t, cluster.RestartAt(server, second[index].Address))
+	}
 	require.NoError(t, os.RemoveAll(master.Directory))
 	cluster.RestartNodes(master)
 	_, err := cluster.TryCommand("list")

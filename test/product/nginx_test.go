@@ -169,6 +169,25 @@ func TestNginxSendsTheCurrentHeaders(t *testing.T) {
 	}
 }
 
+// The gateway aborts slow downloads when they fill its memory.
+func TestNginxTakesAPhotoFromTheGatewayBeforeItsClientReads(t *testing.T) {
+	skipUnlessInstalled(t, "nginx")
+	content, result := harness.GenerateContent(16_000_000), make(chan error, 1)
+	upstream := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		assert.NoError(t, http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(20*time.Second)))
+		_, err := writer.Write(content)
+		result <- err
+	}))
+	defer upstream.Close()
+	response, err := http.Get("http://" + startNginx(t, upstream.Listener.Addr().String()).address + "/v1/photos/id")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.NoError(t, <-result)
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, body))
+}
+
 func TestNginxStartsAfterSIGKILL(t *testing.T) {
 	proxy := startNginxBeforeCounter(t, []byte("content"))
 	proxy.checkRequest(http.StatusOK, http.MethodGet, "/v1/photos/id", http.Header{"Connection": {"close"}}, nil)

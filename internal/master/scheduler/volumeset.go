@@ -28,16 +28,11 @@ func (p peerSet) mergeEntries(entries []clustermap.Server) {
 
 // listAbsentServers returns the servers that may store volumes and do not report, except drained and replaced ones.
 func (s *Scheduler) listAbsentServers() peerSet {
-	absent, isAddressInUse := maps.Clone(s.peers), map[string]bool{}
+	absent := maps.Clone(s.peers)
 	for _, id := range s.state.ListHolders() {
 		absent.mergeEntries([]clustermap.Server{{ID: id}})
 	}
-	registered := s.registry.ListServers()
-	for _, server := range registered {
-		isAddressInUse[server.Entry.Address] = isAddressInUse[server.Entry.Address] || server.IsReporting()
-	}
-	maps.DeleteFunc(absent, func(_ clustermap.ServerID, entry clustermap.Server) bool { return isAddressInUse[entry.Address] })
-	for _, server := range registered {
+	for _, server := range s.registry.ListServers() {
 		if absent[server.Entry.ID] = server.Entry; server.IsReporting() || server.IsDraining || server.IsReplaced {
 			delete(absent, server.Entry.ID)
 		}
