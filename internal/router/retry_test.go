@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 const typicalPhotoSize = 300_000
@@ -77,12 +79,30 @@ func TestReadPassesMembersWithoutALeaseWithNoBackoff(t *testing.T) {
 		servers := f.listInAttemptOrder()
 		setLeaseError(servers[:1], 750*time.Millisecond, errcode.NoLease)
 		setLeaseError(servers[1:6], 250*time.Millisecond, errcode.NoLease)
-		// With two epochs, no reconstruction succeeds without a lease.
-		placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
-		placement.Epoch.Counter++
-		f.PublishPlacement(placement, f.Servers[7:])
+		f.splitEpochs()
 		f.reader.DrainHedgeBudget()
 		f.requirePhotos(f.photos[0])
+	})
+}
+
+// splitEpochs makes every reconstruction without a lease fail.
+func (f *fixture) splitEpochs() {
+	placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
+	placement.Epoch.Counter++
+	f.PublishPlacement(placement, f.Servers[7:])
+}
+
+func TestReadPassesFiveMembersWhoseSyncsTimeOut(t *testing.T) {
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		setLeaseError(f.listInAttemptOrder()[:5], 750*time.Millisecond, errcode.NoLease)
+		f.splitEpochs()
+		f.reader.DrainHedgeBudget()
+		ctx, cancel := context.WithTimeout(t.Context(), readDeadline)
+		defer cancel()
+		knownbug.ExpectFailure(t, "K12", func() error {
+			_, err := f.reader.Read(ctx, f.photos[0].ID)
+			return err
+		})
 	})
 }
 
