@@ -190,11 +190,18 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 	if _, isLocal := errors.AsType[*sendError](err); err == nil || !isPooled || isLocal || call.hasReplyStarted || ctx.Err() != nil {
 		return err
 	}
-	// The peer restarted, or it or a firewall dropped the connection. The rest of the pool has been idle for longer.
-	target.closeIdle()
+	// If the peer restarted or evicted the connection, the rest of the pool has been idle for longer.
+	wasUnacknowledged := errors.Is(err, net.ErrClosed)
+	if !wasUnacknowledged {
+		target.closeIdle()
+	}
 	dialed, err := c.dialConnection(ctx, call.peer.Address, false)
 	if err != nil {
 		return err
+	}
+	// A prompt dial tells a firewall that has lost its state from a partition, which the pool survives.
+	if wasUnacknowledged && dialed.connectDuration < lossCheckInterval {
+		target.closeIdle()
 	}
 	return target.exchangeFrames(ctx, dialed, call)
 }

@@ -2,6 +2,9 @@ package transport
 
 import (
 	"context"
+	"net"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,4 +21,26 @@ func TestCallLeavesALostPooledConnectionBeforeItsKeepAlivesFail(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), acknowledgementTimeout/2)
 	defer cancel()
 	require.NoError(t, server.callEcho(ctx, client))
+}
+
+func TestPoolSurvivesAPartition(t *testing.T) {
+	t.Parallel()
+	server, dialer := startServer(t, ServerConfig{}), new(sockettest.Dialer)
+	var isPartitioned atomic.Bool
+	client := newTestClient(t, ClientConfig{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if isPartitioned.Load() {
+			return nil, syscall.EHOSTUNREACH
+		}
+		return dialer.DialContext(ctx, network, address)
+	}})
+	// No probe takes the connection of an urgent method.
+	urgentMethod := echoMethod
+	urgentMethod.IsUrgent = true
+	_, err := urgentMethod.Call(t.Context(), client, server.peer, new("text"))
+	require.NoError(t, err)
+	require.NoError(t, server.callEcho(t.Context(), client))
+	isPartitioned.Store(true)
+	dialer.DropPackets(t, server.peer.Address)
+	require.Error(t, server.callEcho(t.Context(), client))
+	require.NotNil(t, client.findEndpoint(server.peer.Address).takeConnection("", true))
 }

@@ -1,0 +1,26 @@
+# K11: reads fail or are slow just after all nodes resume, restart or rejoin
+
+Found by the project's promise check. **Still open** after a pause or a partition of all nodes.
+
+**Cause.** When the outage ends, the reads of its last 2 s and thousands of TLS handshakes arrive at once, and saturate the cores for 2 to 4 s.
+Probes had dialed each silent server twice per second, and each dial stayed open for 5 s. After a partition of 16 servers, they accepted 4,360 connections in 2 s.
+
+**Changes.** Probes share one dial while a silent peer has an unfinished handshake. A dial to a silent peer ends with its caller, unless it has connected.
+A client dials one at a time after a failed or queued dial. A server starts no handshake on a connection that the caller has closed. K10 and K98 also apply.
+
+**What failed.** Leaving the outage out of the delay samples showed no gain, and broke the rule that lets a backlog start with few calls.
+
+**Cost.** A client's pool grows more slowly at a busy server.
+
+**Rerun.** The history checker, with 20 servers and all clients on 8 cores, at 400 reads/s. Failed / slow reads in 3 rounds:
+
+| All nodes are | 9004693 | Now | Busy cores during the misses |
+| --- | --- | --- | --- |
+| Paused | 138 / 436 | 16 / 89 | 83 to 90% |
+| Partitioned | 52 / 637 | 36 / 236 | 88 to 92% |
+| Restarted, or restarted on new ports | Not run | 0 / 0 | |
+
+Reads that span the end of the outage can still take over 4 s to fail. Left to try: serve the newest reads first after an outage, and keep a connection whose probe has timed out.
+
+**Tests.** `transport.TestProbesDoNotFillTheBacklogOfAPausedServer` and `TestServerStartsNoHandshakeWithACallerThatHasLeft`. The two other rules for dials have no test of their own.
+The expected failure is `saturation.TestBacklogOfAStallFailsNoLaterReadOfABusyCluster`, which has the backlog but no handshakes.
