@@ -12,4 +12,4 @@ Found by the project's fault tests. **Still open** on saturated cores.
 
 **Tests.** `router.TestReadPassesMembersWithoutALeaseWithNoBackoff`, and the expected failure `TestReadPassesFiveMembersWhoseSyncsTimeOut`.
 
-**Rerun.** `TestReadsContinueWithFourMembersDownAndFourThatMissedAMove` on 4 cores. With 6 clusters at once, 9004693 and the new code each passed 24 of 24 runs. With 14, each passed 1 of 14.
+**Rerun.** `TestReadsContinueWithFourMembersDownAndFourThatMissedAMove` on 4 cores. With 6 clusters at once, 9004693 and the new code each passed 24 of 24 runs. With 10 they passed 12 and 14 of 15. With 14, each passed 1 of 14.
