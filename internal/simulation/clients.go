@@ -65,7 +65,9 @@ func (s *simulation) acknowledgeDelete(key photoid.Key, branch string, coordinat
 }
 
 // startRead reads every photo from h.
-func (s *simulation) startRead(h *host) {
+func (s *simulation) startRead(h *host) { s.startObservedRead(h, func() {}) }
+
+func (s *simulation) startObservedRead(h *host, onAnswer func()) {
 	target, deleted := h.server, s.history.deleted
 	if target == nil {
 		return
@@ -87,6 +89,7 @@ func (s *simulation) startRead(h *host) {
 				s.result.Branches["read refused without a lease"]++
 				return
 			}
+			onAnswer()
 			if checkJournal(); wasStale {
 				s.markBranch("read learned of a delete in its sync", h)
 			}

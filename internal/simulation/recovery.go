@@ -67,10 +67,11 @@ func (s *simulation) sealVolume() {
 
 // requireReads requires each member in group to get a lease within a lease duration.
 func (s *simulation) requireReads(group addressSet) {
+	hasAnswered := map[*host]bool{}
 	s.requireWithin(lease.Duration, func() (problem string) {
 		for _, h := range s.listHosts(group) {
-			if s.masters.getPlacement().HasMember(h.id) && (h.server == nil || !h.server.hasLease()) {
-				s.startRead(h)
+			if s.masters.getPlacement().HasMember(h.id) && (h.server == nil || !h.server.hasLease() || !hasAnswered[h]) {
+				s.startObservedRead(h, func() { hasAnswered[h] = true })
 				problem = fmt.Sprintf("%s answers no reads", h)
 			}
 		}

@@ -137,6 +137,15 @@ func (c *testCluster) hasLease(server *testServer) bool {
 	return hasLease
 }
 
+// canRead delivers all due polls after a read has arrived.
+func (c *testCluster) canRead(server *testServer) bool {
+	read, _ := server.StartRead(testVolume, c.now)
+	c.deliverPolls()
+	server.WidenSync(read)
+	c.deliverPolls()
+	return server.CheckRead(read) == Allowed
+}
+
 // sendPolls sends the due polls of sender, and returns a function for each that delivers its result.
 func (c *testCluster) sendPolls(sender *testServer) (deliveries []func()) {
 	for _, receiver := range c.servers {

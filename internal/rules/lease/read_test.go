@@ -15,7 +15,9 @@ func TestLeaseNeedsTenSlots(t *testing.T) {
 		require.True(t, c.hasLease(c.servers[0]), "time %v", c.now)
 		c.advanceTime(timeStep)
 	}
+	require.True(t, c.canRead(c.servers[0]))
 	c.servers[9].isIsolated = true
+	require.False(t, c.canRead(c.servers[0]))
 	c.advanceTime(grantLifetime)
 	require.False(t, c.hasLease(c.servers[0]))
 }
@@ -31,6 +33,7 @@ func TestBothHoldersOfASlotCountOnce(t *testing.T) {
 		outcome, _ := c.finishDeletion(NewDeletion(c.placement, c.now))
 		require.Equal(t, TimedOut, outcome)
 		require.False(t, c.hasLease(c.servers[0]))
+		require.False(t, c.canRead(c.servers[0]))
 	}
 }
 
@@ -172,10 +175,13 @@ func TestGrantsOfOlderEpochsServeOnlyTheReadsOfMembersOfBoth(t *testing.T) {
 	require.Equal(t, 1, server.countTombstones())
 	require.Equal(t, oldEpoch, server.GetStatus(testVolume).LeaseEpoch)
 	require.False(t, c.hasLease(c.servers[spareIndex]))
+	require.True(t, c.canRead(server))
+	require.False(t, c.canRead(c.servers[spareIndex]))
 
 	c.commitEpoch(func(*clustermap.Placement) {})
 	c.advanceTime(2 * Duration)
 	require.True(t, c.hasLease(server), "grants from two epochs back count")
+	require.True(t, c.canRead(server))
 	require.Equal(t, oldEpoch, server.GetStatus(testVolume).LeaseEpoch)
 }
 
