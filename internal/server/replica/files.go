@@ -83,14 +83,13 @@ func (s *Store) listLogFiles() (map[clustermap.VolumeID][]logFile, error) {
 	return files, err
 }
 
-// LoadLogs scans the logs that Open found, which takes one disk read per needle. Meanwhile Find serves those
-// that are loaded, and uploads and listings fail. Run, FillReport, Drop and jobs must wait for its success.
+// LoadLogs scans the logs that Open found, which takes one disk read per needle. Meanwhile Find searches
+// their files, and uploads and listings fail. Run, FillReport, Drop and jobs must wait for its success.
 // Further calls wait for the result of the first.
 func (s *Store) LoadLogs() error { return s.loadLogs() }
 
 func (s *Store) loadFiles(initialFiles map[clustermap.VolumeID][]logFile) error {
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentOpens)
 	for id, files := range initialFiles {
 		for _, file := range files {
 			group.Go(func() error { return s.loadLog(id, file) })
@@ -110,11 +109,8 @@ func (s *Store) CheckLoaded() error {
 }
 
 func (s *Store) loadLog(id clustermap.VolumeID, file logFile) error {
-	var log *needlelog.Log // It is read only if the operation has returned.
-	err := file.directory.RunLongOperation(func() (err error) {
-		log, err = needlelog.Open(file.directory.GetWatchedFS(), file.path, s.getIdentity(id))
-		return err
-	})
+	defer s.unscanned.removeLog(file) // This follows addReplica, so Find sees at least one of the two.
+	log, err := s.unscanned.openLog(file, s.getIdentity(id))
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	switch {

@@ -42,6 +42,7 @@ type Store struct {
 	mergeSlots *semaphore.Weighted
 	loadLogs   func() error
 	isLoaded   atomic.Bool
+	unscanned  *unscannedLogs
 
 	// fileMutex serializes the creation and the removal of log files, and guards isClosed. Their I/O uses
 	// RunOperation, so a hung directory releases it.
@@ -94,7 +95,7 @@ func (r *replica) isCaughtUp() bool { return wait.IsClosed(r.caughtUp) }
 func Open(n *node.Node, members *journalsync.Table, maxPhotoSize int64) *Store {
 	s := &Store{
 		node: n, members: members, maxPhotoSize: maxPhotoSize, metrics: newMetrics(n.Metrics),
-		scanSignal: wait.NewSignal(), mergeSlots: semaphore.NewWeighted(maxConcurrentMerges),
+		scanSignal: wait.NewSignal(), mergeSlots: semaphore.NewWeighted(maxConcurrentMerges), unscanned: newUnscannedLogs(),
 		unreadableFiles: map[clustermap.VolumeID][]unreadableFile{}, replicas: map[clustermap.VolumeID]*replica{},
 	}
 	files, err := s.listLogFiles()
@@ -131,6 +132,11 @@ func (s *Store) Close() (err error) {
 // Find returns the unverified record of a needle. It ignores tombstones. The error is errcode.Moved
 // if the server has no log, errcode.NotFound if absence is proved, and otherwise errcode.Unavailable.
 func (s *Store) Find(id photoid.ID) (vfs.Section, error) {
+	if !s.isLoaded.Load() {
+		if record, found := s.unscanned.searchNeedle(id); found {
+			return record, nil
+		}
+	}
 	if r := s.getReplica(id.Volume); r != nil {
 		// The flag is read first: a merge may add the needle and finish after the lookup.
 		isCaughtUp := r.isCaughtUp()

@@ -26,28 +26,54 @@ const (
 // have torn. If the file cannot be written, the log serves reads and reports a Failure.
 // An unreadable block costs only the frames that have bytes in it.
 func Open(fs vfs.FS, path string, identity Identity) (*Log, error) {
+	unscanned, err := OpenUnscanned(fs, path, identity)
+	if err != nil {
+		return nil, err
+	}
+	return unscanned.ScanFrames()
+}
+
+// UnscannedLog is a log between the two steps of Open. Its fields do not change.
+type UnscannedLog struct {
+	log  *Log
+	path string
+	size int64
+	// reader belongs to the scan, which needs the errors of the header area.
+	reader *vfs.TolerantReader
+}
+
+// OpenUnscanned reads only the header area. The caller must call ScanFrames once.
+func OpenUnscanned(fs vfs.FS, path string, identity Identity) (*UnscannedLog, error) {
 	file, err := fs.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	log := newLog(file, identity)
-	if err := log.loadFile(); err != nil {
-		return nil, errors.Join(fmt.Errorf("open log %s: %w", path, err), file.Close())
+	u := &UnscannedLog{log: newLog(file, identity), path: path, reader: &vfs.TolerantReader{File: file}}
+	if err := u.log.loadHeaderArea(u.reader); err != nil {
+		return nil, u.closeAfterError(errors.Join(u.reader.Err, err))
 	}
-	log.file = vfs.GetUnwatchedFile(file)
+	if u.size, err = file.Size(); err != nil {
+		return nil, u.closeAfterError(err)
+	}
+	return u, nil
+}
+
+// ScanFrames completes Open. It closes the file after an error.
+func (u *UnscannedLog) ScanFrames() (*Log, error) {
+	log := u.log
+	if err := log.loadFrames(u.reader, u.size); err != nil {
+		return nil, u.closeAfterError(err)
+	}
+	log.file = vfs.GetUnwatchedFile(log.watchedFile)
 	log.direct.file = log.file
 	return log, nil
 }
 
-func (l *Log) loadFile() error {
-	reader := &vfs.TolerantReader{File: l.file}
-	if err := l.loadHeaderArea(reader); err != nil {
-		return errors.Join(reader.Err, err)
-	}
-	fileSize, err := l.file.Size()
-	if err != nil {
-		return err
-	}
+func (u *UnscannedLog) closeAfterError(err error) error {
+	return errors.Join(fmt.Errorf("open log %s: %w", u.path, err), u.log.Close())
+}
+
+func (l *Log) loadFrames(reader *vfs.TolerantReader, fileSize int64) error {
 	l.size = max(fileSize, firstFrameOffset)
 	l.prefetchHeaders()
 	found, err := l.indexSyncedFrames(reader)
@@ -192,19 +218,26 @@ func (l *Log) indexSyncedFrames(reader io.ReaderAt) (scanResult, error) {
 
 // walkFrames calls visit for each valid frame header from offset until endOffset, in order.
 func (l *Log) walkFrames(reader io.ReaderAt, offset, endOffset int64, visit func(frameHeader)) error {
-	for offset < endOffset {
-		frame, isValid, err := l.readFrameHeader(reader, offset)
-		if err != nil {
+	for {
+		frame, found, err := l.findNextFrame(reader, offset, endOffset)
+		if !found {
 			return err
 		}
-		if isValid && frame.salt == l.salt {
-			visit(frame)
-			offset = frame.endOffset()
-		} else if offset, err = l.findSalt(reader, offset+1, endOffset); err != nil {
-			return err
+		visit(frame)
+		offset = frame.endOffset()
+	}
+}
+
+// findNextFrame returns the first valid frame header from offset until endOffset.
+func (l *Log) findNextFrame(reader io.ReaderAt, offset, endOffset int64) (frame frameHeader, found bool, err error) {
+	for offset < endOffset && err == nil {
+		if frame, found, err = l.readFrameHeader(reader, offset); found && frame.salt == l.salt {
+			return frame, true, nil
+		} else if err == nil {
+			offset, err = l.findSalt(reader, offset+1, endOffset)
 		}
 	}
-	return nil
+	return frameHeader{}, false, err
 }
 
 // findSalt returns the first position of the salt at or after offset. The result is at least endOffset if none precedes that.
