@@ -153,7 +153,7 @@ func withPhotoID(handle func(http.ResponseWriter, *http.Request, photoid.ID) err
 func callStore(ctx context.Context, call func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, admission.DefaultTimeout)
 	defer cancel()
-	return call(ctx)
+	return call(router.WithDeferredCancellation(ctx))
 }
 
 // admitCall is callStore in a slot of class.

@@ -54,6 +54,8 @@ func (r *Reader) executeRead(ctx context.Context, operation readOperation) (*Pho
 	}
 	defer operation.slot.Release()
 	operation.startTime = time.Now()
+	ctx, cancelRead := deferCancellation(ctx, operation.startTime)
+	defer cancelRead()
 	view := r.Routes().GetView(operation.id.Volume)
 	// An invented volume gets no entry. Its read yields while it waits for a route.
 	if view.Placement == nil {
