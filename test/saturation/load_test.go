@@ -57,6 +57,10 @@ func (c *cluster) readPhoto(p *phase, source *router.Reader, id photoid.ID) {
 	startTime := time.Now()
 	photo, err := source.Read(c.t.Context(), id)
 	photo.Release()
+	p.recordRead(startTime, err)
+}
+
+func (p *phase) recordRead(startTime time.Time, err error) {
 	latency := time.Since(startTime)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -72,9 +76,13 @@ func (c *cluster) runOpenLoop(ratePerServer float64, duration time.Duration) *ph
 	for time.Now().Before(endTime) {
 		source, id := c.readers[c.random.IntN(len(c.readers))], c.choosePhoto(p)
 		p.reads.Go(func() { c.readPhoto(p, source, id) })
-		time.Sleep(time.Duration(c.random.ExpFloat64() * float64(time.Second) / ratePerServer / float64(len(c.servers))))
+		c.waitForArrival(ratePerServer)
 	}
 	return p
+}
+
+func (c *cluster) waitForArrival(ratePerServer float64) {
+	time.Sleep(time.Duration(c.random.ExpFloat64() * float64(time.Second) / ratePerServer / float64(len(c.servers))))
 }
 
 // runClosedLoop keeps readsPerServer reads per server in flight for duration.

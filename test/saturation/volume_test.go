@@ -23,30 +23,43 @@ var photoKilobytes = [...]int{60, 75, 90, 105, 125, 140, 160, 175, 190, 240, 320
 type volume struct {
 	placement *clustermap.Placement
 	photos    []photoid.ID
-	// stripes is indexed by a key's sequence, and by a location's offset.
-	stripes [len(photoKilobytes)]struct {
-		recordSize int
-		prefixes   [][]byte
-	}
+	// stripes is indexed by a key's sequence.
+	stripes []stripe
+}
+
+// stripeSpacing is the distance between the offsets of two photos in a shard.
+const stripeSpacing = 1 << 26
+
+// stripe is one photo of each data shard, all of one size.
+type stripe struct {
+	recordSize int
+	prefixes   [][]byte
 }
 
 func newVolume(t *testing.T, placement *clustermap.Placement) *volume {
 	v := &volume{placement: placement}
-	for sequence, kilobytes := range photoKilobytes {
-		stripe, size := &v.stripes[sequence], kilobytes*1000
-		contentChecksum := checksum.Compute(make([]byte, size))
-		for shardIndex := range clustermap.DataShardCount {
-			id := photoid.ID{Volume: placement.Volume, Key: photoid.NewKey(shardIndex, uint32(sequence)), Cookie: photoid.NewCookie(), Checksum: contentChecksum}
-			v.photos = append(v.photos, id)
-			stripe.prefixes = append(stripe.prefixes, needle.Header{ID: id, ContentSize: uint32(size)}.Append(nil))
-		}
-		stripe.recordSize = len(stripe.prefixes[0]) + size
-		for range clustermap.ParityShardCount {
-			stripe.prefixes = append(stripe.prefixes, make([]byte, len(stripe.prefixes[0])))
-		}
-		require.NoError(t, erasure.Encode(stripe.prefixes))
+	for _, kilobytes := range photoKilobytes {
+		v.photos = append(v.photos, v.addStripe(t, kilobytes*1000)...)
 	}
 	return v
+}
+
+// addStripe returns new photos of size bytes.
+func (v *volume) addStripe(t *testing.T, size int) (photos []photoid.ID) {
+	var added stripe
+	contentChecksum := checksum.Compute(make([]byte, size))
+	for shardIndex := range clustermap.DataShardCount {
+		id := photoid.ID{Volume: v.placement.Volume, Key: photoid.NewKey(shardIndex, uint32(len(v.stripes))), Cookie: photoid.NewCookie(), Checksum: contentChecksum}
+		photos = append(photos, id)
+		added.prefixes = append(added.prefixes, needle.Header{ID: id, ContentSize: uint32(size)}.Append(nil))
+	}
+	added.recordSize = len(added.prefixes[0]) + size
+	for range clustermap.ParityShardCount {
+		added.prefixes = append(added.prefixes, make([]byte, len(added.prefixes[0])))
+	}
+	require.NoError(t, erasure.Encode(added.prefixes))
+	v.stripes = append(v.stripes, added)
+	return photos
 }
 
 // sparseFile holds prefix, followed by zeros.
@@ -73,7 +86,7 @@ func (s shardStore) HasShard(id clustermap.VolumeID, _ clustermap.Generation, sh
 
 func (s shardStore) Find(id photoid.ID, generation clustermap.Generation) (protocol.NeedleLocation, error) {
 	sequence := id.Key.Sequence()
-	return protocol.NeedleLocation{Generation: generation, Offset: int64(sequence), RecordSize: uint32(s.volumes[id.Volume].stripes[sequence].recordSize)}, nil
+	return protocol.NeedleLocation{Generation: generation, Offset: int64(sequence) * stripeSpacing, RecordSize: uint32(s.volumes[id.Volume].stripes[sequence].recordSize)}, nil
 }
 
 func (s shardStore) FindRecord(_ context.Context, id photoid.ID, generation clustermap.Generation, _ int64) (vfs.Section, error) {
@@ -85,7 +98,8 @@ func (s shardStore) FindRecord(_ context.Context, id photoid.ID, generation clus
 }
 
 func (s shardStore) GetSection(id clustermap.VolumeID, shardIndex int, location protocol.NeedleLocation) (vfs.Section, error) {
-	return vfs.Section{File: sparseFile{prefix: s.volumes[id].stripes[location.Offset].prefixes[shardIndex]}, Length: int64(location.RecordSize)}, nil
+	file := sparseFile{prefix: s.volumes[id].stripes[location.Offset/stripeSpacing].prefixes[shardIndex]}
+	return vfs.Section{File: file, Offset: location.Offset % stripeSpacing, Length: int64(location.RecordSize)}, nil
 }
 
 func (shardStore) VerifyRange(clustermap.VolumeID, int, protocol.NeedleLocation) error { return nil }

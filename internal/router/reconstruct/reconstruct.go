@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -35,10 +37,14 @@ type Config struct {
 }
 
 // Reconstructor is safe for concurrent use.
-type Reconstructor struct{ config Config }
+type Reconstructor struct {
+	config Config
+	// stripeSlot is held while one stripe of a record with several is decoded.
+	stripeSlot *semaphore.Weighted
+}
 
 // New returns a reconstructor.
-func New(config Config) *Reconstructor { return &Reconstructor{config} }
+func New(config Config) *Reconstructor { return &Reconstructor{config, semaphore.NewWeighted(1)} }
 
 // Request names the needle to reconstruct.
 type Request struct {
@@ -83,24 +89,6 @@ func (r *Reconstructor) decodeRecord(ctx context.Context, request Request, shoul
 	}
 	record.Release()
 	return nil, false, err
-}
-
-func (r *Reconstructor) decodeStripes(ctx context.Context, request Request, shouldVerify bool) (*buffer.Buffer, error) {
-	record, location := buffer.Get(int(request.Location.RecordSize)), request.Location
-	// A tree cannot replace a slow source, so one that has lost would also delay every later stripe.
-	mayUseTree := !shouldVerify
-	for output := range slices.Chunk(record.Bytes, stripeSize) {
-		location.RecordSize = uint32(len(output))
-		stripe, hasTreeLost, err := r.decodeStripe(ctx, request, location, shouldVerify, mayUseTree)
-		if err != nil {
-			return record, err
-		}
-		mayUseTree = mayUseTree && !hasTreeLost
-		copy(output, stripe.Bytes)
-		stripe.Release()
-		location.Offset += stripeSize
-	}
-	return record, nil
 }
 
 // FindNeedle asks the other members and replicas for the location of id. If needsIndex is set, it
