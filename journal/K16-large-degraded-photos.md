@@ -1,0 +1,21 @@
+# K16: reads of large photos of a degraded volume failed other reads
+
+**Found by** the project's own workload `large-photos-degraded` ([admission](admission.md)).
+
+**Cause.** Only memory limited large reconstructions. Each coordinator ran several, with at least 6 MiB of ranges in flight for each, so every
+link queued for seconds.
+
+**Fix.** A process decodes one stripe of such photos at a time, in turns. While its peers' typical delay is high, a server uses stripes of 256 KiB instead of 2 MiB.
+Turns alone, with stripes of 2 MiB, left the p99 of the other reads at 2.3 s.
+
+**Test.** `saturation.TestReconstructionsOfLargePhotosFailNoOtherRead` has 64 large reads on 12 live servers of at most 120 MB/s. One run each:
+
+| Large photos | Other reads that failed or were late, of about 840 | Their p99 |
+| --- | --- | --- |
+| 5 MiB, before | 585 | Failed |
+| 5 MiB | 0 | 1.2 s |
+| 16 MB | 6 late, none failed | 1.5 s |
+
+**Cost.** The large photos of one coordinator share one stream, and need 8 times the requests while peers are slow.
+
+**Not addressed.** The large reads saturate the links, so they take far over 2 s, and some of 16 MB are refused for memory. Photos of 5 MB beside slow disks were not measured again.
