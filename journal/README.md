@@ -113,3 +113,124 @@ A page describes the code of its time, with the names that it had then. [The man
 | [listing-audit](listing-audit.md) | The third check, after the redesign of request control, and the omissions of `list` |
 | [safety-review](safety-review.md) | Sequences in which two safety mechanisms meet |
 | [dependency-audit](dependency-audit.md) | The code's assumptions against its libraries and the kernel |
+
+## Bugs
+
+One page for each bug. The README lists [the open ones](../README.md#known-issues), and [leads](leads.md) has the suspicions that nobody has reproduced.
+
+| Bug | Title |
+| --- | --- |
+| [K1](K1-paused-machine-returns-deleted.md) | A paused virtual machine with a gateway and a server returned deleted photos |
+| [K2](K2-alternating-directories.md) | Servers that alternated between their directories returned a deleted photo or a false 404 |
+| [K3](K3-damaged-frame-taken-for-torn.md) | After a power loss, a damaged last upload looked like a torn write |
+| [K4](K4-salvage-exports-deleted.md) | Salvage saved deleted photos |
+| [K5](K5-list-omits-a-volume.md) | A listing omitted a volume |
+| [K6](K6-drop-files-after-io-error.md) | Acknowledge --drop-files erased files whose reads failed with EIO |
+| [K7](K7-foreign-majority.md) | A new client uploads to another cluster that has most of its endpoints |
+| [K8](K8-deleted-bytes-outlive-garbage-age.md) | Deleted bytes outlived --max-garbage-age |
+| [K9](K9-wrong-clocks-with-lost-state.md) | With wrong clocks and lost state, a Raft term repeats or a stopped boot supersedes a live one |
+| [K10](K10-refused-read-beside-slow-disks.md) | Beside 4 slow disks, a refused read failed with fast members untried |
+| [K11](K11-reads-after-a-total-outage.md) | Reads fail or are slow just after all nodes resume, restart or rejoin |
+| [K12](K12-five-members-without-a-lease.md) | With 4 members down and 5 without a lease, reads fail or are slow |
+| [K13](K13-packet-loss.md) | With 20% packet loss on 4 servers, reads took up to 3.7 s |
+| [K14](K14-nine-members.md) | Reads fail with 10 reachable shards, if only 9 are on members |
+| [K15](K15-stalled-clients.md) | Stalled HTTP clients fail other reads (open) |
+| [K16](K16-large-degraded-photos.md) | Reads of large photos of a degraded volume failed other reads |
+| [K17](K17-overload-outlasts-the-load.md) | An HTTP overload outlasted its load |
+| [K18](K18-reads-wait-for-the-log-scan.md) | Unsealed photos waited for the scan of their log |
+| [K19](K19-popular-photo-on-saturated-owner.md) | A popular photo on a saturated owner missed the bound |
+| [K20](K20-deposed-leader-denies-volume.md) | A deposed leader briefly denied a new volume |
+| [K21](K21-client-without-cpu.md) | A busy client that loses much of its CPU fails thousands of reads |
+| [K23](K23-writes-beside-faulty-servers.md) | Uploads and deletes failed beside a few faulty servers |
+| [K24](K24-incomplete-after-wipes.md) | A volume stays incomplete with no photo lost |
+| [K25](K25-list-after-drains.md) | Without a leader, a listing fails once 10 former servers are silent |
+| [K26](K26-unknown-server-without-masters.md) | A wiped server on a new address is not ready while no master answers |
+| [K27](K27-empty-volume-without-replicas.md) | An empty volume that lost its 3 replicas stayed unreadable |
+| [K28](K28-superseded-by-a-stopped-copy.md) | A server ID stays unusable after its copy stops |
+| [K29](K29-passed-log-check-never-repeated.md) | Logs stayed for good after the only holder of a tombstone was lost |
+| [K30](K30-quota-and-one-way-link-raise-no-alert.md) | A quota that refused shards, and a one-way link to the leader, raised no alert |
+| [K31](K31-damaged-open-database.md) | Damage to a running master's database can end the process |
+| [K32](K32-paced-jobs-fall-behind.md) | Paced seals and scrubs could fall behind for good |
+| [K33](K33-contradictions.md) | Pages of the manual contradicted each other |
+| [K34](K34-photo-count-after-cancellations.md) | Canceled uploads lowered the photo count |
+| [K36](K36-check-stop-counts-empty-log.md) | Check-stop counted a log that was still catching up |
+| [K37](K37-check-stop-counts-unreadable-shards.md) | Check-stop counted truncated shards, and those on a hung disk |
+| [K38](K38-bad-sector-loses-log.md) | One unreadable sector cost a whole log at the next start |
+| [K39](K39-bad-sector-in-log-header.md) | A bad sector in a log's first block was never repaired |
+| [K40](K40-scrub-ignores-identity.md) | The scrub ignored a corrupt `identity`, and the server did not start again |
+| [K41](K41-healthy-without-holders.md) | Status was HEALTHY for volumes that no server held |
+| [K42](K42-list-foreign-cluster.md) | A listing bound a new client to the first cluster that answered |
+| [K43](K43-second-leader-omits-volumes.md) | A leader without servers confirmed its old volumes |
+| [K44](K44-nginx-damaged-cache.md) | nginx served a damaged cache file |
+| [K45](K45-nginx-gzip.md) | nginx sent a gzip body to clients that accept none |
+| [K46](K46-nginx-stale-headers.md) | nginx kept the old headers of a cached photo |
+| [K47](K47-nginx-full-disk.md) | A full disk made nginx cut reads off and log photo IDs |
+| [K48](K48-nginx-restart.md) | nginx did not start after SIGKILL |
+| [K49](K49-trailer-with-origin.md) | A wrong digest in the trailer was accepted from a named origin |
+| [K50](K50-truncated-form.md) | A form with an unreadable second file got 201 |
+| [K51](K51-empty-cell-shifts-columns.md) | An empty cell shifted the columns |
+| [K52](K52-concurrent-reconciliation.md) | A concurrent script turned photos in use into orphans |
+| [K53](K53-nul-in-export.md) | A NUL byte in the export turned photos in use into orphans |
+| [K54](K54-backup-behind-link.md) | A backup behind a symbolic link kept deleted photos |
+| [K55](K55-backup-ignores-failed-step.md) | The backup ignored a failed step |
+| [K56](K56-backup-of-another-cluster.md) | A backup of the replacement cluster emptied the backup |
+| [K57](K57-backup-resumes-old-listing.md) | The backup after a failed one used the old listing |
+| [K58](K58-restore-of-damaged-file.md) | A restore mapped old IDs to damaged bytes |
+| [K59](K59-restore-started-twice.md) | A restore that was started twice lost mappings |
+| [K60](K60-interrupt-stores-duplicates.md) | Ctrl-C during a restore stored duplicates |
+| [K61](K61-equal-files-share-id.md) | Two files with equal bytes got one ID |
+| [K62](K62-truncated-input-line.md) | A truncated input line bound a key to another photo |
+| [K63](K63-backslashes-in-quoted-keys.md) | Backslashes in quoted keys were read as escapes |
+| [K64](K64-redirect-changes-query.md) | A redirect that changed only the query stored a placeholder |
+| [K65](K65-manifest-line-removed.md) | A mistyped input path lost a manifest line |
+| [K66](K66-repeated-key.md) | A repeated key got two IDs |
+| [K67](K67-failing-source-stops-import.md) | Failing URLs stopped every repeat of an import |
+| [K68](K68-long-input-line.md) | A line over 64 KiB stopped every repeat |
+| [K69](K69-hung-jobs-block-repair.md) | A disk that hung under three jobs stopped all later jobs of its server |
+| [K70](K70-write-errors-block-seals.md) | One member with write errors blocked its volumes' seals and compactions |
+| [K71](K71-start-with-hung-directory.md) | A server that started with one hung directory never joined |
+| [K72](K72-scrub-delays-seal.md) | A running scrub or move postponed seals and repairs |
+| [K73](K73-undroppable-file-stops-maintenance.md) | One file that could not be dropped stopped its volume's maintenance |
+| [K74](K74-large-photos-expire-seal.md) | A volume with large photos kept failing to seal on a slow disk |
+| [K75](K75-leader-with-hung-disk.md) | A leader whose disk hangs keeps leading |
+| [K76](K76-leader-without-servers.md) | A leader that no server reaches keeps leading |
+| [K77](K77-unjoined-server-blocks-leader.md) | One server that cannot join blocks every later leader |
+| [K78](K78-master-with-full-disk.md) | A master on a full disk counts as healthy, and panics at the next election |
+| [K79](K79-replaced-master-rejoins.md) | A replaced master that starts once more is a fourth voter for good |
+| [K80](K80-second-raft-group.md) | Two replaced masters that return form a second Raft group |
+| [K81](K81-backups-with-old-addresses.md) | Masters on backups from before two address changes elect no leader |
+| [K82](K82-full-server-blocks-recovery.md) | One server without free inodes blocks the masters' recovery |
+| [K83](K83-partition-starts-repairs.md) | A partition between the leader and most servers starts repairs |
+| [K84](K84-drain-after-retirement.md) | No former member of a retired volume could be drained |
+| [K85](K85-drain-with-retained-files.md) | A drain never ended on a server with a retained generation |
+| [K86](K86-drain-selects-replacement.md) | Drain of a dead server's address emptied its replacement |
+| [K87](K87-rolling-restart-incomplete.md) | A rolling restart beside a dead server left volumes incomplete |
+| [K88](K88-unknown-version-overwritten.md) | A `peers` file of an unknown version was overwritten |
+| [K89](K89-bulk-delete-fails-reads.md) | A bulk delete over many volumes failed other reads |
+| [K90](K90-lost-pooled-connections.md) | Reads failed or took 5.7 s after a firewall dropped the pooled connections |
+| [K91](K91-chunked-upload-memory.md) | An idle server refused a few chunked uploads |
+| [K92](K92-lowered-photo-limit.md) | A lower `--max-photo-size` made stored photos unreadable |
+| [K93](K93-uploads-wait-for-a-full-member.md) | One server without free inodes made uploads fail |
+| [K94](K94-slow-failure-in-an-outage.md) | While no node answered, a read took up to 7 s to fail |
+| [K95](K95-list-refused-token.md) | A listing reported a refused token as unavailable |
+| [K96](K96-http-limits.md) | Two HTTP limits differed from the manual |
+| [K97](K97-one-401-ends-an-operation.md) | One server's 401 ended a read |
+| [K98](K98-one-timeout-starts-shedding.md) | One caller's short timeout made a client refuse other reads |
+| [K99](K99-expected-not-read-back.md) | `expected` could not be read back with an unusual mount point or many volumes |
+| [K100](K100-uploads-after-forced-retirement.md) | Uploads that followed a forced retirement were erased |
+| [K101](K101-upgrade-replaces-own-ca.md) | An upgrade step overwrote the operator's CA |
+| [K102](K102-salvage-refuses-member-without-shard.md) | Salvage never counted a restarted member without a shard |
+| [K103](K103-salvage-leaves-temporary-files.md) | The temporary files of a killed salvage were uploaded |
+| [K104](K104-rotation-stops-commands.md) | A key rotation ended a running command |
+| [K105](K105-gateway-as-endpoint.md) | A gateway among the endpoints failed the operator's commands |
+| [K106](K106-http-delete-deviations.md) | Four kinds of HTTP delete got a wrong answer |
+| [K107](K107-delete-without-quorum-is-late.md) | A delete without a quorum failed after 10 s, and not 5 s |
+| [K108](K108-connection-limit-evicts-nodes.md) | The connection limit evicted the nodes' own connections |
+| [K109](K109-coordinator-with-failed-disk.md) | Two coordinators with failed disks failed every delete of a volume |
+| [K110](K110-read-token-in-a-server-partition.md) | A client without the `shards` scope cannot read while the servers cannot reach each other |
+| [K111](K111-uploads-resent-to-full-volumes.md) | Without masters, an upload was sent to full volumes hundreds of times |
+| [K112](K112-full-volumes-starve-a-writable-one.md) | Without masters, uploads failed as full beside an empty volume |
+| [K113](K113-sparse-compaction-expires.md) | Small photos between deleted large ones never compacted on a slow link |
+| [K114](K114-tombstones-exhaust-the-reserve.md) | Tombstones used up a full server's reserve, so it could drop no file |
+| [K115](K115-merge-trusts-the-target.md) | The merge of two logs could erase the only intact copy of a photo |
+| [K116](K116-outdated-peers-file.md) | A returning directory undid confirmed boots |

@@ -1,0 +1,57 @@
+# Leads
+
+Suspicions of testers and developers (models) that nobody has reproduced or refuted. Each was seen once, or only by reading.
+
+## Possible losses and wrong answers
+
+- A log whose header and first frame header are both damaged does not open, because its salt is lost. The file is kept.
+- `omitLostNeedles` makes a complete index incomplete if a late log has a corrupt needle that was never acknowledged or canceled.
+- `compact --wait` succeeds after 1.5 s without reported garbage, so late heartbeats could make it skip a recent delete.
+- K100 probably also follows from a partition that leaves 10 unfenced members with the clients.
+- K5 probably also follows from empty servers on the addresses of absent ones, after the masters were restored from a backup.
+- A repeated `salvage` prints `lost` for photos that an earlier run saved.
+- `put --manifest M a.jpg a.jpg` stores the file twice.
+- In an edited manifest, a spreadsheet-quoted key such as `"a\new"` is read as a Go literal, and uploaded again.
+
+## Stuck work
+
+- An append that hangs in one file, while the probes pass, does not fail its directory. A hang of a journal or a state file under a running server has no test.
+- `RaiseFence` may wait for a hung directory under `fenceMutex`. `Close` of a connection waits for a running `sendfile`, also in the accept loop.
+- A member that never catches up shows as DEGRADED, but is not replaced.
+- Two servers that cannot connect to the other 15 probably vouch for each other: only one became `isolated`, and `seal --wait` failed. So did a seal with a replica that was cut from the other two.
+- K76 remains if the only master that servers reach has a one-way cut to or from the leader.
+- A server on a former master's address may forward heartbeats to itself.
+- `verifyBeforeDrop` blocks a volume's maintenance while its copy job keeps failing. `status` reports it as stalled.
+- An urgent rebuild can wait for job memory behind 3 running jobs. An overdue scrub starts only on a server without another job.
+- A shard of an abandoned generation with a corrupt, unacknowledged needle is irreplaceable once its other photos are deleted, and `acknowledge --drop-files` refuses a complete volume.
+- After a restore of the masters, four volumes waited with "server still holds files that the volume needs".
+- The salvage script cannot be repeated after `retire`, because `status` omits the volume.
+- 64 adjacent IDs of one unreadable volume stop `get` and `delete`, so the later ones wait for that volume. That includes the backup's `get --print-missing`.
+- After a start of all masters with half of the holders absent, no volume is created, although 14 other servers are live.
+
+## Cost that grows with real volumes
+
+- With 450,000 to 700,000 tombstones, a move or a restart resends up to 20 million. `FindCommonPrefix` falls back to offset 0.
+- After the compaction of a million photos, a server verifies one drop up to 8 times at once. It reached 1.4 GB, and `compact --wait` failed.
+- Each page of a listing copies the whole journal, and pages are fetched one at a time. `List` took 169 s when its routes named 14 silent former members.
+
+## Failed requests
+
+- Step 2 of a key rotation makes every node discard its pooled connections at once. Up to 41 reads took over 2 s, on 2 shared cores.
+- While all servers refused connections, a dozen clients made 3,000 to 11,000 dials per second.
+- After one total partition on saturated cores, requests kept failing for 100 s.
+- During the repair after a quarter of the servers were killed, some successful reads took 10 s, and `bellbench` counted none as slow.
+- One `Locate` failed 0.2 s after a total restart without masters.
+- `check-stop` does not count the logs of a sealed volume with an incomplete index.
+- A gateway with `--tls-cert` and no `--tls-ca` cannot join a cluster with derived certificates. The expiry check ignores an intermediate certificate.
+- A used client's first `Put` with a revoked token gives `ErrUnavailable`. An operation that outlasts its caller's deadline is reported as "no leading master".
+- A follower master ended without a log line after a SIGSTOP. It may have been the harness.
+- The warning "key file reload failed" bypasses the node's logger.
+
+## Tests
+
+- Two planted bugs now need further planted faults to show: "a retained generation is not dropped" and "a volume without a lease counts as healthy".
+
+## Not tried
+
+- The systemd units, the alerts in Prometheus, a shard over 4 GiB, a descriptor limit below the shard count, clock steps, long round trips between servers, and a power loss with several directories per server.
