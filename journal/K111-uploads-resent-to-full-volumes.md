@@ -11,3 +11,6 @@ Found by an independent tester of request histories (a model). One upload was re
 **Test.** `router.TestUploadIsSentToAFullVolumeOnce` fails without the fix.
 
 **Rerun.** The tester's script: 10 refusals by 10 full volumes.
+In the tester's run with 100 Mbit/s links, the slowest read without masters fell from 4.0 s to 0.4 s, with one seed. That run still fails on 3 cores
+after the masters return: the seals and the waiting uploads keep the cores about 95% busy, and reads fail or take up to 7.7 s. The old code's took up to 3.1 s then.
+A limit of 8 on the waiting uploads that resume at a time did not help, and was not kept.

@@ -10,3 +10,6 @@ An upload continues for as long as 4 faulty servers can explain all its failures
 **Cost.** With more than 4 faulty servers, an upload can take longer to fail.
 
 **Tests.** `router.TestDeletePassesFourFaultyCoordinators` and `TestUploadPassesFourServersThatFailSlowly` fail without the fix. `TestUploadStopsOnceOverFourServersMustBeFaulty` bounds the retries.
+
+**Rerun.** The history checker, with 2 rounds each of `cut-peers`, `cut-outbound`, `mtu`, `slow-link` and `slow-disk-writes`, at 60 reads/s on 3 cores.
+None of 3,231 checked uploads and 1,715 deletes failed. One delete took 5.0 s beside links of 2 Mbit/s.
