@@ -7,7 +7,7 @@
 **Cause.** It never checked its successor, because two processes that cannot reach each other would take turns.
 
 **Fix.** It has its peers probe the successor. If 9 have failed and none has succeeded for 15 s, it starts a new boot in the same process.
-That is the operator's restart, so no rule of the protocol changes, and it needs no master.
+That alone [caused false 404s](K117-original-replaces-a-paused-copy.md), so the leader must also confirm that no volume needs the successor's disks.
 
 **Cost.** Up to 14 probes a second while a server is superseded. A successor that is down for over 15 s loses the ID to a forgotten original.
 

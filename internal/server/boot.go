@@ -5,7 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/server/masterlink"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -24,9 +26,22 @@ func (s *server) watchBoot(ctx context.Context, stopReports context.CancelFunc) 
 	}
 	stopReports()
 	s.Logger.Error("this process only routes requests while the other one runs; run one process for each server ID", "error", s.Boot.CheckCurrent())
-	if !masterlink.WaitUntilSuccessorStops(ctx, s.Node) {
+	if !masterlink.WaitUntilSuccessorStops(ctx, s.Node, s.masters) {
 		return nil
 	}
 	s.Logger.Warn("restarting the server", "reason", errSuccessorStopped)
+	s.hasOutdatedFiles = true
 	return errSuccessorStopped
+}
+
+// markFilesOutdated raises the expected revisions of the logs and journals of volumes, which must be closed.
+// Until its catch-up, each file then counts as damaged, and proves no absence of an upload or a delete.
+func markFilesOutdated(directories *datadir.Set, volumes []clustermap.VolumeID) {
+	for _, subdirectory := range []datadir.Subdirectory{datadir.Journals, datadir.Replicas} {
+		expected, raised := directories.ListExpectedFiles(subdirectory), datadir.Revisions{}
+		for _, volume := range volumes {
+			raised[volume] = expected[volume] + 1
+		}
+		directories.RecordFiles(subdirectory, raised)
+	}
 }

@@ -50,6 +50,8 @@ type server struct {
 	files    *filecheck.Checker
 	counter  *photocount.Counter
 	photos   *photoservice.Service
+	// hasOutdatedFiles is set if the next boot replaces a successor that ran on other disks.
+	hasOutdatedFiles bool
 	// closers run in reverse order.
 	closers []func() error
 }
@@ -143,7 +145,11 @@ func (s *server) openServices(config *Config) (err error) {
 	if s.members, err = journalsync.Open(s.Node); err != nil {
 		return err
 	}
-	s.closers = append(s.closers, s.members.Close)
+	s.closers = append(s.closers, adaptCloser(func() {
+		if s.hasOutdatedFiles {
+			markFilesOutdated(s.Directories, s.members.ListVolumes())
+		}
+	}), s.members.Close)
 	s.replicas = replica.Open(s.Node, s.members, config.MaxPhotoSize)
 	s.closers = append(s.closers, s.replicas.Close)
 	if s.shards, err = shardstore.Open(s.Node); err != nil {

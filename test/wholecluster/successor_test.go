@@ -1,18 +1,23 @@
 package wholecluster
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 func init() {
 	scenarios["successor-stops"] = (*cluster).stopSuccessor
+	scenarios["successors-with-uploads-are-isolated"] = (*cluster).isolateSuccessorsWithUploads
+	scenarios["successors-with-deletes-are-isolated"] = (*cluster).isolateSuccessorsWithDeletes
+	scenarios["successor-stops-and-peers-roll-back"] = (*cluster).rollBackPeersAfterTakeover
 	scenarios["successor-is-an-earlier-boot"] = (*cluster).announceEarlierBoot
 }
 
@@ -58,4 +63,87 @@ func (c *cluster) announceEarlierBoot(writable, _ roles) {
 	c.waitForRecovery()
 	current, _ := c.fetchEntry(entry.Address)
 	require.Greater(c.t, current.Version, entry.Version)
+}
+
+// startCopies supersedes originals, which keep running, and returns a photo that their disks lack.
+func (c *cluster) startCopies(originals []*node) (copies []*node, uploaded *photo) {
+	for _, original := range originals {
+		name := "copy-of-" + original.name
+		cloned := &node{name: name, address: name + ":1", rack: original.rack, fs: original.fs.Crash(), original: original}
+		copies = append(copies, cloned)
+	}
+	c.markFaults(unavailable, originals...)
+	c.runLocked(func() { c.clones = append(c.clones, copies...) })
+	c.blockLinks(originals, copies)
+	c.startNodes(copies...)
+	time.Sleep(3 * time.Second)
+	c.network.SetPartition(nil)
+	require.NoError(c.t, c.uploadToVolume(c.writableVolume))
+	c.runLocked(func() { uploaded = c.photos[len(c.photos)-1] })
+	return copies, uploaded
+}
+
+// requireNoTakeover isolates copies, and requires that they are still the current boots afterwards.
+func (c *cluster) requireNoTakeover(copies []*node) {
+	isolated := listAddresses(copies)
+	c.network.SetPartition(func(sender, receiver string) bool {
+		return slices.Contains(isolated, sender) || slices.Contains(isolated, receiver)
+	})
+	time.Sleep(masterFaultDuration)
+	c.readAllPhotos()
+	c.network.SetPartition(nil)
+	for _, cloned := range copies {
+		if _, found := c.fetchEntry(cloned.address); !found {
+			c.reportViolation("%s is superseded by its original", cloned.name)
+		}
+	}
+}
+
+func (c *cluster) isolateSuccessorsWithUploads(writable, _ roles) {
+	copies, _ := c.startCopies(writable.members[:clustermap.ReplicaCount])
+	c.requireNoTakeover(copies)
+	c.replaceOriginalDisks(copies)
+}
+
+// isolateSuccessorsWithDeletes has one more outdated journal than a catch-up tolerates.
+func (c *cluster) isolateSuccessorsWithDeletes(_, sealed roles) {
+	copies, _ := c.startCopies(sealed.members[:clustermap.ParityShardCount+1])
+	require.NoError(c.t, c.deletePhoto(sealed.volume))
+	c.requireNoTakeover(copies)
+	c.replaceOriginalDisks(copies)
+}
+
+// replaceOriginalDisks ends the copies without a rollback: each original gets the disks of its copy.
+func (c *cluster) replaceOriginalDisks(copies []*node) {
+	for _, cloned := range copies {
+		c.stopNodes(kill, cloned, cloned.original)
+		c.runLocked(func() { cloned.original.fs = cloned.fs.Crash() })
+	}
+}
+
+// rollBackPeersAfterTakeover requires that the log of a resumed server proves no absence before its catch-up,
+// also after a restart.
+func (c *cluster) rollBackPeersAfterTakeover(writable, _ roles) {
+	replicas, backups := writable.members[:clustermap.ReplicaCount], c.backUpServers()
+	original, peers := replicas[0], replicas[1:]
+	c.preventNewShards()
+	copies, uploaded := c.startCopies(replicas[:1])
+	c.blockLinks(replicas[:1], peers)
+	c.stopNodes(kill, copies...)
+	c.waitUntil("the original has resumed", func() error {
+		if _, found := c.fetchEntry(original.address); !found {
+			return errors.New("the copy is the current boot")
+		}
+		return nil
+	})
+	c.markFaults(rolledBack|unavailable, replicas...)
+	c.stopNodes(kill, replicas...)
+	for _, peer := range peers {
+		c.runLocked(func() { peer.fs = backups[peer] })
+	}
+	c.network.SetPartition(nil)
+	c.startNodes(replicas...)
+	time.Sleep(10 * time.Second)
+	_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
+	require.NotErrorIs(c.t, err, errcode.NotFound)
 }

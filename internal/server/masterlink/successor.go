@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -15,11 +17,25 @@ import (
 // successorTimeout is the time for which no witness must reach a successor. It exceeds a restart.
 const successorTimeout = 15 * time.Second
 
-// WaitUntilSuccessorStops returns false if ctx ends first. It relies on the probes of other servers, because
-// two boots that cannot reach each other would otherwise supersede each other in turn.
-func WaitUntilSuccessorStops(ctx context.Context, n *node.Node) bool {
+// WaitUntilSuccessorStops returns true once the successor is unreachable and no volume depends on its disks, or
+// false if ctx ends first. It relies on the probes of other servers, because two boots that cannot reach each
+// other would otherwise supersede each other in turn.
+func WaitUntilSuccessorStops(ctx context.Context, n *node.Node, masters *leaderclient.Client) bool {
 	reachedTime, failedWitnesses := time.Now(), map[clustermap.ServerID]bool{}
+	isUnreachable := func() bool {
+		// With fewer peers, a new boot could not catch up anyway.
+		return time.Since(reachedTime) > successorTimeout && len(failedWitnesses) >= clustermap.QuorumSize-1
+	}
+	var checkTime time.Time
 	for wait.Sleep(ctx, protocol.HeartbeatInterval) {
+		// The check takes seconds, so the probes follow it.
+		isRedundant := false
+		if isUnreachable() && time.Since(checkTime) > successorTimeout {
+			err := checkRedundancy(ctx, n.ID, masters)
+			if checkTime, isRedundant = time.Now(), err == nil; !isRedundant {
+				n.Logger.Error("the later start of this server is unreachable, and its disks may be needed; bring it back", "error", err)
+			}
+		}
 		peers, probe := listPeers(n), &protocol.Probe{Target: n.GetPeer(n.ID)}
 		for reply := range parallel.Stream(rand.Perm(len(peers))[:min(len(peers), clustermap.ShardCount)], func(index int) (*protocol.ProbeResult, error) {
 			return protocol.RunProbe.CallWithTimeout(ctx, 2*probeTimeout, n.Client, peers[index], probe)
@@ -34,10 +50,28 @@ func WaitUntilSuccessorStops(ctx context.Context, n *node.Node) bool {
 				clear(failedWitnesses)
 			}
 		}
-		// With fewer peers, a new boot could not catch up anyway.
-		if time.Since(reachedTime) > successorTimeout && len(failedWitnesses) >= clustermap.QuorumSize-1 {
+		if isRedundant && isUnreachable() {
 			return true
 		}
 	}
 	return false
+}
+
+// checkRedundancy fails unless the leader proves that the servers other than id hold every acknowledged upload
+// and delete. A paused successor cannot be told from a stopped one, and a new boot takes its disks out of service.
+func checkRedundancy(ctx context.Context, id clustermap.ServerID, masters *leaderclient.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, successorTimeout)
+	defer cancel()
+	status, err := leaderclient.Call(ctx, masters, protocol.GetStatus, &protocol.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	if count := status.VolumeCounts.MayLackPhotos; count > 0 {
+		return errcode.Unavailable.Errorf("%d volumes may lack photos", count)
+	}
+	response, err := leaderclient.Call(ctx, masters, protocol.CheckStop, &protocol.CheckStopRequest{Servers: []string{id.String()}})
+	if err == nil && len(response.UnreadableVolumes) > 0 {
+		return errcode.Unavailable.Errorf("%d volumes are unreadable without server %s", len(response.UnreadableVolumes), id)
+	}
+	return err
 }
