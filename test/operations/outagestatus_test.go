@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -56,7 +57,8 @@ func TestStatusCountsLivePhotosAndASharedDiskOnce(t *testing.T) {
 }
 
 func TestOutageShowsInSamplesThatSurviveAChangeOfLeader(t *testing.T) {
-	cluster, photos := harness.StartSealed(t, localcluster.Config{}, 20)
+	// A spare server could heal the volume before the leader has noticed the fifth failure, because an empty shard needs no source.
+	cluster, photos := harness.StartSealed(t, localcluster.Config{ServerCount: clustermap.ShardCount}, 20)
 	photo, members, leader := photos[0], cluster.ListMembers(photos[0]), findLeader(cluster)
 	survivors := cluster.ListServersExcept(members[:5]...)
 	waitForSample := func(master *localcluster.Node, matches func(protocol.TrafficSample) bool) protocol.TrafficSample {
