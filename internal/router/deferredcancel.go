@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 )
 
 type deferredCancellationKey struct{}
 
 // WithDeferredCancellation returns a context whose cancellation ends a read at once only while it waits for admission.
-// An admitted read keeps its slot until it ends or has run for readRetryWindow.
+// An admitted read sends no further request, but keeps its slot until those in flight end or it has run for readRetryWindow.
 //
 // A cancellation frees the slot, but not the work that other servers have already queued, and it closes their connections.
 // Callers that time out and ask another server would otherwise keep the cluster overloaded after the load has fallen.
@@ -32,5 +34,5 @@ func deferCancellation(ctx context.Context, startTime time.Time) (context.Contex
 			time.AfterFunc(readRetryWindow-time.Since(startTime), cancel)
 		}
 	})
-	return deferredCtx, func() { stop(); cancel() }
+	return peertable.WithAbandonment(deferredCtx, ctx.Done()), func() { stop(); cancel() }
 }

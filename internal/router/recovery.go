@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
@@ -122,12 +123,16 @@ func (r *recovery) run() (*Photo, error) {
 func (r *recovery) advanceRead() bool {
 	view := r.Routes().GetView(r.id.Volume)
 	var options []readOption
-	shouldAttempt := r.shouldAttempt(view)
+	isAbandoned := wait.IsClosed(peertable.GetAbandonment(r.ctx))
+	shouldAttempt := !isAbandoned && r.shouldAttempt(view)
 	if shouldAttempt {
 		r.addSources(view, view)
 		options = r.listOptions()
 	}
 	decision := r.Advance(attempt.Demand[target]{Count: 1, Options: slices.Values(options), HasSpareCapacity: r.hasSpareCapacity(view)})
+	if isAbandoned && decision.IsBlocked {
+		return false
+	}
 	now := time.Now()
 	if !shouldAttempt && !r.hasCoordinatorError {
 		r.WakeBy(now.Add(resolver.RetryInterval))

@@ -166,10 +166,12 @@ func TestHTTPOverloadWithFailoverEndsWithTheLoad(t *testing.T) {
 		}
 		peak := c.runClosedLoop(6, 2*time.Second)
 		overload := c.runOpenLoopWithFailover(handlers, 4*peak.goodput, 2*time.Second)
+		// The load has no pause, in which the queues would drain.
 		recovery := c.runOpenLoopWithFailover(handlers, peak.goodput/2, 3*time.Second)
-		measured := c.runOpenLoopWithFailover(handlers, peak.goodput/2, 2*time.Second).waitForResult()
-		t.Log(peak, "\n", overload.waitForResult(), "\n", recovery.waitForResult())
-		require.Positive(t, measured.goodput)
-		knownbug.ExpectIntermittentFailure(t, "K17", func() error { return measured.lastErr })
+		final := c.runOpenLoopWithFailover(handlers, peak.goodput/2, 6*time.Second)
+		measured := final.waitForResult()
+		t.Log(peak, "\n", overload.waitForResult(), "\n", recovery.waitForResult(), "\n", measured)
+		// The repetitions at the slowest servers can outlast recovery by a few seconds.
+		require.Less(t, measured.missedCount, len(final.latencies)/50)
 	})
 }

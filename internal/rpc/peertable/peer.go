@@ -1,11 +1,10 @@
 package peertable
 
 import (
+	"container/list"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // Peer is the entry of one address. The transport reports each call to it. Its times are on the table's clock.
@@ -25,12 +24,12 @@ type Peer struct {
 	// probeTime is the start of the first probe that is neither answered nor refused, or zero.
 	probeTime atomic.Int64
 
-	// queueHead is held by the oldest call that waits for the congestion window. It waits for windowChanged.
-	queueHead     chan struct{}
-	windowChanged wait.Signal
-
 	mutex     sync.Mutex
 	slotCount int
+	// slotWaiters holds a chan struct{} for each call that waits for the congestion window, the oldest first.
+	slotWaiters list.List
+	// newestFirstEndTime is the time until which they are served in reverse order.
+	newestFirstEndTime time.Duration
 	// delay is the average time from a request to the start of its reply, as of delayTime.
 	delay, delayTime time.Duration
 	// byteTime is the average number of nanoseconds per byte of a body, as of byteTimeTime.
@@ -41,7 +40,7 @@ type Peer struct {
 }
 
 func newPeer(table *Table, address string) *Peer {
-	return &Peer{table: table, address: address, queueHead: make(chan struct{}, 1), windowChanged: wait.NewSignal()}
+	return &Peer{table: table, address: address}
 }
 
 // StartCall counts a call until FinishCall.
@@ -75,8 +74,8 @@ func (p *Peer) RecordReply() {
 		if p.requestTime != 0 {
 			p.requestTime = max(p.requestTime, p.table.getTime()-minSilenceTimeout)
 		}
+		p.grantSlots()
 		p.mutex.Unlock()
-		p.windowChanged.Notify()
 		p.table.notifyChange()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // maxQueuedDelay bounds the product of a peer's delay and the calls in its congestion window, and the wait of a call
@@ -17,28 +18,60 @@ var errCongested = errcode.Overloaded.Errorf("the server is overloaded: the requ
 // ReleaseSlot. In the peer's own queues, excess reads would delay the polls and the probes until leases expire.
 // deadline is that of Transfer.
 func (p *Peer) AcquireSlot(ctx context.Context, deadline time.Time) error {
-	if len(p.queueHead) == 0 && p.tryAcquireSlot() {
+	if p.tryAcquireSlot() {
 		return nil
 	}
-	timeout := time.After(getSlotTimeout(deadline))
+	granted := make(chan struct{})
+	p.mutex.Lock()
+	element := p.slotWaiters.PushBack(granted)
+	p.grantSlots()
+	p.mutex.Unlock()
+	var err error
 	select {
-	case p.queueHead <- struct{}{}:
-		defer func() { <-p.queueHead }()
-	case <-timeout:
-		return p.describeTimeout()
+	case <-granted:
+	case <-time.After(getSlotTimeout(deadline)):
+		err = p.describeTimeout()
+	case <-GetAbandonment(ctx):
+		err = context.Canceled
 	case <-ctx.Done():
-		return ctx.Err()
+		err = ctx.Err()
 	}
-	for !p.tryAcquireSlot() {
-		select {
-		case <-p.windowChanged:
-		case <-timeout:
-			return p.describeTimeout()
-		case <-ctx.Done():
-			return ctx.Err()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if wait.IsClosed(granted) {
+		return nil
+	}
+	if wait.IsClosed(GetAbandonment(ctx)) {
+		p.newestFirstEndTime = p.table.getTime() + maxQueuedDelay
+	}
+	p.slotWaiters.Remove(element)
+	p.grantSlots() // The peer's delay may have decayed.
+	return err
+}
+
+// grantSlots serves the oldest calls first, unless callers abandon them. The oldest are then about to be abandoned too,
+// and their repetitions through other servers would keep the peer saturated. The caller holds mutex.
+func (p *Peer) grantSlots() {
+	for ; p.slotWaiters.Len() > 0 && p.hasFreeSlot(); p.slotCount++ {
+		next := p.slotWaiters.Front()
+		if p.table.getTime() < p.newestFirstEndTime {
+			next = p.slotWaiters.Back()
 		}
+		close(p.slotWaiters.Remove(next).(chan struct{}))
 	}
-	return nil
+}
+
+type abandonmentKey struct{}
+
+// WithAbandonment returns a context whose calls leave the queue of a congestion window once abandoned is closed.
+func WithAbandonment(ctx context.Context, abandoned <-chan struct{}) context.Context {
+	return context.WithValue(ctx, abandonmentKey{}, abandoned)
+}
+
+// GetAbandonment returns the argument of WithAbandonment, or nil.
+func GetAbandonment(ctx context.Context) <-chan struct{} {
+	abandoned, _ := ctx.Value(abandonmentKey{}).(<-chan struct{})
+	return abandoned
 }
 
 // getSlotTimeout leaves time for the reply. A fixed timeout would fail a read that still has time, and would add to
@@ -62,17 +95,22 @@ func (p *Peer) describeTimeout() error {
 func (p *Peer) tryAcquireSlot() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.slotCount > 0 && time.Duration(p.slotCount)*p.getCurrentDelay(p.table.getTime()) >= maxQueuedDelay {
+	if p.slotWaiters.Len() > 0 || !p.hasFreeSlot() {
 		return false
 	}
 	p.slotCount++
 	return true
 }
 
+// hasFreeSlot needs mutex.
+func (p *Peer) hasFreeSlot() bool {
+	return p.slotCount == 0 || time.Duration(p.slotCount)*p.getCurrentDelay(p.table.getTime()) < maxQueuedDelay
+}
+
 // ReleaseSlot ends a call of AcquireSlot.
 func (p *Peer) ReleaseSlot() {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.slotCount--
-	p.mutex.Unlock()
-	p.windowChanged.Notify()
+	p.grantSlots()
 }
