@@ -12,7 +12,7 @@ import (
 )
 
 // Pool is a use of memory. A request that holds memory of one pool waits for memory of later pools, on any server.
-// Each pool of requests has a guaranteed share of at least the maximum photo size, so no pool can lock out another.
+// Each pool has a guaranteed share of at least the maximum photo size, or always admits one user, so no pool can lock out another.
 type Pool int
 
 const (
@@ -24,12 +24,17 @@ const (
 	UploadPool
 	// ReconstructionPool holds the ranges and the output of reconstructions.
 	ReconstructionPool
+	// StripedReconstructionPool replaces that pool for large photos, which hold their memory while they take turns.
+	// It has no share, but one of them can always run.
+	StripedReconstructionPool
 	// JobPool holds the stripes of seals, repairs and moves. It has no share, but one job can always run.
 	JobPool
 	// PeerPool holds the request bodies of other nodes, and the ranges that are sent to them.
 	PeerPool
 	poolCount
 )
+
+func (p Pool) hasShare() bool { return p != JobPool && p != StripedReconstructionPool }
 
 const (
 	minMemoryLimit = 512 << 20
@@ -83,7 +88,7 @@ type memoryWaiter struct {
 func (m *memoryLimit) getFreeBytes(used poolSizes, pool Pool) int64 {
 	freeBytes := m.size
 	for other, usedBytes := range used {
-		if Pool(other) != pool && Pool(other) != JobPool {
+		if Pool(other) != pool && Pool(other).hasShare() {
 			usedBytes = max(usedBytes, m.size/shareCount)
 		}
 		freeBytes -= usedBytes
@@ -92,12 +97,12 @@ func (m *memoryLimit) getFreeBytes(used poolSizes, pool Pool) int64 {
 }
 
 // getRequiredFreeBytes returns the free bytes with which r may grow to size. They include a headroom that rises with
-// size, to half a share for the largest photo, so that no size locks out a smaller one. A pool's only user needs none.
+// size, to half a share for the largest photo, so that no size locks out a smaller one. A share's only user needs none.
 func (m *memoryLimit) getRequiredFreeBytes(r *Reservation, size int64) int64 {
 	switch isOnlyUser := m.used[r.pool] == r.size; {
 	case isOnlyUser && r.pool == JobPool:
 		return math.MinInt64
-	case isOnlyUser:
+	case isOnlyUser && r.pool.hasShare():
 		return size - r.size
 	}
 	return size - r.size + int64(math.Sqrt(float64(size)*float64(m.size/shareCount))/2)
@@ -121,6 +126,10 @@ func (m *memoryLimit) tryGrow(r *Reservation, size int64) bool {
 		size = max(r.size, m.size/shareCount)
 	}
 	canGrow := m.getFreeBytes(m.used, r.pool) >= m.getRequiredFreeBytes(r, size)
+	if !canGrow && r.pool == StripedReconstructionPool && m.used[r.pool] == 0 {
+		// It exceeds the limit, because a charge would take the shares of the other pools.
+		canGrow, isOversized, size = true, true, 1
+	}
 	if canGrow {
 		if m.setSize(r, size); isOversized {
 			m.oversized[r.pool] = r

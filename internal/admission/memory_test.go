@@ -203,3 +203,17 @@ func TestUploadIsChargedForAtMostTwiceItsBytes(t *testing.T) {
 		assert.LessOrEqual(t, reservation.size, int64(2*size))
 	}
 }
+
+func TestStripedReconstructionsLeaveTheShareOfTheOthers(t *testing.T) {
+	for _, hasFullReplyPool := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			controller := New(Config{})
+			if hasFullReplyPool {
+				fillPool(t, controller, ReplyPool, 5<<20)
+			}
+			require.NotEmpty(t, fillPool(t, controller, StripedReconstructionPool, 84<<20))
+			fillPool(t, controller, StripedReconstructionPool, 25<<20)
+			require.GreaterOrEqual(t, len(fillPool(t, controller, ReconstructionPool, 15<<20)), 3)
+		})
+	}
+}

@@ -13,13 +13,25 @@ const (
 	// A server decodes stripes of congestedStripeSize while its peers' typical delay exceeds maxUncongestedDelay.
 	congestedStripeSize = stripeSize / 8
 	maxUncongestedDelay = admission.TargetDelay / 8
+	// It also does while it decodes more than maxUncongestedRecordCount records, because the delay rises only after their first stripes.
+	maxUncongestedRecordCount = 2
 	// maxStripeSlotDuration keeps a stripe whose sources hang from blocking the stripes of other records.
 	maxStripeSlotDuration = time.Second
 )
 
+// GetMemoryPool returns the pool that the reconstruction of a record is charged to.
+func GetMemoryPool(recordSize int) admission.Pool {
+	if recordSize > stripeSize {
+		return admission.StripedReconstructionPool
+	}
+	return admission.ReconstructionPool
+}
+
 // decodeStripes decodes a record of more than stripeSize bytes. All such records of a process take turns, one stripe
 // at a time. Admission counts requests, so their ranges would otherwise queue on every link ahead of all other reads.
 func (r *Reconstructor) decodeStripes(ctx context.Context, request Request, shouldVerify bool) (*buffer.Buffer, error) {
+	defer r.stripedRecordCount.Add(-1)
+	r.stripedRecordCount.Add(1)
 	record, location := buffer.Get(int(request.Location.RecordSize)), request.Location
 	// A tree cannot replace a slow source, so one that has lost would also delay every later stripe.
 	mayUseTree := !shouldVerify
@@ -53,7 +65,7 @@ func (r *Reconstructor) acquireStripeSlot(ctx context.Context) (release func(), 
 
 // chooseStripeSize ignores the delay in a client, where it may be distance and not queueing.
 func (r *Reconstructor) chooseStripeSize() int {
-	if r.config.ServerID != 0 && r.config.Planner.Peers.EstimateCompletion("", 0) > maxUncongestedDelay {
+	if r.config.ServerID != 0 && (r.stripedRecordCount.Load() > maxUncongestedRecordCount || r.config.Planner.Peers.EstimateCompletion("", 0) > maxUncongestedDelay) {
 		return congestedStripeSize
 	}
 	return stripeSize

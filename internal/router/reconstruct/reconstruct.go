@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -41,10 +42,14 @@ type Reconstructor struct {
 	config Config
 	// stripeSlot is held while one stripe of a record with several is decoded.
 	stripeSlot *semaphore.Weighted
+	// stripedRecordCount is the number of such records in progress.
+	stripedRecordCount atomic.Int64
 }
 
 // New returns a reconstructor.
-func New(config Config) *Reconstructor { return &Reconstructor{config, semaphore.NewWeighted(1)} }
+func New(config Config) *Reconstructor {
+	return &Reconstructor{config: config, stripeSlot: semaphore.NewWeighted(1)}
+}
 
 // Request names the needle to reconstruct.
 type Request struct {

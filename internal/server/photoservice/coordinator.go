@@ -143,7 +143,7 @@ func (s *Service) fetchRecord(request reconstruct.Request) (contents *buffer.Buf
 // admitTransfer bounds the concurrency, the memory and the time of receiving copyCount ranges, which hold memorySize bytes.
 func (s *Service) admitTransfer(ctx context.Context, request reconstruct.Request, copyCount, memorySize int64) (_ context.Context, finish func(), err error) {
 	// The memory comes first, so that large photos that wait for it hold no slots.
-	reservation := s.node.Admission.NewReservation(admission.ReconstructionPool)
+	reservation := s.node.Admission.NewReservation(reconstruct.GetMemoryPool(int(request.Location.RecordSize)))
 	if err := reservation.GrowTo(ctx, memorySize); err != nil {
 		// The server's own reader must not take this for its own lack of memory: another coordinator may succeed.
 		return nil, nil, errcode.Overloaded.Errorf("reconstruct needle %s: %v", request.ID.Redacted(), err)
