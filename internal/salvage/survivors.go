@@ -123,6 +123,8 @@ func (s *Survivors) AddServer(server clustermap.Server, response *protocol.Expor
 		record.HasIntactJournal = true
 		// A journal that an earlier salvage has accepted was fenced then, and so has confirmed no later delete.
 		if report.LeaseEpoch == (clustermap.Epoch{}) && !wasIntact {
+			// Other members may make up for this journal now, and be gone in the next salvage.
+			record.HasIntactJournal = s.TrustsRestartedMembers
 			s.restartedAddresses = append(s.restartedAddresses, server.Address)
 			if s.Placement.Generation != 0 && len(report.Shards) == 0 {
 				s.shardlessCount++

@@ -45,3 +45,31 @@ func TestRestartedMembersCountOnlyInAQuorumOrIfTrusted(t *testing.T) {
 		require.Equal(t, test.isAccepted, found.CheckJournals() == nil, test)
 	}
 }
+
+func TestRepeatedSalvageCountsOnlyJournalsThatWereKnownToBeCurrent(t *testing.T) {
+	placement := &clustermap.Placement{Epoch: clustermap.Epoch{Incarnation: 1}}
+	for index := range placement.Members {
+		placement.Members[index] = clustermap.ServerID(index + 1)
+	}
+	const survivorCount = clustermap.MinIntactJournalCount
+	for _, test := range []struct {
+		restartedCount, memberCount int
+		isTrusted, isAccepted       bool
+	}{{0, 6, false, true}, {2, 8, false, false}, {10, 10, false, false}, {2, 6, true, true}} {
+		first, repeated := &Survivors{Placement: placement, TrustsRestartedMembers: test.isTrusted}, &Survivors{Placement: placement}
+		for index, id := range placement.Members[:test.memberCount] {
+			report := protocol.VolumeReport{Epoch: placement.Epoch}
+			if index >= test.restartedCount {
+				report.LeaseEpoch = placement.Epoch
+			}
+			first.AddServer(clustermap.Server{ID: id}, &protocol.ExportJournalResponse{Report: report, IsIntact: true}, nil)
+		}
+		require.NoError(t, first.CheckJournals(), test)
+		for _, id := range placement.Members[:survivorCount] {
+			record := first.GetRecord(id, &Result{})
+			report := protocol.VolumeReport{Epoch: placement.Epoch, Salvage: &record}
+			repeated.AddServer(clustermap.Server{ID: id}, &protocol.ExportJournalResponse{Report: report, IsIntact: true}, nil)
+		}
+		require.Equal(t, test.isAccepted, repeated.CheckJournals() == nil, test)
+	}
+}
