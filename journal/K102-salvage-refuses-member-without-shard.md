@@ -6,8 +6,7 @@ Every `salvage` failed with 5 intact journals, although all 3 logs survived. Onl
 **Cause.** A restarted member of a sealed volume without a shard was assumed to have lost its journal too, and nothing could override that.
 
 **Fix.** It is treated like [any restarted member](K4-salvage-exports-deleted.md): `salvage` names it, and counts it after `--trust-restarted-members`.
-It cannot count by default, because a backup from before the seal looks the same. The simulation's operator no longer passes the flag after erasing a disk,
-and the planted bug for a recreated journal now ignores the flag.
+It cannot count by default, because a backup from before the seal looks the same. The simulation's operator passes the flag only where no disk was erased or restored.
 
 **Cost.** That salvage needs the flag.
 

@@ -9,3 +9,8 @@
 **Cost.** A repeat needs the flag in more cases. A record that 9004693 stored still counts as accepted.
 
 **Test** that fails without the fix: `TestRepeatedSalvageCountsOnlyJournalsThatWereKnownToBeCurrent`.
+
+The same tester found that the simulation passed the flag in nearly every salvage, also after erasing a disk. That false statement returned a delete with seed 9100000 of `salvage-with-lost-journals`.
+Every salvage that must finish now runs without the flag, and the planted bug for a recreated journal again counts only members without a shard.
+
+The tester's script now passes.

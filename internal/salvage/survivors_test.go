@@ -73,3 +73,21 @@ func TestRepeatedSalvageCountsOnlyJournalsThatWereKnownToBeCurrent(t *testing.T)
 		require.Equal(t, test.isAccepted, repeated.CheckJournals() == nil, test)
 	}
 }
+
+func TestQuorumCountsNoRestartedMemberWithoutItsShard(t *testing.T) {
+	placement := &clustermap.Placement{Epoch: clustermap.Epoch{Incarnation: 1}, Generation: 1}
+	for index := range placement.Members {
+		placement.Members[index] = clustermap.ServerID(index + 1)
+	}
+	for shardCount, isAccepted := range map[int]bool{5: false, 6: true} {
+		found := &Survivors{Placement: placement}
+		for index, id := range placement.Members {
+			report := protocol.VolumeReport{Epoch: placement.Epoch}
+			if index < shardCount {
+				report.Shards = make([]protocol.ShardReport, 1)
+			}
+			found.AddServer(clustermap.Server{ID: id}, &protocol.ExportJournalResponse{Report: report, IsIntact: true}, nil)
+		}
+		require.Equal(t, isAccepted, found.CheckJournals() == nil, shardCount)
+	}
+}

@@ -42,7 +42,7 @@ type exportedJournal struct {
 
 // salvageVolume counts every photo without a merged tombstone as saved, whichever shards survive. Its records
 // cover only the files of the live servers.
-func (s *simulation) salvageVolume() (isFinished bool) { return s.runSalvage(true) }
+func (s *simulation) salvageVolume() (isFinished bool) { return s.runSalvage(false) }
 
 func (s *simulation) runSalvage(trustsRestartedMembers bool) (isFinished bool) {
 	if !s.requestFence(protocol.OperationSalvage, clustermap.Salvaging) {
@@ -99,10 +99,13 @@ func (s *simulation) checkSalvagedPhotos() {
 func (s *simulation) retireVolume() {
 	s.requireProgress("the salvage has not finished", s.salvageVolume)
 	s.history.mayBeLost = ^photoSet(0)
+	isRetired := false
 	s.requireProgress("the volume is not retired", func() bool {
 		// As after a salvage that has lost no photo. The other servers learn of it from this one.
 		last := s.hosts[getAddress(s.masters.getPlacement().Members[clustermap.ShardCount-1])]
 		s.storeRecords([]clustermap.ServerID{last.id}, func(clustermap.ServerID) protocol.SalvageRecord { return protocol.SalvageRecord{CoversAll: true} })
-		return last.disk.salvage.CoversVolume() && s.requestFence(protocol.OperationRetire, clustermap.Retired)
+		// requireProgress repeats a successful check, by when a delayed request may have replaced the record.
+		isRetired = last.disk.salvage.CoversVolume() && s.requestFence(protocol.OperationRetire, clustermap.Retired) || isRetired
+		return isRetired
 	})
 }

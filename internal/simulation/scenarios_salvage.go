@@ -60,7 +60,7 @@ func runPrematureSalvage(s *simulation) {
 }
 
 // runSalvageUnderRandomFaults hides 5 to 8 members from the masters, and attempts salvages during the
-// workload. No disk returns to an old state, because a salvage cannot detect that.
+// workload. No disk returns to an old state, so the operator may trust the restarted members.
 func runSalvageUnderRandomFaults(s *simulation) {
 	if s.drawBool(0.5) {
 		s.sealVolume()
@@ -70,6 +70,6 @@ func runSalvageUnderRandomFaults(s *simulation) {
 	hidden := w.drawGroup(w.drawHost(), 5+s.random.IntN(4))
 	s.isolateAddresses(hidden, drawElement(s, allTraffic, heartbeatTraffic, heartbeatTraffic|syncTraffic))
 	for s.now < w.endTime {
-		s.salvageVolume()
+		s.runSalvage(true)
 	}
 }

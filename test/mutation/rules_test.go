@@ -151,7 +151,7 @@ var salvageRules = []rule{
 	{"a fenced volume has no members", "premature-salvage", assumeFalse("clustermap/placement.go", "if «p.IsFenced()» {")},
 	{"a salvage needs six journals", "salvage-with-lost-journals", assumeFalse("salvage/survivors.go", "s.intactJournalCount < clustermap.MinIntactJournalCount")},
 	{"a salvage does not count a damaged journal", "salvage-with-lost-journals", assumeTrue("salvage/survivors.go", "response.IsIntact")},
-	{"a salvage does not count a recreated journal", "salvage-with-lost-journals", assumeFalse("salvage/survivors.go", "!s.TrustsRestartedMembers")},
+	{"a salvage does not count a recreated journal", "salvage-with-lost-journals", replaceValue("salvage/survivors.go", "&& «!wasIntact»", "!wasIntact && len(report.Shards) > 0")},
 	{"a salvage does not count a former member", "salvage-with-former-members", assumeTrue("salvage/survivors.go", "slices.Contains(s.Placement.Members[:], server.ID)")},
 	{"a salvage merges the journals", "salvage-with-former-members", replaceValue("salvage/survivors.go", "Tombstones: «tombstones»", "nil")},
 	{"only a started salvage can finish", "premature-salvage", withTrustingServer(assumeFalse("rules/lifecycle/fenced.go", "placement.State != clustermap.Salvaging"), uncheckedSalvageRecords)},
