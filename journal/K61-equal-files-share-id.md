@@ -4,12 +4,16 @@
 
 **Cause.** A line's path was trimmed, and resolved in the current directory, so an existing file looked renamed.
 
-**Fix.** `MANIFEST.state` records where relative paths start, and a run from elsewhere appends absolute ones. A manifest without that record adopts the current directory only if one of its files is there. Outer spaces are quoted, and are tried first in an older line. `..` after a symbolic link is resolved, and a read error no longer counts as a rename. A third column, and absolute paths throughout, were rejected without building: programs read the two documented columns.
+**Fix.** `MANIFEST.state` records where relative paths start, and a run from elsewhere appends absolute ones. A manifest without that record [infers the directory](K118-old-manifest-uploads-again.md). Outer spaces are quoted, and are tried first in an older line. `..` after a symbolic link is resolved, and a read error no longer counts as a rename. A third column, and absolute paths throughout, were rejected without building: programs read the two documented columns.
 
-A file on a disk that is not mounted still looks like one whose directory was renamed.
+The state file also records the mount points above the files. While one is not mounted, a file that equals one of its lines fails, and the error names the mount point.
 
-**Cost.** A file beside the manifest, whose directory must be writable. An older manifest whose files were all renamed before the first new run uploads them again.
+**Open.** Two cases look exactly like a rename, which must keep the ID: the original has moved out of the uploaded paths (or another disk is on its mount point), and a manifest without a state file
+is first used on a copy of its files. An equal file then takes the ID. Inode numbers were rejected without building: a move between file systems changes them, and old manifests have none.
+`TestEqualFileGetsItsOwnIDWhileTheOriginalIsAtAnUnknownPath` is an expected failure.
 
-**Tests** that fail without the fix: `TestEqualFilesOfTwoWorkingDirectoriesGetTwoIDs`, `TestEqualFilesWhoseNamesDifferInSpacesKeepTheirIDs`, `TestEqualFileBehindASymbolicLinkGetsItsOwnID`, `TestUnreadableFileIsNotTakenAsRenamed`.
+**Cost.** A file beside the manifest, whose directory must be writable. Files whose disk has moved to another mount point fail until the old one is removed from the state file.
+
+**Tests** that fail without the fix: `TestEqualFilesOfTwoWorkingDirectoriesGetTwoIDs`, `TestEqualFilesWhoseNamesDifferInSpacesKeepTheirIDs`, `TestEqualFileBehindASymbolicLinkGetsItsOwnID`, `TestUnreadableFileIsNotTakenAsRenamed`, `TestEqualFileFailsWhileTheOriginalIsNotMounted`, `TestEqualFileFailsWhileTheBaseDirectoryIsUnknown`.
 
 The tester's script now passes: 2 files get 2 IDs, in both forms.

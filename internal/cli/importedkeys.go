@@ -4,16 +4,17 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
-// importedKeys holds the keys that one run has printed, in unnamed files. It is safe for concurrent use.
+// importedKeys holds the keys that one run has processed, in unnamed files. It is safe for concurrent use.
 type importedKeys struct {
 	mutex sync.RWMutex
-	// file has one record per key: the ID, the URL's digest and the key.
+	// file has one record per key: the ID or as many NUL bytes, the URL's digest and the key.
 	file  *os.File
 	size  int64
 	index *lineIndex
@@ -21,7 +22,7 @@ type importedKeys struct {
 	lastItems sync.Map
 }
 
-// importedKey describes the first successful line of a key.
+// importedKey describes the first line of a key. id is zero if that line has failed.
 type importedKey struct {
 	id        client.ID
 	urlDigest string
@@ -60,10 +61,14 @@ func (k *importedKeys) serializeItem(stopContext context.Context, key string, pr
 }
 
 func (k *importedKeys) addKey(key string, imported importedKey) error {
-	record := imported.id.String() + imported.urlDigest + key
+	record := make([]byte, photoid.TextSize)
+	if imported.id != (client.ID{}) {
+		copy(record, imported.id.String())
+	}
+	record = slices.Concat(record, []byte(imported.urlDigest+key))
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if _, err := k.file.WriteAt([]byte(record), k.size); err != nil {
+	if _, err := k.file.WriteAt(record, k.size); err != nil {
 		return err
 	}
 	k.index.addLine(key, lineRange{k.size, uint32(len(record))})
@@ -80,8 +85,12 @@ func (k *importedKeys) findKey(key string) (imported importedKey, found bool, er
 		if _, err := k.file.ReadAt(record, location.offset); err != nil {
 			return lineVerdict{}, err
 		}
+		verdict := lineVerdict{isMatch: string(record[keyOffset:]) == key}
+		if !verdict.isMatch || record[0] == 0 {
+			return verdict, nil
+		}
 		imported.urlDigest = string(record[photoid.TextSize:keyOffset])
-		return lineVerdict{isMatch: string(record[keyOffset:]) == key}, imported.id.UnmarshalText(record[:photoid.TextSize])
+		return verdict, imported.id.UnmarshalText(record[:photoid.TextSize])
 	})
 	return imported, found, err
 }

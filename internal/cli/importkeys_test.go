@@ -147,3 +147,43 @@ func TestImportReadsTheLinesBetweenTwoUnrelatedQuotes(t *testing.T) {
 	require.NoError(t, outcome.err)
 	assert.Equal(t, map[string]string{`"1`: "/1", "2": "/2", `3"`: "/3"}, mapKeysToContents(t, outcome))
 }
+
+func TestImportFailsTheLaterLinesOfAFailedKey(t *testing.T) {
+	runImport := startPathSource(t)
+	failed := runImport("1\t@/first?expired\n1\t@/second\n")
+	assert.Zero(t, failed.uploadCount)
+	assert.Contains(t, failed.stderr, "line 2 (1): an earlier line has the same key and has failed")
+	repeated := runImport("1\t@/first\n1\t@/second\n")
+	assert.ErrorContains(t, repeated.err, "1 of 2 failed")
+	assert.Equal(t, map[string]string{"1": "/first"}, mapKeysToContents(t, repeated))
+}
+
+func TestImportKeepsTheSpacesOfAQuotedKey(t *testing.T) {
+	runImport := startPathSource(t)
+	for _, input := range []string{" cover \t@/1\n", " \"cover \" \t@/2\n", "\" cover\"\t\" @/1 \"\n"} {
+		outcome := runImport(input)
+		assert.Equal(t, 1, outcome.uploadCount, input)
+		assert.Equal(t, putOutcome{lines: outcome.lines}, runImport(input), input)
+	}
+	assert.Equal(t, map[string]string{"cover": "/1", "cover ": "/2", " cover": "/1"}, mapKeysToContents(t, putOutcome{lines: readManifestLines(t)}))
+}
+
+func TestImportResumesFromKeysInTheirLegacySpelling(t *testing.T) {
+	// The values are the cells that 9004693 wrote.
+	for inputCell, manifestCell := range map[string]string{
+		`"12"" vinyl"`: `"\"12\"\" vinyl\""`, `"scans\tree"`: `"scans\tree"`, `"C:\Photos"`: `"\"C:\\Photos\""`, `"cover "`: "cover",
+	} {
+		runImport := startPathSource(t)
+		lines := runImport(inputCell + "\t@/1\n").lines
+		id, _, _ := strings.Cut(lines[0], "\t")
+		writeLegacyManifest := func() {
+			require.NoError(t, os.WriteFile(testManifestPath, []byte(id+"\t"+manifestCell+"\n"), 0o600))
+			require.NoError(t, os.RemoveAll(testManifestPath+".state"))
+		}
+		writeLegacyManifest()
+		assert.Equal(t, putOutcome{lines: lines}, runImport(inputCell+"\t@/1\n"), inputCell)
+		assert.Equal(t, putOutcome{lines: lines}, runImport(inputCell+"\t@/1?expired\n"), inputCell)
+		writeLegacyManifest()
+		assert.Equal(t, 1, runImport(inputCell+"\t@/other\n").uploadCount, inputCell)
+	}
+}

@@ -23,6 +23,10 @@ type inputLine struct {
 	number int
 	// cells has no padding or quotes. It includes the empty cells, and so has at least one element.
 	cells []string
+	// exactFirstCell is cells[0] with the spaces that its quotes enclose.
+	exactFirstCell string
+	// text is the unparsed line on which the first cell starts.
+	text string
 	// isUnterminated is set if nothing marks the end of the last cell, so that it may be truncated.
 	isUnterminated bool
 	// continuations holds the text of the further lines that quoted cells span.

@@ -71,6 +71,7 @@ func (p *inputParser) readRow() (row inputLine, found bool) {
 	}
 	// Concatenated files have byte order marks inside, and a power loss may leave NUL bytes.
 	p.lines[0] = strings.TrimLeft(p.lines[0], "\ufeff\x00")
+	row.text = p.lines[0]
 	var position inputPosition
 	for {
 		cell, end, isQuoted := p.readQuotedCell(position)
@@ -81,9 +82,10 @@ func (p *inputParser) readRow() (row inputLine, found bool) {
 		}
 		if !isQuoted {
 			cell, end = p.readPlainCell(position)
+			cell = strings.TrimSpace(cell)
 		}
 		if isFirstCell {
-			row.number = p.consumedCount + 1 + end.lineIndex
+			row.number, row.exactFirstCell = p.consumedCount+1+end.lineIndex, cell
 		}
 		row.cells = append(row.cells, strings.TrimSpace(cell))
 		if text := p.lines[end.lineIndex]; end.offset == len(text) {

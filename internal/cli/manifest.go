@@ -36,10 +36,12 @@ const (
 type manifest struct {
 	file *os.File
 	kind manifestKind
-	// path and workingDirectory have no symbolic links.
+	// path and workingDirectory are absolute, and have no symbolic links.
 	path, workingDirectory string
 	lastDirectory          atomic.Pointer[resolvedDirectory]
-	// stateMutex guards state.Unconfirmed while items are in flight.
+	// lastMountCheck is the directory of the latest call of recordMountPoints.
+	lastMountCheck string
+	// stateMutex guards state.Unconfirmed and state.MountPoints while items are in flight.
 	stateMutex sync.Mutex
 	state      manifestState
 	// appendMutex guards appendErr, the first failure of appendLine.
@@ -54,7 +56,8 @@ type manifest struct {
 }
 
 // openManifest reads and locks the manifest at path, creating it if necessary. It returns nil for "".
-func openManifest(path string, kind manifestKind) (*manifest, error) {
+// roots are the paths that this run uploads.
+func openManifest(path string, kind manifestKind, roots ...string) (*manifest, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -71,13 +74,13 @@ func openManifest(path string, kind manifestKind) (*manifest, error) {
 		return nil, err
 	}
 	m := &manifest{file: file, kind: kind, workingDirectory: workingDirectory}
-	if err := m.loadUploads(); err != nil {
+	if err := m.loadUploads(roots); err != nil {
 		return nil, errors.Join(fmt.Errorf("manifest %s: %w", quoteIfNeeded(path), err), m.closeFiles())
 	}
 	return m, nil
 }
 
-func (m *manifest) loadUploads() error {
+func (m *manifest) loadUploads(roots []string) error {
 	if err := unix.Flock(int(m.file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return fmt.Errorf("locked by another put command: %w", err)
 	}
@@ -85,7 +88,7 @@ func (m *manifest) loadUploads() error {
 	if err != nil {
 		return err
 	}
-	if m.path, err = filepath.EvalSymlinks(m.file.Name()); err != nil {
+	if m.path, err = filepath.EvalSymlinks(joinPath(m.workingDirectory, m.file.Name())); err != nil {
 		return err
 	}
 	if current, err := os.Stat(m.path); err != nil || !os.SameFile(info, current) {
@@ -94,10 +97,11 @@ func (m *manifest) loadUploads() error {
 	if err := m.loadState(); err != nil {
 		return err
 	}
-	recordedDirectory := m.state.BaseDirectory
+	recorded := m.state
+	m.state.HasExactKeys = m.state.HasExactKeys || m.kind == keyManifest && info.Size() == 0
 	indexes := []**lineIndex{&m.byName}
 	if m.kind == pathManifest {
-		if err := m.selectBaseDirectory(); err != nil {
+		if err := m.selectBaseDirectory(roots); err != nil {
 			return err
 		}
 		indexes = append(indexes, &m.byID, &m.unassigned)
@@ -111,7 +115,8 @@ func (m *manifest) loadUploads() error {
 	for _, index := range indexes {
 		err = errors.Join(err, (*index).finishWrites())
 	}
-	if err == nil && m.state.BaseDirectory != "" && m.state.BaseDirectory != recordedDirectory {
+	isRelocated := m.state.BaseDirectory != recorded.BaseDirectory || m.state.ManifestDirectory != recorded.ManifestDirectory
+	if err == nil && (m.state.BaseDirectory != "" && isRelocated || m.state.HasExactKeys != recorded.HasExactKeys) {
 		err = m.saveState()
 	}
 	return err
@@ -184,7 +189,10 @@ func (m *manifest) buildLineKey(line manifestLine) string {
 	if m.kind == keyManifest {
 		return line.name
 	}
-	return m.buildNameKey(m.getLinePath(line), line.fields.Checksum)
+	if m.hasUnknownPath(line) {
+		return line.id.String() // No file has this key.
+	}
+	return m.buildNameKey(line.getPath(string(m.state.BaseDirectory)), line.fields.Checksum)
 }
 
 func (m *manifest) readLine(location lineRange) (manifestLine, error) {
@@ -226,19 +234,31 @@ func (m *manifest) findByName(name string, contentChecksum uint32) (id client.ID
 
 // findRenamed returns the ID of a line whose path no longer has its content, and whose photo passes isEqual.
 // A checksum alone does not identify a file among millions. Each line is returned at most once.
+// It fails if only lines whose files may still exist pass isEqual.
 func (m *manifest) findRenamed(contentChecksum uint32, isEqual func(manifestLine) (bool, error)) (id client.ID, found bool, err error) {
 	if m == nil {
 		return id, false, nil
 	}
+	var unresolved error
 	found, err = m.unassigned.searchLines(fmt.Sprint(contentChecksum), func(location lineRange) (lineVerdict, error) {
 		line, isCurrent, err := m.readCurrentLine(location)
-		if err != nil || !isCurrent || !m.hasLostFile(line) {
+		if err != nil || !isCurrent {
 			return lineVerdict{removesLine: true}, err
+		}
+		isLost, ambiguity := m.hasLostFile(line)
+		if !isLost && ambiguity == nil {
+			return lineVerdict{removesLine: true}, nil
 		}
 		id = line.id
 		isMatch, err := isEqual(line)
+		if isMatch && ambiguity != nil {
+			isMatch, unresolved = false, fmt.Errorf("cannot tell whether this file is %s of the manifest or a copy of it: %w", quoteIfNeeded(line.name), ambiguity)
+		}
 		return lineVerdict{isMatch: isMatch, removesLine: isMatch}, err
 	})
+	if err == nil && !found {
+		err = unresolved
+	}
 	return id, found, err
 }
 

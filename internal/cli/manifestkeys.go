@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
@@ -12,6 +13,25 @@ import (
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
+
+// parseLegacyKey returns the key that earlier releases stored for an input line: they read a quoted cell as a
+// Go literal, and trimmed the result.
+func parseLegacyKey(text string) string {
+	cell, _, _ := strings.Cut(text, "\t")
+	return strings.TrimSpace(unquoteIfNeeded(strings.TrimSpace(cell)))
+}
+
+// findLegacyID returns the ID of legacyKey, or zero. That spelling may be another key, so the caller compares the photos.
+func (m *manifest) findLegacyID(legacyKey string) (client.ID, error) {
+	if m == nil || m.state.HasExactKeys {
+		return client.ID{}, nil
+	}
+	id, found, err := m.findByName(legacyKey, 0)
+	if !found {
+		return client.ID{}, err
+	}
+	return id, err
+}
 
 // findUnconfirmed returns the unconfirmed line with key and listedID. If listedID is zero, it returns a line with
 // key that was removed from the manifest.

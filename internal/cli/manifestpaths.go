@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -10,39 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
 // resolvedDirectory is a result of filepath.EvalSymlinks.
 type resolvedDirectory struct{ path, target string }
-
-// selectBaseDirectory keeps the recorded base directory while it exists and a line depends on it. Otherwise the
-// working directory becomes the base, unless there are relative paths and none of them has its content there.
-func (m *manifest) selectBaseDirectory() error {
-	recorded := string(m.state.BaseDirectory)
-	if recorded == m.workingDirectory {
-		return nil
-	}
-	_, statErr := os.Stat(recorded)
-	isUnknown := false
-	scanner := m.newScanner()
-	for scanner.Scan() {
-		line, err := parseManifestLine(scanner.Text())
-		if err != nil || line.name == "" || filepath.IsAbs(line.name) {
-			continue
-		}
-		if !isAbsent(statErr) {
-			return nil
-		}
-		if isUnknown = !hasChecksum(line.name, line.fields.Checksum) && !hasChecksum(line.paddedName, line.fields.Checksum); !isUnknown {
-			break
-		}
-	}
-	if m.state.BaseDirectory = ""; !isUnknown {
-		m.state.BaseDirectory = quotedText(m.workingDirectory)
-	}
-	return scanner.Err()
-}
 
 // joinPath returns path if it is absolute. Unlike filepath.Join, it keeps "..", which may follow a symbolic link.
 func joinPath(directory, path string) string {
@@ -52,13 +24,18 @@ func joinPath(directory, path string) string {
 	return directory + string(filepath.Separator) + path
 }
 
-// getLinePath returns the absolute path of the file that line names.
-func (m *manifest) getLinePath(line manifestLine) string {
-	directory := cmp.Or(string(m.state.BaseDirectory), m.workingDirectory)
-	if path := joinPath(directory, line.paddedName); line.paddedName != "" && hasChecksum(path, line.fields.Checksum) {
+func (l manifestLine) hasRelativePath() bool { return l.name != "" && !filepath.IsAbs(l.name) }
+
+// getPath returns the absolute path of the file that l names.
+func (l manifestLine) getPath(baseDirectory string) string {
+	if path := joinPath(baseDirectory, l.paddedName); l.paddedName != "" && hasChecksum(path, l.fields.Checksum) {
 		return path
 	}
-	return joinPath(directory, line.name)
+	return joinPath(baseDirectory, l.name)
+}
+
+func (m *manifest) hasUnknownPath(line manifestLine) bool {
+	return m.state.BaseDirectory == "" && line.hasRelativePath()
 }
 
 // resolvePath returns the same text for all spellings of one directory entry. path is absolute.
@@ -77,12 +54,18 @@ func (m *manifest) resolvePath(path string) string {
 }
 
 // hasLostFile reports whether the path of line is known not to have its content. A read error is no proof.
-func (m *manifest) hasLostFile(line manifestLine) bool {
-	if m.state.BaseDirectory == "" && !filepath.IsAbs(line.name) {
-		return false
+// ambiguity is set if the path cannot be examined, so that an equal file may be either that file or a copy.
+func (m *manifest) hasLostFile(line manifestLine) (isLost bool, ambiguity error) {
+	if m.hasUnknownPath(line) {
+		return false, errcode.InvalidArgument.Errorf(`the directory in which that path starts is unknown; write {"base_directory": "/DIRECTORY"} to %s`,
+			quoteIfNeeded(m.getStatePath()))
 	}
-	isEqual, err := compareChecksum(m.getLinePath(line), line.fields.Checksum)
-	return !isEqual && (err == nil || isAbsent(err))
+	path := line.getPath(string(m.state.BaseDirectory))
+	if isEqual, err := compareChecksum(path, line.fields.Checksum); isEqual || err != nil && !isAbsent(err) {
+		return false, nil //nolint:nilerr // An unreadable file exists.
+	}
+	ambiguity = m.checkMounted(path)
+	return ambiguity == nil, ambiguity
 }
 
 func isAbsent(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) }

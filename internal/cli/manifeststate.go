@@ -19,6 +19,12 @@ import (
 type manifestState struct {
 	// BaseDirectory is the directory in which the relative paths of a pathManifest start, or "" if it is unknown.
 	BaseDirectory quotedText `json:"base_directory,omitempty"`
+	// ManifestDirectory held the manifest when BaseDirectory was recorded.
+	ManifestDirectory quotedText `json:"manifest_directory,omitempty"`
+	// MountPoints lie above the files of a pathManifest.
+	MountPoints []quotedText `json:"mount_points,omitempty"`
+	// HasExactKeys is set if no line of a keyManifest has a key in the spelling of parseLegacyKey.
+	HasExactKeys bool `json:"exact_keys,omitempty"`
 	// Unconfirmed holds the lines of a keyManifest that may pair a key with another key's photo.
 	Unconfirmed []unconfirmedLine `json:"unconfirmed,omitempty"`
 }
@@ -61,7 +67,7 @@ func (m *manifest) saveState() error {
 	if err != nil {
 		return err
 	}
-	if m.state.BaseDirectory == "" && len(m.state.Unconfirmed) == 0 {
+	if m.state.BaseDirectory == "" && len(m.state.Unconfirmed) == 0 && len(m.state.MountPoints) == 0 && !m.state.HasExactKeys {
 		err = os.Remove(m.getStatePath())
 	} else {
 		err = renameio.WriteFile(m.getStatePath(), append(content, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(m.path)))

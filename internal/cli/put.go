@@ -105,7 +105,7 @@ With --manifest, repeating the command uploads only the items that are missing, 
 				return u.uploadURLFile(ctx, *urlFilePath, command.InOrStdin(), *concurrency)
 			}
 		}
-		if u.manifest, err = openManifest(*manifestPath, kind); err != nil {
+		if u.manifest, err = openManifest(*manifestPath, kind, paths...); err != nil {
 			return err
 		}
 		return errors.Join(upload(), u.manifest.Close())
@@ -131,26 +131,41 @@ func (u *uploader) startUploads(ctx context.Context, concurrency int) {
 func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency int) error {
 	u.excludeOutput(u.output.stdout)
 	u.excludeOutput(u.output.stderr)
+	var stateInfo os.FileInfo // os.SameFile is false for nil.
 	if u.manifest != nil {
 		u.excludeOutput(u.manifest.file)
-		if info, err := os.Stat(u.manifest.getStatePath()); err == nil {
-			u.outputFiles = append(u.outputFiles, info)
-		}
+		stateInfo, _ = os.Stat(u.manifest.getStatePath())
 	}
 	u.startUploads(ctx, concurrency)
-	if u.batch.progress != nil {
-		go walkFiles(u.batch.stopContext, paths, func(string, error) { u.batch.totalCount.Add(1) })
+	isExcluded := func(path string, depth int, isDirectory bool) bool {
+		return u.verifiesNames && (isOutsideExport(path, depth, isDirectory) || !isDirectory && isTemporaryFile(path))
 	}
-	walkFiles(u.batch.stopContext, paths, func(path string, listError error) {
-		if u.verifiesNames && isTemporaryFile(path) {
-			return
+	if u.batch.progress != nil {
+		go walkFiles(u.batch.stopContext, paths, isExcluded, func(string, error) { u.batch.totalCount.Add(1) })
+	}
+	reportExcluded := func(path string, depth int, isDirectory bool) bool {
+		isSkipped := isExcluded(path, depth, isDirectory)
+		if isSkipped && isDirectory && filepath.Base(path) != temporaryDirectoryName {
+			u.output.printError(fmt.Errorf("--verify-names skips the subdirectory %s", quoteIfNeeded(path)))
 		}
+		return isSkipped
+	}
+	walkFiles(u.batch.stopContext, paths, reportExcluded, func(path string, listError error) {
 		info, err := os.Stat(path)
 		if err := cmp.Or(listError, err); err != nil {
 			u.batch.recordResult(path, stripPath(err))
-		} else if !slices.ContainsFunc(u.outputFiles, func(other os.FileInfo) bool { return os.SameFile(info, other) }) {
-			u.batch.runItem(path, func(ctx context.Context) error { return u.uploadFile(ctx, path, info) })
+			return
 		}
+		if os.SameFile(info, stateInfo) || slices.ContainsFunc(u.outputFiles, func(other os.FileInfo) bool { return os.SameFile(info, other) }) {
+			return
+		}
+		if hasSavedState, err := u.manifest.recordMountPoints(path); err != nil {
+			u.batch.stop(err)
+			return
+		} else if hasSavedState {
+			stateInfo, _ = os.Stat(u.manifest.getStatePath())
+		}
+		u.batch.runItem(path, func(ctx context.Context) error { return u.uploadFile(ctx, path, info) })
 	})
 	return u.batch.waitForItems()
 }
@@ -186,7 +201,7 @@ func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo
 	}
 	result := putResult{Path: path, Size: len(content)}
 	if err := u.resumeUpload(ctx, &result, content); err != nil {
-		return describeResumeFailure(err)
+		return err
 	}
 	if !result.IsResumed {
 		if result.ID, err = u.uploadContent(ctx, content, contenttype.Detect(content, mime.TypeByExtension(filepath.Ext(path)))); err != nil {
@@ -224,15 +239,22 @@ func (u *uploader) resumeByID(ctx context.Context, result *putResult) error {
 // resumeUpload completes result if an earlier run has uploaded the file, from this path or before a rename.
 func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content []byte) (err error) {
 	contentChecksum := checksum.Compute(content)
-	if err := u.resumeByName(ctx, result, contentChecksum); err != nil || result.IsResumed {
-		return err
+	if err := u.resumeByName(ctx, result, contentChecksum); err != nil {
+		return describeResumeFailure(err)
+	}
+	if result.IsResumed {
+		return nil
 	}
 	result.ID, result.IsResumed, err = u.manifest.findRenamed(contentChecksum, func(line manifestLine) (bool, error) {
 		// Files that are named by two IDs are two photos, whatever their content.
 		if u.verifiesNames && !mayHaveSameID(line.name, result.Path) {
 			return false, nil
 		}
-		return u.hasContent(ctx, line.id, content)
+		isEqual, err := u.hasContent(ctx, line.id, content)
+		if err != nil {
+			return false, describeResumeFailure(err)
+		}
+		return isEqual, nil
 	})
 	return err
 }

@@ -40,10 +40,14 @@ type putOutcome struct {
 
 // runPut uploads root to a fake store. beforeUpload, if not nil, decides the result of each upload.
 func runPut(ctx context.Context, root string, beforeUpload func(uploadNumber uint64) error) putOutcome {
-	return runUploader(pathManifest, beforeUpload, func(u *uploader) error { return u.uploadPaths(ctx, []string{root}, testConcurrency) })
+	return runUploader(pathManifest, beforeUpload, func(u *uploader) error { return u.uploadPaths(ctx, []string{root}, testConcurrency) }, root)
 }
 
-func runUploader(kind manifestKind, beforeUpload func(uploadNumber uint64) error, upload func(*uploader) error) putOutcome {
+func runUploader(kind manifestKind, beforeUpload func(uploadNumber uint64) error, upload func(*uploader) error, roots ...string) putOutcome {
+	return runUploaderWithManifest(testManifestPath, kind, beforeUpload, upload, roots...)
+}
+
+func runUploaderWithManifest(manifestPath string, kind manifestKind, beforeUpload func(uploadNumber uint64) error, upload func(*uploader) error, roots ...string) putOutcome {
 	var stdout, stderr strings.Builder
 	var uploadCount atomic.Uint64
 	u := &uploader{output: &printer{stdout: &stdout, stderr: &stderr}}
@@ -62,7 +66,7 @@ func runUploader(kind manifestKind, beforeUpload func(uploadNumber uint64) error
 		return &client.Photo{Content: content.([]byte)}, nil
 	}
 	var err error
-	if u.manifest, err = openManifest(testManifestPath, kind); err == nil {
+	if u.manifest, err = openManifest(manifestPath, kind, roots...); err == nil {
 		err = errors.Join(upload(u), u.manifest.Close())
 	}
 	return putOutcome{slices.Sorted(strings.Lines(stdout.String())), stderr.String(), int(uploadCount.Load()), err}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
@@ -33,6 +34,18 @@ func mayHaveSameID(recordedPath, path string) bool {
 	recordedID, err := parseFileName(filepath.Base(recordedPath))
 	id, _ := parseFileName(filepath.Base(path))
 	return err != nil || recordedID == id
+}
+
+// isOutsideExport is an entryFilter for the subdirectories that neither "get --output-directory" nor "salvage"
+// maintains, such as snapshots. Their files may be deleted photos. Only salvage has subdirectories: VOLUME/ID.
+func isOutsideExport(path string, depth int, isDirectory bool) bool {
+	if isDirectory {
+		var volume clustermap.VolumeID
+		name := filepath.Base(path)
+		return depth > 1 || depth == 1 && (volume.UnmarshalText([]byte(name)) != nil || volume.String() != name)
+	}
+	id, err := parseFileName(filepath.Base(path))
+	return depth > 1 && err == nil && id.Volume.String() != filepath.Base(filepath.Dir(path))
 }
 
 // isTemporaryFile reports whether path is an incomplete file of a killed "get --output-directory" or "salvage".

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -18,8 +19,10 @@ const urlDigestSize = 2 * sha256.Size
 
 // urlLine is one "KEY<TAB>URL" line.
 type urlLine struct {
-	key      string
-	location *url.URL
+	key string
+	// legacyKey is the result of parseLegacyKey.
+	legacyKey string
+	location  *url.URL
 	// urlDigest identifies the URL in files, without revealing its signature.
 	urlDigest string
 	// mayBeTruncated is set if the input ends with the URL.
@@ -79,7 +82,8 @@ func parseURLLine(line inputLine) (urlLine, error) {
 	}
 	location, err := parseSourceURL(line.cells[1])
 	return urlLine{
-		key: line.cells[0], location: location, urlDigest: fmt.Sprintf("%x", sha256.Sum256([]byte(line.cells[1]))),
+		key: line.exactFirstCell, legacyKey: parseLegacyKey(line.text), location: location,
+		urlDigest:      fmt.Sprintf("%x", sha256.Sum256([]byte(line.cells[1]))),
 		mayBeTruncated: line.isUnterminated && len(line.cells) == 2,
 	}, err
 }
@@ -93,6 +97,14 @@ func (i *importer) importLine(ctx context.Context, line urlLine) error {
 		return i.repeatKey(ctx, line, first)
 	}
 	result := putResult{Key: line.key}
+	if err = i.importKey(ctx, line, &result); err != nil {
+		result.ID = client.ID{}
+	}
+	return cmp.Or(i.batch.stopOnError(i.keys.addKey(line.key, importedKey{result.ID, line.urlDigest})), err)
+}
+
+// importKey completes and records result for the first line of a key.
+func (i *importer) importKey(ctx context.Context, line urlLine, result *putResult) error {
 	listedID, isListed, err := i.manifest.findByName(line.key, 0)
 	if err != nil {
 		return describeResumeFailure(err)
@@ -102,25 +114,23 @@ func (i *importer) importLine(ctx context.Context, line urlLine) error {
 	}
 	unconfirmed, isUnconfirmed := i.manifest.findUnconfirmed(line.key, result.ID)
 	if isListed && (!isUnconfirmed || unconfirmed.URLDigest == line.urlDigest) {
-		if err := i.resumeByID(ctx, &result); err != nil {
+		if err := i.resumeByID(ctx, result); err != nil {
 			return describeResumeFailure(err)
 		}
-	} else if err := i.transferPhoto(ctx, line, unconfirmed.ID, &result); err != nil {
+	} else if err := i.transferPhoto(ctx, line, unconfirmed.ID, result); err != nil {
 		return err
 	}
-	if err := i.recordUpload(result); err != nil {
+	if err := i.recordUpload(*result); err != nil {
 		return err
 	}
 	if isUnconfirmed && result.ID == unconfirmed.ID && !line.mayBeTruncated {
-		if err := i.manifest.removeUnconfirmed(unconfirmed); err != nil {
-			return i.batch.stopOnError(err)
-		}
+		return i.batch.stopOnError(i.manifest.removeUnconfirmed(unconfirmed))
 	}
-	return i.batch.stopOnError(i.keys.addKey(line.key, importedKey{result.ID, line.urlDigest}))
+	return nil
 }
 
 // transferPhoto downloads the photo of line and completes result. It uploads the photo unless unconfirmedID, which
-// may be zero, has the same bytes.
+// may be zero, or the ID of line.legacyKey has the same bytes.
 func (i *importer) transferPhoto(ctx context.Context, line urlLine, unconfirmedID client.ID, result *putResult) error {
 	photo, err := i.source.downloadPhoto(i.batch.stopContext, line.location)
 	if err != nil {
@@ -131,6 +141,13 @@ func (i *importer) transferPhoto(ctx context.Context, line urlLine, unconfirmedI
 	if unconfirmedID != (client.ID{}) {
 		if result.IsResumed, err = i.hasContent(ctx, unconfirmedID, photo.content); err != nil {
 			return fmt.Errorf("%s: %w", quoteIfNeeded(i.manifest.getStatePath()), describeResumeFailure(err))
+		}
+	} else if line.legacyKey != line.key {
+		if result.ID, err = i.manifest.findLegacyID(line.legacyKey); result.ID != (client.ID{}) {
+			result.IsResumed, err = i.hasContent(ctx, result.ID, photo.content)
+		}
+		if err != nil {
+			return describeResumeFailure(err)
 		}
 	}
 	if !result.IsResumed {
@@ -150,6 +167,10 @@ func (i *importer) transferPhoto(ctx context.Context, line urlLine, unconfirmedI
 
 // repeatKey prints the ID of the key's first line again, unless line has another photo.
 func (i *importer) repeatKey(ctx context.Context, line urlLine, first importedKey) error {
+	if first.id == (client.ID{}) {
+		// A repeated command would print the ID of this line's photo for the first line too.
+		return errcode.InvalidArgument.Errorf("an earlier line has the same key and has failed")
+	}
 	if line.urlDigest != first.urlDigest {
 		photo, err := i.source.downloadPhoto(i.batch.stopContext, line.location)
 		if err != nil {

@@ -13,20 +13,23 @@ import (
 // directoryChunkLength is the number of entries of one directory that are in memory.
 const directoryChunkLength = 1024
 
+// entryFilter selects entries of a walk. depth is 0 for a root.
+type entryFilter func(path string, depth int, isDirectory bool) bool
+
 // walkFiles calls visit for everything below roots that is not a directory, and with an error for each
 // directory that cannot be listed, until ctx ends. A symbolic link to a directory is followed only if it
 // is a root, which rules out cycles.
-func walkFiles(ctx context.Context, roots []string, visit func(path string, err error)) {
+func walkFiles(ctx context.Context, roots []string, isExcluded entryFilter, visit func(path string, err error)) {
 	for _, root := range roots {
 		info, err := os.Stat(root)
-		walkEntry(ctx, root, err == nil && info.IsDir(), visit)
+		walkEntry(ctx, root, 0, err == nil && info.IsDir(), isExcluded, visit)
 	}
 }
 
 // walkEntry keeps the caller's spelling of the root. filepath.WalkDir cleans it, which changes the meaning
 // of ".." after a symbolic link.
-func walkEntry(ctx context.Context, path string, isDirectory bool, visit func(path string, err error)) {
-	if ctx.Err() != nil {
+func walkEntry(ctx context.Context, path string, depth int, isDirectory bool, isExcluded entryFilter, visit func(path string, err error)) {
+	if ctx.Err() != nil || isExcluded(path, depth, isDirectory) {
 		return
 	}
 	if !isDirectory {
@@ -44,7 +47,7 @@ func walkEntry(ctx context.Context, path string, isDirectory bool, visit func(pa
 		var entries []os.DirEntry
 		entries, err = directory.ReadDir(directoryChunkLength)
 		for _, entry := range entries {
-			walkEntry(ctx, prefix+entry.Name(), entry.IsDir(), visit)
+			walkEntry(ctx, prefix+entry.Name(), depth+1, entry.IsDir(), isExcluded, visit)
 		}
 	}
 	if err != nil && !errors.Is(err, io.EOF) {

@@ -20,9 +20,9 @@ func (f *scriptFixture) runOperationsScript(heading string, environment ...strin
 func TestSalvageScriptRetiresOnlyAfterEveryPhotoHasANewID(t *testing.T) {
 	f := startScriptFixture(t)
 	for _, photo := range f.photos {
-		f.writeFile("saved/0000000a/"+photo.ID.String()+".jpeg", string(photo.Content))
+		f.writeFile(getSalvageDirectory(photo)+photo.ID.String()+".jpeg", string(photo.Content))
 	}
-	f.writeFile("saved/0000000a/."+f.photos[0].ID.String()+"123456", "incomplete")
+	f.writeFile(getSalvageDirectory(f.photos[0])+"."+f.photos[0].ID.String()+"123456", "incomplete")
 	path := f.wrapProgram("bellstore", `[ "$1" != "$FAILING_COMMAND" ] || exit 1
 case $1 in
 status) echo '{"volumes": [{"volume": "0000000a", "member_count": 9}, {"volume": "0000000b", "member_count": 10}]}'; exit 4 ;;
@@ -38,7 +38,7 @@ esac`)
 	for _, command := range []string{"status", "salvage", "put"} {
 		requireFailure(command)
 	}
-	damagedName := "saved/0000000a/" + f.photos[0].ID.String() + ".jpeg"
+	damagedName := getSalvageDirectory(f.photos[0]) + f.photos[0].ID.String() + ".jpeg"
 	f.writeFile(damagedName, "damaged")
 	requireFailure("")
 
@@ -79,4 +79,9 @@ func TestKeyRotationScriptCreatesANewKeyEachTime(t *testing.T) {
 	}
 	require.Error(t, rotateKey("exit 1"))
 	require.Equal(t, keys[2], readFile(t, f.getPath("cluster.key")))
+}
+
+func getSalvageDirectory(photo *harness.Photo) string {
+	volume, _, _ := strings.Cut(photo.ID.Redacted(), "/")
+	return "saved/" + volume + "/"
 }

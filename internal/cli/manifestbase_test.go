@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
+)
+
+// runPutIn uploads root from workingDirectory.
+func runPutIn(t *testing.T, workingDirectory, manifestPath, root string) putOutcome {
+	t.Chdir(workingDirectory)
+	return runUploaderWithManifest(manifestPath, pathManifest, nil, func(u *uploader) error { return u.uploadPaths(t.Context(), []string{root}, 1) }, root)
+}
+
+// uploadAlbum uploads three files from album/photos in a new directory, in which manifestPath starts too.
+func uploadAlbum(t *testing.T, manifestPath string, keepsState bool) (parent string, outcome putOutcome) {
+	parent = t.TempDir()
+	require.NoError(t, os.MkdirAll(parent+"/album/photos", 0o755))
+	for _, name := range []string{"a", "b", "equal"} {
+		require.NoError(t, os.WriteFile(parent+"/album/photos/"+name, []byte(name), 0o644))
+	}
+	manifestPath = filepath.Join(parent, manifestPath)
+	outcome = runPutIn(t, parent+"/album", manifestPath, "photos")
+	require.NoError(t, outcome.err)
+	if !keepsState {
+		require.NoError(t, os.Remove(manifestPath+".state"))
+	}
+	return parent, outcome
+}
+
+func assertResumed(t *testing.T, first, repeated putOutcome) {
+	t.Helper()
+	require.NoError(t, repeated.err, repeated.stderr)
+	assert.Zero(t, repeated.uploadCount)
+	require.Len(t, repeated.lines, len(first.lines))
+	for index, line := range first.lines {
+		assert.Equal(t, line[:photoid.TextSize], repeated.lines[index][:photoid.TextSize])
+	}
+}
+
+func TestManifestWithoutStateResumesAfterARename(t *testing.T) {
+	parent, first := uploadAlbum(t, "album/m.tsv", false)
+	require.NoError(t, os.Rename("photos", "pictures"))
+	assertResumed(t, first, runPutIn(t, parent+"/album", "m.tsv", "pictures"))
+}
+
+func TestManifestWithoutStateResumesFromAnotherDirectory(t *testing.T) {
+	for _, manifestPath := range []string{"album/m.tsv", "m.tsv"} {
+		parent, first := uploadAlbum(t, manifestPath, false)
+		assertResumed(t, first, runPutIn(t, t.TempDir(), filepath.Join(parent, manifestPath), parent+"/album/photos"))
+	}
+}
+
+func TestEqualFileFailsWhileTheBaseDirectoryIsUnknown(t *testing.T) {
+	parent, _ := uploadAlbum(t, "m.tsv", false)
+	writeEqualFiles(t, parent+"/other/photos/equal")
+	require.NoError(t, os.WriteFile(parent+"/other/photos/new", []byte("new"), 0o644))
+	outcome := runPutIn(t, parent+"/other", "../m.tsv", "photos")
+	assert.ErrorContains(t, outcome.err, "1 of 2 failed")
+	assert.Regexp(t, "photos/equal: cannot tell .*base_directory", outcome.stderr)
+
+	require.NoError(t, os.WriteFile("../m.tsv.state", fmt.Appendf(nil, `{"base_directory": %q}`, parent+"/album"), 0o600))
+	outcome = runPutIn(t, parent+"/other", "../m.tsv", "photos")
+	require.NoError(t, outcome.err)
+	assert.Equal(t, 1, outcome.uploadCount)
+}
+
+func TestManifestResumesInACopyOfItsDirectory(t *testing.T) {
+	parent, first := uploadAlbum(t, "album/m.tsv", true)
+	require.NoError(t, os.CopyFS(parent+"/copy", os.DirFS(parent+"/album")))
+	assertResumed(t, first, runPutIn(t, parent+"/copy", "m.tsv", "photos"))
+}
+
+func TestManifestResumesFromOutsideItsRenamedBaseDirectory(t *testing.T) {
+	parent, first := uploadAlbum(t, "m.tsv", true)
+	require.NoError(t, os.Rename(parent+"/album", parent+"/renamed"))
+	assertResumed(t, first, runPutIn(t, parent, "m.tsv", "renamed"))
+}
+
+func TestEqualFileFailsWhileTheOriginalIsNotMounted(t *testing.T) {
+	// A symbolic link to another file system stands for a mount, which needs root.
+	disk, err := os.MkdirTemp("/dev/shm", "bellstore-test") //nolint:usetesting // t.TempDir is on the same file system.
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, os.RemoveAll(disk)) })
+	directory := t.TempDir()
+	writeEqualFiles(t, disk+"/a.jpg")
+	require.NoError(t, os.Symlink(disk, directory+"/disk"))
+	if !isMountPoint(directory + "/disk") {
+		t.Skip("TMPDIR is on the file system of /dev/shm")
+	}
+	require.Equal(t, 1, runPutIn(t, directory, "m.tsv", "disk").uploadCount)
+
+	require.NoError(t, errors.Join(os.Remove("disk"), os.Mkdir("disk", 0o755)))
+	writeEqualFiles(t, "b.jpg")
+	outcome := runPutIn(t, directory, "m.tsv", "b.jpg")
+	assert.Empty(t, outcome.lines)
+	assert.Contains(t, outcome.stderr+fmt.Sprint(outcome.err), "disk is not mounted")
+
+	require.NoError(t, errors.Join(os.Remove("disk"), os.Symlink(disk, "disk")))
+	assert.Equal(t, 1, runPutIn(t, directory, "m.tsv", "b.jpg").uploadCount)
+}
+
+// In both cases, every path that put can know of is as after a rename of the original.
+func TestEqualFileGetsItsOwnIDWhileTheOriginalIsAtAnUnknownPath(t *testing.T) {
+	for name, isMoved := range map[string]bool{"moved original": true, "manifest without state": false} {
+		t.Run(name, func(t *testing.T) {
+			parent, _ := uploadAlbum(t, "m.tsv", isMoved)
+			if isMoved {
+				require.NoError(t, os.Rename("photos/equal", t.TempDir()+"/equal"))
+				writeEqualFiles(t, parent+"/other/a.jpg")
+			} else {
+				require.NoError(t, os.CopyFS(parent+"/other", os.DirFS("photos")))
+			}
+			outcome := runPutIn(t, parent, "m.tsv", "other")
+			knownbug.ExpectFailure(t, "K61", func() error {
+				if outcome.err == nil && outcome.uploadCount == 0 {
+					return errors.New("a new file has the ID of an equal file that still exists")
+				}
+				return nil
+			})
+		})
+	}
+}
