@@ -81,7 +81,10 @@ func (s *simulation) runSalvage(trustsRestartedMembers bool) (isFinished bool) {
 // storeRecords returns once the heartbeats of a healthy network have carried the records.
 func (s *simulation) storeRecords(ids []clustermap.ServerID, getRecord func(clustermap.ServerID) protocol.SalvageRecord) {
 	_, _ = callServers(s.newProcess(s.newMachine(masterAddress)), ids, listingMethod, func(target *server) (struct{}, error) {
-		target.disk.salvage = new(getRecord(target.id))
+		// As on a server, a delayed request does not replace a record that covers the volume.
+		if !target.disk.salvage.CoversVolume() {
+			target.disk.salvage = new(getRecord(target.id))
+		}
 		target.syncDisk()
 		target.markReportChanged()
 		return struct{}{}, nil
@@ -99,13 +102,10 @@ func (s *simulation) checkSalvagedPhotos() {
 func (s *simulation) retireVolume() {
 	s.requireProgress("the salvage has not finished", s.salvageVolume)
 	s.history.mayBeLost = ^photoSet(0)
-	isRetired := false
 	s.requireProgress("the volume is not retired", func() bool {
 		// As after a salvage that has lost no photo. The other servers learn of it from this one.
 		last := s.hosts[getAddress(s.masters.getPlacement().Members[clustermap.ShardCount-1])]
 		s.storeRecords([]clustermap.ServerID{last.id}, func(clustermap.ServerID) protocol.SalvageRecord { return protocol.SalvageRecord{CoversAll: true} })
-		// requireProgress repeats a successful check, by when a delayed request may have replaced the record.
-		isRetired = last.disk.salvage.CoversVolume() && s.requestFence(protocol.OperationRetire, clustermap.Retired) || isRetired
-		return isRetired
+		return last.disk.salvage.CoversVolume() && s.requestFence(protocol.OperationRetire, clustermap.Retired)
 	})
 }
