@@ -108,6 +108,9 @@ func (l *Log) writeBatch(batch []*PendingAppend) error {
 		parts = append(parts, pending.frame.encode(), pending.content)
 		isCached = isCached || pending.isCached
 	}
+	if err := l.checkSizeBeforeWrite(offset); err != nil {
+		return err
+	}
 	if !isCached {
 		return l.direct.appendParts(offset, parts)
 	}

@@ -59,6 +59,8 @@ type Log struct {
 	// isHeaderDamaged is set while the file header could not be repaired, and isReplaced once the path has named another file.
 	isHeaderDamaged, isReplaced bool
 	hasUnreadableBlock          bool
+	// hasUnreportedTruncation is the next result of DetectTruncation.
+	hasUnreportedTruncation bool
 }
 
 // indexKey is a photo ID without its volume.

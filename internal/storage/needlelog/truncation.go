@@ -1,20 +1,48 @@
 package needlelog
 
-// DetectTruncation enters the needles that end beyond the file into the Status, and reports whether it has added any.
+import "fmt"
+
+// DetectTruncation enters the needles that end beyond the file into the Status. It reports whether it, or an append
+// since the previous call, has added any.
 func (l *Log) DetectTruncation() (isTruncated bool, err error) {
 	l.mutex.RLock()
 	syncedSize := l.checkpoint.SyncedSize
 	l.mutex.RUnlock()
 	size, err := l.file.Size()
-	if err != nil || size >= syncedSize {
+	if err != nil {
 		return false, err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.markTruncatedNeedles(size, syncedSize)
+	isTruncated, l.hasUnreportedTruncation = l.hasUnreportedTruncation, false
+	return isTruncated, nil
+}
+
+// checkSizeBeforeWrite precedes a write at offset, which would turn a truncation into a hole that no size reveals.
+// It fails if an append in progress has lost bytes. The caller holds writeMutex.
+func (l *Log) checkSizeBeforeWrite(offset int64) error {
+	size, err := l.file.Size()
+	if err != nil || size >= offset {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.markTruncatedNeedles(size, offset)
+	if l.unsynced[0].frame.offset < offset {
+		return fmt.Errorf("log of volume %s was truncated from %d to %d bytes during an append", l.identity.Volume, offset, size)
+	}
+	return nil
+}
+
+// markTruncatedNeedles marks the needles between size and expectedSize as damaged. The caller holds mutex.
+func (l *Log) markTruncatedNeedles(size, expectedSize int64) {
+	if size >= expectedSize {
+		return
+	}
 	for key, value := range l.index {
-		if value.recordOffset < syncedSize && value.recordOffset+int64(value.recordSize) > size && !l.damagedNeedles[key] {
-			l.damagedNeedles[key], isTruncated = true, true
+		if value.recordOffset < expectedSize && value.recordOffset+int64(value.recordSize) > size && !l.damagedNeedles[key] {
+			l.damagedNeedles[key], l.hasUnreportedTruncation = true, true
 		}
 	}
-	return isTruncated, nil
 }
