@@ -54,7 +54,10 @@ func (p *pass) compactVolume() bool {
 	intent, isRequested := p.findIntent(protocol.OperationCompact)
 	switch {
 	case p.hasLasted(isRequested && !hasGarbage, &p.noGarbageTime, reportDelay):
-		p.endIntent(intent, Outcome{})
+		// An obsolete file may still hold the photos that an earlier compaction removed.
+		if !p.isAwaitingDrop(intent) {
+			p.endIntent(intent, Outcome{})
+		}
 	case isRequested && !hasGarbage:
 		p.waitFor("recent deletes may not be reported yet")
 	case isRequested:

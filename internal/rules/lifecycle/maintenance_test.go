@@ -1,0 +1,33 @@
+package lifecycle
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func TestCompactOperationWithoutGarbageWaitsForAnOldShard(t *testing.T) {
+	for _, isDropped := range []bool{false, true} {
+		f := newFixture(t, clustermap.Sealed)
+		f.installShard(Holder{5, 4}, 1)
+		f.planAfter(0)
+		f.planAfter(dropTimeout)
+		f.record.Intents = []Intent{{Operation: 1, Kind: protocol.OperationCompact}}
+		f.planAfter(0)
+		f.planAfter(reportDelay)
+		require.Empty(t, f.outcomes)
+		if isDropped {
+			f.editReport(5).Shards = f.editReport(5).Shards[:1]
+		}
+		f.planAfter(intentTimeout)
+		require.Len(t, f.outcomes, 1)
+		if isDropped {
+			require.Empty(t, f.outcomes[0].Failure)
+		} else {
+			require.Contains(t, f.outcomes[0].Failure, "has not dropped its obsolete files")
+		}
+	}
+}
