@@ -46,7 +46,7 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 			isServing := isReached[id] && isChecked && !isUnleased[record.Volume]
 			return lifecycle.ServerState{IsLive: !isStopped[id] && isServing && s.registry.GetServerState(id).IsLive}
 		}
-		tolerance := lifecycle.GetProvenFailureTolerance(environment, record, s.registry.GetReports(record.Volume))
+		tolerance := lifecycle.GetToleranceAfterStop(environment, record, s.registry.GetReports(record.Volume), isStopped)
 		response.FailureTolerance = min(response.FailureTolerance, tolerance)
 		if tolerance < 0 {
 			response.UnreadableVolumes = append(response.UnreadableVolumes, record.Volume)

@@ -75,11 +75,13 @@ func (p *pass) recoverOmittedNeedles() bool {
 	return p.hasAction()
 }
 
-// isLossAcknowledged holds across compactions. A later loss retains the acknowledged generation or a newer one.
-func (p *pass) isLossAcknowledged() bool {
-	acknowledged := p.record.AcknowledgedGeneration
+func (p *pass) isLossAcknowledged() bool { return p.record.acknowledgesLossOf(p.describeGeneration()) }
+
+// acknowledgesLossOf holds across compactions. A later loss retains the acknowledged generation or a newer one.
+func (r *Record) acknowledgesLossOf(generation protocol.ShardReport) bool {
+	acknowledged := r.AcknowledgedGeneration
 	isLaterLoss := func(retained clustermap.Generation) bool { return retained >= acknowledged }
-	return acknowledged != 0 && !slices.ContainsFunc(p.describeGeneration().RetainedGenerations, isLaterLoss)
+	return acknowledged != 0 && !slices.ContainsFunc(generation.RetainedGenerations, isLaterLoss)
 }
 
 // isDiscardingOmitted depends on the intent, which ends, so that an acknowledgement drops no file that turns up later.
