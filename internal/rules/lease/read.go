@@ -83,6 +83,12 @@ func (m *Member) HasQuorumReplied(id clustermap.VolumeID, startTime Instant) boo
 	return v != nil && v.isMember && v.selectSlots(true, func(l *link) bool { return l.peer.replyTime > max(startTime, 0) }).IsQuorum()
 }
 
+// HasPeerReplied reports whether server has answered a poll after startTime.
+func (m *Member) HasPeerReplied(server clustermap.ServerID, startTime Instant) bool {
+	p := m.peers[server]
+	return p != nil && p.replyTime > max(startTime, 0)
+}
+
 func (m *Member) wakeReads(v *volume) {
 	if v.hasWaitingReads() {
 		m.actions.WakeReads = append(m.actions.WakeReads, v.id)

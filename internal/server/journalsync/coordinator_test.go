@@ -3,6 +3,7 @@ package journalsync
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,6 +47,30 @@ func TestCoordinatorBlamesTheVolumeOnlyIfFiveMembersAnswer(t *testing.T) {
 			require.ErrorIs(t, err, errcode.Unavailable)
 			require.Equal(t, test.expectedReason, errcode.Convert(err).Reason)
 			require.ErrorIs(t, c.tables[0].CheckQuorumIsReachable(t.Context(), testVolume), errcode.NoLease)
+		})
+	}
+}
+
+// The coordinator cannot tell a stopped member from one that only other coordinators reach.
+func TestCoordinatorDoesNotAddUnreachableMembersToFailedDisks(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		failedDiskCount int
+		expectedReason  errcode.Reason
+	}{"one failed disk": {1, ""}, "five failed disks": {5, errcode.NoQuorum}} {
+		t.Run(name, func(t *testing.T) {
+			c := startParallelTest(t)
+			faulty := c.tables[clustermap.QuorumSize-1 : clustermap.ShardCount]
+			for _, table := range faulty[:test.failedDiskCount] {
+				getFS(table).SetHook(func(memfs.Operation, string) error { return syscall.ENOSPC })
+			}
+			if stopped := faulty[test.failedDiskCount:]; len(stopped) > 0 {
+				stopServers(stopped...)
+				time.Sleep(lease.QuorumTimeout + time.Second) // Their last replies to polls expire.
+			}
+			err := c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1})
+			require.ErrorIs(t, err, errcode.Unavailable)
+			require.Equal(t, test.expectedReason, errcode.Convert(err).Reason)
 		})
 	}
 }

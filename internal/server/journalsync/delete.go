@@ -49,16 +49,27 @@ func (p *pendingBatch) closeStored() {
 	}
 }
 
-// newTimeoutError blames the volume only if more members answer this server than may be cut off with it.
-func (p *pendingBatch) newTimeoutError() error {
-	answeringCount := 0
-	for _, calls := range p.members {
-		if calls.isAnswering {
+// newTimeoutError blames the volume only if more members answer this server than may be cut off with it, and
+// either the failing or the unreachable members alone prevent a quorum. CheckQuorumIsReachable lets a server with a few
+// broken links coordinate, and another one may reach those members.
+func (t *Table) newTimeoutError(p *pendingBatch) error {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	// The period includes the polls of the CheckQuorumIsReachable that preceded the rounds.
+	startTime := t.readClock() - 2*lease.QuorumTimeout
+	var answeringCount, failingCount, unreachableCount int
+	for server, calls := range p.members {
+		switch {
+		case calls.isAnswering:
 			answeringCount++
+		case calls.hasReplied || server == t.node.ID || t.member.HasPeerReplied(server, startTime):
+			failingCount++
+		default:
+			unreachableCount++
 		}
 	}
 	err := errcode.Convert(errcode.Unavailable.Errorf("fewer than %d slots confirmed the delete: %s", clustermap.QuorumSize, p.lastFailure))
-	if answeringCount > clustermap.ParityShardCount {
+	if answeringCount > clustermap.ParityShardCount && max(failingCount, unreachableCount) > clustermap.ParityShardCount {
 		err.Reason = errcode.NoQuorum
 	}
 	return err
@@ -197,7 +208,7 @@ func (t *Table) advanceDeletes(replies []roundReply) lease.Instant {
 	for _, batch := range step.Finished {
 		pending := d.batches[batch]
 		if batch.Outcome == lease.TimedOut {
-			pending.err = pending.newTimeoutError()
+			pending.err = t.newTimeoutError(pending)
 		}
 		t.metrics.deletes[batch.Outcome].Add(float64(len(batch.Tombstones)))
 		t.metrics.deleteBatches.Inc()

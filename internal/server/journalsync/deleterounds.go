@@ -35,8 +35,8 @@ type memberCalls struct {
 	resendTime time.Time
 	// hasTimedOut gives the batch calls of its own, because another volume of the call may be on a hung disk.
 	hasTimedOut bool
-	// isAnswering is set if the last finished call has succeeded.
-	isAnswering bool
+	// isAnswering is set if the last finished call has succeeded, and hasReplied if it has had any reply.
+	isAnswering, hasReplied bool
 }
 
 func (c *memberCalls) isCallDue() bool {
@@ -45,7 +45,7 @@ func (c *memberCalls) isCallDue() bool {
 }
 
 func (c *memberCalls) recordReply(reply roundReply) {
-	c.isInFlight, c.isAnswering = false, reply.err == nil
+	c.isInFlight, c.isAnswering, c.hasReplied = false, reply.err == nil, reply.response != nil
 	if errors.Is(reply.err, context.DeadlineExceeded) {
 		// A batch that has its quorum is about to end, and any other one repeats its round.
 		*c = memberCalls{hasTimedOut: true}
