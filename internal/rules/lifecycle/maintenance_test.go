@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +31,20 @@ func TestCompactOperationWithoutGarbageWaitsForAnOldShard(t *testing.T) {
 			require.Contains(t, f.outcomes[0].Failure, "has not dropped its obsolete files")
 		}
 	}
+}
+
+func TestCompactionKeepsAMemberWhoseTransfersFailDuringARestart(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.addExpiredGarbage()
+	for failureCount := range maxInPlaceFailureCount + 1 {
+		job := f.planAfter(minRetryDelay << failureCount / 2).Job
+		require.NotNil(t, job)
+		require.Equal(t, protocol.JobEncode, job.Kind)
+		f.planner.StartJob(job, f.reports)
+		f.planner.FinishJob(&protocol.JobStatus{FailedTargets: []clustermap.ServerID{5}}, syscall.ECONNREFUSED, f.environment.Now)
+	}
+	f.stopServers(5)
+	f.planAfter(0)
+	delete(f.downTimes, 5)
+	require.Equal(t, protocol.JobEncode, f.planAfter(f.environment.RepairDelay/2).Job.Kind)
 }

@@ -22,6 +22,9 @@ const (
 	maxRetryDoublingCount = 7
 	// maxInPlaceFailureCount is the number of failures after which a shard is rebuilt on another server.
 	maxInPlaceFailureCount = 4
+	// transferFailureTimeout is how long a member keeps its slot after its first failed transfer. It exceeds the time
+	// for which a stopped server still counts as live.
+	transferFailureTimeout = 10 * time.Second
 )
 
 // Planner holds the leader's volatile knowledge of one volume: the results of its jobs and orders.
@@ -73,8 +76,8 @@ type failureHistory struct {
 	// consecutiveCount counts the failures from startTime until a job of kind succeeds. Unlike count, it outlasts an intent.
 	consecutiveCount int
 	startTime        time.Time
-	// transferFailureCounts counts the encodes that have failed on each target.
-	transferFailureCounts map[clustermap.ServerID]int
+	// transferFailures describes the encodes that have failed on each target since it was last down.
+	transferFailures map[clustermap.ServerID]transferFailures
 	// outOfSpaceCount counts the encodes that failed on a full target.
 	outOfSpaceCount int
 	// excluded lists the servers that are avoided as targets.
@@ -90,12 +93,21 @@ func (h *failureHistory) recordFailure(kind protocol.JobKind, message string, no
 	}
 }
 
-func (h *failureHistory) recordTransferFailures(servers []clustermap.ServerID) {
-	if h.transferFailureCounts == nil {
-		h.transferFailureCounts = map[clustermap.ServerID]int{}
+type transferFailures struct {
+	count     int
+	startTime time.Time
+}
+
+func (h *failureHistory) recordTransferFailures(servers []clustermap.ServerID, now time.Time) {
+	if h.transferFailures == nil {
+		h.transferFailures = map[clustermap.ServerID]transferFailures{}
 	}
 	for _, server := range servers {
-		h.transferFailureCounts[server]++
+		failures := h.transferFailures[server]
+		if failures.count++; failures.count == 1 {
+			failures.startTime = now
+		}
+		h.transferFailures[server] = failures
 	}
 }
 
@@ -205,7 +217,7 @@ func (p *progress) recordJobFailure(job *Job, failedTargets []clustermap.ServerI
 		}
 		// If every remote target fails, the fault is the executor's.
 		if len(failedTargets) < len(job.Targets)-1 {
-			p.failures.recordTransferFailures(failedTargets)
+			p.failures.recordTransferFailures(failedTargets, now)
 		}
 		return
 	}

@@ -28,7 +28,9 @@ func (p *pass) canStoreShard(server clustermap.ServerID) bool {
 // The reported space of a server does not count once its transfers keep failing.
 func (p *pass) hasSpaceForEncode(server clustermap.ServerID, shardCount int64) bool {
 	doublingCount := min(p.failures.outOfSpaceCount/maxInPlaceFailureCount, maxSizeDoublingCount)
-	return p.failures.transferFailureCounts[server] < maxInPlaceFailureCount && p.hasFreeBytes(server, shardCount*p.estimateShardSize()<<doublingCount)
+	failures := p.failures.transferFailures[server]
+	keepsFailing := failures.count >= maxInPlaceFailureCount && p.hasReached(failures.startTime.Add(transferFailureTimeout))
+	return !keepsFailing && p.hasFreeBytes(server, shardCount*p.estimateShardSize()<<doublingCount)
 }
 
 // replaceUnusableMember starts to move one slot to a server with space, for an encode of requiredCount shards,
