@@ -13,7 +13,8 @@ const (
 	reserveFileName = "reserve"
 	reserveSize     = 2 << 20
 	// essentialReserveSize is the part that tombstones cannot take, because their number has no bound.
-	essentialReserveSize = 1 << 20
+	// It leaves them a share of a reserve of 1 MiB, which a disk that was full before an upgrade cannot grow.
+	essentialReserveSize = 512 << 10
 	// reserveStepSize is small because a log or a shard may take the released space first.
 	reserveStepSize = 32 << 10
 )

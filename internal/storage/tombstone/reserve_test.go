@@ -37,3 +37,15 @@ func TestTombstonesLeaveAFullDiskSpaceForPlacements(t *testing.T) {
 	require.Greater(t, len(journal.GetState().Log.Entries), 45_000)
 	require.Equal(t, journal.GetState(), recoverState(t, fs))
 }
+
+// A disk that was full before an upgrade cannot grow its reserve beyond 1 MiB.
+func TestFullDiskWithHalfAReserveTakesTombstones(t *testing.T) {
+	journal, fs := createJournal(t)
+	require.NoError(t, vfs.ReplaceFile(fs, "/first/reserve", make([]byte, 1<<20)))
+	usage, err := fs.GetUsage("/first")
+	require.NoError(t, err)
+	fs.SetCapacity(memfs.DefaultCapacity - usage.FreeBytes)
+	for index := range 20 {
+		require.NoError(t, journal.Append(Update{Tombstones: newTombstones(1000*index, 1000)}))
+	}
+}
