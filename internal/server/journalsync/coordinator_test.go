@@ -3,7 +3,6 @@ package journalsync
 import (
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,10 +63,7 @@ func TestCoordinatorDoesNotAddUnreachableMembersToFailedDisks(t *testing.T) {
 			for _, table := range faulty[:test.failedDiskCount] {
 				getFS(table).SetHook(func(memfs.Operation, string) error { return syscall.ENOSPC })
 			}
-			if stopped := faulty[test.failedDiskCount:]; len(stopped) > 0 {
-				stopServers(stopped...)
-				time.Sleep(lease.QuorumTimeout + time.Second) // Their last replies to polls expire.
-			}
+			stopServers(faulty[test.failedDiskCount:]...)
 			err := c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1})
 			require.ErrorIs(t, err, errcode.Unavailable)
 			require.Equal(t, test.expectedReason, errcode.Convert(err).Reason)

@@ -49,30 +49,34 @@ func (p *pendingBatch) closeStored() {
 	}
 }
 
-// newTimeoutError blames the volume only if more members answer this server than may be cut off with it, and
-// either the failing or the unreachable members alone prevent a quorum. CheckQuorumIsReachable lets a server with a few
-// broken links coordinate, and another one may reach those members.
-func (t *Table) newTimeoutError(p *pendingBatch) error {
+// newTimeoutError checks two periods. The long one includes the polls of CheckQuorumIsReachable, which may be the
+// only ones, and the short one reveals a link that has failed since.
+func (t *Table) newTimeoutError(pending *pendingBatch) error {
+	err := errcode.Convert(errcode.Unavailable.Errorf("fewer than %d slots confirmed the delete: %s", clustermap.QuorumSize, pending.lastFailure))
+	if t.isVolumeAtFault(pending, 2*lease.QuorumTimeout) && t.isVolumeAtFault(pending, lease.Duration) {
+		err.Reason = errcode.NoQuorum
+	}
+	return err
+}
+
+// isVolumeAtFault reports whether more members answer this server than may be cut off with it, and either the failing
+// members or those without a reply in the last period alone prevent a quorum. CheckQuorumIsReachable lets a server
+// with a few broken links coordinate, and another one may reach those members.
+func (t *Table) isVolumeAtFault(pending *pendingBatch, period time.Duration) bool {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	// The period includes the polls of the CheckQuorumIsReachable that preceded the rounds.
-	startTime := t.readClock() - 2*lease.QuorumTimeout
 	var answeringCount, failingCount, unreachableCount int
-	for server, calls := range p.members {
+	for server, calls := range pending.members {
 		switch {
 		case calls.isAnswering:
 			answeringCount++
-		case calls.hasReplied || server == t.node.ID || t.member.HasPeerReplied(server, startTime):
+		case calls.hasReplied || server == t.node.ID || t.member.HasPeerReplied(server, t.readClock()-period):
 			failingCount++
 		default:
 			unreachableCount++
 		}
 	}
-	err := errcode.Convert(errcode.Unavailable.Errorf("fewer than %d slots confirmed the delete: %s", clustermap.QuorumSize, p.lastFailure))
-	if answeringCount > clustermap.ParityShardCount && max(failingCount, unreachableCount) > clustermap.ParityShardCount {
-		err.Reason = errcode.NoQuorum
-	}
-	return err
+	return answeringCount > clustermap.ParityShardCount && max(failingCount, unreachableCount) > clustermap.ParityShardCount
 }
 
 func newDeleteCoordinator() *deleteCoordinator {
