@@ -48,3 +48,16 @@ func TestCompactionKeepsAMemberWhoseTransfersFailDuringARestart(t *testing.T) {
 	delete(f.downTimes, 5)
 	require.Equal(t, protocol.JobEncode, f.planAfter(f.environment.RepairDelay/2).Job.Kind)
 }
+
+func TestCompactionMovesASlotOnlyToARackWithFewerShards(t *testing.T) {
+	for spareRack, isMoved := range map[string]bool{"b": false, "c": true} {
+		f := newFixture(t, clustermap.Sealed)
+		f.racks, f.fullServers = map[clustermap.ServerID]string{spareServer: spareRack}, []clustermap.ServerID{1}
+		for slot, rack := range "aaaaabbbbbcccc" {
+			f.racks[f.record.Placement.Members[slot]] = string(rack)
+		}
+		f.addExpiredGarbage()
+		job := f.planAfter(0).Job
+		require.Equal(t, isMoved, job != nil && job.Kind == protocol.JobCopy, "spare server in rack %s", spareRack)
+	}
+}

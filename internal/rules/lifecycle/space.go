@@ -61,9 +61,12 @@ func (p *pass) replaceUnusableMember(requiredCount int, priority Priority) bool 
 }
 
 // keepsRackTolerance reports whether a move to target stays in its rack, or leaves the new rack with
-// no more shards than the volume can lose.
+// no more shards than the volume can lose, or only swaps the shard counts of the two racks.
 func (p *pass) keepsRackTolerance(target Holder) bool {
-	rack := p.GetServer(target.Server).Rack
-	isInRack := func(holder Holder) bool { return p.GetServer(holder.Server).Rack == rack }
-	return isInRack(p.getMember(target.Slot)) || p.countSlots(isInRack) < clustermap.ParityShardCount
+	countRackSlots := func(rack string) int {
+		return p.countSlots(func(holder Holder) bool { return p.GetServer(holder.Server).Rack == rack })
+	}
+	oldRack, newRack := p.GetServer(p.getMember(target.Slot).Server).Rack, p.GetServer(target.Server).Rack
+	newCount := countRackSlots(newRack) + 1
+	return oldRack == newRack || newCount <= clustermap.ParityShardCount || newCount == countRackSlots(oldRack)
 }
