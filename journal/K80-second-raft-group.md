@@ -15,6 +15,8 @@ with matching flags and have seen no successor in the 15 s since their start.
 
 Replaced masters that reach no other node still elect a leader, which has no server. In the test it stops within 3 s of the partition's end.
 
+This fix caused [K130](K130-empty-masters-evict-the-live-ones.md), [K131](K131-minority-evicts-the-live-masters.md) and [K132](K132-one-backup-on-old-addresses.md), which have the current rules.
+
 **Cost.** Optional fields in heartbeats, `peers` and `raft.db`. Each master polls the others twice a second, and a start can wait 1 s for silent nodes.
 A restore on the old addresses takes 15 s longer. A cluster is protected once all masters run this program with correct `--peers`.
 

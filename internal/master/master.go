@@ -89,6 +89,10 @@ func runMaster(ctx context.Context, config Config) error {
 		ListServers: func() []clustermap.Server {
 			return m.rendezvous.CompleteServers(m.identity.getCluster(), m.state.Map.ListServers())
 		},
+		HasServerMajority: func() bool {
+			current := m.scheduler.Load()
+			return current != nil && current.HasServerMajority()
+		},
 	})
 	if err != nil {
 		return err

@@ -54,7 +54,9 @@ type Config struct {
 	CheckCluster func(clustermap.ClusterID) error
 	// ListServers, if set, returns the servers that the master has heard of.
 	ListServers func() []clustermap.Server
-	Logger      *slog.Logger
+	// HasServerMajority, if set, reports whether the master leads, and most servers that hold slots send their heartbeats to it.
+	HasServerMajority func() bool
+	Logger            *slog.Logger
 }
 
 // Node is one master's member of the Raft group.

@@ -22,6 +22,9 @@ func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.Heart
 		if err := s.waitForCommit(ctx, func() bool { return s.state.Cluster() != 0 }); err != nil {
 			return nil, err
 		}
+		if request.MasterSet.Version != 0 && s.state.Cluster() != 0 {
+			return nil, errcode.NotLeader.Errorf("the heartbeat must be repeated, because its master set arrived before the cluster ID")
+		}
 	}
 	cluster := s.state.Cluster()
 	if cluster == 0 {

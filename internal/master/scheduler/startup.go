@@ -175,6 +175,20 @@ func (s *Scheduler) HasKnownAllVolumes() bool {
 	return s.startup.hasKnownAllVolumes.Load()
 }
 
+// HasServerMajority reports whether more than half of the servers that hold slots send their heartbeats to this leader.
+// The placements that they report are adopted first, because an old log names too few servers.
+func (s *Scheduler) HasServerMajority() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	holders, reportingCount := s.state.ListHolders(), 0
+	for _, id := range holders {
+		if server := s.registry.GetServer(id); server != nil && server.IsReporting() {
+			reportingCount++
+		}
+	}
+	return 2*reportingCount > len(holders) && s.startup.hasInventories && !s.hasPendingAdoption()
+}
+
 func (s *Scheduler) markSettled() {
 	if !s.IsSettled() {
 		close(s.settled)

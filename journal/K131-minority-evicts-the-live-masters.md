@@ -1,0 +1,21 @@
+# K131: Replaced masters in a partition with one server evict the live masters
+
+**Found by** an independent tester of the fix of [K80](K80-second-raft-group.md) (a model). That fix introduced the eviction.
+
+**Symptom.** After the partition, the masters with 15 of 16 servers stopped for good in favor of a stale log, or two leaders remained.
+
+**Cause.** One server's report was enough to issue a set. A leader that got heartbeats asked no server about another leader.
+
+**Fix.** A group that does not descend from the newest set issues one only while more than half of the servers that hold slots send their heartbeats to it.
+A server leaves no leader that answers, so masters whose leader keeps half of those servers cannot be evicted. Nor can masters of which one answers,
+unless the operator has restarted a master of their set with the new group's `--peers`. Until then the group keeps asking, and stops at the first sign of the other leader.
+A change through Raft raises the version by 1, so a stale group cannot pass a takeover that way.
+
+The count is of slot holders, because an address book also names servers that are gone. Leading needs no majority, so a cluster that has lost half of its servers can still be salvaged.
+
+Old masters still take over if they have never seen their successors lead, and all of those are unreachable for 15 s, also for most servers. No node can tell that from the documented recovery.
+
+**Cost.** A cluster has no set before its first volume. Until recovered masters have issued a set, they yield to a returning majority of the lost ones.
+
+**Tests.** The scenario `masters-all-replaced-in-a-minority`, on old and on empty directories. `masters-lost-return-during-recovery` covers the exception.
+The first fails without the fix. `replaced_set_deposes_live_set.py` and the five scripts of K79 to K81 pass.
