@@ -62,6 +62,8 @@ type peer struct {
 // Poll is a poll in flight. It ends with one call of FinishPoll or FailPoll.
 type Poll struct {
 	Request *protocol.SyncRequest
+	// IsNeededForQuorum is set if a read waits for an answering peer, in a volume that has a quorum but no spare members.
+	IsNeededForQuorum bool
 
 	peer      *peer
 	sequence  uint64
@@ -138,6 +140,9 @@ func (m *Member) StartPoll(id clustermap.ServerID, now Instant) (*Poll, Instant)
 			}
 		}
 	}
+	poll.IsNeededForQuorum = !p.isFailing && slices.ContainsFunc(poll.queried, func(l *link) bool {
+		return l.volume.hasWaitingReads() && !l.volume.hasSpareMembers() && l.volume.countAnsweringSlots() >= clustermap.QuorumSize
+	})
 	return poll, now
 }
 

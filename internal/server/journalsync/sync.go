@@ -43,7 +43,7 @@ func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
 			continue
 		}
 		t.metrics.polls.Inc()
-		response, err := t.sendPoll(peer, poll.Request)
+		response, err := t.sendPoll(peer, poll)
 		if err != nil {
 			t.metrics.pollFailures.Inc()
 			t.applyEvent(func() { t.member.FailPoll(poll, t.readClock()) })
@@ -55,7 +55,7 @@ func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
 }
 
 // sendPoll abandons the call and repeats it whenever the address of the peer changes.
-func (t *Table) sendPoll(id clustermap.ServerID, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
+func (t *Table) sendPoll(id clustermap.ServerID, poll *lease.Poll) (*protocol.SyncResponse, error) {
 	deadline := time.Now().Add(lease.PollTimeout)
 	for {
 		peer := t.node.GetPeer(id)
@@ -68,7 +68,7 @@ func (t *Table) sendPoll(id clustermap.ServerID, request *protocol.SyncRequest) 
 				wait.Sleep(ctx, addressCheckInterval)
 			}
 		})
-		response, err := protocol.Sync.Call(ctx, t.node.Client, peer, request)
+		response, err := t.callPeer(ctx, peer, poll)
 		addressWatcher.Stop()
 		cancel()
 		if err == nil || t.node.GetPeer(id) == peer {

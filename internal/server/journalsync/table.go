@@ -31,7 +31,8 @@ type Table struct {
 	startTime time.Time
 	isReady   atomic.Bool
 	// latePeers is replaced with mutex held.
-	latePeers atomic.Pointer[[]clustermap.ServerID]
+	latePeers     atomic.Pointer[[]clustermap.ServerID]
+	pollHedgeDebt atomic.Int64
 	// syncErrorLog limits the messages about a full disk, which every poll would repeat.
 	syncErrorLog   rate.Sometimes
 	placementSlots *semaphore.Weighted

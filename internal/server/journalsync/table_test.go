@@ -156,7 +156,7 @@ func TestPollFollowsAnAddressChangeAwayFromASilentAddress(t *testing.T) {
 	sender.node.Map.MergeServers(clustermap.Server{ID: receiver.ID, Address: silent.Addr().String(), Version: receiver.Version + 1})
 	result := make(chan error)
 	go func() {
-		_, err := sender.sendPoll(receiver.ID, &protocol.SyncRequest{Sender: sender.node.Self()})
+		_, err := sender.sendPoll(receiver.ID, &lease.Poll{Request: &protocol.SyncRequest{Sender: sender.node.Self()}})
 		result <- err
 	}()
 	connection, err := silent.Accept()
