@@ -136,11 +136,12 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K14](K14-nine-members.md) | Reads fail with 10 reachable shards, if only 9 are on members |
 | [K15](K15-stalled-clients.md) | Stalled HTTP clients fail other reads (open) |
 | [K16](K16-large-degraded-photos.md) | Reads of large photos of a degraded volume failed other reads |
-| [K17](K17-overload-outlasts-the-load.md) | An HTTP overload outlasted its load |
+| [K17](K17-overload-outlasts-the-load.md) | An HTTP overload outlasted its load (reduced, open) |
 | [K18](K18-reads-wait-for-the-log-scan.md) | Unsealed photos waited for the scan of their log |
 | [K19](K19-popular-photo-on-saturated-owner.md) | A popular photo on a saturated owner missed the bound |
 | [K20](K20-deposed-leader-denies-volume.md) | A deposed leader briefly denied a new volume |
 | [K21](K21-client-without-cpu.md) | A busy client that loses much of its CPU fails thousands of reads |
+| [K22](K22-uploads-fail-under-seal-all.md) | Uploads failed while `seal --all` ran twice a second (open) |
 | [K23](K23-writes-beside-faulty-servers.md) | Uploads and deletes failed beside a few faulty servers |
 | [K24](K24-incomplete-after-wipes.md) | A volume stays incomplete with no photo lost |
 | [K25](K25-list-after-drains.md) | Without a leader, a listing fails once 10 former servers are silent |
@@ -153,6 +154,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K32](K32-paced-jobs-fall-behind.md) | Paced seals and scrubs could fall behind for good |
 | [K33](K33-contradictions.md) | Pages of the manual contradicted each other |
 | [K34](K34-photo-count-after-cancellations.md) | Canceled uploads lowered the photo count |
+| [K35](K35-relaxed-checks.md) | Checks excused faults of the product |
 | [K36](K36-check-stop-counts-empty-log.md) | Check-stop counted a log that was still catching up |
 | [K37](K37-check-stop-counts-unreadable-shards.md) | Check-stop counted truncated shards, and those on a hung disk |
 | [K38](K38-bad-sector-loses-log.md) | One unreadable sector cost a whole log at the next start |
@@ -234,3 +236,23 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K114](K114-tombstones-exhaust-the-reserve.md) | Tombstones used up a full server's reserve, so it could drop no file |
 | [K115](K115-merge-trusts-the-target.md) | The merge of two logs could erase the only intact copy of a photo |
 | [K116](K116-outdated-peers-file.md) | A returning directory undid confirmed boots |
+| [K117](K117-original-replaces-a-paused-copy.md) | Superseded servers replaced their paused copies, and denied the copies' photos |
+| [K118](K118-old-manifest-uploads-again.md) | A manifest of 9004693 uploaded every file again |
+| [K119](K119-restore-uploads-snapshots.md) | The restore uploaded snapshot directories, and revived deleted photos |
+| [K120](K120-repeated-key-after-a-failure.md) | After a temporary failure, a repeated key got its second line's photo |
+| [K121](K121-quoted-key-is-trimmed.md) | The quoted key "cover " was taken for cover |
+| [K122](K122-repeated-salvage-trusts-a-backup.md) | A repeated salvage counted members on backups, and saved a deleted photo |
+| [K123](K123-relocated-manifest-uploads-again.md) | A manifest uploaded every file again after its directory was copied or renamed |
+| [K124](K124-old-manifest-quoted-keys.md) | An import manifest of 9004693 no longer matched some quoted keys |
+| [K130](K130-empty-masters-evict-the-live-ones.md) | Replaced masters that return empty evict the live masters |
+| [K131](K131-minority-evicts-the-live-masters.md) | Replaced masters in a partition with one server evict the live masters |
+| [K132](K132-one-backup-on-old-addresses.md) | One backup and two empty masters on earlier addresses elect no leader |
+| [K140](K140-check-stop-ignores-last-log.md) | Check-stop allowed the stop of the only log with photos that the index lacked |
+| [K141](K141-append-hides-truncation.md) | An append hid the truncation of a log |
+| [K142](K142-repeated-compact-succeeds.md) | A repeated compact succeeded while a server kept the deleted bytes |
+| [K143](K143-partly-cut-coordinator.md) | Every delete failed at a coordinator with a few broken links |
+| [K144](K144-full-disk-after-upgrade.md) | A disk that was full at the upgrade refused tombstones |
+| [K145](K145-restart-during-compaction.md) | A member that restarted during a compaction lost its slot |
+| [K146](K146-compaction-in-three-racks.md) | In three racks, a member that refused shards blocked compactions despite a spare server |
+| [K147](K147-deletes-queue-behind-lost-quorums.md) | Deletes wait behind those of volumes without a quorum |
+| [K150](K150-packet-loss-without-spare-members.md) | Packet loss fails reads while 4 members are down |

@@ -12,9 +12,16 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - A repeated `salvage` prints `lost` for photos that an earlier run saved.
 - `put --manifest M a.jpg a.jpg` stores the file twice.
 - In an edited manifest, a spreadsheet-quoted key such as `"a\new"` is read as a Go literal, and uploaded again.
+- In a manifest of 9004693, two keys with one old spelling and equal photos share an ID.
+- A salvage record of 9004693 counts as accepted, even if its member came from a backup.
+- The failure tolerance in `status` ignores the logs of a sealed, incomplete volume.
+- A log that is truncated between an append's size check and its write counts until a read, a scrub or a restart. Journals that are truncated during deletes were not examined.
 
 ## Stuck work
 
+- After a recovery of the masters on 3 new addresses, a lost master that returns before their set is issued blocks that set.
+- `move --wait` waits for any former member's undroppable file. An endless loop of discarded generations or canceled moves never shows as stalled.
+- With 7 of 24 servers refusing shards, 2 compactions were unfinished after 100 s.
 - An append that hangs in one file, while the probes pass, does not fail its directory. A hang of a journal or a state file under a running server has no test.
 - `RaiseFence` may wait for a hung directory under `fenceMutex`. `Close` of a connection waits for a running `sendfile`, also in the accept loop.
 - A member that never catches up shows as DEGRADED, but is not replaced.
@@ -42,7 +49,9 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - After one total partition on saturated cores, requests kept failing for 100 s.
 - During the repair after a quarter of the servers were killed, some successful reads took 10 s, and `bellbench` counted none as slow.
 - One `Locate` failed 0.2 s after a total restart without masters.
-- `check-stop` does not count the logs of a sealed volume with an incomplete index.
+- A delete takes over 5 s to fail if dead members and failing disks prevent its quorum only together. A repeated delete can join a batch that is about to time out.
+- Degraded photos of 5 MB took over 2 s beside slow disks on an earlier commit. That was not measured after the fix of K16.
+- K13, K19 and K20 have fixes and tests, but were not reproduced on real processes.
 - A gateway with `--tls-cert` and no `--tls-ca` cannot join a cluster with derived certificates. The expiry check ignores an intermediate certificate.
 - A used client's first `Put` with a revoked token gives `ErrUnavailable`. An operation that outlasts its caller's deadline is reported as "no leading master".
 - A follower master ended without a log line after a SIGSTOP. It may have been the harness.
@@ -50,6 +59,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Tests
 
+- Seed 9100455 of `salvage-under-random-faults` fails, because an injected pause outlasts the test's limit of 8 s.
 - Two planted bugs now need further planted faults to show: "a retained generation is not dropped" and "a volume without a lease counts as healthy".
 
 ## Not tried
