@@ -11,7 +11,7 @@ Only uploads still reuse a lease. Deletes wait as before, because servers of 900
 A server with over 64 peers and few reads polled failed peers only every 30 s, even for a waiting read. A read now resumes those polls
 (`lease.TestReadRetriesFailingPeersOnAServerThatRenewsNoLeases`).
 
-**Cost.** Each read waits for one more round trip, and causes up to 9 polls, which concurrent reads share. A lease no longer covers a short loss of the quorum.
+**Cost.** Each read waits for one or two more round trips, and causes up to 9 polls, which concurrent reads share. A lease no longer covers a short loss of the quorum.
 
 **Tests.** `product.TestEveryInterfaceSyncsBeforeItAnswers` counted no sync on any of its 7 paths before the fix. `journalsync.TestLeaseServesNoReadAfterASuspend`
 stops a server's clock. The simulation's reads have no time at all, and its planted bug "a read ignores the lease" is found.

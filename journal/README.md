@@ -256,3 +256,4 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K146](K146-compaction-in-three-racks.md) | In three racks, a member that refused shards blocked compactions despite a spare server |
 | [K147](K147-deletes-queue-behind-lost-quorums.md) | Deletes wait behind those of volumes without a quorum |
 | [K150](K150-packet-loss-without-spare-members.md) | Packet loss fails reads while 4 members are down |
+| [K157](K157-long-round-trips.md) | At long round trips, 4 faulty members make reads miss 2 s |

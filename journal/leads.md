@@ -48,6 +48,10 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - While all servers refused connections, a dozen clients made 3,000 to 11,000 dials per second.
 - After one total partition on saturated cores, requests kept failing for 100 s.
 - During the repair after a quarter of the servers were killed, some successful reads took 10 s, and `bellbench` counted none as slow.
+- With all 14 disks limited to 5 or 10 writes per second, up to 9 deletes and 10 uploads failed in a run, against 0 and 1 on 9004693.
+- After a firewall dropped the pooled connections, 11 deletes took 5 to 8 s.
+- Of 4 concurrent chunked uploads of 40 MB to an idle server, one lost its connection. Each is charged 64 MiB.
+- When the masters return to full volumes on 100 Mbit/s links, one read took 2.8 s on 8 cores, and hundreds were slow on 3 (see K111).
 - One `Locate` failed 0.2 s after a total restart without masters.
 - A delete takes over 5 s to fail if dead members and failing disks prevent its quorum only together. A repeated delete can join a batch that is about to time out.
 - Degraded photos of 5 MB took over 2 s beside slow disks on an earlier commit. That was not measured after the fix of K16.

@@ -194,4 +194,6 @@ func runMoveWithNineSlots(s *simulation) {
 	if source := s.hosts[3]; source.server.hasLease() {
 		s.reportBrokenInvariant("%s has renewed its lease while it reached only 9 slots", source)
 	}
+	s.startObservedRead(s.hosts[3], func() { s.reportBrokenInvariant("%s has answered a read while it reached only 9 slots", s.hosts[3]) })
+	s.driver.sleep(settleDuration)
 }

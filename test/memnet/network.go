@@ -17,6 +17,7 @@ type Network struct {
 	isBlocked func(sender, receiver string) bool
 	// blockedSegments is in the order of sending.
 	blockedSegments []segment
+	latency         time.Duration
 }
 
 type segment struct {
@@ -47,13 +48,22 @@ func (n *Network) SetPartition(isBlocked func(sender, receiver string) bool) {
 	}
 }
 
+// SetLatency delays each later segment by latency.
+func (n *Network) SetLatency(latency time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.latency = latency
+}
+
 // transmitSegment needs n.mutex.
 func (n *Network) transmitSegment(sent segment) {
 	if n.isBlocked != nil && n.isBlocked(sent.sender.address, sent.receiver.address) {
 		n.blockedSegments = append(n.blockedSegments, sent)
 		return
 	}
+	latency := n.latency
 	sent.sender.queueSegment(sent.size, func() {
+		time.Sleep(latency)
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		sent.receiver.queueSegment(sent.size, sent.onDelivered)

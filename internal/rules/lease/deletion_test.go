@@ -47,6 +47,7 @@ func TestDeletionOutlastsTheLeaseOfARemovedMember(t *testing.T) {
 	outcome, _ := c.finishDeletion(deletion)
 	require.Equal(t, LeasesExpired, outcome)
 	require.False(t, c.hasLease(removed))
+	require.False(t, c.canRead(removed))
 	require.Equal(t, 1, c.servers[spareIndex].countTombstones(), "the deletion must restart under the new epoch")
 }
 

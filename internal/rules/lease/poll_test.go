@@ -92,6 +92,7 @@ func TestPollFromBeforeADropDoesNotCountAfterARejoin(t *testing.T) {
 	c.deliverPolls()
 	require.True(t, c.hasLease(server))
 	require.Equal(t, 5, server.countTombstones())
+	require.True(t, c.canRead(server))
 }
 
 func TestOldDiskLearnsManyMissingVolumesAtOnce(t *testing.T) {

@@ -29,6 +29,7 @@ func TestBothHoldersOfASlotCountOnce(t *testing.T) {
 		c.deliverPolls()
 		c.requireLeasedEpoch(c.servers)
 		require.True(t, c.hasLease(c.servers[0]))
+		require.True(t, c.canRead(c.servers[0]))
 		setIsolated(c.servers[9:14], true)
 		outcome, _ := c.finishDeletion(NewDeletion(c.placement, c.now))
 		require.Equal(t, TimedOut, outcome)

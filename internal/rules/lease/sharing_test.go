@@ -63,6 +63,7 @@ func TestLeaseOfTheRenewalsCoversTheWaitForAnEpochPoll(t *testing.T) {
 	require.True(t, c.hasLease(c.servers[0]))
 	c.deliverPolls()
 	require.Zero(t, c.pollCount)
+	require.True(t, c.canRead(c.servers[0]))
 }
 
 func TestWaitingReadDoesNotWaitForAnEpochPoll(t *testing.T) {

@@ -1,0 +1,30 @@
+package saturation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
+)
+
+func TestFourPausedMembersFailNoReadAtALongRoundTrip(t *testing.T) {
+	const rate = 10
+	runConfiguredSimulation(t, clustermap.ShardCount, photoservice.Config{}, func(t *testing.T, c *cluster) {
+		c.network.SetLatency(50 * time.Millisecond)
+		require.Zero(t, c.runOpenLoop(rate, 4*time.Second).waitForResult().missedCount)
+		for _, paused := range c.servers[:clustermap.ParityShardCount] {
+			pauseServer(paused)
+		}
+		knownbug.ExpectIntermittentFailure(t, "K157", func() error {
+			if measured := c.runOpenLoop(rate, 4*time.Second).waitForResult(); measured.missedCount > 0 {
+				return fmt.Errorf("during the pause: %v", measured)
+			}
+			return nil
+		})
+	})
+}
