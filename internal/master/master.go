@@ -89,6 +89,7 @@ func runMaster(ctx context.Context, config Config) error {
 		ListServers: func() []clustermap.Server {
 			return m.rendezvous.CompleteServers(m.identity.getCluster(), m.state.Map.ListServers())
 		},
+		GetPluralityCluster: m.rendezvous.GetPluralityCluster,
 		HasServerMajority: func() bool {
 			current := m.scheduler.Load()
 			return current != nil && current.HasServerMajority()

@@ -1,13 +1,20 @@
 package wholecluster
 
 import (
+	"context"
+	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func init() {
@@ -17,6 +24,8 @@ func init() {
 		"masters-all-replaced-return-empty":      (*cluster).restartWholeReplacedSetEmpty,
 		"masters-all-replaced-in-a-minority":     (*cluster).restartReplacedSetWithOneServer,
 		"masters-mixed-backups-on-old-addresses": (*cluster).restoreMixedBackupsOnOldAddresses,
+		"masters-recovery-with-foreign-server":   (*cluster).recoverMastersWithForeignServer,
+		"masters-all-replaced-return-in-outage":  (*cluster).restartReplacedSetDuringOutage,
 	})
 }
 
@@ -125,4 +134,65 @@ func (c *cluster) restoreMixedBackupsOnOldAddresses(_, _ roles) {
 		c.runLocked(func() { c.masters = oldPeers })
 		c.startOnBackups(restored)
 	}
+}
+
+// startForeignServer simulates a server of another cluster, which has a leader. It sends heartbeats to masters until the test ends.
+func (c *cluster) startForeignServer(masters []*node) {
+	set := protocol.MasterSet{Cluster: 1, Version: 1, Addresses: []string{"foreign-master:1"}}
+	entry := clustermap.Server{ID: 1, Version: 1, Address: "foreign-server:1"}
+	getCluster := func() clustermap.ClusterID { return set.Cluster }
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	machine := c.addMachine(entry.Address)
+	server := transport.NewServer(transport.ServerConfig{Address: entry.Address, GetCluster: getCluster, Logger: c.logger})
+	protocol.GetMasterSet.Handle(server, func(context.Context, *transport.Call, *protocol.Empty) (*protocol.MasterSetReport, error) {
+		return &protocol.MasterSetReport{MasterSet: set, HasLeader: true}, nil
+	})
+	c.tasks.Go(func() { _ = server.Serve(machine.Listen(), http.NotFoundHandler()) })
+	context.AfterFunc(c.ctx, func() { _ = server.Shutdown(c.ctx) })
+	for _, address := range listAddresses(masters) {
+		c.tasks.Go(func() {
+			client := transport.NewClient(transport.ClientConfig{DialContext: machine.Dial, GetCluster: getCluster})
+			defer client.Close()
+			request := &protocol.HeartbeatRequest{Cluster: set.Cluster, Server: entry, MasterSet: set}
+			for wait.Sleep(c.ctx, 100*time.Millisecond) {
+				_, _ = protocol.Heartbeat.CallWithTimeout(c.ctx, time.Second, client, transport.Peer{Address: address}, request)
+			}
+		})
+	}
+}
+
+func (c *cluster) recoverMastersWithForeignServer(_, _ roles) {
+	c.waitForMasters()
+	c.stopNodes(shutDown, c.listNodes()...)
+	c.eraseMasters(c.masters)
+	c.startForeignServer(c.masters)
+	c.startNodes(c.masters[:2]...)
+	time.Sleep(10 * time.Second)
+	// One master has the foreign set in memory, and one loads it from its directory.
+	c.restartNodes(shutDown, c.masters[0])
+	c.startNodes(c.listNodes()...)
+	c.waitForMasters()
+}
+
+// restartReplacedSetDuringOutage starts masters that have never seen their successors while all of those are down.
+func (c *cluster) restartReplacedSetDuringOutage(_, _ roles) {
+	replaced := c.replaceAllMasters()
+	c.stopNodes(kill, c.masters...)
+	c.startWithPeers(replaced, replaced...)
+	time.Sleep(2 * masterFaultDuration)
+	c.startNodes(c.masters...)
+	time.Sleep(masterFaultDuration)
+	leaders := c.listLeaders(slices.Concat(replaced, c.masters))
+	require.Len(c.t, leaders, 1)
+	knownbug.ExpectFailure(c.t, "K131", func() error {
+		if slices.Contains(replaced, leaders[0]) {
+			return fmt.Errorf("the replaced master %s leads, expected one of %v", leaders[0].address, listAddresses(c.masters))
+		}
+		return nil
+	})
+	// Every photo must survive the takeover.
+	c.stopNodes(shutDown, c.masters...)
+	c.runLocked(func() { c.masters = replaced })
+	c.waitForMasters()
 }

@@ -20,11 +20,30 @@ type storedSets struct {
 	Own protocol.MasterSet `cbor:"1,keyasint"`
 	// Newest is the set with the highest version that any master or server has reported.
 	Newest protocol.MasterSet `cbor:"2,keyasint"`
-	// Cluster is that of the last report. A master without a cluster ID accepts no set of another cluster.
+	// Cluster is the one to which Newest and HasSeenSuccessor refer.
 	Cluster clustermap.ClusterID `cbor:"3,keyasint,omitempty"`
 	// HasSeenSuccessor is set once a set that omits the master has had a leader while this log was open. The log is then
 	// known not to belong to a recovery, and starts no takeover.
 	HasSeenSuccessor bool `cbor:"4,keyasint,omitempty"`
+	// InactiveSuccessors holds Newest for each earlier value of Cluster that had HasSeenSuccessor. The slice is never modified in place.
+	InactiveSuccessors []protocol.MasterSet `cbor:"5,keyasint,omitempty"`
+}
+
+// switchCluster keeps HasSeenSuccessor by cluster, so that foreign servers can neither set nor clear it for the master's own.
+func (s *storedSets) switchCluster(cluster clustermap.ClusterID) {
+	previous := *s
+	*s = storedSets{Own: s.Own, Newest: s.Own, Cluster: cluster}
+	for _, set := range previous.InactiveSuccessors {
+		if set.Cluster != cluster {
+			s.InactiveSuccessors = append(s.InactiveSuccessors, set)
+		} else if set.Cluster = 0; set.Version > s.Own.Version {
+			s.Newest, s.HasSeenSuccessor = set, true
+		}
+	}
+	if previous.HasSeenSuccessor {
+		previous.Newest.Cluster = previous.Cluster
+		s.InactiveSuccessors = append(s.InactiveSuccessors, previous.Newest)
+	}
 }
 
 // isSuperseded reports whether a set that is newer than the own one names other masters than group.
@@ -59,7 +78,7 @@ func (m *masterSets) mergeSet(set protocol.MasterSet) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if set.Cluster != 0 && m.current.Cluster != 0 && set.Cluster != m.current.Cluster {
-		m.current.Newest, m.current.HasSeenSuccessor = m.current.Own, false
+		m.current.switchCluster(set.Cluster)
 	}
 	m.current.Cluster = cmp.Or(set.Cluster, m.current.Cluster)
 	if set.Cluster = 0; set.Version > m.current.Newest.Version {
@@ -113,9 +132,19 @@ func (n *Node) RecordServerReport(set protocol.MasterSet) (isRefused bool) {
 	return sets.Newest.Version != n.sets.checkedVersion.Load() && sets.isSuperseded(n.listGroup())
 }
 
+// getPresumedCluster returns the cluster whose sets apply to the master, or zero. Without a cluster ID, the
+// servers' heartbeats decide, as they do when a leader chooses the ID.
+func (n *Node) getPresumedCluster() clustermap.ClusterID {
+	cluster := n.config.Client.GetCluster()
+	if cluster == 0 && n.config.GetPluralityCluster != nil {
+		cluster = n.config.GetPluralityCluster()
+	}
+	return cmp.Or(cluster, n.sets.getSets().Cluster)
+}
+
 // mergeReportedSet ignores the set of another cluster.
 func (n *Node) mergeReportedSet(set protocol.MasterSet) {
-	if set.Cluster != 0 && set.Cluster == cmp.Or(n.config.Client.GetCluster(), n.sets.getSets().Cluster, set.Cluster) {
+	if set.Cluster != 0 && set.Cluster == cmp.Or(n.getPresumedCluster(), set.Cluster) {
 		n.sets.mergeSet(set)
 	}
 }

@@ -54,6 +54,8 @@ type Config struct {
 	CheckCluster func(clustermap.ClusterID) error
 	// ListServers, if set, returns the servers that the master has heard of.
 	ListServers func() []clustermap.Server
+	// GetPluralityCluster, if set, returns the cluster of which the most servers have sent a heartbeat, or zero.
+	GetPluralityCluster func() clustermap.ClusterID
 	// HasServerMajority, if set, reports whether the master leads, and most servers that hold slots send their heartbeats to it.
 	HasServerMajority func() bool
 	Logger            *slog.Logger

@@ -79,8 +79,8 @@ func (n *Node) runSetChecks(ctx context.Context) error {
 }
 
 func (c *setCheck) collectEvidence(ctx context.Context) (evidence setEvidence) {
-	// This discards the sets that the master has learned under another cluster ID.
-	c.mergeReportedSet(c.GetMasterSet())
+	// This deactivates the set that the master has learned for another cluster.
+	c.mergeReportedSet(protocol.MasterSet{Cluster: c.getPresumedCluster()})
 	previous, group := c.sets.getSets(), c.listGroup()
 	if slices.Equal(previous.Newest.Addresses, group) || c.config.HasServerMajority == nil || !c.config.HasServerMajority() {
 		c.minorityTime = time.Now()

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -16,22 +17,46 @@ type Rendezvous struct {
 	mutex sync.Mutex
 	// addressBooks is by cluster, because a master without state cannot tell which servers are its own.
 	addressBooks map[clustermap.ClusterID]*clustermap.Map
+	// senders holds, by cluster, the servers of RecordServer. An address book also has those that a caller only knows of.
+	senders map[clustermap.ClusterID]map[clustermap.ServerID]bool
+	// pluralityCluster is the first cluster to have reached the highest count of senders.
+	pluralityCluster clustermap.ClusterID
 }
 
 // NewRendezvous returns a rendezvous that knows no server.
 func NewRendezvous() *Rendezvous {
-	return &Rendezvous{addressBooks: map[clustermap.ClusterID]*clustermap.Map{}}
-}
-
-// RecordServer merges the entry of server, unless it has joined no cluster.
-func (r *Rendezvous) RecordServer(cluster clustermap.ClusterID, server clustermap.Server) {
-	if cluster != 0 {
-		r.getAddressBook(cluster).MergeServers(server)
+	return &Rendezvous{
+		addressBooks: map[clustermap.ClusterID]*clustermap.Map{},
+		senders:      map[clustermap.ClusterID]map[clustermap.ServerID]bool{},
 	}
 }
 
+// RecordServer merges the entry of the sender of a heartbeat, unless it has joined no cluster.
+func (r *Rendezvous) RecordServer(cluster clustermap.ClusterID, server clustermap.Server) {
+	if cluster == 0 {
+		return
+	}
+	r.getAddressBook(cluster).MergeServers(server)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.senders[cluster] == nil {
+		r.senders[cluster] = map[clustermap.ServerID]bool{}
+	}
+	r.senders[cluster][server.ID] = true
+	if len(r.senders[cluster]) > len(r.senders[r.pluralityCluster]) {
+		r.pluralityCluster = cluster
+	}
+}
+
+// GetPluralityCluster returns the cluster of which the most servers have sent a heartbeat, or zero if none has.
+func (r *Rendezvous) GetPluralityCluster() clustermap.ClusterID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.pluralityCluster
+}
+
 // CompleteServers returns committed with the newer and the further entries of cluster. If cluster is zero,
-// it uses the cluster with the most servers.
+// it uses GetPluralityCluster, or else the largest address book.
 func (r *Rendezvous) CompleteServers(cluster clustermap.ClusterID, committed []clustermap.Server) []clustermap.Server {
 	addressBook := r.getAddressBook(cluster)
 	addressBook.MergeServers(committed...)
@@ -49,7 +74,7 @@ func (r *Rendezvous) HandleExchange(_ context.Context, call *transport.Call, req
 func (r *Rendezvous) getAddressBook(cluster clustermap.ClusterID) *clustermap.Map {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if addressBook := r.addressBooks[cluster]; addressBook != nil {
+	if addressBook := r.addressBooks[cmp.Or(cluster, r.pluralityCluster)]; addressBook != nil {
 		return addressBook
 	}
 	selected := clustermap.NewMap()
