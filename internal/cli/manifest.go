@@ -39,6 +39,8 @@ type manifest struct {
 	// path and workingDirectory are absolute, and have no symbolic links.
 	path, workingDirectory string
 	lastDirectory          atomic.Pointer[resolvedDirectory]
+	// roots are the resolved paths that this run uploads.
+	roots map[string]bool
 	// lastMountCheck is the directory of the latest call of recordMountPoints.
 	lastMountCheck string
 	// stateMutex guards state.Unconfirmed and state.MountPoints while items are in flight.
@@ -47,9 +49,9 @@ type manifest struct {
 	// appendMutex guards appendErr, the first failure of appendLine.
 	appendMutex sync.Mutex
 	appendErr   error
-	// The indexes cover the lines of earlier runs. Only a pathManifest has byID and unassigned. The latter has
-	// the lines, by checksum, that are not yet known to belong to an existing file.
-	byName, byID, unassigned *lineIndex
+	// The indexes cover the lines of earlier runs. A manifest with exact keys has no byID. Only a pathManifest has
+	// bySuffix, with the lines whose files may be lost, and unassigned, with the IDs that no renamed file has taken.
+	byName, byID, bySuffix, unassigned *lineIndex
 	// removedLine was the last line of a keyManifest, and had no line end. A key that a crash has cut short may
 	// be another key, so the line counts only once its photo is compared.
 	removedLine manifestLine
@@ -73,7 +75,12 @@ func openManifest(path string, kind manifestKind, roots ...string) (*manifest, e
 	if err != nil {
 		return nil, err
 	}
-	m := &manifest{file: file, kind: kind, workingDirectory: workingDirectory}
+	m := &manifest{file: file, kind: kind, workingDirectory: workingDirectory, roots: map[string]bool{}}
+	for _, root := range roots {
+		if resolved, err := filepath.EvalSymlinks(joinPath(workingDirectory, root)); err == nil {
+			m.roots[resolved] = true
+		}
+	}
 	if err := m.loadUploads(roots); err != nil {
 		return nil, errors.Join(fmt.Errorf("manifest %s: %w", quoteIfNeeded(path), err), m.closeFiles())
 	}
@@ -104,7 +111,9 @@ func (m *manifest) loadUploads(roots []string) error {
 		if err := m.selectBaseDirectory(roots); err != nil {
 			return err
 		}
-		indexes = append(indexes, &m.byID, &m.unassigned)
+		indexes = append(indexes, &m.byID, &m.bySuffix, &m.unassigned)
+	} else if !m.state.HasExactKeys {
+		indexes = append(indexes, &m.byID)
 	}
 	for _, index := range indexes {
 		if *index, err = newLineIndex(filepath.Dir(m.file.Name()), info.Size()/photoid.TextSize); err != nil {
@@ -171,9 +180,14 @@ func (m *manifest) indexLines() error {
 
 func (m *manifest) indexLine(line manifestLine, location lineRange) {
 	m.byName.addLine(m.buildLineKey(line), location)
-	if m.kind == pathManifest {
+	if m.byID != nil {
 		m.byID.addLine(line.id.String(), location)
-		m.unassigned.addLine(fmt.Sprint(line.fields.Checksum), location)
+	}
+	if m.kind == pathManifest {
+		m.unassigned.addLine(line.id.String(), location)
+		for _, suffix := range listPathSuffixes(line.name) {
+			m.bySuffix.addLine(buildSuffixKey(line.fields.Checksum, suffix), location)
+		}
 	}
 }
 
@@ -232,36 +246,6 @@ func (m *manifest) findByName(name string, contentChecksum uint32) (id client.ID
 	return id, found, err
 }
 
-// findRenamed returns the ID of a line whose path no longer has its content, and whose photo passes isEqual.
-// A checksum alone does not identify a file among millions. Each line is returned at most once.
-// It fails if only lines whose files may still exist pass isEqual.
-func (m *manifest) findRenamed(contentChecksum uint32, isEqual func(manifestLine) (bool, error)) (id client.ID, found bool, err error) {
-	if m == nil {
-		return id, false, nil
-	}
-	var unresolved error
-	found, err = m.unassigned.searchLines(fmt.Sprint(contentChecksum), func(location lineRange) (lineVerdict, error) {
-		line, isCurrent, err := m.readCurrentLine(location)
-		if err != nil || !isCurrent {
-			return lineVerdict{removesLine: true}, err
-		}
-		isLost, ambiguity := m.hasLostFile(line)
-		if !isLost && ambiguity == nil {
-			return lineVerdict{removesLine: true}, nil
-		}
-		id = line.id
-		isMatch, err := isEqual(line)
-		if isMatch && ambiguity != nil {
-			isMatch, unresolved = false, fmt.Errorf("cannot tell whether this file is %s of the manifest or a copy of it: %w", quoteIfNeeded(line.name), ambiguity)
-		}
-		return lineVerdict{isMatch: isMatch, removesLine: isMatch}, err
-	})
-	if err == nil && !found {
-		err = unresolved
-	}
-	return id, found, err
-}
-
 // getRemovedLine returns the zero value if no line was removed.
 func (m *manifest) getRemovedLine() manifestLine {
 	if m == nil {
@@ -300,5 +284,5 @@ func (m *manifest) Close() error {
 }
 
 func (m *manifest) closeFiles() error {
-	return errors.Join(m.file.Close(), m.byName.Close(), m.byID.Close(), m.unassigned.Close())
+	return errors.Join(m.file.Close(), m.byName.Close(), m.byID.Close(), m.bySuffix.Close(), m.unassigned.Close())
 }

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
 // maxSampledLineCount bounds the files that are read in each candidate for the base directory.
@@ -24,64 +27,99 @@ func (m *manifest) selectBaseDirectory(roots []string) error {
 	case m.state.BaseDirectory == "":
 		base = m.inferBaseDirectory(lines, roots)
 	default:
-		base = m.relocateBaseDirectory(lines)
+		if base, err = m.relocateBaseDirectory(lines); err != nil {
+			return err
+		}
 	}
 	m.state.BaseDirectory, m.state.ManifestDirectory = quotedText(base), quotedText(filepath.Dir(m.path))
 	return nil
 }
 
+// sampleRelativeLines returns the last relative line of the IDs with the lowest cookies, which are random.
 func (m *manifest) sampleRelativeLines() (lines []manifestLine, err error) {
 	scanner := m.newScanner()
-	for len(lines) < maxSampledLineCount && scanner.Scan() {
-		if line, err := parseManifestLine(scanner.Text()); err == nil && line.hasRelativePath() {
-			lines = append(lines, line)
+	for scanner.Scan() {
+		line, err := parseManifestLine(scanner.Text())
+		if err != nil || !line.hasRelativePath() {
+			continue
+		}
+		index, found := slices.BinarySearchFunc(lines, line, func(a, b manifestLine) int {
+			if order := cmp.Compare(a.fields.Cookie, b.fields.Cookie); order != 0 {
+				return order
+			}
+			return cmp.Compare(a.id.String(), b.id.String())
+		})
+		if found {
+			lines[index] = line
+		} else {
+			lines = slices.Insert(lines, index, line)
+			lines = lines[:min(len(lines), maxSampledLineCount)]
 		}
 	}
 	return lines, scanner.Err()
 }
 
-// relocateBaseDirectory returns the recorded base directory, unless it was moved or copied with the manifest, or
-// was renamed to the working directory.
-func (m *manifest) relocateBaseDirectory(lines []manifestLine) string {
+// relocateBaseDirectory returns the recorded base directory, unless most of its files were moved or copied with the
+// manifest, or it was renamed to the working directory. It fails if two directories remain possible.
+func (m *manifest) relocateBaseDirectory(lines []manifestLine) (string, error) {
 	recorded := string(m.state.BaseDirectory)
-	var candidates []string
-	if relative, err := filepath.Rel(string(m.state.ManifestDirectory), recorded); err == nil {
-		candidates = append(candidates, filepath.Join(filepath.Dir(m.path), relative))
-	}
-	if _, err := os.Stat(recorded); isAbsent(err) && m.checkMounted(recorded) == nil {
-		candidates = append(candidates, m.workingDirectory)
-	}
-	for _, candidate := range candidates {
-		if candidate != recorded && len(m.listMatchingFiles(candidate, lines)) > 0 {
-			return candidate
+	relative, err := filepath.Rel(string(m.state.ManifestDirectory), recorded)
+	if candidate := filepath.Join(filepath.Dir(m.path), relative); err == nil && candidate != recorded {
+		recordedCount, candidateCount := len(m.listMatchingFiles(recorded, lines)), len(m.listMatchingFiles(candidate, lines))
+		hasMajority := candidateCount > len(lines)/2
+		_, err := os.Stat(filepath.Join(string(m.state.ManifestDirectory), filepath.Base(m.path)))
+		mayBePartialCopy := err == nil && candidateCount > 0
+		switch {
+		case m.workingDirectory == recorded && recordedCount > 0:
+			return recorded, nil
+		case hasMajority && (m.workingDirectory == candidate || m.workingDirectory != recorded && recordedCount == 0):
+			return candidate, nil
+		case hasMajority || mayBePartialCopy:
+			return "", errcode.InvalidArgument.Errorf(
+				`it was moved or copied, and its relative paths may start in %s or in %s; set "base_directory" and remove "manifest_directory" in %s`,
+				quoteIfNeeded(recorded), quoteIfNeeded(candidate), quoteIfNeeded(m.getStatePath()))
 		}
 	}
-	return recorded
+	if _, err := os.Stat(recorded); isAbsent(err) && m.checkMounted(recorded) == nil && len(m.listMatchingFiles(m.workingDirectory, lines)) > 0 {
+		return m.workingDirectory, nil
+	}
+	return recorded, nil
 }
 
-// inferBaseDirectory serves a manifest without a state file. It returns the one directory that has the most files
-// of lines, and more than half, because an unrelated directory may have some equal files. Without one, it returns the
-// working directory if that holds the manifest and either one of the files or their renamed directory, and otherwise "".
+// inferBaseDirectory serves a manifest without a state file. It returns the directory that has more than half of the
+// files of lines, because an unrelated directory may have some equal files, or "" if the working directory or a second
+// such directory has copies. Without one, it returns the working directory if that holds the manifest and either one
+// of the files or their renamed directory, and otherwise "".
 func (m *manifest) inferBaseDirectory(lines []manifestLine, roots []string) (base string) {
-	var baseFiles []string
+	baseFiles := m.listMatchingFiles(m.workingDirectory, lines)
+	starts := append([]string{m.workingDirectory, filepath.Dir(m.path)}, roots...)
 	isVisited := map[string]bool{}
-	for _, start := range append([]string{m.workingDirectory, filepath.Dir(m.path)}, roots...) {
+	if len(baseFiles) > len(lines)/2 {
+		// Only an argument outside the working directory is evidence against it.
+		base, starts, isVisited[m.workingDirectory] = m.workingDirectory, roots, true
+	}
+	for _, start := range starts {
 		candidate, err := filepath.EvalSymlinks(joinPath(m.workingDirectory, start))
 		for ; err == nil && !isVisited[candidate]; candidate = filepath.Dir(candidate) {
 			isVisited[candidate] = true
 			switch files := m.listMatchingFiles(candidate, lines); {
-			case len(files) > max(len(baseFiles), len(lines)/2):
+			case len(files) <= len(lines)/2 || containsAllPaths(baseFiles, files) && base != "":
+			case containsAllPaths(files, baseFiles):
 				base, baseFiles = candidate, files
-			case len(files) == len(baseFiles) && !slices.Equal(files, baseFiles):
-				base = ""
+			default:
+				return ""
 			}
 		}
 	}
-	if base == "" && m.workingDirectory == filepath.Dir(m.path) && (len(m.listMatchingFiles(m.workingDirectory, lines)) > 0 ||
+	if base == "" && m.workingDirectory == filepath.Dir(m.path) && (len(baseFiles) > 0 ||
 		slices.ContainsFunc(roots, func(root string) bool { return isRenamedDirectory(root, lines) })) {
 		return m.workingDirectory
 	}
 	return base
+}
+
+func containsAllPaths(paths, subset []string) bool {
+	return !slices.ContainsFunc(subset, func(path string) bool { return !slices.Contains(paths, path) })
 }
 
 // isRenamedDirectory reports whether most lines have their content in root, under a suffix of their path.

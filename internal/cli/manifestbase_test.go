@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -128,4 +130,68 @@ func TestEqualFileGetsItsOwnIDWhileTheOriginalIsAtAnUnknownPath(t *testing.T) {
 			})
 		})
 	}
+}
+
+func removePathLine(lines []string, path string) []string {
+	return slices.DeleteFunc(lines, func(line string) bool { return strings.HasSuffix(line, "\t"+path+"\n") })
+}
+
+func moveManifest(t *testing.T, directory string) {
+	require.NoError(t, errors.Join(os.Rename("m.tsv", directory+"/m.tsv"), os.Rename("m.tsv.state", directory+"/m.tsv.state")))
+}
+
+func TestManifestBesideAMirrorResumesInTheWorkingDirectory(t *testing.T) {
+	for _, keepsState := range []bool{true, false} {
+		parent, first := uploadAlbum(t, "album/m.tsv", true)
+		require.NoError(t, errors.Join(os.CopyFS(parent+"/backup/photos", os.DirFS("photos")), os.Remove("photos/a")))
+		moveManifest(t, parent+"/backup")
+		if !keepsState {
+			require.NoError(t, os.Remove(parent+"/backup/m.tsv.state"))
+		}
+		ambiguous := runPutIn(t, parent, "backup/m.tsv", "album/photos")
+		assert.Zero(t, ambiguous.uploadCount)
+		assert.Contains(t, ambiguous.stderr+fmt.Sprint(ambiguous.err), "base_directory")
+		first.lines = removePathLine(first.lines, "photos/a")
+		assertResumed(t, first, runPutIn(t, parent+"/album", "../backup/m.tsv", "photos"))
+	}
+}
+
+func TestOneEqualFileDoesNotRelocateTheBaseDirectory(t *testing.T) {
+	parent, _ := uploadAlbum(t, "album/m.tsv", true)
+	writeEqualFiles(t, parent+"/other/photos/equal")
+	moveManifest(t, parent+"/other")
+	assert.Equal(t, 1, runPutIn(t, parent+"/other", "m.tsv", "photos").uploadCount)
+}
+
+func TestManifestWithoutStateResumesAfterItsFirstFilesAreRemoved(t *testing.T) {
+	directory := t.TempDir()
+	for index := range maxSampledLineCount {
+		writeEqualFiles(t, fmt.Sprint(directory, "/january/", index), fmt.Sprint(directory, "/february/photo", index))
+	}
+	require.NoError(t, runPutIn(t, directory, "m.tsv", "january").err)
+	first := runPutIn(t, directory, "m.tsv", "february")
+	require.NoError(t, errors.Join(os.RemoveAll("january"), os.Remove("m.tsv.state")))
+	assertResumed(t, first, runPutIn(t, directory, "m.tsv", "february"))
+}
+
+func TestEqualFilesKeepTheirIDsInARenamedDirectory(t *testing.T) {
+	directory := t.TempDir()
+	writeEqualFiles(t, directory+"/photos/user1/a", directory+"/photos/user2/a", directory+"/photos/user3/a")
+	first := runPutIn(t, directory, "m.tsv", "photos")
+	require.NoError(t, os.Rename("photos", "pictures"))
+	writeEqualFiles(t, "pictures/user0/a")
+	repeated := runPutIn(t, directory, "m.tsv", "pictures")
+	require.Equal(t, 1, repeated.uploadCount)
+	repeated.lines, repeated.uploadCount = removePathLine(repeated.lines, "pictures/user0/a"), 0
+	assertResumed(t, first, repeated)
+}
+
+func TestEqualFilesFailWhenEachIsRenamed(t *testing.T) {
+	directory := t.TempDir()
+	writeEqualFiles(t, directory+"/photos/a", directory+"/photos/b")
+	require.NoError(t, runPutIn(t, directory, "m.tsv", "photos").err)
+	require.NoError(t, errors.Join(os.Rename("photos/a", "photos/c"), os.Rename("photos/b", "photos/d")))
+	repeated := runPutIn(t, directory, "m.tsv", "photos")
+	assert.Empty(t, repeated.lines)
+	assert.Contains(t, repeated.stderr, "write its path into its line")
 }

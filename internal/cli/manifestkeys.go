@@ -33,6 +33,19 @@ func (m *manifest) findLegacyID(legacyKey string) (client.ID, error) {
 	return id, err
 }
 
+// hasLaterKey reports whether the last line with id has another key. key may then be only the legacy spelling of that one.
+func (m *manifest) hasLaterKey(id client.ID, key string) (bool, error) {
+	if m == nil || m.byID == nil {
+		return false, nil
+	}
+	var last manifestLine
+	found, err := m.byID.searchLines(id.String(), func(location lineRange) (verdict lineVerdict, err error) {
+		last, err = m.readLine(location)
+		return lineVerdict{isMatch: last.id == id}, err
+	})
+	return found && last.name != key, err
+}
+
 // findUnconfirmed returns the unconfirmed line with key and listedID. If listedID is zero, it returns a line with
 // key that was removed from the manifest.
 func (m *manifest) findUnconfirmed(key string, listedID client.ID) (unconfirmedLine, bool) {

@@ -245,7 +245,7 @@ func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content 
 	if result.IsResumed {
 		return nil
 	}
-	result.ID, result.IsResumed, err = u.manifest.findRenamed(contentChecksum, func(line manifestLine) (bool, error) {
+	result.ID, result.IsResumed, err = u.manifest.findRenamed(result.Path, contentChecksum, func(line manifestLine) (bool, error) {
 		// Files that are named by two IDs are two photos, whatever their content.
 		if u.verifiesNames && !mayHaveSameID(line.name, result.Path) {
 			return false, nil

@@ -110,6 +110,11 @@ func (i *importer) importKey(ctx context.Context, line urlLine, result *putResul
 		return describeResumeFailure(err)
 	}
 	if isListed {
+		if isListed, err = i.confirmListedID(ctx, line, listedID); err != nil {
+			return err
+		}
+	}
+	if isListed {
 		result.ID, result.isListed = listedID, true
 	}
 	unconfirmed, isUnconfirmed := i.manifest.findUnconfirmed(line.key, result.ID)
@@ -127,6 +132,23 @@ func (i *importer) importKey(ctx context.Context, line urlLine, result *putResul
 		return i.batch.stopOnError(i.manifest.removeUnconfirmed(unconfirmed))
 	}
 	return nil
+}
+
+// confirmListedID compares the photos if the manifest's line for line.key may belong to another key.
+func (i *importer) confirmListedID(ctx context.Context, line urlLine, listedID client.ID) (bool, error) {
+	if isShared, err := i.manifest.hasLaterKey(listedID, line.key); err != nil || !isShared {
+		return err == nil, err
+	}
+	photo, err := i.source.downloadPhoto(i.batch.stopContext, line.location)
+	if err != nil {
+		return false, err
+	}
+	defer i.memory.Release(photo.reservedBytes)
+	isEqual, err := i.hasContent(ctx, listedID, photo.content)
+	if err != nil {
+		return false, describeResumeFailure(err)
+	}
+	return isEqual, nil
 }
 
 // transferPhoto downloads the photo of line and completes result. It uploads the photo unless unconfirmedID, which
