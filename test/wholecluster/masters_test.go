@@ -174,6 +174,7 @@ func (c *cluster) restartReplacedMaster(_, _ roles) {
 	}
 	c.stopNodes(shutDown, c.masters[0])
 	c.runLocked(func() { c.masters = oldPeers })
+	c.writeMasterFiles(old, nil)
 	c.startNodes(old)
 	c.waitForMasters()
 }

@@ -26,6 +26,7 @@ func init() {
 		"masters-mixed-backups-on-old-addresses": (*cluster).restoreMixedBackupsOnOldAddresses,
 		"masters-recovery-with-foreign-server":   (*cluster).recoverMastersWithForeignServer,
 		"masters-all-replaced-return-in-outage":  (*cluster).restartReplacedSetDuringOutage,
+		"masters-refused-restarts-first":         (*cluster).restartRefusedMasterBeforeReplacement,
 	})
 }
 
@@ -195,4 +196,22 @@ func (c *cluster) restartReplacedSetDuringOutage(_, _ roles) {
 	c.stopNodes(shutDown, c.masters...)
 	c.runLocked(func() { c.masters = replaced })
 	c.waitForMasters()
+}
+
+func (c *cluster) restartRefusedMasterBeforeReplacement(_, _ roles) {
+	c.waitForMasters()
+	oldPeers := slices.Clone(c.masters)
+	replaced := c.replaceMasterHosts(0)
+	c.startOnBackups(nil)
+	c.eraseMasters(replaced)
+	c.startWithPeers(oldPeers, replaced...)
+	time.Sleep(5 * time.Second)
+	c.stopNodes(kill, slices.Concat(replaced, c.masters)...)
+	c.startWithPeers(oldPeers, replaced...)
+	c.startNodes(c.masters[1:]...)
+	time.Sleep(masterFaultDuration)
+	status, err := c.fetchStatus()
+	require.NoError(c.t, err)
+	require.ElementsMatch(c.t, listAddresses(c.masters), status.Masters)
+	c.startOnBackups(nil)
 }

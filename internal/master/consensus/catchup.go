@@ -21,7 +21,6 @@ const (
 type catchUp struct {
 	*Node
 	lastLeaderTime time.Time
-	isJoinRefused  bool
 	// checkedLeader is the leader of checkedTerm until it is lost. Masters that forgot that term may repeat it.
 	checkedLeader string
 	// minTerm is the Unix time of the start in seconds. It exceeds every term that the disk may have
@@ -166,8 +165,12 @@ func (c *catchUp) followLeader(ctx context.Context, leader *protocol.MasterState
 		// The leader has not committed its recovery yet.
 	case !slices.Contains(leader.Masters, c.config.Address):
 		c.mergeReportedSet(leader.MasterSet)
-		if !c.isJoinRefused && !c.sets.getSets().isReplaced(c.config.Address) {
-			c.isJoinRefused = c.requestJoin(ctx, leader.Address)
+		sets := c.sets.getSets()
+		if slices.Equal(sets.RefusedPeers, c.config.Peers) || sets.isReplaced(c.config.Address) {
+			return
+		}
+		if isRefused := c.requestJoin(ctx, leader.Address); isRefused {
+			c.sets.setRefusedPeers(c.config.Peers)
 		}
 	default:
 		// The target trails the leader by one poll, so that a busy log can be caught.

@@ -123,7 +123,7 @@ func (n *Node) handleJoinMasters(ctx context.Context, _ *transport.Call, request
 	omitted := slices.DeleteFunc(n.listVoters(), func(address string) bool { return slices.Contains(request.Peers, address) })
 	for index, state := range n.getMasterStates(ctx, omitted) {
 		if state != nil && !state.IsExcluded {
-			return nil, errcode.Conflict.Errorf("the --peers of %s omit the running master %s: to replace that one, stop it and restart the new one", request.Address, omitted[index])
+			return nil, errcode.Conflict.Errorf("the --peers of %s omit the running master %s: to replace that one, stop it and restart the new one on an empty directory", request.Address, omitted[index])
 		}
 	}
 	// A call that ctx has ended shows nothing about its master.

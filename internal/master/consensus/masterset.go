@@ -27,12 +27,14 @@ type storedSets struct {
 	HasSeenSuccessor bool `cbor:"4,keyasint,omitempty"`
 	// InactiveSuccessors holds Newest for each earlier value of Cluster that had HasSeenSuccessor. The slice is never modified in place.
 	InactiveSuccessors []protocol.MasterSet `cbor:"5,keyasint,omitempty"`
+	// RefusedPeers is the Config.Peers with which a leader has refused to add the master, since Own was last set.
+	RefusedPeers []string `cbor:"6,keyasint,omitempty"`
 }
 
 // switchCluster keeps HasSeenSuccessor by cluster, so that foreign servers can neither set nor clear it for the master's own.
 func (s *storedSets) switchCluster(cluster clustermap.ClusterID) {
 	previous := *s
-	*s = storedSets{Own: s.Own, Newest: s.Own, Cluster: cluster}
+	*s = storedSets{Own: s.Own, Newest: s.Own, Cluster: cluster, RefusedPeers: s.RefusedPeers}
 	for _, set := range previous.InactiveSuccessors {
 		if set.Cluster != cluster {
 			s.InactiveSuccessors = append(s.InactiveSuccessors, set)
@@ -96,7 +98,13 @@ func (m *masterSets) replaceOwnSet(set protocol.MasterSet) {
 	m.mergeSet(set)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.current.Own = set
+	m.current.Own, m.current.RefusedPeers = set, nil
+}
+
+func (m *masterSets) setRefusedPeers(peers []string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.current.RefusedPeers = peers
 }
 
 // loadSets takes voters as the own set of a log that has no record.
