@@ -13,6 +13,10 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - `put --manifest M a.jpg a.jpg` stores the file twice.
 - In an edited manifest, a spreadsheet-quoted key such as `"a\new"` is read as a Go literal, and uploaded again.
 - In a manifest of 9004693, two keys with one old spelling and equal photos share an ID.
+- `check-stop` skips fenced volumes, so it should print SAFE for logs with uploads that no salvage has read. After `acknowledge`, it ignores a damaged log with intact photos.
+- `put --verify-names` skips a subdirectory without a notice. An import stores a deleted photo again if its key has the spelling of 9004693 and its source has changed.
+- A supersession is only in memory, so an original that restarts while its copy is down takes its ID back as an old disk.
+- A superseded server resumes at a failure tolerance of 0, when a photo that is corrupt in the last log may be intact only on its copy.
 - A salvage record of 9004693 counts as accepted, even if its member came from a backup.
 - The failure tolerance in `status` ignores the logs of a sealed, incomplete volume.
 - A log that is truncated between an append's size check and its write counts until a read, a scrub or a restart. Journals that are truncated during deletes were not examined.
@@ -63,6 +67,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Tests
 
+- `salvage-under-random-faults` always trusts restarted members, so the default rule meets no random faults.
 - Seed 9100455 of `salvage-under-random-faults` fails, because an injected pause outlasts the test's limit of 8 s.
 - Two planted bugs now need further planted faults to show: "a retained generation is not dropped" and "a volume without a lease counts as healthy".
 

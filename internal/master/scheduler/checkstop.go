@@ -44,7 +44,10 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 		environment.GetServer = func(id clustermap.ServerID) lifecycle.ServerState {
 			isUnleased, isChecked := unleasedVolumes[id]
 			isServing := isReached[id] && isChecked && !isUnleased[record.Volume]
-			return lifecycle.ServerState{IsLive: !isStopped[id] && isServing && s.registry.GetServerState(id).IsLive}
+			return lifecycle.ServerState{
+				IsLive:          !isStopped[id] && isServing && s.registry.GetServerState(id).IsLive,
+				HasUnknownFiles: isStopped[id] && !s.registry.GetServer(id).HasReported(),
+			}
 		}
 		tolerance := lifecycle.GetToleranceAfterStop(environment, record, s.registry.GetReports(record.Volume), isStopped)
 		response.FailureTolerance = min(response.FailureTolerance, tolerance)

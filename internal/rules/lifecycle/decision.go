@@ -22,6 +22,8 @@ type Config struct {
 
 // ServerState is the leader's view of a server.
 type ServerState struct {
+	// HasUnknownFiles is set for GetToleranceAfterStop if the leader has had no inventory of the server.
+	HasUnknownFiles bool
 	// IsLive is set while the server is usable. It may be full.
 	IsLive bool
 	// Fault is why the server is not live.

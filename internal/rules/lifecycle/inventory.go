@@ -17,14 +17,16 @@ type inventory struct {
 	sourceReports []*Report
 	// unreachableReports holds those of the servers that accept no connection, but fetch orders with their heartbeats.
 	unreachableReports []*Report
-	liveSlotCount      int
-	liveReplicaCount   int
+	// allReports also has the last reports of servers that are down.
+	allReports       []Report
+	liveSlotCount    int
+	liveReplicaCount int
 	// isNew is the result of isNewVolume.
 	isNew bool
 }
 
 func newInventory(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) inventory {
-	view := inventory{placement: placement, reports: make([]*Report, 0, len(reports))}
+	view := inventory{placement: placement, allReports: reports, reports: make([]*Report, 0, len(reports))}
 	for index := range reports {
 		switch state := getServer(reports[index].Server); {
 		case state.IsLive:

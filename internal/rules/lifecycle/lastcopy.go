@@ -17,6 +17,11 @@ func GetToleranceAfterStop(environment *Environment, record *Record, reports []R
 		return tolerance
 	}
 	logTolerance := view.countReports((*Report).hasCompleteLog) - 1
+	for server := range isStopped {
+		if environment.GetServer(server).HasUnknownFiles && !record.acknowledgesLossOf(generation) {
+			tolerance = min(tolerance, logTolerance)
+		}
+	}
 	for index := range reports {
 		switch report := &reports[index]; {
 		case !report.mayHoldOmittedPhotos(record, generation):

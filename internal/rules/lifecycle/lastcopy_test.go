@@ -45,3 +45,20 @@ func TestStopOfTheLastCopyOfOmittedPhotosIsUnsafe(t *testing.T) {
 		})
 	}
 }
+
+func TestStopOfAServerWithoutAnInventoryIsUnsafeWhilePhotosAreMissing(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	getServer := f.environment.GetServer
+	f.environment.GetServer = func(id clustermap.ServerID) ServerState {
+		state := getServer(id)
+		state.HasUnknownFiles = id == spareServer
+		return state
+	}
+	require.Equal(t, clustermap.ParityShardCount, f.getToleranceAfterStop(spareServer), "the index is complete")
+	for _, member := range f.record.Placement.Members {
+		f.editReport(member).Shards[0].IsIncomplete = true
+	}
+	require.Negative(t, f.getToleranceAfterStop(spareServer))
+	f.record.AcknowledgedGeneration = f.record.Placement.Generation
+	require.Equal(t, clustermap.ParityShardCount, f.getToleranceAfterStop(spareServer), "the loss is acknowledged")
+}

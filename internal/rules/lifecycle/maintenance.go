@@ -55,7 +55,9 @@ func (p *pass) compactVolume() bool {
 	switch {
 	case p.hasLasted(isRequested && !hasGarbage, &p.noGarbageTime, reportDelay):
 		// An obsolete file may still hold the photos that an earlier compaction removed.
-		if !p.isAwaitingDrop(intent) {
+		if index := slices.IndexFunc(p.placement.Members[:], p.isDownWithOldShard); index >= 0 {
+			p.waitFor("member %s is down, and has a shard of an earlier generation", p.placement.Members[index])
+		} else if !p.isAwaitingDrop(intent) {
 			p.endIntent(intent, Outcome{})
 		}
 	case isRequested && !hasGarbage:
@@ -68,6 +70,13 @@ func (p *pass) compactVolume() bool {
 		p.proposeEncode(nil, PriorityBackground, expiredGarbageReason)
 	}
 	return p.hasAction()
+}
+
+func (p *pass) isDownWithOldShard(member clustermap.ServerID) bool {
+	isOld := func(shard protocol.ShardReport) bool { return shard.Generation < p.placement.Generation }
+	return !p.GetServer(member).IsLive && slices.ContainsFunc(p.allReports, func(report Report) bool {
+		return report.Server == member && slices.ContainsFunc(report.Shards, isOld)
+	})
 }
 
 func (p *progress) recordScrubError(server clustermap.ServerID, err error) {

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 
@@ -60,4 +61,19 @@ func TestCompactionMovesASlotOnlyToARackWithFewerShards(t *testing.T) {
 		job := f.planAfter(0).Job
 		require.Equal(t, isMoved, job != nil && job.Kind == protocol.JobCopy, "spare server in rack %s", spareRack)
 	}
+}
+
+func TestCompactOperationFailsWhileAStoppedMemberHasAnOldShard(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.installShard(Holder{5, 4}, 1)
+	f.stopServers(5)
+	f.environment.ChooseTarget = func(*clustermap.Placement, int, ...clustermap.ServerID) (clustermap.ServerID, error) {
+		return 0, errors.New("no spare server")
+	}
+	f.record.Intents = []Intent{{Operation: 1, Kind: protocol.OperationCompact}}
+	for range 2 * intentTimeout / reportDelay {
+		f.planAfter(reportDelay)
+	}
+	require.Len(t, f.outcomes, 1)
+	require.NotEmpty(t, f.outcomes[0].Failure)
 }
