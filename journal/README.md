@@ -256,4 +256,13 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K146](K146-compaction-in-three-racks.md) | In three racks, a member that refused shards blocked compactions despite a spare server |
 | [K147](K147-deletes-queue-behind-lost-quorums.md) | Deletes wait behind those of volumes without a quorum |
 | [K150](K150-packet-loss-without-spare-members.md) | Packet loss fails reads while 4 members are down |
+| [K151](K151-foreign-server-blocks-recovery.md) | One server of another cluster blocks the recovery of empty masters |
+| [K152](K152-manifest-selects-mirror.md) | A mirror beside the manifest made put store every file again |
+| [K153](K153-one-file-relocates-base.md) | One equal file relocated the base directory |
+| [K154](K154-rename-permutes-ids.md) | A renamed directory permuted the IDs of equal files |
+| [K155](K155-manifest-samples-first-lines.md) | A manifest of 9004693 failed once its first 256 files were gone |
+| [K156](K156-legacy-key-line-stays.md) | A key got the photo of another key with the same old spelling |
 | [K157](K157-long-round-trips.md) | At long round trips, 4 faulty members make reads miss 2 s |
+| [K158](K158-check-stop-without-inventory.md) | `check-stop` printed SAFE for the last log before its server had reported |
+| [K159](K159-compact-with-a-stopped-holder.md) | `compact --wait` succeeded while a stopped member held the deleted bytes |
+| [K170](K170-refused-master-evicts-its-replacement.md) | A refused master evicts its replacement after a power loss |

@@ -17,6 +17,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - `put --verify-names` skips a subdirectory without a notice. An import stores a deleted photo again if its key has the spelling of 9004693 and its source has changed.
 - A supersession is only in memory, so an original that restarts while its copy is down takes its ID back as an old disk.
 - A superseded server resumes at a failure tolerance of 0, when a photo that is corrupt in the last log may be intact only on its copy.
+- A manifest that is moved beside a copy of at most half of its files uploads those copies as new.
 - A salvage record of 9004693 counts as accepted, even if its member came from a backup.
 - The failure tolerance in `status` ignores the logs of a sealed, incomplete volume.
 - A log that is truncated between an append's size check and its write counts until a read, a scrub or a restart. Journals that are truncated during deletes were not examined.
@@ -24,6 +25,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 ## Stuck work
 
 - After a recovery of the masters on 3 new addresses, a lost master that returns before their set is issued blocks that set.
+- A server of another cluster can block the masters of a new one. An empty old master whose first join arrives while its replacement is down replaces it.
 - `move --wait` waits for any former member's undroppable file. An endless loop of discarded generations or canceled moves never shows as stalled.
 - With 7 of 24 servers refusing shards, 2 compactions were unfinished after 100 s.
 - An append that hangs in one file, while the probes pass, does not fail its directory. A hang of a journal or a state file under a running server has no test.
@@ -73,4 +75,5 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Not tried
 
+- No independent tester has run the fixes of K151 to K156, K158, K159 and K170, nor those of K9, K29 to K32, K74, K75, K77, K82, K111 to K113, K116, K119, K120, K122, K144 and K145.
 - The systemd units, the alerts in Prometheus, a shard over 4 GiB, a descriptor limit below the shard count, clock steps, long round trips between servers, and a power loss with several directories per server.
