@@ -20,3 +20,4 @@ Turns alone, with stripes of 2 MiB, left the p99 of the other reads at 2.3 s.
 **Cost.** The large photos of one coordinator share one stream, and need 8 times the requests while it is busy. One of them may exceed the memory limit.
 
 **Not addressed.** The large reads saturate the links, so they take far over 2 s, and some are refused for memory: 6 to 10 of the 64 at 5 MiB, where most failed before. Photos of 5 MB beside slow disks were not measured again.
+`saturation.TestDistanceDoesNotShrinkTheStripesOfALargePhoto` has the expected failure for a large read over 2 s.

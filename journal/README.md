@@ -266,3 +266,4 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K158](K158-check-stop-without-inventory.md) | `check-stop` printed SAFE for the last log before its server had reported |
 | [K159](K159-compact-with-a-stopped-holder.md) | `compact --wait` succeeded while a stopped member held the deleted bytes |
 | [K170](K170-refused-master-evicts-its-replacement.md) | A refused master evicts its replacement after a power loss |
+| [K171](K171-distance-shrinks-stripes.md) | Large degraded reads failed at 40 ms between servers |

@@ -18,6 +18,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - A supersession is only in memory, so an original that restarts while its copy is down takes its ID back as an old disk.
 - A superseded server resumes at a failure tolerance of 0, when a photo that is corrupt in the last log may be intact only on its copy.
 - A manifest that is moved beside a copy of at most half of its files uploads those copies as new.
+- `damagedNeedles` is only in memory, so a damaged log may count again after a restart. `encodeFrozenLogs` can select a single log although it is damaged.
 - A salvage record of 9004693 counts as accepted, even if its member came from a backup.
 - The failure tolerance in `status` ignores the logs of a sealed, incomplete volume.
 - A log that is truncated between an append's size check and its write counts until a read, a scrub or a restart. Journals that are truncated during deletes were not examined.
@@ -26,6 +27,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 - After a recovery of the masters on 3 new addresses, a lost master that returns before their set is issued blocks that set.
 - A server of another cluster can block the masters of a new one. An empty old master whose first join arrives while its replacement is down replaces it.
+- A hung state directory of the host would block a start in `loadHostCopy`.
 - `move --wait` waits for any former member's undroppable file. An endless loop of discarded generations or canceled moves never shows as stalled.
 - With 7 of 24 servers refusing shards, 2 compactions were unfinished after 100 s.
 - An append that hangs in one file, while the probes pass, does not fail its directory. A hang of a journal or a state file under a running server has no test.
@@ -58,6 +60,10 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - After a firewall dropped the pooled connections, 11 deletes took 5 to 8 s.
 - Of 4 concurrent chunked uploads of 40 MB to an idle server, one lost its connection. Each is charged 64 MiB.
 - When the masters return to full volumes on 100 Mbit/s links, one read took 2.8 s on 8 cores, and hundreds were slow on 3 (see K111).
+- `check-stop` syncs all volumes of a server within 3 s. At 1,400 volumes, that may give a false UNSAFE or fail reads.
+- At round trips over 50 ms, no poll is prompt, so the hedges of K150 stop after 8. A lost poll that began before its read is not hedged.
+- A stripe with hung sources holds the only stripe slot of its process for 1 s.
+- A server logged "log has been removed or replaced" as an error just after its own drop of that log.
 - One `Locate` failed 0.2 s after a total restart without masters.
 - A delete takes over 5 s to fail if dead members and failing disks prevent its quorum only together. A repeated delete can join a batch that is about to time out.
 - Degraded photos of 5 MB took over 2 s beside slow disks on an earlier commit. That was not measured after the fix of K16.
@@ -69,11 +75,12 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Tests
 
+- `TestHungDiskLeavesOtherDirectoriesInService` no longer asserts the health of the affected volume, and `wholecluster.scrubDamage` no longer scrubs with `All`.
 - `salvage-under-random-faults` always trusts restarted members, so the default rule meets no random faults.
 - Seed 9100455 of `salvage-under-random-faults` fails, because an injected pause outlasts the test's limit of 8 s.
 - Two planted bugs now need further planted faults to show: "a retained generation is not dropped" and "a volume without a lease counts as healthy".
 
 ## Not tried
 
-- No independent tester has run the fixes of K151 to K156, K158, K159 and K170, nor those of K9, K29 to K32, K74, K75, K77, K82, K111 to K113, K116, K119, K120, K122, K144 and K145.
+- No independent tester has run the fixes of K151 to K156, K158, K159, K170 and K171. These were only read: K2, K3, K6, K8, K9, K17, K19, K20, K29 to K32, K34, K38, K39, K41, K74, K75, K77, K82, K84 to K88, K93, K95 to K99, K108, K111 to K113, K116, K119, K120, K122 and K144 to K146.
 - The systemd units, the alerts in Prometheus, a shard over 4 GiB, a descriptor limit below the shard count, clock steps, long round trips between servers, and a power loss with several directories per server.

@@ -2,12 +2,14 @@ package saturation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
 	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
@@ -23,6 +25,29 @@ func TestFourPausedMembersFailNoReadAtALongRoundTrip(t *testing.T) {
 		knownbug.ExpectIntermittentFailure(t, "K157", func() error {
 			if measured := c.runOpenLoop(rate, 4*time.Second).waitForResult(); measured.missedCount > 0 {
 				return fmt.Errorf("during the pause: %v", measured)
+			}
+			return nil
+		})
+	})
+}
+
+func TestDistanceDoesNotShrinkTheStripesOfALargePhoto(t *testing.T) {
+	runConfiguredSimulation(t, clustermap.ShardCount, photoservice.Config{}, func(t *testing.T, c *cluster) {
+		photos := c.addPhotos(8 << 20)
+		id := photos[slices.IndexFunc(photos, func(id photoid.ID) bool {
+			return c.volumes[id.Volume].placement.Members[id.Key.ShardIndex()] == c.servers[0].node.ID
+		})]
+		c.network.SetLatency(20 * time.Millisecond)
+		killServer(c.servers[0])
+		c.runOpenLoop(10, 4*time.Second).waitForResult()
+		large, _ := c.newPhase(readDeadline)
+		c.readPhoto(large, c.readers[0], id)
+		measured := large.waitForResult()
+		// Small stripes take over 4.5 s.
+		require.Less(t, measured.p99, 2*readDeadline)
+		knownbug.ExpectIntermittentFailure(t, "K16", func() error {
+			if measured.missedCount > 0 {
+				return fmt.Errorf("the read took %s", measured.p99)
 			}
 			return nil
 		})

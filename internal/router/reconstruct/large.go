@@ -12,7 +12,8 @@ import (
 const (
 	// A server decodes stripes of congestedStripeSize while its peers' typical delay exceeds maxUncongestedDelay.
 	congestedStripeSize = stripeSize / 8
-	maxUncongestedDelay = admission.TargetDelay / 8
+	// A shorter delay may be distance, which smaller stripes would multiply.
+	maxUncongestedDelay = admission.TargetDelay
 	// It also does while it decodes more than maxUncongestedRecordCount records, because the delay rises only after their first stripes.
 	maxUncongestedRecordCount = 2
 	// maxStripeSlotDuration keeps a stripe whose sources hang from blocking the stripes of other records.
