@@ -13,3 +13,5 @@
 
 `TestOutageShowsInSamplesThatSurviveAChangeOfLeader` failed once because its volume healed: with 5 members dead, the rebuild of a tiny volume needs only 9 sources.
 Its cluster now has no spare server. Its assertions are unchanged.
+
+The simulation once built its image from an empty list of volumes, because `status` counts new volumes during their commit. Its check of recovery now also waits until they are listed.

@@ -25,6 +25,8 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Stuck work
 
+- **Probably a regression of K37's fix.** On a healthy cluster with 909 volumes (16 servers on 3 cores, `--volume-size 24KiB`), 3 of 4 calls of `check-stop` printed UNSAFE, and 6 of 773 reads took about 2 s.
+  That could stall a rolling restart. `listUnleasedVolumes` syncs all volumes at once, within 3 s. It was one run, without a control.
 - After a recovery of the masters on 3 new addresses, a lost master that returns before their set is issued blocks that set.
 - A server of another cluster can block the masters of a new one. An empty old master whose first join arrives while its replacement is down replaces it.
 - A hung state directory of the host would block a start in `loadHostCopy`.
@@ -60,7 +62,6 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - After a firewall dropped the pooled connections, 11 deletes took 5 to 8 s.
 - Of 4 concurrent chunked uploads of 40 MB to an idle server, one lost its connection. Each is charged 64 MiB.
 - When the masters return to full volumes on 100 Mbit/s links, one read took 2.8 s on 8 cores, and hundreds were slow on 3 (see K111).
-- `check-stop` syncs all volumes of a server within 3 s. At 1,400 volumes, that may give a false UNSAFE or fail reads.
 - At round trips over 50 ms, no poll is prompt, so the hedges of K150 stop after 8. A lost poll that began before its read is not hedged.
 - A stripe with hung sources holds the only stripe slot of its process for 1 s.
 - A server logged "log has been removed or replaced" as an error just after its own drop of that log.
@@ -75,6 +76,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Tests
 
+- `restartReplacedMaster` now empties the refused master before it rejoins (K170), and `checkRedundancy` has one more condition. No independent tester has checked either.
 - `TestHungDiskLeavesOtherDirectoriesInService` no longer asserts the health of the affected volume, and `wholecluster.scrubDamage` no longer scrubs with `All`.
 - `salvage-under-random-faults` always trusts restarted members, so the default rule meets no random faults.
 - Seed 9100455 of `salvage-under-random-faults` fails, because an injected pause outlasts the test's limit of 8 s.

@@ -67,6 +67,10 @@ func (c *cluster) checkRedundancy() (placements []*clustermap.Placement, err err
 	if err != nil {
 		return nil, err
 	}
+	// The pool counts a new volume before its commit, and the list only after it.
+	if len(status.Volumes) < status.VolumeCounts.AcceptingUploads {
+		return nil, fmt.Errorf("%d volumes accept uploads, but only %d are listed", status.VolumeCounts.AcceptingUploads, len(status.Volumes))
+	}
 	status.Volumes = slices.DeleteFunc(status.Volumes, func(volume protocol.VolumeStatus) bool { return slices.Contains(c.volumesWithoutQuorum, volume.Volume) })
 	if status.TaskCount > 0 || status.VolumeCounts.AcceptingUploads < 2 {
 		return nil, fmt.Errorf("%d tasks remain, and %d volumes accept uploads: %+v %s", status.TaskCount, status.VolumeCounts.AcceptingUploads, status.Tasks, status.PoolFailure)
