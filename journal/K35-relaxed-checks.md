@@ -15,3 +15,4 @@
 Its cluster now has no spare server. Its assertions are unchanged.
 
 The simulation once built its image from an empty list of volumes, because `status` counts new volumes during their commit. Its check of recovery now also waits until they are listed.
+Another image lost the only photo of one of the 5 shards that `acknowledgeLoss` damages, so that volume was rightly repaired. The image now always has a photo in each.

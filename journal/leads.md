@@ -76,7 +76,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Tests
 
-- `restartReplacedMaster` now empties the refused master before it rejoins (K170), and `checkRedundancy` has one more condition. No independent tester has checked either.
+- `restartReplacedMaster` now empties the refused master before it rejoins (K170), `checkRedundancy` has one more condition, and `buildImage` fills 5 shards. No independent tester has checked those changes.
 - `TestHungDiskLeavesOtherDirectoriesInService` no longer asserts the health of the affected volume, and `wholecluster.scrubDamage` no longer scrubs with `All`.
 - `salvage-under-random-faults` always trusts restarted members, so the default rule meets no random faults.
 - Seed 9100455 of `salvage-under-random-faults` fails, because an injected pause outlasts the test's limit of 8 s.

@@ -48,6 +48,12 @@ func (c *cluster) buildImage(path string) {
 		}
 		require.NoError(c.t, c.deletePhoto(volume))
 	}
+	// acknowledgeLoss needs a photo in each of the first 5 shards. Retried uploads change which photo was deleted.
+	for shardIndex := range clustermap.ParityShardCount + 1 {
+		for !slices.ContainsFunc(c.listLivePhotos(c.sealedVolume), func(live *photo) bool { return live.id.Key.ShardIndex() == shardIndex }) {
+			c.waitUntil("an upload succeeds", func() error { return c.uploadToVolume(c.sealedVolume) })
+		}
+	}
 	require.NoError(c.t, c.runOperation(protocol.Operation{Kind: protocol.OperationSeal, Volumes: []clustermap.VolumeID{c.sealedVolume}}))
 	require.NoError(c.t, c.deletePhoto(c.sealedVolume))
 	c.waitForRecovery()
