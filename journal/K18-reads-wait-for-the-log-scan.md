@@ -8,7 +8,7 @@
 after any offset. A second pass covers frames that are up to 128 positions out of order, as on a secondary. A miss is 503, never 404.
 A stored index would cover every order, but is a new format that can itself be outdated or damaged.
 
-**Limit.** A needle that is further out of order in all 3 logs, as after a repair of each, still waits for the scan.
+**Still open.** A needle that is further out of order in all 3 logs, as after a repair of each, still waits for the scan. `needlelog.TestSearchFindsNeedlesThatAreFarOutOfOrder` is the expected failure.
 
 **Cost.** By calculation, a search of 30 GB reads about 17 windows of 256 KiB or more, beside the scan. 16 searches of a log run at once.
 
