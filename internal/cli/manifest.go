@@ -49,6 +49,7 @@ type manifest struct {
 	// appendMutex guards appendErr, the first failure of appendLine.
 	appendMutex sync.Mutex
 	appendErr   error
+	sources     *sourceTable
 	// The indexes cover the lines of earlier runs. A manifest with exact keys has no byID. Only a pathManifest has
 	// bySuffix, with the lines whose files may be lost, and unassigned, with the IDs that no renamed file has taken.
 	byName, byID, bySuffix, unassigned *lineIndex
@@ -104,6 +105,10 @@ func (m *manifest) loadUploads(roots []string) error {
 	if err := m.loadState(); err != nil {
 		return err
 	}
+	estimatedCount := info.Size() / photoid.TextSize
+	if m.sources, err = openSourceTable(m.path+".sources", filepath.Dir(m.file.Name()), estimatedCount); err != nil {
+		return err
+	}
 	recorded := m.state
 	m.state.HasExactKeys = m.state.HasExactKeys || m.kind == keyManifest && info.Size() == 0
 	indexes := []**lineIndex{&m.byName}
@@ -116,7 +121,7 @@ func (m *manifest) loadUploads(roots []string) error {
 		indexes = append(indexes, &m.byID)
 	}
 	for _, index := range indexes {
-		if *index, err = newLineIndex(filepath.Dir(m.file.Name()), info.Size()/photoid.TextSize); err != nil {
+		if *index, err = newLineIndex(filepath.Dir(m.file.Name()), estimatedCount); err != nil {
 			return err
 		}
 	}
@@ -168,7 +173,9 @@ func (m *manifest) indexLines() error {
 			return errcode.InvalidArgument.Errorf("line %d has no key in its second column, so its photo would be uploaded again", lineNumber)
 		}
 		if err == nil {
-			m.indexLine(line, lineRange{offset, uint32(len(text))})
+			if err := m.indexLine(line, lineRange{offset, uint32(len(text))}); err != nil {
+				return err
+			}
 		}
 		offset += int64(len(text))
 	}
@@ -178,17 +185,23 @@ func (m *manifest) indexLines() error {
 	return m.appendLine("")
 }
 
-func (m *manifest) indexLine(line manifestLine, location lineRange) {
+func (m *manifest) indexLine(line manifestLine, location lineRange) error {
 	m.byName.addLine(m.buildLineKey(line), location)
 	if m.byID != nil {
 		m.byID.addLine(line.id.String(), location)
 	}
-	if m.kind == pathManifest {
-		m.unassigned.addLine(line.id.String(), location)
-		for _, suffix := range listPathSuffixes(line.name) {
-			m.bySuffix.addLine(buildSuffixKey(line.fields.Checksum, suffix), location)
+	if m.kind == keyManifest {
+		return nil
+	}
+	m.unassigned.addLine(line.id.String(), location)
+	identity, err := m.sources.findSource(line.id)
+	for _, suffix := range listPathSuffixes(line.name) {
+		m.bySuffix.addLine(buildSuffixKey(line.fields.Checksum, "", suffix), location)
+		if identity != "" {
+			m.bySuffix.addLine(buildSuffixKey(line.fields.Checksum, identity, suffix), location)
 		}
 	}
+	return err
 }
 
 // buildNameKey returns the key in byName for a path or a key of this run.
@@ -210,8 +223,12 @@ func (m *manifest) buildLineKey(line manifestLine) string {
 }
 
 func (m *manifest) readLine(location lineRange) (manifestLine, error) {
+	return readManifestLine(m.file, location)
+}
+
+func readManifestLine(file *os.File, location lineRange) (manifestLine, error) {
 	text := make([]byte, location.length)
-	if _, err := m.file.ReadAt(text, location.offset); err != nil {
+	if _, err := file.ReadAt(text, location.offset); err != nil {
 		return manifestLine{}, err
 	}
 	return parseManifestLine(string(text))
@@ -265,6 +282,14 @@ func (m *manifest) appendUpload(id client.ID, name string) error {
 	return m.appendLine(formatManifestLine(id, name))
 }
 
+// recordSource does nothing if source is "".
+func (m *manifest) recordSource(id client.ID, source string) error {
+	if m == nil || source == "" {
+		return nil
+	}
+	return m.sources.recordSource(id, source)
+}
+
 // appendLine is safe for concurrent use. It writes nothing after an error, because the text would complete a partial line.
 func (m *manifest) appendLine(line string) error {
 	m.appendMutex.Lock()
@@ -284,5 +309,5 @@ func (m *manifest) Close() error {
 }
 
 func (m *manifest) closeFiles() error {
-	return errors.Join(m.file.Close(), m.byName.Close(), m.byID.Close(), m.bySuffix.Close(), m.unassigned.Close())
+	return errors.Join(m.sources.Close(), m.file.Close(), m.byName.Close(), m.byID.Close(), m.bySuffix.Close(), m.unassigned.Close())
 }

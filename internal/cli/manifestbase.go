@@ -80,10 +80,23 @@ func (m *manifest) relocateBaseDirectory(lines []manifestLine) (string, error) {
 				quoteIfNeeded(recorded), quoteIfNeeded(candidate), quoteIfNeeded(m.getStatePath()))
 		}
 	}
-	if _, err := os.Stat(recorded); isAbsent(err) && m.checkMounted(recorded) == nil && len(m.listMatchingFiles(m.workingDirectory, lines)) > 0 {
+	if _, err := os.Stat(recorded); isAbsent(err) && m.checkMounted(recorded) == nil && m.hasOnlyOriginalFiles(m.workingDirectory, lines) {
 		return m.workingDirectory, nil
 	}
 	return recorded, nil
+}
+
+// hasOnlyOriginalFiles reports whether directory has a file of lines, and no equal file in the place of one.
+func (m *manifest) hasOnlyOriginalFiles(directory string, lines []manifestLine) (found bool) {
+	for _, line := range lines {
+		if path := line.getPath(directory); hasChecksum(path, line.fields.Checksum) {
+			if identity, err := m.sources.findSource(line.id); err != nil || !hasIdentity(path, identity) {
+				return false
+			}
+			found = true
+		}
+	}
+	return found
 }
 
 // inferBaseDirectory serves a manifest without a state file. It returns the directory that has more than half of the

@@ -13,13 +13,31 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // runPutIn uploads root from workingDirectory.
 func runPutIn(t *testing.T, workingDirectory, manifestPath, root string) putOutcome {
+	return runPutWithPolicy(t, workingDirectory, manifestPath, root, equalFilesFail)
+}
+
+func runPutWithPolicy(t *testing.T, workingDirectory, manifestPath, root string, policy equalFilePolicy) putOutcome {
 	t.Chdir(workingDirectory)
-	return runUploaderWithManifest(manifestPath, pathManifest, nil, func(u *uploader) error { return u.uploadPaths(t.Context(), []string{root}, 1) }, root)
+	return runUploaderWithManifest(manifestPath, pathManifest, nil, func(u *uploader) error {
+		u.equalFiles = policy
+		return u.uploadPaths(t.Context(), []string{root}, 1)
+	}, root)
+}
+
+// removeStateFiles leaves the manifest as 9004693 wrote it.
+func removeStateFiles(t *testing.T, manifestPath string) {
+	require.NoError(t, errors.Join(os.RemoveAll(manifestPath+".state"), os.RemoveAll(manifestPath+".sources")))
+}
+
+func assertAmbiguous(t *testing.T, outcome putOutcome) {
+	t.Helper()
+	assert.Error(t, outcome.err)
+	assert.Empty(t, outcome.lines)
+	assert.Contains(t, outcome.stderr, "--equal-files=moved")
 }
 
 // uploadAlbum uploads three files from album/photos in a new directory, in which manifestPath starts too.
@@ -33,7 +51,7 @@ func uploadAlbum(t *testing.T, manifestPath string, keepsState bool) (parent str
 	outcome = runPutIn(t, parent+"/album", manifestPath, "photos")
 	require.NoError(t, outcome.err)
 	if !keepsState {
-		require.NoError(t, os.Remove(manifestPath+".state"))
+		removeStateFiles(t, manifestPath)
 	}
 	return parent, outcome
 }
@@ -51,7 +69,24 @@ func assertResumed(t *testing.T, first, repeated putOutcome) {
 func TestManifestWithoutStateResumesAfterARename(t *testing.T) {
 	parent, first := uploadAlbum(t, "album/m.tsv", false)
 	require.NoError(t, os.Rename("photos", "pictures"))
+	assertAmbiguous(t, runPutIn(t, parent+"/album", "m.tsv", "pictures"))
+	assertResumed(t, first, runPutWithPolicy(t, parent+"/album", "m.tsv", "pictures", equalFilesAreMoved))
+}
+
+func TestResumedRunRecordsTheIdentitiesThatAManifestLacks(t *testing.T) {
+	parent, first := uploadAlbum(t, "album/m.tsv", false)
+	assertResumed(t, first, runPutIn(t, parent+"/album", "m.tsv", "photos"))
+	require.NoError(t, os.Rename("photos", "pictures"))
 	assertResumed(t, first, runPutIn(t, parent+"/album", "m.tsv", "pictures"))
+}
+
+func TestFilesThatAreCopiedAndRemovedKeepTheirIDsOnRequest(t *testing.T) {
+	parent, first := uploadAlbum(t, "m.tsv", true)
+	require.NoError(t, errors.Join(os.CopyFS(parent+"/copy", os.DirFS(parent+"/album")), os.RemoveAll(parent+"/album")))
+	assertAmbiguous(t, runPutIn(t, parent+"/copy", "../m.tsv", "photos"))
+	assertResumed(t, first, runPutWithPolicy(t, parent+"/copy", "../m.tsv", "photos", equalFilesAreMoved))
+	require.NoError(t, os.Rename("photos", "pictures"))
+	assertResumed(t, first, runPutIn(t, parent+"/copy", "../m.tsv", "pictures"))
 }
 
 func TestManifestWithoutStateResumesFromAnotherDirectory(t *testing.T) {
@@ -121,13 +156,10 @@ func TestEqualFileGetsItsOwnIDWhileTheOriginalIsAtAnUnknownPath(t *testing.T) {
 			} else {
 				require.NoError(t, os.CopyFS(parent+"/other", os.DirFS("photos")))
 			}
-			outcome := runPutIn(t, parent, "m.tsv", "other")
-			knownbug.ExpectFailure(t, "K61", func() error {
-				if outcome.err == nil && outcome.uploadCount == 0 {
-					return errors.New("a new file has the ID of an equal file that still exists")
-				}
-				return nil
-			})
+			assertAmbiguous(t, runPutIn(t, parent, "m.tsv", "other"))
+			outcome := runPutWithPolicy(t, parent, "m.tsv", "other", equalFilesAreNew)
+			require.NoError(t, outcome.err)
+			assert.Len(t, outcome.lines, outcome.uploadCount)
 		})
 	}
 }
@@ -191,7 +223,9 @@ func TestEqualFilesFailWhenEachIsRenamed(t *testing.T) {
 	writeEqualFiles(t, directory+"/photos/a", directory+"/photos/b")
 	require.NoError(t, runPutIn(t, directory, "m.tsv", "photos").err)
 	require.NoError(t, errors.Join(os.Rename("photos/a", "photos/c"), os.Rename("photos/b", "photos/d")))
-	repeated := runPutIn(t, directory, "m.tsv", "photos")
+	removeStateFiles(t, "m.tsv")
+	require.NoError(t, os.WriteFile("m.tsv.state", fmt.Appendf(nil, `{"base_directory": %q}`, directory), 0o600))
+	repeated := runPutWithPolicy(t, directory, "m.tsv", "photos", equalFilesAreMoved)
 	assert.Empty(t, repeated.lines)
 	assert.Contains(t, repeated.stderr, "write its path into its line")
 }

@@ -21,21 +21,62 @@ func parseLegacyKey(text string) string {
 	return strings.TrimSpace(unquoteIfNeeded(strings.TrimSpace(cell)))
 }
 
-// findLegacyID returns the ID of legacyKey, or zero. That spelling may be another key, so the caller compares the photos.
-func (m *manifest) findLegacyID(legacyKey string) (client.ID, error) {
-	if m == nil || m.state.HasExactKeys {
-		return client.ID{}, nil
-	}
-	id, found, err := m.findByName(legacyKey, 0)
-	if !found {
+// needsSource reports whether a line with name may have been written for another key, so that only the sourceTable
+// says which key has its ID. A Go literal may be a key with a backslash that a spreadsheet has quoted.
+func (m *manifest) needsSource(name string) bool {
+	return m != nil && (!m.state.HasExactKeys || quoteName(name) != name)
+}
+
+// findKeyID returns the ID that is known to belong to key, or zero.
+func (m *manifest) findKeyID(key string) (client.ID, error) {
+	id, found, err := m.findByName(key, 0)
+	if !found || err != nil {
 		return client.ID{}, err
 	}
-	return id, err
+	if _, isUnconfirmed := m.findUnconfirmed(key, id); isUnconfirmed || !m.needsSource(key) {
+		return id, nil
+	}
+	if source, err := m.sources.findSource(id); source != key {
+		return client.ID{}, err
+	}
+	return id, nil
+}
+
+// listCandidateLines returns the lines that may have been written for key, and whose IDs belong to no other key.
+// The lines with the name key come first, newest first.
+func (m *manifest) listCandidateLines(key, legacyKey string) (candidates []manifestLine, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	names := []string{key, unquoteManifestCell(`"` + strings.ReplaceAll(key, `"`, `""`) + `"`)}
+	if !m.state.HasExactKeys {
+		names = append(names, legacyKey)
+	}
+	for index, name := range names {
+		if !m.needsSource(name) || slices.Contains(names[:index], name) {
+			continue
+		}
+		if _, err := m.byName.searchLines(name, func(location lineRange) (lineVerdict, error) {
+			line, err := m.readLine(location)
+			if err != nil || line.name != name {
+				return lineVerdict{}, err
+			}
+			source, sourceErr := m.sources.findSource(line.id)
+			isSuperseded, err := m.hasLaterKey(line.id, name)
+			if source == key || source == "" && !isSuperseded {
+				candidates = append(candidates, line)
+			}
+			return lineVerdict{}, errors.Join(sourceErr, err)
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return candidates, nil
 }
 
 // hasLaterKey reports whether the last line with id has another key. key may then be only the legacy spelling of that one.
 func (m *manifest) hasLaterKey(id client.ID, key string) (bool, error) {
-	if m == nil || m.byID == nil {
+	if m.byID == nil {
 		return false, nil
 	}
 	var last manifestLine

@@ -1,24 +1,25 @@
 package cli
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
+
+func writeLegacyManifest(t *testing.T, content string) {
+	require.NoError(t, os.WriteFile(testManifestPath, []byte(content), 0o600))
+	removeStateFiles(t, testManifestPath)
+}
 
 func TestImportStoresAKeyThatEqualsTheLegacySpellingOfAnother(t *testing.T) {
 	const paddedInput, plainInput = "\"cover \"\t@/1\n", "cover\t@/2\n"
 	runImport := startPathSource(t)
 	lines := runImport(paddedInput).lines
 	id, _, _ := strings.Cut(lines[0], "\t")
-	require.NoError(t, os.WriteFile(testManifestPath, []byte(id+"\tcover\n"), 0o600))
-	require.NoError(t, os.Remove(testManifestPath+".state"))
+	writeLegacyManifest(t, id+"\tcover\n")
 	require.Equal(t, putOutcome{lines: lines}, runImport(paddedInput))
 
 	plain := runImport(plainInput)
@@ -27,16 +28,62 @@ func TestImportStoresAKeyThatEqualsTheLegacySpellingOfAnother(t *testing.T) {
 	assert.Equal(t, putOutcome{lines: lines}, runImport(paddedInput))
 }
 
-func TestImportStoresAKeyBeforeTheKeyWithItsLegacySpellingIsRepeated(t *testing.T) {
+func TestImportFailsAKeyBeforeTheKeyWithItsLegacySpellingIsRepeated(t *testing.T) {
 	runImport := startPathSource(t)
 	id, _, _ := strings.Cut(runImport("\"cover \"\t@/1\n").lines[0], "\t")
-	require.NoError(t, os.WriteFile(testManifestPath, []byte(id+"\tcover\n"), 0o600))
-	require.NoError(t, os.Remove(testManifestPath+".state"))
-	outcome := runImport("cover\t@/2\n")
-	knownbug.ExpectFailure(t, "K156", func() error {
-		if outcome.err == nil && outcome.uploadCount == 0 {
-			return errors.New("the key has the photo of another key")
-		}
-		return nil
-	})
+	writeLegacyManifest(t, id+"\tcover\n")
+	for _, input := range []string{"cover\t@/2\n", "cover\t@/2?expired\n"} {
+		outcome := runImport(input)
+		assert.Empty(t, outcome.lines)
+		assert.Zero(t, outcome.uploadCount)
+		assert.Contains(t, outcome.stderr, "exact_keys")
+	}
+	assert.Zero(t, runImport("\"cover \"\t@/1\n").uploadCount)
+	assert.Equal(t, map[string]string{"cover": "/2"}, mapKeysToContents(t, runImport("cover\t@/2\n")))
+}
+
+func TestImportVerifiesALegacyLineOnce(t *testing.T) {
+	runImport := startPathSource(t)
+	lines := runImport("1\t@/1\n").lines
+	writeLegacyManifest(t, lines[0])
+	assert.Equal(t, putOutcome{lines: lines}, runImport("1\t@/1\n"))
+	assert.Equal(t, putOutcome{lines: lines}, runImport("1\t@/1?expired\n"))
+	assert.Equal(t, lines, readManifestLines(t))
+
+	writeLegacyManifest(t, lines[0])
+	require.NoError(t, os.WriteFile(testManifestPath+".state", []byte(`{"exact_keys": true}`), 0o600))
+	assert.Equal(t, putOutcome{lines: lines}, runImport("1\t@/1?expired\n"))
+}
+
+func TestKeysWithOneLegacySpellingAndEqualPhotosGetSeparateIDs(t *testing.T) {
+	const input = "\"cover \"\t@/1\n\" cover\"\t@/1\ncover\t@/1\n"
+	runImport := startPathSource(t)
+	id, _, _ := strings.Cut(runImport("cover\t@/1\n").lines[0], "\t")
+	writeLegacyManifest(t, id+"\tcover\n")
+	outcome := runImport(input)
+	require.NoError(t, outcome.err)
+	assert.Equal(t, 2, outcome.uploadCount)
+	assert.Equal(t, 1, strings.Count(strings.Join(outcome.lines, ""), id))
+	assert.Equal(t, putOutcome{lines: outcome.lines}, runImport(input))
+}
+
+func TestImportDoesNotReplaceTheDeletedPhotoOfALegacyLine(t *testing.T) {
+	runImport := startPathSource(t)
+	line, err := parseManifestLine(runImport("cover\t@/1\n").lines[0])
+	require.NoError(t, err)
+	writeLegacyManifest(t, line.id.String()+"\tcover\n")
+	storedPhotos.Delete(line.id)
+	outcome := runImport("\"cover \"\t@/changed\n")
+	assert.Zero(t, outcome.uploadCount)
+	assert.Contains(t, outcome.stderr, "if it was deleted")
+}
+
+func TestImportResumesFromAKeyWithABackslashThatASpreadsheetHasQuoted(t *testing.T) {
+	const input = "a\\new\t@/1\n"
+	runImport := startPathSource(t)
+	lines := runImport(input).lines
+	require.NoError(t, os.WriteFile(testManifestPath, []byte(strings.Replace(lines[0], `a\new`, `"a\new"`, 1)), 0o600))
+	assert.Equal(t, putOutcome{lines: lines}, runImport(input))
+	assert.Equal(t, 1, runImport("\"a\new\"\t@/1\n").uploadCount, "the key with a line end is another key")
+	assert.Equal(t, putOutcome{lines: lines}, runImport(input))
 }

@@ -70,6 +70,11 @@ func (m *manifest) hasLostFile(line manifestLine) (isLost bool, ambiguity error)
 
 func isAbsent(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) }
 
+func hasIdentity(path, expected string) bool {
+	identity, err := readFileIdentity(path)
+	return err == nil && identity == expected
+}
+
 // hasChecksum reports whether path is a readable regular file with the expected checksum.
 func hasChecksum(path string, expected uint32) bool {
 	isEqual, err := compareChecksum(path, expected)

@@ -17,24 +17,55 @@ func listPathSuffixes(path string) (suffixes []string) {
 	return append(suffixes, "")
 }
 
-func buildSuffixKey(contentChecksum uint32, suffix string) string {
-	return fmt.Sprint(contentChecksum, ":", suffix)
+// buildSuffixKey takes "" as the identity for a key that every file with contentChecksum has.
+func buildSuffixKey(contentChecksum uint32, identity, suffix string) string {
+	return fmt.Sprint(contentChecksum, ":", identity, "/", suffix)
 }
 
-// findRenamed returns the ID of a line whose path no longer has its content, and whose photo passes isEqual.
-// A checksum alone does not identify a file among millions. The longest common suffix with path decides among
-// equal files. Each line is returned at most once. It fails if two lines tie, or if only lines whose files may still
-// exist pass isEqual.
-func (m *manifest) findRenamed(path string, contentChecksum uint32, isEqual func(manifestLine) (bool, error)) (id client.ID, found bool, err error) {
+// equalFilePolicy is the value of --equal-files. It applies to a file that has the content of a lost file, but not its
+// recorded identity. A move to another file system gives such a file, and so does a copy whose original is elsewhere.
+type equalFilePolicy string
+
+const (
+	equalFilesFail     equalFilePolicy = "fail"
+	equalFilesAreMoved equalFilePolicy = "moved"
+	equalFilesAreNew   equalFilePolicy = "new"
+)
+
+// renameQuery describes a file that no line names.
+type renameQuery struct {
+	path            string
+	contentChecksum uint32
+	// identity is the result of readFileIdentity.
+	identity string
+	policy   equalFilePolicy
+	// isEqual compares the file with the photo of a line, because a checksum does not identify a file among millions.
+	isEqual func(manifestLine) (bool, error)
+}
+
+// findRenamed returns the ID that the file of query had under another path.
+func (m *manifest) findRenamed(query renameQuery) (id client.ID, found bool, err error) {
 	if m == nil {
 		return id, false, nil
 	}
-	path = m.resolvePath(joinPath(m.workingDirectory, path))
+	query.path = m.resolvePath(joinPath(m.workingDirectory, query.path))
+	if id, found, err = m.findLostLine(query); found || err != nil || query.policy == equalFilesAreNew {
+		return id, found, err
+	}
+	query.identity = ""
+	return m.findLostLine(query)
+}
+
+// findLostLine returns the ID of a line whose path no longer has its content, whose photo passes query.isEqual, and
+// which has query.identity, unless that is "". The longest common suffix with query.path decides among such lines.
+// Each line is returned at most once. It fails if two lines tie, if only lines whose files may still exist match, or
+// if neither the identity nor query.policy says that the file has moved.
+func (m *manifest) findLostLine(query renameQuery) (id client.ID, found bool, err error) {
 	var unresolved error
-	for _, suffix := range listPathSuffixes(path) {
+	for _, suffix := range listPathSuffixes(query.path) {
 		var match manifestLine
 		var matchLocation *lineRange
-		_, err = m.bySuffix.searchLines(buildSuffixKey(contentChecksum, suffix), func(location lineRange) (lineVerdict, error) {
+		_, err = m.bySuffix.searchLines(buildSuffixKey(query.contentChecksum, query.identity, suffix), func(location lineRange) (lineVerdict, error) {
 			line, isAvailable, err := m.readCurrentLine(location)
 			if err == nil && isAvailable {
 				isAvailable, err = m.findUnassigned(line.id, location, false)
@@ -46,14 +77,17 @@ func (m *manifest) findRenamed(path string, contentChecksum uint32, isEqual func
 			if !isLost && ambiguity == nil {
 				return lineVerdict{removesLine: true}, nil
 			}
-			if isReserved, err := m.hasCloserFile(line, path, suffix); err != nil || isReserved && isLost {
+			if isReserved, err := m.hasCloserFile(line, query, suffix); err != nil || isReserved && isLost {
 				return lineVerdict{removesLine: true}, err
 			}
-			isMatch, err := isEqual(line)
+			isMatch, err := query.isEqual(line)
 			switch {
 			case err != nil || !isMatch:
 			case ambiguity != nil:
 				unresolved = fmt.Errorf("cannot tell whether this file is %s of the manifest or a copy of it: %w", quoteIfNeeded(line.name), ambiguity)
+			case query.identity == "" && query.policy != equalFilesAreMoved:
+				err = errcode.InvalidArgument.Errorf("cannot tell whether this file is %s of the manifest, which is gone, or a copy of it; repeat with --equal-files=%s to keep its ID, or with --equal-files=%s to upload it",
+					quoteIfNeeded(line.name), equalFilesAreMoved, equalFilesAreNew)
 			case matchLocation != nil:
 				err = errcode.InvalidArgument.Errorf("cannot tell whether this file was %s or %s of the manifest, which were equal; write its path into its line or, if it is new, remove those lines",
 					quoteIfNeeded(line.name), quoteIfNeeded(match.name))
@@ -80,13 +114,14 @@ func (m *manifest) findUnassigned(id client.ID, location lineRange, removesLine 
 	})
 }
 
-// hasCloserFile reports whether a directory above path has an unlisted file of this run with the content of line, under
-// a longer suffix of the line's path than commonSuffix. The line's ID then belongs to that file.
-func (m *manifest) hasCloserFile(line manifestLine, path, commonSuffix string) (bool, error) {
+// hasCloserFile reports whether a directory above query.path has an unlisted file of this run that matches line as query
+// does, under a longer suffix of the line's path than commonSuffix. The line's ID then belongs to that file.
+func (m *manifest) hasCloserFile(line manifestLine, query renameQuery, commonSuffix string) (bool, error) {
 	for _, suffix := range listPathSuffixes(line.name) {
-		for directory := path; len(suffix) > len(commonSuffix) && directory != filepath.Dir(directory); {
+		for directory := query.path; len(suffix) > len(commonSuffix) && directory != filepath.Dir(directory); {
 			directory = filepath.Dir(directory)
-			if other := filepath.Join(directory, suffix); m.isUnderRoot(other) && hasChecksum(other, line.fields.Checksum) {
+			other := filepath.Join(directory, suffix)
+			if m.isUnderRoot(other) && (query.identity == "" || hasIdentity(other, query.identity)) && hasChecksum(other, line.fields.Checksum) {
 				if _, isListed, err := m.findByName(other, line.fields.Checksum); err != nil || !isListed {
 					return err == nil, err
 				}

@@ -41,6 +41,8 @@ type putResult struct {
 	IsResumed bool `json:"resumed,omitempty"`
 	// isListed is set if the manifest has the ID with this path or key.
 	isListed bool
+	// source is recorded in the manifest's sourceTable, unless it is "".
+	source string
 }
 
 func (r *putResult) getName() string { return cmp.Or(r.Path, r.Key) }
@@ -56,6 +58,7 @@ type uploader struct {
 	timeout time.Duration
 	// verifiesNames is the value of --verify-names.
 	verifiesNames bool
+	equalFiles    equalFilePolicy
 
 	batch  *batch
 	memory *semaphore.Weighted
@@ -78,6 +81,8 @@ With --manifest, repeating the command uploads only the items that are missing, 
 	manifestPath := command.Flags().String("manifest", "", "append each upload to this `file`, and skip the items that it lists")
 	urlFilePath := command.Flags().String("from-urls", "", "download the photos that this `file` lists; - is standard input")
 	verifiesNames := command.Flags().Bool("verify-names", false, "fail each file whose content does not match the ID in its name, as in a damaged backup")
+	equalFiles := command.Flags().String("equal-files", string(equalFilesFail),
+		"`policy` for a file that equals a vanished file of the manifest, and is not known to be that file: fail, moved or new")
 	concurrency := addConcurrencyFlag(command.Flags(), defaultConcurrency, "uploads")
 
 	command.RunE = func(_ *cobra.Command, paths []string) error {
@@ -87,6 +92,10 @@ With --manifest, repeating the command uploads only the items that are missing, 
 		if *verifiesNames && *urlFilePath != "" {
 			return errcode.InvalidArgument.Errorf("--verify-names and --from-urls exclude each other")
 		}
+		policy := equalFilePolicy(*equalFiles)
+		if !slices.Contains([]equalFilePolicy{equalFilesFail, equalFilesAreMoved, equalFilesAreNew}, policy) {
+			return errcode.InvalidArgument.Errorf("--equal-files is %q, expected fail, moved or new", policy)
+		}
 		ctx, stop := handleOutputSignals(command.Context())
 		defer stop()
 		store, err := connection.openPhotoClient(ctx, auth.ScopeWrite)
@@ -94,7 +103,7 @@ With --manifest, repeating the command uploads only the items that are missing, 
 			return err
 		}
 		defer store.Close()
-		u := &uploader{output: output, timeout: connection.timeout, verifiesNames: *verifiesNames}
+		u := &uploader{output: output, timeout: connection.timeout, verifiesNames: *verifiesNames, equalFiles: policy}
 		u.putPhoto = func(ctx context.Context, content []byte, contentType string) (client.ID, error) {
 			return runRequest(ctx, connection, func(ctx context.Context) (client.ID, error) { return store.Put(ctx, content, contentType) })
 		}
@@ -134,6 +143,7 @@ func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency 
 	var stateInfo os.FileInfo // os.SameFile is false for nil.
 	if u.manifest != nil {
 		u.excludeOutput(u.manifest.file)
+		u.excludeOutput(u.manifest.sources.file)
 		stateInfo, _ = os.Stat(u.manifest.getStatePath())
 	}
 	u.startUploads(ctx, concurrency)
@@ -191,6 +201,10 @@ func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo
 	}
 	defer u.memory.Release(reservedBytes)
 	content, err := os.ReadFile(path)
+	result := putResult{Path: path, Size: len(content)}
+	if err == nil && u.manifest != nil {
+		result.source, err = readFileIdentity(path)
+	}
 	if err != nil {
 		return stripPath(err)
 	}
@@ -199,7 +213,6 @@ func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo
 			return err
 		}
 	}
-	result := putResult{Path: path, Size: len(content)}
 	if err := u.resumeUpload(ctx, &result, content); err != nil {
 		return err
 	}
@@ -245,8 +258,12 @@ func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content 
 	if result.IsResumed {
 		return nil
 	}
-	result.ID, result.IsResumed, err = u.manifest.findRenamed(result.Path, contentChecksum, func(line manifestLine) (bool, error) {
-		// Files that are named by two IDs are two photos, whatever their content.
+	query := renameQuery{path: result.Path, contentChecksum: contentChecksum, identity: result.source, policy: u.equalFiles}
+	// Files that are named by one ID are one photo. Files that are named by two IDs are two, whatever their content.
+	if u.verifiesNames {
+		query.policy = equalFilesAreMoved
+	}
+	query.isEqual = func(line manifestLine) (bool, error) {
 		if u.verifiesNames && !mayHaveSameID(line.name, result.Path) {
 			return false, nil
 		}
@@ -255,7 +272,8 @@ func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content 
 			return false, describeResumeFailure(err)
 		}
 		return isEqual, nil
-	})
+	}
+	result.ID, result.IsResumed, err = u.manifest.findRenamed(query)
 	return err
 }
 
@@ -273,8 +291,10 @@ func (u *uploader) hasContent(ctx context.Context, id client.ID, content []byte)
 
 func (u *uploader) recordUpload(result putResult) (err error) {
 	line := formatManifestLine(result.ID, result.getName())
+	// The source comes first, so that a line that a crash truncates has one.
+	err = u.manifest.recordSource(result.ID, result.source)
 	if !result.isListed {
-		err = u.manifest.appendUpload(result.ID, result.getName())
+		err = errors.Join(err, u.manifest.appendUpload(result.ID, result.getName()))
 	}
 	if !utf8.ValidString(result.getName()) { // JSON would replace the invalid bytes.
 		result.Path, result.Key = quoteIfNeeded(result.Path), quoteIfNeeded(result.Key)

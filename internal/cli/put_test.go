@@ -60,7 +60,12 @@ func runUploaderWithManifest(manifestPath string, kind manifestKind, beforeUploa
 		}
 		return id, errors.Join(err, ctx.Err())
 	}
-	u.getMetadata = func(context.Context, client.ID) (client.Metadata, error) { return client.Metadata{}, nil }
+	u.getMetadata = func(_ context.Context, id client.ID) (client.Metadata, error) {
+		if _, found := storedPhotos.Load(id); !found {
+			return client.Metadata{}, errcode.NotFound
+		}
+		return client.Metadata{}, nil
+	}
 	u.getPhoto = func(_ context.Context, id client.ID) (*client.Photo, error) {
 		content, _ := storedPhotos.Load(id)
 		return &client.Photo{Content: content.([]byte)}, nil

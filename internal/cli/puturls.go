@@ -105,17 +105,14 @@ func (i *importer) importLine(ctx context.Context, line urlLine) error {
 
 // importKey completes and records result for the first line of a key.
 func (i *importer) importKey(ctx context.Context, line urlLine, result *putResult) error {
-	listedID, isListed, err := i.manifest.findByName(line.key, 0)
+	listedID, err := i.manifest.findKeyID(line.key)
 	if err != nil {
 		return describeResumeFailure(err)
 	}
-	if isListed {
-		if isListed, err = i.confirmListedID(ctx, line, listedID); err != nil {
-			return err
-		}
-	}
-	if isListed {
-		result.ID, result.isListed = listedID, true
+	isListed := listedID != client.ID{}
+	result.ID, result.isListed = listedID, isListed
+	if i.manifest.needsSource(line.key) {
+		result.source = line.key
 	}
 	unconfirmed, isUnconfirmed := i.manifest.findUnconfirmed(line.key, result.ID)
 	if isListed && (!isUnconfirmed || unconfirmed.URLDigest == line.urlDigest) {
@@ -134,42 +131,70 @@ func (i *importer) importKey(ctx context.Context, line urlLine, result *putResul
 	return nil
 }
 
-// confirmListedID compares the photos if the manifest's line for line.key may belong to another key.
-func (i *importer) confirmListedID(ctx context.Context, line urlLine, listedID client.ID) (bool, error) {
-	if isShared, err := i.manifest.hasLaterKey(listedID, line.key); err != nil || !isShared {
-		return err == nil, err
+// claimCandidate completes result from the first of candidates whose photo has content, and whose ID no other key has.
+// It fails if a candidate's photo is deleted and none matches, because the source of that photo may have changed.
+func (i *importer) claimCandidate(ctx context.Context, candidates []manifestLine, content []byte, result *putResult) error {
+	for _, candidate := range candidates {
+		isMatch, err := i.hasContent(ctx, candidate.id, content)
+		if isMatch {
+			isMatch, err = i.manifest.sources.claimID(candidate.id, result.Key)
+		}
+		if err != nil {
+			return describeResumeFailure(err)
+		}
+		if isMatch {
+			lastID, found, err := i.manifest.findByName(result.Key, 0)
+			result.ID, result.IsResumed, result.isListed = candidate.id, true, found && lastID == candidate.id
+			return err
+		}
 	}
-	photo, err := i.source.downloadPhoto(i.batch.stopContext, line.location)
-	if err != nil {
-		return false, err
+	for _, candidate := range candidates {
+		if err := i.resumeByID(ctx, &putResult{ID: candidate.id}); err != nil {
+			return describeResumeFailure(err)
+		}
 	}
-	defer i.memory.Release(photo.reservedBytes)
-	isEqual, err := i.hasContent(ctx, listedID, photo.content)
-	if err != nil {
-		return false, describeResumeFailure(err)
-	}
-	return isEqual, nil
+	return nil
 }
 
-// transferPhoto downloads the photo of line and completes result. It uploads the photo unless unconfirmedID, which
-// may be zero, or the ID of line.legacyKey has the same bytes.
-func (i *importer) transferPhoto(ctx context.Context, line urlLine, unconfirmedID client.ID, result *putResult) error {
+// describeUnverifiedKey adds the remedies to the reason why the manifest's line for a key is not confirmed.
+func (i *importer) describeUnverifiedKey(err error) error {
+	if i.manifest.state.HasExactKeys {
+		return fmt.Errorf("verify the key's line in the manifest: %w (remove that line to upload the photo)", err)
+	}
+	return fmt.Errorf(`verify the key's line in the manifest: %w (remove that line to upload the photo or, if no input had a quoted key with an outer space, a quote or a backslash, set "exact_keys": true in %s)`,
+		err, quoteIfNeeded(i.manifest.getStatePath()))
+}
+
+// transferPhoto downloads the photo of line and completes result. It uploads the photo unless a candidate line or
+// unconfirmedID, which may be zero, has the same bytes.
+func (i *importer) transferPhoto(ctx context.Context, line urlLine, unconfirmedID client.ID, result *putResult) (err error) {
+	var candidates []manifestLine
+	if !result.isListed {
+		if candidates, err = i.manifest.listCandidateLines(line.key, line.legacyKey); err != nil {
+			return describeResumeFailure(err)
+		}
+	}
+	hasOwnLine := len(candidates) > 0 && candidates[0].name == line.key
 	photo, err := i.source.downloadPhoto(i.batch.stopContext, line.location)
-	if err != nil {
+	if err != nil && hasOwnLine {
+		return i.describeUnverifiedKey(err)
+	} else if err != nil {
 		return err
 	}
 	defer i.memory.Release(photo.reservedBytes)
 	result.ID, result.Size = unconfirmedID, len(photo.content)
+	if err := i.claimCandidate(ctx, candidates, photo.content, result); err != nil || result.IsResumed {
+		return err
+	}
 	if unconfirmedID != (client.ID{}) {
 		if result.IsResumed, err = i.hasContent(ctx, unconfirmedID, photo.content); err != nil {
 			return fmt.Errorf("%s: %w", quoteIfNeeded(i.manifest.getStatePath()), describeResumeFailure(err))
 		}
-	} else if line.legacyKey != line.key {
-		if result.ID, err = i.manifest.findLegacyID(line.legacyKey); result.ID != (client.ID{}) {
-			result.IsResumed, err = i.hasContent(ctx, result.ID, photo.content)
-		}
-		if err != nil {
-			return describeResumeFailure(err)
+	}
+	if !result.IsResumed && hasOwnLine {
+		// Another key may have claimed the line meanwhile.
+		if source, err := i.manifest.sources.findSource(candidates[0].id); err != nil || source == "" {
+			return i.describeUnverifiedKey(cmp.Or(err, errcode.InvalidArgument.Errorf("it has another photo, so the source has changed or the line is that of a similar key")))
 		}
 	}
 	if !result.IsResumed {

@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/client"
+)
+
+// fileVersion is one content of one file, under any of its paths. It must have exactly one ID, and share it with no other.
+type fileVersion struct {
+	fileNumber int
+	content    string
+}
+
+// manifestModel applies random steps to the directories album, which is uploaded, and outside, which is not.
+type manifestModel struct {
+	t             *testing.T
+	random        *rand.Rand
+	parent, album string
+	manifestPath  string
+	nameCount     int
+	files         map[string]fileVersion
+	ids           map[fileVersion]client.ID
+	versions      map[client.ID]fileVersion
+}
+
+func (m *manifestModel) createName() string {
+	m.nameCount++
+	return fmt.Sprint(m.nameCount)
+}
+
+// createPath returns a path that no file has had.
+func (m *manifestModel) createPath() string {
+	directory := []string{m.album + "/photos", m.album + "/photos/inner", m.parent + "/outside"}[m.random.IntN(3)]
+	require.NoError(m.t, os.MkdirAll(directory, 0o755))
+	return directory + "/" + m.createName()
+}
+
+func (m *manifestModel) writeFile(path string, fileNumber int, content string) {
+	require.NoError(m.t, os.WriteFile(path, []byte(content), 0o644))
+	m.files[path] = fileVersion{fileNumber, content}
+}
+
+func (m *manifestModel) renamePath(oldPath, newPath string) {
+	require.NoError(m.t, os.Rename(oldPath, newPath))
+	for path, version := range maps.Clone(m.files) {
+		if rest, found := strings.CutPrefix(path+"/", oldPath+"/"); found {
+			delete(m.files, path)
+			m.files[filepath.Join(newPath, rest)] = version
+		}
+	}
+	if rest, found := strings.CutPrefix(m.manifestPath, oldPath+"/"); found {
+		m.manifestPath = filepath.Join(newPath, rest)
+	}
+}
+
+func (m *manifestModel) applyRandomStep() {
+	paths := slices.Sorted(maps.Keys(m.files))
+	path := paths[m.random.IntN(len(paths))]
+	switch m.random.IntN(10) {
+	case 0:
+		m.writeFile(m.createPath(), m.nameCount, fmt.Sprint("content ", m.random.IntN(3)))
+	case 1:
+		m.writeFile(m.createPath(), m.nameCount, m.files[path].content)
+	case 2:
+		m.writeFile(path, m.files[path].fileNumber, "edit "+m.createName())
+	case 3, 4:
+		m.renamePath(path, m.createPath())
+	case 5:
+		album := m.parent + "/album" + m.createName()
+		m.renamePath(m.album, album)
+		m.album = album
+	case 6:
+		manifestPath := []string{m.parent, m.album, m.parent + "/outside"}[m.random.IntN(3)] + "/m.tsv"
+		for _, extension := range []string{"", ".state", ".sources"} {
+			if err := os.Rename(m.manifestPath+extension, manifestPath+extension); !errors.Is(err, os.ErrNotExist) {
+				require.NoError(m.t, err)
+			}
+		}
+		m.manifestPath = manifestPath
+	case 7:
+		m.runPut(equalFilesFail, 1+m.random.Uint64N(2))
+	default:
+		m.runCompletePut()
+	}
+}
+
+// runPut checks each printed line. It is interrupted during upload interruptedNumber, unless that is zero.
+func (m *manifestModel) runPut(policy equalFilePolicy, interruptedNumber uint64) putOutcome {
+	workingDirectory := []string{m.parent, m.album, m.album + "/photos"}[m.random.IntN(3)]
+	root, err := filepath.Rel(workingDirectory, m.album+"/photos")
+	require.NoError(m.t, err)
+	m.t.Chdir(workingDirectory)
+	ctx, interrupt := context.WithCancel(m.t.Context())
+	defer interrupt()
+	outcome := runUploaderWithManifest(m.manifestPath, pathManifest, func(uploadNumber uint64) error {
+		if uploadNumber == interruptedNumber {
+			interrupt()
+		}
+		return nil
+	}, func(u *uploader) error {
+		u.equalFiles = policy
+		return u.uploadPaths(ctx, []string{root}, 1)
+	}, root)
+	for _, text := range outcome.lines {
+		line, err := parseManifestLine(text)
+		require.NoError(m.t, err)
+		version := m.files[filepath.Join(workingDirectory, line.name)]
+		stored, _ := storedPhotos.Load(line.id)
+		require.Equal(m.t, []byte(version.content), stored, line.name)
+		if previous, found := m.ids[version]; found {
+			require.Equal(m.t, previous, line.id, "%s has a second ID", line.name)
+		}
+		if previous, found := m.versions[line.id]; found {
+			require.Equal(m.t, previous, version, "%s has the ID of another file", line.name)
+		}
+		m.ids[version], m.versions[line.id] = line.id, version
+	}
+	return outcome
+}
+
+// runCompletePut requires that the remedy of an ambiguous file gives every file an ID.
+func (m *manifestModel) runCompletePut() {
+	outcome := m.runPut(equalFilesFail, 0)
+	if outcome.err != nil {
+		require.Contains(m.t, outcome.stderr, "--equal-files=new", outcome.err)
+		outcome = m.runPut(equalFilesAreNew, 0)
+	}
+	require.NoError(m.t, outcome.err, outcome.stderr)
+	paths := slices.DeleteFunc(slices.Collect(maps.Keys(m.files)), func(path string) bool { return !strings.HasPrefix(path, m.album+"/") })
+	require.Len(m.t, outcome.lines, len(paths))
+}
+
+func TestEachFileKeepsOneUnsharedIDInRandomHistories(t *testing.T) {
+	const seedCount, stepCount = 20, 40
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			parent := t.TempDir()
+			m := &manifestModel{
+				t: t, random: rand.New(rand.NewPCG(seed, 0)), parent: parent, album: parent + "/album", manifestPath: parent + "/m.tsv",
+				files: map[string]fileVersion{}, ids: map[fileVersion]client.ID{}, versions: map[client.ID]fileVersion{},
+			}
+			require.NoError(t, errors.Join(os.MkdirAll(m.album+"/photos", 0o755), os.Mkdir(parent+"/outside", 0o755)))
+			for index := range 4 {
+				m.writeFile(m.createPath(), -index, fmt.Sprint("content ", index/2))
+			}
+			for range stepCount {
+				m.applyRandomStep()
+			}
+			m.runCompletePut()
+		})
+	}
+}

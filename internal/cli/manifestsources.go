@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-photos/bellstore/client"
+)
+
+// sourceTable is MANIFEST.sources, a file of "ID<TAB>source" lines. A source says what an ID belongs to where the
+// manifest's name cannot: it is a result of readFileIdentity, or an exact key. The last line of an ID counts.
+// It is safe for concurrent use.
+type sourceTable struct {
+	file  *os.File
+	mutex sync.RWMutex
+	size  int64
+	// index covers the lines of earlier runs and of claimID.
+	index *lineIndex
+	// appendErr is the first failure of a write, which may have left a partial line.
+	appendErr error
+}
+
+// readFileIdentity returns a text that a rename within the file system keeps, and that no copy has.
+func readFileIdentity(path string) (string, error) {
+	var status unix.Statx_t
+	var fileSystem unix.Statfs_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_MTIME, &status); err != nil {
+		return "", err
+	}
+	// Unlike the device number, the ID of most file systems survives a remount.
+	if err := unix.Statfs(path, &fileSystem); err != nil || fileSystem.Fsid == (unix.Fsid{}) {
+		fileSystem.Fsid.Val = [2]int32{int32(status.Dev_major), int32(status.Dev_minor)}
+	}
+	// The time distinguishes the files that reuse an inode number.
+	timestamp := status.Btime
+	if status.Mask&unix.STATX_BTIME == 0 || timestamp.Sec == 0 {
+		timestamp = status.Mtime
+	}
+	return fmt.Sprintf("%08x%08x:%d:%d.%09d", uint32(fileSystem.Fsid.Val[0]), uint32(fileSystem.Fsid.Val[1]), status.Ino, timestamp.Sec, timestamp.Nsec), nil
+}
+
+// openSourceTable creates the file if necessary. The caller holds the manifest's lock.
+func openSourceTable(path, indexDirectory string, estimatedCount int64) (*sourceTable, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	t := &sourceTable{file: file}
+	if t.index, err = newLineIndex(indexDirectory, estimatedCount); err == nil {
+		err = t.indexLines()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("read %s: %w", quoteIfNeeded(path), stripPath(err)), t.Close())
+	}
+	return t, nil
+}
+
+// indexLines removes a last line that a crash has truncated, because its key may be another key.
+func (t *sourceTable) indexLines() error {
+	for reader := bufio.NewReader(t.file); ; {
+		text, err := reader.ReadString('\n')
+		if errors.Is(err, io.EOF) {
+			return errors.Join(t.file.Truncate(t.size), t.index.finishWrites())
+		} else if err != nil {
+			return err
+		}
+		if line, err := parseManifestLine(text); err == nil {
+			t.index.addLine(line.id.String(), lineRange{t.size, uint32(len(text))})
+		}
+		t.size += int64(len(text))
+	}
+}
+
+// findSource returns "" if id has no source.
+func (t *sourceTable) findSource(id client.ID) (string, error) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.searchSource(id)
+}
+
+func (t *sourceTable) searchSource(id client.ID) (source string, err error) {
+	_, err = t.index.searchLines(id.String(), func(location lineRange) (lineVerdict, error) {
+		line, err := readManifestLine(t.file, location)
+		if line.id == id {
+			source = line.name
+		}
+		return lineVerdict{isMatch: line.id == id}, err
+	})
+	return source, err
+}
+
+// recordSource makes source that of id for later runs.
+func (t *sourceTable) recordSource(id client.ID, source string) error {
+	if recorded, err := t.findSource(id); err != nil || recorded == source {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.appendLine(id, source)
+}
+
+// claimID records source unless id has another, and reports whether id now has source.
+func (t *sourceTable) claimID(id client.ID, source string) (bool, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if recorded, err := t.searchSource(id); err != nil || recorded != "" {
+		return recorded == source, err
+	}
+	offset := t.size
+	if err := t.appendLine(id, source); err != nil {
+		return false, err
+	}
+	t.index.addLine(id.String(), lineRange{offset, uint32(t.size - offset)})
+	return true, t.index.finishWrites()
+}
+
+func (t *sourceTable) appendLine(id client.ID, source string) error {
+	if t.appendErr == nil {
+		var length int
+		length, t.appendErr = t.file.WriteString(formatManifestLine(id, source) + "\n")
+		t.size += int64(length)
+	}
+	return t.appendErr
+}
+
+// Close syncs the file.
+func (t *sourceTable) Close() error {
+	if t == nil {
+		return nil
+	}
+	return errors.Join(t.file.Sync(), t.file.Close(), t.index.Close())
+}
