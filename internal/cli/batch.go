@@ -12,10 +12,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
-// maxConsecutiveOutageCount is the number of items in a row that may fail because of the cluster before a
-// batch stops. Without it, each of 100,000 files would wait for its own timeout.
-const maxConsecutiveOutageCount = 64
-
 // batch processes items in parallel. It reports each failure and continues, unless the remaining
 // items would fail too.
 type batch struct {
@@ -30,17 +26,17 @@ type batch struct {
 	retryWindow time.Duration
 	// hasExhaustedRetries is set once a request has failed throughout retryWindow.
 	hasExhaustedRetries atomic.Bool
+	outages             *outageTracker
 
 	// totalCount is an estimate for the progress bar.
-	totalCount             atomic.Int64
-	startedCount           atomic.Int64
-	doneCount              atomic.Int64
-	failureCount           atomic.Int64
-	consecutiveOutageCount atomic.Int64
+	totalCount   atomic.Int64
+	startedCount atomic.Int64
+	doneCount    atomic.Int64
+	failureCount atomic.Int64
 }
 
 func startBatch(ctx context.Context, output *printer, name string, concurrency int, retryWindow time.Duration) *batch {
-	b := &batch{name: name, output: output, progress: output.startProgress(name), retryWindow: retryWindow}
+	b := &batch{name: name, output: output, progress: output.startProgress(name), retryWindow: retryWindow, outages: newOutageTracker()}
 	b.stopContext, b.stop = context.WithCancelCause(ctx)
 	b.workers.SetLimit(concurrency)
 	return b
@@ -67,7 +63,7 @@ func (b *batch) recordResult(item string, err error) {
 	doneCount := b.doneCount.Add(1)
 	b.progress.setProgress(doneCount, max(doneCount, b.totalCount.Load()))
 	if err == nil {
-		b.consecutiveOutageCount.Store(0)
+		b.outages.recordSuccess()
 		return
 	}
 	b.failureCount.Add(1)
@@ -75,7 +71,7 @@ func (b *batch) recordResult(item string, err error) {
 	if _, isSourceError := errors.AsType[*sourceError](err); isSourceError {
 		return
 	}
-	if errors.Is(err, errcode.Unauthorized) || isOutage(err) && b.consecutiveOutageCount.Add(1) >= maxConsecutiveOutageCount {
+	if errors.Is(err, errcode.Unauthorized) || isOutage(err) && b.outages.recordOutage(err, b.retryWindow) {
 		b.stop(err)
 	}
 }

@@ -69,14 +69,14 @@ func (b *batch) deletePhotos(group deleteGroup, deleteBatch func([]client.ID) []
 			case isRetryable(err):
 				failed.items, failed.ids, failures, lastFailure = append(failed.items, item), append(failed.ids, id), append(failures, err), err
 			default:
-				b.recordResult(item, err)
+				b.recordResult(item, attributeToVolume(id, err))
 			}
 		}
 		group = failed
 		return failures, lastFailure
 	})
 	for index, err := range failures {
-		b.recordResult(group.items[index], err)
+		b.recordResult(group.items[index], attributeToVolume(group.ids[index], err))
 	}
 }
 
@@ -90,7 +90,13 @@ func (b *batch) readGroups(input idInput, idsPerSecond int, visit func(deleteGro
 	queue := make(chan namedID, groupSize)
 	go func() {
 		defer close(queue)
-		b.readIDs(input, func(item string, id client.ID) { queue <- namedID{item, id} })
+		b.readIDs(input, func(item string, id client.ID) {
+			if err := b.outages.checkVolume(id); err != nil {
+				b.recordResult(item, err)
+			} else {
+				queue <- namedID{item, id}
+			}
+		})
 	}()
 	ticks := time.Tick(time.Duration(groupSize) * time.Second / time.Duration(idsPerSecond))
 	for first := range queue {

@@ -130,7 +130,7 @@ func (e *exporter) downloadIfNeeded(ctx context.Context, id client.ID, path stri
 	if err != nil || hasChecksum(path, fields.Checksum) {
 		return "", err
 	}
-	photo, err := retryRequest(e.batch, func() (*client.Photo, error) { return e.getPhoto(ctx, id) })
+	photo, err := requestPhoto(ctx, e.batch, id, e.getPhoto)
 	if err != nil {
 		return "", err
 	}

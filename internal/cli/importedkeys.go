@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/bellhaven-photos/bellstore/client"
@@ -61,11 +60,12 @@ func (k *importedKeys) serializeItem(stopContext context.Context, key string, pr
 }
 
 func (k *importedKeys) addKey(key string, imported importedKey) error {
-	record := make([]byte, photoid.TextSize)
+	record := make([]byte, photoid.TextSize+urlDigestSize)
+	copy(record[photoid.TextSize:], imported.urlDigest)
 	if imported.id != (client.ID{}) {
 		copy(record, imported.id.String())
 	}
-	record = slices.Concat(record, []byte(imported.urlDigest+key))
+	record = append(record, key...)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if _, err := k.file.WriteAt(record, k.size); err != nil {

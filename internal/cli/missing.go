@@ -11,7 +11,7 @@ import (
 func (b *batch) printMissingIDs(input idInput, getMetadata func(context.Context, client.ID) (client.Metadata, error)) error {
 	b.readIDs(input, func(item string, id client.ID) {
 		b.runItem(item, func(ctx context.Context) error {
-			_, err := retryRequest(b, func() (client.Metadata, error) { return getMetadata(ctx, id) })
+			_, err := requestPhoto(ctx, b, id, getMetadata)
 			if errors.Is(err, client.ErrNotFound) {
 				return b.stopOnError(b.output.printResult(map[string]any{"id": id, "missing": true}, id.String()))
 			}

@@ -64,6 +64,8 @@ type uploader struct {
 	memory *semaphore.Weighted
 	// outputFiles are the files that this run writes. They are skipped if they lie in an uploaded directory.
 	outputFiles []os.FileInfo
+	// processedFiles has the keys of manifest.buildNameKey. It is nil unless two arguments may name one file of a manifest.
+	processedFiles *importedKeys
 }
 
 func newPutCommand(output *printer) *cobra.Command {
@@ -146,6 +148,13 @@ func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency 
 		u.excludeOutput(u.manifest.sources.file)
 		stateInfo, _ = os.Stat(u.manifest.getStatePath())
 	}
+	if u.manifest != nil && len(paths) > 1 {
+		var err error
+		if u.processedFiles, err = newImportedKeys(filepath.Dir(u.manifest.path)); err != nil {
+			return err
+		}
+		defer u.processedFiles.Close()
+	}
 	u.startUploads(ctx, concurrency)
 	isExcluded := func(path string, depth int, isDirectory bool) bool {
 		return u.verifiesNames && (isOutsideExport(path, depth, isDirectory) || !isDirectory && isTemporaryFile(path))
@@ -153,10 +162,14 @@ func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency 
 	if u.batch.progress != nil {
 		go walkFiles(u.batch.stopContext, paths, isExcluded, func(string, error) { u.batch.totalCount.Add(1) })
 	}
+	var reportedDirectory string
 	reportExcluded := func(path string, depth int, isDirectory bool) bool {
 		isSkipped := isExcluded(path, depth, isDirectory)
 		if isSkipped && isDirectory && filepath.Base(path) != temporaryDirectoryName {
 			u.output.printError(fmt.Errorf("--verify-names skips the subdirectory %s", quoteIfNeeded(path)))
+		} else if directory := filepath.Dir(path); isSkipped && !isDirectory && !isTemporaryFile(path) && directory != reportedDirectory {
+			reportedDirectory = directory
+			u.output.printError(fmt.Errorf("--verify-names skips the photos in the subdirectory %s that are not of the volume with that name", quoteIfNeeded(directory)))
 		}
 		return isSkipped
 	}
@@ -175,7 +188,11 @@ func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency 
 		} else if hasSavedState {
 			stateInfo, _ = os.Stat(u.manifest.getStatePath())
 		}
-		u.batch.runItem(path, func(ctx context.Context) error { return u.uploadFile(ctx, path, info) })
+		process := func(ctx context.Context) error { return u.uploadFile(ctx, path, info) }
+		if u.processedFiles != nil {
+			process = u.processedFiles.serializeItem(u.batch.stopContext, u.manifest.buildNameKey(path, 0), process)
+		}
+		u.batch.runItem(path, process)
 	})
 	return u.batch.waitForItems()
 }
@@ -213,15 +230,34 @@ func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo
 			return err
 		}
 	}
-	if err := u.resumeUpload(ctx, &result, content); err != nil {
+	if u.processedFiles == nil {
+		return u.storeFile(ctx, &result, content)
+	}
+	key := u.manifest.buildNameKey(path, checksum.Compute(content))
+	first, isRepeated, err := u.processedFiles.findKey(key)
+	if err != nil {
+		return u.batch.stopOnError(err)
+	}
+	if isRepeated {
+		return u.recordUpload(putResult{ID: first.id, Path: path, Size: len(content), IsResumed: true, isListed: true})
+	}
+	if err := u.storeFile(ctx, &result, content); err != nil {
+		return err
+	}
+	return u.batch.stopOnError(u.processedFiles.addKey(key, importedKey{id: result.ID}))
+}
+
+// storeFile completes and records result.
+func (u *uploader) storeFile(ctx context.Context, result *putResult, content []byte) (err error) {
+	if err := u.resumeUpload(ctx, result, content); err != nil {
 		return err
 	}
 	if !result.IsResumed {
-		if result.ID, err = u.uploadContent(ctx, content, contenttype.Detect(content, mime.TypeByExtension(filepath.Ext(path)))); err != nil {
+		if result.ID, err = u.uploadContent(ctx, content, contenttype.Detect(content, mime.TypeByExtension(filepath.Ext(result.Path)))); err != nil {
 			return err
 		}
 	}
-	return u.recordUpload(result)
+	return u.recordUpload(*result)
 }
 
 // uploadContent may repeat putPhoto, which has canceled the attempts that it abandoned.
@@ -244,7 +280,7 @@ func (u *uploader) resumeByName(ctx context.Context, result *putResult, contentC
 
 // resumeByID completes result from the stored photo with result.ID.
 func (u *uploader) resumeByID(ctx context.Context, result *putResult) error {
-	metadata, err := retryRequest(u.batch, func() (client.Metadata, error) { return u.getMetadata(ctx, result.ID) })
+	metadata, err := requestPhoto(ctx, u.batch, result.ID, u.getMetadata)
 	result.IsResumed, result.Size = true, metadata.Size
 	return err
 }
@@ -281,7 +317,7 @@ func (u *uploader) hasContent(ctx context.Context, id client.ID, content []byte)
 	if fields, err := photoid.Parse(id.String()); err != nil || fields.Checksum != checksum.Compute(content) {
 		return false, err
 	}
-	photo, err := retryRequest(u.batch, func() (*client.Photo, error) { return u.getPhoto(ctx, id) })
+	photo, err := requestPhoto(ctx, u.batch, id, u.getPhoto)
 	if err != nil {
 		return false, err
 	}

@@ -173,6 +173,19 @@ func TestPutResumesAfterARename(t *testing.T) {
 	assert.Equal(t, 1, runPut(t.Context(), "photos", nil).uploadCount, "a copy is a new file")
 }
 
+func TestFileOfSeveralArgumentsIsStoredOnce(t *testing.T) {
+	createPhotos(t, 2)
+	roots := []string{"photos/0", "photos/0", "photos", "./photos/../photos/1"}
+	for _, expectedUploadCount := range []int{2, 0} {
+		outcome := runUploader(pathManifest, nil, func(u *uploader) error { return u.uploadPaths(t.Context(), roots, testConcurrency) }, roots...)
+		require.NoError(t, outcome.err)
+		assert.Equal(t, expectedUploadCount, outcome.uploadCount)
+		assert.Len(t, outcome.lines, 5)
+		assert.Len(t, slices.CompactFunc(outcome.lines, func(a, b string) bool { return a[:photoid.TextSize] == b[:photoid.TextSize] }), 2)
+		assert.Len(t, readManifestLines(t), 2)
+	}
+}
+
 func TestPutLeavesForeignManifestUnchanged(t *testing.T) {
 	createPhotos(t, 1, "manifest.tsv")
 	outcome := runPut(t.Context(), "photos", nil)

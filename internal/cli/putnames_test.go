@@ -23,4 +23,5 @@ func TestVerifiedUploadSkipsSnapshotDirectories(t *testing.T) {
 	require.NoError(t, outcome.err)
 	assert.Equal(t, map[string]string{"photos/" + name: "equal", "photos/0000000a/" + name: "equal"}, mapKeysToContents(t, outcome))
 	assert.Contains(t, outcome.stderr, "skips the subdirectory photos/old")
+	assert.Contains(t, outcome.stderr, "subdirectory photos/20270109")
 }

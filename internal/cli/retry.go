@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -39,4 +41,13 @@ func retryRequest[Result any](b *batch, request func() (Result, error)) (Result,
 		result, err = request()
 	}
 	return result, err
+}
+
+// requestPhoto is retryRequest for the stored photo with id.
+func requestPhoto[Result any](ctx context.Context, b *batch, id client.ID, request func(context.Context, client.ID) (Result, error)) (result Result, err error) {
+	if err := b.outages.checkVolume(id); err != nil {
+		return result, err
+	}
+	result, err = retryRequest(b, func() (Result, error) { return request(ctx, id) })
+	return result, attributeToVolume(id, err)
 }

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+)
+
+// maxConsecutiveOutageCount is the number of items in a row that may fail because of the cluster before a batch
+// skips their volume or stops. Without it, each of 100,000 files would wait for its own timeout.
+const maxConsecutiveOutageCount = 64
+
+// volumeError is the failure of a request for a stored photo, which says nothing about other volumes.
+type volumeError struct {
+	error
+	volume clustermap.VolumeID
+	// isSkipped is set if no request was sent.
+	isSkipped bool
+}
+
+func (e *volumeError) Unwrap() error { return e.error }
+
+func getVolume(id client.ID) clustermap.VolumeID {
+	fields, _ := photoid.Parse(id.String()) // A client.ID is valid.
+	return fields.Volume
+}
+
+// attributeToVolume returns err as a volumeError of id, if it may concern that volume alone.
+func attributeToVolume(id client.ID, err error) error {
+	if err == nil || !isOutage(err) {
+		return err
+	}
+	return &volumeError{error: err, volume: getVolume(id)}
+}
+
+// outageTracker tells the outage of some volumes from that of the cluster. It is safe for concurrent use.
+type outageTracker struct {
+	mutex sync.Mutex
+	// failureCount, causeCount and failedVolumes describe the failures since the last success. Each volume is one
+	// cause, and so is each failure without a volume.
+	failureCount, causeCount int
+	failedVolumes            map[clustermap.VolumeID]bool
+	// skipEndTimes holds the time until which the items of a volume fail without a request.
+	skipEndTimes map[clustermap.VolumeID]time.Time
+}
+
+func newOutageTracker() *outageTracker {
+	return &outageTracker{failedVolumes: map[clustermap.VolumeID]bool{}, skipEndTimes: map[clustermap.VolumeID]time.Time{}}
+}
+
+func (t *outageTracker) recordSuccess() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.failureCount, t.causeCount = 0, 0
+	clear(t.failedVolumes)
+}
+
+// recordOutage reports whether the remaining items would fail too, whatever their volumes.
+func (t *outageTracker) recordOutage(err error, skipDuration time.Duration) bool {
+	failure, hasVolume := errors.AsType[*volumeError](err)
+	if hasVolume && failure.isSkipped {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.failureCount++; !hasVolume || !t.failedVolumes[failure.volume] {
+		t.causeCount++
+	}
+	if hasVolume {
+		t.failedVolumes[failure.volume] = true
+		if t.failureCount >= maxConsecutiveOutageCount {
+			t.skipEndTimes[failure.volume] = time.Now().Add(skipDuration)
+		}
+	}
+	return t.causeCount >= maxConsecutiveOutageCount
+}
+
+// checkVolume fails while the volume of id is skipped.
+func (t *outageTracker) checkVolume(id client.ID) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.skipEndTimes) == 0 {
+		return nil
+	}
+	volume := getVolume(id)
+	if time.Now().Before(t.skipEndTimes[volume]) {
+		return &volumeError{fmt.Errorf("skipped, because the requests for volume %s keep failing: %w", volume, errcode.Unavailable), volume, true}
+	}
+	delete(t.skipEndTimes, volume)
+	return nil
+}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+)
+
+// buildIDInput has idsPerVolume adjacent IDs of each volume from 1 to volumeCount.
+func buildIDInput(volumeCount, idsPerVolume int) idInput {
+	var text strings.Builder
+	for index := range volumeCount * idsPerVolume {
+		fmt.Fprintln(&text, photoid.ID{Volume: clustermap.VolumeID(1 + index/idsPerVolume), Cookie: uint64(index)})
+	}
+	return idInput{lines: strings.NewReader(text.String())}
+}
+
+// runIDCommands calls check with the results of a read and of a delete of buildIDInput. Only liveVolume answers.
+func runIDCommands(t *testing.T, volumeCount, idsPerVolume, liveVolume int, check func(err error, requestCount int)) {
+	for _, name := range []string{"get", "delete"} {
+		synctest.Test(t, func(t *testing.T) {
+			var requestCount atomic.Int64
+			sendRequest := func(id client.ID) error {
+				if requestCount.Add(1); strings.HasPrefix(id.String(), photoid.ID{Volume: clustermap.VolumeID(liveVolume)}.String()[:7]) {
+					return nil
+				}
+				time.Sleep(time.Second)
+				return errcode.Unavailable
+			}
+			b := startBatch(t.Context(), &printer{stdout: io.Discard, stderr: io.Discard}, name, testConcurrency, defaultPhotoTimeout)
+			input := buildIDInput(volumeCount, idsPerVolume)
+			if name == "get" {
+				err := b.printMissingIDs(input, func(_ context.Context, id client.ID) (client.Metadata, error) {
+					return client.Metadata{}, sendRequest(id)
+				})
+				check(err, int(requestCount.Load()))
+				return
+			}
+			b.readGroups(input, 1, func(group deleteGroup) {
+				b.runWork(1, func(context.Context) {
+					b.deletePhotos(group, func(ids []client.ID) []error { return []error{sendRequest(ids[0])} })
+				})
+			})
+			check(b.waitForItems(), int(requestCount.Load()))
+		})
+	}
+}
+
+func TestUnreadableVolumesStopNoItemOfAnother(t *testing.T) {
+	runIDCommands(t, 3, 1000, 3, func(err error, requestCount int) {
+		assert.ErrorContains(t, err, "2000 of 3000 failed")
+		assert.Less(t, requestCount, 1000+4*maxConsecutiveOutageCount)
+	})
+}
+
+func TestOutageOfManyVolumesStopsTheCommand(t *testing.T) {
+	runIDCommands(t, 200, 2, 0, func(err error, _ int) { assert.ErrorContains(t, err, "stopped early") })
+}
