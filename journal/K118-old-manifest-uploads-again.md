@@ -7,7 +7,7 @@
 **Fix.** `put` also tries the manifest's directory, its arguments and their parents, and takes the one with most of the files. Failing that, it takes the working directory if that holds the manifest, and either has one of the files or an argument has most of them under a suffix of their paths.
 While the directory is unknown, a file that equals a line fails with the cause and the remedy.
 
-**Cost.** The first run reads up to 256 files per candidate. If no directory qualifies, as after a rename of every single file, it must be written to the state file.
+**Cost.** The first run reads up to 256 files per candidate. If no directory qualifies, as after a rename of every single file, it must be written to the state file. Renamed files also need [`--equal-files=moved`](K61-equal-files-share-id.md).
 
 **Tests** that fail without the fix: `TestManifestWithoutStateResumesAfterARename`, `TestManifestWithoutStateResumesFromAnotherDirectory`.
 

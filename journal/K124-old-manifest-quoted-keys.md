@@ -6,7 +6,7 @@
 
 **Fix.** The old spelling is tried too, unless the state file shows that the manifest has none. It may be another key, so the photos are compared. If they are equal, a line with the true key and the old ID is appended.
 
-**Cost.** Each such key is downloaded once more, and its old line stays. In such a manifest, two keys with one old spelling and equal photos share an ID.
+**Cost.** Each such key is downloaded once more, and its old line stays.
 
 **Tests** that fail without the fix: `TestImportResumesFromKeysInTheirLegacySpelling`.
 

@@ -1,15 +1,18 @@
 # K156: A key got the photo of another key with the same old spelling
 
-**Found by** an independent tester of the data tools' fixes (a model). 9004693 imported `"cover "`, the new program repeated that, and the key `cover` then got that photo instead of its own.
+**Found by** an independent tester of the data tools' fixes (a model). 9004693 imported `"cover "`, and the key `cover` then got that photo instead of its own.
+Reading the code gave three more cases: two such keys with equal photos shared an ID, a deleted photo was stored again if its source had changed, and a key with a backslash was stored again after a spreadsheet had quoted it.
 
-**Cause.** The old line stayed valid after the fix of K124 had appended its ID under the true key.
+**Cause.** A line of the manifest can be the spelling of several keys, and nothing recorded which one it was written for.
 
-**Fix.** If the last line of an ID has another key, the photos are compared, and a different one is stored.
+**Fix.** Such a line counts only once `MANIFEST.sources` names its key. The first key whose download equals the photo gets that record, and any other key gets its own ID.
+A key fails if its own line has another photo, because a source may have replaced the photo by a placeholder. It also fails if the photo of a possible line is deleted.
 
-**Open.** Until the padded key is repeated, its old line equals one of `cover`. Only a download of every key could tell them apart, which fails for expired URLs, and was not built. `TestImportStoresAKeyBeforeTheKeyWithItsLegacySpellingIsRepeated` is an expected failure.
+If two such keys have equal photos, nothing can tell which one 9004693 imported. The first to be imported again keeps the ID.
 
-**Cost.** Such a key is downloaded on each run while both photos are equal, and an old manifest needs a second temporary index.
+**Cost.** Every key of a manifest of 9004693 is downloaded once more, and fails while its URL is expired. `"exact_keys": true` in the state file skips that.
 
-**Tests** that fail without the fix: `TestImportStoresAKeyThatEqualsTheLegacySpellingOfAnother`.
+**Tests** that fail without the fix: `TestImportStoresAKeyThatEqualsTheLegacySpellingOfAnother`, `TestImportFailsAKeyBeforeTheKeyWithItsLegacySpellingIsRepeated`, `TestKeysWithOneLegacySpellingAndEqualPhotosGetSeparateIDs`,
+`TestImportDoesNotReplaceTheDeletedPhotoOfALegacyLine`, `TestImportResumesFromAKeyWithABackslashThatASpreadsheetHasQuoted`.
 
-The tester's script now passes.
+On real processes, with a manifest that 9004693 wrote, `cover` now fails, and gets its own photo once `"cover "` has been repeated.

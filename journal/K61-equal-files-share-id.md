@@ -1,19 +1,23 @@
 # K61: Two files with equal bytes got one ID
 
 **Found by** an independent tester of the data tools (a model). With one manifest and two working directories, or the names `a.jpg` and `a.jpg ` with a space, the delete of one photo erased the other.
+So it did if the original had left the uploaded paths, or if a manifest without a state file was first used on a copy of its files.
 
-**Cause.** A line's path was trimmed, and resolved in the current directory, so an existing file looked renamed.
+**Cause.** Any equal file counted as renamed if a line's path lacked its content. That path was also trimmed, and resolved in the current directory.
 
-**Fix.** `MANIFEST.state` records where relative paths start, and a run from elsewhere appends absolute ones. A manifest without that record [infers the directory](K118-old-manifest-uploads-again.md). Outer spaces are quoted, and are tried first in an older line. `..` after a symbolic link is resolved, and a read error no longer counts as a rename. A third column, and absolute paths throughout, were rejected without building: programs read the two documented columns.
+**Fix.** `MANIFEST.state` records where relative paths start, and the mount points above the files. A manifest without that record [infers the directory](K118-old-manifest-uploads-again.md).
+Outer spaces are quoted, `..` after a symbolic link is resolved, and a read error no longer counts as a rename.
 
-The state file also records the mount points above the files. While one is not mounted, a file that equals one of its lines fails, and the error names the mount point.
+`MANIFEST.sources` records each file's identity: the file system's ID, the inode number, and the creation time or else the modification time. Only a file with that identity takes a line by itself.
+Any other equal file fails until `--equal-files` says `moved` or `new`: `mv` to another file system and `cp -a` give the same result, and a silent upload would restore deleted photos.
+It is a separate file, because programs read the manifest's two columns, and the state file is held in memory. With `--verify-names`, the ID in the name is the identity.
 
-**Open.** Two cases look exactly like a rename, which must keep the ID: the original has moved out of the uploaded paths (or another disk is on its mount point), and a manifest without a state file
-is first used on a copy of its files. An equal file then takes the ID. Inode numbers were rejected without building: a move between file systems changes them, and old manifests have none.
-`TestEqualFileGetsItsOwnIDWhileTheOriginalIsAtAnUnknownPath` is an expected failure.
+A file with the path and the content of a line is still that line's file, as a restored directory or a copy of the manifest with its files needs. Each ID has one current path.
 
-**Cost.** A file beside the manifest, whose directory must be writable. Files whose disk has moved to another mount point fail until the old one is removed from the state file.
+**Cost.** About 85 bytes per file in a second file beside the manifest, and twice the temporary suffix index. `--equal-files` is needed once after a move to another file system,
+after a rename that precedes the first run on an older manifest, and for a new file that equals a removed one. Files whose disk has another mount point fail until the old one is removed from the state file.
 
-**Tests** that fail without the fix: `TestEqualFilesOfTwoWorkingDirectoriesGetTwoIDs`, `TestEqualFilesWhoseNamesDifferInSpacesKeepTheirIDs`, `TestEqualFileBehindASymbolicLinkGetsItsOwnID`, `TestUnreadableFileIsNotTakenAsRenamed`, `TestEqualFileFailsWhileTheOriginalIsNotMounted`, `TestEqualFileFailsWhileTheBaseDirectoryIsUnknown`.
+**Tests** that fail without the fix: `TestEachFileKeepsOneUnsharedIDInRandomHistories` (17 of its 20 seeds; 700 seeds pass with the fix), `TestEqualFileGetsItsOwnIDWhileTheOriginalIsAtAnUnknownPath`, `TestFilesThatAreCopiedAndRemovedKeepTheirIDsOnRequest`,
+`TestEqualFilesOfTwoWorkingDirectoriesGetTwoIDs`, `TestEqualFilesWhoseNamesDifferInSpacesKeepTheirIDs`, `TestEqualFileBehindASymbolicLinkGetsItsOwnID`, `TestUnreadableFileIsNotTakenAsRenamed`, `TestEqualFileFailsWhileTheOriginalIsNotMounted`, `TestEqualFileFailsWhileTheBaseDirectoryIsUnknown`.
 
-The tester's script now passes: 2 files get 2 IDs, in both forms.
+On real processes, the equal file now fails, and the original gets its ID back when it returns under another name.
