@@ -229,3 +229,21 @@ func TestEqualFilesFailWhenEachIsRenamed(t *testing.T) {
 	assert.Empty(t, repeated.lines)
 	assert.Contains(t, repeated.stderr, "write its path into its line")
 }
+
+func TestCopyThatIsVisitedBeforeItsRenamedOriginalGetsItsOwnID(t *testing.T) {
+	for _, policy := range []equalFilePolicy{equalFilesFail, equalFilesAreMoved} {
+		directory := t.TempDir()
+		writeEqualFiles(t, directory+"/trip/a")
+		first := runPutIn(t, directory, "m.tsv", "trip")
+		require.NoError(t, os.Rename("trip", "trip-2026"))
+		writeEqualFiles(t, "favorites/best")
+		roots := []string{"favorites", "trip-2026"}
+		repeated := runUploaderWithManifest("m.tsv", pathManifest, nil, func(u *uploader) error {
+			u.equalFiles = policy
+			return u.uploadPaths(t.Context(), roots, 1)
+		}, roots...)
+		require.NoError(t, repeated.err)
+		assert.Equal(t, 1, repeated.uploadCount)
+		assert.Contains(t, repeated.lines, first.lines[0][:photoid.TextSize]+"\ttrip-2026/a\n")
+	}
+}

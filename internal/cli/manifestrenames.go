@@ -39,6 +39,8 @@ type renameQuery struct {
 	// identity is the result of readFileIdentity.
 	identity string
 	policy   equalFilePolicy
+	// mayDefer is set until every file of the run has had the chance to take its own line.
+	mayDefer bool
 	// isEqual compares the file with the photo of a line, because a checksum does not identify a file among millions.
 	isEqual func(manifestLine) (bool, error)
 }
@@ -76,6 +78,9 @@ func (m *manifest) findLostLine(query renameQuery) (id client.ID, found bool, er
 			isLost, ambiguity := m.hasLostFile(line)
 			if !isLost && ambiguity == nil {
 				return lineVerdict{removesLine: true}, nil
+			}
+			if query.identity == "" && query.mayDefer {
+				return lineVerdict{}, errDeferred
 			}
 			if isReserved, err := m.hasCloserFile(line, query, suffix); err != nil || isReserved && isLost {
 				return lineVerdict{removesLine: true}, err

@@ -66,6 +66,9 @@ type uploader struct {
 	outputFiles []os.FileInfo
 	// processedFiles has the keys of manifest.buildNameKey. It is nil unless two arguments may name one file of a manifest.
 	processedFiles *importedKeys
+	// deferred holds the files that are processed again once hasVisitedAllFiles is set.
+	deferred           deferredFiles
+	hasVisitedAllFiles bool
 }
 
 func newPutCommand(output *printer) *cobra.Command {
@@ -147,6 +150,11 @@ func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency 
 		u.excludeOutput(u.manifest.file)
 		u.excludeOutput(u.manifest.sources.file)
 		stateInfo, _ = os.Stat(u.manifest.getStatePath())
+		var err error
+		if u.deferred.file, err = createUnnamedFile(filepath.Dir(u.manifest.path)); err != nil {
+			return err
+		}
+		defer u.deferred.file.Close()
 	}
 	if u.manifest != nil && len(paths) > 1 {
 		var err error
@@ -173,7 +181,7 @@ func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency 
 		}
 		return isSkipped
 	}
-	walkFiles(u.batch.stopContext, paths, reportExcluded, func(path string, listError error) {
+	visitFile := func(path string, listError error) {
 		info, err := os.Stat(path)
 		if err := cmp.Or(listError, err); err != nil {
 			u.batch.recordResult(path, stripPath(err))
@@ -188,13 +196,35 @@ func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency 
 		} else if hasSavedState {
 			stateInfo, _ = os.Stat(u.manifest.getStatePath())
 		}
-		process := func(ctx context.Context) error { return u.uploadFile(ctx, path, info) }
-		if u.processedFiles != nil {
-			process = u.processedFiles.serializeItem(u.batch.stopContext, u.manifest.buildNameKey(path, 0), process)
+		u.startFile(path, info)
+	}
+	walkFiles(u.batch.stopContext, paths, reportExcluded, visitFile)
+	if u.manifest != nil {
+		_ = u.batch.workers.Wait() // No worker returns an error.
+		u.hasVisitedAllFiles = true
+		if err := u.deferred.visitPaths(func(path string) bool {
+			visitFile(path, nil)
+			return u.batch.stopContext.Err() == nil
+		}); err != nil {
+			u.batch.stop(err)
 		}
-		u.batch.runItem(path, process)
-	})
+	}
 	return u.batch.waitForItems()
+}
+
+// startFile blocks until a worker is free.
+func (u *uploader) startFile(path string, info os.FileInfo) {
+	process := func(ctx context.Context) error { return u.uploadFile(ctx, path, info) }
+	if u.processedFiles != nil {
+		process = u.processedFiles.serializeItem(u.batch.stopContext, u.manifest.buildNameKey(path, 0), process)
+	}
+	u.batch.runWork(1, func(ctx context.Context) {
+		if err := process(ctx); !errors.Is(err, errDeferred) {
+			u.batch.recordResult(path, err)
+		} else if err := u.deferred.addPath(path); err != nil {
+			u.batch.stop(err)
+		}
+	})
 }
 
 func (u *uploader) excludeOutput(writer io.Writer) {
@@ -294,7 +324,7 @@ func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content 
 	if result.IsResumed {
 		return nil
 	}
-	query := renameQuery{path: result.Path, contentChecksum: contentChecksum, identity: result.source, policy: u.equalFiles}
+	query := renameQuery{path: result.Path, contentChecksum: contentChecksum, identity: result.source, policy: u.equalFiles, mayDefer: !u.hasVisitedAllFiles}
 	// Files that are named by one ID are one photo. Files that are named by two IDs are two, whatever their content.
 	if u.verifiesNames {
 		query.policy = equalFilesAreMoved
