@@ -68,10 +68,7 @@ func (m *manifest) findLostLine(query renameQuery) (id client.ID, found bool, er
 		var match manifestLine
 		var matchLocation *lineRange
 		_, err = m.bySuffix.searchLines(buildSuffixKey(query.contentChecksum, query.identity, suffix), func(location lineRange) (lineVerdict, error) {
-			line, isAvailable, err := m.readCurrentLine(location)
-			if err == nil && isAvailable {
-				isAvailable, err = m.findUnassigned(line.id, location, false)
-			}
+			line, isAvailable, err := m.readAvailableLine(location)
 			if err != nil || !isAvailable {
 				return lineVerdict{removesLine: true}, err
 			}
@@ -110,6 +107,14 @@ func (m *manifest) findLostLine(query renameQuery) (id client.ID, found bool, er
 		}
 	}
 	return id, false, unresolved
+}
+
+// readAvailableLine also reports whether the line is current, and no renamed file has taken it.
+func (m *manifest) readAvailableLine(location lineRange) (line manifestLine, isAvailable bool, err error) {
+	if line, isAvailable, err = m.readCurrentLine(location); err == nil && isAvailable {
+		isAvailable, err = m.findUnassigned(line.id, location, false)
+	}
+	return line, isAvailable, err
 }
 
 // findUnassigned reports whether no renamed file has taken the line. With removesLine, the caller takes it.
