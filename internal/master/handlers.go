@@ -90,7 +90,7 @@ func (m *master) handleHeartbeat(current *scheduler.Scheduler, ctx context.Conte
 		m.monitor.recordServer(request.Server.ID, request.Info)
 		response.Masters, response.MasterSet = m.consensus.ListMasters(), m.consensus.GetMasterSet()
 		response.MayHaveVolumes = !current.IsSettled() || m.state.Map.CountVolumes() > 0
-		response.IsOutOfSpace = current.IsOutOfSpace()
+		response.IsOutOfSpace, response.DeferredRetirements = current.IsOutOfSpace(), m.state.Map.ListDeferredRetirements()
 	}
 	return response, err
 }

@@ -3,6 +3,7 @@ package salvage
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
@@ -14,29 +15,32 @@ import (
 const maxConcurrentCallCount = 32
 
 // DiscardVolumes tells the live servers that the operator gives up every photo of retired volumes.
+// It skips a deferred retirement, because that volume needs its journals if its other members return.
 func (s *Salvager) DiscardVolumes(ctx context.Context, volumes []clustermap.VolumeID) error {
-	servers, err := s.listLiveServers(ctx)
+	status, err := s.fetchStatus(ctx)
 	for index := 0; index < len(volumes) && err == nil; index++ {
-		err = s.storeRecords(ctx, volumes[index], servers, func(clustermap.ServerID) protocol.SalvageRecord {
-			return protocol.SalvageRecord{CoversAll: true, IsLocal: true}
-		})
+		if !slices.Contains(status.DeferredRetirements, volumes[index]) {
+			err = s.storeRecords(ctx, volumes[index], listLiveServers(status), func(clustermap.ServerID) protocol.SalvageRecord {
+				return protocol.SalvageRecord{CoversAll: true, IsLocal: true}
+			})
+		}
 	}
 	return err
 }
 
-func (s *Salvager) listLiveServers(ctx context.Context) (servers []clustermap.Server, err error) {
+func (s *Salvager) fetchStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	status, err := leaderclient.Call(ctx, s.Leader, protocol.GetStatus, &protocol.StatusRequest{})
-	if err != nil {
-		return nil, err
-	}
+	return leaderclient.Call(ctx, s.Leader, protocol.GetStatus, &protocol.StatusRequest{})
+}
+
+func listLiveServers(status *protocol.ClusterStatus) (servers []clustermap.Server) {
 	for _, server := range status.Servers {
 		if server.IsLive {
 			servers = append(servers, server.Server)
 		}
 	}
-	return servers, nil
+	return servers
 }
 
 // storeRecords bypasses the masters, so that a server need not trust one before it erases a retired volume.

@@ -97,7 +97,7 @@ func (s *Salvager) commitOperation(ctx context.Context, kind protocol.OperationK
 func (s *Salvager) fetchFencedPlacement(ctx context.Context, volume clustermap.VolumeID) (*clustermap.Placement, []clustermap.Server, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	servers, err := s.listLiveServers(ctx)
+	status, err := s.fetchStatus(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -108,5 +108,5 @@ func (s *Salvager) fetchFencedPlacement(ctx context.Context, volume clustermap.V
 	if len(lookup.Placements) != 1 || !lookup.Placements[0].IsFenced() {
 		return nil, nil, errcode.Unavailable.Errorf("the leader has changed; repeat the command")
 	}
-	return lookup.Placements[0], servers, nil
+	return lookup.Placements[0], listLiveServers(status), nil
 }

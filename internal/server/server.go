@@ -137,7 +137,10 @@ func (s *server) openNode(config *Config) error {
 		QueueReport: s.reporter.QueueReport,
 	}
 	s.reporter.ListServers = s.Map.ListServers
-	s.reporter.OnResponse = func(response *protocol.HeartbeatResponse) { s.Map.IsOutOfSpace.Store(response.IsOutOfSpace) }
+	s.reporter.OnResponse = func(response *protocol.HeartbeatResponse) {
+		s.Map.IsOutOfSpace.Store(response.IsOutOfSpace)
+		s.Map.SetDeferredRetirements(response.DeferredRetirements)
+	}
 	return nil
 }
 

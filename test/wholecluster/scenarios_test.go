@@ -11,6 +11,8 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"acknowledge-with-an-io-error":       (*cluster).acknowledgeWithIOError,
 	"drain-with-retained-files":          (*cluster).drainWithRetainedFiles,
 	"upload-after-a-forced-retirement":   (*cluster).uploadAfterForcedRetirement,
+	"forced-retirement-in-a-partition":   (*cluster).uploadAfterRetirementInPartition,
+	"forced-retirement-with-lost-fence":  (*cluster).uploadAfterUndeliveredRetirement,
 	"acknowledge-with-io-errors-in-logs": (*cluster).acknowledgeWithIOErrorInLogs,
 	"recovery-beside-a-lost-quorum":      (*cluster).loseQuorumOfOneVolume,
 	"drain-after-a-retirement":           (*cluster).drainAfterRetirement,

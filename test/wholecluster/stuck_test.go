@@ -12,9 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/salvage"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // runUntilEnd is runOperation with enough time for the leader to fail the operation.
@@ -94,35 +92,6 @@ func (c *cluster) loseReplicasOfEmptyVolume(_, _ roles) {
 	status := c.fetchVolumeStatus(empty.volume)
 	require.Equal(c.t, protocol.Degraded, status.Health, "13 servers are left")
 	require.False(c.t, status.MayLackPhotos)
-}
-
-func (c *cluster) uploadAfterForcedRetirement(writable, _ roles) {
-	returning, survivors := writable.members[:clustermap.QuorumSize], slices.Concat(writable.members[clustermap.QuorumSize:], writable.outsiders, c.masters)
-	c.runLocked(func() { c.salvagedVolume = writable.volume })
-	c.stopNodes(kill, returning...)
-	c.waitForVolume(writable.volume, func(status protocol.VolumeStatus) bool { return status.MemberCount == clustermap.ParityShardCount })
-	request := protocol.Operation{Kind: protocol.OperationRetire, Volumes: []clustermap.VolumeID{writable.volume}, IsForced: true}
-	require.NoError(c.t, c.runOperation(request))
-	salvager := salvage.Salvager{Client: c.connections, Leader: c.leader, Timeout: requestTimeout}
-	require.NoError(c.t, salvager.DiscardVolumes(c.ctx, request.Volumes))
-
-	c.stopNodes(kill, survivors...)
-	c.startNodes(returning...)
-	c.waitUntil("an upload succeeds", func() error { return c.uploadToVolume(writable.volume) })
-	c.recordCopies()
-	c.startNodes(survivors...)
-	time.Sleep(observationDuration)
-	c.checkCopies()
-	require.Contains(c.t, c.fetchVolumeStatus(writable.volume).WaitReason, "no salvage has read")
-	knownbug.ExpectFailure(c.t, "K100", func() error {
-		_, err := c.reader.ReadHeader(c.ctx, c.photos[len(c.photos)-1].id)
-		return err
-	})
-
-	require.NoError(c.t, c.savePhotos(writable.volume))
-	c.runLocked(func() { require.True(c.t, c.photos[len(c.photos)-1].isReleased, "the salvage has saved the upload") })
-	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, writable.volume))
-	require.False(c.t, c.hasFile(returning[0], logKind, writable.volume))
 }
 
 func (c *cluster) acknowledgeWithIOErrorInLogs(writable, _ roles) {

@@ -48,6 +48,8 @@ type contents struct {
 	loads  map[clustermap.ServerID]Load
 	// confirmedIncarnation is the highest Command.ConfirmedIncarnation.
 	confirmedIncarnation uint64
+	// deferredRetirements lists the volumes with Record.IsRetirementDeferred. It is shared with the map, so changes replace it.
+	deferredRetirements []clustermap.VolumeID
 }
 
 func newContents() contents {
@@ -100,13 +102,22 @@ func (c *contents) replaceRecord(record *lifecycle.Record) {
 	current := c.volumes[record.Volume]
 	c.volumes[record.Volume] = record
 	if record.Placement == nil {
-		record.Placement = current.Placement
-		return
+		if record.Placement = current.Placement; record.IsRetirementDeferred == current.IsRetirementDeferred {
+			return
+		}
 	}
-	if current != nil {
+	switch {
+	case current == nil:
+	case current.IsRetirementDeferred:
+		c.deferredRetirements = slices.DeleteFunc(slices.Clone(c.deferredRetirements), func(id clustermap.VolumeID) bool { return id == record.Volume })
+	default:
 		c.addLoad(current.Placement, -1)
 	}
-	c.addLoad(record.Placement, 1)
+	if record.IsRetirementDeferred {
+		c.deferredRetirements = append(slices.Clip(c.deferredRetirements), record.Volume)
+	} else {
+		c.addLoad(record.Placement, 1)
+	}
 }
 
 func (c *contents) addLoad(placement *clustermap.Placement, increment int) {

@@ -28,8 +28,15 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 				return errcode.Unavailable.Errorf("a server has a newer placement of volume %s than the masters", record.Volume)
 			}
 			next := *record
-			next.Placement, current.records[record.Volume] = placement, &next
-			current.addEvent(string(request.Kind), record.Volume, "the volume is "+placement.State.String(), "operator request")
+			next.IsRetirementDeferred = lifecycle.MustDeferRetirement(record.Placement, request, s.registry.GetReports(record.Volume), s.registry.GetServerState)
+			message := "the volume is " + placement.State.String()
+			if next.IsRetirementDeferred {
+				message += ", unless a replica or a fifth member returns"
+			} else {
+				next.Placement = placement
+			}
+			current.records[record.Volume] = &next
+			current.addEvent(string(request.Kind), record.Volume, message, "operator request")
 		}
 		if request.Kind == protocol.OperationRetire {
 			current.addIntent(operation, record.Volume, lifecycle.Intent{})
@@ -40,6 +47,7 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 	return nil
 }
 
+// listUnfencedRecords also omits the volumes whose retirement is deferred.
 func (s *Scheduler) listUnfencedRecords() []*lifecycle.Record {
-	return slices.DeleteFunc(s.state.ListRecords(), func(record *lifecycle.Record) bool { return record.Placement.IsFenced() })
+	return slices.DeleteFunc(s.state.ListRecords(), func(record *lifecycle.Record) bool { return record.Placement.IsFenced() || record.IsRetirementDeferred })
 }

@@ -32,7 +32,7 @@ func (s *Scheduler) buildStatus(request *protocol.StatusRequest) (status *protoc
 	status.Servers = s.listServerStatuses(status.Operations)
 	status.RawSpace = sumLiveSpace(status.Servers)
 	status.Volumes, status.MatchingVolumeCount = s.listVolumePage(request.Volumes, request.MaxVolumeCount)
-	status.VolumeCounts.AcceptingUploads = s.pool.volumeCount
+	status.VolumeCounts.AcceptingUploads, status.DeferredRetirements = s.pool.volumeCount, s.state.Map.ListDeferredRetirements()
 	for _, entry := range s.volumes {
 		if entry.placement == nil {
 			continue

@@ -60,6 +60,8 @@ type HeartbeatResponse struct {
 	Calls []transport.EmbeddedCall `cbor:"7,keyasint,omitempty"`
 	// IsOutOfSpace is set if no volume accepts uploads, and none can be created for lack of space.
 	IsOutOfSpace bool `cbor:"10,keyasint,omitempty"`
+	// DeferredRetirements is that of the leader's map.
+	DeferredRetirements []clustermap.VolumeID `cbor:"35,keyasint,omitempty"`
 	// MasterSet is that of the leader.
 	MasterSet MasterSet `cbor:"21,keyasint,omitzero"`
 }

@@ -64,6 +64,8 @@ type ClusterStatus struct {
 	VolumeCounts     VolumeCounts   `json:"volume_counts"`
 	// PoolFailure is the reason why no further writable volume can be created, or empty.
 	PoolFailure string `json:"pool_failure,omitempty"`
+	// DeferredRetirements lists the volumes that count as retired until their servers return. No other field covers them.
+	DeferredRetirements []clustermap.VolumeID `json:"deferred_retirements,omitempty"`
 	// NeedleCount and NeedleBytes include deleted photos until compaction. GarbageBytes is their part.
 	NeedleCount  int64 `json:"needle_count"`
 	NeedleBytes  int64 `json:"needle_bytes"`

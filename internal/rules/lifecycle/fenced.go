@@ -86,20 +86,25 @@ func (v *inventory) isSalvageExhaustive() bool {
 
 // planFencedVolume keeps every file until the volume is retired.
 func (p *pass) planFencedVolume() {
-	isRetired, hasPendingDrops := false, false
+	hasPendingDrops := false
 	switch p.placement.State {
 	case clustermap.Salvaging:
 		p.waitFor("bellstore salvage has not finished")
 	case clustermap.Salvaged:
 		p.waitFor("bellstore retire has not been run")
 	case clustermap.Retired:
-		isRetired, hasPendingDrops = true, p.dropRetiredFiles()
+		hasPendingDrops = p.dropRetiredFiles()
 	case clustermap.Writable, clustermap.Sealing, clustermap.Sealed:
 	}
+	p.endFencedIntents(p.placement.State, hasPendingDrops)
+}
+
+// endFencedIntents fails every intent, except a retirement or a drain of a volume whose state is clustermap.Retired.
+func (p *pass) endFencedIntents(state clustermap.State, hasPendingDrops bool) {
 	for _, intent := range p.record.Intents {
 		awaitsDrops := intent.Kind == protocol.OperationRetire || intent.Kind == protocol.OperationDrain
-		if !isRetired || !awaitsDrops {
-			p.failIntent(intent, fmt.Sprintf("the volume is %s", p.placement.State))
+		if state != clustermap.Retired || !awaitsDrops {
+			p.failIntent(intent, fmt.Sprintf("the volume is %s", state))
 		} else if !hasPendingDrops || intent.Kind == protocol.OperationDrain && !p.hasPendingDrop(p.getReport(intent.Source)) {
 			p.endIntent(intent, Outcome{})
 		}

@@ -41,9 +41,12 @@ func (p *pass) planVolume() {
 		p.decision.CancelsJob = p.shouldCancelJob() || p.preemptJob()
 		return
 	}
-	if p.placement.IsFenced() {
+	switch {
+	case p.record.IsRetirementDeferred:
+		p.planDeferredRetirement()
+	case p.placement.IsFenced():
 		p.planFencedVolume()
-	} else {
+	default:
 		p.runSteps()
 	}
 	p.failStalledIntents()

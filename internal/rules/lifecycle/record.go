@@ -20,6 +20,8 @@ type Record struct {
 	GarbageTime time.Time `cbor:"5,keyasint,omitzero"`
 	// AcknowledgedGeneration is the incomplete generation that an operator last acknowledged, or zero.
 	AcknowledgedGeneration clustermap.Generation `cbor:"6,keyasint,omitempty"`
+	// IsRetirementDeferred is set while the volume counts as retired, although Placement is not fenced. See MustDeferRetirement.
+	IsRetirementDeferred bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Intent is requested work on one volume. It stays in the record until it has an Outcome.

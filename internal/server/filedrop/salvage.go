@@ -86,7 +86,7 @@ func (s *Service) handleRecordSalvage(ctx context.Context, _ *transport.Call, re
 	}
 	if placement := s.Members.GetPlacement(request.Volume); placement != nil && placement.Generation != 0 {
 		request.Record.IsLocal = false
-	} else if placement != nil && request.Record.IsLocal {
+	} else if placement != nil {
 		// The record must not cover an upload that this server can still acknowledge.
 		if err := s.waitUntilFenced(ctx, request.Volume); err != nil {
 			return nil, err

@@ -1,0 +1,63 @@
+package operations
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func TestForcedRetirementWithoutAFenceEndsWhenTheMembersReturn(t *testing.T) {
+	f := startSalvageFixture(t)
+	f.DeletePhotos(f.deleted...)
+	replicas := f.Locate(f.undeleted[0]).Replicas
+	isReplica := func(member *localcluster.Node) bool { return slices.Contains(replicas, member.Address) }
+	survivors := slices.DeleteFunc(slices.Clone(f.members), isReplica)[:clustermap.ParityShardCount]
+	lost := slices.DeleteFunc(slices.Clone(f.members), func(member *localcluster.Node) bool { return slices.Contains(survivors, member) })
+	f.KillNodes(lost...)
+	f.waitForMemberCount(len(survivors))
+	arguments := []string{"retire", "--discard-unsalvaged", "--wait"}
+	for _, volume := range getStatus(f.Cluster).Volumes {
+		arguments = append(arguments, volume.Volume.String())
+	}
+	f.RunCommand(arguments...)
+
+	f.KillNodes(f.Masters()...)
+	f.RestartNodes(f.Masters()...)
+	require.Empty(t, getStatus(f.Cluster).Volumes)
+	require.Empty(t, f.RunCommand("list", f.volume))
+	f.RunCommand("check-stop", survivors[0].ID)
+
+	f.KillNodes(slices.Concat(survivors, f.Masters())...)
+	f.RestartNodes(lost...)
+	f.WaitUntil(func() error {
+		photo, err := f.TryUpload(1000)
+		if err == nil && f.Locate(photo).Volume != f.volume {
+			return errors.New("the upload went to another volume")
+		}
+		f.undeleted[0] = photo
+		return err
+	})
+	f.RestartNodes(slices.Concat(survivors, f.Masters())...)
+	f.WaitUntil(func() error {
+		if !slices.ContainsFunc(getStatus(f.Cluster).Volumes, func(volume protocol.VolumeStatus) bool { return volume.Volume.String() == f.volume }) {
+			return errors.New("status omits the volume")
+		}
+		return nil
+	})
+	listing := f.RunCommand("list", f.volume)
+	for _, photo := range f.undeleted {
+		require.Contains(t, listing, photo.ID.String())
+		require.Equal(t, string(photo.Content), f.RunCommand("get", photo.ID.String()))
+	}
+	for _, photo := range f.deleted {
+		_, err := f.Client.Get(t.Context(), photo.ID)
+		require.ErrorIs(t, err, client.ErrNotFound)
+	}
+}
