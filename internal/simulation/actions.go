@@ -50,17 +50,21 @@ var delayFaults = []action{
 	{time.Second, 8 * time.Second, (*swarm).changeLeader},
 }
 
-// lossFaults destroy durable state.
-var lossFaults = []action{
+// journalFaults are the lossFaults that can remove tombstones from a member.
+var journalFaults = []action{
 	{300 * time.Millisecond, 5 * time.Second, (*swarm).rollBackDisk},
 	{2 * time.Second, 12 * time.Second, (*swarm).rollBackGroup},
 	{500 * time.Millisecond, 8 * time.Second, (*swarm).loseFiles},
+}
+
+// lossFaults destroy durable state.
+var lossFaults = slices.Concat(journalFaults, []action{
 	{500 * time.Millisecond, 8 * time.Second, (*swarm).cloneServer},
 	{time.Second, 12 * time.Second, (*swarm).loseHost},
 	{time.Second, 8 * time.Second, (*swarm).loseShard},
 	{2 * time.Second, 12 * time.Second, (*swarm).loseShardGroup},
 	{time.Second, 8 * time.Second, (*swarm).rollBackMasters},
-}
+})
 
 // masterStressActions keep leaders changing in the middle of operations.
 var masterStressActions = []action{

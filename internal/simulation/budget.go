@@ -70,7 +70,7 @@ func (s *simulation) recordLoss(h *host) {
 func (s *simulation) renewLossBudget() {
 	for budget := &s.budget; ; s.driver.sleep(conditionPollInterval) {
 		switch {
-		case s.findMissingRedundancy() != "":
+		case s.findMissingRedundancy() != "" || s.masters.getPlacement().IsFenced(): // Nothing repairs a fenced volume.
 			budget.degradedTime = s.now + conditionPollInterval
 		case budget.losses == 0:
 			budget.areLogsObsolete = s.masters.getPlacement().State == clustermap.Sealed

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -45,6 +46,9 @@ func (s *simulation) stopFaults() {
 func (s *simulation) waitForRecovery() {
 	s.driver.sleep(conditionPollInterval)
 	if placement := s.masters.getPlacement(); placement != nil && placement.IsFenced() {
+		// The leader rightly refuses to finish a salvage during which a server has returned.
+		s.requireWithin(recoveryTimeout, s.findStoppedHost)
+		s.driver.sleep(2 * protocol.HeartbeatInterval)
 		s.retireVolume()
 	}
 	s.requireWithin(recoveryTimeout, s.findUnfinishedWork)
@@ -79,18 +83,24 @@ func (s *simulation) requireReads(group addressSet) {
 	})
 }
 
+func (s *simulation) findStoppedHost() string {
+	for _, h := range s.hosts {
+		if !h.isDestroyed && (h.server == nil || h.server.isPaused()) {
+			return fmt.Sprintf("%s is not running", h)
+		}
+	}
+	return ""
+}
+
 // findUnfinishedWork is findMissingRedundancy, and also finds leftover files and operations.
 func (s *simulation) findUnfinishedWork() string {
-	if problem := s.findMissingRedundancy(); problem != "" {
+	if problem := cmp.Or(s.findMissingRedundancy(), s.findStoppedHost()); problem != "" {
 		return problem
 	}
 	placement := s.masters.getPlacement()
 	for _, h := range s.hosts {
 		hasJournal := h.disk.journal.Placement != nil && h.disk.journal.Condition != tombstone.Dropped
-		switch {
-		case !h.isDestroyed && (h.server == nil || h.server.isPaused()):
-			return fmt.Sprintf("%s is not running", h)
-		case h.disk.hasLog && !placement.HasReplica(h.id), len(h.disk.shards) > 1, !placement.HasMember(h.id) && (hasJournal || len(h.disk.shards) > 0):
+		if h.disk.hasLog && !placement.HasReplica(h.id) || len(h.disk.shards) > 1 || !placement.HasMember(h.id) && (hasJournal || len(h.disk.shards) > 0) {
 			return fmt.Sprintf("%s has leftover files: journal %t, log %t, %d shards", h, hasJournal, h.disk.hasLog, len(h.disk.shards))
 		}
 	}

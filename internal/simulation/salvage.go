@@ -104,7 +104,12 @@ func (s *simulation) retireVolume() {
 	s.history.mayBeLost = ^photoSet(0)
 	s.requireProgress("the volume is not retired", func() bool {
 		// As after a salvage that has lost no photo. The other servers learn of it from this one.
-		last := s.hosts[getAddress(s.masters.getPlacement().Members[clustermap.ShardCount-1])]
+		var last *host
+		for _, id := range s.masters.getPlacement().Members {
+			if h := s.hosts[getAddress(id)]; h.disk.journal.Placement != nil {
+				last = h
+			}
+		}
 		s.storeRecords([]clustermap.ServerID{last.id}, func(clustermap.ServerID) protocol.SalvageRecord { return protocol.SalvageRecord{CoversAll: true} })
 		return last.disk.salvage.CoversVolume() && s.requestFence(protocol.OperationRetire, clustermap.Retired)
 	})

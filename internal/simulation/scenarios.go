@@ -106,6 +106,8 @@ var Directed = []Scenario{
 	{"two-moves-to-one-target", runTwoMovesToOneTarget},
 	{"delayed-drop-order", runDelayedDropOrder},
 	{"repairs-without-a-quorum", runRepairsWithoutQuorum},
+	{"tenth-member-beside-old-disks", runTenthMemberBesideOldDisks},
+	{"tenth-member-under-random-faults", runTenthMemberUnderRandomFaults},
 
 	{"placement-on-one-member", runPlacementOnOneMember},
 	{"two-master-groups", runTwoMasterGroups},
@@ -129,6 +131,7 @@ var Directed = []Scenario{
 	{"salvage-with-former-members", runSalvageWithFormerMembers},
 	{"premature-salvage", runPrematureSalvage},
 	{"salvage-under-random-faults", runSalvageUnderRandomFaults},
+	{"salvage-under-random-losses", runSalvageUnderRandomLosses},
 }
 
 // selectAddresses returns the addresses from first to last, inclusive.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -59,17 +60,24 @@ func runPrematureSalvage(s *simulation) {
 	s.deleteAndWait(1)
 }
 
-// runSalvageUnderRandomFaults hides 5 to 8 members from the masters, and attempts salvages during the
-// workload. No disk returns to an old state, so the operator may trust the restarted members.
-func runSalvageUnderRandomFaults(s *simulation) {
+// runSalvageUnderRandomFaults returns no disk to an old state, so the operator may trust the restarted members.
+func runSalvageUnderRandomFaults(s *simulation) { s.salvageDuringFaults(delayFaults, true) }
+
+// runSalvageUnderRandomLosses checks the default rule for restarted members.
+func runSalvageUnderRandomLosses(s *simulation) {
+	s.salvageDuringFaults(slices.Concat(delayFaults, journalFaults), false)
+}
+
+// salvageDuringFaults hides 5 to 8 members from the masters, and attempts salvages during the workload.
+func (s *simulation) salvageDuringFaults(faults []action, trustsRestartedMembers bool) {
 	if s.drawBool(0.5) {
 		s.sealVolume()
 	}
-	w := startSwarm(s, nil, delayFaults)
+	w := startSwarm(s, nil, faults)
 	s.driver.sleep(s.drawDuration(time.Millisecond, swarmDuration/2))
 	hidden := w.drawGroup(w.drawHost(), 5+s.random.IntN(4))
 	s.isolateAddresses(hidden, drawElement(s, allTraffic, heartbeatTraffic, heartbeatTraffic|syncTraffic))
 	for s.now < w.endTime {
-		s.runSalvage(true)
+		s.runSalvage(trustsRestartedMembers)
 	}
 }

@@ -15,10 +15,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
-func TestReadSucceedsWithNineMembersAndARebuiltShard(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, localcluster.Config{MasterCount: 1})
-	v := c.createSealedVolume()
+// leaveNineMembers stops 5 members, and returns a stopped non-member that has the shard of one.
+func (v *volume) leaveNineMembers() (target *localcluster.Node) {
+	c, t := v.cluster, v.T
 	lost, target := v.listMembers()[clustermap.QuorumSize-1:], v.listNonMembers()[0]
 	source := v.listFiles(lost[0], datadir.Shards)[0]
 	c.KillNodes(append(lost, target)...)
@@ -27,6 +26,28 @@ func TestReadSucceedsWithNineMembersAndARebuiltShard(t *testing.T) {
 	c.waitForCondition("the leader has noticed every failure", func() bool {
 		return len(slices.DeleteFunc(c.getStatus().Servers, func(server protocol.ServerStatus) bool { return !server.IsLive })) == len(c.listRunningServers())
 	})
+	return target
+}
+
+func TestReadSucceedsWithNineMembersAndARebuiltShard(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{MasterCount: 1})
+	v := c.createSealedVolume()
+	target := v.leaveNineMembers()
 	c.RestartNodes(target)
+	c.waitForCondition("the target has joined", func() bool {
+		placement := v.getPlacement()
+		return slices.ContainsFunc(placement.Members[:], func(member clustermap.ServerID) bool { return member.String() == target.ID })
+	})
+	c.verifyReads()
+}
+
+func TestReadSucceedsWithNineMembersAndARebuiltShardWithoutAMaster(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{MasterCount: 1})
+	v := c.createSealedVolume()
+	target := v.leaveNineMembers()
+	c.KillNodes(c.Masters()...)
+	c.Apply(c.Restart, target)
 	knownbug.ExpectFailure(t, "K14", func() error { return c.CheckClientRead(c.Client, v.listLivePhotos(0)[0]) })
 }

@@ -175,6 +175,7 @@ var invariantRules = []rule{
 	{"an unconfirmed freeze lasts a lease duration", "isolated-primary", assumeFalse("rules/lifecycle/seal.go", "&& «isUnconfirmed»")},
 	{"an epoch needs leases under the previous one", "repairs-without-a-quorum", assumeFalse("rules/lifecycle/epoch.go", "!p.requireLeaseQuorum()")},
 	{"an old generation stays while the new one is unreadable", "unreadable-compaction", withTrustingServer(assumeTrue("rules/lifecycle/drop.go", "p.decision.Status.Health != protocol.Unreadable"))},
+	{"a tenth member joins nine", "tenth-member-beside-old-disks", assumeTrue("rules/lifecycle/quorum.go", "p.placement.MoveTarget != 0")},
 	{"a move ends if the target loses its copy", "damaged-move-target", assumeFalse("rules/lifecycle/move.go", "p.isSealed() && !p.hasIntactShard(target)")},
 	{"a move target verifies its shard after a restart", "damaged-move-target", assumeFalse("rules/lifecycle/move.go", "«!p.hasVerifiedShard(target)»:")},
 	{"an incarnation is unique", "repeated-master-recovery", replaceValue("rules/lifecycle/incarnation.go", "Uint64N(«1<<incarnationRandomBits»)", "uint64(1)")},

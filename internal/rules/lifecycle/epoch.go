@@ -194,6 +194,11 @@ func (p *pass) issueEpoch() *clustermap.Placement {
 	if !p.requireFence() || !p.requireLeaseQuorum() || !p.requireEpochAdmission() {
 		return nil
 	}
+	return p.advanceEpoch()
+}
+
+// advanceEpoch is issueEpoch without its conditions.
+func (p *pass) advanceEpoch() *clustermap.Placement {
 	next := *p.placement
 	next.Epoch = clustermap.Epoch{Incarnation: p.Incarnation, Counter: next.Epoch.Counter + 1}
 	p.changeRecord().Placement, p.epochTime = &next, p.Now

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
@@ -68,9 +69,13 @@ func (p *pass) isUsefulCopy(target Holder) bool {
 // the quorums of two epochs that differ in two slots share only 4 servers, which may all be on old disks.
 func (p *pass) addMoveTarget(target Holder) {
 	if next := p.issueEpoch(); next != nil && p.hasOwnEpoch() {
-		next.MoveTarget, next.MoveSlot = target.Server, uint8(target.Slot)
-		p.moveTime = time.Time{}
+		p.setMoveTarget(next, target)
 	}
+}
+
+func (p *pass) setMoveTarget(next *clustermap.Placement, target Holder) {
+	next.MoveTarget, next.MoveSlot = target.Server, uint8(target.Slot)
+	p.moveTime = time.Time{}
 }
 
 // resolveMoveTarget removes one of the two holders of a slot.

@@ -55,6 +55,7 @@ func (p *pass) planVolume() {
 func (p *pass) runSteps() {
 	if p.liveSlotCount < clustermap.QuorumSize {
 		p.waitFor("only %d of %d members are live, expected at least %d", p.liveSlotCount, clustermap.ShardCount, clustermap.QuorumSize)
+		p.restoreQuorum()
 		return
 	}
 	if intactCount := p.countIntactJournals(); intactCount < clustermap.MinIntactJournalCount {
