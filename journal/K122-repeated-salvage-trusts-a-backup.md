@@ -6,7 +6,7 @@
 
 **Fix.** The record accepts a restarted member's journal only under `--trust-restarted-members`. A quorum does not suffice, because it tolerates 4 old disks only as a whole.
 
-**Cost.** A repeat needs the flag in more cases. A record that 9004693 stored still counts as accepted.
+**Cost.** A repeat needs the flag in more cases. [K187](K187-salvage-trusts-old-records.md) covers the records of 9004693.
 
 **Test** that fails without the fix: `TestRepeatedSalvageCountsOnlyJournalsThatWereKnownToBeCurrent`.
 

@@ -109,6 +109,9 @@ func formatSalvage(result *salvage.Result) string {
 		fmt.Fprintf(&text, "lost\t%s\n", photo)
 	}
 	fmt.Fprintf(&text, "Volume %s: saved %s, lost %d, skipped %d deleted.", result.Volume, formatCount(result.SavedCount, "photo"), len(result.Lost), result.DeletedCount)
+	if result.EarlierCount > 0 {
+		fmt.Fprintf(&text, " An earlier run saved %d more, which can no longer be read.", result.EarlierCount)
+	}
 	if result.IsIncomplete {
 		text.WriteString(" No complete index or log survives, so further photos may be lost.")
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -27,25 +28,31 @@ import (
 const maxConcurrentPhotoCount = 16
 
 // savePhotos returns once every undeleted photo of export is either durable in a file or known to be lost.
-func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, export *shardjob.Export, tombstones *tombstone.Contents) (*Result, error) {
-	directory := filepath.Join(s.OutputDirectory, volume.String())
+func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, export *shardjob.Export, found *Survivors) (*Result, error) {
+	tombstones, directory := &found.Tombstones, filepath.Join(s.OutputDirectory, volume.String())
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := removeObsoleteFiles(directory, tombstones); err != nil {
+	savedPaths, err := removeObsoleteFiles(directory, tombstones)
+	if err != nil {
 		return nil, err
 	}
 	ids := export.ListIDs()
 	result := &Result{Volume: volume, Lost: []string{}, IsIncomplete: !export.IsComplete()}
 	var mutex sync.Mutex
-	err := parallel.RunUntilError(ctx, ids, maxConcurrentPhotoCount, func(ctx context.Context, id photoid.ID) (err error) {
+	err = parallel.RunUntilError(ctx, ids, maxConcurrentPhotoCount, func(ctx context.Context, id photoid.ID) (err error) {
 		isDeleted := tombstones.IsGarbage(id)
 		if !isDeleted {
 			err = savePhoto(ctx, export, id, directory)
 		}
+		if errors.Is(err, shardjob.ErrNeedleLost) && isFileIntact(savedPaths[id], id) {
+			err = nil
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		switch {
+		case errors.Is(err, shardjob.ErrNeedleLost) && found.wasSavedEarlier(id, export.ListGenerations(id)):
+			result.EarlierCount++
 		case errors.Is(err, shardjob.ErrNeedleLost):
 			result.Lost = append(result.Lost, id.Redacted())
 		case err != nil:
@@ -55,7 +62,7 @@ func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, e
 		default:
 			result.SavedCount++
 		}
-		s.OnProgress(int64(result.SavedCount+result.DeletedCount+len(result.Lost)), int64(len(ids)))
+		s.OnProgress(int64(result.SavedCount+result.EarlierCount+result.DeletedCount+len(result.Lost)), int64(len(ids)))
 		return nil
 	})
 	slices.Sort(result.Lost)
@@ -66,18 +73,29 @@ func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, e
 }
 
 // removeObsoleteFiles removes the temporary files of a killed run, and the photos of an earlier run whose tombstones
-// only the servers that have returned since hold.
-func removeObsoleteFiles(directory string, tombstones *tombstone.Contents) error {
+// only the servers that have returned since hold. It returns the paths of the other photos.
+func removeObsoleteFiles(directory string, tombstones *tombstone.Contents) (keptPaths map[photoid.ID]string, err error) {
 	entries, err := os.ReadDir(directory)
+	keptPaths = map[photoid.ID]string{}
 	for _, entry := range entries {
 		name, isTemporary := strings.CutPrefix(entry.Name(), ".")
-		if id, parseErr := photoid.Parse(name[:min(len(name), photoid.TextSize)]); parseErr == nil && (isTemporary || tombstones.IsGarbage(id)) {
+		switch id, parseErr := photoid.Parse(name[:min(len(name), photoid.TextSize)]); {
+		case parseErr != nil:
+		case isTemporary || tombstones.IsGarbage(id):
 			if err := os.Remove(filepath.Join(directory, entry.Name())); err != nil {
-				return fmt.Errorf("remove an obsolete file of photo %s: %w", id.Redacted(), errors.Unwrap(err)) // The path in err holds the cookie.
+				return nil, fmt.Errorf("remove an obsolete file of photo %s: %w", id.Redacted(), errors.Unwrap(err)) // The path in err holds the cookie.
 			}
+		default:
+			keptPaths[id] = filepath.Join(directory, entry.Name())
 		}
 	}
-	return err
+	return keptPaths, err
+}
+
+// isFileIntact reports whether filePath, which may be empty, holds the content of photo id.
+func isFileIntact(filePath string, id photoid.ID) bool {
+	content, err := os.ReadFile(filePath)
+	return err == nil && checksum.Compute(content) == id.Checksum
 }
 
 func savePhoto(ctx context.Context, export *shardjob.Export, id photoid.ID, directory string) error {

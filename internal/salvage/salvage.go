@@ -38,6 +38,8 @@ type Result struct {
 	Volume       clustermap.VolumeID `json:"volume"`
 	SavedCount   int                 `json:"saved_count"`
 	DeletedCount int                 `json:"deleted_count"`
+	// EarlierCount counts the photos that only an earlier run could save, and that are not in the output directory.
+	EarlierCount int `json:"saved_earlier_count,omitempty"`
 	// Lost holds "volume/key" for each listed, undeleted photo that could not be saved.
 	Lost []string `json:"lost"`
 	// IsIncomplete is set if photos may be lost that no surviving index or log lists.
@@ -68,7 +70,7 @@ func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID
 	if err != nil {
 		return nil, fmt.Errorf("list the photos: %w", err)
 	}
-	result, err := s.savePhotos(ctx, volume, export, &found.Tombstones)
+	result, err := s.savePhotos(ctx, volume, export, found)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
@@ -61,7 +62,7 @@ func (s *Salvager) fenceServers(ctx context.Context, placement *clustermap.Place
 // GetRecord returns the record of a server for a salvage that has saved what the survivors hold.
 func (s *Survivors) GetRecord(server clustermap.ServerID, result *Result) protocol.SalvageRecord {
 	record := s.records[server]
-	record.CoversAll = len(result.Lost) == 0 && !result.IsIncomplete
+	record.CoversAll = len(result.Lost) == 0 && result.EarlierCount == 0 && !result.IsIncomplete
 	return record
 }
 
@@ -113,23 +114,49 @@ func (s *Survivors) AddServer(server clustermap.Server, response *protocol.Expor
 		}
 		s.shardHolders[shard.Generation] = append(s.shardHolders[shard.Generation], protocol.ShardHolder{Server: server, ShardIndex: shard.ShardIndex})
 	}
-	wasIntact := report.Salvage != nil && report.Salvage.HasIntactJournal // A retirement has dropped its shard.
+	wasIntact := report.Salvage != nil && report.Salvage.HasCurrentJournal // A retirement has dropped its shard.
 	isFencedMember := report.Epoch == s.Placement.Epoch && slices.Contains(s.Placement.Members[:], server.ID)
 	if isFencedMember {
 		s.fencedMemberCount++
 	}
 	if response.IsIntact && isFencedMember {
 		s.intactJournalCount++
-		record.HasIntactJournal = true
+		record.HasCurrentJournal = true
 		// A journal that an earlier salvage has accepted was fenced then, and so has confirmed no later delete.
 		if report.LeaseEpoch == (clustermap.Epoch{}) && !wasIntact {
 			// Other members may make up for this journal now, and be gone in the next salvage.
-			record.HasIntactJournal = s.TrustsRestartedMembers
+			record.HasCurrentJournal = s.TrustsRestartedMembers
 			s.restartedAddresses = append(s.restartedAddresses, server.Address)
 			if s.Placement.Generation != 0 && len(report.Shards) == 0 {
 				s.shardlessCount++
 			}
 		}
 	}
+	record.HasIntactJournal, record.EarlierShards = record.HasCurrentJournal, listSavedShards(report.Salvage)
 	s.records[server.ID] = record
+}
+
+// listSavedShards returns the shards whose photos the salvage of record, which may be nil, or an earlier one has saved.
+func listSavedShards(record *protocol.SalvageRecord) (shards []protocol.ShardCopy) {
+	if record == nil {
+		return nil
+	}
+	for _, shard := range slices.Concat(record.EarlierShards, record.Shards) {
+		if !slices.Contains(shards, shard) {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// wasSavedEarlier reports whether an earlier salvage has read the data shard of id in one of generations.
+func (s *Survivors) wasSavedEarlier(id photoid.ID, generations []clustermap.Generation) bool {
+	for _, record := range s.records {
+		if slices.ContainsFunc(record.EarlierShards, func(shard protocol.ShardCopy) bool {
+			return shard.ShardIndex == id.Key.ShardIndex() && slices.Contains(generations, shard.Generation)
+		}) {
+			return true
+		}
+	}
+	return false
 }

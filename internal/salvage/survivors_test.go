@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
@@ -89,5 +90,29 @@ func TestQuorumCountsNoRestartedMemberWithoutItsShard(t *testing.T) {
 			found.AddServer(clustermap.Server{ID: id}, &protocol.ExportJournalResponse{Report: report, IsIntact: true}, nil)
 		}
 		require.Equal(t, isAccepted, found.CheckJournals() == nil, shardCount)
+	}
+}
+
+func TestRepeatedSalvageTrustsNoRecordOfAnEarlierVersion(t *testing.T) {
+	placement := &clustermap.Placement{Epoch: clustermap.Epoch{Incarnation: 1}}
+	found := &Survivors{Placement: placement}
+	for index := range clustermap.MinIntactJournalCount {
+		placement.Members[index] = clustermap.ServerID(index + 1)
+		report := protocol.VolumeReport{Epoch: placement.Epoch, Salvage: &protocol.SalvageRecord{HasIntactJournal: true}}
+		found.AddServer(clustermap.Server{ID: placement.Members[index]}, &protocol.ExportJournalResponse{Report: report, IsIntact: true}, nil)
+	}
+	require.ErrorContains(t, found.CheckJournals(), "--trust-restarted-members")
+}
+
+func TestRecordKeepsTheShardsOfEarlierRuns(t *testing.T) {
+	record := protocol.SalvageRecord{Shards: []protocol.ShardCopy{{Generation: 5, ShardIndex: 6}}}
+	for range 2 {
+		found := &Survivors{Placement: &clustermap.Placement{}}
+		found.AddServer(clustermap.Server{ID: 1}, &protocol.ExportJournalResponse{Report: protocol.VolumeReport{Salvage: new(record)}}, nil)
+		require.True(t, found.wasSavedEarlier(photoid.ID{Key: photoid.NewKey(6, 1)}, []clustermap.Generation{5}))
+		require.False(t, found.wasSavedEarlier(photoid.ID{Key: photoid.NewKey(6, 1)}, []clustermap.Generation{4}))
+		require.False(t, found.wasSavedEarlier(photoid.ID{Key: photoid.NewKey(7, 1)}, []clustermap.Generation{5}))
+		record = found.GetRecord(1, &Result{EarlierCount: 1})
+		require.False(t, record.CoversVolume())
 	}
 }

@@ -49,6 +49,22 @@ esac`)
 	require.Equal(t, "retire 0000000a --wait\n", readFile(t, f.getPath("retired.txt")))
 }
 
+// A repeated salvage releases the files of a retired volume at once, so a failure of put leaves no volume in status.
+func TestSalvageScriptUploadsTheSavedPhotosOfARetiredVolume(t *testing.T) {
+	f := startScriptFixture(t)
+	path := f.wrapProgram("bellstore", `case $1 in
+status) echo '{"volumes": []}' ;;
+salvage | retire) exit 1 ;;
+*) exec bellstore "$@" ;;
+esac`)
+	require.Error(t, f.runOperationsScript("Salvage", path))
+	for _, photo := range f.photos {
+		f.writeFile(getSalvageDirectory(photo)+photo.ID.String()+".jpeg", string(photo.Content))
+	}
+	require.NoError(t, f.runOperationsScript("Salvage", path))
+	f.requireMapping(f.photos)
+}
+
 func TestRestartScriptStopsAtTheFirstFailure(t *testing.T) {
 	f := startScriptFixture(t)
 	const heading = "Upgrade, or restart every node"

@@ -1,8 +1,10 @@
 package faults
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
 
@@ -59,8 +62,23 @@ func TestFilesThatReturnAfterRetirementAreKeptAndSalvaged(t *testing.T) {
 	v.RestartNodes(members...)
 	time.Sleep(3 * time.Second)
 	require.Equal(t, 5, countShards())
+	v.waitForCondition("status shows the volume", func() bool {
+		return slices.ContainsFunc(v.getStatus().Volumes, func(status protocol.VolumeStatus) bool { return status.Volume == v.id && status.MemberCount == 0 })
+	})
 
-	v.WaitUntil(salvageVolume)
+	// Without its file, only the salvage records show that a photo was saved.
+	earlierPaths, err := filepath.Glob(filepath.Join(outputDirectory, v.id.String(), "*"))
+	require.NoError(t, err)
+	movedPath := filepath.Join(outputDirectory, "moved")
+	require.NoError(t, os.Rename(earlierPaths[0], movedPath))
+	var output string
+	v.WaitUntil(func() (err error) {
+		output, err = v.TryCommand("salvage", v.id.String(), "--output", outputDirectory)
+		return err
+	})
+	assert.Contains(t, output, fmt.Sprintf("saved %d photos, lost 0", len(undeleted)-1))
+	assert.Contains(t, output, "An earlier run saved 1 more")
+	require.NoError(t, os.Rename(movedPath, earlierPaths[0]))
 	savedFiles, err := os.ReadDir(filepath.Join(outputDirectory, v.id.String()))
 	require.NoError(t, err)
 	assert.Len(t, savedFiles, len(undeleted))

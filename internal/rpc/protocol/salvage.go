@@ -36,8 +36,12 @@ type SalvageRecord struct {
 	Shards []ShardCopy `cbor:"1,keyasint,omitempty"`
 	// LogNeedleCount is that of the log when the salvage read it.
 	LogNeedleCount int64 `cbor:"2,keyasint,omitempty"`
-	// HasIntactJournal is set if the salvage counted the server's journal as intact.
+	// HasIntactJournal is only written, for earlier versions. Those also set it for a journal from a backup.
 	HasIntactJournal bool `cbor:"3,keyasint,omitempty"`
+	// HasCurrentJournal is set if the salvage knew that the server's journal was intact and current.
+	HasCurrentJournal bool `cbor:"10,keyasint,omitempty"`
+	// EarlierShards lists the Shards of the records that this one has replaced. It covers no file.
+	EarlierShards []ShardCopy `cbor:"11,keyasint,omitempty"`
 	// CoversAll is set if the salvage lost no photo, or the operator has discarded the rest.
 	CoversAll bool `cbor:"4,keyasint,omitempty"`
 	// IsLocal limits CoversAll to the server that stores the record. It is set for the discard of an unsealed volume,

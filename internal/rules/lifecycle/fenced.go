@@ -124,13 +124,13 @@ func KeepsOnlyRetiredJournal(placement *clustermap.Placement, server clustermap.
 	return placement.State == clustermap.Retired && !view.hasPendingDrop(view.getReport(server))
 }
 
-// HasUndiscardedLog reports whether a live server that has missed the discard of a retired volume holds needles in
-// a log. They may have been acknowledged after the retirement.
-func HasUndiscardedLog(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) bool {
+// HasUnsalvagedPhotos reports whether a live server holds photos of a retired volume that no salvage record covers.
+// A salvage can save them. Those of a log may have been acknowledged after the retirement.
+func HasUnsalvagedPhotos(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) bool {
 	view := newInventory(placement, reports, getServer)
-	isSalvaged := view.countReports(func(report *Report) bool { return report.Salvage != nil && !report.Salvage.IsLocal }) > 0
-	return !isSalvaged && view.countReports(func(report *Report) bool {
-		return report.Salvage == nil && report.hasLog() && report.Replica.NeedleCount > 0
+	return !view.isSalvageExhaustive() && view.countReports(func(report *Report) bool {
+		hasNeedles := len(report.Shards) > 0 || report.hasLog() && report.Replica.NeedleCount > 0
+		return hasNeedles && !report.Salvage.CoversPhotos(&report.VolumeReport)
 	}) > 0
 }
 

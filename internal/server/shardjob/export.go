@@ -78,6 +78,16 @@ func (x *Export) ListIDs() []photoid.ID {
 	return slices.SortedFunc(maps.Keys(x.copies), photoid.Compare)
 }
 
+// ListGenerations returns the generations whose index lists a needle.
+func (x *Export) ListGenerations(id photoid.ID) (generations []clustermap.Generation) {
+	for _, entry := range x.copies[id] {
+		if entry.generation != nil {
+			generations = append(generations, entry.generation.manifest.Generation)
+		}
+	}
+	return generations
+}
+
 // ReadRecord returns the record of a needle from the first file that has it intact.
 func (x *Export) ReadRecord(ctx context.Context, id photoid.ID) ([]byte, error) {
 	for _, entry := range x.copies[id] {
