@@ -1,0 +1,61 @@
+package journalsync
+
+import (
+	"context"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+)
+
+func startClusterWithVolumes(t *testing.T, volumeCount int) *testCluster {
+	c := startCluster(t, clustermap.ShardCount, newMemoryFS)
+	for range volumeCount - 1 {
+		c.commitEpoch(func(p *clustermap.Placement) { p.Volume++ })
+	}
+	for _, table := range c.tables {
+		for index := range volumeCount {
+			c.waitUntil(func() bool {
+				return table.getStatus(testVolume+clustermap.VolumeID(index)).LeaseEpoch != clustermap.Epoch{}
+			})
+		}
+	}
+	return c
+}
+
+func listUnleasedVolumes(table *Table, timeout time.Duration) []clustermap.VolumeID {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	return table.ListUnleasedVolumes(ctx)
+}
+
+func TestLeaseCheckSharesItsSyncsBetweenVolumes(t *testing.T) {
+	const volumeCount = 8 * maxConcurrentLeaseChecks
+	c := startClusterWithVolumes(t, volumeCount)
+	checked := c.tables[0]
+	require.Empty(t, listUnleasedVolumes(checked, time.Minute))
+	require.LessOrEqual(t, testutil.ToFloat64(checked.metrics.leaseWaits), float64(volumeCount/2))
+
+	stopServers(c.tables[clustermap.QuorumSize-1:]...)
+	require.Len(t, listUnleasedVolumes(checked, 200*time.Millisecond), volumeCount, "the grants of the previous check do not count")
+}
+
+func TestLeaseCheckListsOnlyTheVolumeThatCannotStoreATombstone(t *testing.T) {
+	c := startClusterWithVolumes(t, 2*maxConcurrentLeaseChecks)
+	checked := c.tables[clustermap.ShardCount-1]
+	getFS(checked).SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Write && strings.Contains(path, ".journal") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	require.NoError(t, c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}))
+	require.Equal(t, []clustermap.VolumeID{testVolume}, listUnleasedVolumes(checked, 2*time.Second))
+}
