@@ -5,10 +5,9 @@
 **Cause.** For a sealed volume, `check-stop` counted only shards and journals, even if the index was incomplete.
 
 **Fix.** With an incomplete index, a stop is unsafe if the server has a log with needles, an unreadable log, or a retained or irreplaceable shard, unless a complete log remains.
-After `acknowledge` only undamaged logs count, because the other files may stay for good and would block every rolling restart.
+After `acknowledge` only logs that await their encode count (K174), because the other files may stay for good and would block every rolling restart.
 
 **Cost.** Those servers are UNSAFE until the files are encoded or the loss is acknowledged.
-The tolerance in `status` still describes only the indexed photos, beside "may lack photos". It sets the urgency of repairs, and a shard's repair does not protect a log.
 
 **Test.** `lifecycle.TestStopOfTheLastCopyOfOmittedPhotosIsUnsafe` fails without the rule.
 

@@ -40,16 +40,24 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 	}
 	environment := &lifecycle.Environment{Now: time.Now(), Incarnation: s.state.Incarnation()}
 	response := &protocol.CheckStopResponse{ServerCount: len(isStopped), UnreadableVolumes: []clustermap.VolumeID{}, FailureTolerance: clustermap.ParityShardCount}
-	for _, record := range s.listUnfencedRecords() {
+	getServer := func(id clustermap.ServerID) lifecycle.ServerState {
+		state := s.registry.GetServerState(id)
+		state.HasUnknownFiles = isStopped[id] && !s.registry.GetServer(id).HasReported()
+		return state
+	}
+	for _, record := range s.state.ListRecords() {
 		environment.GetServer = func(id clustermap.ServerID) lifecycle.ServerState {
 			isUnleased, isChecked := unleasedVolumes[id]
 			isServing := isReached[id] && isChecked && !isUnleased[record.Volume]
-			return lifecycle.ServerState{
-				IsLive:          !isStopped[id] && isServing && s.registry.GetServerState(id).IsLive,
-				HasUnknownFiles: isStopped[id] && !s.registry.GetServer(id).HasReported(),
-			}
+			state := getServer(id)
+			return lifecycle.ServerState{IsLive: !isStopped[id] && isServing && state.IsLive, HasUnknownFiles: state.HasUnknownFiles}
 		}
-		tolerance := lifecycle.GetToleranceAfterStop(environment, record, s.registry.GetReports(record.Volume), isStopped)
+		reports, tolerance := s.registry.GetReports(record.Volume), -1
+		if !record.Placement.IsFenced() {
+			tolerance = s.getVolume(record.Volume).planner.GetToleranceAfterStop(environment, record, reports, isStopped)
+		} else if !lifecycle.IsNeededForSalvage(record.Placement, reports, getServer, isStopped) {
+			continue
+		}
 		response.FailureTolerance = min(response.FailureTolerance, tolerance)
 		if tolerance < 0 {
 			response.UnreadableVolumes = append(response.UnreadableVolumes, record.Volume)

@@ -9,7 +9,7 @@ import (
 
 // GetToleranceAfterStop is GetProvenFailureTolerance, extended to the photos that an incomplete index lacks. It is
 // negative if a server in isStopped may hold their last copy. environment shows those servers as not live.
-func GetToleranceAfterStop(environment *Environment, record *Record, reports []Report, isStopped map[clustermap.ServerID]bool) int {
+func (p *Planner) GetToleranceAfterStop(environment *Environment, record *Record, reports []Report, isStopped map[clustermap.ServerID]bool) int {
 	tolerance := GetProvenFailureTolerance(environment, record, reports)
 	view := newInventory(record.Placement, reports, environment.GetServer)
 	generation := view.describeGeneration()
@@ -24,7 +24,7 @@ func GetToleranceAfterStop(environment *Environment, record *Record, reports []R
 	}
 	for index := range reports {
 		switch report := &reports[index]; {
-		case !report.mayHoldOmittedPhotos(record, generation):
+		case !p.mayHoldOmittedPhotos(report, record, generation):
 		case isStopped[report.Server]:
 			tolerance = min(tolerance, logTolerance)
 		case environment.GetServer(report.Server).IsLive:
@@ -35,13 +35,60 @@ func GetToleranceAfterStop(environment *Environment, record *Record, reports []R
 }
 
 // mayHoldOmittedPhotos reports whether the server has a file that may supply photos which the incomplete generation
-// lacks. Once their loss is acknowledged, only an undamaged log counts, because the other files may stay for good.
-func (r *Report) mayHoldOmittedPhotos(record *Record, generation protocol.ShardReport) bool {
-	hasNeedles := r.hasLog() && r.Replica.NeedleCount > 0
+// lacks. Once their loss is acknowledged, only a log that awaits its encode counts, because the other files may stay for good.
+func (p *Planner) mayHoldOmittedPhotos(report *Report, record *Record, generation protocol.ShardReport) bool {
 	if record.acknowledgesLossOf(generation) {
-		return hasNeedles && !r.Replica.IsDamaged
+		return p.progress.hasUnencodedLog(report, generation.Generation)
 	}
-	return hasNeedles || r.HasUnreadableLog || slices.ContainsFunc(r.Shards, func(shard protocol.ShardReport) bool {
+	return report.hasNeedles() || report.HasUnreadableLog || slices.ContainsFunc(report.Shards, func(shard protocol.ShardReport) bool {
 		return shard.IsIrreplaceable && shard.Generation != generation.Generation || slices.Contains(generation.RetainedGenerations, shard.Generation)
 	})
+}
+
+func (r *Report) hasNeedles() bool { return r.hasLog() && r.Replica.NeedleCount > 0 }
+
+// hasUnencodedLog reports whether the log of report may have an intact needle that generation lacks. p may be nil.
+func (p *progress) hasUnencodedLog(report *Report, generation clustermap.Generation) bool {
+	if p == nil || p.logs.generation != generation || !report.hasNeedles() {
+		return report.hasNeedles()
+	}
+	version := report.getLogVersion()
+	isIndexed := !p.logs.hasMissingNeedles && slices.Contains(p.logs.checked, version)
+	return !isIndexed && !slices.Contains(p.logs.encoded, version)
+}
+
+// limitToleranceToLogs extends the FailureTolerance of the status to the photos that only logs hold. It follows
+// the steps, whose priorities use the tolerance of the shards, because their repair protects no log.
+func (p *pass) limitToleranceToLogs() {
+	status := &p.decision.Status
+	if status.IsIncomplete && p.countReports(func(report *Report) bool { return p.hasUnencodedLog(report, p.placement.Generation) }) > 0 {
+		status.FailureTolerance = min(status.FailureTolerance, max(status.ReplicaCount-1, 0))
+	}
+}
+
+// IsNeededForSalvage reports whether a server in isStopped may have a file that a salvage of the fenced volume has
+// yet to read. getServer shows the servers as they are before the stop.
+func IsNeededForSalvage(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState, isStopped map[clustermap.ServerID]bool) bool {
+	view := newInventory(placement, reports, getServer)
+	if view.isSalvageExhaustive() {
+		return false
+	}
+	isNeeded := func(report *Report) bool {
+		files := report.VolumeReport
+		if !report.hasNeedles() {
+			files.Replica = nil
+		}
+		return isStopped[report.Server] && !report.Salvage.CoversPhotos(&files)
+	}
+	if placement.State == clustermap.Retired {
+		// The operator has given up the servers that are down.
+		return slices.ContainsFunc(slices.Concat(view.listReadableReports(), view.unreachableReports), isNeeded)
+	}
+	for server := range isStopped {
+		// A salvage also needs the journals.
+		if getServer(server).HasUnknownFiles || placement.State == clustermap.Salvaging && slices.Contains(placement.Members[:], server) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(reports, func(report Report) bool { return isNeeded(&report) })
 }

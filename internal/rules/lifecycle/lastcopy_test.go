@@ -12,7 +12,7 @@ import (
 func (f *fixture) getToleranceAfterStop(server clustermap.ServerID) int {
 	f.stopServers(server)
 	defer delete(f.downTimes, server)
-	return GetToleranceAfterStop(&f.environment, f.record, f.reports, map[clustermap.ServerID]bool{server: true})
+	return f.planner.GetToleranceAfterStop(&f.environment, f.record, f.reports, map[clustermap.ServerID]bool{server: true})
 }
 
 func TestStopOfTheLastCopyOfOmittedPhotosIsUnsafe(t *testing.T) {
@@ -37,7 +37,7 @@ func TestStopOfTheLastCopyOfOmittedPhotosIsUnsafe(t *testing.T) {
 			require.Zero(t, f.getToleranceAfterStop(1), "the log of server 1 is empty")
 
 			f.record.AcknowledgedGeneration = f.record.Placement.Generation
-			require.Equal(t, name == "log", f.getToleranceAfterStop(spareServer) < 0, "the loss is acknowledged")
+			require.Equal(t, files.Replica != nil, f.getToleranceAfterStop(spareServer) < 0, "the loss is acknowledged")
 			f.record.AcknowledgedGeneration = 0
 
 			f.editReport(1).Replica = &protocol.ReplicaReport{IsCaughtUp: true, NeedleCount: 10}
@@ -61,4 +61,74 @@ func TestStopOfAServerWithoutAnInventoryIsUnsafeWhilePhotosAreMissing(t *testing
 	require.Negative(t, f.getToleranceAfterStop(spareServer))
 	f.record.AcknowledgedGeneration = f.record.Placement.Generation
 	require.Equal(t, clustermap.ParityShardCount, f.getToleranceAfterStop(spareServer), "the loss is acknowledged")
+}
+
+// newFixtureWithLateLog returns an incomplete volume whose only log, on spareServer, is damaged and awaits its encode.
+func newFixtureWithLateLog(t *testing.T) *fixture {
+	f := newFixture(t, clustermap.Sealed)
+	f.markIncomplete()
+	f.editReport(spareServer).Replica = &protocol.ReplicaReport{NeedleCount: 10, IsDamaged: true}
+	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 10})
+	return f
+}
+
+func (f *fixture) markIncomplete() {
+	for _, member := range f.record.Placement.Members {
+		for index := range f.editReport(member).Shards {
+			f.editReport(member).Shards[index].IsIncomplete = true
+		}
+	}
+}
+
+// encodeLateLog leaves one corrupt needle in the log.
+func (f *fixture) encodeLateLog() {
+	f.runJob(protocol.JobEncode, protocol.JobStatus{})
+	f.markIncomplete()
+	f.planAfter(0)
+	f.grantLeases(f.record.Placement.Members[:]...)
+	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 1})
+	f.planAfter(0)
+}
+
+func TestDamagedLogOfAnAcknowledgedVolumeIsNeededUntilItIsEncoded(t *testing.T) {
+	f := newFixtureWithLateLog(t)
+	f.record.AcknowledgedGeneration = f.record.Placement.Generation
+	require.Negative(t, f.getToleranceAfterStop(spareServer))
+	f.encodeLateLog()
+	require.Equal(t, clustermap.ParityShardCount, f.getToleranceAfterStop(spareServer))
+}
+
+func TestToleranceCoversPhotosThatOnlyALogHolds(t *testing.T) {
+	f := newFixtureWithLateLog(t)
+	decision := f.planAfter(0)
+	require.Zero(t, decision.Status.FailureTolerance)
+	require.Equal(t, clustermap.ParityShardCount, decision.Job.FailureTolerance, "the priority of a job depends on the shards")
+	f.encodeLateLog()
+	require.Equal(t, clustermap.ParityShardCount, f.planAfter(0).Status.FailureTolerance)
+}
+
+func TestStopOfAServerWithUnsalvagedFilesIsUnsafe(t *testing.T) {
+	for _, state := range []clustermap.State{clustermap.Salvaging, clustermap.Salvaged, clustermap.Retired} {
+		t.Run(state.String(), func(t *testing.T) {
+			f := newFixture(t, clustermap.Writable)
+			f.record.Placement.State = state
+			isNeeded := func(server clustermap.ServerID) bool {
+				return IsNeededForSalvage(f.record.Placement, f.reports, f.environment.GetServer, map[clustermap.ServerID]bool{server: true})
+			}
+			require.Equal(t, state == clustermap.Salvaging, isNeeded(clustermap.ShardCount), "the member has only a journal")
+			holder := f.editReport(spareServer)
+			holder.Replica = &protocol.ReplicaReport{}
+			require.False(t, isNeeded(spareServer), "the log is empty")
+			holder.Replica.NeedleCount = 10
+			require.True(t, isNeeded(spareServer))
+			holder.Salvage = &protocol.SalvageRecord{LogNeedleCount: 10}
+			require.False(t, isNeeded(spareServer), "a salvage has read the log")
+			holder.Replica.NeedleCount++
+			require.True(t, isNeeded(spareServer), "the log has grown since")
+			f.stopServers(spareServer)
+			require.Equal(t, state != clustermap.Retired, isNeeded(spareServer), "the server is down")
+			f.editReport(1).Salvage = &protocol.SalvageRecord{CoversAll: true}
+			require.False(t, isNeeded(spareServer), "a salvage has saved every photo")
+		})
+	}
 }

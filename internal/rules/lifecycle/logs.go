@@ -33,15 +33,14 @@ type logProgress struct {
 	missingLogTime time.Time
 }
 
-func (p *pass) getLogVersion(server clustermap.ServerID) logVersion {
-	log := p.getReport(server).Replica
-	return logVersion{server, log.FileBytes, log.NeedleCount, log.IsCaughtUp}
+func (r *Report) getLogVersion() logVersion {
+	return logVersion{r.Server, r.Replica.FileBytes, r.Replica.NeedleCount, r.Replica.IsCaughtUp}
 }
 
 func (p *pass) listLogVersions(logs []Holder) []logVersion {
 	var versions []logVersion
 	for _, log := range logs {
-		versions = append(versions, p.getLogVersion(log.Server))
+		versions = append(versions, p.getReport(log.Server).getLogVersion())
 	}
 	return versions
 }
@@ -52,7 +51,7 @@ func containsAll(versions, subset []logVersion) bool {
 
 // isLogRedundant reports whether each needle of the log on server is indexed, tombstoned or discarded.
 func (p *pass) isLogRedundant(server clustermap.ServerID) bool {
-	return p.logs.generation == p.placement.Generation && !p.needsLogs() && slices.Contains(p.logs.checked, p.getLogVersion(server))
+	return p.logs.generation == p.placement.Generation && !p.needsLogs() && slices.Contains(p.logs.checked, p.getReport(server).getLogVersion())
 }
 
 // needsLogs reports whether the checked logs hold needles that the index lacks. An operator can discard

@@ -135,6 +135,7 @@ func (p *Planner) Plan(environment *Environment, record *Record, reports []Repor
 		current.reportStall()
 		current.reportFailedScrubs()
 		current.explainUncountedCopies()
+		current.limitToleranceToLogs()
 	}
 	current.decision.LaggingServers = current.listLaggingServers()
 	if current.isIdle() {
