@@ -7,7 +7,7 @@
 **Fix.** The scrub rewrites the whole block from memory, which needs no read, syncs it and requests a seal. A header that cannot be repaired makes the log
 report itself as damaged. A start that meets the block first serves every frame from a marked, read-only log.
 
-**Cost.** The volume is sealed early. If the first frame's header is damaged too, the salt is lost, and the file is only kept.
+**Cost.** The volume is sealed early. K176 covers damage to the first frame's header too.
 
 **Tests.** `needlelog.TestRepairHeaderDurablyRewritesAnUnreadableBlock` and `wholecluster.TestFileFaults/bad-block-log-0`.
 On real processes, both scrubs of the original case succeed, and all 38 photos are readable.

@@ -115,7 +115,7 @@ func TestFullDiskHidesNoPhotoOfAnUnmergedLog(t *testing.T) {
 		c.getServer(index).stop()
 	}
 	disk := c.snapshotDisk(2)
-	largerLog, err := needlelog.Create(disk, "/data/replicas/"+testVolume.String()+"-0"+logSuffix, c.getServer(2).getIdentity(testVolume))
+	largerLog, err := needlelog.NewTemplate(c.getServer(2).getIdentity(testVolume)).Create(disk, "/data/replicas/"+testVolume.String()+"-0"+logSuffix)
 	require.NoError(t, err)
 	for cookie := range uint64(len(photos) + 1) {
 		content := []byte("unacknowledged")

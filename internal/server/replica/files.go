@@ -2,8 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,7 +17,7 @@ import (
 )
 
 const (
-	logSuffix = ".log"
+	logSuffix = needlelog.FileSuffix
 	// maxConcurrentOpens is the number of logs that a start scans at once.
 	maxConcurrentOpens = 16
 )
@@ -249,11 +247,12 @@ func (s *Store) createReplica(id clustermap.VolumeID) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The random part keeps a new log from replacing an unreadable one.
-	file := logFile{directory, directory.Join(datadir.Replicas, fmt.Sprintf("%s-%016x%s", id, rand.Uint64(), logSuffix))}
+	// The unique name keeps a new log from replacing an unreadable one.
+	template := needlelog.NewTemplate(s.getIdentity(id))
+	file := logFile{directory, directory.Join(datadir.Replicas, template.GetFileName())}
 	var log *needlelog.Log // It is read only if the operation has returned.
 	err = directory.RunOperation(func() (err error) {
-		log, err = needlelog.Create(directory.GetWatchedFS(), file.path, s.getIdentity(id))
+		log, err = template.Create(directory.GetWatchedFS(), file.path)
 		return err
 	})
 	if err != nil {

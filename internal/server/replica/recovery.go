@@ -59,7 +59,7 @@ func (s *Store) recoverReplica(ctx context.Context, r *replica) {
 		err := recovery.MergePeers(ctx)
 		if err == nil {
 			s.clearMark(r)
-			if s.hasUnreadableFile(r.volume) || r.log.GetStatus(0).HasUnreadableBlock {
+			if status := r.log.GetStatus(0); s.hasUnreadableFile(r.volume) || status.HasUnreadableBlock || status.IsDamaged {
 				// Only a seal ends the need for such a file.
 				r.isSealRequested.Store(true)
 			}

@@ -87,6 +87,7 @@ func (s *Store) reportDamage(r *replica) {
 		r.isSealRequested.Store(true)
 	}
 	s.node.MarkChanged(r.volume)
+	r.file.reportError(r.log.PersistDamage())
 }
 
 // verifyNeedle shares one check between the concurrent calls for a needle.

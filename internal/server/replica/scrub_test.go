@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/progress"
@@ -52,4 +53,18 @@ func TestHungScrubEndsWhenItsDirectoryFails(t *testing.T) {
 	var err error
 	c.requireReturn(func() { _, err = server.Scrub(t.Context(), testVolume, new(progress.Counter)) })
 	require.ErrorIs(t, err, errcode.Unavailable)
+}
+
+func TestNeedleThatNoPeerCanReplaceIsReportedAfterARestart(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	id, err := c.uploadPhoto("photo")
+	require.NoError(t, err)
+	for index := range clustermap.ReplicaCount {
+		c.corruptNeedle(index, id)
+	}
+	c.getServer(0).VerifyNeedle(id)
+	c.restartServer(0, c.snapshotDisk(0))
+	c.waitUntilCaughtUp()
+	require.True(t, c.getReport(0).IsDamaged)
+	require.True(t, c.getReport(0).NeedsSeal)
 }

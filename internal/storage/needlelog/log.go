@@ -3,7 +3,6 @@ package needlelog
 
 import (
 	"cmp"
-	"crypto/rand"
 	"slices"
 	"sync"
 
@@ -24,12 +23,14 @@ type Log struct {
 	salt              salt
 
 	// writeMutex keeps the writes in offset order. They overlap a sync but not each other. It guards
-	// direct, preallocatedSize and headerArea, and is locked before mutex.
+	// direct, preallocatedSize, headerArea and writtenDamageList, and is locked before mutex.
 	writeMutex       sync.Mutex
 	direct           directWriter
 	preallocatedSize int64
 	// headerArea is the start of the file, as it was last read or written.
 	headerArea []byte
+	// writtenDamageList is nil unless this process has written the list of the file.
+	writtenDamageList []byte
 
 	// mutex guards the fields below, and is never held during I/O.
 	mutex sync.RWMutex
@@ -113,13 +114,6 @@ func newLog(file vfs.File, identity Identity) *Log {
 	}
 	log.syncEnded.L = &log.mutex
 	return log
-}
-
-// Create durably creates an empty log, replacing any file at path.
-func Create(fs vfs.FS, path string, identity Identity) (*Log, error) {
-	header := logHeader{Identity: identity}
-	_, _ = rand.Read(header.Salt[:]) // crypto/rand.Read never returns an error.
-	return createWithHeader(fs, path, header)
 }
 
 func createWithHeader(fs vfs.FS, path string, header logHeader) (*Log, error) {

@@ -40,6 +40,8 @@ type UnscannedLog struct {
 	size int64
 	// reader belongs to the scan, which needs the errors of the header area.
 	reader *vfs.TolerantReader
+	// damagedOffsets holds the entries of the damage list.
+	damagedOffsets map[int64]bool
 }
 
 // OpenUnscanned reads only the header area. The caller must call ScanFrames once.
@@ -49,7 +51,7 @@ func OpenUnscanned(fs vfs.FS, path string, identity Identity) (*UnscannedLog, er
 		return nil, err
 	}
 	u := &UnscannedLog{log: newLog(file, identity), path: path, reader: &vfs.TolerantReader{File: file}}
-	if err := u.log.loadHeaderArea(u.reader); err != nil {
+	if u.damagedOffsets, err = u.log.loadHeaderArea(u.reader, path); err != nil {
 		return nil, u.closeAfterError(errors.Join(u.reader.Err, err))
 	}
 	if u.size, err = file.Size(); err != nil {
@@ -64,6 +66,10 @@ func (u *UnscannedLog) ScanFrames() (*Log, error) {
 	if err := log.loadFrames(u.reader, u.size); err != nil {
 		return nil, u.closeAfterError(err)
 	}
+	if err := log.verifyListedNeedles(u.reader, u.damagedOffsets); err != nil {
+		return nil, u.closeAfterError(err)
+	}
+	log.hasUnreadableBlock = u.reader.Err != nil
 	log.file = vfs.GetUnwatchedFile(log.watchedFile)
 	log.direct.file = log.file
 	return log, nil
@@ -120,14 +126,14 @@ func (l *Log) syncTail(offset int64) error {
 	return l.file.Sync()
 }
 
-func (l *Log) loadHeaderArea(reader io.ReaderAt) error {
+func (l *Log) loadHeaderArea(reader io.ReaderAt, path string) (damagedOffsets map[int64]bool, err error) {
 	block, err := readFirstBlock(reader)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	header, err := l.parseHeader(reader, block)
+	header, err := l.parseHeader(reader, block, path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	l.salt, l.headerArea = header.Salt, block[:headerAreaSize]
 	stored, isValid := parseCheckpoint(block, l.salt)
@@ -139,15 +145,15 @@ func (l *Log) loadHeaderArea(reader io.ReaderAt) error {
 	default:
 		l.checkpoint.Revision = FirstRevision
 	}
-	return nil
+	return parseDamageList(block), nil
 }
 
-func (l *Log) parseHeader(reader io.ReaderAt, block []byte) (header logHeader, err error) {
+func (l *Log) parseHeader(reader io.ReaderAt, block []byte, path string) (header logHeader, err error) {
 	_, err = logFormat.Decode(bytes.NewReader(block), &header)
 	if errors.Is(err, errcode.Corrupt) {
-		frame, isValid, readErr := l.readFrameHeader(reader, firstFrameOffset)
-		if isValid {
-			return logHeader{Salt: frame.salt, HasCheckpoint: true}, nil
+		recovered, found, readErr := l.recoverSalt(reader, path)
+		if found {
+			return logHeader{Salt: recovered, HasCheckpoint: true}, nil
 		}
 		return header, errors.Join(err, readErr)
 	}
@@ -234,23 +240,26 @@ func (l *Log) findNextFrame(reader io.ReaderAt, offset, endOffset int64) (frame 
 		if frame, found, err = l.readFrameHeader(reader, offset); found && frame.salt == l.salt {
 			return frame, true, nil
 		} else if err == nil {
-			offset, err = l.findSalt(reader, offset+1, endOffset)
+			offset, err = findBytes(reader, l.salt[:], offset+1, endOffset)
 		}
 	}
 	return frameHeader{}, false, err
 }
 
-// findSalt returns the first position of the salt at or after offset. The result is at least endOffset if none precedes that.
-func (l *Log) findSalt(reader io.ReaderAt, offset, endOffset int64) (int64, error) {
+// findBytes returns the first position of pattern at or after offset. The result is at least endOffset if none precedes that.
+func findBytes(reader io.ReaderAt, pattern []byte, offset, endOffset int64) (int64, error) {
 	window := buffer.Get(searchWindowSize)
 	defer window.Release()
-	for ; offset < endOffset; offset += searchWindowSize - (saltSize - 1) {
+	for ; offset < endOffset; offset += searchWindowSize - int64(len(pattern)-1) {
 		count, err := reader.ReadAt(window.Bytes, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err
 		}
-		if index := bytes.Index(window.Bytes[:count], l.salt[:]); index >= 0 {
+		if index := bytes.Index(window.Bytes[:count], pattern); index >= 0 {
 			return offset + int64(index), nil
+		}
+		if err != nil {
+			break
 		}
 	}
 	return endOffset, nil

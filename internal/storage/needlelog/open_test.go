@@ -188,7 +188,7 @@ func TestOpenRefusesAndPreservesUnusableFiles(t *testing.T) {
 			flipByte(t, fs, firstFrameOffset)
 		},
 		errcode.Conflict: func(fs *memfs.FS) {
-			_, err := Create(fs, testPath, Identity{Cluster: 9, Volume: testHeader.Volume})
+			_, err := NewTemplate(Identity{Cluster: 9, Volume: testHeader.Volume}).Create(fs, testPath)
 			require.NoError(t, err)
 		},
 		fileheader.ErrUnsupportedVersion: func(fs *memfs.FS) {

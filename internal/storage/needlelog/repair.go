@@ -41,6 +41,7 @@ func (l *Log) restoreFirstBlock() (wasDamaged bool, err error) {
 	// The write of a part of the block would have to read the rest.
 	block := make([]byte, firstFrameOffset)
 	copy(block, l.headerArea)
+	copy(block[damageListOffset:], l.writtenDamageList)
 	return true, l.watchedFile.WriteDirectAt(block, 0)
 }
 

@@ -57,10 +57,15 @@ func (l *Log) verifyFrame(id photoid.ID, record vfs.Section) error {
 		return err
 	}
 	defer contents.Release()
-	if _, isValid := parseFrameHeader(record.Offset-framePrefixSize, contents.Bytes); !isValid {
+	return verifyContents(id, record.Offset, contents.Bytes)
+}
+
+// verifyContents checks the bytes of a whole frame.
+func verifyContents(id photoid.ID, recordOffset int64, contents []byte) error {
+	if _, isValid := parseFrameHeader(recordOffset-framePrefixSize, contents); !isValid {
 		return errcode.Corrupt.Errorf("frame header of needle %s fails its checksum", id.Redacted())
 	}
-	_, _, err = needle.Verify(id, contents.Bytes[framePrefixSize:])
+	_, _, err := needle.Verify(id, contents[framePrefixSize:])
 	return err
 }
 
