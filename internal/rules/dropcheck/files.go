@@ -182,7 +182,9 @@ func (c fileCheck) checkLogs(ctx context.Context, needles []photoid.ID) error {
 		return errcode.Conflict.Errorf("volume %s is %s, expected %s", c.placement.Volume, c.placement.State, clustermap.Sealed)
 	}
 	missing, _, err := c.findMissingNeedles(ctx, needles)
-	if err == nil && len(missing) > 0 && (!c.order.DiscardsOmitted || slices.ContainsFunc(missing, c.server.IsLogNeedleIntact)) {
+	// The needles that a complete index lacks were never acknowledged.
+	releasesCorruptNeedles := c.order.DiscardsOmitted || c.hasCompleteIndex()
+	if err == nil && len(missing) > 0 && (!releasesCorruptNeedles || slices.ContainsFunc(missing, c.server.IsLogNeedleIntact)) {
 		return errIrreplaceable
 	}
 	return err

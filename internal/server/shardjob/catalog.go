@@ -2,12 +2,14 @@ package shardjob
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
@@ -132,17 +134,29 @@ func (e *execution) mergeListings(generation *generationReader, indexed []shard.
 	return slices.SortedFunc(maps.Values(entries), compareEntries)
 }
 
+// hasCompleteGeneration reports whether the needles that only logs hold were never acknowledged.
+func (c *catalog) hasCompleteGeneration() bool {
+	return c.generation != nil && !c.generation.manifest.IsIncomplete
+}
+
+// isCorruptInEveryLog is false after an error that proves no damage.
+func (e *execution) isCorruptInEveryLog(ctx context.Context, entry *catalogEntry) bool {
+	segment := buffer.Get(getSegmentSize(entry, 0))
+	defer segment.Release()
+	_, err := e.newLogReader().openRecord(ctx, entry, segment.Bytes)
+	return errors.Is(err, errNoIntactLog)
+}
+
 // checkReplicas also counts a needle that is corrupt in every log, so that the logs are kept: a read
-// error may be temporary.
+// error may be temporary. The exception is a complete index to which the logs can add nothing.
 func (e *execution) checkReplicas(ctx context.Context) error {
 	needles, err := e.buildCatalog(ctx, nil)
 	if err != nil {
 		return err
 	}
-	for _, entry := range needles.entries {
-		if entry.generation == nil {
-			e.result.MissingNeedleCount++
-		}
+	missing := slices.DeleteFunc(needles.entries, func(entry *catalogEntry) bool { return entry.generation != nil })
+	if !needles.hasCompleteGeneration() || slices.ContainsFunc(missing, func(entry *catalogEntry) bool { return !e.isCorruptInEveryLog(ctx, entry) }) {
+		e.result.MissingNeedleCount = len(missing)
 	}
 	return needles.indexErr
 }

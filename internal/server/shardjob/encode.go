@@ -52,11 +52,13 @@ func (e *execution) omitLostNeedles(needles *catalog) {
 	if needles.generation != nil {
 		needles.retainedGenerations = slices.Clone(needles.generation.manifest.RetainedGenerations)
 	}
-	if slices.ContainsFunc(needles.entries, func(entry *catalogEntry) bool { return entry.isLost && entry.generation != nil }) {
+	hasLostIndexedNeedle := slices.ContainsFunc(needles.entries, func(entry *catalogEntry) bool { return entry.isLost && entry.generation != nil })
+	if hasLostIndexedNeedle {
 		needles.retainedGenerations = append(needles.retainedGenerations, e.placement.Generation)
 	}
+	needles.isComplete = needles.hasCompleteGeneration() && !hasLostIndexedNeedle
 	needleCount := len(needles.entries)
-	needles.entries, needles.isComplete = slices.DeleteFunc(needles.entries, isLost), false
+	needles.entries = slices.DeleteFunc(needles.entries, isLost)
 	e.node.Logger.Error("needles are corrupt in every reachable file, and are omitted from the index",
 		"volume", e.placement.Volume, "needle_count", needleCount-len(needles.entries))
 }

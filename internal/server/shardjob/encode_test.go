@@ -208,3 +208,14 @@ func TestFailedSealLeavesNoFiles(t *testing.T) {
 		})
 	}
 }
+
+func TestCorruptNeedleThatWasNeverAcknowledgedLeavesTheIndexComplete(t *testing.T) {
+	t.Parallel()
+	needles := makeMixedNeedles()
+	c := startCluster(t).sealVolume(needles[2:])
+	c.writeLog(0, damageNeedles(needles, 0), false)
+	require.Equal(t, 2, c.countMissingNeedles(1))
+	require.NoError(t, c.encodeVolume(1))
+	c.requireVolume(needles[1:], true)
+	require.Zero(t, c.countMissingNeedles(1))
+}
