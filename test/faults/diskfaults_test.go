@@ -169,9 +169,18 @@ func TestHungDiskLeavesOtherDirectoriesInService(t *testing.T) {
 	for _, listed := range m.getStatus().Servers {
 		require.True(t, listed.IsLive, "the server still sends heartbeats")
 	}
-	request := &protocol.StatusRequest{MaxVolumeCount: 1, Volumes: protocol.VolumeQuery{IDPart: unaffected.id.String()}}
-	require.Equal(t, protocol.Healthy, callLeader(m.cluster, protocol.GetStatus, request).Volumes[0].Health)
+	fetchStatus := func(v *volume) protocol.VolumeStatus {
+		request := &protocol.StatusRequest{MaxVolumeCount: 1, Volumes: protocol.VolumeQuery{IDPart: v.id.String()}}
+		return callLeader(m.cluster, protocol.GetStatus, request).Volumes[0]
+	}
+	require.Equal(t, protocol.Healthy, fetchStatus(unaffected).Health)
 	m.VerifyPhotos(excludeNodes(m.listRunningServers(), server)...)
+	m.waitForCondition("the hung shard stops counting", func() bool {
+		status := fetchStatus(affected)
+		require.Equal(t, clustermap.ShardCount, status.MemberCount)
+		require.GreaterOrEqual(t, status.FailureTolerance, clustermap.ParityShardCount-1, "only one shard is hung")
+		return status.Health == protocol.Degraded && status.FailureTolerance == clustermap.ParityShardCount-1
+	})
 	endHang()
 	m.verifyRecovery()
 }

@@ -185,6 +185,10 @@ func (c *cluster) isListedAsHealthy(volume clustermap.VolumeID) bool {
 func (c *cluster) scrubDamage() {
 	if c.hasFlippedBits {
 		c.waitUntil("a scrub succeeds", func() error {
+			if len(c.volumesWithoutQuorum) == 0 {
+				return c.runOperation(protocol.Operation{Kind: protocol.OperationScrub, All: true})
+			}
+			// The scrub of a volume without a quorum never ends.
 			status, err := c.fetchStatus()
 			if err != nil {
 				return err
