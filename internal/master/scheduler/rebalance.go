@@ -130,7 +130,7 @@ func (s *Scheduler) addDrainIntents(current *batch, operation *masterstate.Opera
 		}
 		// A former member may still hold files. Its intent has nothing to commit, and waits for their drop.
 		slot, isMember := record.Placement.FindSlot(operation.Server)
-		if isMember || s.registry.GetServer(operation.Server).ReportsVolume(record.Volume) &&
+		if isMember || record.Placement.HasReplica(operation.Server) || s.registry.GetServer(operation.Server).ReportsVolume(record.Volume) &&
 			!lifecycle.KeepsOnlyRetiredJournal(record.Placement, operation.Server, s.registry.GetReports(record.Volume), s.registry.GetServerState) {
 			current.addIntent(operation, record.Volume, lifecycle.Intent{Slot: slot, Source: operation.Server, IsCommitted: !isMember})
 		}

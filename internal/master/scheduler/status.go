@@ -96,10 +96,19 @@ func getSeverity(health protocol.Health) int {
 }
 
 func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) []protocol.ServerStatus {
+	hasNeededLog := map[clustermap.ServerID]bool{}
+	for _, entry := range s.volumes {
+		if entry.placement != nil {
+			for _, replica := range lifecycle.ListIrreplaceableReplicas(entry.placement, &entry.status) {
+				hasNeededLog[replica] = true
+			}
+		}
+	}
 	statuses := []protocol.ServerStatus{}
 	for _, server := range slices.Concat(s.registry.ListServers(), s.registry.ListUnregistered(s.state.ListHolders())) {
 		load := s.state.GetLoad(server.Entry.ID)
-		if isRetired := !server.IsLive && (server.IsDraining || server.IsReplaced) && load.SlotCount == 0; isRetired {
+		isEmpty := load.SlotCount == 0 && !hasNeededLog[server.Entry.ID]
+		if isRetired := !server.IsLive && (server.IsDraining || server.IsReplaced) && isEmpty; isRetired {
 			continue
 		}
 		status := protocol.ServerStatus{
@@ -111,7 +120,7 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 		}
 		status.RawSpace = protocol.SumRawSpace(server.Directories)
 		// A drain ends only after the server has dropped its files.
-		status.IsDrained = server.IsDraining && load.SlotCount == 0 &&
+		status.IsDrained = server.IsDraining && isEmpty &&
 			!slices.ContainsFunc(operations, func(operation protocol.OperationProgress) bool { return operation.Server == status.ID })
 		if status.Fault != "" && load.SlotCount > 0 {
 			status.RepairTime = s.getRepairTime(server)

@@ -61,3 +61,33 @@ func TestCheckStopCountsOnlyServersThatAPeerReaches(t *testing.T) {
 		assert.Contains(t, response.UnreadableVolumes, placement.Volume)
 	})
 }
+
+func TestDrainFailsForAStoppedServerThatMayHoldTheLastLog(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		placement := c.listPlacements(clustermap.Writable)[0]
+		for _, member := range placement.Members {
+			c.editVolume(member, placement.Volume, func(volume *fakeVolume) { volume.HasUploadMark = true })
+		}
+		c.killServers(placement.Replicas...)
+		c.waitUntil(3*c.config.RepairDelay, "the replacement of the replicas' slots", func() bool {
+			return !slices.ContainsFunc(placement.Replicas, c.getPlacement(placement.Volume).HasMember)
+		})
+		// The next leader has no report of the stopped servers.
+		c.startLeader(c.stopLeader(), false)
+		time.Sleep(10 * time.Second)
+		drained := placement.Replicas[0]
+		operation := c.startOperation(protocol.Operation{Kind: protocol.OperationDrain, Server: drained.String()})
+		assert.False(t, c.getServerStatus(drained).IsDrained)
+		assert.Contains(t, c.waitForOperation(operation).Failure, "no replica is live")
+		assert.Positive(t, c.getServerStatus(drained).ReplicaCount)
+
+		// An empty server on its address does not hide it either.
+		c.addServer(c.getServerStatus(drained).Address)
+		time.Sleep(10 * time.Second)
+		assert.Equal(t, protocol.FaultDown, c.getServerStatus(drained).Fault)
+
+		c.restartServers(placement.Replicas[1])
+		c.waitUntil(time.Minute, "the seal", func() bool { return c.getPlacement(placement.Volume).State == clustermap.Sealed })
+		c.requireOperation(protocol.Operation{Kind: protocol.OperationDrain, Server: drained.String()})
+	})
+}
