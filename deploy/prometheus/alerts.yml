@@ -1,5 +1,5 @@
-# Alert rules for one cluster. Scrape /metrics on every master and server. Only the leading master
-# exports the state of the cluster, so max() selects its value whichever master leads.
+# Alert rules for one cluster. Scrape /metrics on every master, server and gateway. Only the leading
+# master exports the state of the cluster, so max() selects its value whichever master leads.
 groups:
   - name: bellstore
     rules:
@@ -57,7 +57,7 @@ groups:
           description: "The Uploads line of 'bellstore status' gives the reason."
 
       - alert: BellstoreVolumesIncomplete
-        expr: max(bellstore_master_incomplete_volumes) > 0
+        expr: max(bellstore_master_volumes_that_may_lack_photos) > 0
         for: 5m
         labels: {severity: critical}
         annotations:

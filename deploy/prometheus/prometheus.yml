@@ -1,4 +1,4 @@
-# Scrapes one cluster, and loads alerts.yml from this directory. List every master and server.
+# Scrapes one cluster, and loads alerts.yml from this directory. List every master, server and gateway.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -18,3 +18,6 @@ scrape_configs:
         labels: {role: master}
       - targets: [server1.example:9310, server2.example:9310]
         labels: {role: server}
+      # Only a gateway counts the reads that fail in it. One without --key-file listens on loopback, and needs a job with "scheme: http".
+      - targets: [gateway1.example:9380]
+        labels: {role: gateway}

@@ -113,6 +113,7 @@ func (g *gateway) newHTTPHandler(security transport.Security) http.Handler {
 	registry := prometheus.NewRegistry()
 	mux := httpapi.NewMux(registry, g.isReady.Load)
 	httpapi.RegisterCertificateExpiry(registry, security.GetSecondsUntilExpiry)
+	failedDurations := httpapi.RegisterFailedReadDurations(registry).WithLabelValues("http")
 	httpapi.Register(mux, httpapi.Config{
 		Store:       g.reader,
 		IsReadOnly:  true,
@@ -121,6 +122,12 @@ func (g *gateway) newHTTPHandler(security transport.Security) http.Handler {
 		CacheMaxAge: g.config.CacheMaxAge,
 		Logger:      g.config.Logger,
 		Metrics:     registry,
+		OnReadError: func(duration time.Duration, err error) {
+			// A gateway with a token checks none of its callers, so a refusal concerns its own.
+			if httpapi.IsReadFailure(err) || g.config.Token != "" && errors.Is(err, errcode.Unauthorized) {
+				failedDurations.Observe(duration.Seconds())
+			}
+		},
 	})
 	return httpapi.AllowOrigins(mux, g.config.CORSOrigins)
 }

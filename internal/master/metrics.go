@@ -81,6 +81,7 @@ func (w gaugeWriter) writeVolumeGauges(status *protocol.ClusterStatus) {
 	}
 	w.writeCounts("sealed_volumes", "Sealed volumes by their number of intact shards on live servers.", "surviving_shards", countsByShards)
 	w.writeGauge("incomplete_volumes", "Volumes with all shards whose index may lack photos.", int64(counts.Incomplete))
+	w.writeGauge("volumes_that_may_lack_photos", "Volumes of any health with an unacknowledged loss of logs or shard blocks.", int64(counts.MayLackPhotos))
 	w.writeGauge("degraded_volumes", "Readable volumes with reduced redundancy.", int64(counts.Degraded))
 	w.writeGauge("unreadable_volumes", "Volumes with too few live members, shards or replicas.", int64(counts.Unreadable))
 	w.writeGauge("stalled_volumes", "Volumes whose jobs or drops keep failing or cannot start.", int64(counts.Stalled))

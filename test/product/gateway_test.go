@@ -117,3 +117,15 @@ func TestGatewayWithOnlyTheCAReadsFromAClusterWithAKey(t *testing.T) {
 		require.NoError(t, cluster.CheckHTTPRead(gateway, photos[0]))
 	}
 }
+
+func TestGatewayCountsFailedReads(t *testing.T) {
+	cluster, photos := harness.StartSealed(t, localcluster.Config{MasterCount: 1}, 2)
+	gateway, _ := startGateway(t, cluster)
+	caller := &nginxProxy{t: t, address: gateway.Address}
+	cluster.DeletePhotos(photos[1])
+	caller.checkRequest(http.StatusNotFound, http.MethodGet, photos[1].Path(), nil, nil)
+	cluster.KillNodes(cluster.Servers()...)
+	caller.checkRequest(http.StatusServiceUnavailable, http.MethodGet, photos[0].Path(), nil, nil)
+	_, metrics := caller.checkRequest(http.StatusOK, http.MethodGet, "/metrics", nil, nil)
+	assert.Contains(t, string(metrics), "\nbellstore_failed_read_duration_seconds_count{kind=\"http\"} 1\n")
+}

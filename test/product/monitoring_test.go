@@ -1,15 +1,22 @@
 package product_test
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
@@ -36,4 +43,31 @@ func TestMonitoringFilesNameOnlyExportedMetrics(t *testing.T) {
 			assert.True(t, exported[series], "%s names %s, which no node exports", path, series)
 		}
 	}
+}
+
+func TestAlertOnMissingPhotosCountsADegradedVolume(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, localcluster.Config{MasterCount: 1, ServerCount: clustermap.ShardCount})
+	photo := cluster.UploadPhotos(1)[0]
+	placement := cluster.Locate(photo)
+	servers := cluster.Servers()
+	cluster.KillNodes(servers...)
+	// Two replicas lose their logs, and the third stays down.
+	for _, server := range servers {
+		paths, err := filepath.Glob(filepath.Join(server.Directory, string(datadir.Replicas), placement.Volume+"*"))
+		require.NoError(t, err)
+		if len(paths) > 0 && server.Address != placement.Replicas[0] {
+			require.NoError(t, os.Remove(paths[0]))
+		}
+	}
+	cluster.RestartNodes(slices.DeleteFunc(slices.Clone(servers), func(server *localcluster.Node) bool { return server.Address == placement.Replicas[0] })...)
+
+	_, rule, _ := strings.Cut(readText(t, repositoryRoot, "deploy/prometheus/alerts.yml"), "alert: BellstoreVolumesIncomplete")
+	expected := regexp.MustCompile(`(?m)^` + seriesPattern.FindString(rule) + ` [1-9]`)
+	cluster.WaitUntil(func() error {
+		if _, body, err := cluster.SendRequest(cluster.Masters()[0], http.MethodGet, "/metrics", nil); !expected.Match(body) {
+			return errors.Join(err, fmt.Errorf("no metric matches %s", expected))
+		}
+		return nil
+	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/httpapi"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
@@ -59,11 +60,7 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	failedDurations := factory.NewHistogramVec(prometheus.HistogramOpts{
-		Name:    "bellstore_failed_read_duration_seconds",
-		Help:    "Time until a read failed. Kind http is a whole HTTP read. Kind attempt is an error reply to any reader, which may retry.",
-		Buckets: prometheus.ExponentialBuckets(0.001, 2, 16),
-	}, []string{"kind"})
+	failedDurations := httpapi.RegisterFailedReadDurations(registerer)
 	return &traffic{
 		directReplies:   newCounter("bellstore_direct_replies_total", "Reads that asked an owner or a replica for its own copy, and succeeded."),
 		degradedReads:   newCounter("bellstore_degraded_reads_total", "Reads that asked a coordinator in place of the owner. Hedges are not counted."),
@@ -84,16 +81,6 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 	}
 }
 
-// isReadFailure excludes the errors that answer a read, blame the request, or only route it.
-func isReadFailure(err error) bool {
-	switch errcode.Classify(err) {
-	case errcode.NotFound, errcode.InvalidArgument, errcode.Unauthorized, errcode.TooLarge, errcode.Moved, errcode.Busy:
-		return false
-	default:
-		return true
-	}
-}
-
 // recordRead counts one reply to request, with a record of size bytes or with err.
 func (t *traffic) recordRead(ctx context.Context, request *protocol.ReadRequest, duration time.Duration, size int64, err error) {
 	isDegraded := request.Reconstruct && request.MaxDuration == 0 && !errors.Is(err, errcode.Busy)
@@ -102,7 +89,7 @@ func (t *traffic) recordRead(ctx context.Context, request *protocol.ReadRequest,
 	}
 	if err != nil {
 		// A reader cancels its other attempts when one succeeds, and does not depend on an optional one.
-		if isReadFailure(err) && request.MaxDuration == 0 && !errors.Is(ctx.Err(), context.Canceled) {
+		if httpapi.IsReadFailure(err) && request.MaxDuration == 0 && !errors.Is(ctx.Err(), context.Canceled) {
 			t.failedAttempts.recordFailure(duration)
 		}
 		return
@@ -121,7 +108,7 @@ func (t *traffic) recordRead(ctx context.Context, request *protocol.ReadRequest,
 
 // RecordHTTPReadError counts an HTTP read that ended with err after duration, unless err is the fault of the request.
 func (s *Service) RecordHTTPReadError(duration time.Duration, err error) {
-	if isReadFailure(err) {
+	if httpapi.IsReadFailure(err) {
 		s.traffic.failedHTTPReads.recordFailure(duration)
 	}
 }
