@@ -18,6 +18,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"drain-after-a-retirement":           (*cluster).drainAfterRetirement,
 	"drain-of-a-reused-address":          (*cluster).drainReusedAddress,
 	"empty-volume-without-replicas":      (*cluster).loseReplicasOfEmptyVolume,
+	"check-stop-after-a-partial-salvage": (*cluster).checkStopAfterPartialSalvage,
 	"check-stop-with-damaged-logs":       (*cluster).checkStopWithDamagedLogs,
 	"status-with-corrupt-logs":           (*cluster).checkStatusWithCorruptLogs,
 	"status-with-a-member-without-fence": (*cluster).checkStatusWithoutFence,

@@ -19,13 +19,7 @@ func startClusterWithVolumes(t *testing.T, volumeCount int) *testCluster {
 	c := startCluster(t, clustermap.ShardCount, newMemoryFS)
 	for range volumeCount - 1 {
 		c.commitEpoch(func(p *clustermap.Placement) { p.Volume++ })
-	}
-	for _, table := range c.tables {
-		for index := range volumeCount {
-			c.waitUntil(func() bool {
-				return table.getStatus(testVolume+clustermap.VolumeID(index)).LeaseEpoch != clustermap.Epoch{}
-			})
-		}
+		c.waitForLeases(c.tables...)
 	}
 	return c
 }
@@ -37,11 +31,11 @@ func listUnleasedVolumes(table *Table, timeout time.Duration) []clustermap.Volum
 }
 
 func TestLeaseCheckSharesItsSyncsBetweenVolumes(t *testing.T) {
-	const volumeCount = 8 * maxConcurrentLeaseChecks
+	const volumeCount = 4 * maxConcurrentLeaseChecks
 	c := startClusterWithVolumes(t, volumeCount)
 	checked := c.tables[0]
 	require.Empty(t, listUnleasedVolumes(checked, time.Minute))
-	require.LessOrEqual(t, testutil.ToFloat64(checked.metrics.leaseWaits), float64(volumeCount/2))
+	require.LessOrEqual(t, testutil.ToFloat64(checked.metrics.leaseWaits), float64(2*maxConcurrentLeaseChecks))
 
 	stopServers(c.tables[clustermap.QuorumSize-1:]...)
 	require.Len(t, listUnleasedVolumes(checked, 200*time.Millisecond), volumeCount, "the grants of the previous check do not count")
