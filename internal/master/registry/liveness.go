@@ -49,6 +49,11 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 	if !isSameBoot || !server.isReporting {
 		server.resetReachability(now)
 	}
+	// A heartbeat may be delayed by any time, but it was built after the reply to its base.
+	if isDelta && request.BaseSequence == server.sequence {
+		server.reportTime = server.sequenceTime
+	}
+	server.sequenceTime = now
 	server.bootID, server.sequence, server.IsReady = request.BootID, request.Sequence, request.IsReady
 	r.applyDirectories(server, request.Directories, now)
 	r.applyReports(server, request.Volumes, isDelta)

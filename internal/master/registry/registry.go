@@ -27,6 +27,8 @@ type Server struct {
 	// maxFileBytes is the free space of the emptiest directory that is in service.
 	maxFileBytes  int64
 	heartbeatTime time.Time
+	// sequenceTime is when the heartbeat with sequence was applied, and reportTime is lifecycle.ServerState.ReportTime.
+	sequenceTime, reportTime time.Time
 	// answerTime is a time after which the server has answered a probe under bootID.
 	answerTime time.Time
 	// isReporting is set while the server sends heartbeats and the registry has its whole inventory.
@@ -121,7 +123,7 @@ func (r *Registry) GetServerState(id clustermap.ServerID) lifecycle.ServerState 
 		return lifecycle.ServerState{DownTime: r.RegistrationTime}
 	}
 	state := lifecycle.ServerState{IsLive: server.IsLive, IsDraining: server.IsDraining, IsReplaced: server.IsReplaced, DownTime: server.DownTime, FreeBytes: server.maxFileBytes}
-	state.Rack, state.Fault = server.Entry.Rack, server.Fault
+	state.Rack, state.Fault, state.ReportTime = server.Entry.Rack, server.Fault, server.reportTime
 	if state.DownTime.IsZero() {
 		state.DownTime = server.heartbeatTime
 	}

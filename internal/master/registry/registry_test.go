@@ -39,6 +39,16 @@ func TestHeartbeatOrdering(t *testing.T) {
 	assert.Equal(t, InventoryTotals{ShardCount: 1, StoredBytes: 10}, registry.GetServer(1).Inventory)
 }
 
+func TestReportTimePrecedesTheBuildOfADelayedHeartbeat(t *testing.T) {
+	registry := newLiveRegistry()
+	assert.Zero(t, registry.GetServerState(1).ReportTime)
+	registry.ApplyHeartbeat(newHeartbeat(2, 1, 1), startTime.Add(time.Second))
+	registry.ApplyHeartbeat(newHeartbeat(3, 1, 1), startTime.Add(2*time.Second))
+	assert.Equal(t, startTime, registry.GetServerState(1).ReportTime, "heartbeat 3 may have been built before heartbeat 2 arrived")
+	registry.ApplyHeartbeat(newHeartbeat(4, 3, 1), startTime.Add(3*time.Second))
+	assert.Equal(t, startTime.Add(2*time.Second), registry.GetServerState(1).ReportTime)
+}
+
 func TestPauseOfTheLeaderExpiresNoServer(t *testing.T) {
 	registry, resumeTime := newLiveRegistry(), startTime.Add(time.Minute)
 	for elapsed := time.Duration(0); elapsed < 2*HeartbeatTimeout; elapsed += 500 * time.Millisecond {

@@ -33,6 +33,8 @@ type ServerState struct {
 	IsReplaced bool
 	// DownTime is when the server stopped being live.
 	DownTime time.Time
+	// ReportTime is a time before which every change on the server is in its reports, or zero.
+	ReportTime time.Time
 	// FreeBytes is the size of the largest file that the server can store.
 	FreeBytes int64
 	Rack      string

@@ -28,6 +28,8 @@ type fixture struct {
 	faults      map[clustermap.ServerID]protocol.ServerFault
 	fullServers []clustermap.ServerID
 	racks       map[clustermap.ServerID]string
+	// reportLag is the age of each ServerState.ReportTime.
+	reportLag time.Duration
 }
 
 // newFixture returns a healthy volume. Servers 1 to 3 are the replicas of an unsealed one.
@@ -38,6 +40,7 @@ func newFixture(t *testing.T, state clustermap.State) *fixture {
 		Now:    time.Unix(1e9, 0), Incarnation: 1, Random: rand.New(rand.NewPCG(1, 2)),
 		GetServer: func(id clustermap.ServerID) ServerState {
 			state := ServerState{IsLive: f.downTimes[id].IsZero(), DownTime: f.downTimes[id], Fault: f.faults[id], FreeBytes: 1 << 30, Rack: f.racks[id]}
+			state.ReportTime = f.environment.Now.Add(-f.reportLag)
 			if slices.Contains(f.fullServers, id) {
 				state.FreeBytes = 0
 			}

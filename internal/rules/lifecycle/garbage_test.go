@@ -42,3 +42,14 @@ func TestDeleteOfTheSizeOfAnUnnoticedLostTombstoneIsCompacted(t *testing.T) {
 		return nil
 	})
 }
+
+func TestCompactOperationDoesNotTrustReportsFromBeforeItsStart(t *testing.T) {
+	for reportLag, expectedEncodeCount := range map[time.Duration]int{garbageProofTimeout / 2: 0, 2 * garbageProofTimeout: 1} {
+		f := newFixture(t, clustermap.Sealed)
+		f.reportLag, f.record.Intents = reportLag, []Intent{{Operation: 1, Kind: protocol.OperationCompact}}
+		require.Empty(t, f.runFor(garbageProofTimeout/2, 0, returnNoError))
+		require.Empty(t, f.outcomes)
+		require.Equal(t, expectedEncodeCount, countJobs(f.runFor(intentTimeout, 0, returnNoError), protocol.JobEncode))
+		require.Equal(t, []Outcome{{Operation: 1}}, f.outcomes)
+	}
+}

@@ -12,7 +12,9 @@ import (
 
 const (
 	// compactionDelay lets a burst of deletes end, so that one compaction covers all of it.
-	compactionDelay      = 2 * time.Minute
+	compactionDelay = 2 * time.Minute
+	// garbageProofTimeout is how long a compact operation waits for reports that show no garbage, before it encodes anyway.
+	garbageProofTimeout  = intentTimeout / 3
 	expiredGarbageReason = "deleted photos have reached the maximum garbage age"
 )
 
@@ -34,6 +36,14 @@ func (p *pass) hasLostTombstones() bool {
 	return excludedBytes > 0 && p.countReports(func(report *Report) bool { return report.DeletedBytes >= excludedBytes }) == 0
 }
 
+// areGarbageReportsCurrent reports whether the live members' reports have each delete that was acknowledged before startTime.
+func (p *pass) areGarbageReportsCurrent(startTime time.Time) bool {
+	return p.liveSlotCount >= clustermap.DataShardCount && p.liveSlotCount == p.countSlots(func(member Holder) bool {
+		server := p.GetServer(member.Server)
+		return server.IsLive && server.ReportTime.After(startTime)
+	})
+}
+
 // compactVolume tracks the age of the garbage, and encodes a generation without it.
 func (p *pass) compactVolume() bool {
 	status := &p.decision.Status
@@ -52,15 +62,18 @@ func (p *pass) compactVolume() bool {
 	exceedsThreshold := status.GarbageBytes > 0 && float64(status.GarbageBytes) >= p.GarbageThreshold*float64(status.NeedleBytes)
 	isThresholdDue := p.hasLasted(exceedsThreshold, &p.thresholdTime, compactionDelay)
 	intent, isRequested := p.findIntent(protocol.OperationCompact)
+	isProofOverdue := p.hasLasted(isRequested && !hasGarbage, &p.noGarbageTime, garbageProofTimeout)
 	switch {
-	case p.hasLasted(isRequested && !hasGarbage, &p.noGarbageTime, reportDelay):
+	case isRequested && !hasGarbage && p.areGarbageReportsCurrent(p.noGarbageTime):
 		// An obsolete file may still hold the photos that an earlier compaction removed.
 		if index := slices.IndexFunc(p.placement.Members[:], p.isDownWithOldShard); index >= 0 {
 			p.waitFor("member %s is down, and has a shard of an earlier generation", p.placement.Members[index])
 		} else if !p.isAwaitingDrop(intent) {
 			p.endIntent(intent, Outcome{})
 		}
-	case isRequested && !hasGarbage:
+	case isRequested && !hasGarbage && !isProofOverdue:
+		// A heartbeat without a report starts no pass.
+		p.wakeAt(p.Now.Add(protocol.HeartbeatInterval / 2))
 		p.waitFor("recent deletes may not be reported yet")
 	case isRequested:
 		p.proposeEncode(nil, PriorityRequested, describeIntent(intent))
