@@ -20,7 +20,7 @@ type packedReport struct {
 	fileBytes, needleCount, needleBytes, excludedBytes int64
 	shardIndex                                         uint8
 	hasUploadMark, isCorrupt, isIncomplete, isVerified bool
-	isSurplusUnknown                                   bool
+	isSurplusUnknown, isGarbageUnchecked               bool
 	// isOverflow means that the report is in reportTable.overflow, and only server is set.
 	isOverflow bool
 }
@@ -30,7 +30,7 @@ func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packe
 		return packedReport{server: server, isOverflow: true}
 	}
 	shard := &report.Shards[0]
-	if len(shard.RetainedGenerations) > 0 || shard.IsIrreplaceable || uint(shard.ShardIndex) >= clustermap.ShardCount {
+	if report.GarbageGeneration != 0 || len(shard.RetainedGenerations) > 0 || shard.IsIrreplaceable || uint(shard.ShardIndex) >= clustermap.ShardCount {
 		return packedReport{server: server, isOverflow: true}
 	}
 	return packedReport{
@@ -38,7 +38,7 @@ func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packe
 		deletedCount: report.DeletedCount, generation: shard.Generation, shardIndex: uint8(shard.ShardIndex), installID: shard.InstallID,
 		fileBytes: shard.FileBytes, needleCount: shard.NeedleCount, needleBytes: shard.NeedleBytes, excludedBytes: shard.ExcludedBytes,
 		isCorrupt: shard.IsCorrupt, isIncomplete: shard.IsIncomplete, isVerified: shard.IsVerified, excludedCount: shard.ExcludedCount,
-		surplusDeletedCount: report.SurplusDeletedCount, isSurplusUnknown: report.IsSurplusUnknown,
+		surplusDeletedCount: report.SurplusDeletedCount, isSurplusUnknown: report.IsSurplusUnknown, isGarbageUnchecked: report.IsGarbageUnchecked,
 	}
 }
 
@@ -51,7 +51,7 @@ func (p *packedReport) unpackReport(volume clustermap.VolumeID, shards []protoco
 	}
 	return protocol.VolumeReport{
 		Volume: volume, Epoch: p.epoch, LeaseEpoch: p.leaseEpoch, DeletedBytes: p.deletedBytes, DeletedCount: p.deletedCount, HasUploadMark: p.hasUploadMark, Shards: shards,
-		SurplusDeletedCount: p.surplusDeletedCount, IsSurplusUnknown: p.isSurplusUnknown,
+		SurplusDeletedCount: p.surplusDeletedCount, IsSurplusUnknown: p.isSurplusUnknown, IsGarbageUnchecked: p.isGarbageUnchecked,
 	}
 }
 

@@ -84,6 +84,10 @@ type VolumeReport struct {
 	SurplusDeletedCount int64 `cbor:"15,keyasint,omitempty"`
 	// IsSurplusUnknown is set if the journal has cancellations that the server has not compared with the needles.
 	IsSurplusUnknown bool `cbor:"16,keyasint,omitempty"`
+	// GarbageGeneration has a deleted needle, although DeletedBytes equals its ExcludedBytes. It is otherwise zero.
+	GarbageGeneration clustermap.Generation `cbor:"40,keyasint,omitempty"`
+	// IsGarbageUnchecked is set while the server has yet to determine GarbageGeneration.
+	IsGarbageUnchecked bool `cbor:"41,keyasint,omitempty"`
 	// HasUploadMark is set if the volume is known to have acknowledged an upload.
 	HasUploadMark bool `cbor:"7,keyasint,omitempty"`
 	// HasUnreadableLog is set if the server keeps a log file that it could not open or merge.

@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestLostTombstoneHidesNoLaterDelete(t *testing.T) {
@@ -35,12 +33,17 @@ func TestDeleteOfTheSizeOfAnUnnoticedLostTombstoneIsCompacted(t *testing.T) {
 	for index := range f.reports {
 		f.reports[index].Shards[0].ExcludedBytes, f.reports[index].DeletedBytes = 100, 100
 	}
-	knownbug.ExpectFailure(t, "K8", func() error {
-		if countJobs(f.runFor(3*f.environment.MaxGarbageAge, 0, returnNoError), protocol.JobEncode) == 0 {
-			return errors.New("no compaction has started")
-		}
-		return nil
-	})
+	generation := f.record.Placement.Generation
+	f.editReport(14).GarbageGeneration = generation + 1
+	require.Empty(t, f.runFor(3*f.environment.MaxGarbageAge, 0, returnNoError), "the garbage of another generation does not count")
+	f.editReport(14).GarbageGeneration = generation
+	require.Equal(t, 1, countJobs(f.runFor(3*f.environment.MaxGarbageAge, 0, returnNoError), protocol.JobEncode))
+}
+
+func TestCompactOperationEncodesIfAMemberHasNotCheckedItsIndex(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.editReport(14).IsGarbageUnchecked, f.record.Intents = true, []Intent{{Operation: 1, Kind: protocol.OperationCompact}}
+	require.Equal(t, 1, countJobs(f.runFor(intentTimeout, 0, returnNoError), protocol.JobEncode))
 }
 
 func TestCompactOperationDoesNotTrustReportsFromBeforeItsStart(t *testing.T) {

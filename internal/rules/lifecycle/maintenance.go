@@ -36,11 +36,16 @@ func (p *pass) hasLostTombstones() bool {
 	return excludedBytes > 0 && p.countReports(func(report *Report) bool { return report.DeletedBytes >= excludedBytes }) == 0
 }
 
+// hasUncountedGarbage reports whether a member has found a deleted needle that takes the size of a lost tombstone.
+func (p *pass) hasUncountedGarbage() bool {
+	return p.isSealed() && p.countReports(func(report *Report) bool { return report.GarbageGeneration == p.placement.Generation }) > 0
+}
+
 // areGarbageReportsCurrent reports whether the live members' reports have each delete that was acknowledged before startTime.
 func (p *pass) areGarbageReportsCurrent(startTime time.Time) bool {
 	return p.liveSlotCount >= clustermap.DataShardCount && p.liveSlotCount == p.countSlots(func(member Holder) bool {
 		server := p.GetServer(member.Server)
-		return server.IsLive && server.ReportTime.After(startTime)
+		return server.IsLive && server.ReportTime.After(startTime) && !p.getReport(member.Server).IsGarbageUnchecked
 	})
 }
 
@@ -51,7 +56,7 @@ func (p *pass) compactVolume() bool {
 		p.waitFor("the volume is unreadable")
 		return false
 	}
-	hasGarbage := status.GarbageBytes > 0 || !p.record.GarbageTime.IsZero() || p.hasLostTombstones()
+	hasGarbage := status.GarbageBytes > 0 || !p.record.GarbageTime.IsZero() || p.hasLostTombstones() || p.hasUncountedGarbage()
 	if hasGarbage && p.record.GarbageTime.IsZero() {
 		p.changeRecord().GarbageTime = p.Now
 		return true

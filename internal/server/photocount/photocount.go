@@ -1,5 +1,6 @@
 // Package photocount corrects a volume's count of deleted photos for abandoned uploads. Any other tombstone
-// removes exactly one needle, but such an upload may have no needle, or two tombstones.
+// removes exactly one needle, but such an upload may have no needle, or two tombstones. It also finds the deleted
+// needles that the byte counts miss.
 package photocount
 
 import (
@@ -34,14 +35,22 @@ type Counter struct {
 	Replicas *replica.Store
 	Shards   *shardstore.Store
 
-	// pending maps a volume ID to the countInput of its next count, and results to its last countResult.
-	pending, results sync.Map
+	// pending maps a taskKey to the func() error that executes the task.
+	pending sync.Map
+	// results maps a volume ID to its last countResult, and garbageResults to its last garbageResult.
+	results, garbageResults sync.Map
+}
+
+type taskKey struct {
+	volume         clustermap.VolumeID
+	isGarbageCheck bool
 }
 
 // needleSource is an index, or a log if generation is zero.
 type needleSource struct {
 	generation                 clustermap.Generation
 	needleCount, excludedCount int64
+	excludedBytes              int64
 }
 
 type countInput struct {
@@ -56,9 +65,11 @@ type countResult struct {
 	surplusCount   int64
 }
 
-// FillReport sets SurplusDeletedCount and IsSurplusUnknown in an otherwise complete report. It does no I/O.
+// FillReport sets SurplusDeletedCount, IsSurplusUnknown, GarbageGeneration and IsGarbageUnchecked in an otherwise
+// complete report. It does no I/O.
 func (c *Counter) FillReport(report *protocol.VolumeReport) {
 	journal := c.Members.GetJournalState(report.Volume)
+	c.fillGarbageFields(report, journal)
 	if journal.Placement == nil || journal.Log.CancellationCount == 0 {
 		c.results.Delete(report.Volume)
 		return
@@ -72,7 +83,8 @@ func (c *Counter) FillReport(report *protocol.VolumeReport) {
 		report.SurplusDeletedCount = result.surplusCount
 	}
 	if input := (countInput{source, report.DeletedCount}); found && input != result.countInput {
-		c.pending.Store(report.Volume, input)
+		volume := report.Volume
+		c.pending.Store(taskKey{volume: volume}, func() error { return c.countSurplus(volume, source) })
 	}
 }
 
@@ -83,7 +95,7 @@ func findSource(placement *clustermap.Placement, report *protocol.VolumeReport) 
 	}
 	for _, shard := range report.Shards {
 		if shard.Generation == placement.Generation && shard.ShardIndex >= clustermap.DataShardCount && !shard.IsCorrupt {
-			return needleSource{shard.Generation, shard.NeedleCount, shard.ExcludedCount}, true
+			return needleSource{shard.Generation, shard.NeedleCount, shard.ExcludedCount, shard.ExcludedBytes}, true
 		}
 	}
 	return needleSource{}, false
@@ -98,11 +110,11 @@ func (c *Counter) getResult(volume clustermap.VolumeID) (result countResult, fou
 // Run executes the counts that FillReport requests, until ctx ends.
 func (c *Counter) Run(ctx context.Context) {
 	for wait.Sleep(ctx, countInterval) {
-		for volume := range c.pending.Range {
-			input, _ := c.pending.LoadAndDelete(volume)
+		for key := range c.pending.Range {
+			task, _ := c.pending.LoadAndDelete(key)
 			startTime := time.Now()
-			_ = c.countSurplus(volume.(clustermap.VolumeID), input.(countInput).source) // The report repeats a failed count.
-			c.Node.QueueReport(volume.(clustermap.VolumeID))
+			_ = task.(func() error)() // The report repeats a failed count.
+			c.Node.QueueReport(key.(taskKey).volume)
 			if !wait.Sleep(ctx, min(idleFactor*time.Since(startTime), maxIdleDuration)) {
 				return
 			}

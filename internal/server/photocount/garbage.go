@@ -1,0 +1,48 @@
+package photocount
+
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+)
+
+// garbageResult says whether the tombstones with digest delete a needle of generation.
+type garbageResult struct {
+	generation clustermap.Generation
+	digest     uint64
+	hasGarbage bool
+}
+
+// fillGarbageFields covers a journal with exactly the deleted bytes that the encoder applied. That is no proof of
+// equal tombstones: an unacknowledged one may be lost with the encoder, and a later one may have its size.
+func (c *Counter) fillGarbageFields(report *protocol.VolumeReport, journal tombstone.State) {
+	volume := report.Volume
+	var source needleSource
+	if journal.Placement != nil {
+		source, _ = findSource(journal.Placement, report)
+	}
+	if source.excludedBytes == 0 || source.excludedBytes != report.DeletedBytes {
+		c.garbageResults.Delete(volume)
+		return
+	}
+	stored, _ := c.garbageResults.Load(volume)
+	switch result, _ := stored.(garbageResult); {
+	case result.generation != source.generation || result.digest != journal.Log.Digest:
+		report.IsGarbageUnchecked = true
+		c.pending.Store(taskKey{volume: volume, isGarbageCheck: true}, func() error { return c.checkGarbage(volume, source.generation) })
+	case result.hasGarbage:
+		report.GarbageGeneration = source.generation
+	}
+}
+
+func (c *Counter) checkGarbage(volume clustermap.VolumeID, generation clustermap.Generation) error {
+	needles, err := c.Shards.ListGenerationNeedles(volume, generation)
+	if err != nil {
+		return err
+	}
+	isGarbage, log := c.Members.SnapshotTombstones(volume)
+	c.garbageResults.Store(volume, garbageResult{generation, log.Digest, slices.ContainsFunc(needles, isGarbage)})
+	return nil
+}
