@@ -111,16 +111,37 @@ func (m *manifest) loadUploads(roots []string) error {
 	}
 	recorded := m.state
 	m.state.HasExactKeys = m.state.HasExactKeys || m.kind == keyManifest && info.Size() == 0
-	indexes := []**lineIndex{&m.byName}
+	var hasFollowedManifest bool
 	if m.kind == pathManifest {
-		if err := m.selectBaseDirectory(roots); err != nil {
+		if hasFollowedManifest, err = m.selectBaseDirectory(roots); err != nil {
 			return err
 		}
+	}
+	err = m.buildIndexes(estimatedCount)
+	if err == nil && hasFollowedManifest {
+		if err = m.relocateAbsoluteLines(string(recorded.BaseDirectory)); err == nil {
+			err = m.buildIndexes(estimatedCount)
+		}
+	}
+	isRelocated := m.state.BaseDirectory != recorded.BaseDirectory || m.state.ManifestDirectory != recorded.ManifestDirectory
+	if err == nil && (m.state.BaseDirectory != "" && isRelocated || m.state.HasExactKeys != recorded.HasExactKeys) {
+		err = m.saveState()
+	}
+	return err
+}
+
+// buildIndexes replaces any earlier indexes.
+func (m *manifest) buildIndexes(estimatedCount int64) (err error) {
+	indexes := []**lineIndex{&m.byName}
+	if m.kind == pathManifest {
 		indexes = append(indexes, &m.byID, &m.bySuffix, &m.unassigned)
 	} else if !m.state.HasExactKeys {
 		indexes = append(indexes, &m.byID)
 	}
 	for _, index := range indexes {
+		if err := (*index).Close(); err != nil {
+			return err
+		}
 		if *index, err = newLineIndex(filepath.Dir(m.file.Name()), estimatedCount); err != nil {
 			return err
 		}
@@ -128,10 +149,6 @@ func (m *manifest) loadUploads(roots []string) error {
 	err = m.indexLines()
 	for _, index := range indexes {
 		err = errors.Join(err, (*index).finishWrites())
-	}
-	isRelocated := m.state.BaseDirectory != recorded.BaseDirectory || m.state.ManifestDirectory != recorded.ManifestDirectory
-	if err == nil && (m.state.BaseDirectory != "" && isRelocated || m.state.HasExactKeys != recorded.HasExactKeys) {
-		err = m.saveState()
 	}
 	return err
 }

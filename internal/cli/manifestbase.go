@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,11 +15,11 @@ import (
 const maxSampledLineCount = 256
 
 // selectBaseDirectory sets the directory in which the relative paths start, or "" if it is unknown. roots are the
-// arguments of this run.
-func (m *manifest) selectBaseDirectory(roots []string) error {
+// arguments of this run. hasFollowedManifest is set if the directory has changed together with that of the manifest.
+func (m *manifest) selectBaseDirectory(roots []string) (hasFollowedManifest bool, err error) {
 	lines, err := m.sampleRelativeLines()
 	if err != nil {
-		return err
+		return false, err
 	}
 	var base string
 	switch {
@@ -28,11 +29,38 @@ func (m *manifest) selectBaseDirectory(roots []string) error {
 		base = m.inferBaseDirectory(lines, roots)
 	default:
 		if base, err = m.relocateBaseDirectory(lines); err != nil {
+			return false, err
+		}
+		hasFollowedManifest = base != string(m.state.BaseDirectory) && filepath.Dir(m.path) != string(m.state.ManifestDirectory)
+	}
+	m.state.BaseDirectory, m.state.ManifestDirectory = quotedText(base), quotedText(filepath.Dir(m.path))
+	return hasFollowedManifest, nil
+}
+
+// relocateAbsoluteLines appends a relative line for each absolute one below oldBase whose file the new base directory
+// has too. It must precede saveState, so that a run after a crash repeats it.
+func (m *manifest) relocateAbsoluteLines(oldBase string) error {
+	scanner := m.newScanner()
+	for offset := int64(0); scanner.Scan(); offset += int64(len(scanner.Bytes())) {
+		line, err := parseManifestLine(scanner.Text())
+		if err != nil || !filepath.IsAbs(line.name) {
+			continue
+		}
+		relative, err := filepath.Rel(oldBase, m.resolvePath(line.getPath("")))
+		path := joinPath(string(m.state.BaseDirectory), relative)
+		if err != nil || !filepath.IsLocal(relative) || !hasChecksum(path, line.fields.Checksum) {
+			continue
+		}
+		_, isCurrent, lineErr := m.readCurrentLine(lineRange{offset, uint32(len(scanner.Bytes()))})
+		_, isListed, err := m.findByName(path, line.fields.Checksum)
+		if err = errors.Join(lineErr, err); err == nil && isCurrent && !isListed {
+			err = m.appendLine(formatManifestLine(line.id, relative))
+		}
+		if err != nil {
 			return err
 		}
 	}
-	m.state.BaseDirectory, m.state.ManifestDirectory = quotedText(base), quotedText(filepath.Dir(m.path))
-	return nil
+	return errors.Join(scanner.Err(), m.file.Sync())
 }
 
 // sampleRelativeLines returns the last relative line of the IDs with the lowest cookies, which are random.

@@ -116,6 +116,20 @@ func TestManifestResumesInACopyOfItsDirectory(t *testing.T) {
 	assertResumed(t, first, runPutIn(t, parent+"/copy", "m.tsv", "photos"))
 }
 
+func TestAbsoluteLinesFollowACopyOfTheManifestWithItsDirectory(t *testing.T) {
+	parent, _ := uploadAlbum(t, "album/m.tsv", true)
+	writeEqualFiles(t, "photos/second")
+	require.NoError(t, runPutIn(t, parent, "album/m.tsv", "album/photos").err)
+	require.NoError(t, os.Rename("album/photos/second", "album/photos/renamed"))
+	first := runPutIn(t, parent+"/album", "m.tsv", parent+"/album/photos")
+	require.NoError(t, os.CopyFS(parent+"/copy", os.DirFS(parent+"/album")))
+	for range 2 {
+		assertResumed(t, first, runPutIn(t, parent+"/copy", "m.tsv", "photos"))
+	}
+	writeEqualFiles(t, "photos/second")
+	assert.Equal(t, 1, runPutIn(t, parent+"/copy", "m.tsv", "photos").uploadCount)
+}
+
 func TestManifestResumesFromOutsideItsRenamedBaseDirectory(t *testing.T) {
 	parent, first := uploadAlbum(t, "m.tsv", true)
 	require.NoError(t, os.Rename(parent+"/album", parent+"/renamed"))
