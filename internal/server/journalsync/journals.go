@@ -123,9 +123,10 @@ func (t *Table) GetJournalState(volume clustermap.VolumeID) (state tombstone.Sta
 // SnapshotTombstones returns a test for the current tombstones and cancellations, which later deletes do
 // not affect, and their log.
 func (t *Table) SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, log tombstone.Log) {
-	var snapshot tombstone.Contents
-	snapshot.Apply(tombstone.Update{Tombstones: t.GetJournalState(volume).Log.Entries})
-	return snapshot.IsGarbage, snapshot.Log
+	if journal := t.journals.Get(volume); journal != nil {
+		return journal.TakeSnapshot()
+	}
+	return new(tombstone.Contents).IsGarbage, tombstone.Log{}
 }
 
 // VerifyJournal reads the journal back, and rewrites it from memory if it is damaged or missing.

@@ -88,7 +88,7 @@ func (c *Contents) Find(id photoid.ID) (tombstone Tombstone, found bool) {
 // findEntry ignores the record size of probe.
 func (c *Contents) findEntry(probe Tombstone) (tombstone Tombstone, found bool) {
 	if len(c.buckets) > 0 {
-		if bucket := *c.findBucket(probe); bucket != 0 {
+		if bucket := *c.findBucket(probe); !c.isEmptyBucket(bucket) {
 			return c.Log.Entries[bucket-1], true
 		}
 	}
@@ -126,9 +126,7 @@ func (c *Contents) addTombstone(tombstone Tombstone) {
 	if *bucket != 0 {
 		return
 	}
-	c.Log.Entries = append(c.Log.Entries, tombstone)
-	c.Log.Digest += tombstone.computeHash()
-	c.Log.addToTotals(tombstone, 1)
+	c.Log.appendEntry(tombstone)
 	*bucket = uint32(len(c.Log.Entries))
 }
 
@@ -143,11 +141,17 @@ func (c *Contents) reserveBuckets(entryCount int) {
 	}
 }
 
+// isEmptyBucket also holds for a bucket that was filled after c was copied. A copy thus remains a snapshot,
+// although it shares buckets with the original.
+func (c *Contents) isEmptyBucket(bucket uint32) bool {
+	return bucket == 0 || int(bucket) > len(c.Log.Entries)
+}
+
 // findBucket returns the bucket of tombstone, or the empty bucket in which it belongs.
 func (c *Contents) findBucket(tombstone Tombstone) *uint32 {
 	for probe := tombstone.computeHash(); ; probe++ {
 		bucket := &c.buckets[probe&uint64(len(c.buckets)-1)]
-		if *bucket == 0 {
+		if c.isEmptyBucket(*bucket) {
 			return bucket
 		}
 		if entry := c.Log.Entries[*bucket-1]; entry.Key == tombstone.Key && entry.Cookie == tombstone.Cookie {

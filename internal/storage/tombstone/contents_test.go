@@ -52,3 +52,32 @@ func TestCommonPrefixEndsNearTheFirstDifference(t *testing.T) {
 	require.Equal(t, 1000, findCommonPrefix(log, buildContents(shared).Log))
 	require.Equal(t, 998, findCommonPrefix(log, buildContents(shared, newTombstones(3000, 2)).Log))
 }
+
+func TestCommonPrefixOfLongLogsLeavesLittleToResend(t *testing.T) {
+	const sharedCount = 100_000
+	shared := newTombstones(0, sharedCount)
+	for _, depth := range []int{257, 512, 5000, 20_000} {
+		own, other := newTombstones(sharedCount, depth), newTombstones(2*sharedCount, depth)
+		for name, logs := range map[string][2]Log{
+			"the other log is ahead": {buildContents(shared).Log, buildContents(shared, other).Log},
+			"the ends differ":        {buildContents(shared, own).Log, buildContents(shared, other).Log},
+		} {
+			length := findCommonPrefix(logs[0], logs[1])
+			require.LessOrEqual(t, length, sharedCount, name)
+			require.Less(t, sharedCount-length, 3*depth, "%s by %d entries", name, depth)
+		}
+	}
+}
+
+func TestPrefixDigestsMatchTheirPrefixes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		entries := newTombstones(0, rapid.IntRange(0, 9*checkpointInterval).Draw(t, "count"))
+		log := buildContents(entries).Log
+		digests, lengths := log.ListPrefixDigests(), appendPrefixLengths(nil, len(entries))
+		require.Len(t, digests, len(lengths))
+		for index, length := range lengths {
+			require.Equal(t, buildContents(entries[:length]).Log.Digest, digests[index])
+		}
+		require.Equal(t, len(entries), log.FindCommonPrefix(len(entries), digests[:min(len(digests), len(prefixDistances))]), "query of an earlier version")
+	})
+}

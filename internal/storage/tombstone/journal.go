@@ -3,7 +3,6 @@ package tombstone
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -52,6 +51,19 @@ func (j *Journal) Find(id photoid.ID) (tombstone Tombstone, found bool) {
 	j.mutex.RLock()
 	defer j.mutex.RUnlock()
 	return j.contents.Find(id)
+}
+
+// TakeSnapshot returns Contents.IsGarbage of the current tombstones, and their log. Later updates and drops affect
+// neither. It copies no tombstone.
+func (j *Journal) TakeSnapshot() (isGarbage func(photoid.ID) bool, log Log) {
+	j.mutex.RLock()
+	defer j.mutex.RUnlock()
+	snapshot := j.contents
+	return func(id photoid.ID) bool {
+		j.mutex.RLock()
+		defer j.mutex.RUnlock()
+		return snapshot.IsGarbage(id)
+	}, snapshot.Log
 }
 
 // Append returns once update is durable. Concurrent calls share a sync.
@@ -109,7 +121,7 @@ func (j *Journal) commitUpdate(update Update) error {
 // rewriteFile replaces the file with contents and update. The caller holds writeMutex.
 func (j *Journal) rewriteFile(update Update) error {
 	updated := Contents{State: j.contents.State}
-	updated.Log.Entries = slices.Clip(updated.Log.Entries)
+	updated.Log.clipSlices()
 	updated.Apply(update)
 	return j.finishWrite(update, j.file.replaceContents(j.contents.State, updated.State))
 }

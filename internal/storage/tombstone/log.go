@@ -1,9 +1,14 @@
 package tombstone
 
+import "slices"
+
 // prefixDistances selects the prefixes that two logs compare, as distances from the end of one of
-// them. Members store deletes in nearly the same order, so logs differ only near their ends. The
+// them. Members store deletes in nearly the same order, so logs differ mostly near their ends. The
 // values are part of the wire format.
 var prefixDistances = [...]int{0, 1, 4, 16, 64, 256}
+
+// checkpointInterval is the distance between the prefixes whose digests a Log stores. It is part of the wire format.
+const checkpointInterval = 256
 
 // Log is an immutable list of distinct tombstones, in the order in which one server stored them.
 type Log struct {
@@ -16,50 +21,77 @@ type Log struct {
 	DeletedCount int64
 	// CancellationCount is the number of Entries that cancel an upload.
 	CancellationCount int64
+
+	// checkpoints[i] is the digest of the first (i+1)*checkpointInterval entries.
+	checkpoints []uint64
+}
+
+// appendPrefixLengths appends, in descending order, the lengths of the prefixes by which a log of entryCount
+// entries is compared. After prefixDistances, the distance doubles with each one, so what a peer sends is
+// proportional to the depth of the first difference, and not to the length of the log.
+func appendPrefixLengths(lengths []int, entryCount int) []int {
+	for _, distance := range prefixDistances {
+		if distance < entryCount {
+			lengths = append(lengths, entryCount-distance)
+		}
+	}
+	for alignment := checkpointInterval; 2*alignment <= entryCount; alignment *= 2 {
+		lengths = append(lengths, (entryCount/alignment-1)*alignment)
+	}
+	return lengths
 }
 
 // ListPrefixDigests returns the input of another server's FindCommonPrefix.
 func (l Log) ListPrefixDigests() []uint64 {
 	var digests []uint64
-	prefix := l
-	for _, distance := range prefixDistances {
-		if distance < len(l.Entries) {
-			prefix = prefix.getPrefix(len(l.Entries) - distance)
-			digests = append(digests, prefix.Digest)
-		}
+	for _, length := range appendPrefixLengths(make([]int, 0, 32), len(l.Entries)) {
+		l.truncateEntries(length)
+		digests = append(digests, l.Digest)
 	}
 	return digests
 }
 
 // FindCommonPrefix returns the length of a prefix of l whose entries are all in another log.
+// otherDigests may lack its last elements, which earlier versions do not send.
 func (l Log) FindCommonPrefix(otherLength int, otherDigests []uint64) int {
-	for index := range min(len(otherDigests), len(prefixDistances)) {
-		length := otherLength - prefixDistances[index]
-		if length <= 0 || length > len(l.Entries) {
+	for index, length := range appendPrefixLengths(make([]int, 0, 32), otherLength) {
+		if index >= len(otherDigests) || length > len(l.Entries) {
 			continue
 		}
-		if l = l.getPrefix(length); l.Digest == otherDigests[index] {
+		if l.truncateEntries(length); l.Digest == otherDigests[index] {
 			return length
 		}
 	}
 	return 0
 }
 
-func (l Log) getPrefix(length int) Log {
+// truncateEntries updates only Entries and Digest. It hashes fewer than checkpointInterval entries.
+func (l *Log) truncateEntries(length int) {
+	if index := (length - 1) / checkpointInterval; (index+1)*checkpointInterval <= len(l.Entries) {
+		l.Entries, l.Digest = l.Entries[:(index+1)*checkpointInterval], l.checkpoints[index]
+	}
 	for _, removed := range l.Entries[length:] {
 		l.Digest -= removed.computeHash()
-		l.addToTotals(removed, -1)
 	}
 	l.Entries = l.Entries[:length]
-	return l
 }
 
-func (l *Log) addToTotals(tombstone Tombstone, sign int64) {
-	l.DeletedBytes += sign * int64(tombstone.RecordSize)
+// clipSlices lets a copy of a Log grow without a write to the arrays of the original.
+func (l *Log) clipSlices() {
+	l.Entries, l.checkpoints = slices.Clip(l.Entries), slices.Clip(l.checkpoints)
+}
+
+func (l *Log) appendEntry(tombstone Tombstone) {
+	l.Entries = append(l.Entries, tombstone)
+	l.Digest += tombstone.computeHash()
+	if len(l.Entries)%checkpointInterval == 0 {
+		l.checkpoints = append(l.checkpoints, l.Digest)
+	}
+	l.DeletedBytes += int64(tombstone.RecordSize)
 	if tombstone.RecordSize > UnknownRecordSize {
-		l.DeletedCount += sign
+		l.DeletedCount++
 	}
 	if tombstone.IsCancellation() {
-		l.CancellationCount += sign
+		l.CancellationCount++
 	}
 }
