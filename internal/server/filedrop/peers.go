@@ -13,8 +13,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
-// peerTimeout bounds each call to a member. The leader repeats an order that lacks its evidence.
-const peerTimeout = 3 * time.Second
+const (
+	// peerTimeout bounds each call to a member. The leader repeats an order that lacks its evidence.
+	peerTimeout = 3 * time.Second
+	// maxPageLength bounds the needles or tombstones of one call, so that its time and memory do not grow with the volume.
+	maxPageLength = 32768
+)
 
 // collectEvidence sends one request to each server for all of drops, whose elements may be nil. It returns as
 // soon as every order has enough evidence, so a silent member delays none that can do without it.
@@ -65,13 +69,30 @@ func (f volumeFiles) ListShardNeedles(shard protocol.ShardCopy) ([]photoid.ID, e
 	return f.Shards.ListCopyNeedles(f.volume, shard)
 }
 
-func (f volumeFiles) ListLogNeedles() []photoid.ID { return f.Replicas.ListNeedleIDs(f.volume) }
+// ListLogNeedles sorts the needles, so that each page of FindMissingNeedles covers a short range of an index.
+func (f volumeFiles) ListLogNeedles() []photoid.ID {
+	ids := f.Replicas.ListNeedleIDs(f.volume)
+	slices.SortFunc(ids, photoid.Compare)
+	return ids
+}
 
 func (f volumeFiles) IsLogNeedleIntact(id photoid.ID) bool { return f.Replicas.HasIntactNeedle(id) }
 
 func (f volumeFiles) GetTombstones() tombstone.Log { return f.Members.GetJournalState(f.volume).Log }
 
 func (f volumeFiles) FindMissingNeedles(ctx context.Context, server clustermap.ServerID, request *protocol.FindMissingNeedlesRequest) (*protocol.FindMissingNeedlesResponse, error) {
+	total := &protocol.FindMissingNeedlesResponse{}
+	for page := range slices.Chunk(request.Needles, maxPageLength) {
+		response, err := f.findMissingInPage(ctx, server, &protocol.FindMissingNeedlesRequest{Volume: request.Volume, Generation: request.Generation, Needles: page})
+		if err != nil {
+			return nil, err
+		}
+		total.Missing, total.StoredCount = append(total.Missing, response.Missing...), total.StoredCount+response.StoredCount
+	}
+	return total, nil
+}
+
+func (f volumeFiles) findMissingInPage(ctx context.Context, server clustermap.ServerID, request *protocol.FindMissingNeedlesRequest) (*protocol.FindMissingNeedlesResponse, error) {
 	if server == f.Node.ID {
 		return f.handleFindMissingNeedles(ctx, nil, request)
 	}
@@ -79,12 +100,12 @@ func (f volumeFiles) FindMissingNeedles(ctx context.Context, server clustermap.S
 }
 
 func (f volumeFiles) MergeTombstones(ctx context.Context, servers []clustermap.ServerID, tombstones []tombstone.Tombstone) []clustermap.ServerID {
-	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	request := &protocol.MergeTombstonesRequest{Volume: f.volume, Tombstones: tombstone.EncodeList(tombstones)}
 	merged := parallel.Map(servers, func(server clustermap.ServerID) clustermap.ServerID {
-		if _, err := protocol.MergeTombstones.Call(ctx, f.Node.Client, f.Node.GetPeer(server), request); err != nil {
-			return 0
+		for page := range slices.Chunk(tombstones, maxPageLength) {
+			request := &protocol.MergeTombstonesRequest{Volume: f.volume, Tombstones: tombstone.EncodeList(page)}
+			if _, err := protocol.MergeTombstones.CallWithTimeout(ctx, peerTimeout, f.Node.Client, f.Node.GetPeer(server), request); err != nil {
+				return 0
+			}
 		}
 		return server
 	})

@@ -37,14 +37,15 @@ type Config struct {
 // Service is safe for concurrent use.
 type Service struct {
 	Config
-	salvages salvageRecords
+	salvages      salvageRecords
+	verifications *verificationLimiter
 	// erasures maps the ID of a volume whose files are being erased to the *clustermap.Placement of the order.
 	erasures sync.Map
 }
 
 // Open loads the salvage records and registers the RPC handlers.
 func Open(config Config) *Service {
-	s := &Service{Config: config}
+	s := &Service{Config: config, verifications: newVerificationLimiter()}
 	s.salvages.load(config.Node)
 	protocol.Drop.Handle(s.Node.Server, s.handleDrop)
 	protocol.GetDropEvidence.Handle(s.Node.Server, s.handleGetDropEvidence)
@@ -74,6 +75,7 @@ type pendingDrop struct {
 	*dropcheck.Verification
 	volume          clustermap.VolumeID
 	discardsOmitted bool
+	needleCount     int64
 }
 
 // handleDrop continues after an order that fails, and returns every failure.
@@ -86,7 +88,7 @@ func (s *Service) handleDrop(ctx context.Context, _ *transport.Call, orders *[]p
 			if err := lifecycle.CheckDropOrder(s.Node.ID, order, report); err != nil || report.IsEmpty() {
 				return err
 			}
-			drops[index] = &pendingDrop{dropcheck.NewVerification(s.Node.ID, order, report), report.Volume, order.DiscardsOmitted}
+			drops[index] = &pendingDrop{dropcheck.NewVerification(s.Node.ID, order, report), report.Volume, order.DiscardsOmitted, countListedNeedles(order, report)}
 			return nil
 		})
 	})
@@ -111,7 +113,13 @@ func runConcurrently(count int, run func(index int) error) error {
 }
 
 func (s *Service) finishDrop(ctx context.Context, drop *pendingDrop) error {
-	verdict := drop.SelectFiles(ctx, volumeFiles{s, drop.volume})
+	release, err := s.verifications.admitVerification(ctx, drop.volume, drop.needleCount)
+	if err != nil {
+		return err
+	}
+	defer release()
+	// A large volume on a busy server can outlast the leader's call, and every repetition of it.
+	verdict := drop.SelectFiles(context.WithoutCancel(ctx), volumeFiles{s, drop.volume})
 	for _, shard := range verdict.Irreplaceable {
 		s.Shards.MarkIrreplaceable(drop.volume, shard)
 	}

@@ -31,7 +31,7 @@ func (s *Service) buildEvidence(volumes []clustermap.VolumeID) (evidence []proto
 }
 
 func (s *Service) handleFindMissingNeedles(_ context.Context, _ *transport.Call, request *protocol.FindMissingNeedlesRequest) (*protocol.FindMissingNeedlesResponse, error) {
-	stored, err := s.listStoredNeedles(request.Volume, request.Generation)
+	stored, err := s.listStoredNeedles(request)
 	if err != nil {
 		return nil, err
 	}
@@ -39,15 +39,21 @@ func (s *Service) handleFindMissingNeedles(_ context.Context, _ *transport.Call,
 	return dropcheck.ClassifyNeedles(request.Needles, stored, isDeleted), nil
 }
 
-// listStoredNeedles returns the sorted needles of the index of generation, or of the logs if that is zero.
-func (s *Service) listStoredNeedles(volume clustermap.VolumeID, generation clustermap.Generation) ([]photoid.ID, error) {
-	if generation != 0 {
-		return s.Shards.ListGenerationNeedles(volume, generation)
+// listStoredNeedles returns the sorted needles of the index or the logs in the key range of request.Needles.
+func (s *Service) listStoredNeedles(request *protocol.FindMissingNeedlesRequest) ([]photoid.ID, error) {
+	if len(request.Needles) == 0 {
+		return nil, nil
+	}
+	first, last := slices.MinFunc(request.Needles, photoid.Compare).Key, slices.MaxFunc(request.Needles, photoid.Compare).Key
+	if request.Generation != 0 {
+		return s.Shards.ListGenerationNeedlesBetween(request.Volume, request.Generation, first, last)
 	}
 	if err := s.Replicas.CheckLoaded(); err != nil {
 		return nil, err
 	}
-	return slices.SortedFunc(slices.Values(s.Replicas.ListNeedleIDs(volume)), photoid.Compare), nil
+	ids := slices.DeleteFunc(s.Replicas.ListNeedleIDs(request.Volume), func(id photoid.ID) bool { return id.Key < first || id.Key > last })
+	slices.SortFunc(ids, photoid.Compare)
+	return ids, nil
 }
 
 func (s *Service) handleMergeTombstones(_ context.Context, _ *transport.Call, request *protocol.MergeTombstonesRequest) (*protocol.Empty, error) {

@@ -17,6 +17,15 @@ func (s *Store) ListGenerationNeedles(volume clustermap.VolumeID, generation clu
 	return ids, err
 }
 
+// ListGenerationNeedlesBetween returns a part of ListGenerationNeedles that includes the keys from first to last.
+func (s *Store) ListGenerationNeedlesBetween(volume clustermap.VolumeID, generation clustermap.Generation, first, last photoid.Key) (ids []photoid.ID, err error) {
+	err = s.readAnyCopy(selector{volume: volume, generation: generation, isAnyShard: true}, func(stored *storedCopy) (err error) {
+		ids, err = stored.file.ListNeedleIDsBetween(first, last)
+		return err
+	})
+	return ids, err
+}
+
 // ListCopyNeedles returns the index of one shard file. A damaged header or index is errcode.Corrupt.
 func (s *Store) ListCopyNeedles(volume clustermap.VolumeID, shardCopy protocol.ShardCopy) ([]photoid.ID, error) {
 	switch stored := s.getCopy(volume, shardCopy); {

@@ -105,12 +105,7 @@ func (r lookupReader) ReadAt(page []byte, offset int64) (int, error) {
 
 // ListNeedleIDs returns the IDs of the index in the order of photoid.Compare.
 func (f *File) ListNeedleIDs() ([]photoid.ID, error) {
-	entries, err := f.index.ListEntries()
-	ids := make([]photoid.ID, len(entries))
-	for index, entry := range entries {
-		ids[index] = entry.ID
-	}
-	return ids, err
+	return f.index.listPageIDs(0, len(f.index.Summary.FenceKeys))
 }
 
 // HasChecksumMismatch reports whether the index has the key and the cookie of id with another checksum.

@@ -30,3 +30,28 @@ func (f *File) ListEntriesFrom(start photoid.ID, maxCount int) (entries []IndexE
 	}
 	return entries, nil
 }
+
+// ListNeedleIDsBetween returns, in order, the needles of the index pages that can hold a key from first to last.
+// A damaged page is errcode.Corrupt.
+func (f *File) ListNeedleIDsBetween(first, last photoid.Key) ([]photoid.ID, error) {
+	// Keys can repeat, so the page before the first that starts with the key may have it too.
+	pageIndex, _ := slices.BinarySearch(f.index.Summary.FenceKeys, first)
+	firstIndex := max(pageIndex-1, 0)
+	return f.index.listPageIDs(firstIndex, max(firstIndex, f.index.Summary.findPage(last)+1))
+}
+
+// listPageIDs holds the entries of only one page at a time.
+func (r *IndexReader) listPageIDs(firstIndex, endIndex int) ([]photoid.ID, error) {
+	page := make([]byte, IndexPageSize)
+	ids := make([]photoid.ID, 0, (endIndex-firstIndex)*entriesPerPage)
+	for pageIndex := firstIndex; pageIndex < endIndex; pageIndex++ {
+		entryCount, err := r.readPage(page, pageIndex)
+		if err != nil {
+			return nil, err
+		}
+		for entryIndex := range entryCount {
+			ids = append(ids, r.decodeEntry(page, entryIndex).ID)
+		}
+	}
+	return ids, nil
+}
