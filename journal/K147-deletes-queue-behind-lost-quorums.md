@@ -1,10 +1,15 @@
-# K147: deletes wait behind those of volumes without a quorum
+# K147: deletes waited behind those of volumes without a quorum
 
-**Open.** **Found by** an independent tester of the fixes to jobs and deletes (a model). With 5 of 16 disks frozen, half of 1,000 volumes lacked a quorum.
+**Found by** an independent tester of the fixes to jobs and deletes (a model). With 5 of 16 disks frozen, half of 1,000 volumes lacked a quorum.
 A batch with one ID in each of those failed after 9 to 15 s instead of 5 s. Deletes in the other volumes took up to 10 s, and none failed.
 
-**Cause.** The coordinator's queue is first in, first out. A batch without a quorum stays in the window for 1 s and shrinks it to 4 batches.
+**Cause.** The coordinator's queue was first in, first out. A batch without a quorum stayed in the window for 1 s and shrank it to 4 batches, and its timeout began only at its start.
 
-**Tried.** Nothing, for lack of time. The window protects slow members from a backlog, so a fix must tell a slow quorum from a missing one.
+**Fix.** The queue notes which servers get rounds and confirm none, in any volume. A batch that needs servers with such a stall of 1 s takes no room in the window from the others.
+It fails 4.9 s after its arrival, started or not, if the stall has lasted for 3.9 s. Slow members confirm something, so their deletes wait as before.
+Starting all such batches was rejected: that is the load on the working members which the window prevents.
 
-**Test.** `lease.TestVolumesWithoutAQuorumDoNotDelayOtherDeletes` is expected to fail.
+**Limit.** A server that confirms on some of its disks has no stall. Volumes that lack a quorum only through such servers still wait in order.
+
+**Tests.** `lease.TestVolumesWithoutAQuorumDoNotDelayOtherDeletes` and `TestStallThatEndsInTimeFailsNoWaitingDelete`. The first replaces an expected failure
+in which no member answered for any volume, so that the delayed delete had no quorum either.

@@ -81,6 +81,8 @@ type TombstoneRequest struct {
 	Route *clustermap.Route `cbor:"1,keyasint"`
 	// Tombstones is a result of tombstone.EncodeList.
 	Tombstones []byte `cbor:"2,keyasint"`
+	// Unanswered lists the members that do not reply to the sender. The receiver probes them in the background.
+	Unanswered []clustermap.ServerID `cbor:"3,keyasint,omitempty"`
 }
 
 // TombstoneResponse is read after the tombstones are durable.
@@ -94,6 +96,8 @@ type TombstoneResponse struct {
 	HaveOlderLeasesExpired bool `cbor:"4,keyasint,omitempty"`
 	// Pollers is nil if the responder cannot name one process for each server that may hold its grants.
 	Pollers *Pollers `cbor:"5,keyasint,omitempty"`
+	// Silent lists the members of the request's Unanswered that the responder cannot reach either.
+	Silent []clustermap.ServerID `cbor:"6,keyasint,omitempty"`
 }
 
 // Pollers holds the members that have polled a server within the last lease duration.

@@ -25,6 +25,8 @@ const (
 	maxWindowSize = 32
 	// windowTimeout keeps a batch that finds no quorum from blocking those of other volumes.
 	windowTimeout = time.Second
+	// fatalStallDuration is the stall of too many members that fails a batch, once that is QuorumTimeout old.
+	fatalStallDuration = QuorumTimeout - windowTimeout
 )
 
 // Never is a wake time that does not arrive.
@@ -44,13 +46,26 @@ type Batch struct {
 	Tombstones []tombstone.Tombstone
 	// Outcome is that of every delete of the batch.
 	Outcome Outcome
+	// StalledServers is set if the batch has timed out because of these servers. It may not have started.
+	StalledServers []clustermap.ServerID
 
 	ids       []photoid.ID
 	placement *clustermap.Placement
+	addTime   Instant
 	isUrgent  bool
+	// isBlocked is set while stalled members prevent a quorum. The batch then takes no room in the window from others.
+	isBlocked bool
 	// deletion is nil until the batch starts, at startTime.
 	deletion  *Deletion
 	startTime Instant
+}
+
+// GetPlacement returns the newest placement that the batch knows.
+func (b *Batch) GetPlacement() *clustermap.Placement {
+	if b.deletion != nil {
+		return b.deletion.placement
+	}
+	return b.placement
 }
 
 // HasQuorum reports whether the tombstones are durable, so that every lease from Duration later on has them.
@@ -68,6 +83,9 @@ type DeleteQueue struct {
 	// window holds the started batches that await their quorums. Its size is maxWindowSize less windowReduction.
 	window          []*Batch
 	windowReduction int
+	// unblockedCount is the number of batches in window without isBlocked.
+	unblockedCount int
+	stalls         stallTable
 	// The next start is between these two times.
 	minStartTime, maxStartTime Instant
 }
@@ -86,6 +104,8 @@ type QueueStep struct {
 type BatchRound struct {
 	*Round
 	Batch *Batch
+
+	stalls *stallTable
 }
 
 // CountDeletes returns the number of deletes in progress.
@@ -103,7 +123,7 @@ func (q *DeleteQueue) AddDelete(placement *clustermap.Placement, target DeleteTa
 	batch := q.latestByVolume[placement.Volume]
 	// The confirmations of a started batch say nothing of this tombstone.
 	if batch == nil || batch.deletion != nil {
-		batch = &Batch{}
+		batch = &Batch{addTime: Never}
 		q.batches, q.latestByVolume[placement.Volume] = append(q.batches, batch), batch
 	}
 	batch.placement, batch.ids = placement, append(batch.ids, target.ID)
@@ -115,14 +135,13 @@ func (q *DeleteQueue) AddDelete(placement *clustermap.Placement, target DeleteTa
 
 // Advance returns the next step. The caller calls it after AddDelete, after HandleReply and at QueueStep.WakeTime.
 func (q *DeleteQueue) Advance(now Instant) QueueStep {
+	q.applyStalls(now)
 	step := QueueStep{WakeTime: q.startBatches(now)}
 	q.batches = slices.DeleteFunc(q.batches, func(batch *Batch) bool {
-		if batch.deletion == nil {
-			return false
-		}
-		next := batch.deletion.Advance(now)
+		next := batch.advance(now)
 		if next.Round != nil {
-			step.Rounds = append(step.Rounds, BatchRound{next.Round, batch})
+			q.stalls.recordRound(next.Round)
+			step.Rounds = append(step.Rounds, BatchRound{next.Round, batch, &q.stalls})
 		}
 		if batch.Outcome = next.Outcome; batch.Outcome == InProgress {
 			step.WakeTime = min(step.WakeTime, next.WakeTime)
@@ -133,6 +152,32 @@ func (q *DeleteQueue) Advance(now Instant) QueueStep {
 		return true
 	})
 	return step
+}
+
+// applyStalls bounds the wait of a batch without a quorum from its arrival, however long the queue is.
+func (q *DeleteQueue) applyStalls(now Instant) {
+	q.stalls.removeOutdated(now)
+	stalled, fatallyStalled := q.stalls.listStalled(windowTimeout, now), q.stalls.listStalled(fatalStallDuration, now)
+	for _, batch := range q.batches {
+		batch.addTime = min(batch.addTime, now)
+		batch.isBlocked = !batch.HasQuorum() && preventsQuorum(stalled, batch.GetPlacement())
+		if batch.isBlocked && now >= batch.addTime+QuorumTimeout && preventsQuorum(fatallyStalled, batch.GetPlacement()) {
+			batch.StalledServers = fatallyStalled
+		}
+	}
+}
+
+func (b *Batch) advance(now Instant) Step {
+	next := Step{WakeTime: Never}
+	if b.StalledServers != nil {
+		return Step{Outcome: TimedOut}
+	} else if b.deletion != nil {
+		next = b.deletion.Advance(now)
+	}
+	if deadline := b.addTime + QuorumTimeout; b.isBlocked && now < deadline {
+		next.WakeTime = min(next.WakeTime, deadline)
+	}
+	return next
 }
 
 // startBatches returns the time at which the batches that still wait may start.
@@ -147,6 +192,9 @@ func (q *DeleteQueue) startBatches(now Instant) Instant {
 		if q.canStart(batch) {
 			batch.deletion, batch.startTime, q.window = NewDeletion(batch.placement, now), now, append(q.window, batch)
 			q.lastStarted, deleteCount = append(q.lastStarted, batch), deleteCount+len(batch.ids)
+			if !batch.isBlocked {
+				q.unblockedCount++
+			}
 		}
 	}
 	q.minStartTime, q.maxStartTime = now+min(time.Duration(deleteCount-1)*delayPerDelete, maxStartDelay), now+maxStartDelay
@@ -154,13 +202,15 @@ func (q *DeleteQueue) startBatches(now Instant) Instant {
 }
 
 func (q *DeleteQueue) canStart(batch *Batch) bool {
-	return batch.deletion == nil && (batch.isUrgent || len(q.window) < maxWindowSize-q.windowReduction)
+	windowSize := maxWindowSize - q.windowReduction
+	return batch.deletion == nil && batch.StalledServers == nil &&
+		(batch.isUrgent || len(q.window) < windowSize || !batch.isBlocked && q.unblockedCount < windowSize)
 }
 
 // getStartTime returns the time of the next start, unless a reply or a delete arrives first.
 func (q *DeleteQueue) getStartTime() Instant {
 	switch {
-	case !slices.ContainsFunc(q.batches, func(batch *Batch) bool { return batch.deletion == nil }):
+	case !slices.ContainsFunc(q.batches, func(batch *Batch) bool { return batch.deletion == nil && batch.StalledServers == nil }):
 		return Never
 	case !slices.ContainsFunc(q.batches, q.canStart):
 		return q.window[0].startTime + windowTimeout
@@ -171,9 +221,13 @@ func (q *DeleteQueue) getStartTime() Instant {
 }
 
 func (q *DeleteQueue) updateWindow(now Instant) {
+	q.unblockedCount = 0
 	q.window = slices.DeleteFunc(q.window, func(batch *Batch) bool {
 		switch age := now - batch.startTime; {
 		case !batch.HasQuorum() && age < windowTimeout:
+			if !batch.isBlocked {
+				q.unblockedCount++
+			}
 			return false
 		case age > maxStartDelay:
 			q.windowReduction = min(q.windowReduction+1, maxWindowSize-minWindowSize)
@@ -195,5 +249,8 @@ func (q *DeleteQueue) forgetBatch(batch *Batch) {
 
 // HandleReply records the reply of a holder of r.Placement.
 func (r BatchRound) HandleReply(server clustermap.ServerID, response *protocol.TombstoneResponse) {
+	if response.Epoch != (clustermap.Epoch{}) {
+		r.stalls.recordConfirmation(server)
+	}
 	r.Batch.deletion.HandleReply(r.Round, server, response)
 }

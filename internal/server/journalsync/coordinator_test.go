@@ -1,14 +1,21 @@
 package journalsync
 
 import (
+	"context"
+	"net"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
@@ -50,23 +57,68 @@ func TestCoordinatorBlamesTheVolumeOnlyIfFiveMembersAnswer(t *testing.T) {
 	}
 }
 
-// The coordinator cannot tell a stopped member from one that only other coordinators reach.
-func TestCoordinatorDoesNotAddUnreachableMembersToFailedDisks(t *testing.T) {
+func failWrites(tables ...*Table) {
+	for _, table := range tables {
+		getFS(table).SetHook(func(memfs.Operation, string) error { return syscall.ENOSPC })
+	}
+}
+
+// cutLinks replaces the first server of c by a process that cannot connect to others.
+func (c *testCluster) cutLinks(others ...*Table) {
+	config := transport.ClientConfig{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if slices.ContainsFunc(others, func(other *Table) bool { return other.node.Self().Address == address }) {
+			return nil, syscall.EHOSTUNREACH
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+	stopServers(c.tables[0])
+	listener, err := transport.Listen(sockettest.ReserveAddress(c.t), transport.Security{})
+	require.NoError(c.t, err)
+	clusterMap := clustermap.NewMap()
+	c.copyAddresses(clusterMap)
+	table, err := Open(nodetest.StartOnNetwork(c.t, listener, config, getFS(c.tables[0]), clusterMap))
+	require.NoError(c.t, err)
+	go table.Run(c.t.Context())
+	c.t.Cleanup(func() { _ = table.Close() })
+	c.tables[0] = table
+}
+
+func TestCoordinatorAddsToFailedDisksOnlyMembersThatOthersCannotReach(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		failedDiskCount int
-		expectedReason  errcode.Reason
-	}{"one failed disk": {1, ""}, "five failed disks": {5, errcode.NoQuorum}} {
+		failedDiskCount, cutCount int
+		expectedReason            errcode.Reason
+	}{
+		"one failed disk and four broken links":     {1, 4, ""},
+		"one broken link and three stopped servers": {1, 1, ""},
+		"one failed disk and four stopped servers":  {1, 0, errcode.NoQuorum},
+		"five failed disks":                         {5, 0, errcode.NoQuorum},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := startParallelTest(t)
 			faulty := c.tables[clustermap.QuorumSize-1 : clustermap.ShardCount]
-			for _, table := range faulty[:test.failedDiskCount] {
-				getFS(table).SetHook(func(memfs.Operation, string) error { return syscall.ENOSPC })
-			}
-			stopServers(faulty[test.failedDiskCount:]...)
+			c.cutLinks(faulty[test.failedDiskCount:][:test.cutCount]...)
+			c.waitForLeases(c.tables[0])
+			failWrites(faulty[:test.failedDiskCount]...)
+			stopServers(faulty[test.failedDiskCount+test.cutCount:]...)
 			err := c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1})
 			require.ErrorIs(t, err, errcode.Unavailable)
 			require.Equal(t, test.expectedReason, errcode.Convert(err).Reason)
 		})
 	}
+}
+
+func TestRepeatedDeleteOutlastsTheBatchThatItJoins(t *testing.T) {
+	c := startParallelTest(t)
+	faulty := c.tables[clustermap.QuorumSize-1 : clustermap.ShardCount]
+	failWrites(faulty...)
+	deletePhoto := func() error {
+		return c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1})
+	}
+	repeatResult := make(chan error, 1)
+	time.AfterFunc(lease.QuorumTimeout-time.Second, func() { repeatResult <- deletePhoto() })
+	require.ErrorIs(t, deletePhoto(), errcode.NoQuorum)
+	getFS(faulty[0]).SetHook(nil)
+	require.NoError(t, <-repeatResult)
+	require.True(t, c.readIsDeleted(c.tables[1], testPhoto))
 }

@@ -25,9 +25,10 @@ type deleteCoordinator struct {
 	replies chan []roundReply
 
 	// mutex guards the fields below, and is never held during I/O.
-	mutex   sync.Mutex
-	queue   lease.DeleteQueue
-	batches map[*lease.Batch]*pendingBatch
+	mutex          sync.Mutex
+	queue          lease.DeleteQueue
+	batches        map[*lease.Batch]*pendingBatch
+	silenceReports silenceReports
 }
 
 // pendingBatch is shared by the deletes of a batch and their retries.
@@ -49,38 +50,10 @@ func (p *pendingBatch) closeStored() {
 	}
 }
 
-// newTimeoutError checks two periods. The long one includes the polls of CheckQuorumIsReachable, which may be the
-// only ones, and the short one reveals a link that has failed since.
-func (t *Table) newTimeoutError(pending *pendingBatch) error {
-	err := errcode.Convert(errcode.Unavailable.Errorf("fewer than %d slots confirmed the delete: %s", clustermap.QuorumSize, pending.lastFailure))
-	if t.isVolumeAtFault(pending, 2*lease.QuorumTimeout) && t.isVolumeAtFault(pending, lease.Duration) {
-		err.Reason = errcode.NoQuorum
-	}
-	return err
-}
-
-// isVolumeAtFault reports whether more members answer this server than may be cut off with it, and either the failing
-// members or those without a reply in the last period alone prevent a quorum. CheckQuorumIsReachable lets a server
-// with a few broken links coordinate, and another one may reach those members.
-func (t *Table) isVolumeAtFault(pending *pendingBatch, period time.Duration) bool {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	var answeringCount, failingCount, unreachableCount int
-	for server, calls := range pending.members {
-		switch {
-		case calls.isAnswering:
-			answeringCount++
-		case calls.hasReplied || server == t.node.ID || t.member.HasPeerReplied(server, t.readClock()-period):
-			failingCount++
-		default:
-			unreachableCount++
-		}
-	}
-	return answeringCount > clustermap.ParityShardCount && max(failingCount, unreachableCount) > clustermap.ParityShardCount
-}
-
 func newDeleteCoordinator() *deleteCoordinator {
-	return &deleteCoordinator{added: wait.NewSignal(), replies: make(chan []roundReply), batches: map[*lease.Batch]*pendingBatch{}}
+	return &deleteCoordinator{
+		added: wait.NewSignal(), replies: make(chan []roundReply), batches: map[*lease.Batch]*pendingBatch{}, silenceReports: silenceReports{},
+	}
 }
 
 // Delete returns nil once no read can return any of targets, which are photos of volume. The caller has checked
@@ -108,25 +81,57 @@ func (t *Table) CheckQuorumIsReachable(ctx context.Context, volume clustermap.Vo
 	return nil
 }
 
-// deleteUntil starts or joins the deletes of targets, and waits for one stage of each of their batches.
+// deleteUntil starts or joins the deletes of targets, and waits for one stage of each of their batches. If it has
+// joined a batch that times out, it repeats the deletes for the rest of its own lease.QuorumTimeout.
 func (t *Table) deleteUntil(ctx context.Context, volume clustermap.VolumeID, targets []lease.DeleteTarget, getStage func(*pendingBatch) chan struct{}) error {
-	batches, err := t.startOrJoinDeletes(volume, targets)
-	if err != nil {
-		return err
+	deadline := t.readClock() + lease.QuorumTimeout
+	var timeoutErr error
+	for timeoutErr == nil || t.readClock() < deadline {
+		batches, err := t.startOrJoinDeletes(volume, targets)
+		if err != nil {
+			return err
+		}
+		if timeoutErr != nil && !t.waitForQuorums(ctx, batches, deadline) {
+			break
+		}
+		if timeoutErr, err = t.waitForStage(ctx, volume, batches, getStage); timeoutErr == nil {
+			return err
+		}
 	}
+	return timeoutErr
+}
+
+// waitForQuorums reports whether each of batches has its quorum or its outcome before deadline.
+func (t *Table) waitForQuorums(ctx context.Context, batches map[*pendingBatch]bool, deadline lease.Instant) bool {
+	ctx, cancel := context.WithTimeout(ctx, deadline-t.readClock())
+	defer cancel()
+	for pending := range batches {
+		select {
+		case <-pending.stored:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// waitForStage returns the error of a batch that has timed out, or else the error that has ended the wait.
+func (t *Table) waitForStage(
+	ctx context.Context, volume clustermap.VolumeID, batches map[*pendingBatch]bool, getStage func(*pendingBatch) chan struct{},
+) (timeoutErr, err error) {
 	for pending := range batches {
 		select {
 		case <-getStage(pending):
 			if pending.err != nil {
-				return pending.err
+				return pending.err, nil
 			}
 		case <-ctx.Done():
-			return errcode.Unavailable.Errorf("delete in volume %s is still in progress: %v", volume, ctx.Err())
+			return nil, errcode.Unavailable.Errorf("delete in volume %s is still in progress: %v", volume, ctx.Err())
 		case <-t.lifetime.Done():
-			return errClosed
+			return nil, errClosed
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // StartDelete makes one attempt, in the background, to delete a needle whose ID no caller has received.
@@ -192,6 +197,7 @@ func (t *Table) advanceDeletes(replies []roundReply) lease.Instant {
 	defer d.mutex.Unlock()
 	changed := map[*pendingBatch]bool{}
 	for _, reply := range replies {
+		d.silenceReports.recordReply(reply, t.readClock())
 		if pending := d.batches[reply.rounds[0].Batch]; pending != nil {
 			pending.recordReply(reply)
 			if reply.rounds[0].Batch.HasQuorum() {
@@ -212,7 +218,7 @@ func (t *Table) advanceDeletes(replies []roundReply) lease.Instant {
 	for _, batch := range step.Finished {
 		pending := d.batches[batch]
 		if batch.Outcome == lease.TimedOut {
-			pending.err = t.newTimeoutError(pending)
+			pending.err = t.newTimeoutError(batch, pending)
 		}
 		t.metrics.deletes[batch.Outcome].Add(float64(len(batch.Tombstones)))
 		t.metrics.deleteBatches.Inc()

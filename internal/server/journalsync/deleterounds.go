@@ -37,6 +37,7 @@ type memberCalls struct {
 	hasTimedOut bool
 	// isAnswering is set if the last finished call has succeeded, and hasReplied if it has had any reply.
 	isAnswering, hasReplied bool
+	hasFinishedCall         bool
 }
 
 func (c *memberCalls) isCallDue() bool {
@@ -52,12 +53,14 @@ func (c *memberCalls) recordReply(reply roundReply) {
 	} else if reply.err != nil || reply.response.Epoch != reply.rounds[0].Placement.Epoch {
 		c.resendTime = time.Time{}
 	}
+	c.hasFinishedCall = true
 }
 
 // roundRequest is the part of a call that belongs to one batch.
 type roundRequest struct {
 	rounds            []lease.BatchRound
 	encodedTombstones []byte
+	unanswered        []clustermap.ServerID
 }
 
 type roundReply struct {
@@ -65,6 +68,8 @@ type roundReply struct {
 	server   clustermap.ServerID
 	response *protocol.TombstoneResponse
 	err      error
+	// unanswered is that of the request.
+	unanswered []clustermap.ServerID
 }
 
 func (p *pendingBatch) queueRound(round lease.BatchRound) {
@@ -97,7 +102,11 @@ func (t *Table) sendRounds(batches map[*pendingBatch]bool) {
 			if !calls.isCallDue() {
 				continue
 			}
-			request := roundRequest{calls.unsentRounds, pending.encodedTombstones}
+			request := roundRequest{rounds: calls.unsentRounds, encodedTombstones: pending.encodedTombstones}
+			if calls.isAnswering && request.rounds[0].IsRepeat {
+				request.unanswered = t.listUnansweredMembers(pending)
+				t.probeMembers(request.unanswered)
+			}
 			calls.unsentRounds, calls.isInFlight, calls.resendTime = nil, true, time.Now().Add(resendInterval)
 			if calls.hasTimedOut {
 				t.tasks.Go(func() { t.callMember(server, request) })
@@ -115,13 +124,15 @@ func (t *Table) sendRounds(batches map[*pendingBatch]bool) {
 func (t *Table) callMember(server clustermap.ServerID, requests ...roundRequest) {
 	message := make([]protocol.TombstoneRequest, len(requests))
 	for index, request := range requests {
-		message[index] = protocol.TombstoneRequest{Route: t.node.Map.BuildRoute(request.rounds[0].Placement), Tombstones: request.encodedTombstones}
+		message[index] = protocol.TombstoneRequest{
+			Route: t.node.Map.BuildRoute(request.rounds[0].Placement), Tombstones: request.encodedTombstones, Unanswered: request.unanswered,
+		}
 	}
 	results, err := t.sendTombstones(server, &message)
 	replies := make([]roundReply, len(requests))
 	var routeWrites []journalWrite
 	for index, request := range requests {
-		reply := roundReply{rounds: request.rounds, server: server, err: err}
+		reply := roundReply{rounds: request.rounds, server: server, err: err, unanswered: request.unanswered}
 		if err == nil {
 			result := &(*results)[index]
 			if reply.response = &result.Response; result.Error != nil {
@@ -183,6 +194,8 @@ func (t *Table) storeTombstones(request *protocol.TombstoneRequest) (*protocol.T
 	}
 	t.recordJournal(volume)
 	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	return t.member.ConfirmTombstone(request, t.readClock()), nil
+	response := t.member.ConfirmTombstone(request, t.readClock())
+	t.mutex.RUnlock()
+	response.Silent = t.probeMembers(request.Unanswered)
+	return response, nil
 }

@@ -1,0 +1,113 @@
+package journalsync
+
+import (
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+)
+
+// silenceReports holds, for a member that does not reply to the coordinator, the time at which each other server
+// has last reported that it cannot reach that member either.
+type silenceReports map[clustermap.ServerID]map[clustermap.ServerID]lease.Instant
+
+func (s silenceReports) recordReply(reply roundReply, now lease.Instant) {
+	if reply.err != nil {
+		return
+	}
+	delete(s, reply.server)
+	for _, member := range reply.unanswered {
+		if !slices.Contains(reply.response.Silent, member) {
+			delete(s[member], reply.server)
+			continue
+		}
+		if s[member] == nil {
+			s[member] = map[clustermap.ServerID]lease.Instant{}
+		}
+		s[member][reply.server] = now
+	}
+}
+
+// isDown reports whether more servers fail to reach member than may be faulty themselves.
+func (s silenceReports) isDown(member clustermap.ServerID, now lease.Instant) bool {
+	reportCount := 0
+	for _, reportTime := range s[member] {
+		if now < reportTime+lease.QuorumTimeout {
+			reportCount++
+		}
+	}
+	return reportCount > clustermap.ParityShardCount
+}
+
+// listUnansweredMembers returns the members that reply neither to the rounds of pending nor to anything else.
+// It returns none if they alone prevent a quorum, because the verdict then needs no probes.
+func (t *Table) listUnansweredMembers(pending *pendingBatch) (members []clustermap.ServerID) {
+	for server, calls := range pending.members {
+		if !calls.hasReplied && !t.hasRepliedWithin(server, resendInterval) {
+			members = append(members, server)
+		}
+	}
+	if len(members) > clustermap.ParityShardCount {
+		return nil
+	}
+	return members
+}
+
+// probeMembers starts probes of members in the background, and returns those that earlier ones have found silent.
+func (t *Table) probeMembers(members []clustermap.ServerID) (silent []clustermap.ServerID) {
+	for _, member := range members {
+		if address := t.node.GetPeer(member).Address; member != t.node.ID && address != "" {
+			if t.node.Client.Peers.Watch(address); t.node.Client.Peers.IsSilent(address) {
+				silent = append(silent, member)
+			}
+		}
+	}
+	return silent
+}
+
+// newTimeoutError checks two periods. The long one includes the polls of CheckQuorumIsReachable, which may be the
+// only ones, and the short one reveals a link that has failed since. The caller holds deletes.mutex.
+func (t *Table) newTimeoutError(batch *lease.Batch, pending *pendingBatch) error {
+	err := errcode.Convert(errcode.Unavailable.Errorf("fewer than %d slots confirmed the delete: %s", clustermap.QuorumSize, pending.lastFailure))
+	if t.isVolumeAtFault(batch, pending, 2*lease.QuorumTimeout) && t.isVolumeAtFault(batch, pending, lease.Duration) {
+		err.Reason = errcode.NoQuorum
+	}
+	return err
+}
+
+// isVolumeAtFault reports whether more members answer this server than may be cut off with it, and either the failing
+// members or those without a reply in the last period alone prevent a quorum. CheckQuorumIsReachable lets a server
+// with a few broken links coordinate, and another one may reach those members, unless they are down for others too.
+func (t *Table) isVolumeAtFault(batch *lease.Batch, pending *pendingBatch, period time.Duration) bool {
+	var answeringCount, failingCount, unreachableCount, downCount int
+	for _, server := range batch.GetPlacement().Holders() {
+		var calls memberCalls
+		if sent := pending.members[server]; sent != nil {
+			calls = *sent
+		}
+		isReachable := calls.hasReplied || t.hasRepliedWithin(server, period)
+		// A batch that has waited for the window relies on the rounds of the others.
+		confirmsOthers := !calls.hasFinishedCall && batch.StalledServers != nil && !slices.Contains(batch.StalledServers, server)
+		switch {
+		case calls.isAnswering || isReachable && confirmsOthers:
+			answeringCount++
+		case isReachable:
+			failingCount++
+		case t.deletes.silenceReports.isDown(server, t.readClock()):
+			downCount++
+		default:
+			unreachableCount++
+		}
+	}
+	return answeringCount > clustermap.ParityShardCount && max(failingCount, unreachableCount)+downCount > clustermap.ParityShardCount
+}
+
+// hasRepliedWithin reports whether server is this one, or has replied to a poll or a probe in the last period.
+func (t *Table) hasRepliedWithin(server clustermap.ServerID, period time.Duration) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return server == t.node.ID || t.member.HasPeerReplied(server, t.readClock()-period) ||
+		t.node.Client.Peers.GetQuietDuration(t.node.GetPeer(server).Address) < period
+}
