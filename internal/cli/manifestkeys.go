@@ -27,6 +27,11 @@ func (m *manifest) needsSource(name string) bool {
 	return m != nil && (!m.state.HasExactKeys || quoteName(name) != name)
 }
 
+// hasOtherSpellings reports whether an earlier release or a spreadsheet may have written another name for key.
+func hasOtherSpellings(key string) bool {
+	return quoteName(key) != key || strings.ContainsAny(key, `"\`)
+}
+
 // findKeyID returns the ID that is known to belong to key, or zero.
 func (m *manifest) findKeyID(key string) (client.ID, error) {
 	id, found, err := m.findByName(key, 0)
@@ -36,7 +41,8 @@ func (m *manifest) findKeyID(key string) (client.ID, error) {
 	if _, isUnconfirmed := m.findUnconfirmed(key, id); isUnconfirmed || !m.needsSource(key) {
 		return id, nil
 	}
-	if source, err := m.sources.findSource(id); source != key {
+	// If source has no other spelling, the user has written key into its line.
+	if source, err := m.sources.findSource(id); source != key && (source == "" || hasOtherSpellings(source)) {
 		return client.ID{}, err
 	}
 	return id, nil

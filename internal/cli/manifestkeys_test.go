@@ -87,3 +87,13 @@ func TestImportResumesFromAKeyWithABackslashThatASpreadsheetHasQuoted(t *testing
 	assert.Equal(t, 1, runImport("\"a\new\"\t@/1\n").uploadCount, "the key with a line end is another key")
 	assert.Equal(t, putOutcome{lines: lines}, runImport(input))
 }
+
+func TestImportResumesFromAKeyThatWasRenamedInALegacyManifest(t *testing.T) {
+	runImport := startPathSource(t)
+	line := runImport("old\t@/1\n").lines[0]
+	writeLegacyManifest(t, line)
+	require.NoError(t, runImport("old\t@/1\n").err)
+	line = strings.Replace(line, "\told", "\tnew", 1)
+	require.NoError(t, os.WriteFile(testManifestPath, []byte(line), 0o600))
+	assert.Equal(t, putOutcome{lines: []string{line}}, runImport("new\t@/1\n"))
+}

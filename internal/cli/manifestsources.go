@@ -28,21 +28,23 @@ type sourceTable struct {
 
 // readFileIdentity returns a text that a rename within the file system keeps, and that no copy has.
 func readFileIdentity(path string) (string, error) {
-	var status unix.Statx_t
-	var fileSystem unix.Statfs_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME|unix.STATX_MTIME, &status); err != nil {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
 		return "", err
 	}
 	// Unlike the device number, the ID of most file systems survives a remount.
-	if err := unix.Statfs(path, &fileSystem); err != nil || fileSystem.Fsid == (unix.Fsid{}) {
-		fileSystem.Fsid.Val = [2]int32{int32(status.Dev_major), int32(status.Dev_minor)}
+	fileSystemID := status.Dev
+	var fileSystem unix.Statfs_t
+	if unix.Statfs(path, &fileSystem) == nil && fileSystem.Fsid != (unix.Fsid{}) {
+		fileSystemID = uint64(uint32(fileSystem.Fsid.Val[0]))<<32 | uint64(uint32(fileSystem.Fsid.Val[1]))
 	}
-	// The time distinguishes the files that reuse an inode number.
-	timestamp := status.Btime
-	if status.Mask&unix.STATX_BTIME == 0 || timestamp.Sec == 0 {
-		timestamp = status.Mtime
+	// The time distinguishes the files that reuse an inode number. Not every kernel and file system has that of the creation.
+	seconds, nanoseconds := status.Mtim.Unix()
+	var extended unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &extended) == nil && extended.Mask&unix.STATX_BTIME != 0 && extended.Btime.Sec != 0 {
+		seconds, nanoseconds = extended.Btime.Sec, int64(extended.Btime.Nsec)
 	}
-	return fmt.Sprintf("%08x%08x:%d:%d.%09d", uint32(fileSystem.Fsid.Val[0]), uint32(fileSystem.Fsid.Val[1]), status.Ino, timestamp.Sec, timestamp.Nsec), nil
+	return fmt.Sprintf("%016x:%d:%d.%09d", fileSystemID, status.Ino, seconds, nanoseconds), nil
 }
 
 // openSourceTable creates the file if necessary. The caller holds the manifest's lock.
