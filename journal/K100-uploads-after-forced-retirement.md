@@ -15,8 +15,10 @@ The discard of a fenced, unsealed volume covers only the servers that have persi
 | An epoch that returns a retired volume to service | Rejected without building. A salvage of a retired volume commits nothing, so no leader can prove that none has given its photos new IDs. The epoch would also lack its fence and its lease quorum |
 | Uploads need a lease from a master | Rejected without building. Every outage of the masters would stop uploads |
 
-**Still open.** The leader counts a member as live for 3 to 15 s after its failure. If the fifth one fails in that time before the command, the fence is committed and reaches only 4.
-The command then fails. Later uploads of the other 10 get 503, and `salvage` saves them. A check before the commit would shorten that time, but the member can always fail between the two.
+The leader counts a member as live for 3 to 15 s after its failure, so `salvage` and the forced retirement first call every live server, and commit nothing unless all answer.
+
+**Still open.** If the fifth member fails between that call and its write of the fence, the fence is committed and reaches only 4. The command then fails. Later uploads of the other 10 get 503, and `salvage` saves them.
+Closing that needs a revocable fence on the members, which is new state in the lease protocol and was not built. Also, while a retirement is deferred, a `list` that reaches none of the 10 omits their uploads.
 
 **Cost.** A deferred volume keeps its journals on up to 4 servers, and delays their `/readyz` by up to 5 s at each start. Its reads fail after 2 s and not at once, and `list` needs a leader to skip it.
 The discarded photos return with its servers. The volume record, the heartbeat reply and the salvage record each have one more optional key.

@@ -134,11 +134,17 @@ func attachOperation(command *cobra.Command, output *printer, parse operationPar
 			return err
 		}
 		defer closeLeader()
+		isDiscard := request.Kind == protocol.OperationRetire && request.IsForced
+		salvager := &salvage.Salvager{Client: leader.GetTransport(), Leader: leader, Timeout: connection.timeout}
+		if isDiscard {
+			if err := salvager.CheckLiveServers(command.Context()); err != nil {
+				return err
+			}
+		}
 		status, err := runRequest(command.Context(), connection, func(ctx context.Context) (*protocol.OperationStatus, error) {
 			return leaderclient.StartOperation(ctx, leader, request)
 		})
-		if err == nil && request.Kind == protocol.OperationRetire && request.IsForced {
-			salvager := &salvage.Salvager{Client: leader.GetTransport(), Leader: leader, Timeout: connection.timeout}
+		if err == nil && isDiscard {
 			err = salvager.DiscardVolumes(command.Context(), request.Volumes)
 		}
 		if err == nil && *shouldWait && !status.IsDone {

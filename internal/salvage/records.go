@@ -28,6 +28,22 @@ func (s *Salvager) DiscardVolumes(ctx context.Context, volumes []clustermap.Volu
 	return err
 }
 
+// CheckLiveServers fails if a server that the leader counts as live does not answer. It precedes the commit of a fence,
+// which relies on those servers to persist it, because the leader notices a failure only after seconds.
+func (s *Salvager) CheckLiveServers(ctx context.Context) error {
+	status, err := s.fetchStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return parallel.RunUntilError(ctx, listLiveServers(status), maxConcurrentCallCount, func(ctx context.Context, server clustermap.Server) error {
+		request := &protocol.LookupRequest{OmitsAddressBook: true}
+		if _, err := protocol.Lookup.CallWithTimeout(ctx, s.Timeout, s.Client, transport.NewPeer(server), request); err != nil {
+			return fmt.Errorf("server %s counts as live, but does not answer: %w; repeat the command", server.ID, err)
+		}
+		return nil
+	})
+}
+
 func (s *Salvager) fetchStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()

@@ -49,6 +49,9 @@ type Result struct {
 // SalvageVolume fences a volume for good and saves its photos. Repeating it also saves what the servers
 // that have returned since hold.
 func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID) (*Result, error) {
+	if err := s.CheckLiveServers(ctx); err != nil {
+		return nil, err
+	}
 	if err := s.commitOperation(ctx, protocol.OperationSalvage, volume); err != nil {
 		return nil, err
 	}

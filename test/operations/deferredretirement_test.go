@@ -20,13 +20,16 @@ func TestForcedRetirementWithoutAFenceEndsWhenTheMembersReturn(t *testing.T) {
 	isReplica := func(member *localcluster.Node) bool { return slices.Contains(replicas, member.Address) }
 	survivors := slices.DeleteFunc(slices.Clone(f.members), isReplica)[:clustermap.ParityShardCount]
 	lost := slices.DeleteFunc(slices.Clone(f.members), func(member *localcluster.Node) bool { return slices.Contains(survivors, member) })
-	f.KillNodes(lost...)
-	f.waitForMemberCount(len(survivors))
+	fifthIndex := slices.IndexFunc(lost, func(member *localcluster.Node) bool { return !isReplica(member) })
+	f.KillNodes(slices.Delete(slices.Clone(lost), fifthIndex, fifthIndex+1)...)
+	f.waitForMemberCount(len(survivors) + 1)
 	arguments := []string{"retire", "--discard-unsalvaged", "--wait"}
 	for _, volume := range getStatus(f.Cluster).Volumes {
 		arguments = append(arguments, volume.Volume.String())
 	}
-	f.RunCommand(arguments...)
+	// The first attempts precede the leader's notice of this failure, and must commit no fence.
+	f.KillNodes(lost[fifthIndex])
+	waitForSuccess(f.Cluster, arguments...)
 
 	f.KillNodes(f.Masters()...)
 	f.RestartNodes(f.Masters()...)

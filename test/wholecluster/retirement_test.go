@@ -75,7 +75,7 @@ func (c *cluster) uploadAfterRetirementInPartition(writable, _ roles) {
 	}
 }
 
-// uploadAfterUndeliveredRetirement stops the fifth member just before the command, so the leader expects it to persist the fence.
+// uploadAfterUndeliveredRetirement stops the fifth member between salvage.Salvager.CheckLiveServers and the commit.
 func (c *cluster) uploadAfterUndeliveredRetirement(writable, _ roles) {
 	quorum, others := c.splitAtQuorum(writable)
 	c.runLocked(func() { c.salvagedVolume = writable.volume })
