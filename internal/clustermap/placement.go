@@ -95,6 +95,9 @@ type Placement struct {
 	Replicas []ServerID `cbor:"8,keyasint,omitempty"`
 	// SizeLimit is the log size in bytes at which the primary refuses uploads. It is zero once sealed.
 	SizeLimit int64 `cbor:"9,keyasint,omitempty"`
+	// AcknowledgedGeneration is an incomplete generation whose loss an operator has acknowledged, or zero.
+	// Earlier versions discard it, so a copy of the placement may lack it.
+	AcknowledgedGeneration Generation `cbor:"10,keyasint,omitempty"`
 }
 
 // IsInitial reports whether p is the placement with which the volume was created.

@@ -29,7 +29,7 @@ const (
 )
 
 var errIncompleteListing = errors.New("no member has a complete index or a caught-up log, so photos may be missing; " +
-	"once the volume is sealed and the loss is final, 'bellstore acknowledge' lets a listing succeed while a master leads")
+	"once the volume is sealed and the loss is final, 'bellstore acknowledge' lets a listing succeed")
 
 // volumeListing is one call of ListPhotos.
 type volumeListing struct {

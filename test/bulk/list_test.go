@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -166,6 +167,19 @@ func TestListFailsForAMarkedLogAndAnIncompleteIndexUntilItIsAcknowledged(t *test
 	directory := t.TempDir()
 	require.NoError(t, runDocumentedScript(cluster, directory, "Back up"))
 	require.Equal(t, string(photos[0].Content), readFile(t, directory, "photos", photos[0].ID.String()))
+
+	connections := transport.NewClient(transport.ClientConfig{})
+	defer connections.Close()
+	// The servers learn of the acknowledgement with the epoch after the compaction.
+	cluster.WaitUntil(func() error {
+		response, err := protocol.Lookup.Call(t.Context(), connections, transport.Peer{Address: replicas[0].Address}, &protocol.LookupRequest{Volume: decodeID(photos[0]).Volume})
+		if err == nil && response.Placements[0].AcknowledgedGeneration != response.Placements[0].Generation {
+			return errors.New("the placement lacks the acknowledgement")
+		}
+		return err
+	})
+	cluster.KillNodes(cluster.Masters()...)
+	requireListing(cluster, photos, volume)
 }
 
 // findEmptyVolume returns a writable volume that has never had an upload. The cluster's readiness probe has used one of them.

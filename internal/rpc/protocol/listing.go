@@ -25,7 +25,7 @@ type ListPhotosResponse struct {
 	Photos []ListedPhoto `cbor:"1,keyasint,omitempty"`
 	// Next is the Start of the next page, or nil at the end of the data shard.
 	Next *photoid.ID `cbor:"2,keyasint,omitempty"`
-	// IsComplete is set if the page is from a complete index or a caught-up log.
+	// IsComplete is set if the page is from a complete index, a caught-up log, or an index whose loss is acknowledged.
 	IsComplete bool `cbor:"3,keyasint,omitempty"`
 	// HasUploadMark is clear only if the volume had acknowledged no upload when the request arrived.
 	HasUploadMark bool `cbor:"4,keyasint,omitempty"`

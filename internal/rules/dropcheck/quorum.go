@@ -36,7 +36,14 @@ func NewVerification(self clustermap.ServerID, order *protocol.DropOrder, report
 }
 
 // IsSamePlacement compares every field, because a wrong master can issue two placements with one epoch.
-func IsSamePlacement(a, b *clustermap.Placement) bool { return reflect.DeepEqual(a, b) }
+// The exception is AcknowledgedGeneration, which a copy may lack, and on which no drop depends.
+func IsSamePlacement(a, b *clustermap.Placement) bool {
+	if a != nil && b != nil && a.AcknowledgedGeneration != b.AcknowledgedGeneration {
+		a = new(*a)
+		a.AcknowledgedGeneration = b.AcknowledgedGeneration
+	}
+	return reflect.DeepEqual(a, b)
+}
 
 // ListServers returns the servers whose evidence the caller must request. They may include the local one.
 func (v *Verification) ListServers() []clustermap.ServerID {

@@ -84,6 +84,19 @@ func (r *Record) acknowledgesLossOf(generation protocol.ShardReport) bool {
 	return acknowledged != 0 && !slices.ContainsFunc(generation.RetainedGenerations, isLaterLoss)
 }
 
+// publishAcknowledgement copies the acknowledgement to the placement, so that a listing needs no master.
+func (p *pass) publishAcknowledgement() bool {
+	generation := p.decision.Status.AcknowledgedGeneration
+	if generation == 0 || generation == p.placement.AcknowledgedGeneration {
+		return false
+	}
+	next := p.issueEpoch()
+	if next != nil {
+		next.AcknowledgedGeneration = generation
+	}
+	return next != nil
+}
+
 // isDiscardingOmitted depends on the intent, which ends, so that an acknowledgement drops no file that turns up later.
 func (p *pass) isDiscardingOmitted() bool {
 	return p.hasIntent(protocol.OperationAcknowledge) && p.isLossAcknowledged()

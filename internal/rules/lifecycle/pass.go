@@ -67,7 +67,7 @@ func (p *pass) runSteps() {
 	p.prepared = slices.DeleteFunc(p.prepared, func(target Holder) bool { return !p.isUsefulCopy(target) })
 	obsoleteServers := p.dropObsoleteFiles()
 	isDropOverdue := p.trackOverdueDrops(obsoleteServers)
-	if p.commitGeneration() || p.resolveMoveTarget() || p.sealVolume() || p.repairVolume() || p.retireLogs() || p.verifyBeforeDrop() {
+	if p.commitGeneration() || p.resolveMoveTarget() || p.sealVolume() || p.repairVolume() || p.retireLogs() || p.verifyBeforeDrop() || p.publishAcknowledgement() {
 		return
 	}
 	if len(obsoleteServers) > 0 {

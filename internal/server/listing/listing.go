@@ -74,7 +74,8 @@ func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequ
 	}
 	defer slot.Release()
 	source := s.selectSource(request.Start, placement.Generation)
-	response.IsComplete, response.IndexGeneration = source.isComplete, source.generation
+	isAcknowledged := source.generation != 0 && source.generation == placement.AcknowledgedGeneration
+	response.IsComplete, response.IndexGeneration = source.isComplete || isAcknowledged, source.generation
 	startTime := time.Now()
 	for index, id := range source.ids {
 		if index == maxPageLength || index > 0 && time.Since(startTime) > maxPageDuration {
