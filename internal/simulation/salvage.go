@@ -22,7 +22,7 @@ func (s *simulation) requestFence(kind protocol.OperationKind, expected clusterm
 func (l *leader) commitFence() bool {
 	next, request := l.state, l.masters.fenceRequest
 	l.masters.fenceRequest = nil
-	fenced, err := lifecycle.FencePlacement(next.record.Placement, request, next.incarnation, l.registry.GetServerState)
+	fenced, err := lifecycle.FencePlacement(next.record.Placement, request, next.incarnation, l.registry.GetReports(volumeID), l.registry.GetServerState)
 	if err == nil {
 		err = lifecycle.CheckSalvageRecords(next.record.Placement, request, l.registry.GetReports(volumeID), l.registry.GetServerState)
 	}

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
@@ -72,4 +74,29 @@ func TestVolumeIsCompleteAfterATotalRestartWithTwoWipedReplicas(t *testing.T) {
 		_, err := c.TryCommand("list", v.id.String())
 		return err
 	})
+}
+
+func TestVolumeWhoseReplicasAreAllLostIsSealedOnceAcknowledged(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{MasterCount: 1, ServerCount: 17, RepairDelay: shortRepairDelay})
+	v := c.fillVolume()
+	replicas := v.listReplicas()
+	c.KillNodes(replicas...)
+	c.WaitUntil(func() error {
+		_, err := c.TryCommand("acknowledge", v.id.String())
+		return err
+	})
+	c.waitForCondition("the volume is healthy", func() bool { return v.getVolumeStatus().Health == protocol.Healthy })
+	require.Empty(t, c.RunCommand("list", v.id.String()))
+	_, err := c.Client.Get(t.Context(), v.photos[0].ID)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+
+	c.RestartNodes(replicas...)
+	c.waitForCondition("the logs are encoded", func() bool { return v.getVolumeStatus().NeedleCount >= int64(len(v.photos)) })
+	c.verifyReads()
+}
+
+func (v *volume) getVolumeStatus() protocol.VolumeStatus {
+	request := &protocol.StatusRequest{MaxVolumeCount: 1, Volumes: protocol.VolumeQuery{IDPart: v.id.String()}}
+	return callLeader(v.cluster, protocol.GetStatus, request).Volumes[0]
 }

@@ -22,9 +22,11 @@ func (s *Scheduler) acknowledgeVolumes(current *batch, operation *masterstate.Op
 		if !request.IsForced && slices.ContainsFunc(record.Intents, isForcedIntent) {
 			return errcode.InvalidArgument.Errorf("acknowledge --drop-files is running on volume %s: repeat the command after it has ended", record.Volume)
 		}
-		if s.getVolume(record.Volume).status.IsIncomplete {
+		// Such a volume is then sealed with an empty index. Its servers may only be restarting, so it must be named.
+		hasNoReplica := !request.All && lifecycle.HasLostAllReplicas(record.Placement, s.registry.GetReports(record.Volume), s.registry.GetServerState)
+		if s.getVolume(record.Volume).status.IsIncomplete || hasNoReplica {
 			next := *record
-			next.AcknowledgedGeneration, current.records[record.Volume] = record.Placement.Generation, &next
+			next.AcknowledgedGeneration, current.records[record.Volume] = max(record.Placement.Generation, 1), &next
 			if request.IsForced {
 				current.addIntent(operation, record.Volume, lifecycle.Intent{})
 			} else {

@@ -46,6 +46,9 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 		return state
 	}
 	for _, record := range s.state.ListRecords() {
+		if record.IsRetirementDeferred {
+			continue
+		}
 		environment.GetServer = func(id clustermap.ServerID) lifecycle.ServerState {
 			isUnleased, isChecked := unleasedVolumes[id]
 			isServing := isReached[id] && isChecked && !isUnleased[record.Volume]

@@ -16,7 +16,7 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 		return err
 	}
 	for _, record := range records {
-		placement, err := lifecycle.FencePlacement(record.Placement, request, s.state.Incarnation(), s.registry.GetServerState)
+		placement, err := lifecycle.FencePlacement(record.Placement, request, s.state.Incarnation(), s.registry.GetReports(record.Volume), s.registry.GetServerState)
 		if err != nil {
 			return err
 		}

@@ -18,12 +18,13 @@ var fencedStates = map[protocol.OperationKind]clustermap.State{
 // FencePlacement returns the placement that a salvage or retire request commits, or current if that has
 // the state already. It is the only epoch that is issued without a lease quorum, which is safe because
 // it has no members that could grant a lease or confirm a delete.
-func FencePlacement(current *clustermap.Placement, request *protocol.Operation, incarnation uint64, getServer func(clustermap.ServerID) ServerState) (*clustermap.Placement, error) {
+func FencePlacement(current *clustermap.Placement, request *protocol.Operation, incarnation uint64, reports []Report, getServer func(clustermap.ServerID) ServerState) (*clustermap.Placement, error) {
 	state := fencedStates[request.Kind]
 	if current.State >= state {
 		return current, nil
 	}
-	if err := checkFenceRequest(current, request, AssessVolume(current, nil, getServer).MemberCount); err != nil {
+	view := newInventory(current, reports, getServer)
+	if err := checkFenceRequest(current, request, view.liveSlotCount, view.lacksShardsForRepair()); err != nil {
 		return nil, err
 	}
 	next := *current
@@ -32,11 +33,19 @@ func FencePlacement(current *clustermap.Placement, request *protocol.Operation, 
 	return &next, nil
 }
 
-func checkFenceRequest(placement *clustermap.Placement, request *protocol.Operation, liveCount int) error {
+// lacksShardsForRepair reports whether a sealed volume has no log and fewer than 10 shards that a job could read, corrupt ones included.
+// A quorum of serving members shows that the reports are not those of a restart in progress.
+func (v *inventory) lacksShardsForRepair() bool {
+	copies := v.listCopies(v.listReadableReports(), func(*protocol.ShardReport) bool { return true })
+	return v.isSealed() && countDistinctSlots(copies) < clustermap.DataShardCount && len(v.listLogs()) == 0 &&
+		v.countCopies().memberCount >= clustermap.QuorumSize
+}
+
+func checkFenceRequest(placement *clustermap.Placement, request *protocol.Operation, liveCount int, lacksShards bool) error {
 	switch {
-	case liveCount >= clustermap.QuorumSize:
-		return errcode.InvalidArgument.Errorf("volume %s still has a quorum: %d members are live, and %s needs fewer than %d",
-			placement.Volume, liveCount, request.Kind, clustermap.QuorumSize)
+	case liveCount >= clustermap.QuorumSize && !lacksShards:
+		return errcode.InvalidArgument.Errorf("volume %s still has a quorum: %d members are live, and %s needs fewer than %d, or fewer than %d shards",
+			placement.Volume, liveCount, request.Kind, clustermap.QuorumSize, clustermap.DataShardCount)
 	case request.Kind == protocol.OperationSalvage && liveCount < clustermap.MinIntactJournalCount:
 		return errcode.InvalidArgument.Errorf("volume %s has %d live members, and salvage needs the journals of %d to exclude every deleted photo",
 			placement.Volume, liveCount, clustermap.MinIntactJournalCount)

@@ -19,6 +19,7 @@ type Record struct {
 	// GarbageTime is when a deleted photo was first seen in the current files, or zero.
 	GarbageTime time.Time `cbor:"5,keyasint,omitzero"`
 	// AcknowledgedGeneration is the incomplete generation that an operator last acknowledged, or zero.
+	// It is 1, the lowest generation, if the volume had lost all replicas before its first encode.
 	AcknowledgedGeneration clustermap.Generation `cbor:"6,keyasint,omitempty"`
 	// IsRetirementDeferred is set while the volume counts as retired, although Placement is not fenced. See MustDeferRetirement.
 	IsRetirementDeferred bool `cbor:"7,keyasint,omitempty"`

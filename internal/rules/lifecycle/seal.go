@@ -87,8 +87,9 @@ func (p *pass) encodeFrozenLogs() bool {
 	logs := p.listLogs()
 	// A volume without uploads needs no log. The freeze takes a quorum of members that have caught up, one of which
 	// would report the upload mark. The index is incomplete, and a log that returns is still compared with it.
-	if len(logs) == 0 && (p.liveReplicaCount > 0 || !p.isEmpty()) {
-		p.waitFor("no replica is live")
+	// Neither does a volume whose loss an operator has acknowledged.
+	if len(logs) == 0 && (p.liveReplicaCount > 0 || !p.isEmpty() && p.record.AcknowledgedGeneration == 0) {
+		p.waitFor("no replica is live: bring one back, or 'bellstore acknowledge' accepts the loss of its photos")
 		return false
 	}
 	// An encode needs all of its sources. One caught-up log is enough, so a faulty one cannot block it.
@@ -101,6 +102,12 @@ func (p *pass) encodeFrozenLogs() bool {
 		p.proposeEncode(logs, PriorityRedundancy, "the volume is frozen")
 	}
 	return true
+}
+
+// HasLostAllReplicas reports whether the seal of a frozen volume with a quorum waits for a replica, and none is live.
+func HasLostAllReplicas(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) bool {
+	view := newInventory(placement, reports, getServer)
+	return placement.State == clustermap.Sealing && view.liveSlotCount >= clustermap.QuorumSize && view.liveReplicaCount == 0 && len(view.listLogs()) == 0
 }
 
 // requireFreeze reports whether no upload can be acknowledged any more: every replica has persisted

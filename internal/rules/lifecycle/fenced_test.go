@@ -1,0 +1,34 @@
+package lifecycle
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func TestVolumeWithAQuorumIsFencedOnlyIfNoRepairIsPossible(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit       func(f *fixture)
+		isAccepted bool
+	}{
+		"five lost shards": {func(f *fixture) { f.editReport(5).Shards = nil }, true},
+		"a stopped member": {func(f *fixture) { f.stopServers(5) }, true},
+		"four lost shards": {func(*fixture) {}, false},
+		"a corrupt shard":  {func(f *fixture) { f.editReport(5).Shards[0].IsCorrupt = true }, false},
+		"a log": {func(f *fixture) {
+			f.editReport(5).Shards, f.editReport(1).Replica = nil, &protocol.ReplicaReport{NeedleCount: 1}
+		}, false},
+		"missing reports": {func(f *fixture) { f.reports = f.reports[5:] }, false},
+	} {
+		f := newFixture(t, clustermap.Sealed)
+		for _, member := range f.record.Placement.Members[:clustermap.ParityShardCount] {
+			f.editReport(member).Shards = nil
+		}
+		test.edit(f)
+		_, err := FencePlacement(f.record.Placement, &protocol.Operation{Kind: protocol.OperationSalvage}, 1, f.reports, f.environment.GetServer)
+		require.Equal(t, test.isAccepted, err == nil, name)
+	}
+}
