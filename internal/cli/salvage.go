@@ -21,8 +21,8 @@ import (
 func newSalvageCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "salvage VOLUME... --output DIR",
-		Short: "Save the surviving photos of volumes that are below 10 members for good",
-		Long: `Save the surviving photos of volumes that are below 10 members for good.
+		Short: "Save the surviving photos of volumes that are below 10 members or shards for good",
+		Long: `Save the surviving photos of volumes that are below 10 members or shards for good.
 
 This cannot be undone: a salvaged volume serves no request again, even if its servers return.
 Each undeleted photo is written to DIR/VOLUME/, in a file named after its ID. Upload the files

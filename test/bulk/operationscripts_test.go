@@ -3,6 +3,7 @@ package bulk
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -25,16 +26,17 @@ func TestSalvageScriptRetiresOnlyAfterEveryPhotoHasANewID(t *testing.T) {
 	f.writeFile(getSalvageDirectory(f.photos[0])+"."+f.photos[0].ID.String()+"123456", "incomplete")
 	path := f.wrapProgram("bellstore", `[ "$1" != "$FAILING_COMMAND" ] || exit 1
 case $1 in
-status) echo '{"volumes": [{"volume": "0000000a", "member_count": 9}, {"volume": "0000000b", "member_count": 10}]}'; exit 4 ;;
+status) echo '{"volumes": [{"volume": "0000000a", "member_count": 9}, {"volume": "0000000b", "member_count": 9}]}'; exit 4 ;;
 salvage) echo report ;;
 retire) echo "$@" > retired.txt ;;
 *) exec bellstore "$@" ;;
 esac`)
 	requireFailure := func(command string) {
-		require.Error(t, f.runOperationsScript("Salvage", path, "FAILING_COMMAND="+command), command)
+		require.Error(t, f.runOperationsScript("Salvage", path, "VOLUMES=0000000a", "FAILING_COMMAND="+command), command)
 		require.NoFileExists(t, f.getPath("retired.txt"), command)
 		require.NoFileExists(t, f.getPath("old-to-new.tsv"), command)
 	}
+	require.Error(t, f.runOperationsScript("Salvage", path), "no volume is named")
 	for _, command := range []string{"status", "salvage", "put"} {
 		requireFailure(command)
 	}
@@ -43,7 +45,7 @@ esac`)
 	requireFailure("")
 
 	f.writeFile(damagedName, string(f.photos[0].Content))
-	require.NoError(t, f.runOperationsScript("Salvage", path))
+	require.NoError(t, f.runOperationsScript("Salvage", path, "VOLUMES=0000000a"))
 	f.requireMapping(f.photos)
 	require.Equal(t, "report\n", readFile(t, f.getPath("salvage.txt")))
 	require.Equal(t, "retire 0000000a --wait\n", readFile(t, f.getPath("retired.txt")))
@@ -57,11 +59,11 @@ status) echo '{"volumes": []}' ;;
 salvage | retire) exit 1 ;;
 *) exec bellstore "$@" ;;
 esac`)
-	require.Error(t, f.runOperationsScript("Salvage", path))
+	require.Error(t, f.runOperationsScript("Salvage", path, "VOLUMES=0000000a"))
 	for _, photo := range f.photos {
 		f.writeFile(getSalvageDirectory(photo)+photo.ID.String()+".jpeg", string(photo.Content))
 	}
-	require.NoError(t, f.runOperationsScript("Salvage", path))
+	require.NoError(t, f.runOperationsScript("Salvage", path, "VOLUMES="+filepath.Base(getSalvageDirectory(f.photos[0]))))
 	f.requireMapping(f.photos)
 }
 

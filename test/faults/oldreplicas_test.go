@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -99,4 +100,26 @@ func TestVolumeWhoseReplicasAreAllLostIsSealedOnceAcknowledged(t *testing.T) {
 func (v *volume) getVolumeStatus() protocol.VolumeStatus {
 	request := &protocol.StatusRequest{MaxVolumeCount: 1, Volumes: protocol.VolumeQuery{IDPart: v.id.String()}}
 	return callLeader(v.cluster, protocol.GetStatus, request).Volumes[0]
+}
+
+func (v *volume) waitForKeptLogs() {
+	v.waitForCondition("the leader has kept or dropped the logs", func() bool {
+		return strings.Contains(v.getVolumeStatus().WaitReason, "the log of replica") || len(v.getPlacement().Replicas) == 0
+	})
+	require.Equal(v.T, protocol.Incomplete, v.getVolumeStatus().Health)
+}
+
+func TestReplicaThatReturnsAfterTheRepairDelayCompletesTheIndex(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, localcluster.Config{MasterCount: 1, RepairDelay: shortRepairDelay})
+	v := c.fillVolume()
+	replicas := v.listReplicas()
+	c.KillNodes(replicas...)
+	c.RestartNodes(replicas[1:]...)
+	v.waitForKeptLogs()
+	output, _ := c.TryCommand("check-stop", replicas[1].ID)
+	require.NotContains(t, output, v.id.String())
+	c.RestartNodes(replicas[0])
+	c.waitForCondition("the index is complete", func() bool { return !v.getVolumeStatus().IsIncomplete })
+	c.RunCommand("list", v.id.String())
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -111,10 +112,29 @@ func (c *cluster) mayBeIncomplete() bool {
 	return countFaulty(c.servers, unreadable|permanentFaults) > 0 && countFaulty(c.servers, allFaults) >= clustermap.ReplicaCount
 }
 
+// releaseLogsOfLostReplicas stands for an operator who knows that a replica will not return. The leader would
+// keep the other logs of an incomplete volume for the maximum garbage age.
+func (c *cluster) releaseLogsOfLostReplicas() {
+	status, err := c.fetchStatus()
+	if err != nil {
+		return
+	}
+	isAbsent := func(id clustermap.ServerID) bool {
+		return !slices.ContainsFunc(status.Servers, func(server protocol.ServerStatus) bool { return server.ID == id && server.IsLive })
+	}
+	for _, volume := range status.Volumes {
+		if strings.Contains(volume.WaitReason, "the log of replica") && slices.ContainsFunc(volume.Replicas, isAbsent) {
+			_ = c.runOnVolume(protocol.OperationSeal, volume.Volume) // The caller repeats it.
+		}
+	}
+}
+
 // waitForRecovery waits for full redundancy, and then forgets the faults.
 func (c *cluster) waitForRecovery() (placements []*clustermap.Placement) {
 	c.waitUntil("the cluster has full redundancy", func() (err error) {
-		placements, err = c.checkRedundancy()
+		if placements, err = c.checkRedundancy(); err != nil {
+			c.releaseLogsOfLostReplicas()
+		}
 		return err
 	})
 	c.logger.Info("simulation: recovered")

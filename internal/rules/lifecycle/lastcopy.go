@@ -40,7 +40,11 @@ func (p *Planner) mayHoldOmittedPhotos(report *Report, record *Record, generatio
 	if record.acknowledgesLossOf(generation) {
 		return p.progress.hasUnencodedLog(report, generation.Generation)
 	}
-	return report.hasNeedles() || report.HasUnreadableLog || slices.ContainsFunc(report.Shards, func(shard protocol.ShardReport) bool {
+	hasNeededLog := report.hasNeedles()
+	if p.progress != nil && p.progress.logs.awaitsLateReplica {
+		hasNeededLog = p.progress.hasUnencodedLog(report, generation.Generation)
+	}
+	return hasNeededLog || report.HasUnreadableLog || slices.ContainsFunc(report.Shards, func(shard protocol.ShardReport) bool {
 		return shard.IsIrreplaceable && shard.Generation != generation.Generation || slices.Contains(generation.RetainedGenerations, shard.Generation)
 	})
 }

@@ -31,6 +31,10 @@ type logProgress struct {
 	hasMissingNeedles bool
 	// missingLogTime is when a live replica was first seen without a log, or zero.
 	missingLogTime time.Time
+	// markedLogTime is when a live replica was first seen with a marked log, or zero.
+	markedLogTime time.Time
+	// awaitsLateReplica is set once the logs of generation have been kept only for waitForLateReplica.
+	awaitsLateReplica bool
 }
 
 func (r *Report) getLogVersion() logVersion {
@@ -126,7 +130,7 @@ func (p *pass) waitForReplicas() bool {
 	case slices.ContainsFunc(p.placement.Replicas, mayReturn):
 		p.waitFor("the index is incomplete and a replica is down")
 	default:
-		return false
+		return p.waitForLateReplica()
 	}
 	return true
 }

@@ -1,0 +1,42 @@
+package lifecycle
+
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// waitForLateReplica keeps the logs of an incomplete volume with 14 shards, because only all three together complete
+// the index. A marked log gets the repair delay for the return of its file, and a server that is down gets MaxGarbageAge,
+// because the logs hold deleted photos. An operation that needs the logs dropped ends the wait.
+func (p *pass) waitForLateReplica() bool {
+	status := &p.decision.Status
+	isMarked := func(server clustermap.ServerID) bool {
+		return p.getReport(server).hasLog() && p.getReport(server).Replica.IsMarked
+	}
+	hasMarkExpired := p.hasLasted(slices.ContainsFunc(p.placement.Replicas, isMarked), &p.logs.markedLogTime, p.RepairDelay)
+	if !status.MayLackPhotos || hasMarkExpired || slices.ContainsFunc(p.record.Intents, p.needsEveryShard) {
+		return false
+	}
+	var lateReplica clustermap.ServerID
+	for _, server := range p.placement.Replicas {
+		switch state, report := p.GetServer(server), p.getReport(server); {
+		case state.IsLive && (!report.hasLog() || report.Replica.IsDamaged):
+			return false
+		case !state.IsLive && (state.IsReplaced || p.hasReached(state.DownTime.Add(p.MaxGarbageAge))):
+			return false
+		case !state.IsLive || isMarked(server):
+			lateReplica = server
+		}
+	}
+	if lateReplica == 0 {
+		return false
+	}
+	p.waitFor("the logs are kept until the log of replica %s returns and completes the index, or until 'bellstore acknowledge'", lateReplica)
+	// The shards hold every needle of the logs, so keeping those costs no redundancy.
+	if p.logs.awaitsLateReplica = true; status.FailureTolerance == clustermap.ParityShardCount {
+		status.Health = protocol.Incomplete
+	}
+	return true
+}

@@ -1,0 +1,58 @@
+package lifecycle
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// newFixtureWithIncompleteIndex has 14 shards, and the logs of three restarted replicas. Replica 15 has lost its slot.
+func newFixtureWithIncompleteIndex(t *testing.T) *fixture {
+	f := newFixture(t, clustermap.Sealed)
+	f.environment.ScrubInterval = 24 * time.Hour
+	f.record.Placement.Replicas = []clustermap.ServerID{1, 2, spareServer}
+	for index := range f.reports {
+		f.reports[index].HasUploadMark, f.reports[index].Shards[0].IsIncomplete = true, true
+	}
+	for _, replica := range f.record.Placement.Replicas {
+		f.editReport(replica).Replica = &protocol.ReplicaReport{FileBytes: 100, NeedleCount: 1}
+	}
+	return f
+}
+
+// keepsLogsAfter treats an encode like a check, because the same logs give another incomplete index.
+func (f *fixture) keepsLogsAfter(delay time.Duration) bool {
+	if job := f.planAfter(delay).Job; job != nil {
+		f.planner.progress.logs.checked, f.planner.progress.logs.encoded = job.logVersions, job.logVersions
+		f.planAfter(0)
+	}
+	return len(f.record.Placement.Replicas) > 0
+}
+
+func TestLogsAreKeptForTheFileOfAMarkedLogDuringTheRepairDelay(t *testing.T) {
+	f := newFixtureWithIncompleteIndex(t)
+	f.editReport(1).Replica.IsMarked = true
+	require.True(t, f.keepsLogsAfter(0))
+	require.True(t, f.keepsLogsAfter(f.environment.RepairDelay-time.Second))
+	require.False(t, f.keepsLogsAfter(time.Second))
+}
+
+func TestLogsAreKeptForAStoppedReplicaUntilTheMaximumGarbageAge(t *testing.T) {
+	for name, endWait := range map[string]func(f *fixture){
+		"garbage age":     func(f *fixture) { f.environment.Now = f.environment.Now.Add(f.environment.MaxGarbageAge) },
+		"acknowledgement": func(f *fixture) { f.record.AcknowledgedGeneration = f.record.Placement.Generation },
+		"seal":            func(f *fixture) { f.record.Intents = []Intent{{Kind: protocol.OperationSeal}} },
+		"drain":           func(f *fixture) { f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: 1}} },
+	} {
+		f := newFixtureWithIncompleteIndex(t)
+		f.stopServers(spareServer)
+		require.True(t, f.keepsLogsAfter(2*f.environment.RepairDelay), name)
+		require.Equal(t, protocol.Incomplete, f.planAfter(0).Status.Health, name)
+		endWait(f)
+		require.False(t, f.keepsLogsAfter(0), name)
+	}
+}
