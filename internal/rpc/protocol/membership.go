@@ -83,6 +83,8 @@ type TombstoneRequest struct {
 	Tombstones []byte `cbor:"2,keyasint"`
 	// Unanswered lists the members that do not reply to the sender. The receiver probes them in the background.
 	Unanswered []clustermap.ServerID `cbor:"3,keyasint,omitempty"`
+	// ReportsStall asks for an error in place of a late reply, which tells a stalled disk from a broken link. The write continues.
+	ReportsStall bool `cbor:"4,keyasint,omitempty"`
 }
 
 // TombstoneResponse is read after the tombstones are durable.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
@@ -104,6 +105,32 @@ func TestCoordinatorAddsToFailedDisksOnlyMembersThatOthersCannotReach(t *testing
 			err := c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1})
 			require.ErrorIs(t, err, errcode.Unavailable)
 			require.Equal(t, test.expectedReason, errcode.Convert(err).Reason)
+		})
+	}
+}
+
+func TestCoordinatorTellsHungDisksFromLinksThatPassOnlyPolls(t *testing.T) {
+	t.Parallel()
+	for name, expectedReason := range map[string]errcode.Reason{"hung disks": errcode.NoQuorum, "lost rounds": ""} {
+		t.Run(name, func(t *testing.T) {
+			c := startParallelTest(t)
+			for _, table := range c.tables[clustermap.QuorumSize-1 : clustermap.ShardCount] {
+				if expectedReason == errcode.NoQuorum {
+					getFS(table).SetHook(func(memfs.Operation, string) error {
+						<-t.Context().Done()
+						return syscall.EIO
+					})
+					continue
+				}
+				protocol.StoreTombstones.Handle(table.node.Server, func(context.Context, *transport.Call, *[]protocol.TombstoneRequest) (*[]protocol.TombstoneResult, error) {
+					<-t.Context().Done()
+					return nil, errClosed
+				})
+			}
+			require.False(t, c.readIsDeleted(c.tables[0], testPhoto))
+			err := c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1})
+			require.ErrorIs(t, err, errcode.Unavailable)
+			require.Equal(t, expectedReason, errcode.Convert(err).Reason)
 		})
 	}
 }

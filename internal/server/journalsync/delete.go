@@ -29,6 +29,8 @@ type deleteCoordinator struct {
 	queue          lease.DeleteQueue
 	batches        map[*lease.Batch]*pendingBatch
 	silenceReports silenceReports
+	// errorReplyTimes holds the time at which each server last replied to a round with an error.
+	errorReplyTimes map[clustermap.ServerID]lease.Instant
 }
 
 // pendingBatch is shared by the deletes of a batch and their retries.
@@ -52,7 +54,8 @@ func (p *pendingBatch) closeStored() {
 
 func newDeleteCoordinator() *deleteCoordinator {
 	return &deleteCoordinator{
-		added: wait.NewSignal(), replies: make(chan []roundReply), batches: map[*lease.Batch]*pendingBatch{}, silenceReports: silenceReports{},
+		added: wait.NewSignal(), replies: make(chan []roundReply), batches: map[*lease.Batch]*pendingBatch{},
+		silenceReports: silenceReports{}, errorReplyTimes: map[clustermap.ServerID]lease.Instant{},
 	}
 }
 
@@ -198,6 +201,9 @@ func (t *Table) advanceDeletes(replies []roundReply) lease.Instant {
 	changed := map[*pendingBatch]bool{}
 	for _, reply := range replies {
 		d.silenceReports.recordReply(reply, t.readClock())
+		if reply.err != nil && reply.response != nil {
+			d.errorReplyTimes[reply.server] = t.readClock()
+		}
 		if pending := d.batches[reply.rounds[0].Batch]; pending != nil {
 			pending.recordReply(reply)
 			if reply.rounds[0].Batch.HasQuorum() {

@@ -41,15 +41,15 @@ func (s silenceReports) isDown(member clustermap.ServerID, now lease.Instant) bo
 	return reportCount > clustermap.ParityShardCount
 }
 
-// listUnansweredMembers returns the members that reply neither to the rounds of pending nor to anything else.
-// It returns none if they alone prevent a quorum, because the verdict then needs no probes.
+// listUnansweredMembers returns the members that reply neither to the rounds of pending nor to probes.
+// It returns none if they alone prevent a quorum, because the verdict then needs no reports.
 func (t *Table) listUnansweredMembers(pending *pendingBatch) (members []clustermap.ServerID) {
 	for server, calls := range pending.members {
-		if !calls.hasReplied && !t.hasRepliedWithin(server, resendInterval) {
+		if !calls.hasReplied {
 			members = append(members, server)
 		}
 	}
-	if len(members) > clustermap.ParityShardCount {
+	if members = t.probeMembers(members); len(members) > clustermap.ParityShardCount {
 		return nil
 	}
 	return members
@@ -67,34 +67,37 @@ func (t *Table) probeMembers(members []clustermap.ServerID) (silent []clustermap
 	return silent
 }
 
-// newTimeoutError checks two periods. The long one includes the polls of CheckQuorumIsReachable, which may be the
-// only ones, and the short one reveals a link that has failed since. The caller holds deletes.mutex.
+// newTimeoutError is called with deletes.mutex held.
 func (t *Table) newTimeoutError(batch *lease.Batch, pending *pendingBatch) error {
 	err := errcode.Convert(errcode.Unavailable.Errorf("fewer than %d slots confirmed the delete: %s", clustermap.QuorumSize, pending.lastFailure))
-	if t.isVolumeAtFault(batch, pending, 2*lease.QuorumTimeout) && t.isVolumeAtFault(batch, pending, lease.Duration) {
+	if t.isVolumeAtFault(batch, pending) {
 		err.Reason = errcode.NoQuorum
 	}
 	return err
 }
 
 // isVolumeAtFault reports whether more members answer this server than may be cut off with it, and either the failing
-// members or those without a reply in the last period alone prevent a quorum. CheckQuorumIsReachable lets a server
+// members or those without any recent reply alone prevent a quorum. CheckQuorumIsReachable lets a server
 // with a few broken links coordinate, and another one may reach those members, unless they are down for others too.
-func (t *Table) isVolumeAtFault(batch *lease.Batch, pending *pendingBatch, period time.Duration) bool {
+// A member that answers polls and no round counts for neither, because a slow or lossy link passes small messages.
+func (t *Table) isVolumeAtFault(batch *lease.Batch, pending *pendingBatch) bool {
 	var answeringCount, failingCount, unreachableCount, downCount int
 	for _, server := range batch.GetPlacement().Holders() {
 		var calls memberCalls
 		if sent := pending.members[server]; sent != nil {
 			calls = *sent
 		}
-		isReachable := calls.hasReplied || t.hasRepliedWithin(server, period)
+		isReachable := calls.hasReplied || t.hasRepliedWithin(server, lease.Duration)
 		// A batch that has waited for the window relies on the rounds of the others.
 		confirmsOthers := !calls.hasFinishedCall && batch.StalledServers != nil && !slices.Contains(batch.StalledServers, server)
+		errorTime, hasErrorReply := t.deletes.errorReplyTimes[server]
+		hasFailedOthers := hasErrorReply && t.readClock() < errorTime+lease.QuorumTimeout
 		switch {
 		case calls.isAnswering || isReachable && confirmsOthers:
 			answeringCount++
-		case isReachable:
+		case calls.hasReplied || server == t.node.ID || hasFailedOthers:
 			failingCount++
+		case isReachable:
 		case t.deletes.silenceReports.isDown(server, t.readClock()):
 			downCount++
 		default:

@@ -15,12 +15,15 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
 	// resendInterval is the time after which a member that has confirmed gets the repeated rounds.
 	// One call per round would keep a slow cluster slow.
 	resendInterval = 1500 * time.Millisecond
+	// stallReplyDelay is the wait of a request with ReportsStall. The reply must arrive before the call's timeout.
+	stallReplyDelay = lease.Duration * 3 / 4
 	// maxConcurrentAppendCount bounds the journal syncs of one call.
 	maxConcurrentAppendCount = 16
 )
@@ -61,6 +64,7 @@ type roundRequest struct {
 	rounds            []lease.BatchRound
 	encodedTombstones []byte
 	unanswered        []clustermap.ServerID
+	reportsStall      bool
 }
 
 type roundReply struct {
@@ -102,10 +106,9 @@ func (t *Table) sendRounds(batches map[*pendingBatch]bool) {
 			if !calls.isCallDue() {
 				continue
 			}
-			request := roundRequest{rounds: calls.unsentRounds, encodedTombstones: pending.encodedTombstones}
+			request := roundRequest{rounds: calls.unsentRounds, encodedTombstones: pending.encodedTombstones, reportsStall: calls.hasTimedOut}
 			if calls.isAnswering && request.rounds[0].IsRepeat {
 				request.unanswered = t.listUnansweredMembers(pending)
-				t.probeMembers(request.unanswered)
 			}
 			calls.unsentRounds, calls.isInFlight, calls.resendTime = nil, true, time.Now().Add(resendInterval)
 			if calls.hasTimedOut {
@@ -125,7 +128,8 @@ func (t *Table) callMember(server clustermap.ServerID, requests ...roundRequest)
 	message := make([]protocol.TombstoneRequest, len(requests))
 	for index, request := range requests {
 		message[index] = protocol.TombstoneRequest{
-			Route: t.node.Map.BuildRoute(request.rounds[0].Placement), Tombstones: request.encodedTombstones, Unanswered: request.unanswered,
+			Route: t.node.Map.BuildRoute(request.rounds[0].Placement), Tombstones: request.encodedTombstones,
+			Unanswered: request.unanswered, ReportsStall: request.reportsStall,
 		}
 	}
 	results, err := t.sendTombstones(server, &message)
@@ -172,7 +176,7 @@ func (t *Table) handleStoreTombstones(_ context.Context, _ *transport.Call, requ
 	appends.SetLimit(maxConcurrentAppendCount)
 	for index, request := range *requests {
 		appends.Go(func() error {
-			if response, err := t.storeTombstones(&request); err != nil {
+			if response, err := t.storeOrReportStall(&request); err != nil {
 				results[index].Error = errcode.Convert(err)
 			} else {
 				results[index].Response = *response
@@ -181,6 +185,19 @@ func (t *Table) handleStoreTombstones(_ context.Context, _ *transport.Call, requ
 		})
 	}
 	return &results, appends.Wait()
+}
+
+func (t *Table) storeOrReportStall(request *protocol.TombstoneRequest) (*protocol.TombstoneResponse, error) {
+	if !request.ReportsStall {
+		return t.storeTombstones(request)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), stallReplyDelay)
+	defer cancel()
+	response, err := wait.CallBlocking(ctx, 0, func() (*protocol.TombstoneResponse, error) { return t.storeTombstones(request) })
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errcode.Unavailable.Errorf("the journal write has not finished within %v", stallReplyDelay)
+	}
+	return response, err
 }
 
 func (t *Table) storeTombstones(request *protocol.TombstoneRequest) (*protocol.TombstoneResponse, error) {
