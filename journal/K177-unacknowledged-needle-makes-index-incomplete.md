@@ -1,6 +1,6 @@
 # K177: a corrupt upload that was never acknowledged made a complete index incomplete
 
-**Found by** reading the code (a model), and reproduced on real processes, with the frames of such uploads added to the file of a stopped replica.
+**Found by** reading the code (a model). An independent tester of the storage path (a model) reproduced it on real processes.
 
 **Symptom.** A late log had a needle that the complete index lacked, and that needle was corrupt. The next generation was incomplete, so `list` failed until `acknowledge`.
 
@@ -12,4 +12,4 @@ The check of the logs reads the needles that it lacks, and passes if each is cor
 **Cost.** The check reads the needles that a complete index lacks, until one is intact.
 
 **Tests.** `shardjob.TestCorruptNeedleThatWasNeverAcknowledgedLeavesTheIndexComplete` and `dropcheck.TestFileIsErasedOnlyWithItsEvidence` fail without the fix.
-On real processes, the late log is dropped and the cluster is healthy.
+With the script of that tester, the cluster stays healthy and `list` succeeds.

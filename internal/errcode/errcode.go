@@ -67,7 +67,7 @@ type Error struct {
 	MayHaveWritten bool `cbor:"5,keyasint,omitempty"`
 	// RecordSize is set if a hedge is refused as TooLarge.
 	RecordSize int `cbor:"6,keyasint,omitempty"`
-	// IsIOError is set if a file counts as Corrupt because a read has failed. Its bytes may be intact.
+	// IsIOError is set if a file counts as Corrupt because a read has failed, or as Moved because a directory has. Its bytes may be intact.
 	IsIOError bool `cbor:"12,keyasint,omitempty"`
 	// Reason, if not empty, refines Code.
 	Reason Reason `cbor:"17,keyasint,omitempty"`

@@ -3,7 +3,9 @@ package wholecluster
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -52,6 +54,29 @@ func (c *cluster) acknowledgeWithIOError(_, sealed roles) {
 	require.ErrorContains(c.t, err, "I/O error")
 	c.diskHook.Store(nil)
 	require.NoError(c.t, c.runUntilEnd(request))
+}
+
+// acknowledgeWithFailedDirectory has 4 corrupt shards, and a fifth in a directory that is out of service.
+func (c *cluster) acknowledgeWithFailedDirectory(sealed roles, losesSlot bool) {
+	victims := victimSelectors["five"](sealed)
+	holder := victims[0]
+	var directory string
+	c.runLocked(func() { directory = filepath.Dir(filepath.Dir(shardKind.findFiles(holder, sealed.volume)[0])) })
+	c.markFaults(unreadable, holder)
+	c.applyDamage(damage{flipBit, shardKind.name, "record-content", true}, sealed.volume, victims[1:], nil)
+	c.setDiskHook(func(server *node, _ memfs.Operation, path string) error {
+		if server == holder && (losesSlot || strings.HasPrefix(path, directory)) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.readAllPhotos()
+	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return status.Health == protocol.Incomplete })
+	err := c.runUntilEnd(protocol.Operation{Kind: protocol.OperationAcknowledge, Volumes: []clustermap.VolumeID{sealed.volume}, IsForced: true})
+	require.ErrorContains(c.t, err, "is out of service")
+	c.diskHook.Store(nil)
+	c.restartNodes(kill, holder)
+	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return !status.IsIncomplete })
 }
 
 func (c *cluster) drainWithRetainedFiles(_, sealed roles) {

@@ -64,3 +64,15 @@ func (s *Server) GetFault() (fault protocol.ServerFault, reason string) {
 	// A stored server may have only a DownTime.
 	return cmp.Or(s.Fault, protocol.FaultDown), cmp.Or(s.FaultReason, "no heartbeat")
 }
+
+// FindFailedDirectory describes a data directory that a server with current heartbeats has taken out of service, or returns "".
+func (r *Registry) FindFailedDirectory() string {
+	for _, server := range r.ListServers() {
+		for _, directory := range server.Directories {
+			if server.isReporting && directory.Failure != "" {
+				return fmt.Sprintf("directory %q of server %s at %s", directory.Path, server.Entry.ID, server.Entry.Address)
+			}
+		}
+	}
+	return ""
+}

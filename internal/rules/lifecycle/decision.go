@@ -54,6 +54,8 @@ type Environment struct {
 	RepairHoldTime time.Time
 	Random         *rand.Rand
 	GetServer      func(clustermap.ServerID) ServerState
+	// FindFailedDirectory describes a data directory of any running server that is out of service, or returns "". Nil finds none.
+	FindFailedDirectory func() string
 	// AdmitsEpoch reports whether the successor of placement may be issued now. Nil admits every epoch.
 	AdmitsEpoch func(placement *clustermap.Placement, priority Priority) bool
 	// ChooseTarget returns a live non-member for slot.

@@ -61,7 +61,7 @@ func (p *pass) runSteps() {
 	if intactCount := p.countIntactJournals(); intactCount < clustermap.MinIntactJournalCount {
 		p.waitFor("only %d live members have an intact journal, expected at least %d", intactCount, clustermap.MinIntactJournalCount)
 	}
-	if p.waitForJobReports() {
+	if p.waitForJobReports() || p.refuseDiscard() {
 		return
 	}
 	p.prepared = slices.DeleteFunc(p.prepared, func(target Holder) bool { return !p.isUsefulCopy(target) })

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,4 +56,16 @@ func TestOmittedNeedlesAreDiscardedOnlyAfterEverySourceHasReplied(t *testing.T) 
 			require.Empty(t, c.listReports(0)[0].RetainedGenerations)
 		})
 	}
+}
+
+func TestOmittedNeedlesAreKeptWhileASourceHasAFailedDirectory(t *testing.T) {
+	t.Parallel()
+	c, _ := startWithRetainedGeneration(t)
+	const failedIndex = firstSpare - 1
+	c.getFS(failedIndex).SetHook(func(memfs.Operation, string) error { return syscall.EIO })
+	c.servers[failedIndex].node.Directories.List()[0].ReportError(syscall.EIO)
+	require.Eventually(t, func() bool { return len(c.listReports(failedIndex)) == 0 }, time.Minute, time.Millisecond)
+	members := c.listMembers(0, firstSpare)
+	_, err := c.runJob(0, protocol.Job{Kind: protocol.JobEncode, Generation: c.placement.Generation + 1, Targets: members[:failedIndex], ShardHolders: members, DiscardsOmitted: true})
+	require.ErrorContains(t, err, "out of service")
 }

@@ -53,8 +53,13 @@ func (s *Store) readAnyCopy(selected selector, read func(*storedCopy) error) (er
 	return s.newMissingShardError(selected)
 }
 
+// newMissingShardError matches errcode.ErrIO if the shard may be in a directory that is out of service.
 func (s *Store) newMissingShardError(selected selector) error {
-	return errcode.Moved.Errorf("server %s lacks the requested shard of volume %s, generation %s", s.node.ID, selected.volume, selected.generation)
+	err := errcode.Convert(errcode.Moved.Errorf("server %s lacks the requested shard of volume %s, generation %s", s.node.ID, selected.volume, selected.generation))
+	if err.IsIOError = s.node.Directories.HasFailedDirectory(); err.IsIOError {
+		err.Message += ", unless it is in a data directory that is out of service"
+	}
+	return err
 }
 
 // Find looks id up in the index of any local shard of generation, and ignores tombstones. It returns

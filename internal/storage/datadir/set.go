@@ -134,6 +134,11 @@ func (s *Set) List() []*Directory {
 	return slices.DeleteFunc(slices.Clone(s.directories), (*Directory).IsFailed)
 }
 
+// HasFailedDirectory reports whether List omits a directory.
+func (s *Set) HasFailedDirectory() bool {
+	return slices.ContainsFunc(s.directories, (*Directory).IsFailed)
+}
+
 // WalkFiles calls visit for each file in subdirectory of the directories in service. A failed listing is an error
 // unless a probe then takes its directory out of service and another remains: new, empty files must not replace
 // unlisted ones.
