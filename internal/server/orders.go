@@ -42,6 +42,8 @@ func (s *server) handleFence(_ context.Context, _ *transport.Call, request *prot
 	for _, volume := range request.Volumes {
 		if placement := s.members.GetPlacement(volume); placement != nil {
 			response.Placements = append(response.Placements, placement)
+		} else if dropped := s.members.GetJournalState(volume).Placement; dropped != nil && dropped.IsFenced() {
+			response.Placements = append(response.Placements, dropped)
 		}
 	}
 	return response, nil

@@ -1,6 +1,7 @@
 package wholecluster
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -94,4 +95,18 @@ func (c *cluster) uploadAfterUndeliveredRetirement(writable, _ roles) {
 	c.runLocked(func() { require.True(c.t, uploaded.isReleased, "the salvage has saved the upload") })
 	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, writable.volume))
 	require.False(c.t, c.hasFile(quorum[0], logKind, writable.volume))
+}
+
+// restoreMastersAfterRetirement leaves the retirement only in the dropped journals of the last members.
+func (c *cluster) restoreMastersAfterRetirement(_, sealed roles) {
+	backups := c.backUpMasters()
+	require.NoError(c.t, c.salvageVolume(sealed))
+	c.restoreMasters(backups)
+	c.waitUntil("the masters have adopted the retirement", func() error {
+		route, err := c.fetchPlacement(sealed.volume)
+		if err == nil && route.Placement.State != clustermap.Retired {
+			return fmt.Errorf("status is %+v", c.fetchVolumeStatus(sealed.volume))
+		}
+		return err
+	})
 }

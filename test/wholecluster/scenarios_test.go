@@ -14,6 +14,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"drain-with-retained-files":             (*cluster).drainWithRetainedFiles,
 	"upload-after-a-forced-retirement":      (*cluster).uploadAfterForcedRetirement,
 	"forced-retirement-in-a-partition":      (*cluster).uploadAfterRetirementInPartition,
+	"master-backup-before-a-retirement":     (*cluster).restoreMastersAfterRetirement,
 	"forced-retirement-with-lost-fence":     (*cluster).uploadAfterUndeliveredRetirement,
 	"acknowledge-with-io-errors-in-logs":    (*cluster).acknowledgeWithIOErrorInLogs,
 	"recovery-beside-a-lost-quorum":         (*cluster).loseQuorumOfOneVolume,

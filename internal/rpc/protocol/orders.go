@@ -41,7 +41,7 @@ type FenceRequest struct {
 type FenceResponse struct {
 	// Incarnation is the highest that the server has persisted, in a fence or a placement.
 	Incarnation uint64
-	// Placements holds the journal's placement of each requested volume that has a journal.
+	// Placements holds the journal's placement of each requested volume that has a journal, or whose dropped journal is fenced.
 	Placements []*clustermap.Placement
 }
 

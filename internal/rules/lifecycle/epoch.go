@@ -127,6 +127,20 @@ func (p *pass) requestPlacement(report *Report) {
 	}
 }
 
+// requestDroppedPlacements asks the members that report no journal, if they prevent a quorum. After a recovery
+// of the masters, only their dropped journals may show that the volume is retired.
+func (p *pass) requestDroppedPlacements() {
+	hasJournal := func(holder Holder) bool { return p.getReport(holder.Server).Epoch != clustermap.Epoch{} }
+	if p.hasOwnEpoch() || p.countSlots(hasJournal) >= clustermap.QuorumSize {
+		return
+	}
+	for slot, server := range p.placement.Holders() {
+		if p.GetServer(server).IsLive && !hasJournal(Holder{server, slot}) {
+			p.sendOrder(Order{Kind: OrderFence, Server: server})
+		}
+	}
+}
+
 // pushPlacement sends the placement to the live members, replicas and former members that lack it.
 func (p *pass) pushPlacement() {
 	pushIfMissing := func(server clustermap.ServerID) {

@@ -36,6 +36,7 @@ func (p *pass) planVolume() {
 		return
 	}
 	p.pushPlacement()
+	p.requestDroppedPlacements()
 	maps.DeleteFunc(p.failures.transferFailures, func(server clustermap.ServerID, _ transferFailures) bool { return !p.GetServer(server).IsLive })
 	if p.runningJob != nil {
 		p.decision.CancelsJob = p.shouldCancelJob() || p.preemptJob()
