@@ -8,7 +8,8 @@ The history checker, with continuous seals beside 4 throttled disks, failed none
 **A cause that fits.** A new volume takes no upload for up to a minute while a member that answers polls has yet to create its journal.
 After a seal of all volumes there is no older one, so a slow disk among the members of each fails all uploads.
 
-**Why it stays.** That wait protects reads, and [no wait and a shorter one both failed them](deletes.md#members-that-are-still-joining). No further fix was tried.
-The leader could place new volumes without the slow servers, or freeze a volume only once its successor takes uploads.
+**Why it stays.** That wait protects reads, and [no wait and a shorter one both failed them](deletes.md#members-that-are-still-joining). Two other fixes were examined, and not built.
+Placing new volumes without the slow servers needs 14 fast ones, and the test has 13. Freezing a volume only once a successor takes uploads would work for an operator's seal,
+which would then take up to a minute longer. The leader would need the primary's verdict in its reports, and volumes that fill up would still leave none open.
 
 **Test.** `faults.TestUploadAfterASealOfAllVolumesBesideSlowDisks` is an expected failure.

@@ -86,7 +86,7 @@ func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*proto
 			return &protocol.ListPhotosResponse{}, nil
 		}
 		isLate := time.Now().After(deadline)
-		page, failure := l.askMembers(ctx, view, start)
+		page, failure := l.askCurrentMembers(ctx, view, start)
 		switch {
 		case page != nil && (l.isComplete(page) || isVolumeEmpty(page)):
 			return page, nil
