@@ -9,6 +9,9 @@ A batch with one ID in each of those failed after 9 to 15 s instead of 5 s. Dele
 It fails 4.9 s after its arrival, started or not, if the stall has lasted for 3.9 s. Slow members confirm something, so their deletes wait as before.
 Starting all such batches was rejected: that is the load on the working members which the window prevents.
 
+**Rerun.** 16 servers on 3 cores, with 1,100 volumes of which about 470 lacked a quorum. A new client's batch over those failed after 5.9 s, against 7.5 s before, and one over
+the others succeeded after 4.0 s, against 4.8 s. The coordinator's 4.9 s exclude the route lookups and existence checks. Without a fault, the first batch took 0.6 s there.
+
 **Limit.** A server that confirms on some of its disks has no stall. Volumes that lack a quorum only through such servers still wait in order.
 
 **Tests.** `lease.TestVolumesWithoutAQuorumDoNotDelayOtherDeletes` and `TestStallThatEndsInTimeFailsNoWaitingDelete`. The first replaces an expected failure
