@@ -1,20 +1,31 @@
-# K150: Packet loss fails reads while 4 members are down
+# K150: Packet loss delays reads while 4 members are down
 
-**Found by** an independent tester of the read fixes (a model). Fixed for light loss, and open for heavy loss.
+**Found by** an independent tester of the read fixes (a model). The failed reads are fixed. **Still open:** under heavy loss, a few reads exceed 2 s.
 
-**Cause.** Since the fix of K1, each read needs a new reply from all 9 other survivors. A peer had one poll in flight, so one lost packet stalled every read of a server for a retransmission timeout.
-The leases of 9004693 hid most of that: the tester counted 7 failed and 6 slow reads there with 20% loss on one survivor.
+**Cause.** With 4 members down, each sync and each reconstruction needs the lossy survivor. Traces showed that most slow reads waited for its range, and not for a sync:
+a lost packet stalls a connection for 200 ms, each further one doubles that, and nothing replaced a range without a spare source.
+The check of K90 also closed the whole pool after three losses in a row, and a dial under loss takes seconds.
 
-**Fix.** If a volume has no spare members, a poll that is 50 ms late is repeated on another connection. Each prompt poll pays for one such hedge.
+**Fix.**
 
-Failed / slow reads with the tester's script, one run each, beside other work:
+- A poll or a range that has no substitute is repeated on another connection (`wait.RepeatedCall`). Prompt polls pay for the former, and the hedge budget for the latter. Unlimited copies of polls had caused a collapse on 3 cores.
+- A connection to a near peer has linear retransmission timeouts, which start at 20 ms where the kernel allows it (Linux 6.15).
+- The pool stays if an older connection has completed a call since the lost one was sent.
 
-| Build | 3 to 5% loss, 8 cores | 20% on one survivor, 8 cores | 3 to 5%, 3 cores | 20%, 3 cores |
-| --- | --- | --- | --- | --- |
-| No hedges | 49 / 19 | 28 / 45 | 842 / 1,195 | 44 / 67 |
-| Unlimited hedges | 0 / 0 | 6 / 11 | 1,638 / 2,027 | 1,558 / 1,750 |
-| Limited hedges (chosen) | 0 / 0 | 8 / 28 | 0 / 0 | 4 / 19 |
+Failed / slow reads of about 7,000, in separate runs: 14 servers, 4 killed, a fifth with 20% loss in each direction for 25 s, photos of up to 300 KB.
 
-**What is left.** A sync gives up after 750 ms, and the next member needs the same lossy peer.
+| Build | Failed / slow |
+| --- | --- |
+| 9004693 | 209 / 198 |
+| Only polls are repeated | 15 / 52, 12 / 56, 9 / 28 |
+| The fix with the 200 ms minimum of older kernels, and 8 copies | 0 / 18, 0 / 21 |
+| The fix without copies of ranges | 0 / 5, 0 / 8 |
+| The fix | 0 / 1, 0 / 1 |
 
-**Tests.** `journalsync.TestSyncWithoutASpareMemberSurvivesAStalledConnection` fails without the fix. `TestSyncWithoutASpareMemberOutlastsRepeatedRetransmissions` is the expected failure.
+**Cost.** A goroutine and a timer for each range, and up to 3 further copies. A near HTTP client that delays its acknowledgements may get a needless retransmission.
+
+**What is left.** A large range can stall on all of its connections, for up to 3.4 s in those runs. A sync also still gives up after 750 ms.
+A longer wait was not built: a read or a delete that cannot succeed would pay it at each member, and miss its own bound.
+
+**Tests.** `journalsync.TestSyncWithoutASpareMemberSurvivesAStalledConnection`, `router.TestStalledRangeWithoutASpareSourceIsRepeated`, `transport.TestNearConnectionHasShortRetransmissionTimeouts`
+and `TestPoolSurvivesTheLossOfOneConnection`. `journalsync.TestSyncWithoutASpareMemberOutlastsRepeatedRetransmissions` is the expected failure.

@@ -27,8 +27,9 @@ type source struct {
 	shardIndex int
 }
 
-func getWindow(rangeSize int) int {
-	return min(max(windowBytes/max(rangeSize, 1), minWindow), clustermap.DataShardCount)
+// getWindow takes the bytes that the distance keeps in flight, which queue nowhere.
+func getWindow(rangeSize, bytesInFlight int) int {
+	return min(max((windowBytes+bytesInFlight)/max(rangeSize, 1), minWindow), clustermap.DataShardCount)
 }
 
 // GetMemorySize returns the bytes that the reconstruction of a record holds.
@@ -38,7 +39,7 @@ func GetMemorySize(recordSize int) int64 {
 
 // EstimateDuration returns the time to reconstruct size bytes, if one source delivers that many in sourceDuration.
 func EstimateDuration(sourceDuration time.Duration, size int) time.Duration {
-	return sourceDuration * clustermap.DataShardCount / time.Duration(getWindow(size))
+	return sourceDuration * clustermap.DataShardCount / time.Duration(getWindow(size, 0))
 }
 
 // rankSources returns the holders in order of preference: the local one, the others by their estimates for size

@@ -69,6 +69,7 @@ func (p *Peer) RecordRequest() (sendTime time.Duration) {
 func (p *Peer) RecordDelay(sendTime time.Duration) {
 	now := p.table.getTime()
 	p.table.typicalDelay.addSample(float64(now-sendTime), now)
+	p.table.leastDelay.addSample(now-sendTime, now)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.addDelaySample(sendTime, now)

@@ -21,6 +21,7 @@ type Table struct {
 	changed atomic.Pointer[chan struct{}]
 
 	typicalDelay, typicalByteTime median
+	leastDelay                    recentMinimum
 }
 
 // New returns an empty table. sendProbe returns nil if a node on address has replied.

@@ -173,7 +173,7 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if transfer := call.body.ReplyTransfer; call.isPrompt && transfer != nil {
+	if transfer := call.body.ReplyTransfer; call.isPrompt && transfer != nil && !call.isRepeat {
 		if err := call.entry.AcquireSlot(ctx, transfer.Deadline); err != nil {
 			return err
 		}
@@ -183,6 +183,7 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 	if err != nil {
 		return err
 	}
+	startTime := time.Now()
 	if isPooled {
 		acquired.liveness.watchReuse()
 	}
@@ -200,7 +201,8 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 		return err
 	}
 	// A prompt dial tells a firewall that has lost its state from a partition, which the pool survives.
-	if wasUnacknowledged && dialed.connectDuration < lossCheckInterval {
+	// A connection that has outlived this one tells it from packet loss, under which dials are slow.
+	if wasUnacknowledged && dialed.connectDuration < lossCheckInterval && !target.hasSurvivor(acquired.returnTime, startTime) {
 		target.closeIdle()
 	}
 	return target.exchangeFrames(ctx, dialed, call)

@@ -24,6 +24,7 @@ type outgoingCall struct {
 	methodName        string
 	isUrgent          bool
 	isPrompt          bool
+	isRepeat          bool
 	skipsFailureMark  bool
 	negotiatesCluster bool
 	peer              Peer
@@ -56,6 +57,8 @@ type clientConnection struct {
 	sentCluster, receivedCluster clustermap.ClusterID
 	// connectDuration is that of the TCP handshake, which does not wait for the peer's process.
 	connectDuration time.Duration
+	// dialTime is the end of the handshakes, and returnTime that of the last complete call.
+	dialTime, returnTime time.Time
 	// isUrgent reserves the connection for urgent methods.
 	isUrgent bool
 	// isBroken means that a request was not sent completely.
@@ -105,6 +108,7 @@ func (c *Client) dialInPhases(connectCtx, ctx context.Context, address string, i
 		dialed.abort()
 		return nil, cmp.Or(ctx.Err(), err)
 	}
+	dialed.dialTime = time.Now()
 	return dialed, nil
 }
 

@@ -102,6 +102,8 @@ func (e *endpoint) selectDialSlots(call *outgoingCall, isNode bool) (slots chan 
 	// Further connections cannot find a paused process sooner, and their handshakes would delay it when it resumes.
 	case call.methodID == probeMethod.ID && (!call.entry.IsSilent() || e.handshakeCount.Load() == 0):
 		return e.priorityDialSlots, e.connectionReturned
+	case call.isRepeat:
+		return e.dialSlots, e.connectionReturned
 	case call.entry.IsSilent(), e.wasDialQueued.Load(), isNode && !e.wasDialFast.Load():
 		return e.singleDialSlot, e.connectionReturned
 	}
@@ -167,7 +169,7 @@ func (e *endpoint) returnConnection(used *clientConnection) {
 		used.abort()
 		return
 	}
-	used.isExpiring = false
+	used.isExpiring, used.returnTime = false, time.Now()
 	e.idle = append(e.idle, used)
 	e.connectionReturned.Notify()
 }
@@ -220,6 +222,15 @@ func (e *endpoint) expireIdle() (isUnused bool) {
 		return isExpired
 	})
 	return !e.wasUsed.Swap(false) && len(e.idle) == 0
+}
+
+// hasSurvivor reports whether an idle connection that existed at startTime has completed a call after endTime.
+func (e *endpoint) hasSurvivor(startTime, endTime time.Time) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.ContainsFunc(e.idle, func(pooled *clientConnection) bool {
+		return pooled.dialTime.Before(startTime) && pooled.returnTime.After(endTime)
+	})
 }
 
 func (e *endpoint) closeIdle() {

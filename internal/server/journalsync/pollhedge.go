@@ -7,6 +7,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
@@ -22,37 +23,22 @@ func (t *Table) callPeer(ctx context.Context, peer transport.Peer, poll *lease.P
 	if !poll.IsNeededForQuorum {
 		return protocol.Sync.Call(ctx, t.node.Client, peer, poll.Request)
 	}
-	type result struct {
-		response *protocol.SyncResponse
-		err      error
-	}
-	results := make(chan result)
-	deadline, _ := ctx.Deadline()
-	sendCopy := func(isHedge bool) {
-		// A call outlives the poll, because its cancellation would close its connection.
-		response, err := protocol.Sync.CallWithTimeout(t.lifetime, time.Until(deadline), t.node.Client, peer, poll.Request)
-		if err == nil || !isHedge {
-			select {
-			case results <- result{response, err}:
-			case <-ctx.Done():
-			}
-		}
-	}
-	go sendCopy(false)
-	for delay := firstPollHedgeDelay; ; delay *= 2 {
-		select {
-		case first := <-results:
-			if delay == firstPollHedgeDelay && t.pollHedgeDebt.Load() > 0 {
-				t.pollHedgeDebt.Add(-1)
-			}
-			return first.response, first.err
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(delay):
-			if t.pollHedgeDebt.Load() < maxPollHedgeDebt {
+	delay := firstPollHedgeDelay
+	response, err := wait.RepeatedCall[*protocol.SyncResponse]{
+		FirstDelay: delay,
+		Call: func(ctx context.Context, _ bool) (*protocol.SyncResponse, error) {
+			return protocol.Sync.Call(ctx, t.node.Client, peer, poll.Request)
+		},
+		Check: func() (shouldRepeat bool, nextDelay time.Duration) {
+			if shouldRepeat = t.pollHedgeDebt.Load() < maxPollHedgeDebt; shouldRepeat {
 				t.pollHedgeDebt.Add(1)
-				go sendCopy(true)
 			}
-		}
+			delay *= 2
+			return shouldRepeat, delay
+		},
+	}.Run(ctx)
+	if delay == firstPollHedgeDelay && t.pollHedgeDebt.Load() > 0 {
+		t.pollHedgeDebt.Add(-1)
 	}
+	return response, err
 }

@@ -1,0 +1,27 @@
+package transport
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// nearRetransmissionTimeout replaces the kernel's minimum of 200 ms, at which four losses in one transfer exceed the
+// bound of a read. It is two ticks at the lowest tick rate, which is the least that the kernel accepts.
+const nearRetransmissionTimeout = 20 * time.Millisecond
+
+// shortenRetransmissions makes a connection with a short round trip recover quickly from lost packets. It ignores errors:
+// Linux has TCP_RTO_MIN_US only since 6.15.
+func (s *tcpSocket) shortenRetransmissions() {
+	if time.Duration(s.getInfo().Rtt)*time.Microsecond > maxNearRoundTrip {
+		return
+	}
+	_ = s.raw.Control(func(descriptor uintptr) {
+		// With few segments in flight, the first 6 timeouts then do not double.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
+		timeout := int(nearRetransmissionTimeout.Microseconds())
+		if hostTimeout, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US); err == nil && hostTimeout > timeout {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, timeout)
+		}
+	})
+}
