@@ -1,15 +1,17 @@
-# K12: with 4 members down and 5 without a lease, reads fail or are slow
+# K12: with 4 members down and 5 without a lease, reads failed or were slow
 
-Found by the project's fault tests. **Still open** on saturated cores.
+Found by the project's fault tests.
 
-**Cause.** A read passes the members without a lease one after another. Each cost up to 750 ms and a backoff of up to 225 ms, and no attempt started after 2 s.
+**Cause.** A read passed the members without a lease one after another. Each cost up to 750 ms and a backoff of up to 225 ms, and no attempt started after 2 s.
+Without budget, a hedge passed one member per 450 ms, which suffices only for four.
 
-**Changes.** A member's first `no_lease` costs no backoff. An untried member may be asked until 450 ms after the deadline. K10 bounds the wait for a hedge.
+**Fix.** A member's first `no_lease` costs no backoff, and an untried member may be asked until 450 ms after the deadline.
+While 10 members reply within 100 ms, a read keeps as many timely attempts in flight as have stalled, so it starts 1, 1, 2 and then 3 or more.
+A reader also asks a server last for 4 s after its `no_lease` (K157).
 
-**Cost.** A read that cannot succeed asks more members, and may fail 450 ms later.
+**Cost.** A read that cannot succeed asks more members, and may fail 450 ms later. A read that has stalled twice may cause two reconstructions at once.
+On saturated cores the attempts still start one at a time, because more would deepen the overload.
 
-**What is left.** Without budget, a read passes one waiting member per 450 ms, so five whose syncs time out still exceed 2 s.
+**Tests.** `router.TestReadPassesMembersWithoutALeaseWithNoBackoff` and `TestReadPassesFiveMembersWhoseSyncsTimeOut`.
 
-**Tests.** `router.TestReadPassesMembersWithoutALeaseWithNoBackoff`, and the expected failure `TestReadPassesFiveMembersWhoseSyncsTimeOut`.
-
-**Rerun.** `TestReadsContinueWithFourMembersDownAndFourThatMissedAMove` on 4 cores. With 6 clusters at once, 9004693 and the new code each passed 24 of 24 runs. With 10 they passed 12 and 14 of 15. With 14, each passed 1 of 14.
+**Rerun.** Before the widening, `TestReadsContinueWithFourMembersDownAndFourThatMissedAMove` passed 24 of 24 runs with 6 clusters on 4 cores, and 1 of 14 with 14 clusters, as on 9004693.

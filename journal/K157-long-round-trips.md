@@ -1,9 +1,23 @@
 # K157: At long round trips, 4 faulty members make reads miss 2 s
 
-**Found by** an independent tester of the read fixes (a model). Open; no fix was tried.
+**Found by** an independent tester of the read fixes (a model). Reduced, and **still open**.
 
-**Symptom.** At 80 to 90 ms with 4 members paused, 6 reads took up to 2.3 s, against 1 on 9004693. With 4 cut from their peers, both builds took up to 2.9 s.
+**Cause, from traces.** A member that is cut from its peers held every read for 750 ms, and readers kept choosing it as a coordinator.
+A reconstruction requested 3 ranges at a time, and so took 3 round trips, or 12 on new connections.
 
-**Cause, from the code.** A read waits for a peer's poll in flight, and then for its own. So a healthy read takes 3 round trips, and each further attempt pays the sync again.
+**Changes.** A member whose polls of 5 slots are failing refuses after 200 ms. A reader asks it last for 4 s after that.
+A reconstruction also requests the bytes that the shortest recent delay keeps in flight.
 
-**Test.** `saturation.TestFourPausedMembersFailNoReadAtALongRoundTrip` is the expected failure.
+**What failed.** Forbidding a coordinator to decline a late read saves 270 ms, but the backlog of a stall then overloaded the cluster with reconstructions.
+Widening the hedges at a distance (K12) only exhausted the budget.
+
+**Rerun.** 14 servers, a round trip of 100 ms, 100 reads/s, and 4 members cut from their peers 3 times: 1 failed and 45 slow reads before, and 0 and 12 (up to 2.6 s) now.
+The simulation with 4 paused members has 6 to 8 slow reads, against 11 to 17 with the narrow window.
+
+**Cost.** Uploads, listings and jobs on a member without a quorum also get `no_lease` sooner.
+
+**What is left.** The first reads after the fault wait up to 675 ms for the owner, 270 ms for a coordinator that declines, and then for dials to the sources.
+Spare capacity is judged by delays, so distance counts as load. A read also waits for a peer's poll in flight before its own, which costs up to one round trip.
+
+**Tests.** `journalsync.TestSyncWaitEndsAfterOneRetryOfAFailingQuorum`, `router.TestLaterReadsAvoidCoordinatorsWithoutALease` and `TestDistantSourcesAreAskedAtOnce`.
+`saturation.TestFourPausedMembersFailNoReadAtALongRoundTrip` is the expected failure.

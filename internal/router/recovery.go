@@ -264,7 +264,10 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 	if time.Since(result.Transfer.StartTime) >= attempt.StallTimeout {
 		r.stalledTargets = append(r.stalledTargets, result.Key)
 	}
-	r.lacksLease = r.lacksLease || errors.Is(result.Err, errcode.NoLease)
+	if outcome == attempt.Unleased {
+		r.lacksLease = true
+		r.unleasedServers.addServer(result.Key.peer.ID)
+	}
 	// Only an overload explains a read better than an earlier error does, or than a later overload.
 	if r.failure == nil || outcome != attempt.Misrouted && (r.WasRefused() == (outcome == attempt.Refused)) {
 		r.failure = result.Err

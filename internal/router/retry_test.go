@@ -1,15 +1,14 @@
 package router_test
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 const typicalPhotoSize = 300_000
@@ -97,13 +96,57 @@ func TestReadPassesFiveMembersWhoseSyncsTimeOut(t *testing.T) {
 		setLeaseError(f.listInAttemptOrder()[:5], 750*time.Millisecond, errcode.NoLease)
 		f.splitEpochs()
 		f.reader.DrainHedgeBudget()
-		ctx, cancel := context.WithTimeout(t.Context(), readDeadline)
-		defer cancel()
-		knownbug.ExpectFailure(t, "K12", func() error {
-			_, err := f.reader.Read(ctx, f.photos[0].ID)
-			return err
-		})
+		f.requirePhotos(f.photos[0])
 	})
+}
+
+func TestLaterReadsAvoidCoordinatorsWithoutALease(t *testing.T) {
+	const refusalDelay = 300 * time.Millisecond
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		setLeaseError(f.listInAttemptOrder()[:4], refusalDelay, errcode.NoLease)
+		f.splitEpochs()
+		f.reader.DrainHedgeBudget()
+		f.requirePhotos(f.photos[0])
+		f.reader.DrainHedgeBudget()
+		require.Less(t, f.timeFirstPhoto(), 2*refusalDelay, "only the owner may refuse the second read")
+	})
+}
+
+func TestStalledRangeWithoutASpareSourceIsRepeated(t *testing.T) {
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		servers := f.listInAttemptOrder()
+		for _, down := range []*servicetest.Server{servers[0], servers[10], servers[11], servers[12]} {
+			down.Proxy.RejectConnections()
+		}
+		setDiskDelay := func(delay time.Duration) {
+			servers[13].UpdateState(func(state *servicetest.State) { state.DiskDelay = delay })
+		}
+		setDiskDelay(time.Minute)
+		time.AfterFunc(50*time.Millisecond, func() { setDiskDelay(0) })
+		f.reader.DrainHedgeBudget()
+		require.Less(t, f.timeFirstPhoto(), attempt.StallTimeout, "the first coordinator must finish the read")
+	})
+}
+
+func TestDistantSourcesAreAskedAtOnce(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	runWithFixture(t, 14, typicalPhotoSize, func(t *testing.T, f *fixture) {
+		f.Servers[0].Proxy.RejectConnections()
+		updateStates(f.Servers, func(state *servicetest.State) { state.DiskDelay = roundTrip })
+		for _, server := range f.Servers {
+			for index := range 100 * len(f.Servers) {
+				server.Service.Reader().RecordDelay(f.Servers[index%len(f.Servers)].Proxy.Address, roundTrip)
+			}
+		}
+		f.reader.DrainHedgeBudget()
+		require.Less(t, f.timeFirstPhoto(), 3*roundTrip)
+	})
+}
+
+func (f *fixture) timeFirstPhoto() time.Duration {
+	startTime := time.Now()
+	f.requirePhotos(f.photos[0])
+	return time.Since(startTime)
 }
 
 func TestReadFailsOnTimeWhileNoNodeAnswers(t *testing.T) {

@@ -156,6 +156,8 @@ type Plan[Key comparable] struct {
 
 	options       map[Key]optionState
 	finishedCount int
+	// stalledCount is the number of attempts that have taken StallTimeout or longer to fail.
+	stalledCount  int
 	hasErrorReply bool
 	backoff       time.Duration
 	// retryTime is the end of the backoff, and hedgeTime that of the pause after a refused hedge.
@@ -187,7 +189,9 @@ func (p *Plan[Key]) recordStart(key Key, state optionState) {
 func (p *Plan[Key]) RecordEnd(now time.Time, key Key, outcome Outcome) {
 	state := p.options[key]
 	p.options[key] = optionState{attemptCount: state.attemptCount}
-	p.finishedCount++
+	if p.finishedCount++; outcome != Succeeded && now.Sub(state.startTime) >= StallTimeout {
+		p.stalledCount++
+	}
 	switch {
 	case outcome == Succeeded:
 		p.Budget.Spend(-state.charge)
@@ -306,13 +310,15 @@ func (p *Plan[Key]) chooseOption(demand Demand[Key], pendingCount int, isSilent 
 // getStartDelay reports whether too few of the pending attempts are on time. If not, it returns the least time
 // until one is late, or zero if no further attempt may start.
 func (p *Plan[Key]) getStartDelay(demand Demand[Key], pending []Status, lateTime time.Duration, cost int, hasBudget bool) (delay time.Duration, isDue bool) {
-	timelyCount, surplusCount := 0, len(pending)-demand.Count
+	timelyCount, stalledCount, surplusCount := 0, p.stalledCount, len(pending)-demand.Count
 	for _, status := range pending {
 		// A peer that was known to be slow is late only when it stalls. Hedging its ordinary requests would only spread its load tenfold.
 		if lag, lateTime := status.getLag(), max(lateTime, min(lateFactor*status.Estimate, StallTimeout*3/2)); lag < lateTime {
 			if timelyCount++; delay == 0 || lateTime-lag < delay {
 				delay = lateTime - lag
 			}
+		} else if lag >= StallTimeout {
+			stalledCount++
 		}
 	}
 	targetCount := demand.Count
@@ -321,6 +327,9 @@ func (p *Plan[Key]) getStartDelay(demand Demand[Key], pending []Status, lateTime
 		targetCount += p.finishedCount + (lateFactor-1)*(len(p.options)-p.finishedCount-timelyCount)
 	case surplusCount >= maxSurplusCount, surplusCount >= maxSurplusCount/2 && cost > MaxCost:
 		return delay, false
+	case p.CapsEstimates && demand.HasSpareCapacity:
+		// One replacement for each stall would pass only 4 members in time, and more can be without a lease.
+		targetCount = max(targetCount, stalledCount)
 	case demand.Window > 0:
 		targetCount = min(targetCount, demand.Window)
 	}

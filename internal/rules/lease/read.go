@@ -76,6 +76,12 @@ func (m *Member) CheckRead(read Read) Verdict {
 	return Waiting
 }
 
+// IsQuorumFailing reports whether read has waited for one retry of the failing peers, and a quorum still needs one of them.
+// A poll that a partition swallows fails only after PollTimeout, so CheckRead reports NoQuorum much later.
+func (m *Member) IsQuorumFailing(read Read, now Instant) bool {
+	return now >= read.arrivalTime+activeRetryInterval && read.volume.countAnsweringSlots() < clustermap.QuorumSize
+}
+
 // HasQuorumReplied reports whether the server and the peers that have answered a poll after startTime hold a quorum
 // of the volume's slots. That shows that they are reachable, and nothing about any journal.
 func (m *Member) HasQuorumReplied(id clustermap.VolumeID, startTime Instant) bool {

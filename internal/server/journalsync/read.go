@@ -57,8 +57,8 @@ func (t *Table) newNotMemberError(volume clustermap.VolumeID) error {
 	return errcode.Moved.Errorf("server %s is not a member of volume %s", t.node.ID, volume)
 }
 
-// waitForSync returns lease.Waiting if it times out, or if this server's disk delays or fails the writes of the sync.
-// A reader may have to pass several such members before it finds one with a lease.
+// waitForSync returns lease.Waiting if it times out, if too many peers are failing, or if this server's disk delays or fails
+// the writes of the sync. A reader may have to pass several such members before it finds one with a lease.
 func (t *Table) waitForSync(ctx context.Context, volume clustermap.VolumeID, read lease.Read) lease.Verdict {
 	ctx, cancel := context.WithTimeout(ctx, syncWaitTimeout)
 	defer cancel()
@@ -74,11 +74,17 @@ func (t *Table) waitForSync(ctx context.Context, volume clustermap.VolumeID, rea
 		case <-wakeup:
 		case <-ctx.Done():
 		case <-stallChecks:
-			if t.hasStalledWrites(volume) || t.hasFailedWriteSince(volume, startTime) {
+			if t.hasStalledWrites(volume) || t.hasFailedWriteSince(volume, startTime) || t.isQuorumFailing(read) {
 				cancel()
 			}
 		}
 	}
+}
+
+func (t *Table) isQuorumFailing(read lease.Read) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.member.IsQuorumFailing(read, t.readClock())
 }
 
 // checkRead returns the verdict on read and, for lease.Waiting, a channel that is closed when it may have changed.

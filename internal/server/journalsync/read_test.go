@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // startUnansweredRead returns a table without pollers, and a read that waits for its sync.
@@ -57,6 +58,25 @@ func TestSyncWaitEndsEarlyOnlyIfWritesAreStalled(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSyncWaitEndsAfterOneRetryOfAFailingQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table, _ := startUnansweredRead()
+		table.startTime, table.pollers = time.Now(), map[clustermap.ServerID]wait.Signal{}
+		for id := clustermap.ServerID(2); id <= clustermap.ShardCount; id++ {
+			if table.pollers[id] = wait.NewSignal(); id >= clustermap.QuorumSize {
+				poll, _ := table.member.StartPoll(id, 0)
+				table.member.FailPoll(poll, 0)
+			}
+		}
+		time.Sleep(time.Millisecond)
+		startTime := time.Now()
+		read, _ := table.member.StartRead(testVolume, table.readClock())
+		table.member.TakeActions()
+		require.Equal(t, lease.Waiting, table.waitForSync(t.Context(), testVolume, read))
+		require.Equal(t, 200*time.Millisecond, time.Since(startTime))
+	})
 }
 
 func TestFailedWriteEndsOnlyTheSyncWaitsInProgress(t *testing.T) {

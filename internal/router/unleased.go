@@ -1,0 +1,35 @@
+package router
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
+
+// unleasedExpiry is the time for which a server that had no lease is the last choice as a coordinator.
+const unleasedExpiry = 2 * readRetryWindow
+
+// unleasedServers remembers who has replied errcode.NoLease. A server that is cut off from its peers refuses as fast as
+// others answer, so its estimate would not keep each read from paying for that refusal. The zero value is empty.
+type unleasedServers struct {
+	// expiryTimes maps a clustermap.ServerID to a time.Time.
+	expiryTimes sync.Map
+}
+
+func (u *unleasedServers) addServer(id clustermap.ServerID) {
+	u.expiryTimes.Store(id, time.Now().Add(unleasedExpiry))
+}
+
+// postponeOptions moves the options at those servers to the end, and keeps the order otherwise.
+func (u *unleasedServers) postponeOptions(options []readOption) {
+	now := time.Now()
+	getRank := func(option readOption) int {
+		if expiryTime, found := u.expiryTimes.Load(option.Key.peer.ID); found && now.Before(expiryTime.(time.Time)) {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(options, func(a, b readOption) int { return getRank(a) - getRank(b) })
+}
