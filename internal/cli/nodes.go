@@ -134,6 +134,7 @@ func newServerCommand(output *printer) *cobra.Command {
 	addListenFlags(flags, &config.Listen, &config.Advertise)
 	addAddressListFlag(flags, &config.Masters, "masters", "addresses of the masters")
 	flags.StringVar(&config.Rack, "rack", "", "`name` of this server's failure domain")
+	flags.BoolVar(&config.ReclaimsID, "reclaim-id", false, "make a superseded server current although its disks may be outdated; set it for one start only")
 	addServerTuningFlags(flags, &config)
 	node := addNodeFlags(flags)
 	requireFlags(command, "dir", "listen", "masters")

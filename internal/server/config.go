@@ -30,6 +30,8 @@ type Config struct {
 	Advertise string
 	Rack      string
 	Masters   []string
+	// ReclaimsID starts a new boot even if the directories record that their last one was superseded.
+	ReclaimsID bool
 	// MaxPhotoSize is the upload limit in bytes.
 	MaxPhotoSize int64
 	// ReconstructionCacheSize bounds the cache of reconstructed photos in bytes. Zero disables it.

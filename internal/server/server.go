@@ -66,6 +66,7 @@ func Run(ctx context.Context, config Config) error {
 		if wait.IsClosed(ctx.Done()) {
 			return nil
 		}
+		config.ReclaimsID = true
 	}
 }
 
@@ -86,7 +87,7 @@ func runBoot(ctx context.Context, config Config) (err error) {
 	if err := s.openNode(&config); err != nil {
 		return err
 	}
-	if s.gossip, err = gossip.Open(ctx, s.Node, s.masters, config.Advertise, config.Rack); err != nil {
+	if s.gossip, err = gossip.Open(ctx, s.Node, s.masters, config.Advertise, config.Rack, config.ReclaimsID); err != nil {
 		return err
 	}
 	if err := s.openServices(&config); err != nil {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,4 +104,34 @@ func TestPausedServerIsSupersededWithoutAMasterAndReturnsAfterARestart(t *testin
 	c.Apply(c.Terminate, original)
 	c.RestartNodes(append(c.Masters(), original)...)
 	c.VerifyPhotos(c.Servers()...)
+}
+
+func TestRestartedServerStaysSupersededUntilItReclaimsItsID(t *testing.T) {
+	t.Parallel()
+	c := startDefaultCluster(t, localcluster.Config{})
+	original := c.fillVolume().listReplicas()[0]
+	countWarnings := func() int {
+		contents, _ := os.ReadFile(c.LogPath(original))
+		return strings.Count(string(contents), "this process only routes requests")
+	}
+	// Without a master, the original cannot resume by itself.
+	c.KillNodes(c.Masters()...)
+	c.Apply(c.Pause, original)
+	_, cloneProcess := c.startClone(t, original)
+	c.Apply(c.Resume, original)
+	c.waitForCondition("the original is superseded", func() bool { return countWarnings() == 1 })
+	c.Apply(c.Terminate, original)
+	require.NoError(t, cloneProcess.Kill())
+
+	c.Apply(c.Restart, original)
+	c.waitForCondition("the restarted original is superseded", func() bool { return countWarnings() == 2 })
+	c.Apply(c.Terminate, original)
+	process, err := localcluster.StartProcess(append(slices.Clone(original.Argv), "--reclaim-id"), nil, c.LogPath(original))
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, process.Kill()) })
+	c.waitForCondition("the original is ready", func() bool {
+		status, _, _ := c.SendRequest(original, http.MethodGet, "/readyz", nil)
+		return status == http.StatusOK
+	})
+	require.Equal(t, 2, countWarnings())
 }

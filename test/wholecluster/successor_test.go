@@ -18,6 +18,8 @@ func init() {
 	scenarios["successors-with-uploads-are-isolated"] = (*cluster).isolateSuccessorsWithUploads
 	scenarios["successors-with-deletes-are-isolated"] = (*cluster).isolateSuccessorsWithDeletes
 	scenarios["successor-stops-and-peers-roll-back"] = (*cluster).rollBackPeersAfterTakeover
+	scenarios["successors-are-down-and-originals-restart"] = (*cluster).restartSupersededOriginals
+	scenarios["successor-is-down-and-original-restarts"] = (*cluster).restartOriginalWithoutSuccessor
 	scenarios["successor-is-an-earlier-boot"] = (*cluster).announceEarlierBoot
 }
 
@@ -146,4 +148,28 @@ func (c *cluster) rollBackPeersAfterTakeover(writable, _ roles) {
 	time.Sleep(10 * time.Second)
 	_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
 	require.NotErrorIs(c.t, err, errcode.NotFound)
+}
+
+// restartSupersededOriginals requires that a restart does not put outdated logs into service.
+func (c *cluster) restartSupersededOriginals(writable, _ roles) {
+	originals := writable.members[:clustermap.ReplicaCount]
+	copies, uploaded := c.startCopies(originals)
+	c.stopNodes(kill, slices.Concat(originals, copies)...)
+	c.startNodes(originals...)
+	time.Sleep(masterFaultDuration)
+	_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
+	require.NotErrorIs(c.t, err, errcode.NotFound)
+	c.replaceOriginalDisks(copies)
+}
+
+// restartOriginalWithoutSuccessor requires that a restarted original still resumes once no volume needs its copy.
+func (c *cluster) restartOriginalWithoutSuccessor(writable, _ roles) {
+	original := writable.members[0]
+	c.startCopies([]*node{original})
+	c.markFaults(rolledBack, original)
+	c.stopNodes(kill, original)
+	c.removeClones()
+	c.startNodes(original)
+	c.waitForServer(original)
+	c.waitForRecovery()
 }

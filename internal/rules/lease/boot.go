@@ -39,6 +39,14 @@ func NewBoot(addressBook *clustermap.Map, self clustermap.Server, id clustermap.
 	return b
 }
 
+// NewSupersededBoot continues a boot that was superseded before its process ended. It keeps the version of self.
+func NewSupersededBoot(addressBook *clustermap.Map, self clustermap.Server) *Boot {
+	b := &Boot{addressBook: addressBook, entry: self, isEstablished: true}
+	b.version.Store(self.Version)
+	b.isSuperseded.Store(true)
+	return b
+}
+
 // raiseVersion prefers the wall clock, so that a boot on an old disk seldom needs a second attempt.
 func (b *Boot) raiseVersion(knownVersion uint64) {
 	milliseconds := uint64(max(time.Duration(b.readWallClock()).Milliseconds(), 0))

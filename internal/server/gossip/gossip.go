@@ -17,6 +17,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -49,16 +50,21 @@ type Service struct {
 }
 
 // Open loads the persisted peers, and starts the boot of n with address and rack unless the server is already running.
-func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, address, rack string) (*Service, error) {
+// A server that was superseded before this start stays so, unless reclaimsID is set.
+func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, address, rack string, reclaimsID bool) (*Service, error) {
 	service := &Service{node: n, masters: masters, writeSlot: semaphore.NewWeighted(1), wakeUp: wait.NewSignal()}
-	service.loadPeers()
+	supersededVersion := service.loadPeers()
 	if previous := n.GetPeer(n.ID).Address; previous != address {
 		service.previousAddress = previous
 	}
 	if err := service.checkDuplicate(ctx); err != nil {
 		return nil, err
 	}
-	n.StartBoot(address, rack)
+	if supersededVersion == 0 || reclaimsID {
+		n.StartBoot(address, rack)
+	} else {
+		n.Boot = lease.NewSupersededBoot(n.Map, clustermap.Server{ID: n.ID, Address: address, Rack: rack, Version: supersededVersion})
+	}
 	protocol.ConfirmBoots.Handle(n.Server, service.handleConfirmBoots)
 	protocol.ExchangeAddresses.Handle(n.Server, service.handleExchange)
 	return service, nil
@@ -88,6 +94,10 @@ func (s *Service) Run(ctx context.Context) {
 		}
 	}
 	_ = exchanges.Wait() // A later round repeats a failed exchange.
+	// The next start must know of a supersession that followed the last round.
+	if s.node.Boot.CheckCurrent() != nil {
+		_ = s.persistPeers(context.WithoutCancel(ctx)) // WriteState reports a failure to its directory.
+	}
 }
 
 // chooseAddresses returns the peers of one round, and adds the announcements among them to announced.

@@ -16,7 +16,7 @@ import (
 )
 
 func openService(t *testing.T, n *node.Node) *Service {
-	service, err := Open(t.Context(), n, leaderclient.New(n.Client, nil), n.Self().Address, "")
+	service, err := Open(t.Context(), n, leaderclient.New(n.Client, nil), n.Self().Address, "", false)
 	require.NoError(t, err)
 	return service
 }
@@ -28,7 +28,7 @@ func TestCanceledDuplicateCheckFailsTheStart(t *testing.T) {
 	copied := nodetest.Start(t, disk.Crash(), clustermap.NewMap())
 	startCopy := func(ctx context.Context) error {
 		copied.Map = clustermap.NewMap()
-		_, err := Open(ctx, copied, leaderclient.New(copied.Client, nil), copied.Self().Address, "")
+		_, err := Open(ctx, copied, leaderclient.New(copied.Client, nil), copied.Self().Address, "", false)
 		return err
 	}
 	require.ErrorContains(t, startCopy(t.Context()), "is already running")

@@ -14,10 +14,13 @@ type storedPeers struct {
 	Servers   []clustermap.Server `cbor:"1,keyasint"`
 	Masters   []string            `cbor:"2,keyasint"`
 	MasterSet protocol.MasterSet  `cbor:"3,keyasint,omitzero"`
+	// SupersededVersion is the version of the boot that wrote the file, if that boot was superseded.
+	SupersededVersion uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // loadPeers merges the copies of all directories. If they differ, the first persistPeers replaces them.
-func (s *Service) loadPeers() {
+// It returns the SupersededVersion of the last boot, or zero.
+func (s *Service) loadPeers() (supersededVersion uint64) {
 	copies := datadir.DecodeInitialCopies[storedPeers](s.node.Directories, datadir.PeersFile)
 	for _, stored := range copies {
 		s.node.Map.MergeServers(stored.Servers...)
@@ -31,6 +34,14 @@ func (s *Service) loadPeers() {
 	if len(copies) == 1 {
 		s.stored.Store(copies[0])
 	}
+	latest, _ := s.node.Map.GetServer(s.node.ID)
+	for _, stored := range copies {
+		// A copy with an earlier entry is from a directory that has missed a later boot.
+		if slices.Contains(stored.Servers, latest) {
+			supersededVersion = max(supersededVersion, stored.SupersededVersion)
+		}
+	}
+	return supersededVersion
 }
 
 // persistPeers returns nil once the entries that the address book had at the call are durable.
@@ -39,9 +50,14 @@ func (s *Service) persistPeers(ctx context.Context) error {
 		return err
 	}
 	defer s.writeSlot.Release(1)
+	version, isSuperseded := s.node.Boot.GetVersion() // This precedes the listing, which then has the successor.
 	stored, current := s.stored.Load(), &storedPeers{Servers: s.node.Map.ListServers(), Masters: slices.Sorted(slices.Values(s.masters.Addresses()))}
 	current.MasterSet = s.masters.GetMasterSet()
-	if computeDigest(current.Servers) == computeDigest(stored.Servers) && slices.Equal(current.Masters, stored.Masters) && current.MasterSet.Version == stored.MasterSet.Version {
+	if isSuperseded {
+		current.SupersededVersion = version
+	}
+	if computeDigest(current.Servers) == computeDigest(stored.Servers) && slices.Equal(current.Masters, stored.Masters) &&
+		current.MasterSet.Version == stored.MasterSet.Version && current.SupersededVersion == stored.SupersededVersion {
 		return nil
 	}
 	if err := s.node.Directories.WriteState(datadir.PeersFile, current); err != nil {

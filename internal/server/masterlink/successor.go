@@ -33,7 +33,7 @@ func WaitUntilSuccessorStops(ctx context.Context, n *node.Node, masters *leaderc
 		if isUnreachable() && time.Since(checkTime) > successorTimeout {
 			err := checkRedundancy(ctx, n.ID, masters)
 			if checkTime, isRedundant = time.Now(), err == nil; !isRedundant {
-				n.Logger.Error("the later start of this server is unreachable, and its disks may be needed; bring it back", "error", err)
+				n.Logger.Error("the later start of this server is unreachable, and its disks may be needed; bring it back, or restart this server with --reclaim-id if they are lost", "error", err)
 			}
 		}
 		peers, probe := listPeers(n), &protocol.Probe{Target: n.GetPeer(n.ID)}
