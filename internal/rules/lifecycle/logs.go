@@ -165,8 +165,13 @@ func (p *pass) checkLogs(logs []Holder) bool {
 			indexHolders = append(indexHolders, holder)
 		}
 	}
+	// The executor must reach every log, which no replica does if the links of one to the others are down.
+	localLogs := logs
+	if p.failures.kind == protocol.JobCheckReplica {
+		localLogs = nil
+	}
 	p.proposeJob(Job{
-		Kind: protocol.JobCheckReplica, Executor: p.chooseExecutor(logs, indexHolders), Sources: logs,
+		Kind: protocol.JobCheckReplica, Executor: p.chooseExecutor(localLogs, indexHolders), Sources: logs,
 		Priority: PriorityRedundancy, Reason: "a sealed volume still has logs", logVersions: versions,
 	})
 	return true

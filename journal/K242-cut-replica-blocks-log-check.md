@@ -1,0 +1,11 @@
+# K242: A replica that was cut from the other two blocked the end of a seal
+
+**Found by** a tester (a model), and reproduced by a developer. `seal --wait` failed after 88 s, and the logs stayed.
+
+**Cause.** Only replicas executed the comparison of the logs with the index, and none of them reached all three.
+
+**Fix.** After a failed comparison, the members with a shard take turns.
+
+**Cost.** That retry fetches one more listing of a log.
+
+**Test.** The scenario `seal-with-a-replica-cut-from-the-others` of `wholecluster.TestScenarios`.
