@@ -62,7 +62,8 @@ func (p *pass) proposeCopy(target Holder, priority Priority, reason string) {
 func (p *pass) isUsefulCopy(target Holder) bool {
 	_, isMoving := p.findMoveIntent(target.Slot)
 	member := p.getMember(target.Slot)
-	return p.canJoin(target.Server) && p.hasVerifiedShard(target) && (isMoving || !p.hasIntactShard(member) || !p.hasSpaceForEncode(member.Server, 1))
+	return p.canJoin(target.Server) && p.hasVerifiedShard(target) &&
+		(isMoving || !p.hasIntactShard(member) || !p.hasSpaceForEncode(member.Server, 1) || p.isCatchUpOverdue(member.Server))
 }
 
 // addMoveTarget adds no holder in an incarnation's first epoch. That one may have a sibling of other masters, and
@@ -113,7 +114,7 @@ func (p *pass) completeMove(target Holder) {
 	}
 	source := next.Members[target.Slot]
 	next.Members[target.Slot], next.MoveTarget, next.MoveSlot = target.Server, 0, 0
-	kind, reason := "repair", fmt.Sprintf("server %s is down or cannot store the shard", source)
+	kind, reason := "repair", fmt.Sprintf("server %s is down, cannot catch up or cannot store the shard", source)
 	// A drain that started during this move has the target as its source, and needs another move.
 	intent, found := p.findMoveIntent(target.Slot)
 	if found && intent.Source != target.Server && (intent.Kind != protocol.OperationMove || intent.Target == target.Server) {

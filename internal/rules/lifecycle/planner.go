@@ -61,6 +61,8 @@ type progress struct {
 	scrubErrors map[clustermap.ServerID]error
 	damage      damageProgress
 	failures    failureHistory
+	// catchUpStartTimes is maintained by trackCatchUps.
+	catchUpStartTimes map[clustermap.ServerID]time.Time
 	// epochTime is when this planner last issued an epoch.
 	epochTime time.Time
 	// Each of these is when a condition was first seen, and is zero while the condition is false.
@@ -131,6 +133,7 @@ func (p *Planner) Plan(environment *Environment, record *Record, reports []Repor
 		record:      record,
 	}
 	current.isNew = isNewVolume(environment, record)
+	current.trackCatchUps()
 	if current.planVolume(); record.Placement != nil {
 		current.reportStall()
 		current.reportFailedScrubs()

@@ -79,12 +79,10 @@ func (p *pass) repairVolume() bool {
 		return true
 	}
 	if p.isSealed() {
-		return p.decision.Status.ShardCount < clustermap.ShardCount && (p.encodeDecodableNeedles() || p.restoreShards())
+		return p.decision.Status.ShardCount < clustermap.ShardCount && (p.encodeDecodableNeedles() || p.restoreShards()) || p.replaceOverdueMember()
 	}
 	for slot, member := range p.placement.Members {
-		// A replica stays a member until the freeze.
-		isActiveReplica := p.placement.State == clustermap.Writable && p.placement.HasReplica(member)
-		if !p.needsReplacement(slot) || isActiveReplica {
+		if !p.needsReplacement(slot) || p.isActiveReplica(member) {
 			continue
 		}
 		if target, found := p.findRepairTarget(slot, nil); found {
@@ -92,7 +90,12 @@ func (p *pass) repairVolume() bool {
 			return true
 		}
 	}
-	return false
+	return p.replaceOverdueMember()
+}
+
+// isActiveReplica reports whether server must stay a member until the freeze.
+func (p *pass) isActiveReplica(server clustermap.ServerID) bool {
+	return p.placement.State == clustermap.Writable && p.placement.HasReplica(server)
 }
 
 func (p *pass) restoreShards() bool {

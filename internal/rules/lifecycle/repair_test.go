@@ -44,3 +44,23 @@ func TestDrainOfAReplicaDoesNotWaitForTheRepairDelayOfAnotherMember(t *testing.T
 	f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Slot: drained - 1, Source: drained}}
 	assert.Equal(t, stopped-1, f.runJob(protocol.JobRebuild, protocol.JobStatus{}).Targets[0].Slot)
 }
+
+func TestCatchUpIsOverdueOnlyAfterARepairDelayWithAQuorum(t *testing.T) {
+	const restarted = 6
+	f := newFixture(t, clustermap.Sealed)
+	for _, member := range f.record.Placement.Members {
+		f.editReport(member).LeaseEpoch = clustermap.Epoch{}
+	}
+	f.planAfter(0)
+	assert.Nil(t, f.planAfter(2*f.environment.RepairDelay).Job)
+
+	f.grantLeases(f.record.Placement.Members[:]...)
+	f.editReport(restarted).LeaseEpoch = clustermap.Epoch{}
+	assert.Nil(t, f.planAfter(0).Job)
+	assert.Nil(t, f.planAfter(f.environment.RepairDelay).Job)
+	f.planAfter(catchUpTimeout)
+	target := f.runJob(protocol.JobRebuild, protocol.JobStatus{}).Targets[0]
+	assert.Equal(t, restarted-1, target.Slot)
+	f.planAfter(0)
+	assert.Equal(t, target.Server, f.record.Placement.MoveTarget)
+}

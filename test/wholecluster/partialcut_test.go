@@ -1,0 +1,40 @@
+package wholecluster
+
+import (
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func init() {
+	scenarios["member-cannot-catch-up"] = (*cluster).restartMemberWithoutQuorum
+	scenarios["seal-with-a-replica-cut-from-the-others"] = (*cluster).sealWithCutReplica
+}
+
+// restartMemberWithoutQuorum cuts a member from too few servers for a fault, and from too many members for a lease.
+func (c *cluster) restartMemberWithoutQuorum(writable, sealed roles) {
+	isShared := func(server *node) bool { return slices.Contains(sealed.members, server) }
+	shared := slices.DeleteFunc(slices.Clone(writable.members[clustermap.ReplicaCount:]), func(server *node) bool { return !isShared(server) })
+	victim, peers := shared[0], shared[1:][:clustermap.ParityShardCount+1]
+	c.markFaults(unavailable, victim)
+	c.stopNodes(kill, victim)
+	c.blockLinks([]*node{victim}, peers)
+	c.startNodes(victim)
+	for _, volume := range []clustermap.VolumeID{writable.volume, sealed.volume} {
+		c.waitForVolume(volume, func(status protocol.VolumeStatus) bool {
+			return status.Health == protocol.Healthy && !slices.Contains(c.fetchRoles(volume).members, victim)
+		})
+	}
+	c.readAllPhotos()
+	c.network.SetPartition(nil)
+}
+
+func (c *cluster) sealWithCutReplica(writable, _ roles) {
+	c.markFaults(unavailable, writable.members[0])
+	c.blockLinks(writable.members[:1], writable.members[1:clustermap.ReplicaCount])
+	require.NoError(c.t, c.runUntilEnd(protocol.Operation{Kind: protocol.OperationSeal, Volumes: []clustermap.VolumeID{writable.volume}}))
+	c.network.SetPartition(nil)
+}
