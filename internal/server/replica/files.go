@@ -277,8 +277,12 @@ func (s *Store) Drop(id clustermap.VolumeID) error {
 	}
 	if r.log.GetStatus(0).HasLostFrames {
 		s.keepUnreadableFile(id, unreadableFile{logFile: r.file, hasIOError: r.log.GetStatus(0).HasUnreadableBlock}, errcode.Corrupt.Errorf("log of volume %s has lost frames", id))
-	} else if err := r.file.remove(s.node.Directories.FS); err != nil {
-		return err
+	} else {
+		r.isDropping.Store(true)
+		if err := r.file.remove(s.node.Directories.FS); err != nil {
+			r.isDropping.Store(false)
+			return err
+		}
 	}
 	defer s.node.MarkChanged(id)
 	return s.closeReplica(r)

@@ -69,7 +69,7 @@ func (s *Store) Scrub(ctx context.Context, id clustermap.VolumeID, counter *prog
 func (s *Store) verifyHeader(r *replica) (wasDamaged bool, err error) {
 	if wasDamaged, err = r.log.RepairHeader(); err == nil {
 		var isReplaced bool
-		if isReplaced, err = r.log.DetectReplacement(r.file.directory.GetWatchedFS(), r.file.path); isReplaced && s.isOpen(r) {
+		if isReplaced, err = r.log.DetectReplacement(r.file.directory.GetWatchedFS(), r.file.path); isReplaced && s.isOpen(r) && !r.isDropping.Load() {
 			// The open file is still a source for the seal, and would be lost by a restart.
 			s.node.Logger.Error("log has been removed or replaced, so its volume is sealed", "path", r.file.path)
 			wasDamaged = true

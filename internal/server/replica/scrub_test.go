@@ -1,7 +1,11 @@
 package replica
 
 import (
+	"log/slog"
+	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +16,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/progress"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/needlelog"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -67,4 +73,47 @@ func TestNeedleThatNoPeerCanReplaceIsReportedAfterARestart(t *testing.T) {
 	c.waitUntilCaughtUp()
 	require.True(t, c.getReport(0).IsDamaged)
 	require.True(t, c.getReport(0).NeedsSeal)
+}
+
+func TestHungAppendTakesItsDirectoryOutOfService(t *testing.T) {
+	for _, operation := range []memfs.Operation{memfs.GetSize, memfs.Write, memfs.Sync} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := memfs.New()
+			directories, err := datadir.Open(disk, []string{"/data"}, slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			directory := directories.List()[0]
+			path := directory.Join(datadir.Replicas, "hung"+logSuffix)
+			log, err := needlelog.NewTemplate(needlelog.Identity{Volume: testVolume}).Create(directory.GetWatchedFS(), path)
+			require.NoError(t, err)
+			disk.SetHook(func(called memfs.Operation, _ string) error {
+				if called == operation {
+					<-t.Context().Done()
+				}
+				return nil
+			})
+			content := []byte("photo")
+			header, err := buildHeader(photoid.ID{Volume: testVolume, Checksum: checksum.Compute(content)}, "image/jpeg", content)
+			require.NoError(t, err)
+			go func() { _ = log.Append(header, content) }()
+			time.Sleep(2 * time.Minute)
+			require.True(t, directory.IsFailed(), operation)
+		})
+	}
+}
+
+func TestLogThatIsBeingDroppedIsNotDamaged(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	c.issueEpoch(clustermap.Sealed, nil)
+	c.publishPlacement()
+	server := c.getServer(1)
+	dropped, results := server.getReplica(testVolume), make(chan bool, 1)
+	server.disk.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.SyncDirectory && path == filepath.Dir(dropped.file.path) {
+			wasDamaged, _ := server.verifyHeader(dropped)
+			results <- wasDamaged
+		}
+		return nil
+	})
+	require.NoError(t, server.Drop(testVolume))
+	require.False(t, <-results)
 }

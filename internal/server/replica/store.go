@@ -75,6 +75,8 @@ type replica struct {
 	verifications       singleflight.Group
 	// isUploadMarkStored is set once a quorum has confirmed the upload mark to this boot.
 	isUploadMarkStored atomic.Bool
+	// isDropping is set while Drop removes the file, and after it has.
+	isDropping atomic.Bool
 	// activeUploadCount is the number of needles that the primary has started to append, and is replicating.
 	activeUploadCount atomic.Int64
 	// stalledAppendCount is the number of appends that have outlasted their timeout. They hold no share of

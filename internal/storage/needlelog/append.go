@@ -100,7 +100,7 @@ func (l *Log) writeBatch(batch []*PendingAppend) error {
 	offset, endOffset := batch[0].frame.offset, batch[len(batch)-1].frame.endOffset()
 	if endOffset > l.preallocatedSize {
 		l.preallocatedSize = endOffset + min(endOffset, maxPreallocationSize)
-		l.file.Preallocate(offset, l.preallocatedSize-offset)
+		l.watchedFile.Preallocate(offset, l.preallocatedSize-offset)
 	}
 	parts := make(net.Buffers, 0, 2*len(batch))
 	isCached := false
@@ -114,7 +114,7 @@ func (l *Log) writeBatch(batch []*PendingAppend) error {
 	if !isCached {
 		return l.direct.appendParts(offset, parts)
 	}
-	_, err := parts.WriteTo(io.NewOffsetWriter(l.file, offset))
+	_, err := parts.WriteTo(io.NewOffsetWriter(l.watchedFile, offset))
 	return err
 }
 
@@ -144,7 +144,7 @@ func (l *Log) syncReservedFrames() error {
 	l.mutex.Unlock()
 	err := l.writeReservedFrames()
 	if err == nil {
-		err = l.file.Sync()
+		err = l.watchedFile.Sync()
 	}
 	l.mutex.Lock()
 	defer func() {

@@ -85,7 +85,7 @@ func (l *Log) writeCheckpoint() (hasChanged bool, err error) {
 	if err != nil || bytes.Equal(area, l.headerArea) {
 		return false, err
 	}
-	_, err = l.file.WriteAt(area, 0)
+	_, err = l.watchedFile.WriteAt(area, 0)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err != nil {

@@ -17,7 +17,7 @@ const MaxNeedleCount = 1_000_000
 
 // Log is the needle log of one volume. It is safe for concurrent use.
 type Log struct {
-	// file and watchedFile are one open file. After Open, only verification keeps the watchdog of a vfs.WatchedFS.
+	// file and watchedFile are one open file. After Open, only writes and verification keep the watchdog of a vfs.WatchedFS.
 	file, watchedFile vfs.File
 	identity          Identity
 	salt              salt

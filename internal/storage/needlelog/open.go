@@ -71,7 +71,7 @@ func (u *UnscannedLog) ScanFrames() (*Log, error) {
 	}
 	log.hasUnreadableBlock = u.reader.Err != nil
 	log.file = vfs.GetUnwatchedFile(log.watchedFile)
-	log.direct.file = log.file
+	log.direct.file = log.watchedFile
 	return log, nil
 }
 

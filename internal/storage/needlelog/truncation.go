@@ -22,7 +22,7 @@ func (l *Log) DetectTruncation() (isTruncated bool, err error) {
 // checkSizeBeforeWrite precedes a write at offset, which would turn a truncation into a hole that no size reveals.
 // It fails if an append in progress has lost bytes. The caller holds writeMutex.
 func (l *Log) checkSizeBeforeWrite(offset int64) error {
-	size, err := l.file.Size()
+	size, err := l.watchedFile.Size()
 	if err != nil || size >= offset {
 		return err
 	}

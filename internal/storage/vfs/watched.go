@@ -74,3 +74,8 @@ func (f *watchedFile) DropCache() {
 	defer f.startWatchdog()()
 	f.File.DropCache()
 }
+
+func (f *watchedFile) Preallocate(offset, length int64) {
+	defer f.startWatchdog()()
+	f.File.Preallocate(offset, length)
+}
