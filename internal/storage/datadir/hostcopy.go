@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -39,7 +40,9 @@ type hostWrite struct {
 func (s *Set) loadHostCopy() error {
 	name := fmt.Sprintf("%s-%s", expectedFile.Name, s.ServerID())
 	stored := stateCopy{file: expectedFile}
-	stored.contents, stored.err = s.FS.ReadHostFile(name)
+	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
+	defer cancel()
+	stored.contents, stored.err = wait.CallBlocking(ctx, StallTimeout, func() ([]byte, error) { return s.FS.ReadHostFile(name) })
 	var fields expectations
 	stored.err = stored.decodeFields(&fields)
 	switch {

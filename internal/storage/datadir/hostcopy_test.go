@@ -74,3 +74,20 @@ func TestHungHostDelaysTheRecordsOnlyOnce(t *testing.T) {
 		require.Equal(t, set.expected.version, set.host.version.Load())
 	})
 }
+
+type hostWithHungReads struct {
+	vfs.FS
+	resume <-chan struct{}
+}
+
+func (h hostWithHungReads) ReadHostFile(name string) ([]byte, error) {
+	<-h.resume
+	return h.FS.ReadHostFile(name)
+}
+
+func TestOpenContinuesWithoutAHostThatHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := openSet(t, hostWithHungReads{memfs.New(), t.Context().Done()}, "/first", "/second")
+		require.Len(t, set.List(), 2)
+	})
+}
