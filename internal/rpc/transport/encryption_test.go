@@ -228,3 +228,18 @@ func openStream(t *testing.T, client *Client, server testServer, address string)
 	t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
 	return dialed, accepted
 }
+
+func TestExpiryCoversIntermediateCertificates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leafPath := tlstest.CreatePEMFile(t)
+		leaf, err := os.ReadFile(leafPath)
+		require.NoError(t, err)
+		intermediate, err := os.ReadFile(tlstest.CreateExpiringPEMFile(t, time.Minute))
+		require.NoError(t, err)
+		chainPath := leafPath + ".chain"
+		require.NoError(t, os.WriteFile(chainPath, append(leaf, intermediate...), 0o600))
+		config, err := LoadTLS(TLSFiles{Certificate: chainPath, Key: leafPath})
+		require.NoError(t, err)
+		require.InDelta(t, time.Minute.Seconds(), Security{TLS: config}.GetSecondsUntilExpiry(), 0)
+	})
+}

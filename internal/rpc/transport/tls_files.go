@@ -51,10 +51,17 @@ func LoadTLS(files TLSFiles) (*tls.Config, error) {
 	return config, nil
 }
 
-// GetSecondsUntilExpiry returns the remaining validity of the operator's certificate, or +Inf if there is none.
+// GetSecondsUntilExpiry returns the remaining validity of the operator's certificate chain, or +Inf if there is none.
 func (s Security) GetSecondsUntilExpiry() float64 {
 	if s.TLS == nil {
 		return math.Inf(1)
 	}
-	return float64(s.TLS.Certificates[0].Leaf.NotAfter.Unix() - time.Now().Unix())
+	chain := s.TLS.Certificates[0]
+	expiry := chain.Leaf.NotAfter.Unix()
+	for _, encoded := range chain.Certificate[1:] {
+		if intermediate, err := x509.ParseCertificate(encoded); err == nil {
+			expiry = min(expiry, intermediate.NotAfter.Unix())
+		}
+	}
+	return float64(expiry - time.Now().Unix())
 }
