@@ -59,13 +59,16 @@ func (f *nodeFlags) loadSecurity() (security transport.Security, err error) {
 	return security, err
 }
 
-// newLogger logs to stderr: key=value text on a terminal, and JSON otherwise.
+// newLogger logs to stderr: key=value text on a terminal, and JSON otherwise. The result also becomes the
+// default logger, which packages without a configured one use.
 func (f *nodeFlags) newLogger(output *printer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.logLevel}
+	logger := slog.New(slog.NewJSONHandler(output.stderr, options))
 	if isTerminal(output.stderr) && !output.isJSON {
-		return slog.New(slog.NewTextHandler(output.stderr, options))
+		logger = slog.New(slog.NewTextHandler(output.stderr, options))
 	}
-	return slog.New(slog.NewJSONHandler(output.stderr, options))
+	slog.SetDefault(logger)
+	return logger
 }
 
 func addListenFlags(flags *pflag.FlagSet, listen, advertise *string) {
