@@ -8,6 +8,8 @@
 
 **Fix.** If a log remains 5 minutes after the check that released it, the planner forgets its results, as a new leader does. The next check finds the needle, and an encode indexes it. Other work no longer [waits for the drop](K73-undroppable-file-stops-maintenance.md).
 
+The encodes themselves [no longer apply](K255-encoder-applies-an-unreplicated-tombstone.md) such a tombstone. A check still does, because it changes nothing, so this fix remains needed.
+
 **Cost.** A log that cannot be removed is checked every 5 minutes.
 
 **Tests.** `lifecycle.TestLogThatStaysAfterItsCheckIsCheckedAndEncodedAgain`. The case was not run on processes.

@@ -11,6 +11,8 @@ A digest of the applied tombstones was not built: existing shards have none, and
 
 The leader orders the drop of an unreachable server's log once the index is complete. That server compares the log with the index itself, as every server does before a drop.
 
+Since [K255](K255-encoder-applies-an-unreplicated-tombstone.md), an encoder applies only tombstones that a quorum has, so the timer and the comparison are needed only for generations that earlier releases encoded.
+
 **Limit.** A log on an unreachable server stays if it holds a needle that is neither indexed nor deleted, or if the index is incomplete. It may be the last copy of an acknowledged photo, so dropping it would risk a loss.
 
 **Cost.** At most one further compaction for each such loss. After a start or a compaction, 4 members read the index of a compacted volume once, using at most a twentieth of the time.

@@ -69,7 +69,7 @@ func (b *Batch) GetPlacement() *clustermap.Placement {
 }
 
 // HasQuorum reports whether the tombstones are durable, so that every lease from Duration later on has them.
-func (b *Batch) HasQuorum() bool { return b.deletion != nil && b.deletion.quorumRound != nil }
+func (b *Batch) HasQuorum() bool { return b.deletion != nil && b.deletion.HasQuorum() }
 
 // DeleteQueue coordinates all deletes of one server. The batches of all volumes start together, so that
 // their rounds can share one call to each peer. A batch that waits for the window collects the further deletes of its

@@ -94,6 +94,9 @@ func (d *Deletion) Advance(now Instant) Step {
 	return Step{Round: round, WakeTime: min(d.nextRoundTime, d.deadline)}
 }
 
+// HasQuorum reports whether a valid second round has finished, so that the tombstones are durable.
+func (d *Deletion) HasQuorum() bool { return d.quorumRound != nil }
+
 // HandleReply records the reply of a holder of round.Placement.
 func (d *Deletion) HandleReply(round *Round, server clustermap.ServerID, response *protocol.TombstoneResponse) {
 	if route := response.Route; route != nil && d.quorumRound == nil && route.Placement.Epoch.IsAfter(d.placement.Epoch) {

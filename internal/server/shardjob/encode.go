@@ -27,6 +27,12 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// The new index omits deleted needles for good, so their tombstones must outlive this server.
+	if needles.tombstones.DeletedBytes > 0 {
+		if err := e.members.ReplicateTombstones(ctx, e.placement.Volume, needles.tombstones.Entries); err != nil {
+			return err
+		}
+	}
 	if err := e.recoverOmittedNeedles(ctx, needles); err != nil {
 		return err
 	}

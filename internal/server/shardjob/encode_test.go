@@ -192,7 +192,10 @@ func TestFailedSealLeavesNoFiles(t *testing.T) {
 		"stopped source": {func(c *testCluster) { nodetest.Stop(c.servers[1].node) }, errcode.Unreachable},
 		"stopped target": {func(c *testCluster) { nodetest.Stop(c.servers[9].node) }, errcode.Unreachable},
 		"no lease":       {func(c *testCluster) { c.journal.leaseErr = errcode.NoLease }, errcode.NoLease},
-		"not frozen":     {func(c *testCluster) { c.placement.State = clustermap.Writable }, errcode.InvalidArgument},
+		"unreplicated tombstone": {func(c *testCluster) {
+			c.journal.deleted, c.journal.replicationErr = makeMixedNeedles()[:1], errcode.Unavailable
+		}, errcode.Unavailable},
+		"not frozen": {func(c *testCluster) { c.placement.State = clustermap.Writable }, errcode.InvalidArgument},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -34,13 +34,18 @@ const firstSpare = clustermap.ShardCount
 
 // fakeJournal is a Membership whose state the test sets.
 type fakeJournal struct {
-	deleted   []shardtest.Needle
-	leaseErr  error
-	isCorrupt bool
+	deleted        []shardtest.Needle
+	leaseErr       error
+	replicationErr error
+	isCorrupt      bool
 }
 
 func (j *fakeJournal) AcquireLease(context.Context, clustermap.VolumeID) error {
 	return j.leaseErr
+}
+
+func (j *fakeJournal) ReplicateTombstones(context.Context, clustermap.VolumeID, []tombstone.Tombstone) error {
+	return j.replicationErr
 }
 
 func (j *fakeJournal) VerifyJournal(clustermap.VolumeID) (bool, error) { return j.isCorrupt, nil }

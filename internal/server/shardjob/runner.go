@@ -36,6 +36,7 @@ const (
 type Membership interface {
 	AcquireLease(ctx context.Context, volume clustermap.VolumeID) error
 	SnapshotTombstones(volume clustermap.VolumeID) (isDeleted func(photoid.ID) bool, log tombstone.Log)
+	ReplicateTombstones(ctx context.Context, volume clustermap.VolumeID, tombstones []tombstone.Tombstone) error
 	VerifyJournal(volume clustermap.VolumeID) (wasCorrupt bool, err error)
 }
 
