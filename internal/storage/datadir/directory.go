@@ -36,8 +36,8 @@ type Directory struct {
 	Scheduler *ioscheduler.Scheduler
 
 	set *Set
-	// lock is guarded by the mutex of set.
-	lock io.Closer
+	// locks is guarded by the mutex of set.
+	locks []io.Closer
 	// failure is set once: a failed directory stays out of service until the next start.
 	failure atomic.Pointer[error]
 	// failed is closed when failure is set.
@@ -188,6 +188,9 @@ func (d *Directory) prepareSubdirectories() error {
 		if err := d.set.FS.CreateDirectory(d.Join(subdirectory, "")); err != nil {
 			return err
 		}
+		if err := d.claimSubdirectory(subdirectory); err != nil {
+			return err
+		}
 		names, err := d.ListFiles(subdirectory)
 		for _, name := range names {
 			if strings.HasSuffix(name, vfs.TemporarySuffix) {
@@ -206,12 +209,8 @@ func (d *Directory) open() error {
 		return err
 	}
 	d.Scheduler = d.set.FS.GetScheduler(d.Path)
-	lock, err := d.set.FS.LockDirectory(d.Path)
-	if err != nil {
+	if err := d.acquireLock(d.Path); err != nil {
 		return err
 	}
-	d.set.mutex.Lock()
-	d.lock = lock
-	d.set.mutex.Unlock()
 	return errors.Join(d.prepareSubdirectories(), d.updateUsage())
 }

@@ -79,7 +79,7 @@ func (s *Set) openDirectories() error {
 			}
 			return directory.open()
 		})
-		if errors.Is(err, syscall.EWOULDBLOCK) || IsResourceError(err) {
+		if errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, errSymbolicLink) || IsResourceError(err) {
 			return err
 		} else if err != nil {
 			directory.MarkFailed(err)
@@ -122,8 +122,8 @@ func (s *Set) Close() error {
 	defer s.mutex.Unlock()
 	var err error
 	for _, directory := range s.directories {
-		if directory.lock != nil {
-			err = errors.Join(err, directory.lock.Close())
+		for _, lock := range directory.locks {
+			err = errors.Join(err, lock.Close())
 		}
 	}
 	return err

@@ -69,6 +69,16 @@ func (osFS) ListDirectory(path string) ([]string, error) {
 	return names, err
 }
 
+func (osFS) ListSymbolicLinks(path string) (names []string, err error) {
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if entry.Type() == os.ModeSymlink {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
 func (osFS) SyncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {

@@ -32,6 +32,8 @@ type FS interface {
 	CreateDirectory(path string) error
 	// ListDirectory returns the sorted names in a directory.
 	ListDirectory(path string) ([]string, error)
+	// ListSymbolicLinks is ListDirectory for the symbolic links alone.
+	ListSymbolicLinks(path string) ([]string, error)
 	SyncDirectory(path string) error
 	// LockDirectory takes an exclusive lock, and fails at once if another owner holds it.
 	LockDirectory(path string) (io.Closer, error)

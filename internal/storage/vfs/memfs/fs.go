@@ -154,6 +154,9 @@ func (f *FS) ListDirectory(path string) (names []string, err error) {
 	return names, err
 }
 
+// ListSymbolicLinks implements vfs.FS. An FS has none.
+func (*FS) ListSymbolicLinks(string) ([]string, error) { return nil, nil }
+
 // SyncDirectory implements vfs.FS.
 func (f *FS) SyncDirectory(path string) error {
 	return f.runInDirectory(SyncDirectory, path, func(path string) error {
