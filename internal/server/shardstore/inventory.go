@@ -33,7 +33,7 @@ func (s *Store) loadFiles() error {
 	var loads errgroup.Group
 	loads.SetLimit(maxConcurrentLoads)
 	err := s.node.Directories.WalkFiles(datadir.Shards, func(directory *datadir.Directory, fileName string) {
-		if name, isValid := shard.ParseName(fileName); isValid && !s.isKnown(name) {
+		if name, isValid := shard.ParseName(fileName); isValid && !s.isKnown(name, directory) {
 			loads.Go(func() error { return s.loadFile(&storedCopy{name: name, directory: directory}) })
 		}
 	})
@@ -44,10 +44,11 @@ func (s *Store) loadFiles() error {
 	return nil
 }
 
-func (s *Store) isKnown(name shard.Name) bool {
+func (s *Store) isKnown(name shard.Name, directory *datadir.Directory) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.transfers[name.InstallID] != nil || findCopy(s.volumes[name.Volume], name) != nil
+	stored := findCopy(s.volumes[name.Volume], name)
+	return s.transfers[name.InstallID] != nil || stored != nil && stored.directory == directory
 }
 
 // loadFile adds a damaged file too, so that the master repairs and drops it.
@@ -71,10 +72,26 @@ func (s *Store) loadFile(stored *storedCopy) (err error) {
 	}
 	err = s.recordError(stored, err)
 	if errors.Is(err, errcode.Corrupt) || stored.file != nil {
-		s.addCopy(stored)
-		return nil
+		if s.addCopy(stored) || stored.directory.IsFailed() || s.isKnown(stored.name, stored.directory) {
+			return nil
+		}
+		return s.loadDuplicate(stored)
 	}
 	return err
+}
+
+// loadDuplicate renames a file whose name another directory has too. Under its own install ID it is reported, so it
+// can replace a damaged original, and is dropped like any other surplus shard.
+func (s *Store) loadDuplicate(duplicate *storedCopy) error {
+	renamed := &storedCopy{name: duplicate.name, directory: duplicate.directory}
+	renamed.name.InstallID = clustermap.NewRandomID[clustermap.InstallID]()
+	// The rename needs no sync: if it is lost, the next start repeats it.
+	if err := renamed.directory.RunOperation(func() error { return s.node.Directories.FS.Rename(duplicate.getPath(), renamed.getPath()) }); err != nil {
+		s.node.Logger.Error("duplicate shard file cannot be renamed, and is ignored until the next start", "path", duplicate.getPath(), "error", err)
+		renamed.directory.ReportError(err)
+		return nil
+	}
+	return s.loadFile(renamed)
 }
 
 // openFile opens the file at the path of stored, and checks its header against its name.
