@@ -1,10 +1,19 @@
 package journalsync
 
 import (
+	"time"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+// The delay between the attempts of markIntact doubles, because each rewrites the journal.
+const (
+	minMarkRetryDelay = 250 * time.Millisecond
+	maxMarkRetryDelay = 30 * time.Second
 )
 
 // ApplyRoute merges a committed route into the map. It persists the placement if that is newer than
@@ -85,9 +94,19 @@ func (t *Table) observeJournal(journal *tombstone.Journal) {
 	t.applyEvent(func() { t.member.ObserveJournal(journal.GetState(), t.readClock()) })
 }
 
+// markIntact repeats a failed write while the server remains caught up. A member that joins again must catch up first.
 func (t *Table) markIntact(volume clustermap.VolumeID) {
-	if err := t.appendUpdate(volume, tombstone.Update{IsCaughtUp: true}); err != nil {
-		t.node.Logger.Warn("journal has caught up but stays marked as damaged", "error", err)
+	for delay := minMarkRetryDelay; ; delay = min(2*delay, maxMarkRetryDelay) {
+		err := t.appendUpdate(volume, tombstone.Update{IsCaughtUp: true})
+		if err == nil {
+			return
+		}
+		if delay == minMarkRetryDelay {
+			t.node.Logger.Warn("journal has caught up but stays marked as damaged until a write succeeds", "error", err)
+		}
+		if !wait.Sleep(t.lifetime, delay) || !t.IsCaughtUp(volume) {
+			return
+		}
 	}
 }
 
