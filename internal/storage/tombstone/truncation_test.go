@@ -1,0 +1,62 @@
+package tombstone
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+)
+
+// truncatingFS calls beforeCall ahead of each size check, write and sync of an existing file.
+type truncatingFS struct {
+	vfs.FS
+	beforeCall func(vfs.File)
+}
+
+type truncatingFile struct {
+	vfs.File
+	beforeCall func(vfs.File)
+}
+
+func (fs *truncatingFS) Open(path string) (vfs.File, error) {
+	file, err := fs.FS.Open(path)
+	if err != nil || path != testPath || fs.beforeCall == nil {
+		return file, err
+	}
+	return truncatingFile{file, fs.beforeCall}, nil
+}
+
+func (f truncatingFile) Size() (int64, error) { f.beforeCall(f.File); return f.File.Size() }
+func (f truncatingFile) Sync() error          { f.beforeCall(f.File); return f.File.Sync() }
+
+func (f truncatingFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.beforeCall(f.File)
+	return f.File.WriteAt(data, offset)
+}
+
+func TestTruncationAtAnyStepOfAnAppendIsRepairedOrDetected(t *testing.T) {
+	const callCount = 4
+	for step := range callCount {
+		for removedSize, size := int64(1), int64(1); removedSize <= size; removedSize++ {
+			_, created := createJournal(t)
+			fs := &truncatingFS{FS: created.Crash()}
+			journal, _ := openJournal(t, fs)
+			remainingCount := step
+			fs.beforeCall = func(file vfs.File) {
+				if remainingCount--; remainingCount == -1 {
+					size, _ = file.Size()
+					require.NoError(t, errors.Join(file.Truncate(size-removedSize), file.Sync()))
+				}
+			}
+			require.NoError(t, journal.Append(Update{Tombstones: newTombstones(3, 1)}))
+			require.Negative(t, remainingCount)
+			restarted, _ := openJournal(t, fs.FS.(*memfs.FS).Clone())
+			if state := restarted.GetState(); state.Condition == Intact {
+				require.Equal(t, newTombstones(0, 4), state.Log.Entries, "%d bytes removed before call %d", removedSize, step)
+			}
+		}
+	}
+}
