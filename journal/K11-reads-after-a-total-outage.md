@@ -1,6 +1,6 @@
 # K11: reads fail or are slow just after all nodes resume, restart or rejoin
 
-Found by the project's promise check. **Still open** after a pause or a partition of all nodes.
+Found by the project's promise check. **Still open** after a pause or a partition of all nodes, and after their restart on new addresses.
 
 **Cause.** When the outage ends, the reads of its last 2 s and thousands of TLS handshakes arrive at once, and saturate the cores for 2 to 4 s.
 Probes had dialed each silent server twice per second, and each dial stayed open for 5 s. After a partition of 16 servers, they accepted 4,360 connections in 2 s.
@@ -9,6 +9,7 @@ Probes had dialed each silent server twice per second, and each dial stayed open
 A client dials one at a time after a failed or queued dial. A server starts no handshake on a connection that the caller has closed. K10 and K98 also apply.
 
 **What failed.** Leaving the outage out of the delay samples showed no gain, and broke the rule that lets a backlog start with few calls.
+Probing all silent peers as soon as one returns showed no gain either: 58 failed and 246 slow reads after 4 partitions on 3 cores, against 49 and 240.
 
 **Cost.** A client's pool grows more slowly at a busy server.
 
@@ -20,6 +21,7 @@ A client dials one at a time after a failed or queued dial. A server starts no h
 | Partitioned | 52 / 637 | 36 / 236 | 88 to 92% |
 | Restarted, or restarted on new ports | Not run | 0 / 0 | |
 
+A later run by an independent tester (a model) did have misses after restarts on new addresses: 4 failed and 65 slow reads in 3 of 10 rounds, at 88 to 93% busy cores.
 Reads that span the end of the outage can still take over 4 s to fail. Left to try: serve the newest reads first after an outage, and keep a connection whose probe has timed out.
 
 **Tests.** `transport.TestProbesDoNotFillTheBacklogOfAPausedServer` and `TestServerStartsNoHandshakeWithACallerThatHasLeft`. The two other rules for dials have no test of their own.
