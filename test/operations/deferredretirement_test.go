@@ -3,6 +3,7 @@ package operations
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
 func TestForcedRetirementWithoutAFenceEndsWhenTheMembersReturn(t *testing.T) {
@@ -40,12 +42,17 @@ func TestForcedRetirementWithoutAFenceEndsWhenTheMembersReturn(t *testing.T) {
 	f.KillNodes(slices.Concat(survivors, f.Masters())...)
 	f.RestartNodes(lost...)
 	f.WaitUntil(func() error {
-		photo, err := f.TryUpload(1000)
-		if err == nil && f.Locate(photo).Volume != f.volume {
+		// A client that has seen the replicas fail avoids them for as long as another volume takes its uploads.
+		content := harness.GenerateContent(1000)
+		id, err := f.NewClient(f.Endpoints()...).Put(t.Context(), content, "image/jpeg")
+		if err != nil {
+			return err
+		}
+		if !strings.HasPrefix(id.Redacted(), f.volume) {
 			return errors.New("the upload went to another volume")
 		}
-		f.undeleted[0] = photo
-		return err
+		f.undeleted[0] = f.RecordPhoto(id, content)
+		return nil
 	})
 	f.RestartNodes(slices.Concat(survivors, f.Masters())...)
 	f.WaitUntil(func() error {
