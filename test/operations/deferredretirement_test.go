@@ -23,7 +23,10 @@ func TestForcedRetirementWithoutAFenceEndsWhenTheMembersReturn(t *testing.T) {
 	survivors := slices.DeleteFunc(slices.Clone(f.members), isReplica)[:clustermap.ParityShardCount]
 	lost := slices.DeleteFunc(slices.Clone(f.members), func(member *localcluster.Node) bool { return slices.Contains(survivors, member) })
 	fifthIndex := slices.IndexFunc(lost, func(member *localcluster.Node) bool { return !isReplica(member) })
+	// A leader that notices the failures one at a time could still freeze the volume.
+	f.KillNodes(f.Masters()...)
 	f.KillNodes(slices.Delete(slices.Clone(lost), fifthIndex, fifthIndex+1)...)
+	f.RestartNodes(f.Masters()...)
 	f.waitForMemberCount(len(survivors) + 1)
 	arguments := []string{"retire", "--discard-unsalvaged", "--wait"}
 	for _, volume := range getStatus(f.Cluster).Volumes {
@@ -42,7 +45,7 @@ func TestForcedRetirementWithoutAFenceEndsWhenTheMembersReturn(t *testing.T) {
 	f.KillNodes(slices.Concat(survivors, f.Masters())...)
 	f.RestartNodes(lost...)
 	f.WaitUntil(func() error {
-		// A client that has seen the replicas fail avoids them for as long as another volume takes its uploads.
+		// A new client has no failures that would make it prefer another volume.
 		content := harness.GenerateContent(1000)
 		id, err := f.NewClient(f.Endpoints()...).Put(t.Context(), content, "image/jpeg")
 		if err != nil {
