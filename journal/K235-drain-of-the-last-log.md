@@ -5,8 +5,11 @@
 
 **Cause.** Repair had replaced their slots, and both the drain and `status` looked only at slots and at the reports of running servers.
 
-**Fix.** A listed replica of a volume that has no complete log or index is not empty. Its drain fails, and it stays in `status`, also after an empty server has taken its address.
+**Fix.** A stopped replica of a volume that has no complete log or index is not empty. Its drain fails, and it stays in `status`, also after an empty server has taken its address.
+The volume's record keeps such replicas once the placement no longer lists them. Masters that lose their log forget that.
+
+A tester of the fix (a model) found two faults in its first version. It lacked that record, and it gave every listed replica an intent, so a drain beside a second dead server repeated empty rounds until it failed.
 
 **Cost.** Such a server can be drained only after a replica has returned, or after `acknowledge`.
 
-**Test.** `scheduler.TestDrainFailsForAStoppedServerThatMayHoldTheLastLog`, which fails without the fix.
+**Tests** that fail without the fix: `scheduler.TestDrainFailsForAStoppedServerThatMayHoldTheLastLog` and `lifecycle.TestStoppedReplicaIsNotDrainedAfterTheOtherLogsAreReleased`. `scheduler.TestDrainOfADeadReplicaEndsWhileAnotherMemberIsDown` guards the rounds.

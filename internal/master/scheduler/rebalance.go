@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -130,11 +131,19 @@ func (s *Scheduler) addDrainIntents(current *batch, operation *masterstate.Opera
 		}
 		// A former member may still hold files. Its intent has nothing to commit, and waits for their drop.
 		slot, isMember := record.Placement.FindSlot(operation.Server)
-		if isMember || record.Placement.HasReplica(operation.Server) || s.registry.GetServer(operation.Server).ReportsVolume(record.Volume) &&
+		if isMember || slices.Contains(s.listIrreplaceableReplicas(record), operation.Server) || s.registry.GetServer(operation.Server).ReportsVolume(record.Volume) &&
 			!lifecycle.KeepsOnlyRetiredJournal(record.Placement, operation.Server, s.registry.GetReports(record.Volume), s.registry.GetServerState) {
 			current.addIntent(operation, record.Volume, lifecycle.Intent{Slot: slot, Source: operation.Server, IsCommitted: !isMember})
 		}
 	}
+}
+
+func (s *Scheduler) listIrreplaceableReplicas(record *lifecycle.Record) []clustermap.ServerID {
+	entry := s.volumes[record.Volume]
+	if entry == nil {
+		return nil
+	}
+	return lifecycle.ListIrreplaceableReplicas(record, &entry.status, s.registry.GetServerState)
 }
 
 // addRandomIntents moves distinct random shards. The planner chooses each target when the move starts.

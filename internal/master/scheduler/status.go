@@ -97,11 +97,9 @@ func getSeverity(health protocol.Health) int {
 
 func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) []protocol.ServerStatus {
 	hasNeededLog := map[clustermap.ServerID]bool{}
-	for _, entry := range s.volumes {
-		if entry.placement != nil {
-			for _, replica := range lifecycle.ListIrreplaceableReplicas(entry.placement, &entry.status) {
-				hasNeededLog[replica] = true
-			}
+	for _, record := range s.state.ListRecords() {
+		for _, replica := range s.listIrreplaceableReplicas(record) {
+			hasNeededLog[replica] = true
 		}
 	}
 	statuses := []protocol.ServerStatus{}

@@ -91,3 +91,13 @@ func TestDrainFailsForAStoppedServerThatMayHoldTheLastLog(t *testing.T) {
 		c.requireOperation(protocol.Operation{Kind: protocol.OperationDrain, Server: drained.String()})
 	})
 }
+
+func TestDrainOfADeadReplicaEndsWhileAnotherMemberIsDown(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		placement := c.listPlacements(clustermap.Writable)[0]
+		other := placement.Members[slices.IndexFunc(placement.Members[:], func(member clustermap.ServerID) bool { return !placement.HasReplica(member) })]
+		c.killServers(placement.Replicas[0], other)
+		time.Sleep(10 * time.Second)
+		c.requireOperation(protocol.Operation{Kind: protocol.OperationDrain, Server: placement.Replicas[0].String()})
+	})
+}

@@ -56,14 +56,6 @@ func (p *pass) isAwaitingDrop(intent Intent) bool {
 	})
 }
 
-// ListIrreplaceableReplicas returns the replicas of a volume whose live servers may lack photos. A replica stays listed after its slot was replaced.
-func ListIrreplaceableReplicas(placement *clustermap.Placement, status *protocol.VolumeStatus) []clustermap.ServerID {
-	if status.MayLackPhotos || placement.State < clustermap.Sealed && status.ReplicaCount == 0 {
-		return placement.Replicas
-	}
-	return nil
-}
-
 // finishIntents ends the intents whose work is committed. The caller has found no obsolete file outside undroppedServers.
 func (p *pass) finishIntents() bool {
 	for _, intent := range p.record.Intents {
@@ -77,7 +69,7 @@ func (p *pass) finishIntents() bool {
 			p.failIntent(intent, "more photos became undecodable after the acknowledgement")
 		case intent.Kind == protocol.OperationAcknowledge:
 			isDone = p.decision.Status.Health != protocol.Unreadable && !p.keepsDamagedFiles()
-		case intent.Kind == protocol.OperationDrain && slices.Contains(ListIrreplaceableReplicas(p.placement, &p.decision.Status), intent.Source):
+		case intent.Kind == protocol.OperationDrain && slices.Contains(ListIrreplaceableReplicas(p.record, &p.decision.Status, p.GetServer), intent.Source):
 			p.waitFor("the log on server %s may hold photos that no other server has: start that server, or run bellstore acknowledge", intent.Source)
 			isDone = false
 		case intent.Kind == protocol.OperationDrain && isDone && !p.getReport(intent.Source).IsEmpty():

@@ -56,3 +56,22 @@ func TestLogsAreKeptForAStoppedReplicaUntilTheMaximumGarbageAge(t *testing.T) {
 		require.False(t, f.keepsLogsAfter(0), name)
 	}
 }
+
+func TestStoppedReplicaIsNotDrainedAfterTheOtherLogsAreReleased(t *testing.T) {
+	f := newFixtureWithIncompleteIndex(t)
+	f.stopServers(spareServer)
+	f.editReport(1).Replica.IsMarked = true
+	require.True(t, f.keepsLogsAfter(0))
+	require.True(t, f.keepsLogsAfter(2*f.environment.RepairDelay))
+	require.False(t, f.keepsLogsAfter(f.environment.RepairDelay))
+	f.editReport(1).Replica, f.editReport(2).Replica = nil, nil
+	f.grantLeases(f.record.Placement.Members[:]...)
+	f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: spareServer, IsCommitted: true}}
+	require.Contains(t, f.planAfter(0).WaitReason, "may hold photos that no other server has")
+
+	f.record.AcknowledgedGeneration = f.record.Placement.Generation
+	f.planAfter(0)
+	f.grantLeases(f.record.Placement.Members[:]...)
+	f.planAfter(0)
+	require.Equal(t, []Outcome{{}}, f.outcomes)
+}

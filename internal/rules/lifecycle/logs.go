@@ -110,7 +110,7 @@ func (p *pass) retireLogs() bool {
 		return false
 	}
 	if next := p.issueEpoch(); next != nil {
-		next.Replicas = nil
+		next.Replicas, p.changeRecord().AbsentReplicas = nil, ListIrreplaceableReplicas(p.record, status, p.GetServer)
 	}
 	return true
 }

@@ -23,6 +23,8 @@ type Record struct {
 	AcknowledgedGeneration clustermap.Generation `cbor:"6,keyasint,omitempty"`
 	// IsRetirementDeferred is set while the volume counts as retired, although Placement is not fenced. See MustDeferRetirement.
 	IsRetirementDeferred bool `cbor:"7,keyasint,omitempty"`
+	// AbsentReplicas lists the replicas whose logs an incomplete index had not seen when Placement.Replicas was cleared.
+	AbsentReplicas []clustermap.ServerID `cbor:"8,keyasint,omitempty"`
 }
 
 // Intent is requested work on one volume. It stays in the record until it has an Outcome.
