@@ -8,7 +8,7 @@
 
 **Fix.** Each server sends its address book with its inventory. The leader confirms the volumes only when fewer than 10 of all those servers are absent, because 10 members persist a volume before its first upload.
 It commits that fact for its incarnation. Without the commit, every listing would fail while 20 of 300 servers are down, or a later leader would trust an unconfirmed log.
-Drained and replaced servers do not count, and `drain` accepts the ID of a server that only address books name.
+Drained servers, and those that were [replaced before](K248-empty-servers-hide-volumes.md), do not count, and `drain` accepts the ID of a server that only address books name.
 
 A first version also discounted a server whose address another one had taken. A tester of the fix (a model) omitted half of the photos with that, by restarting servers on those addresses.
 
@@ -26,7 +26,7 @@ Every byte that the listing can reach is the same as in a cluster whose masters 
 | Require a leader | Sound, but no backup could then run in an outage of the masters, which is far more common |
 | Create no volume until 10 older servers know its members | Refuses uploads beside a leader, such as those of a salvage |
 
-The same happens if masters that lost their log lead only the first group, or if masters on a backup count the volume's servers as drained or replaced. `bulk.TestListWithoutAMasterOmitsNoVolumeOfUnknownServers` is the expected failure.
+The same happens if masters that lost their log lead only the first group, or if a backup of the masters has the volume's servers as drained or replaced. `bulk.TestListWithoutAMasterOmitsNoVolumeOfUnknownServers` is the expected failure.
 
 ## (c) A volume of b3288a9 lost its primary just after its first upload: open
 

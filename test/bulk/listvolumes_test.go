@@ -127,8 +127,13 @@ func TestLeaderConfirmsNoVolumesOnceItsServersStopReporting(t *testing.T) {
 
 // startDisjointGroups returns two groups of servers without a common volume. The first is stopped, and has not heard of the second.
 func startDisjointGroups(t *testing.T, masterCount int) (cluster *harness.Cluster, first, second []*localcluster.Node, secondVolume string) {
+	return startWithDisjointGroup(t, localcluster.Config{MasterCount: masterCount, ServerCount: clustermap.ShardCount})
+}
+
+// startWithDisjointGroup is startDisjointGroups with the first group of config.
+func startWithDisjointGroup(t *testing.T, config localcluster.Config) (cluster *harness.Cluster, first, second []*localcluster.Node, secondVolume string) {
 	t.Parallel()
-	cluster = harness.Start(t, localcluster.Config{MasterCount: masterCount, ServerCount: clustermap.ShardCount})
+	cluster = harness.Start(t, config)
 	first = cluster.Servers()
 	cluster.KillNodes(first...)
 	cluster.WaitUntil(func() error {
@@ -140,14 +145,18 @@ func startDisjointGroups(t *testing.T, masterCount int) (cluster *harness.Cluste
 		return nil
 	})
 	second = addServers(cluster, clustermap.ShardCount)
+	return cluster, first, second, uploadToAnyVolume(cluster)
+}
+
+func uploadToAnyVolume(cluster *harness.Cluster) (volume string) {
 	cluster.WaitUntil(func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		ctx, cancel := context.WithTimeout(cluster.T.Context(), time.Second)
 		defer cancel()
 		id, err := cluster.Client.Put(ctx, []byte("content"), "image/jpeg")
-		secondVolume = decodeID(&harness.Photo{ID: id}).Volume.String()
+		volume = decodeID(&harness.Photo{ID: id}).Volume.String()
 		return err
 	})
-	return cluster, first, second, secondVolume
+	return volume
 }
 
 func TestListAfterALossOfTheMastersLogOmitsNoVolumeOfAbsentServers(t *testing.T) {

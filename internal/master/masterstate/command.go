@@ -49,6 +49,8 @@ type Server struct {
 	// Fault and FaultReason say why the server is not live. The next leader starts from that verdict.
 	Fault       protocol.ServerFault `cbor:"5,keyasint,omitempty"`
 	FaultReason string               `cbor:"6,keyasint,omitempty"`
+	// MayHoldUnknownVolumes is set from the replacement until a leader knows all volumes.
+	MayHoldUnknownVolumes bool `cbor:"7,keyasint,omitempty"`
 }
 
 // Operation is the progress of a protocol.Operation. Its work is stored as intents in the volume records.

@@ -15,3 +15,13 @@ func (r *Registry) RegisterDownServer(entry clustermap.Server, now time.Time) {
 	r.servers[entry.ID] = &Server{Server: masterstate.Server{Entry: entry}}
 	r.markDown(r.servers[entry.ID], now, "no heartbeat since the masters started")
 }
+
+// ConfirmReplacements records that the log has every volume of the replaced servers.
+func (r *Registry) ConfirmReplacements() {
+	for _, server := range r.servers {
+		if server.MayHoldUnknownVolumes {
+			server.MayHoldUnknownVolumes = false
+			r.markChanged(server, true)
+		}
+	}
+}

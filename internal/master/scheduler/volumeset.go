@@ -26,14 +26,15 @@ func (p peerSet) mergeEntries(entries []clustermap.Server) {
 	}
 }
 
-// listAbsentServers returns the servers that may store volumes and do not report, except drained and replaced ones.
+// listAbsentServers returns the servers that may store volumes and do not report, except drained ones, and those
+// that were replaced while all volumes were known.
 func (s *Scheduler) listAbsentServers() peerSet {
 	absent := maps.Clone(s.peers)
 	for _, id := range s.state.ListHolders() {
 		absent.mergeEntries([]clustermap.Server{{ID: id}})
 	}
 	for _, server := range s.registry.ListServers() {
-		if absent[server.Entry.ID] = server.Entry; server.IsReporting() || server.IsDraining || server.IsReplaced {
+		if absent[server.Entry.ID] = server.Entry; server.IsReporting() || server.IsDraining || server.IsReplaced && !server.MayHoldUnknownVolumes {
 			delete(absent, server.Entry.ID)
 		}
 	}
@@ -43,6 +44,9 @@ func (s *Scheduler) listAbsentServers() peerSet {
 // confirmVolumes commits that the log has every volume, so that later outages and leaders leave no doubt about it.
 // A quorum has persisted each volume that has acknowledged an upload, so fewer absent servers hide none.
 func (s *Scheduler) confirmVolumes(current *batch) {
+	if s.state.HasAllVolumes() {
+		s.registry.ConfirmReplacements()
+	}
 	// Masters without volumes may still take the ID of another cluster.
 	if !s.state.HasAllVolumes() && s.state.Map.CountVolumes() > 0 && len(s.listAbsentServers()) < clustermap.QuorumSize && !s.hasPendingAdoption() {
 		current.command.ConfirmedIncarnation = s.state.Incarnation()
