@@ -20,19 +20,28 @@ const (
 )
 
 // RunEssentialWrite is RunOperation for a small, repeatable write that must succeed on a full disk.
+// It lends write the inode of the reserve, which the replacement of a file returns.
 func (d *Directory) RunEssentialWrite(write func() error) error {
-	return d.runWriteWithReserve(0, write)
+	return d.runWriteWithReserve(0, true, write)
+}
+
+// RunEssentialCreation is RunEssentialWrite for a write that adds a file, and so would keep that inode.
+func (d *Directory) RunEssentialCreation(write func() error) error {
+	return d.runWriteWithReserve(0, false, write)
 }
 
 // RunTombstoneWrite is RunEssentialWrite for a write that adds tombstones. It leaves essentialReserveSize bytes of the reserve.
 func (d *Directory) RunTombstoneWrite(write func() error) error {
-	return d.runWriteWithReserve(essentialReserveSize, write)
+	return d.runWriteWithReserve(essentialReserveSize, false, write)
 }
 
-func (d *Directory) runWriteWithReserve(minReserveSize int64, write func() error) error {
+func (d *Directory) runWriteWithReserve(minReserveSize int64, lendsInode bool, write func() error) error {
 	return d.RunOperation(func() error {
 		hasReleasedSpace, err := false, write()
 		for isSpaceError(err) && d.shrinkReserve(minReserveSize) {
+			hasReleasedSpace, err = true, write()
+		}
+		if lendsInode && isSpaceError(err) && d.removeReserve() {
 			hasReleasedSpace, err = true, write()
 		}
 		if hasReleasedSpace {
@@ -55,6 +64,12 @@ func (d *Directory) shrinkReserve(minSize int64) (hasReleasedSpace bool) {
 	defer file.Close()
 	size, err := file.Size()
 	return err == nil && size > minSize && file.Truncate(max(size-reserveStepSize, minSize)) == nil
+}
+
+func (d *Directory) removeReserve() (wasRemoved bool) {
+	d.reserveMutex.Lock()
+	defer d.reserveMutex.Unlock()
+	return d.set.FS.Remove(d.getReservePath()) == nil
 }
 
 // fillReserve leaves at least as much space free as it takes.

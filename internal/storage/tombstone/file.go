@@ -112,9 +112,12 @@ func (f *journalFile) syncTail(tail []byte) error {
 }
 
 // runWrite selects the part of the reserve of directory that write may use.
-func runWrite(directory *datadir.Directory, addsTombstones bool, write func() error) error {
+func runWrite(directory *datadir.Directory, addsTombstones, addsFile bool, write func() error) error {
 	if addsTombstones {
 		return directory.RunTombstoneWrite(write)
+	}
+	if addsFile {
+		return directory.RunEssentialCreation(write)
 	}
 	return directory.RunEssentialWrite(write)
 }
@@ -123,7 +126,7 @@ func runWrite(directory *datadir.Directory, addsTombstones bool, write func() er
 func (f *journalFile) appendRecords(records []byte, storedSize int64, addsTombstones bool) error {
 	// The write may outlive this call, so it uses a copy of f.
 	file := *f
-	if err := runWrite(f.directory, addsTombstones, func() error { return file.writeRecords(records, file.layout.fileSize+storedSize) }); err != nil {
+	if err := runWrite(f.directory, addsTombstones, false, func() error { return file.writeRecords(records, file.layout.fileSize+storedSize) }); err != nil {
 		return err
 	}
 	f.layout.fileSize += int64(len(records))
@@ -185,7 +188,7 @@ func (f *journalFile) writeCopy(directory *datadir.Directory, oldState, state St
 	}
 	path := f.getPath(directory)
 	var hasUnsyncedRename atomic.Bool // The write may be repeated, and may outlive this call.
-	err = runWrite(directory, len(state.Log.Entries) > len(oldState.Log.Entries), func() error {
+	err = runWrite(directory, len(state.Log.Entries) > len(oldState.Log.Entries), directory != f.directory, func() error {
 		err := vfs.ReplaceFile(f.directories.FS, path, encoded)
 		if errors.Is(err, vfs.ErrUnsyncedRename) {
 			hasUnsyncedRename.Store(true)
