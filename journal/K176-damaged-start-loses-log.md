@@ -7,6 +7,7 @@
 **Fix.** The random part of a log's name is now a hash of its salt. `Open` searches for a frame whose salt has that hash, and so cannot be misled by a photo.
 The name does not hold the salt itself, because a path can reach a client in an error message.
 
-**Limit.** A log that an earlier version created has no such hash. With this damage it is kept and not opened, as before, after a search of up to 512 MiB.
+**Still open** for a log that an earlier version created, until its volume is sealed. It has no such hash, so with this damage it is kept and not opened, after a search of up to 512 MiB.
+`needlelog.TestDamagedStartOfALogWithARandomNameCostsOnlyItsNeedles` is the expected failure.
 
 **Test.** `needlelog.TestDamagedStartOfALogCostsOnlyItsNeedles` fails without the search. On real processes, 32 of 33 photos are readable, and the one in the damaged blocks gets 503.

@@ -12,13 +12,15 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
 
-// restartWithUnreadableLogs zeroes everything before the first photo in the logs of replicas.
+// restartWithUnreadableLogs zeroes everything before the first photo, and the salt of every frame, in the logs of replicas.
 func (v *volume) restartWithUnreadableLogs(replicas ...*localcluster.Node) {
 	for _, replica := range replicas {
 		path := v.listFiles(replica, datadir.Replicas)[0]
 		v.Apply(v.Kill, replica)
 		contents, err := os.ReadFile(path)
 		require.NoError(v.T, err)
+		const firstFrameOffset, saltSize = 4096, 8
+		contents = bytes.ReplaceAll(contents, contents[firstFrameOffset:][:saltSize], make([]byte, saltSize))
 		clear(contents[:bytes.Index(contents, v.photos[0].Content)])
 		require.NoError(v.T, os.WriteFile(path, contents, 0o600))
 	}

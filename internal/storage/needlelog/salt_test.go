@@ -7,6 +7,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestDamagedStartOfALogCostsOnlyItsNeedles(t *testing.T) {
@@ -42,4 +43,18 @@ func TestDamagedStartOfALogCostsOnlyItsNeedles(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Earlier releases did not put the hash of the salt into the name.
+func TestDamagedStartOfALogWithARandomNameCostsOnlyItsNeedles(t *testing.T) {
+	fs := memfs.New()
+	log, err := NewTemplate(testHeader.Identity).Create(fs, testPath)
+	require.NoError(t, err)
+	uploadPhotos(t, log, make([]byte, 2*vfs.DirectAlignment), buildContent(0))
+	fs = fs.Crash()
+	fs.EditFile(testPath, func(contents []byte) []byte { clear(contents[:2*vfs.DirectAlignment]); return contents })
+	knownbug.ExpectFailure(t, "K176", func() error {
+		_, err := Open(fs, testPath, testHeader.Identity)
+		return err
+	})
 }
