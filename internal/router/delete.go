@@ -96,14 +96,12 @@ type deleteRace struct {
 	// unfinished holds the deletes that have no result. Its slice is immutable.
 	unfinished atomic.Pointer[[]*pendingDelete]
 	refusals   credentialRefusals
-	// failedCoordinators holds the servers at which an attempt has failed.
-	failedCoordinators map[clustermap.ServerID]bool
 }
 
 func (r *Reader) runDeleteBatch(ctx context.Context, batch *deleteBatch) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	race := &deleteRace{Reader: r, volume: batch.deletes[0].id.Volume, batch: batch, failedCoordinators: map[clustermap.ServerID]bool{}}
+	race := &deleteRace{Reader: r, volume: batch.deletes[0].id.Volume, batch: batch}
 	race.unfinished.Store(&batch.deletes)
 	race.Race = attempt.NewRace(ctx, r.planner, attempt.Policy{Deadline: time.Now().Add(deleteRetryWindow)}, race.callCoordinator)
 	err := race.runAttempts(ctx)
@@ -119,7 +117,9 @@ func (r *deleteRace) runAttempts(ctx context.Context) error {
 	var refreshErr error
 	for ctx.Err() == nil && len(*r.unfinished.Load()) > 0 {
 		view := r.Routes().GetView(r.volume)
-		decision := r.Advance(attempt.Demand[transport.Peer]{Count: 1, Options: slices.Values(r.listOptions(view))})
+		options := r.listOptions(view)
+		r.extendDeadline(options)
+		decision := r.Advance(attempt.Demand[transport.Peer]{Count: 1, Options: slices.Values(options)})
 		if decision.IsBlocked && (decision.IsFinal || time.Now().After(r.Deadline)) {
 			break
 		}
@@ -203,17 +203,21 @@ func (r *deleteRace) recordResult(result attempt.Result[transport.Peer, deleteAt
 	if r.Finish(result.Attempt, outcome); failure != nil {
 		r.deleteQueue.recordFailure(r.batch, failure)
 		r.resolver.ApplyCorrection(result.Value.placement, result.Key, failure)
-		r.extendDeadline(result.Key.ID)
 	}
 }
 
-// extendDeadline lets another coordinator start after each of the first ones has failed, however long that took.
-func (r *deleteRace) extendDeadline(server clustermap.ServerID) {
-	if r.failedCoordinators[server] {
-		return
+// extendDeadline lets a responsive coordinator start until minCoordinatorCount have been tried, however long
+// those took to fail or to become silent.
+func (r *deleteRace) extendDeadline(options []attempt.Option[transport.Peer]) {
+	triedCount, hasUntriedCoordinator := 0, false
+	for _, option := range options {
+		if r.CountAttempts(option.Key) > 0 {
+			triedCount++
+		} else if !hasUntriedCoordinator {
+			hasUntriedCoordinator = !r.planner.Peers.IsSilent(option.Address)
+		}
 	}
-	r.failedCoordinators[server] = true
-	if deadline := time.Now().Add(attempt.StallTimeout); len(r.failedCoordinators) < minCoordinatorCount && deadline.After(r.Deadline) {
+	if deadline := time.Now().Add(attempt.StallTimeout); triedCount < minCoordinatorCount && hasUntriedCoordinator && deadline.After(r.Deadline) {
 		r.Deadline = deadline
 	}
 }

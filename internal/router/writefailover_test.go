@@ -51,6 +51,23 @@ func TestDeletePassesFourFaultyCoordinators(t *testing.T) {
 	}
 }
 
+func TestDeletePassesCoordinatorsThatTurnSilentAfterTheRetryWindow(t *testing.T) {
+	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
+		view := f.reader.Routes().GetView(servicetest.SealedVolume)
+		for index, peer := range view.AppendCoordinators(view.AppendSources(nil, 0), photoid.Key(servicetest.SealedVolume))[:clustermap.ParityShardCount] {
+			slot, _ := view.Placement.FindSlot(peer.ID)
+			server := f.Servers[slot]
+			if index == 0 {
+				server.UpdateState(failDeletesAfterTimeout(""))
+				continue
+			}
+			server.UpdateState(func(state *servicetest.State) { state.DeleteDelay = time.Minute })
+			defer time.AfterFunc(lease.QuorumTimeout+time.Duration(index)*3*time.Second, server.Proxy.DiscardRequests).Stop()
+		}
+		require.NoError(t, f.reader.Delete(t.Context(), f.photos[0].ID))
+	})
+}
+
 func TestUploadIsSentToAFullVolumeOnce(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		const volumeCount = 10
