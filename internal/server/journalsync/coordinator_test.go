@@ -93,13 +93,16 @@ func TestCoordinatorAddsToFailedDisksOnlyMembersThatOthersCannotReach(t *testing
 		"one failed disk and four broken links":     {1, 4, ""},
 		"one broken link and three stopped servers": {1, 1, ""},
 		"one failed disk and four stopped servers":  {1, 0, errcode.NoQuorum},
+		"five broken links":                         {0, 5, ""},
 		"five failed disks":                         {5, 0, errcode.NoQuorum},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startParallelTest(t)
 			faulty := c.tables[clustermap.QuorumSize-1 : clustermap.ShardCount]
 			c.cutLinks(faulty[test.failedDiskCount:][:test.cutCount]...)
-			c.waitForLeases(c.tables[0])
+			if test.cutCount <= clustermap.ParityShardCount {
+				c.waitForLeases(c.tables[0])
+			}
 			failWrites(faulty[:test.failedDiskCount]...)
 			stopServers(faulty[test.failedDiskCount+test.cutCount:]...)
 			err := c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1})

@@ -33,7 +33,14 @@ func startWithSilentMember(t *testing.T) (coordinator *Table, countCalls func() 
 	moved.Address = silent.Addr().String()
 	moved.Version++
 	c.tables[0].node.Map.MergeServers(moved)
+	// The other members probe the silent one too. They keep its closed address, so that only the coordinator's calls are counted.
+	closed := c.tables[9].node.Self()
+	closed.Version = moved.Version + 1
+	for _, table := range c.tables[1:9] {
+		table.node.Map.MergeServers(closed)
+	}
 	return c.tables[0], func() (callCount int) {
+		require.Equal(t, moved.Address, c.tables[0].node.GetPeer(moved.ID).Address)
 		// The listener never replied, so each call left one connection in its backlog.
 		require.NoError(t, silent.SetDeadline(time.Now().Add(time.Second)))
 		for connection, err := silent.Accept(); err == nil; connection, err = silent.Accept() {

@@ -41,16 +41,12 @@ func (s silenceReports) isDown(member clustermap.ServerID, now lease.Instant) bo
 	return reportCount > clustermap.ParityShardCount
 }
 
-// listUnansweredMembers returns the members that reply neither to the rounds of pending nor to probes.
-// It returns none if they alone prevent a quorum, because the verdict then needs no reports.
-func (t *Table) listUnansweredMembers(pending *pendingBatch) (members []clustermap.ServerID) {
-	for server, calls := range pending.members {
-		if !calls.hasReplied {
+// listUnansweredMembers returns the members that have not replied to their last call.
+func (p *pendingBatch) listUnansweredMembers() (members []clustermap.ServerID) {
+	for server, calls := range p.members {
+		if calls.isInFlight || calls.hasFinishedCall && !calls.hasReplied {
 			members = append(members, server)
 		}
-	}
-	if members = t.probeMembers(members); len(members) > clustermap.ParityShardCount {
-		return nil
 	}
 	return members
 }
@@ -76,12 +72,11 @@ func (t *Table) newTimeoutError(batch *lease.Batch, pending *pendingBatch) error
 	return err
 }
 
-// isVolumeAtFault reports whether more members answer this server than may be cut off with it, and either the failing
-// members or those without any recent reply alone prevent a quorum. CheckQuorumIsReachable lets a server
-// with a few broken links coordinate, and another one may reach those members, unless they are down for others too.
+// isVolumeAtFault reports whether more members answer this server than may be cut off with it, and the failing
+// members and those that are down prevent a quorum. Another coordinator may reach a member that only this server cannot.
 // A member that answers polls and no round counts for neither, because a slow or lossy link passes small messages.
 func (t *Table) isVolumeAtFault(batch *lease.Batch, pending *pendingBatch) bool {
-	var answeringCount, failingCount, unreachableCount, downCount int
+	var answeringCount, faultyCount int
 	for _, server := range batch.GetPlacement().Holders() {
 		var calls memberCalls
 		if sent := pending.members[server]; sent != nil {
@@ -95,16 +90,11 @@ func (t *Table) isVolumeAtFault(batch *lease.Batch, pending *pendingBatch) bool 
 		switch {
 		case calls.isAnswering || isReachable && confirmsOthers:
 			answeringCount++
-		case calls.hasReplied || server == t.node.ID || hasFailedOthers:
-			failingCount++
-		case isReachable:
-		case t.deletes.silenceReports.isDown(server, t.readClock()):
-			downCount++
-		default:
-			unreachableCount++
+		case calls.hasReplied || server == t.node.ID || hasFailedOthers, !isReachable && t.deletes.silenceReports.isDown(server, t.readClock()):
+			faultyCount++
 		}
 	}
-	return answeringCount > clustermap.ParityShardCount && max(failingCount, unreachableCount)+downCount > clustermap.ParityShardCount
+	return answeringCount > clustermap.ParityShardCount && faultyCount > clustermap.ParityShardCount
 }
 
 // hasRepliedWithin reports whether server is this one, or has replied to a poll or a probe in the last period.

@@ -102,13 +102,14 @@ func (p *pendingBatch) recordReply(reply roundReply) {
 func (t *Table) sendRounds(batches map[*pendingBatch]bool) {
 	shared := map[clustermap.ServerID][]roundRequest{}
 	for pending := range batches {
+		unanswered := pending.listUnansweredMembers()
 		for server, calls := range pending.members {
 			if !calls.isCallDue() {
 				continue
 			}
 			request := roundRequest{rounds: calls.unsentRounds, encodedTombstones: pending.encodedTombstones, reportsStall: calls.hasTimedOut}
 			if calls.isAnswering && request.rounds[0].IsRepeat {
-				request.unanswered = t.listUnansweredMembers(pending)
+				request.unanswered = unanswered
 			}
 			calls.unsentRounds, calls.isInFlight, calls.resendTime = nil, true, time.Now().Add(resendInterval)
 			if calls.hasTimedOut {
