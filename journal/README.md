@@ -131,7 +131,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K9](K9-wrong-clocks-with-lost-state.md) | With wrong clocks and lost state, a Raft term repeats or a stopped boot supersedes a live one |
 | [K10](K10-refused-read-beside-slow-disks.md) | Beside 4 slow disks, a refused read failed with fast members untried |
 | [K11](K11-reads-after-a-total-outage.md) | Reads fail or are slow just after all nodes resume, restart or rejoin |
-| [K12](K12-five-members-without-a-lease.md) | With 4 members down and 5 without a lease, reads fail or are slow |
+| [K12](K12-five-members-without-a-lease.md) | With 4 members down and 5 without a lease, reads failed or were slow |
 | [K13](K13-packet-loss.md) | With 20% packet loss on 4 servers, reads took up to 3.7 s |
 | [K14](K14-nine-members.md) | Reads fail with 10 reachable shards, if only 9 are on members |
 | [K15](K15-stalled-clients.md) | Stalled HTTP clients fail other reads (open) |
@@ -219,7 +219,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K97](K97-one-401-ends-an-operation.md) | One server's 401 ended a read |
 | [K98](K98-one-timeout-starts-shedding.md) | One caller's short timeout made a client refuse other reads |
 | [K99](K99-expected-not-read-back.md) | `expected` could not be read back with an unusual mount point or many volumes |
-| [K100](K100-uploads-after-forced-retirement.md) | Uploads that followed a forced retirement were erased |
+| [K100](K100-uploads-after-forced-retirement.md) | Uploads that followed a forced retirement were erased, and then unreadable |
 | [K101](K101-upgrade-replaces-own-ca.md) | An upgrade step overwrote the operator's CA |
 | [K102](K102-salvage-refuses-member-without-shard.md) | Salvage never counted a restarted member without a shard |
 | [K103](K103-salvage-leaves-temporary-files.md) | The temporary files of a killed salvage were uploaded |
@@ -254,8 +254,8 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K144](K144-full-disk-after-upgrade.md) | A disk that was full at the upgrade refused tombstones |
 | [K145](K145-restart-during-compaction.md) | A member that restarted during a compaction lost its slot |
 | [K146](K146-compaction-in-three-racks.md) | In three racks, a member that refused shards blocked compactions despite a spare server |
-| [K147](K147-deletes-queue-behind-lost-quorums.md) | Deletes wait behind those of volumes without a quorum |
-| [K150](K150-packet-loss-without-spare-members.md) | Packet loss fails reads while 4 members are down |
+| [K147](K147-deletes-queue-behind-lost-quorums.md) | Deletes waited behind those of volumes without a quorum |
+| [K150](K150-packet-loss-without-spare-members.md) | Packet loss delays reads while 4 members are down |
 | [K151](K151-foreign-server-blocks-recovery.md) | One server of another cluster blocks the recovery of empty masters |
 | [K152](K152-manifest-selects-mirror.md) | A mirror beside the manifest made put store every file again |
 | [K153](K153-one-file-relocates-base.md) | One equal file relocated the base directory |
@@ -267,3 +267,46 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K159](K159-compact-with-a-stopped-holder.md) | `compact --wait` succeeded while a stopped member held the deleted bytes |
 | [K170](K170-refused-master-evicts-its-replacement.md) | A refused master evicts its replacement after a power loss |
 | [K171](K171-distance-shrinks-stripes.md) | Large degraded reads failed at 40 ms between servers |
+| [K172](K172-check-stop-syncs-every-volume.md) | `check-stop` printed UNSAFE for a healthy cluster with many volumes, and delayed reads |
+| [K173](K173-check-stop-skips-fenced-volumes.md) | `check-stop` allowed the stop of a server with photos that no salvage had read |
+| [K174](K174-unencoded-log-does-not-count.md) | `check-stop` and the failure tolerance ignored a log that awaited its encode |
+| [K175](K175-restart-forgets-damage.md) | A restart made a damaged log count as a copy again |
+| [K176](K176-damaged-start-loses-log.md) | Two adjacent bad blocks cost a whole log |
+| [K177](K177-unacknowledged-needle-makes-index-incomplete.md) | A corrupt upload that was never acknowledged made a complete index incomplete |
+| [K178](K178-drop-files-after-a-failed-directory.md) | Acknowledge --drop-files erased shards that a failed disk could have completed |
+| [K185](K185-repeated-salvage-reports-saved-photos.md) | A repeated salvage printed `lost` for photos that an earlier run had saved |
+| [K186](K186-status-omits-returned-photos.md) | `status` omitted a retired volume whose lost photos had returned |
+| [K187](K187-salvage-trusts-old-records.md) | A repeated salvage trusted the records of 9004693 |
+| [K188](K188-salvage-script-fences-healthy-volumes.md) | The manual's salvage retired healthy volumes |
+| [K189](K189-three-dead-replicas.md) | A volume whose 3 replicas were lost had no remedy |
+| [K190](K190-backup-of-masters-before-retirement.md) | Masters on a backup from before a retirement kept that volume unreadable |
+| [K205](K205-unreadable-volume-stops-bulk-commands.md) | One unreadable volume stopped get and delete |
+| [K206](K206-repeated-path-is-stored-twice.md) | A file that two arguments named was stored twice |
+| [K207](K207-verify-names-skips-silently.md) | Put --verify-names skipped photos without a notice |
+| [K208](K208-compact-misses-a-recent-delete.md) | Compact --wait succeeded without erasing a recent delete |
+| [K209](K209-absolute-lines-stay-with-the-original.md) | Files with absolute lines were stored again in a copy of their directory |
+| [K220](K220-syncs-resend-long-journals.md) | A sync resent a long journal from its start |
+| [K221](K221-drop-of-a-large-volume.md) | The drop after the compaction of a large volume failed reads, and never ended |
+| [K222](K222-dead-members-and-failing-disks.md) | A delete took 25 s to fail if dead members and failing disks together prevented its quorum |
+| [K223](K223-repeated-delete-inherits-a-timeout.md) | A repeated delete failed with the batch that it had joined |
+| [K224](K224-slow-link-blames-the-volume.md) | A coordinator on a slow or lossy link failed a delete that others could serve |
+| [K225](K225-list-waits-for-former-members.md) | A listing waited for each silent former member |
+| [K235](K235-drain-of-the-last-log.md) | A drain succeeded for a stopped server with a volume's last log |
+| [K236](K236-alert-misses-gateway-reads.md) | No alert fired for reads that failed in a gateway |
+| [K237](K237-alert-misses-lost-photos.md) | The alert on missing photos ignored degraded volumes |
+| [K240](K240-restart-forgets-supersession.md) | A restart made a superseded server current on its old disks |
+| [K241](K241-member-never-catches-up.md) | A member that could not catch up was never replaced |
+| [K242](K242-cut-replica-blocks-log-check.md) | A replica that was cut from the other two blocked the end of a seal |
+| [K243](K243-hung-append.md) | An append that hung in one log never failed its directory |
+| [K244](K244-hung-host-blocks-start.md) | A hung state directory of the host blocked a start |
+| [K245](K245-expiry-ignores-intermediates.md) | The expiry metric ignored intermediate certificates |
+| [K246](K246-key-warning-bypasses-logger.md) | The warning about a failed key reload bypassed the node's logger |
+| [K247](K247-own-drop-reported-as-damage.md) | A server reported its own drop of a log as damage |
+| [K248](K248-empty-servers-hide-volumes.md) | Empty servers on old addresses made restored masters omit a volume |
+| [K249](K249-drop-needs-an-inode.md) | A disk without free inodes could not drop a journal |
+| [K255](K255-encoder-applies-an-unreplicated-tombstone.md) | An encoder applied a tombstone that no other member had |
+| [K256](K256-aliased-subdirectories.md) | A server erased files that it saw under two paths |
+| [K257](K257-duplicate-shard-file.md) | A shard file that was copied to a second directory kept deleted photos |
+| [K258](K258-journal-stays-marked-as-damaged.md) | A journal stayed marked as damaged after one failed write |
+| [K265](K265-coordinator-with-five-broken-links.md) | A delete failed at a coordinator with 5 to 9 broken links |
+| [K266](K266-delete-stops-at-a-silent-coordinator.md) | A delete gave up when a later coordinator became silent |
