@@ -120,8 +120,10 @@ func (l *leader) runCycle() bool {
 	}
 	if len(l.masters.requestedIntents) > 0 && next.record.Placement != nil && l.masters.leader == l {
 		next.record = new(*next.record)
-		if slices.ContainsFunc(l.masters.requestedIntents, func(intent lifecycle.Intent) bool { return intent.Kind == protocol.OperationAcknowledge }) {
-			next.record.AcknowledgedGeneration = next.record.Placement.Generation
+		for index, intent := range l.masters.requestedIntents {
+			if intent.Kind == protocol.OperationAcknowledge {
+				l.masters.requestedIntents[index].Generation = next.record.Placement.Generation
+			}
 		}
 		next.record.Intents, l.masters.requestedIntents = slices.Concat(next.record.Intents, l.masters.requestedIntents), nil
 		return l.commitState(next)

@@ -115,7 +115,7 @@ var lifecycleRules = []rule{
 	{"a volume with a lost replica is sealed", "lost-replica", assumeFalse("rules/lifecycle/seal.go", "p.isLost(server, min(p.RepairDelay, maxReplicaDelay))")},
 	{"the decodable photos of a damaged generation are encoded again", "undecodable-photo", assumeFalse("rules/lifecycle/repair.go", "p.encodeDecodableNeedles()")},
 	{"a retained generation is not dropped", "undecodable-photo", withTrustingServer(assumeFalse("rules/lifecycle/drop.go", "slices.Contains(p.describeGeneration().RetainedGenerations, shard.Generation)"))},
-	{"only an acknowledgement discards omitted photos", "undecodable-photo", assumeTrue("rules/lifecycle/damage.go", "p.hasIntent(protocol.OperationAcknowledge) && p.isLossAcknowledged()")},
+	{"only an acknowledgement discards omitted photos", "undecodable-photo", assumeTrue("rules/lifecycle/damage.go", "p.hasIntent(protocol.OperationAcknowledge) && coversLoss(p.record.getRequestedAcknowledgement(), p.describeGeneration())")},
 	{"an acknowledgement discards omitted photos", "acknowledged-loss", assumeFalse("rules/lifecycle/damage.go", "case «p.isDiscardingOmitted()»")},
 	{"an acknowledgement does not cover a later loss", "acknowledged-loss", assumeFalse("rules/lifecycle/damage.go", "retained >= acknowledged")},
 	{"omitted photos are recovered", "undecodable-photo", assumeFalse("rules/lifecycle/pass.go", "p.recoverOmittedNeedles()")},

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -52,8 +53,21 @@ func (c *cluster) acknowledgeWithIOError(_, sealed roles) {
 	err := c.runUntilEnd(request)
 	c.checkCopies()
 	require.ErrorContains(c.t, err, "I/O error")
+	c.requireUnacknowledgedLoss(sealed.volume, holder)
 	c.diskHook.Store(nil)
 	require.NoError(c.t, c.runUntilEnd(request))
+	require.False(c.t, c.fetchVolumeStatus(sealed.volume).MayLackPhotos)
+}
+
+// requireUnacknowledgedLoss checks status, list and check-stop for a volume whose omitted photos need the files of holder.
+func (c *cluster) requireUnacknowledgedLoss(volume clustermap.VolumeID, holder *node) {
+	assert.Contains(c.t, c.checkStop(holder), volume)
+	assert.True(c.t, c.fetchVolumeStatus(volume).MayLackPhotos)
+	var listErr error
+	for _, err := range c.reader.ListPhotos(c.ctx, volume) {
+		listErr = err
+	}
+	require.Error(c.t, listErr)
 }
 
 // acknowledgeWithFailedDirectory has 4 corrupt shards, and a fifth in a directory that is out of service.
@@ -74,6 +88,7 @@ func (c *cluster) acknowledgeWithFailedDirectory(sealed roles, losesSlot bool) {
 	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return status.Health == protocol.Incomplete })
 	err := c.runUntilEnd(protocol.Operation{Kind: protocol.OperationAcknowledge, Volumes: []clustermap.VolumeID{sealed.volume}, IsForced: true})
 	require.ErrorContains(c.t, err, "is out of service")
+	c.requireUnacknowledgedLoss(sealed.volume, sealed.members[len(victims)])
 	c.diskHook.Store(nil)
 	c.restartNodes(kill, holder)
 	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return !status.IsIncomplete })

@@ -9,8 +9,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
-// acknowledgeVolumes makes incomplete volumes count as healthy. A forced request also adds intents, which
-// drop the files that are kept for their omitted photos.
+// acknowledgeVolumes makes incomplete volumes count as healthy. A forced request adds intents instead, which
+// first drop the files that are kept for their omitted photos.
 func (s *Scheduler) acknowledgeVolumes(current *batch, operation *masterstate.Operation, request *protocol.Operation) error {
 	records, err := s.selectRecords(request)
 	if err != nil {
@@ -25,14 +25,15 @@ func (s *Scheduler) acknowledgeVolumes(current *batch, operation *masterstate.Op
 		// Such a volume is then sealed with an empty index. Its servers may only be restarting, so it must be named.
 		hasNoReplica := !request.All && lifecycle.HasLostAllReplicas(record.Placement, s.registry.GetReports(record.Volume), s.registry.GetServerState)
 		if s.getVolume(record.Volume).status.IsIncomplete || hasNoReplica {
-			next := *record
-			next.AcknowledgedGeneration, current.records[record.Volume] = max(record.Placement.Generation, 1), &next
+			generation := max(record.Placement.Generation, 1)
 			if request.IsForced {
-				current.addIntent(operation, record.Volume, lifecycle.Intent{})
-			} else {
-				operation.DoneCount++
+				current.addIntent(operation, record.Volume, lifecycle.Intent{Generation: generation})
+				continue
 			}
-			current.addEvent(string(request.Kind), record.Volume, "the incomplete index counts as healthy", "operator request")
+			next := *record
+			next.AcknowledgedGeneration, current.records[record.Volume] = generation, &next
+			operation.DoneCount++
+			current.addEvent(string(request.Kind), record.Volume, lifecycle.AcknowledgementMessage, "operator request")
 		} else if !request.All {
 			return errcode.InvalidArgument.Errorf("volume %s is not incomplete", record.Volume)
 		}

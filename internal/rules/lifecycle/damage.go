@@ -15,6 +15,9 @@ const retainedCheckInterval = 15 * time.Second
 // acknowledgeHint ends the reason of each wait that only a returning server or an operator can end.
 const acknowledgeHint = "bring servers back, or 'bellstore acknowledge --drop-files' drops the files and those photos"
 
+// AcknowledgementMessage is that of the event for a change of Record.AcknowledgedGeneration.
+const AcknowledgementMessage = "the incomplete index counts as healthy"
+
 // damageProgress holds what jobs have found out about blocks with fewer than 10 intact shards.
 type damageProgress struct {
 	// undecodableGeneration has failed a rebuild on such a block.
@@ -77,9 +80,21 @@ func (p *pass) recoverOmittedNeedles() bool {
 
 func (p *pass) isLossAcknowledged() bool { return p.record.acknowledgesLossOf(p.describeGeneration()) }
 
-// acknowledgesLossOf holds across compactions. A later loss retains the acknowledged generation or a newer one.
 func (r *Record) acknowledgesLossOf(generation protocol.ShardReport) bool {
-	acknowledged := r.AcknowledgedGeneration
+	return coversLoss(r.AcknowledgedGeneration, generation)
+}
+
+// getRequestedAcknowledgement returns the AcknowledgedGeneration that the record has once its intents have succeeded.
+func (r *Record) getRequestedAcknowledgement() clustermap.Generation {
+	generation := r.AcknowledgedGeneration
+	for _, intent := range r.Intents {
+		generation = max(generation, intent.Generation)
+	}
+	return generation
+}
+
+// coversLoss holds across compactions. A later loss retains the acknowledged generation or a newer one.
+func coversLoss(acknowledged clustermap.Generation, generation protocol.ShardReport) bool {
 	isLaterLoss := func(retained clustermap.Generation) bool { return retained >= acknowledged }
 	return acknowledged != 0 && !slices.ContainsFunc(generation.RetainedGenerations, isLaterLoss)
 }
@@ -99,7 +114,7 @@ func (p *pass) publishAcknowledgement() bool {
 
 // isDiscardingOmitted depends on the intent, which ends, so that an acknowledgement drops no file that turns up later.
 func (p *pass) isDiscardingOmitted() bool {
-	return p.hasIntent(protocol.OperationAcknowledge) && p.isLossAcknowledged()
+	return p.hasIntent(protocol.OperationAcknowledge) && coversLoss(p.record.getRequestedAcknowledgement(), p.describeGeneration())
 }
 
 // keepsDamagedFiles reports whether files are kept because they may hold needles that the index omits.

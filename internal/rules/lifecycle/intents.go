@@ -65,7 +65,7 @@ func (p *pass) finishIntents() bool {
 			areLogsDropped := len(p.placement.Replicas) == 0 && p.countLogs() == 0
 			// Like a compaction, a seal does not wait for the files that are kept for lost photos.
 			isDone = p.isSealed() && (areLogsDropped || p.hasOnlyCorruptNeedlesLeft() && p.decision.Status.ShardCount == clustermap.ShardCount)
-		case intent.Kind == protocol.OperationAcknowledge && !p.isLossAcknowledged():
+		case intent.Kind == protocol.OperationAcknowledge && !p.isDiscardingOmitted():
 			p.failIntent(intent, "more photos became undecodable after the acknowledgement")
 		case intent.Kind == protocol.OperationAcknowledge:
 			isDone = p.decision.Status.Health != protocol.Unreadable && !p.keepsDamagedFiles()
@@ -79,7 +79,14 @@ func (p *pass) finishIntents() bool {
 			p.waitFor("server %s still holds files that the volume needs", intent.Source)
 			isDone = false
 		}
-		if isDone && !p.isAwaitingDrop(intent) && p.requireLeaseQuorum() {
+		if !isDone || p.isAwaitingDrop(intent) || !p.requireLeaseQuorum() {
+			continue
+		}
+		if intent.Generation > p.record.AcknowledgedGeneration {
+			// The intent ends in a later pass, when the status and the placement have the acknowledgement.
+			p.changeRecord().AcknowledgedGeneration = p.record.getRequestedAcknowledgement()
+			p.describeChange(string(intent.Kind), AcknowledgementMessage, "the files of its omitted photos are dropped")
+		} else {
 			p.endIntent(intent, Outcome{})
 		}
 	}

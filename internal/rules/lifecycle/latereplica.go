@@ -16,7 +16,7 @@ func (p *pass) waitForLateReplica() bool {
 		return p.getReport(server).hasLog() && p.getReport(server).Replica.IsMarked
 	}
 	hasMarkExpired := p.hasLasted(slices.ContainsFunc(p.placement.Replicas, isMarked), &p.logs.markedLogTime, p.RepairDelay)
-	if !status.MayLackPhotos || hasMarkExpired || slices.ContainsFunc(p.record.Intents, p.needsEveryShard) {
+	if !status.MayLackPhotos || hasMarkExpired || p.isDiscardingOmitted() || slices.ContainsFunc(p.record.Intents, p.needsEveryShard) {
 		return false
 	}
 	var lateReplica clustermap.ServerID

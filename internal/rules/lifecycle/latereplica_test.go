@@ -45,8 +45,11 @@ func TestLogsAreKeptForAStoppedReplicaUntilTheMaximumGarbageAge(t *testing.T) {
 	for name, endWait := range map[string]func(f *fixture){
 		"garbage age":     func(f *fixture) { f.environment.Now = f.environment.Now.Add(f.environment.MaxGarbageAge) },
 		"acknowledgement": func(f *fixture) { f.record.AcknowledgedGeneration = f.record.Placement.Generation },
-		"seal":            func(f *fixture) { f.record.Intents = []Intent{{Kind: protocol.OperationSeal}} },
-		"drain":           func(f *fixture) { f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: 1}} },
+		"drop-files": func(f *fixture) {
+			f.record.Intents = []Intent{{Kind: protocol.OperationAcknowledge, Generation: f.record.Placement.Generation}}
+		},
+		"seal":  func(f *fixture) { f.record.Intents = []Intent{{Kind: protocol.OperationSeal}} },
+		"drain": func(f *fixture) { f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: 1}} },
 	} {
 		f := newFixtureWithIncompleteIndex(t)
 		f.stopServers(spareServer)

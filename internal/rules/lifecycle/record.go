@@ -38,6 +38,9 @@ type Intent struct {
 	Target clustermap.ServerID `cbor:"5,keyasint,omitempty"`
 	// IsCommitted is set with the placement that completes a move or a compaction. Only drops remain.
 	IsCommitted bool `cbor:"6,keyasint,omitempty"`
+	// Generation is the incomplete one of an acknowledge intent. It becomes Record.AcknowledgedGeneration
+	// only once the files are dropped, so that an intent that fails acknowledges nothing.
+	Generation clustermap.Generation `cbor:"7,keyasint,omitempty"`
 }
 
 func (i Intent) isPendingMove() bool {

@@ -88,7 +88,7 @@ func (p *pass) encodeFrozenLogs() bool {
 	// A volume without uploads needs no log. The freeze takes a quorum of members that have caught up, one of which
 	// would report the upload mark. The index is incomplete, and a log that returns is still compared with it.
 	// Neither does a volume whose loss an operator has acknowledged.
-	if len(logs) == 0 && (p.liveReplicaCount > 0 || !p.isEmpty() && p.record.AcknowledgedGeneration == 0) {
+	if len(logs) == 0 && (p.liveReplicaCount > 0 || !p.isEmpty() && p.record.getRequestedAcknowledgement() == 0) {
 		p.waitFor("no replica is live: bring one back, or 'bellstore acknowledge' accepts the loss of its photos")
 		return false
 	}
