@@ -12,7 +12,7 @@ Starting all such batches was rejected: that is the load on the working members 
 **Rerun.** 16 servers on 3 cores, with 1,100 volumes of which about 470 lacked a quorum. A new client's batch over those failed after 5.9 s, against 7.5 s before, and one over
 the others succeeded after 4.0 s, against 4.8 s. The coordinator's 4.9 s exclude the route lookups and existence checks. Without a fault, the first batch took 0.6 s there.
 
-**Limit.** A server that confirms on some of its disks has no stall. Volumes that lack a quorum only through such servers still wait in order.
+**Limit.** A server with a working disk has no stall ([K267](K267-stall-of-one-disk-fails-other-deletes.md)). Volumes that lack a quorum only through such servers still wait in order.
 
 **Tests.** `lease.TestVolumesWithoutAQuorumDoNotDelayOtherDeletes` and `TestStallThatEndsInTimeFailsNoWaitingDelete`. The first replaces an expected failure
 in which no member answered for any volume, so that the delayed delete had no quorum either.

@@ -33,4 +33,6 @@ type DeleteBatchResponse struct {
 type TombstoneResult struct {
 	Response TombstoneResponse `cbor:"1,keyasint"`
 	Error    *errcode.Error    `cbor:"2,keyasint,omitempty"`
+	// HasWorkingDirectory is set with Error if the responder may still store the tombstones of other volumes.
+	HasWorkingDirectory bool `cbor:"3,keyasint,omitempty"`
 }

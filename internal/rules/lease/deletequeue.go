@@ -133,6 +133,11 @@ func (q *DeleteQueue) AddDelete(placement *clustermap.Placement, target DeleteTa
 	return batch
 }
 
+// RecordWorkingDirectory ends the stall of server, which has failed a round but may confirm those of other volumes.
+func (q *DeleteQueue) RecordWorkingDirectory(server clustermap.ServerID) {
+	q.stalls.recordConfirmation(server)
+}
+
 // Advance returns the next step. The caller calls it after AddDelete, after HandleReply and at QueueStep.WakeTime.
 func (q *DeleteQueue) Advance(now Instant) QueueStep {
 	q.applyStalls(now)

@@ -204,6 +204,9 @@ func (t *Table) advanceDeletes(replies []roundReply) lease.Instant {
 		if reply.err != nil && reply.response != nil {
 			d.errorReplyTimes[reply.server] = t.readClock()
 		}
+		if reply.hasWorkingDirectory {
+			d.queue.RecordWorkingDirectory(reply.server)
+		}
 		if pending := d.batches[reply.rounds[0].Batch]; pending != nil {
 			pending.recordReply(reply)
 			if reply.rounds[0].Batch.HasQuorum() {

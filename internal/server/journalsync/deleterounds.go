@@ -72,6 +72,8 @@ type roundReply struct {
 	server   clustermap.ServerID
 	response *protocol.TombstoneResponse
 	err      error
+	// hasWorkingDirectory is that of protocol.TombstoneResult.
+	hasWorkingDirectory bool
 	// unanswered is that of the request.
 	unanswered []clustermap.ServerID
 }
@@ -141,7 +143,7 @@ func (t *Table) callMember(server clustermap.ServerID, requests ...roundRequest)
 		if err == nil {
 			result := &(*results)[index]
 			if reply.response = &result.Response; result.Error != nil {
-				reply.err = result.Error
+				reply.err, reply.hasWorkingDirectory = result.Error, result.HasWorkingDirectory
 			} else if route := result.Response.Route; route != nil {
 				volume := request.rounds[0].Placement.Volume
 				if reply.err = t.mergeRoute(volume, route); reply.err == nil {
@@ -179,6 +181,7 @@ func (t *Table) handleStoreTombstones(_ context.Context, _ *transport.Call, requ
 		appends.Go(func() error {
 			if response, err := t.storeOrReportStall(&request); err != nil {
 				results[index].Error = errcode.Convert(err)
+				results[index].HasWorkingDirectory = len(t.node.Directories.List()) > 1 && t.node.Directories.HasResponsiveDirectory()
 			} else {
 				results[index].Response = *response
 			}

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -50,6 +51,11 @@ func (d *Directory) RunCheck(check func()) {
 }
 
 func (d *Directory) isStalled() bool { return d.stalledCount.Load() > 0 }
+
+// HasResponsiveDirectory reports whether a directory is in service and not stalled.
+func (s *Set) HasResponsiveDirectory() bool {
+	return slices.ContainsFunc(s.directories, func(d *Directory) bool { return !d.IsFailed() && !d.isStalled() })
+}
 
 // startGoroutine returns a channel that is closed when operation has returned.
 func startGoroutine(operation func()) <-chan struct{} {
