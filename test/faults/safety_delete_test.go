@@ -24,6 +24,8 @@ func TestSafetyDeleteWithAWrongChecksumKeepsThePhoto(t *testing.T) {
 	v.KillNodes(replicas...)
 	restore()
 	v.RestartNodes(replicas[1])
+	// Without the operation, the placement lists the stopped replicas for the maximum garbage age.
+	v.runOperation("seal")
 	v.waitForCondition("the placement has no replicas", func() bool { return len(v.getPlacement().Replicas) == 0 })
 
 	wrongID := decodeID(target[0])
