@@ -39,8 +39,8 @@ type manifest struct {
 	// path and workingDirectory are absolute, and have no symbolic links.
 	path, workingDirectory string
 	lastDirectory          atomic.Pointer[resolvedDirectory]
-	// roots are the resolved paths that this run uploads.
-	roots map[string]bool
+	// estimatedCount bounds the number of lines of earlier runs.
+	estimatedCount int64
 	// lastMountCheck is the directory of the latest call of recordMountPoints.
 	lastMountCheck string
 	// stateMutex guards state.Unconfirmed and state.MountPoints while items are in flight.
@@ -76,12 +76,7 @@ func openManifest(path string, kind manifestKind, roots ...string) (*manifest, e
 	if err != nil {
 		return nil, err
 	}
-	m := &manifest{file: file, kind: kind, workingDirectory: workingDirectory, roots: map[string]bool{}}
-	for _, root := range roots {
-		if resolved, err := filepath.EvalSymlinks(joinPath(workingDirectory, root)); err == nil {
-			m.roots[resolved] = true
-		}
-	}
+	m := &manifest{file: file, kind: kind, workingDirectory: workingDirectory}
 	if err := m.loadUploads(roots); err != nil {
 		return nil, errors.Join(fmt.Errorf("manifest %s: %w", quoteIfNeeded(path), err), m.closeFiles())
 	}
@@ -105,8 +100,8 @@ func (m *manifest) loadUploads(roots []string) error {
 	if err := m.loadState(); err != nil {
 		return err
 	}
-	estimatedCount := info.Size() / photoid.TextSize
-	if m.sources, err = openSourceTable(m.path+".sources", filepath.Dir(m.file.Name()), estimatedCount); err != nil {
+	m.estimatedCount = info.Size() / photoid.TextSize
+	if m.sources, err = openSourceTable(m.path+".sources", filepath.Dir(m.file.Name()), m.estimatedCount); err != nil {
 		return err
 	}
 	recorded := m.state
@@ -117,10 +112,10 @@ func (m *manifest) loadUploads(roots []string) error {
 			return err
 		}
 	}
-	err = m.buildIndexes(estimatedCount)
+	err = m.buildIndexes()
 	if err == nil && hasFollowedManifest {
 		if err = m.relocateAbsoluteLines(string(recorded.BaseDirectory)); err == nil {
-			err = m.buildIndexes(estimatedCount)
+			err = m.buildIndexes()
 		}
 	}
 	isRelocated := m.state.BaseDirectory != recorded.BaseDirectory || m.state.ManifestDirectory != recorded.ManifestDirectory
@@ -131,7 +126,7 @@ func (m *manifest) loadUploads(roots []string) error {
 }
 
 // buildIndexes replaces any earlier indexes.
-func (m *manifest) buildIndexes(estimatedCount int64) (err error) {
+func (m *manifest) buildIndexes() (err error) {
 	indexes := []**lineIndex{&m.byName}
 	if m.kind == pathManifest {
 		indexes = append(indexes, &m.byID, &m.bySuffix, &m.unassigned)
@@ -142,7 +137,7 @@ func (m *manifest) buildIndexes(estimatedCount int64) (err error) {
 		if err := (*index).Close(); err != nil {
 			return err
 		}
-		if *index, err = newLineIndex(filepath.Dir(m.file.Name()), estimatedCount); err != nil {
+		if *index, err = newLineIndex(filepath.Dir(m.file.Name()), m.estimatedCount); err != nil {
 			return err
 		}
 	}
@@ -211,12 +206,9 @@ func (m *manifest) indexLine(line manifestLine, location lineRange) error {
 		return nil
 	}
 	m.unassigned.addLine(line.id.String(), location)
-	identity, err := m.sources.findSource(line.id)
-	for _, suffix := range listPathSuffixes(line.name) {
-		m.bySuffix.addLine(buildSuffixKey(line.fields.Checksum, "", suffix), location)
-		if identity != "" {
-			m.bySuffix.addLine(buildSuffixKey(line.fields.Checksum, identity, suffix), location)
-		}
+	keys, err := m.listLineKeys(line)
+	for _, key := range keys {
+		m.bySuffix.addLine(key.text, location)
 	}
 	return err
 }
@@ -267,15 +259,22 @@ func (m *manifest) readCurrentLine(location lineRange) (line manifestLine, isCur
 }
 
 // findByName returns the ID under which an earlier run uploaded name. A keyManifest ignores contentChecksum.
-func (m *manifest) findByName(name string, contentChecksum uint32) (id client.ID, found bool, err error) {
+// Unless identity is "", it skips the lines that were recorded with another.
+func (m *manifest) findByName(name string, contentChecksum uint32, identity string) (id client.ID, found bool, err error) {
 	if m == nil {
 		return id, false, nil
 	}
 	key := m.buildNameKey(name, contentChecksum)
 	found, err = m.byName.searchLines(key, func(location lineRange) (lineVerdict, error) {
 		line, isCurrent, err := m.readCurrentLine(location)
-		id = line.id
-		return lineVerdict{isMatch: isCurrent && m.buildLineKey(line) == key}, err
+		if err != nil || !isCurrent || m.buildLineKey(line) != key {
+			return lineVerdict{}, err
+		}
+		var recorded string
+		if id = line.id; identity != "" {
+			recorded, err = m.sources.findSource(id)
+		}
+		return lineVerdict{isMatch: recorded == "" || recorded == identity}, err
 	})
 	return id, found, err
 }

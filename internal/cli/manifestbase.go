@@ -52,7 +52,7 @@ func (m *manifest) relocateAbsoluteLines(oldBase string) error {
 			continue
 		}
 		_, isCurrent, lineErr := m.readCurrentLine(lineRange{offset, uint32(len(scanner.Bytes()))})
-		_, isListed, err := m.findByName(path, line.fields.Checksum)
+		_, isListed, err := m.findByName(path, line.fields.Checksum, "")
 		if err = errors.Join(lineErr, err); err == nil && isCurrent && !isListed {
 			err = m.appendLine(formatManifestLine(line.id, relative))
 		}

@@ -233,15 +233,32 @@ func TestEqualFilesKeepTheirIDsInARenamedDirectory(t *testing.T) {
 }
 
 func TestEqualFilesFailWhenEachIsRenamed(t *testing.T) {
-	directory := t.TempDir()
-	writeEqualFiles(t, directory+"/photos/a", directory+"/photos/b")
-	require.NoError(t, runPutIn(t, directory, "m.tsv", "photos").err)
-	require.NoError(t, errors.Join(os.Rename("photos/a", "photos/c"), os.Rename("photos/b", "photos/d")))
-	removeStateFiles(t, "m.tsv")
-	require.NoError(t, os.WriteFile("m.tsv.state", fmt.Appendf(nil, `{"base_directory": %q}`, directory), 0o600))
-	repeated := runPutWithPolicy(t, directory, "m.tsv", "photos", equalFilesAreMoved)
-	assert.Empty(t, repeated.lines)
-	assert.Contains(t, repeated.stderr, "write its path into its line")
+	for name, test := range map[string]struct {
+		areLinks       bool
+		policy         equalFilePolicy
+		expectedRemedy string
+	}{
+		"hard links":           {true, equalFilesFail, "into its line"},
+		"no identities":        {false, equalFilesFail, "--equal-files=moved"},
+		"no identities, moved": {false, equalFilesAreMoved, "into its line"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			writeEqualFiles(t, directory+"/photos/a", directory+"/photos/b")
+			if test.areLinks {
+				require.NoError(t, errors.Join(os.Remove(directory+"/photos/b"), os.Link(directory+"/photos/a", directory+"/photos/b")))
+			}
+			require.NoError(t, runPutIn(t, directory, "m.tsv", "photos").err)
+			require.NoError(t, errors.Join(os.Rename("photos/a", "photos/c"), os.Rename("photos/b", "photos/d")))
+			if !test.areLinks {
+				require.NoError(t, os.Remove("m.tsv.sources"))
+			}
+			repeated := runPutWithPolicy(t, directory, "m.tsv", "photos", test.policy)
+			assert.ErrorContains(t, repeated.err, "2 of 2 failed")
+			assert.Empty(t, repeated.lines)
+			assert.Contains(t, repeated.stderr, test.expectedRemedy)
+		})
+	}
 }
 
 func TestCopyThatIsVisitedBeforeItsRenamedOriginalGetsItsOwnID(t *testing.T) {

@@ -34,7 +34,7 @@ func hasOtherSpellings(key string) bool {
 
 // findKeyID returns the ID that is known to belong to key, or zero.
 func (m *manifest) findKeyID(key string) (client.ID, error) {
-	id, found, err := m.findByName(key, 0)
+	id, found, err := m.findByName(key, 0, "")
 	if !found || err != nil {
 		return client.ID{}, err
 	}

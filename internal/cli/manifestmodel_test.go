@@ -142,9 +142,9 @@ func (m *manifestModel) runCompletePut() {
 	require.Len(m.t, outcome.lines, len(paths))
 }
 
-func TestEachFileKeepsOneUnsharedIDInRandomHistories(t *testing.T) {
-	const seedCount, stepCount = 20, 40
-	for seed := range uint64(seedCount) {
+// runRandomHistories calls check for each seed, after stepCount random steps and a complete run of put.
+func runRandomHistories(t *testing.T, seedCount uint64, stepCount int, check func(*manifestModel)) {
+	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			parent := t.TempDir()
 			m := &manifestModel{
@@ -159,6 +159,66 @@ func TestEachFileKeepsOneUnsharedIDInRandomHistories(t *testing.T) {
 				m.applyRandomStep()
 			}
 			m.runCompletePut()
+			check(m)
 		})
+	}
+}
+
+func TestEachFileKeepsOneUnsharedIDInRandomHistories(t *testing.T) {
+	runRandomHistories(t, 20, 40, func(*manifestModel) {})
+}
+
+// moveBesideEqualFiles moves each uploaded file to a new directory, and adds an equal file of the given kind.
+// With isAmbiguous, the file is also renamed, so that its path says nothing.
+func (m *manifestModel) moveBesideEqualFiles(kind string, isAmbiguous bool) {
+	createDirectory := func() string {
+		directory := fmt.Sprint(m.album, "/photos/", m.random.Uint32(), "/")
+		require.NoError(m.t, os.Mkdir(directory, 0o755))
+		return directory
+	}
+	for _, oldPath := range slices.Sorted(maps.Keys(m.files)) {
+		if !strings.HasPrefix(oldPath, m.album+"/") {
+			continue
+		}
+		content, path, equalPath := m.files[oldPath].content, createDirectory()+filepath.Base(oldPath), createDirectory()+m.createName()
+		if isAmbiguous {
+			path += "-renamed"
+		}
+		m.renamePath(oldPath, path)
+		if kind == "copy at the old path" {
+			equalPath = oldPath
+		}
+		m.writeFile(equalPath, m.nameCount, content)
+		if link := map[string]func(string, string) error{"symbolic link": os.Symlink, "hard link": os.Link}[kind]; link != nil {
+			require.NoError(m.t, errors.Join(os.Remove(equalPath), link(path, equalPath)))
+		}
+	}
+}
+
+func TestEqualFileNeverTakesTheIDOfARenamedFileInRandomHistories(t *testing.T) {
+	for _, kind := range []string{"symbolic link", "hard link", "copy at the old path", "copy without identities"} {
+		for _, isAmbiguous := range []bool{false, true} {
+			t.Run(fmt.Sprint(kind, ", ambiguous: ", isAmbiguous), func(t *testing.T) {
+				policy, stepCount := equalFilesFail, 10
+				if kind == "copy without identities" { // A history leaves lost lines, which that policy gives to any copy.
+					policy, stepCount = equalFilesAreMoved, 0
+				}
+				runRandomHistories(t, 5, stepCount, func(m *manifestModel) {
+					m.writeFile(m.album+"/photos/"+m.createName(), m.nameCount, "unique")
+					m.runCompletePut()
+					m.moveBesideEqualFiles(kind, isAmbiguous)
+					if policy == equalFilesAreMoved {
+						require.NoError(m.t, os.Remove(m.manifestPath+".sources"))
+					}
+					outcome := m.runPut(policy, 0)
+					if isAmbiguous && (kind == "hard link" || policy == equalFilesAreMoved) {
+						require.Contains(m.t, outcome.stderr, "into its line")
+						return
+					}
+					m.runCompletePut()
+					m.runCompletePut()
+				})
+			})
+		}
 	}
 }

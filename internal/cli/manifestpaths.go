@@ -53,15 +53,19 @@ func (m *manifest) resolvePath(path string) string {
 	return filepath.Join(resolved.target, name)
 }
 
-// hasLostFile reports whether the path of line is known not to have its content. A read error is no proof.
+// hasLostFile reports whether the path of line is known not to have its content, or has a file with another identity
+// than expectedIdentity, unless that is "". A read error is no proof.
 // ambiguity is set if the path cannot be examined, so that an equal file may be either that file or a copy.
-func (m *manifest) hasLostFile(line manifestLine) (isLost bool, ambiguity error) {
+func (m *manifest) hasLostFile(line manifestLine, expectedIdentity string) (isLost bool, ambiguity error) {
 	if m.hasUnknownPath(line) {
 		return false, errcode.InvalidArgument.Errorf(`the directory in which that path starts is unknown; write {"base_directory": "/DIRECTORY"} to %s`,
 			quoteIfNeeded(m.getStatePath()))
 	}
 	path := line.getPath(string(m.state.BaseDirectory))
-	if isEqual, err := compareChecksum(path, line.fields.Checksum); isEqual || err != nil && !isAbsent(err) {
+	if isEqual, err := compareChecksum(path, line.fields.Checksum); isEqual && expectedIdentity != "" {
+		identity, err := readFileIdentity(path)
+		return err == nil && identity != expectedIdentity, nil
+	} else if isEqual || err != nil && !isAbsent(err) {
 		return false, nil //nolint:nilerr // An unreadable file exists.
 	}
 	ambiguity = m.checkMounted(path)

@@ -9,17 +9,45 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
-// listPathSuffixes returns the suffixes of whole components, longest first. The last is "".
-func listPathSuffixes(path string) (suffixes []string) {
-	for suffix := strings.TrimPrefix(filepath.Clean(path), "/"); suffix != ""; _, suffix, _ = strings.Cut(suffix, "/") {
-		suffixes = append(suffixes, suffix)
-	}
-	return append(suffixes, "")
+// The rank of a match between a file and a line is one of these, plus the number of components in the common suffix
+// of their paths, which is below 4096. The files of a run take their lines in the order of descending rank.
+const (
+	// contentRank is that of a file that only has the content of a lost file.
+	contentRank = iota << 16
+	// replacementRank is that of a file with the path and the content of a line, but not its recorded identity.
+	replacementRank
+	// identityRank is that of a file with the content and the recorded identity of a line.
+	identityRank
+	// walkRank exceeds the rank of every match.
+	walkRank
+)
+
+// matchKey is a key in manifest.bySuffix.
+type matchKey struct {
+	text string
+	rank int
 }
 
-// buildSuffixKey takes "" as the identity for a key that every file with contentChecksum has.
-func buildSuffixKey(contentChecksum uint32, identity, suffix string) string {
-	return fmt.Sprint(contentChecksum, ":", identity, "/", suffix)
+// listMatchKeys returns a key for each suffix of whole components, from the longest to "". It takes "" as the identity
+// for the keys that every file with contentChecksum has.
+func listMatchKeys(contentChecksum uint32, identity, path string) (keys []matchKey) {
+	prefix, rank := fmt.Sprint(contentChecksum, ":", identity, "/"), contentRank
+	if identity != "" {
+		rank = identityRank
+	}
+	for suffix := strings.TrimPrefix(filepath.Clean(path), "/"); suffix != ""; _, suffix, _ = strings.Cut(suffix, "/") {
+		keys = append(keys, matchKey{prefix + suffix, rank + 1 + strings.Count(suffix, "/")})
+	}
+	return append(keys, matchKey{prefix, rank})
+}
+
+// listLineKeys returns the keys of line in the order of descending rank.
+func (m *manifest) listLineKeys(line manifestLine) (keys []matchKey, err error) {
+	identity, err := m.sources.findSource(line.id)
+	if identity != "" {
+		keys = listMatchKeys(line.fields.Checksum, identity, line.name)
+	}
+	return append(keys, listMatchKeys(line.fields.Checksum, "", line.name)...), err
 }
 
 // equalFilePolicy is the value of --equal-files. It applies to a file that has the content of a lost file, but not its
@@ -32,55 +60,77 @@ const (
 	equalFilesAreNew   equalFilePolicy = "new"
 )
 
-// renameQuery describes a file that no line names.
+// renameQuery describes a file that no line has with its path and identity.
 type renameQuery struct {
 	path            string
 	contentChecksum uint32
 	// identity is the result of readFileIdentity.
 	identity string
 	policy   equalFilePolicy
-	// mayDefer is set until every file of the run has had the chance to take its own line.
-	mayDefer bool
+	// minRank is the lowest rank with which a line may be taken now. A lower one gives a deferralError.
+	minRank int
+	// rivals holds the other files of the run that match a line. It is nil if isEqual identifies the file.
+	rivals *deferredFiles
 	// isEqual compares the file with the photo of a line, because a checksum does not identify a file among millions.
 	isEqual func(manifestLine) (bool, error)
 }
 
-// findRenamed returns the ID that the file of query had under another path.
-func (m *manifest) findRenamed(query renameQuery) (id client.ID, found bool, err error) {
+// findRenamed returns the ID that the file of query had under another path or identity. isListed is set if the
+// line of that ID has query.path.
+func (m *manifest) findRenamed(query renameQuery) (id client.ID, found, isListed bool, err error) {
 	if m == nil {
-		return id, false, nil
+		return id, false, false, nil
 	}
 	query.path = m.resolvePath(joinPath(m.workingDirectory, query.path))
-	if id, found, err = m.findLostLine(query); found || err != nil || query.policy == equalFilesAreNew {
-		return id, found, err
+	if id, found, err = m.findLostLine(query); found || err != nil {
+		return id, found, false, err
+	}
+	if id, found, err = m.findReplacedLine(query); found || err != nil || query.policy == equalFilesAreNew {
+		return id, found, found, err
 	}
 	query.identity = ""
-	return m.findLostLine(query)
+	id, found, err = m.findLostLine(query)
+	return id, found, false, err
 }
 
-// findLostLine returns the ID of a line whose path no longer has its content, whose photo passes query.isEqual, and
+// findReplacedLine returns the ID of a line with the path and the checksum of query, unless the file with that line's
+// identity has taken it. The files of a restored or copied directory keep their IDs this way.
+func (m *manifest) findReplacedLine(query renameQuery) (id client.ID, found bool, err error) {
+	key := matchKey{m.buildNameKey(query.path, query.contentChecksum), replacementRank}
+	found, err = m.byName.searchLines(key.text, func(location lineRange) (lineVerdict, error) {
+		line, isAvailable, err := m.readAvailableLine(location)
+		switch {
+		case err != nil || !isAvailable || m.buildLineKey(line) != key.text:
+			return lineVerdict{}, err
+		case key.rank < query.minRank:
+			return lineVerdict{}, &deferralError{key}
+		}
+		id = line.id
+		return lineVerdict{isMatch: true}, m.checkRivals(line, query, key.rank)
+	})
+	return id, found, err
+}
+
+// findLostLine returns the ID of a line whose path no longer has its file, whose photo passes query.isEqual, and
 // which has query.identity, unless that is "". The longest common suffix with query.path decides among such lines.
-// Each line is returned at most once. It fails if two lines tie, if only lines whose files may still exist match, or
+// Each line is returned at most once. It fails if two lines or two files tie, if only lines whose files may still exist match, or
 // if neither the identity nor query.policy says that the file has moved.
 func (m *manifest) findLostLine(query renameQuery) (id client.ID, found bool, err error) {
 	var unresolved error
-	for _, suffix := range listPathSuffixes(query.path) {
+	for _, key := range listMatchKeys(query.contentChecksum, query.identity, query.path) {
 		var match manifestLine
 		var matchLocation *lineRange
-		_, err = m.bySuffix.searchLines(buildSuffixKey(query.contentChecksum, query.identity, suffix), func(location lineRange) (lineVerdict, error) {
+		_, err = m.bySuffix.searchLines(key.text, func(location lineRange) (lineVerdict, error) {
 			line, isAvailable, err := m.readAvailableLine(location)
 			if err != nil || !isAvailable {
 				return lineVerdict{removesLine: true}, err
 			}
-			isLost, ambiguity := m.hasLostFile(line)
+			isLost, ambiguity := m.hasLostFile(line, query.identity)
 			if !isLost && ambiguity == nil {
 				return lineVerdict{removesLine: true}, nil
 			}
-			if query.identity == "" && query.mayDefer {
-				return lineVerdict{}, errDeferred
-			}
-			if isReserved, err := m.hasCloserFile(line, query, suffix); err != nil || isReserved && isLost {
-				return lineVerdict{removesLine: true}, err
+			if key.rank < query.minRank {
+				return lineVerdict{}, &deferralError{key}
 			}
 			isMatch, err := query.isEqual(line)
 			switch {
@@ -94,7 +144,7 @@ func (m *manifest) findLostLine(query renameQuery) (id client.ID, found bool, er
 				err = errcode.InvalidArgument.Errorf("cannot tell whether this file was %s or %s of the manifest, which were equal; write its path into its line or, if it is new, remove those lines",
 					quoteIfNeeded(line.name), quoteIfNeeded(match.name))
 			default:
-				match, matchLocation = line, &location
+				match, matchLocation, err = line, &location, m.checkRivals(line, query, key.rank)
 			}
 			// Lines without a path are interchangeable.
 			return lineVerdict{isMatch: matchLocation != nil && match.name == ""}, err
@@ -124,26 +174,27 @@ func (m *manifest) findUnassigned(id client.ID, location lineRange, removesLine 
 	})
 }
 
-// hasCloserFile reports whether a directory above query.path has an unlisted file of this run that matches line as query
-// does, under a longer suffix of the line's path than commonSuffix. The line's ID then belongs to that file.
-func (m *manifest) hasCloserFile(line manifestLine, query renameQuery, commonSuffix string) (bool, error) {
-	for _, suffix := range listPathSuffixes(line.name) {
-		for directory := query.path; len(suffix) > len(commonSuffix) && directory != filepath.Dir(directory); {
-			directory = filepath.Dir(directory)
-			other := filepath.Join(directory, suffix)
-			if m.isUnderRoot(other) && (query.identity == "" || hasIdentity(other, query.identity)) && hasChecksum(other, line.fields.Checksum) {
-				if _, isListed, err := m.findByName(other, line.fields.Checksum); err != nil || !isListed {
-					return err == nil, err
-				}
-			}
+// checkRivals fails if another file of the run matches line with at least rank. One with a higher rank has failed,
+// because line is still available.
+func (m *manifest) checkRivals(line manifestLine, query renameQuery, rank int) error {
+	if query.rivals == nil || line.name == "" {
+		return nil
+	}
+	keys, err := m.listLineKeys(line)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if key.rank < rank {
+			break
+		}
+		rival, found, err := query.rivals.findPath(key, func(path string) bool { return m.resolvePath(joinPath(m.workingDirectory, path)) != query.path })
+		if err != nil {
+			return err
+		} else if found {
+			return errcode.InvalidArgument.Errorf("cannot tell whether this file or %s, which is equal, was %s of the manifest; write the path of that file into its line or, if both are new, remove the line",
+				quoteIfNeeded(rival), quoteIfNeeded(line.name))
 		}
 	}
-	return false, nil
-}
-
-func (m *manifest) isUnderRoot(path string) bool {
-	for !m.roots[path] && path != filepath.Dir(path) {
-		path = filepath.Dir(path)
-	}
-	return m.roots[path]
+	return nil
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
 // sourceTable is MANIFEST.sources, a file of "ID<TAB>source" lines. A source says what an ID belongs to where the
@@ -26,35 +28,45 @@ type sourceTable struct {
 	appendErr error
 }
 
-// readFileIdentity returns a text that a rename within the file system keeps, and that no copy has.
+// readFileIdentity returns a text that a rename within the file system keeps, and that no copy or symbolic link has.
 func readFileIdentity(path string) (string, error) {
 	var status unix.Stat_t
-	if err := unix.Stat(path, &status); err != nil {
+	if err := unix.Lstat(path, &status); err != nil {
 		return "", err
 	}
 	// Unlike the device number, the ID of most file systems survives a remount.
 	fileSystemID := status.Dev
 	var fileSystem unix.Statfs_t
-	if unix.Statfs(path, &fileSystem) == nil && fileSystem.Fsid != (unix.Fsid{}) {
+	fileSystemPath := path
+	if status.Mode&unix.S_IFMT == unix.S_IFLNK { // Statfs would follow the link.
+		directory, _ := filepath.Split(path)
+		fileSystemPath = directory + "."
+	}
+	if unix.Statfs(fileSystemPath, &fileSystem) == nil && fileSystem.Fsid != (unix.Fsid{}) {
 		fileSystemID = uint64(uint32(fileSystem.Fsid.Val[0]))<<32 | uint64(uint32(fileSystem.Fsid.Val[1]))
 	}
 	// The time distinguishes the files that reuse an inode number. Not every kernel and file system has that of the creation.
 	seconds, nanoseconds := status.Mtim.Unix()
 	var extended unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &extended) == nil && extended.Mask&unix.STATX_BTIME != 0 && extended.Btime.Sec != 0 {
+	if unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &extended) == nil && extended.Mask&unix.STATX_BTIME != 0 && extended.Btime.Sec != 0 {
 		seconds, nanoseconds = extended.Btime.Sec, int64(extended.Btime.Nsec)
 	}
 	return fmt.Sprintf("%016x:%d:%d.%09d", fileSystemID, status.Ino, seconds, nanoseconds), nil
 }
 
 // openSourceTable creates the file if necessary. The caller holds the manifest's lock.
+// estimatedCount bounds the calls of claimID. The file may have more lines, such as those of a removed manifest.
 func openSourceTable(path, indexDirectory string, estimatedCount int64) (*sourceTable, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	t := &sourceTable{file: file}
-	if t.index, err = newLineIndex(indexDirectory, estimatedCount); err == nil {
+	info, err := file.Stat()
+	if err == nil {
+		t.index, err = newLineIndex(indexDirectory, max(estimatedCount, info.Size()/photoid.TextSize))
+	}
+	if err == nil {
 		err = t.indexLines()
 	}
 	if err != nil {

@@ -66,9 +66,9 @@ type uploader struct {
 	outputFiles []os.FileInfo
 	// processedFiles has the keys of manifest.buildNameKey. It is nil unless two arguments may name one file of a manifest.
 	processedFiles *importedKeys
-	// deferred holds the files that are processed again once hasVisitedAllFiles is set.
-	deferred           deferredFiles
-	hasVisitedAllFiles bool
+	// deferred holds the files that are processed again once minRank has fallen to the rank of their match.
+	deferred *deferredFiles
+	minRank  int
 }
 
 func newPutCommand(output *printer) *cobra.Command {
@@ -151,10 +151,10 @@ func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency 
 		u.excludeOutput(u.manifest.sources.file)
 		stateInfo, _ = os.Stat(u.manifest.getStatePath())
 		var err error
-		if u.deferred.file, err = createUnnamedFile(filepath.Dir(u.manifest.path)); err != nil {
+		if u.deferred, err = newDeferredFiles(filepath.Dir(u.manifest.path), u.manifest.estimatedCount); err != nil {
 			return err
 		}
-		defer u.deferred.file.Close()
+		defer u.deferred.Close()
 	}
 	if u.manifest != nil && len(paths) > 1 {
 		var err error
@@ -198,11 +198,15 @@ func (u *uploader) uploadPaths(ctx context.Context, paths []string, concurrency 
 		}
 		u.startFile(path, info)
 	}
+	u.minRank = walkRank
 	walkFiles(u.batch.stopContext, paths, reportExcluded, visitFile)
-	if u.manifest != nil {
+	for u.manifest != nil && u.batch.stopContext.Err() == nil {
 		_ = u.batch.workers.Wait() // No worker returns an error.
-		u.hasVisitedAllFiles = true
-		if err := u.deferred.visitPaths(func(path string) bool {
+		var found bool
+		if u.minRank, found = u.deferred.popRank(); !found {
+			break
+		}
+		if err := u.deferred.visitPaths(u.minRank, func(path string) bool {
 			visitFile(path, nil)
 			return u.batch.stopContext.Err() == nil
 		}); err != nil {
@@ -219,9 +223,10 @@ func (u *uploader) startFile(path string, info os.FileInfo) {
 		process = u.processedFiles.serializeItem(u.batch.stopContext, u.manifest.buildNameKey(path, 0), process)
 	}
 	u.batch.runWork(1, func(ctx context.Context) {
-		if err := process(ctx); !errors.Is(err, errDeferred) {
+		err := process(ctx)
+		if deferral, isDeferred := errors.AsType[*deferralError](err); !isDeferred {
 			u.batch.recordResult(path, err)
-		} else if err := u.deferred.addPath(path); err != nil {
+		} else if err := u.deferred.addPath(path, deferral.key); err != nil {
 			u.batch.stop(err)
 		}
 	})
@@ -300,14 +305,6 @@ func describeResumeFailure(err error) error {
 	return fmt.Errorf("check the ID in the manifest: %w (if it was deleted or belongs to another cluster, remove its line to upload it again)", err)
 }
 
-// resumeByName completes result if the manifest has its path or key, and checks that the photo still exists.
-func (u *uploader) resumeByName(ctx context.Context, result *putResult, contentChecksum uint32) (err error) {
-	if result.ID, result.isListed, err = u.manifest.findByName(result.getName(), contentChecksum); err != nil || !result.isListed {
-		return err
-	}
-	return u.resumeByID(ctx, result)
-}
-
 // resumeByID completes result from the stored photo with result.ID.
 func (u *uploader) resumeByID(ctx context.Context, result *putResult) error {
 	metadata, err := requestPhoto(ctx, u.batch, result.ID, u.getMetadata)
@@ -318,16 +315,23 @@ func (u *uploader) resumeByID(ctx context.Context, result *putResult) error {
 // resumeUpload completes result if an earlier run has uploaded the file, from this path or before a rename.
 func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content []byte) (err error) {
 	contentChecksum := checksum.Compute(content)
-	if err := u.resumeByName(ctx, result, contentChecksum); err != nil {
+	if result.ID, result.isListed, err = u.manifest.findByName(result.Path, contentChecksum, result.source); err == nil && !result.isListed {
+		err = u.resumeRenamed(ctx, result, content, contentChecksum)
+	}
+	if err != nil || !result.isListed {
+		return err
+	}
+	if err := u.resumeByID(ctx, result); err != nil {
 		return describeResumeFailure(err)
 	}
-	if result.IsResumed {
-		return nil
-	}
-	query := renameQuery{path: result.Path, contentChecksum: contentChecksum, identity: result.source, policy: u.equalFiles, mayDefer: !u.hasVisitedAllFiles}
+	return nil
+}
+
+func (u *uploader) resumeRenamed(ctx context.Context, result *putResult, content []byte, contentChecksum uint32) (err error) {
+	query := renameQuery{path: result.Path, contentChecksum: contentChecksum, identity: result.source, policy: u.equalFiles, minRank: u.minRank, rivals: u.deferred}
 	// Files that are named by one ID are one photo. Files that are named by two IDs are two, whatever their content.
 	if u.verifiesNames {
-		query.policy = equalFilesAreMoved
+		query.policy, query.rivals = equalFilesAreMoved, nil
 	}
 	query.isEqual = func(line manifestLine) (bool, error) {
 		if u.verifiesNames && !mayHaveSameID(line.name, result.Path) {
@@ -339,7 +343,7 @@ func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content 
 		}
 		return isEqual, nil
 	}
-	result.ID, result.IsResumed, err = u.manifest.findRenamed(query)
+	result.ID, result.IsResumed, result.isListed, err = u.manifest.findRenamed(query)
 	return err
 }
 

@@ -143,7 +143,7 @@ func (i *importer) claimCandidate(ctx context.Context, candidates []manifestLine
 			return describeResumeFailure(err)
 		}
 		if isMatch {
-			lastID, found, err := i.manifest.findByName(result.Key, 0)
+			lastID, found, err := i.manifest.findByName(result.Key, 0, "")
 			result.ID, result.IsResumed, result.isListed = candidate.id, true, found && lastID == candidate.id
 			return err
 		}
