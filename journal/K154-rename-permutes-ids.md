@@ -4,7 +4,7 @@
 
 **Cause.** A renamed file took any lost line with its content.
 
-**Fix.** Where [the files' identities](K61-equal-files-share-id.md) do not, the longest common path suffix decides, and a new equal file cannot take the line of a closer one. If two lines tie, the file fails with the remedy.
+**Fix.** Where [the files' identities](K61-equal-files-share-id.md) do not, the longest common path suffix decides, and [a new equal file cannot take the line of a closer one](K210-equal-file-takes-renamed-id.md). If two lines or two files tie, the file fails with the remedy.
 
 **Cost.** The temporary index has 28 bytes for each path component, and a tie needs an edit of the manifest. The time was not measured.
 

@@ -13,6 +13,8 @@ import (
 	"sync"
 )
 
+const minDeferredBucketCount = 1 << 16
+
 // deferralError means that a file matches a line under key, and waits for the files that may match it with a higher rank.
 type deferralError struct{ key matchKey }
 
@@ -29,12 +31,13 @@ type deferredFiles struct {
 	pendingRanks map[int]bool
 }
 
+// newDeferredFiles takes the estimatedCount of the manifest. More files than that may match its lines.
 func newDeferredFiles(directoryPath string, estimatedCount int64) (*deferredFiles, error) {
 	file, err := createUnnamedFile(directoryPath)
 	if err != nil {
 		return nil, err
 	}
-	index, err := newLineIndex(directoryPath, estimatedCount)
+	index, err := newLineIndex(directoryPath, max(estimatedCount, minDeferredBucketCount))
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}

@@ -60,6 +60,7 @@ func newDeleteCommand(output *printer) *cobra.Command {
 
 // deletePhotos repeats only the deletes of group whose failure may be temporary.
 func (b *batch) deletePhotos(group deleteGroup, deleteBatch func([]client.ID) []error) {
+	startTime := time.Now()
 	failures, _ := retryRequest(b, func() (failures []error, lastFailure error) {
 		var failed deleteGroup
 		for index, err := range deleteBatch(group.ids) {
@@ -69,14 +70,14 @@ func (b *batch) deletePhotos(group deleteGroup, deleteBatch func([]client.ID) []
 			case isRetryable(err):
 				failed.items, failed.ids, failures, lastFailure = append(failed.items, item), append(failed.ids, id), append(failures, err), err
 			default:
-				b.recordResult(item, attributeToVolume(id, err))
+				b.recordResult(item, attributeToVolume(id, startTime, err))
 			}
 		}
 		group = failed
 		return failures, lastFailure
 	})
 	for index, err := range failures {
-		b.recordResult(group.items[index], attributeToVolume(group.ids[index], err))
+		b.recordResult(group.items[index], attributeToVolume(group.ids[index], startTime, err))
 	}
 }
 

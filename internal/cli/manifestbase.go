@@ -26,7 +26,11 @@ func (m *manifest) selectBaseDirectory(roots []string) (hasFollowedManifest bool
 	case len(lines) == 0:
 		base = m.workingDirectory
 	case m.state.BaseDirectory == "":
-		base = m.inferBaseDirectory(lines, roots)
+		if base = m.inferBaseDirectory(lines, roots); base != "" {
+			if err := m.checkAbsoluteLines(base); err != nil {
+				return false, err
+			}
+		}
 	default:
 		if base, err = m.relocateBaseDirectory(lines); err != nil {
 			return false, err
@@ -35,6 +39,43 @@ func (m *manifest) selectBaseDirectory(roots []string) (hasFollowedManifest bool
 	}
 	m.state.BaseDirectory, m.state.ManifestDirectory = quotedText(base), quotedText(filepath.Dir(m.path))
 	return hasFollowedManifest, nil
+}
+
+// checkAbsoluteLines serves a manifest without a state file. It fails if a file of an absolute line lies below another
+// manifest of that name, and has a copy below this one. Either manifest may then be the copy of the other.
+func (m *manifest) checkAbsoluteLines(base string) error {
+	ownDirectory := filepath.Dir(m.path)
+	var lastDirectory, otherDirectory string
+	scanner := m.newScanner()
+	for scanner.Scan() {
+		line, err := parseManifestLine(scanner.Text())
+		if err != nil || !filepath.IsAbs(line.name) {
+			continue
+		}
+		path := m.resolvePath(line.getPath(""))
+		if directory := filepath.Dir(path); directory != lastDirectory {
+			lastDirectory, otherDirectory = directory, findDirectoryWithFile(directory, filepath.Base(m.path))
+		}
+		relativePath, pathErr := filepath.Rel(otherDirectory, path)
+		relativeBase, baseErr := filepath.Rel(ownDirectory, base)
+		if pathErr == nil && baseErr == nil && otherDirectory != ownDirectory && hasChecksum(filepath.Join(ownDirectory, relativePath), line.fields.Checksum) {
+			return errcode.InvalidArgument.Errorf(
+				`cannot tell whether it was copied from %s together with %s; write {"base_directory": %q, "manifest_directory": %q} to %s if so, or else {"base_directory": %q}`,
+				quoteIfNeeded(otherDirectory), quoteIfNeeded(relativePath), filepath.Join(otherDirectory, relativeBase), otherDirectory, quoteIfNeeded(m.getStatePath()), base)
+		}
+	}
+	return scanner.Err()
+}
+
+// findDirectoryWithFile returns directory or its closest ancestor that has an entry called name, or "".
+func findDirectoryWithFile(directory, name string) string {
+	for ; ; directory = filepath.Dir(directory) {
+		if _, err := os.Stat(filepath.Join(directory, name)); err == nil {
+			return directory
+		} else if directory == filepath.Dir(directory) {
+			return ""
+		}
+	}
 }
 
 // relocateAbsoluteLines appends a relative line for each absolute one below oldBase whose file the new base directory

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -128,6 +129,25 @@ func TestAbsoluteLinesFollowACopyOfTheManifestWithItsDirectory(t *testing.T) {
 	}
 	writeEqualFiles(t, "photos/second")
 	assert.Equal(t, 1, runPutIn(t, parent+"/copy", "m.tsv", "photos").uploadCount)
+}
+
+func TestCopiedManifestWithoutStateUploadsNoFileOfAnAbsoluteLine(t *testing.T) {
+	for remedyIndex, expectedUploadCount := range []int{0, 1} {
+		parent, _ := uploadAlbum(t, "album/m.tsv", true)
+		writeEqualFiles(t, "photos/second")
+		first := runPutIn(t, parent+"/album", "m.tsv", parent+"/album/photos")
+		removeStateFiles(t, "m.tsv")
+		require.NoError(t, os.CopyFS(parent+"/copy", os.DirFS(parent+"/album")))
+		assertResumed(t, first, runPutIn(t, parent+"/album", "m.tsv", "photos"))
+
+		outcome := runPutIn(t, parent+"/copy", "m.tsv", "photos")
+		require.ErrorContains(t, outcome.err, "cannot tell whether it was copied")
+		remedies := regexp.MustCompile(`\{.*?\}`).FindAllString(outcome.err.Error(), -1)
+		require.NoError(t, os.WriteFile("m.tsv.state", []byte(remedies[remedyIndex]), 0o600))
+		outcome = runPutIn(t, parent+"/copy", "m.tsv", "photos")
+		require.NoError(t, outcome.err)
+		assert.Equal(t, expectedUploadCount, outcome.uploadCount)
+	}
 }
 
 func TestManifestResumesFromOutsideItsRenamedBaseDirectory(t *testing.T) {

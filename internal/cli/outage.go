@@ -20,6 +20,8 @@ const maxConsecutiveOutageCount = 64
 type volumeError struct {
 	error
 	volume clustermap.VolumeID
+	// startTime is that of the first attempt.
+	startTime time.Time
 	// isSkipped is set if no request was sent.
 	isSkipped bool
 }
@@ -32,11 +34,11 @@ func getVolume(id client.ID) clustermap.VolumeID {
 }
 
 // attributeToVolume returns err as a volumeError of id, if it may concern that volume alone.
-func attributeToVolume(id client.ID, err error) error {
+func attributeToVolume(id client.ID, startTime time.Time, err error) error {
 	if err == nil || !isOutage(err) {
 		return err
 	}
-	return &volumeError{error: err, volume: getVolume(id)}
+	return &volumeError{error: err, volume: getVolume(id), startTime: startTime}
 }
 
 // outageTracker tells the outage of some volumes from that of the cluster. It is safe for concurrent use.
@@ -46,6 +48,7 @@ type outageTracker struct {
 	// cause, and so is each failure without a volume.
 	failureCount, causeCount int
 	failedVolumes            map[clustermap.VolumeID]bool
+	lastSuccessTime          time.Time
 	// skipEndTimes holds the time until which the items of a volume fail without a request.
 	skipEndTimes map[clustermap.VolumeID]time.Time
 }
@@ -57,7 +60,7 @@ func newOutageTracker() *outageTracker {
 func (t *outageTracker) recordSuccess() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.failureCount, t.causeCount = 0, 0
+	t.failureCount, t.causeCount, t.lastSuccessTime = 0, 0, time.Now()
 	clear(t.failedVolumes)
 }
 
@@ -69,14 +72,19 @@ func (t *outageTracker) recordOutage(err error, skipDuration time.Duration) bool
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.failureCount++; !hasVolume || !t.failedVolumes[failure.volume] {
+	t.failureCount++
+	if !hasVolume {
+		t.causeCount++
+		return t.causeCount >= maxConsecutiveOutageCount
+	}
+	// Failures take longer than successes, so concurrent ones end together even if the input alternates. One that
+	// started before the last success does not show that the cluster has failed since.
+	if failure.startTime.After(t.lastSuccessTime) && !t.failedVolumes[failure.volume] {
+		t.failedVolumes[failure.volume] = true
 		t.causeCount++
 	}
-	if hasVolume {
-		t.failedVolumes[failure.volume] = true
-		if t.failureCount >= maxConsecutiveOutageCount {
-			t.skipEndTimes[failure.volume] = time.Now().Add(skipDuration)
-		}
+	if t.failureCount >= maxConsecutiveOutageCount {
+		t.skipEndTimes[failure.volume] = time.Now().Add(skipDuration)
 	}
 	return t.causeCount >= maxConsecutiveOutageCount
 }
@@ -90,7 +98,7 @@ func (t *outageTracker) checkVolume(id client.ID) error {
 	}
 	volume := getVolume(id)
 	if time.Now().Before(t.skipEndTimes[volume]) {
-		return &volumeError{fmt.Errorf("skipped, because the requests for volume %s keep failing: %w", volume, errcode.Unavailable), volume, true}
+		return &volumeError{error: fmt.Errorf("skipped, because the requests for volume %s keep failing: %w", volume, errcode.Unavailable), volume: volume, isSkipped: true}
 	}
 	delete(t.skipEndTimes, volume)
 	return nil

@@ -68,3 +68,25 @@ func TestUnreadableVolumesStopNoItemOfAnother(t *testing.T) {
 func TestOutageOfManyVolumesStopsTheCommand(t *testing.T) {
 	runIDCommands(t, 200, 2, 0, func(err error, _ int) { assert.ErrorContains(t, err, "stopped early") })
 }
+
+func TestConcurrentFailuresBetweenSuccessesStopNoDelete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const volumeCount = 3000
+		b := startBatch(t.Context(), &printer{stdout: io.Discard, stderr: io.Discard}, "delete", maxDeleteGroupCount, defaultPhotoTimeout)
+		b.readGroups(buildIDInput(volumeCount, 1), defaultDeleteRate, func(group deleteGroup) {
+			b.runWork(len(group.ids), func(context.Context) {
+				b.deletePhotos(group, func(ids []client.ID) []error {
+					time.Sleep(time.Second)
+					errs := make([]error, len(ids))
+					for index, id := range ids {
+						if getVolume(id)%3 == 1 {
+							errs[index] = errcode.Unavailable
+						}
+					}
+					return errs
+				})
+			})
+		})
+		assert.EqualError(t, b.waitForItems(), "delete: 1000 of 3000 failed")
+	})
+}

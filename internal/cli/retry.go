@@ -48,6 +48,7 @@ func requestPhoto[Result any](ctx context.Context, b *batch, id client.ID, reque
 	if err := b.outages.checkVolume(id); err != nil {
 		return result, err
 	}
+	startTime := time.Now()
 	result, err = retryRequest(b, func() (Result, error) { return request(ctx, id) })
-	return result, attributeToVolume(id, err)
+	return result, attributeToVolume(id, startTime, err)
 }
