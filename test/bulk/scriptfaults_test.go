@@ -140,7 +140,7 @@ func TestBackupMovesDeletedPhotosFromBehindASymbolicLink(t *testing.T) {
 func TestBackupKeepsPhotosThatAListingOmits(t *testing.T) {
 	f := startScriptFixture(t)
 	require.NoError(t, f.runScript(backupHeading))
-	require.NoError(t, f.runScript(backupHeading, f.wrapProgram("bellstore", `bellstore "$@" && if [ "$1" = list ]; then sed -i 1,3d "$3"; fi`)))
+	require.NoError(t, f.runScript(backupHeading, f.wrapProgram("bellstore", `if [ "$1" = list ]; then bellstore "$@" | sed 1,3d; else bellstore "$@"; fi`)))
 	f.requireFiles("photos", f.photos...)
 }
 
@@ -151,6 +151,16 @@ func TestBackupAfterAFailedListingHasTheNewPhotos(t *testing.T) {
 		`{ echo 'json=false volumes=[]'; bellstore status --json | grep -o '"volume":"[^"]*' | cut -d '"' -f4 | sed 's/$/ 0/'; } > "$3.progress"; exit 1`)))
 	require.NoError(t, f.runScript(backupHeading))
 	f.requireFiles("photos", f.photos...)
+}
+
+func TestBackupSavesTheListedPhotosAndMovesNoneAfterAnIncompleteListing(t *testing.T) {
+	f := startScriptFixture(t)
+	require.NoError(t, f.runScript(backupHeading))
+	f.DeletePhotos(f.photos[0])
+	photos := append(f.UploadPhotos(3), f.photos...)
+	incompleteList := fmt.Sprintf(`[ "$1" = list ] || exec bellstore "$@"; bellstore "$@" | grep -v %s; exit 1`, f.photos[1].ID)
+	require.Error(t, f.runScript(backupHeading, f.wrapProgram("bellstore", incompleteList)))
+	f.requireFiles("photos", photos...)
 }
 
 func TestBackupKeepsPhotosOfUnknownVolumes(t *testing.T) {
