@@ -24,6 +24,9 @@ func (l *leader) commitFence() bool {
 	l.masters.fenceRequest = nil
 	fenced, err := lifecycle.FencePlacement(next.record.Placement, request, next.incarnation, l.registry.GetReports(volumeID), l.registry.GetServerState)
 	if err == nil {
+		err = lifecycle.CheckEvidence(&lifecycle.Environment{GetServer: l.registry.GetServerState}, next.record.Placement, request, l.registry.GetReports(volumeID))
+	}
+	if err == nil {
 		err = lifecycle.CheckSalvageRecords(next.record.Placement, request, l.registry.GetReports(volumeID), l.registry.GetServerState)
 	}
 	if err != nil {

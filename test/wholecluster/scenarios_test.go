@@ -11,6 +11,8 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"acknowledge-with-an-io-error":          (*cluster).acknowledgeWithIOError,
 	"acknowledge-with-a-failed-directory":   func(c *cluster, _, sealed roles) { c.acknowledgeWithFailedDirectory(sealed, false) },
 	"acknowledge-with-an-unwritable-server": func(c *cluster, _, sealed roles) { c.acknowledgeWithFailedDirectory(sealed, true) },
+	"salvage-with-failed-directories":       (*cluster).salvageWithFailedDirectories,
+	"retire-with-a-failed-directory":        (*cluster).retireWithFailedDirectory,
 	"drain-with-retained-files":             (*cluster).drainWithRetainedFiles,
 	"upload-after-a-forced-retirement":      (*cluster).uploadAfterForcedRetirement,
 	"forced-retirement-in-a-partition":      (*cluster).uploadAfterRetirementInPartition,

@@ -15,9 +15,13 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 	if err != nil {
 		return err
 	}
+	environment := &lifecycle.Environment{GetServer: s.registry.GetServerState, FindFailedDirectory: s.registry.FindFailedDirectory}
 	for _, record := range records {
 		placement, err := lifecycle.FencePlacement(record.Placement, request, s.state.Incarnation(), s.registry.GetReports(record.Volume), s.registry.GetServerState)
 		if err != nil {
+			return err
+		}
+		if err := lifecycle.CheckEvidence(environment, record.Placement, request, s.registry.GetReports(record.Volume)); err != nil {
 			return err
 		}
 		if err := lifecycle.CheckSalvageRecords(record.Placement, request, s.registry.GetReports(record.Volume), s.registry.GetServerState); err != nil {

@@ -70,7 +70,7 @@ func CheckSalvageRecords(current *clustermap.Placement, request *protocol.Operat
 	checked := view.reports
 	if isRetiring {
 		// A salvage reads only the live servers, but the others keep their files too.
-		checked = slices.Concat(view.listReadableReports(), view.unreachableReports)
+		checked = view.listRunningReports()
 	}
 	for _, report := range checked {
 		files := report.VolumeReport

@@ -111,20 +111,3 @@ func (p *pass) failStalledIntents() {
 		p.decision.Job = nil
 	}
 }
-
-// refuseDiscard fails an acknowledge intent that would erase shards of another generation while a directory is out of
-// service. That may hold the shard with which they decode a photo, and no report says which server has had one.
-func (p *pass) refuseDiscard() bool {
-	intent, found := p.findIntent(protocol.OperationAcknowledge)
-	hasOtherGeneration := func(report *Report) bool {
-		return slices.ContainsFunc(report.Shards, func(shard protocol.ShardReport) bool { return shard.Generation != p.placement.Generation })
-	}
-	if !found || p.FindFailedDirectory == nil || p.countReports(hasOtherGeneration) == 0 {
-		return false
-	}
-	directory := p.FindFailedDirectory()
-	if directory != "" {
-		p.failIntent(intent, directory+" is out of service, and may hold omitted photos: repair or replace its disk, or restart the server without it")
-	}
-	return directory != ""
-}

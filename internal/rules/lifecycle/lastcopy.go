@@ -77,16 +77,10 @@ func IsNeededForSalvage(placement *clustermap.Placement, reports []Report, getSe
 	if view.isSalvageExhaustive() {
 		return false
 	}
-	isNeeded := func(report *Report) bool {
-		files := report.VolumeReport
-		if !report.hasNeedles() {
-			files.Replica = nil
-		}
-		return isStopped[report.Server] && !report.Salvage.CoversPhotos(&files)
-	}
+	isNeeded := func(report *Report) bool { return isStopped[report.Server] && report.hasUnsalvagedPhotos() }
 	if placement.State == clustermap.Retired {
 		// The operator has given up the servers that are down.
-		return slices.ContainsFunc(slices.Concat(view.listReadableReports(), view.unreachableReports), isNeeded)
+		return slices.ContainsFunc(view.listRunningReports(), isNeeded)
 	}
 	for server := range isStopped {
 		// A salvage also needs the journals.

@@ -1,0 +1,77 @@
+package wholecluster
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+)
+
+// failShardDirectories returns once the leader knows that the directories with the shards of holders are out of service.
+func (c *cluster) failShardDirectories(volume clustermap.VolumeID, holders ...*node) {
+	directories := map[*node]string{}
+	for _, holder := range holders {
+		c.runLocked(func() { directories[holder] = filepath.Dir(filepath.Dir(shardKind.findFiles(holder, volume)[0])) })
+	}
+	c.markFaults(unreadable, holders...)
+	c.setDiskHook(func(server *node, _ memfs.Operation, path string) error {
+		if directory, found := directories[server]; found && strings.HasPrefix(path, directory) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	for _, holder := range holders {
+		c.waitUntil("the directory is out of service", func() error {
+			if !slices.ContainsFunc(c.waitForServer(holder).Directories, func(directory clustermap.DirectoryReport) bool { return directory.Failure != "" }) {
+				return errors.New("every directory is in service")
+			}
+			return nil
+		})
+	}
+}
+
+func (c *cluster) repairDirectories(holders ...*node) {
+	c.diskHook.Store(nil)
+	c.restartNodes(kill, holders...)
+}
+
+func (c *cluster) salvageWithFailedDirectories(_, sealed roles) {
+	holders := victimSelectors["five"](sealed)
+	c.failShardDirectories(sealed.volume, holders...)
+	require.ErrorContains(c.t, c.savePhotos(sealed.volume), "is out of service")
+	require.ErrorContains(c.t, c.runOperation(protocol.Operation{Kind: protocol.OperationRetire, Volumes: []clustermap.VolumeID{sealed.volume}, IsForced: true}), "is out of service")
+	c.repairDirectories(holders...)
+	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return status.Health == protocol.Healthy })
+}
+
+// salvageWithoutFiveMembers loses the photos of the members that it stops and returns.
+func (c *cluster) salvageWithoutFiveMembers(volume roles) (lost []*node) {
+	lost = victimSelectors["five"](volume)
+	c.runLocked(func() { c.salvagedVolume = volume.volume })
+	c.stopNodes(kill, lost...)
+	c.waitForMemberCount(volume.volume, clustermap.QuorumSize-1)
+	require.NoError(c.t, c.savePhotos(volume.volume))
+	return lost
+}
+
+// retireWithFailedDirectory has the tenth shard in a directory that fails after the first salvage.
+func (c *cluster) retireWithFailedDirectory(_, sealed roles) {
+	lost := c.salvageWithoutFiveMembers(sealed)
+	c.startNodes(lost[0])
+	c.waitForServer(lost[0])
+	c.failShardDirectories(sealed.volume, lost[0])
+	require.ErrorContains(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume), "is out of service")
+	require.Equal(c.t, clustermap.Salvaged, c.fetchVolumeStatus(sealed.volume).State)
+	c.repairDirectories(lost[0])
+	c.waitForServer(lost[0])
+	require.NoError(c.t, c.savePhotos(sealed.volume))
+	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
+	c.startNodes(lost[1:]...)
+}
