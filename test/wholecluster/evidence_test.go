@@ -68,6 +68,7 @@ func (c *cluster) retireWithFailedDirectory(_, sealed roles) {
 	c.waitForServer(lost[0])
 	c.failShardDirectories(sealed.volume, lost[0])
 	require.ErrorContains(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume), "is out of service")
+	require.Contains(c.t, c.checkStop(sealed.members[len(lost)]), sealed.volume)
 	require.Equal(c.t, clustermap.Salvaged, c.fetchVolumeStatus(sealed.volume).State)
 	c.repairDirectories(lost[0])
 	c.waitForServer(lost[0])

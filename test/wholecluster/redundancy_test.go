@@ -137,17 +137,14 @@ func (c *cluster) checkStatusWithCorruptLogs(writable, _ roles) {
 }
 
 func (c *cluster) checkStopAfterPartialSalvage(_, sealed roles) {
-	lost := victimSelectors["five"](sealed)
-	c.runLocked(func() { c.salvagedVolume = sealed.volume })
-	c.stopNodes(kill, lost...)
-	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return status.MemberCount < clustermap.QuorumSize })
-	require.NoError(c.t, c.savePhotos(sealed.volume))
+	lost := c.salvageWithoutFiveMembers(sealed)
+	require.NotContains(c.t, c.checkStop(sealed.members[len(lost)]), sealed.volume, "the salvage has read its shard")
 	c.startNodes(lost...)
 	for _, server := range lost {
 		c.waitForServer(server)
 	}
 	require.Contains(c.t, c.checkStop(lost[0]), sealed.volume)
-	require.NotContains(c.t, c.checkStop(sealed.members[len(lost)]), sealed.volume, "the salvage has read its shard")
+	require.Contains(c.t, c.checkStop(sealed.members[len(lost)]), sealed.volume, "its shard decodes photos with the unread ones")
 	require.NoError(c.t, c.savePhotos(sealed.volume))
 	require.NotContains(c.t, c.checkStop(lost[0]), sealed.volume)
 	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))

@@ -45,6 +45,7 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 		state.HasUnknownFiles = isStopped[id] && !s.registry.GetServer(id).HasReported()
 		return state
 	}
+	beforeStop := &lifecycle.Environment{GetServer: getServer, FindFailedDirectory: s.registry.FindFailedDirectory}
 	for _, record := range s.state.ListRecords() {
 		if record.IsRetirementDeferred {
 			continue
@@ -58,7 +59,7 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 		reports, tolerance := s.registry.GetReports(record.Volume), -1
 		if !record.Placement.IsFenced() {
 			tolerance = s.getVolume(record.Volume).planner.GetToleranceAfterStop(environment, record, reports, isStopped)
-		} else if !lifecycle.IsNeededForSalvage(record.Placement, reports, getServer, isStopped) {
+		} else if !lifecycle.IsNeededForSalvage(beforeStop, record.Placement, reports, isStopped) {
 			continue
 		}
 		response.FailureTolerance = min(response.FailureTolerance, tolerance)

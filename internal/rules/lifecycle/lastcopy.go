@@ -71,22 +71,40 @@ func (p *pass) limitToleranceToLogs() {
 }
 
 // IsNeededForSalvage reports whether a server in isStopped may have a file that a salvage of the fenced volume has
-// yet to read. getServer shows the servers as they are before the stop.
-func IsNeededForSalvage(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState, isStopped map[clustermap.ServerID]bool) bool {
-	view := newInventory(placement, reports, getServer)
+// yet to read, or to read again. environment shows the servers as they are before the stop.
+func IsNeededForSalvage(environment *Environment, placement *clustermap.Placement, reports []Report, isStopped map[clustermap.ServerID]bool) bool {
+	view := newInventory(placement, reports, environment.GetServer)
 	if view.isSalvageExhaustive() {
 		return false
 	}
-	isNeeded := func(report *Report) bool { return isStopped[report.Server] && report.hasUnsalvagedPhotos() }
-	if placement.State == clustermap.Retired {
+	isRetired := placement.State == clustermap.Retired
+	// A retirement has found no evidence missing, and the journals that it leaves must not count for every later disk failure.
+	awaitsSalvage := slices.ContainsFunc(view.listRunningReports(), (*Report).hasUnsalvagedPhotos) || !isRetired && view.describeMissingEvidence(environment) != ""
+	if awaitsSalvage && view.losesSalvageSource(isStopped) {
+		return true
+	}
+	if isRetired {
 		// The operator has given up the servers that are down.
-		return slices.ContainsFunc(view.listRunningReports(), isNeeded)
+		return false
 	}
 	for server := range isStopped {
 		// A salvage also needs the journals.
-		if getServer(server).HasUnknownFiles || placement.State == clustermap.Salvaging && slices.Contains(placement.Members[:], server) {
+		if environment.GetServer(server).HasUnknownFiles || placement.State == clustermap.Salvaging && slices.Contains(placement.Members[:], server) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(reports, func(report Report) bool { return isNeeded(&report) })
+	return slices.ContainsFunc(reports, func(report Report) bool { return isStopped[report.Server] && report.hasUnsalvagedPhotos() })
+}
+
+// losesSalvageSource reports whether a running server in isStopped has a file that the next salvage needs: one of too few journals,
+// a shard or a log. An earlier salvage may have read those, but they decode further photos together with the unread ones.
+func (v *inventory) losesSalvageSource(isStopped map[clustermap.ServerID]bool) bool {
+	hasJournal := func(report *Report) bool {
+		return slices.Contains(v.placement.Members[:], report.Server) && report.Epoch != clustermap.Epoch{} && !report.HasDamagedJournal
+	}
+	remainingJournalCount := v.countReports(func(report *Report) bool { return hasJournal(report) && !isStopped[report.Server] })
+	return slices.ContainsFunc(v.listRunningReports(), func(report *Report) bool {
+		isJournalNeeded := hasJournal(report) && remainingJournalCount < clustermap.MinIntactJournalCount
+		return isStopped[report.Server] && (isJournalNeeded || len(report.Shards) > 0 || report.hasNeedles() || report.HasUnreadableLog)
+	})
 }

@@ -113,7 +113,7 @@ func TestStopOfAServerWithUnsalvagedFilesIsUnsafe(t *testing.T) {
 			f := newFixture(t, clustermap.Writable)
 			f.record.Placement.State = state
 			isNeeded := func(server clustermap.ServerID) bool {
-				return IsNeededForSalvage(f.record.Placement, f.reports, f.environment.GetServer, map[clustermap.ServerID]bool{server: true})
+				return IsNeededForSalvage(&f.environment, f.record.Placement, f.reports, map[clustermap.ServerID]bool{server: true})
 			}
 			require.Equal(t, state == clustermap.Salvaging, isNeeded(clustermap.ShardCount), "the member has only a journal")
 			holder := f.editReport(spareServer)
