@@ -76,3 +76,21 @@ func (c *cluster) retireWithFailedDirectory(_, sealed roles) {
 	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
 	c.startNodes(lost[1:]...)
 }
+
+// retireAfterIOErrorInLog fails the reads of the only live log during the first salvage.
+func (c *cluster) retireAfterIOErrorInLog(writable, _ roles) {
+	holder, lost := writable.members[0], writable.members[1:][:clustermap.ParityShardCount+1]
+	var path string
+	c.runLocked(func() { c.salvagedVolume, path = writable.volume, logKind.findFiles(holder, writable.volume)[0] })
+	c.stopNodes(kill, lost...)
+	c.waitForMemberCount(writable.volume, clustermap.QuorumSize-1)
+	c.failCalls(holder, memfs.Read, path, syscall.EIO)
+	require.ErrorContains(c.t, c.savePhotos(writable.volume), "saved no photo")
+	require.ErrorContains(c.t, c.runOnVolume(protocol.OperationRetire, writable.volume), "no salvage has read")
+	require.Contains(c.t, c.checkStop(holder), writable.volume)
+	c.diskHook.Store(nil)
+	require.NoError(c.t, c.savePhotos(writable.volume))
+	c.waitUntil("a heartbeat has carried the new record", func() error { return c.runOnVolume(protocol.OperationRetire, writable.volume) })
+	require.False(c.t, c.hasFile(holder, logKind, writable.volume))
+	c.startNodes(lost...)
+}

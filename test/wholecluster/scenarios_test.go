@@ -13,6 +13,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"acknowledge-with-an-unwritable-server": func(c *cluster, _, sealed roles) { c.acknowledgeWithFailedDirectory(sealed, true) },
 	"salvage-with-failed-directories":       (*cluster).salvageWithFailedDirectories,
 	"retire-with-a-failed-directory":        (*cluster).retireWithFailedDirectory,
+	"retire-after-an-io-error-in-a-log":     (*cluster).retireAfterIOErrorInLog,
 	"drain-with-retained-files":             (*cluster).drainWithRetainedFiles,
 	"upload-after-a-forced-retirement":      (*cluster).uploadAfterForcedRetirement,
 	"forced-retirement-in-a-partition":      (*cluster).uploadAfterRetirementInPartition,

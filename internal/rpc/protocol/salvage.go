@@ -36,6 +36,8 @@ type SalvageRecord struct {
 	Shards []ShardCopy `cbor:"1,keyasint,omitempty"`
 	// LogNeedleCount is that of the log when the salvage read it.
 	LogNeedleCount int64 `cbor:"2,keyasint,omitempty"`
+	// HasDamagedLog is set if the log had an unreadable needle, which a later read may return. Only CoversAll covers it.
+	HasDamagedLog bool `cbor:"12,keyasint,omitempty"`
 	// HasIntactJournal is only written, for earlier versions. Those also set it for a journal from a backup.
 	HasIntactJournal bool `cbor:"3,keyasint,omitempty"`
 	// HasCurrentJournal is set if the salvage knew that the server's journal was intact and current.
@@ -64,7 +66,7 @@ func (r *SalvageRecord) CoversShard(shard ShardCopy) bool {
 
 // CoversLog reports whether the salvage has made log, which may be nil, obsolete.
 func (r *SalvageRecord) CoversLog(log *ReplicaReport) bool {
-	return log == nil || r != nil && (r.CoversAll || log.NeedleCount <= r.LogNeedleCount)
+	return log == nil || r != nil && (r.CoversAll || !r.HasDamagedLog && log.NeedleCount <= r.LogNeedleCount)
 }
 
 // CoversPhotos reports whether the salvage has made every shard and log of report obsolete.

@@ -77,6 +77,9 @@ func CheckSalvageRecords(current *clustermap.Placement, request *protocol.Operat
 		if isFinishing {
 			// No salvage can read all of these files.
 			files.HasUnreadableLog, files.Shards = false, slices.DeleteFunc(slices.Clone(files.Shards), func(shard protocol.ShardReport) bool { return shard.IsCorrupt })
+			if report.Salvage != nil && report.Salvage.HasDamagedLog {
+				files.Replica = nil
+			}
 		}
 		if !report.Salvage.CoversPhotos(&files) {
 			return errcode.Conflict.Errorf("volume %s: %s", current.Volume, describeUnsalvagedFiles(report))

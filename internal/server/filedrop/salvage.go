@@ -93,6 +93,7 @@ func (s *Service) handleRecordSalvage(ctx context.Context, _ *transport.Call, re
 		}
 	}
 	request.Record.ExcludeFailedShards(report.Shards)
+	request.Record.HasDamagedLog = report.Replica != nil && report.Replica.IsDamaged
 	defer s.Node.MarkChanged(request.Volume)
 	return nil, s.salvages.storeRecord(s.Node.Directories, request.Volume, &request.Record)
 }
