@@ -156,7 +156,7 @@ var salvageRules = []rule{
 	{"a salvage merges the journals", "salvage-with-former-members", replaceValue("salvage/survivors.go", "Tombstones: «tombstones»", "nil")},
 	{"only a started salvage can finish", "premature-salvage", withTrustingServer(assumeFalse("rules/lifecycle/fenced.go", "placement.State != clustermap.Salvaging"), uncheckedSalvageRecords)},
 	{"only a salvaged volume is retired", "premature-salvage", assumeFalse("rules/lifecycle/fenced.go", "placement.State != clustermap.Salvaged")},
-	{"files stay until the volume is retired", "premature-salvage", withTrustingServer(replaceValue("rules/lifecycle/fenced.go", "switch «p.placement.State» {", "clustermap.Retired"))},
+	{"files stay until the volume is retired", "premature-salvage", withTrustingServer(replaceValue("rules/lifecycle/fenced.go", "switch «state» {", "clustermap.Retired"))},
 	{"a retired volume drops its files", "premature-salvage", assumeFalse("rules/lifecycle/pass.go", "p.placement.IsFenced()")},
 }
 

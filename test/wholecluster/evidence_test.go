@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -93,4 +94,24 @@ func (c *cluster) retireAfterIOErrorInLog(writable, _ roles) {
 	c.waitUntil("a heartbeat has carried the new record", func() error { return c.runOnVolume(protocol.OperationRetire, writable.volume) })
 	require.False(c.t, c.hasFile(holder, logKind, writable.volume))
 	c.startNodes(lost...)
+}
+
+// salvageAfterRetirement requires that the files which a repeated salvage has read stay until the next retirement.
+func (c *cluster) salvageAfterRetirement(_, sealed roles) {
+	lost := c.salvageWithoutFiveMembers(sealed)
+	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
+	c.startNodes(lost...)
+	for _, server := range lost {
+		c.waitForServer(server)
+	}
+	require.NoError(c.t, c.savePhotos(sealed.volume))
+	time.Sleep(2 * time.Minute) // The leader repeats the orders for kept files every minute.
+	for _, server := range lost {
+		require.True(c.t, c.hasFile(server, shardKind, sealed.volume))
+	}
+	require.Contains(c.t, c.fetchVolumeStatus(sealed.volume).WaitReason, "retire has not been run")
+	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
+	for _, server := range lost {
+		require.False(c.t, c.hasFile(server, shardKind, sealed.volume))
+	}
 }

@@ -14,6 +14,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"salvage-with-failed-directories":       (*cluster).salvageWithFailedDirectories,
 	"retire-with-a-failed-directory":        (*cluster).retireWithFailedDirectory,
 	"retire-after-an-io-error-in-a-log":     (*cluster).retireAfterIOErrorInLog,
+	"salvage-after-a-retirement":            (*cluster).salvageAfterRetirement,
 	"drain-with-retained-files":             (*cluster).drainWithRetainedFiles,
 	"upload-after-a-forced-retirement":      (*cluster).uploadAfterForcedRetirement,
 	"forced-retirement-in-a-partition":      (*cluster).uploadAfterRetirementInPartition,

@@ -21,11 +21,15 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 		if err != nil {
 			return err
 		}
-		if err := lifecycle.CheckEvidence(environment, record.Placement, request, s.registry.GetReports(record.Volume)); err != nil {
+		if err := lifecycle.CheckEvidence(environment, record.GetEffectivePlacement(), request, s.registry.GetReports(record.Volume)); err != nil {
 			return err
 		}
-		if err := lifecycle.CheckSalvageRecords(record.Placement, request, s.registry.GetReports(record.Volume), s.registry.GetServerState); err != nil {
+		if err := lifecycle.CheckSalvageRecords(record.GetEffectivePlacement(), request, s.registry.GetReports(record.Volume), s.registry.GetServerState); err != nil {
 			return err
+		}
+		if awaitsRetirement := lifecycle.AwaitsRetirementAfter(record, request, s.registry.GetReports(record.Volume), s.registry.GetServerState); awaitsRetirement != record.AwaitsRetirement {
+			next := *record
+			next.AwaitsRetirement, current.records[record.Volume] = awaitsRetirement, &next
 		}
 		if placement != record.Placement {
 			if s.getVolume(record.Volume).isAdopting {

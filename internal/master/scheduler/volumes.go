@@ -113,7 +113,7 @@ func (s *Scheduler) planVolume(current *batch, environment *lifecycle.Environmen
 	}
 	decision := entry.planner.Plan(environment, record, reports)
 	entry.isDirty, entry.placement, entry.isAdopting = false, record.Placement, decision.IsAdopting
-	if decision.Status.State == clustermap.Retired && !lifecycle.HasUnsalvagedPhotos(record.Placement, reports, environment.GetServer) {
+	if decision.Status.State == clustermap.Retired && !lifecycle.HasUnsalvagedPhotos(record, reports, environment.GetServer) {
 		entry.placement = nil
 	}
 	entry.status = decision.Status

@@ -96,10 +96,28 @@ func (v *inventory) isSalvageExhaustive() bool {
 	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.Salvage.CoversPeers() })
 }
 
+// AwaitsRetirementAfter returns the value of Record.AwaitsRetirement after request. The records of a salvage
+// would otherwise release the files of a retired volume before the saved photos are uploaded again.
+func AwaitsRetirementAfter(record *Record, request *protocol.Operation, reports []Report, getServer func(clustermap.ServerID) ServerState) bool {
+	view := newInventory(record.Placement, reports, getServer)
+	mayReleaseFiles := record.Placement.State == clustermap.Retired && len(view.reports) > 0 && !view.isSalvageExhaustive()
+	return request.Kind != protocol.OperationRetire && (record.AwaitsRetirement || request.Kind == protocol.OperationSalvage && mayReleaseFiles)
+}
+
+// GetEffectivePlacement returns Placement, as a salvaged one if the record awaits a retirement. It must not be committed or sent.
+func (r *Record) GetEffectivePlacement() *clustermap.Placement {
+	if !r.AwaitsRetirement {
+		return r.Placement
+	}
+	placement := *r.Placement
+	placement.State = clustermap.Salvaged
+	return &placement
+}
+
 // planFencedVolume keeps every file until the volume is retired.
 func (p *pass) planFencedVolume() {
-	hasPendingDrops := false
-	switch p.placement.State {
+	hasPendingDrops, state := false, p.record.GetEffectivePlacement().State
+	switch state {
 	case clustermap.Salvaging:
 		p.waitFor("bellstore salvage has not finished")
 	case clustermap.Salvaged:
@@ -108,7 +126,7 @@ func (p *pass) planFencedVolume() {
 		hasPendingDrops = p.dropRetiredFiles()
 	case clustermap.Writable, clustermap.Sealing, clustermap.Sealed:
 	}
-	p.endFencedIntents(p.placement.State, hasPendingDrops)
+	p.endFencedIntents(state, hasPendingDrops)
 }
 
 // endFencedIntents fails every intent, except a retirement or a drain of a volume whose state is clustermap.Retired.
@@ -136,13 +154,13 @@ func KeepsOnlyRetiredJournal(placement *clustermap.Placement, server clustermap.
 	return placement.State == clustermap.Retired && !view.hasPendingDrop(view.getReport(server))
 }
 
-// HasUnsalvagedPhotos reports whether a live server holds photos of a retired volume that no salvage record covers.
-// A salvage can save them. Those of a log may have been acknowledged after the retirement.
-func HasUnsalvagedPhotos(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) bool {
-	view := newInventory(placement, reports, getServer)
-	return !view.isSalvageExhaustive() && view.countReports(func(report *Report) bool {
-		hasNeedles := len(report.Shards) > 0 || report.hasLog() && report.Replica.NeedleCount > 0
-		return hasNeedles && !report.Salvage.CoversPhotos(&report.VolumeReport)
+// HasUnsalvagedPhotos reports whether a live server holds photos of a retired volume that no salvage record covers, or that
+// await the next retirement. A salvage can save them. Those of a log may have been acknowledged after the retirement.
+func HasUnsalvagedPhotos(record *Record, reports []Report, getServer func(clustermap.ServerID) ServerState) bool {
+	view := newInventory(record.Placement, reports, getServer)
+	return (record.AwaitsRetirement || !view.isSalvageExhaustive()) && view.countReports(func(report *Report) bool {
+		hasNeedles := len(report.Shards) > 0 || report.hasNeedles()
+		return hasNeedles && (record.AwaitsRetirement || !report.Salvage.CoversPhotos(&report.VolumeReport))
 	}) > 0
 }
 

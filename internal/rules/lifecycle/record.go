@@ -25,6 +25,8 @@ type Record struct {
 	IsRetirementDeferred bool `cbor:"7,keyasint,omitempty"`
 	// AbsentReplicas lists the replicas whose logs an incomplete index had not seen when Placement.Replicas was cleared.
 	AbsentReplicas []clustermap.ServerID `cbor:"8,keyasint,omitempty"`
+	// AwaitsRetirement is set from a salvage of a retired volume until the next retirement. Its files stay meanwhile.
+	AwaitsRetirement bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Intent is requested work on one volume. It stays in the record until it has an Outcome.
