@@ -7,7 +7,7 @@
 **Cause.** The encoder took every omitted needle for a lost photo.
 
 **Fix.** A complete index has every acknowledged photo, which the drops of shards and of unreadable logs already rely on. So it stays complete unless one of its own needles is lost.
-The check of the logs reads the needles that it lacks, and passes if each is corrupt in every log. A server drops its log if each of them fails verification there. An I/O error still keeps the log.
+The check of the logs reads the needles that it lacks, and passes if each is corrupt in every log. A server drops its log if each of them fails verification there. K275 extends that to unreadable blocks.
 
 **Cost.** The check reads the needles that a complete index lacks, until one is intact.
 

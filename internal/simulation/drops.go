@@ -106,7 +106,7 @@ func (s *server) ListShardNeedles(shard protocol.ShardCopy) ([]photoid.ID, error
 
 func (s *server) ListLogNeedles() []photoid.ID { return s.disk.logPhotos.listIDs() }
 
-func (s *server) IsLogNeedleIntact(photoid.ID) bool { return true }
+func (s *server) VerifyLogNeedle(photoid.ID) error { return nil }
 
 func (s *server) GetTombstones() tombstone.Log { return s.journal.Log }
 

@@ -19,8 +19,8 @@ type Server interface {
 	ListShardNeedles(shard protocol.ShardCopy) ([]photoid.ID, error)
 	// ListLogNeedles returns the needles of every local log that is open.
 	ListLogNeedles() []photoid.ID
-	// IsLogNeedleIntact reads a needle of ListLogNeedles back. It is true after an I/O error, which proves no damage.
-	IsLogNeedleIntact(id photoid.ID) bool
+	// VerifyLogNeedle reads a needle of ListLogNeedles back. Proven damage is errcode.Corrupt, and an unreadable block is errcode.ErrIO.
+	VerifyLogNeedle(id photoid.ID) error
 	GetTombstones() tombstone.Log
 
 	FindMissingNeedles(ctx context.Context, server clustermap.ServerID, request *protocol.FindMissingNeedlesRequest) (*protocol.FindMissingNeedlesResponse, error)
@@ -184,7 +184,15 @@ func (c fileCheck) checkLogs(ctx context.Context, needles []photoid.ID) error {
 	missing, _, err := c.findMissingNeedles(ctx, needles)
 	// The needles that a complete index lacks were never acknowledged.
 	releasesCorruptNeedles := c.order.DiscardsOmitted || c.hasCompleteIndex()
-	if err == nil && len(missing) > 0 && (!releasesCorruptNeedles || slices.ContainsFunc(missing, c.server.IsLogNeedleIntact)) {
+	isNeeded := func(id photoid.ID) bool {
+		err := c.server.VerifyLogNeedle(id)
+		if errors.Is(err, errcode.ErrIO) {
+			// An I/O error proves no damage, so the needle may be an omitted photo.
+			return !c.hasCompleteIndex()
+		}
+		return !errors.Is(err, errcode.Corrupt)
+	}
+	if err == nil && len(missing) > 0 && (!releasesCorruptNeedles || slices.ContainsFunc(missing, isNeeded)) {
 		return errIrreplaceable
 	}
 	return err

@@ -28,23 +28,23 @@ var (
 
 // fixture is a former member of a sealed volume, whose members have indexed indexedNeedle.
 type fixture struct {
-	order             protocol.DropOrder
-	report            protocol.VolumeReport
-	memberShard       protocol.ShardReport
-	memberCount       int
-	needles           []photoid.ID
-	indexErr          error
-	areNeedlesCorrupt bool
-	tombstones        tombstone.Contents
-	mergeCount        int
+	order        protocol.DropOrder
+	report       protocol.VolumeReport
+	memberShard  protocol.ShardReport
+	memberCount  int
+	needles      []photoid.ID
+	indexErr     error
+	needleErrors map[photoid.ID]error
+	tombstones   tombstone.Contents
+	mergeCount   int
 }
 
 func (f *fixture) ListShardNeedles(protocol.ShardCopy) ([]photoid.ID, error) {
 	return f.needles, f.indexErr
 }
-func (f *fixture) ListLogNeedles() []photoid.ID      { return f.needles }
-func (f *fixture) IsLogNeedleIntact(photoid.ID) bool { return !f.areNeedlesCorrupt }
-func (f *fixture) GetTombstones() tombstone.Log      { return f.tombstones.Log }
+func (f *fixture) ListLogNeedles() []photoid.ID        { return f.needles }
+func (f *fixture) VerifyLogNeedle(id photoid.ID) error { return f.needleErrors[id] }
+func (f *fixture) GetTombstones() tombstone.Log        { return f.tombstones.Log }
 
 func (f *fixture) FindMissingNeedles(_ context.Context, _ clustermap.ServerID, request *protocol.FindMissingNeedlesRequest) (*protocol.FindMissingNeedlesResponse, error) {
 	return ClassifyNeedles(request.Needles, []photoid.ID{indexedNeedle}, func(photoid.ID) bool { return false }), nil
@@ -84,9 +84,15 @@ func dropJournal(f *fixture) {
 func addUnindexedNeedle(f *fixture) { f.needles = append(f.needles, unindexedNeedle) }
 func markIncomplete(f *fixture)     { f.memberShard.IsIncomplete = true }
 func discardOmitted(f *fixture)     { f.order.DiscardsOmitted = true }
-func corruptNeedles(f *fixture)     { f.areNeedlesCorrupt = true }
-func corruptIndex(f *fixture)       { f.indexErr = errcode.Corrupt }
-func failIndexRead(f *fixture)      { f.indexErr = errcode.Unavailable }
+func corruptNeedles(f *fixture) {
+	f.needleErrors = map[photoid.ID]error{unindexedNeedle: errcode.Corrupt}
+}
+func failNeedleRead(f *fixture) {
+	f.needleErrors = map[photoid.ID]error{unindexedNeedle: errcode.ErrIO}
+}
+func addIntactNeedle(f *fixture) { f.needles = append(f.needles, photoid.ID{Key: 3}) }
+func corruptIndex(f *fixture)    { f.indexErr = errcode.Corrupt }
+func failIndexRead(f *fixture)   { f.indexErr = errcode.Unavailable }
 func retainShard(f *fixture) {
 	f.memberShard.RetainedGenerations = []clustermap.Generation{oldShard.Generation}
 }
@@ -115,6 +121,10 @@ func TestFileIsErasedOnlyWithItsEvidence(t *testing.T) {
 		"log with an unacknowledged needle":      {changes{dropLog, addUnindexedNeedle}, false},
 		"log with that needle corrupt":           {changes{dropLog, addUnindexedNeedle, corruptNeedles}, true},
 		"discarded log with a corrupt needle":    {changes{dropLog, addUnindexedNeedle, corruptNeedles, markIncomplete, discardOmitted}, true},
+		"log with that needle unreadable":        {changes{dropLog, addUnindexedNeedle, failNeedleRead}, true},
+		"discarded log with an I/O error":        {changes{dropLog, addUnindexedNeedle, failNeedleRead, markIncomplete, discardOmitted}, false},
+		"log with corrupt and intact needles":    {changes{dropLog, addUnindexedNeedle, corruptNeedles, addIntactNeedle}, false},
+		"discarded log with both kinds":          {changes{dropLog, addUnindexedNeedle, corruptNeedles, addIntactNeedle, markIncomplete, discardOmitted}, false},
 		"unreadable log":                         {changes{dropUnreadableLog}, true},
 		"unreadable log of an incomplete volume": {changes{dropUnreadableLog, markIncomplete}, false},
 		"discarded unreadable log":               {changes{dropUnreadableLog, markIncomplete, discardOmitted}, true},

@@ -76,7 +76,7 @@ func (f volumeFiles) ListLogNeedles() []photoid.ID {
 	return ids
 }
 
-func (f volumeFiles) IsLogNeedleIntact(id photoid.ID) bool { return f.Replicas.HasIntactNeedle(id) }
+func (f volumeFiles) VerifyLogNeedle(id photoid.ID) error { return f.Replicas.VerifyNeedleCopies(id) }
 
 func (f volumeFiles) GetTombstones() tombstone.Log { return f.Members.GetJournalState(f.volume).Log }
 

@@ -1,14 +1,11 @@
 package replica
 
 import (
-	"errors"
-	"io"
-	"slices"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needlelog"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 // ListNeedleIDs returns the needles of every open log of a volume, after the appends in progress have finished.
@@ -31,13 +28,22 @@ func (s *Store) ListSyncedNeedleIDs(volume clustermap.VolumeID) (ids []photoid.I
 	return ids
 }
 
-// HasIntactNeedle reports whether an open log holds a copy of the needle that passes verification, or whose
-// verification ends in an I/O error.
-func (s *Store) HasIntactNeedle(id photoid.ID) bool {
-	r := s.getReplica(id.Volume)
-	return r != nil && slices.ContainsFunc(append(s.listUnmergedLogs(r), r.log), func(log *needlelog.Log) bool {
+// VerifyNeedleCopies returns nil if an open log holds a copy of the needle that passes verification. It returns errcode.Corrupt
+// if each copy has proved damaged, and errcode.ErrIO if the others are in unreadable blocks.
+func (s *Store) VerifyNeedleCopies(id photoid.ID) error {
+	var logs []*needlelog.Log
+	if r := s.getReplica(id.Volume); r != nil {
+		logs = append(s.listUnmergedLogs(r), r.log)
+	}
+	var failure error = errcode.Corrupt
+	for _, log := range logs {
 		_, found := log.Find(id)
-		err := log.VerifyNeedle(id)
-		return found && !errors.Is(err, errcode.Corrupt) && !errors.Is(err, io.EOF)
-	})
+		switch err := log.VerifyNeedle(id); {
+		case found && !needlelog.IsDamage(err):
+			return err
+		case vfs.IsMediumError(err):
+			failure = errcode.ErrIO
+		}
+	}
+	return failure
 }
