@@ -83,6 +83,8 @@ type node struct {
 	original *node
 	// lastID is the latest ID that the disks of a clone or of its original have shown.
 	lastID clustermap.ServerID
+	// hasRemovedClone is set from removeClones until the recovery. reclaimsID applies to the next start only.
+	hasRemovedClone, reclaimsID bool
 	// unmountedPaths lists the data directories whose contents are at getDetachedPath.
 	unmountedPaths []string
 	faults         faultSet
@@ -209,8 +211,9 @@ func (c *cluster) prepareProcess(started *node) (run func(context.Context) error
 	started.fs.SetHook(func(operation memfs.Operation, path string) error { return c.interceptCall(started, operation, path) })
 	config := server.Config{
 		FS: started.fs, Directories: dataDirectories, Listen: started.address, Rack: started.rack, Masters: listAddresses(c.masters),
-		ReconstructionCacheSize: server.DefaultReconstructionCacheSize, Network: network, Logger: logger,
+		ReconstructionCacheSize: server.DefaultReconstructionCacheSize, Network: network, Logger: logger, ReclaimsID: started.reclaimsID,
 	}
+	started.reclaimsID = false
 	return func(ctx context.Context) error { return server.Run(ctx, config) }
 }
 

@@ -22,6 +22,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// observationDuration is the time for which a cluster that need not recover is watched for wrong answers and drops.
 	observationDuration = 6 * time.Second
+	// reclaimDelay is the time for which a superseded server may resume without reclaimIDsOfRemovedClones.
+	reclaimDelay = time.Minute
 )
 
 // The default exceeds the longest interval at which the leader repeats a step.
@@ -131,9 +133,13 @@ func (c *cluster) releaseLogsOfLostReplicas() {
 
 // waitForRecovery waits for full redundancy, and then forgets the faults.
 func (c *cluster) waitForRecovery() (placements []*clustermap.Placement) {
+	startTime := time.Now()
 	c.waitUntil("the cluster has full redundancy", func() (err error) {
 		if placements, err = c.checkRedundancy(); err != nil {
 			c.releaseLogsOfLostReplicas()
+			if time.Since(startTime) > reclaimDelay {
+				c.reclaimIDsOfRemovedClones()
+			}
 		}
 		return err
 	})
@@ -141,7 +147,7 @@ func (c *cluster) waitForRecovery() (placements []*clustermap.Placement) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, server := range c.servers {
-		server.faults = 0
+		server.faults, server.hasRemovedClone = 0, false
 	}
 	for _, updated := range c.photos {
 		updated.replicas, updated.hasCopy = c.findReplicas(updated.id.Volume), false

@@ -20,6 +20,8 @@ func init() {
 	scenarios["successor-stops-and-peers-roll-back"] = (*cluster).rollBackPeersAfterTakeover
 	scenarios["successors-are-down-and-originals-restart"] = (*cluster).restartSupersededOriginals
 	scenarios["successor-is-down-and-original-restarts"] = (*cluster).restartOriginalWithoutSuccessor
+	scenarios["successor-has-a-needed-log"] = (*cluster).removeSuccessorWithNeededLog
+	scenarios["successor-is-no-replica-of-an-incomplete-volume"] = (*cluster).removeSuccessorBesideIncompleteVolume
 	scenarios["successor-is-an-earlier-boot"] = (*cluster).announceEarlierBoot
 }
 
@@ -172,4 +174,35 @@ func (c *cluster) restartOriginalWithoutSuccessor(writable, _ roles) {
 	c.startNodes(original)
 	c.waitForServer(original)
 	c.waitForRecovery()
+}
+
+// removeSuccessorWithNeededLog requires that the original stays superseded, also once the other logs are dropped.
+// finishFaults then reclaims its ID.
+func (c *cluster) removeSuccessorWithNeededLog(writable, _ roles) {
+	original := writable.members[0]
+	requireSuperseded := func() {
+		time.Sleep(masterFaultDuration)
+		_, found := c.fetchEntry(original.address)
+		require.False(c.t, found, "%s has replaced a copy whose log may be needed", original.name)
+	}
+	c.startCopies([]*node{original})
+	c.markFaults(rolledBack, original)
+	c.removeClones()
+	c.restartNodes(kill, writable.members[:clustermap.ReplicaCount]...)
+	c.waitForVolume(writable.volume, func(status protocol.VolumeStatus) bool { return status.IsIncomplete })
+	requireSuperseded()
+	require.NoError(c.t, c.runUntilEnd(protocol.Operation{Kind: protocol.OperationSeal, Volumes: []clustermap.VolumeID{writable.volume}}))
+	requireSuperseded()
+}
+
+// removeSuccessorBesideIncompleteVolume requires that a volume that lacks the log of another server keeps no original superseded.
+func (c *cluster) removeSuccessorBesideIncompleteVolume(writable, _ roles) {
+	original := writable.members[clustermap.ReplicaCount]
+	c.startCopies([]*node{original})
+	c.markFaults(rolledBack, original)
+	c.stopNodes(kill, writable.members[:clustermap.ReplicaCount]...)
+	c.startNodes(writable.members[1:clustermap.ReplicaCount]...)
+	c.waitForVolume(writable.volume, func(status protocol.VolumeStatus) bool { return status.IsIncomplete && status.MayLackPhotos })
+	c.removeClones()
+	c.waitForServer(original)
 }

@@ -144,6 +144,8 @@ type ServerStatus struct {
 	// IsDraining is set while the server takes no new shards, and IsDrained once it also holds none.
 	IsDraining bool `json:"draining"`
 	IsDrained  bool `json:"drained"`
+	// HasNoNeededLog is set if the server is not live, and is no replica of a volume that may lack photos. Earlier releases never set it.
+	HasNoNeededLog bool `cbor:"no_needed_log,omitempty" json:"-"`
 	RawSpace
 	// ShardCount and ReplicaCount count the files that a live server reports, and those that the placements
 	// assign to any other. StoredBytes is zero for a server that is down.

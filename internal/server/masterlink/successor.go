@@ -3,6 +3,7 @@ package masterlink
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -66,8 +67,10 @@ func checkRedundancy(ctx context.Context, id clustermap.ServerID, masters *leade
 	if err != nil {
 		return err
 	}
-	if count := status.VolumeCounts.MayLackPhotos; count > 0 {
-		return errcode.Unavailable.Errorf("%d volumes may lack photos", count)
+	// CheckStop knows only the files in the last report of the successor, which may have taken uploads since.
+	hasNoNeededLog := slices.ContainsFunc(status.Servers, func(server protocol.ServerStatus) bool { return server.ID == id && server.HasNoNeededLog })
+	if count := status.VolumeCounts.MayLackPhotos; count > 0 && !hasNoNeededLog {
+		return errcode.Unavailable.Errorf("%d volumes may lack photos, and server %s may have a log of one", count, id)
 	}
 	response, err := leaderclient.Call(ctx, masters, protocol.CheckStop, &protocol.CheckStopRequest{Servers: []string{id.String()}})
 	if err == nil && len(response.UnreadableVolumes) > 0 {
