@@ -22,6 +22,7 @@ func init() {
 	scenarios["successor-is-down-and-original-restarts"] = (*cluster).restartOriginalWithoutSuccessor
 	scenarios["successor-has-a-needed-log"] = (*cluster).removeSuccessorWithNeededLog
 	scenarios["successor-is-no-replica-of-an-incomplete-volume"] = (*cluster).removeSuccessorBesideIncompleteVolume
+	scenarios["successor-is-a-replica-of-an-empty-volume"] = (*cluster).removeSuccessorOfEmptyVolume
 	scenarios["successor-is-an-earlier-boot"] = (*cluster).announceEarlierBoot
 }
 
@@ -204,5 +205,26 @@ func (c *cluster) removeSuccessorBesideIncompleteVolume(writable, _ roles) {
 	c.startNodes(writable.members[1:clustermap.ReplicaCount]...)
 	c.waitForVolume(writable.volume, func(status protocol.VolumeStatus) bool { return status.IsIncomplete && status.MayLackPhotos })
 	c.removeClones()
+	c.waitForServer(original)
+}
+
+// removeSuccessorOfEmptyVolume requires that an incomplete volume without an upload keeps no original superseded,
+// although the leader has had no inventory of the copy.
+func (c *cluster) removeSuccessorOfEmptyVolume(writable, _ roles) {
+	status, err := c.fetchStatus()
+	require.NoError(c.t, err)
+	index := slices.IndexFunc(status.Volumes, func(listed protocol.VolumeStatus) bool {
+		return listed.State == clustermap.Writable && listed.NeedleCount == 0
+	})
+	require.GreaterOrEqual(c.t, index, 0, "no writable volume is empty")
+	empty := c.fetchRoles(status.Volumes[index].Volume)
+	original := empty.members[0]
+	c.startCopies([]*node{original})
+	c.markFaults(rolledBack, original)
+	require.NoError(c.t, c.runOnVolume(protocol.OperationSeal, writable.volume))
+	c.removeClones()
+	c.restartNodes(kill, slices.Concat(c.masters, empty.members[:clustermap.ReplicaCount])...)
+	c.waitForServer(empty.members[1])
+	c.waitForVolume(empty.volume, func(status protocol.VolumeStatus) bool { return status.IsIncomplete })
 	c.waitForServer(original)
 }

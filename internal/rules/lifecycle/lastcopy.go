@@ -17,8 +17,10 @@ func (p *Planner) GetToleranceAfterStop(environment *Environment, record *Record
 		return tolerance
 	}
 	logTolerance := view.countReports((*Report).hasCompleteLog) - 1
+	// A volume without an upload has no photo to lack. Without the quorum that proves it, tolerance is negative already.
+	mayLackPhotos := (generation.NeedleCount > 0 || !view.isEmpty()) && !record.acknowledgesLossOf(generation)
 	for server := range isStopped {
-		if environment.GetServer(server).HasUnknownFiles && !record.acknowledgesLossOf(generation) {
+		if environment.GetServer(server).HasUnknownFiles && mayLackPhotos {
 			tolerance = min(tolerance, logTolerance)
 		}
 	}

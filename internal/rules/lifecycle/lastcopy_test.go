@@ -58,6 +58,8 @@ func TestStopOfAServerWithoutAnInventoryIsUnsafeWhilePhotosAreMissing(t *testing
 	for _, member := range f.record.Placement.Members {
 		f.editReport(member).Shards[0].IsIncomplete = true
 	}
+	require.Equal(t, clustermap.ParityShardCount, f.getToleranceAfterStop(spareServer), "the volume never took an upload")
+	f.editReport(clustermap.ShardCount).HasUploadMark = true
 	require.Negative(t, f.getToleranceAfterStop(spareServer))
 	f.record.AcknowledgedGeneration = f.record.Placement.Generation
 	require.Equal(t, clustermap.ParityShardCount, f.getToleranceAfterStop(spareServer), "the loss is acknowledged")

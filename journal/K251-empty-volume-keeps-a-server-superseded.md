@@ -1,0 +1,12 @@
+# K251: An empty volume kept a superseded server out
+
+**Found by** a developer (a model), in a directed case for [K250](K250-unrelated-volume-keeps-a-server-superseded.md). A copy superseded a replica of a volume without uploads,
+and was destroyed. The masters and the other replicas restarted. The original never resumed, although no volume might lack photos.
+
+**Cause.** `check-stop` called the stop of a server without an inventory unsafe for every incomplete index, also for that of a volume that never took an upload.
+
+**Fix.** That rule omits a volume with an empty index of which no serving member has an upload mark or a needle.
+
+**Cost.** None.
+
+**Test.** The scenario `successor-is-a-replica-of-an-empty-volume` of `wholecluster.TestScenarios` fails without the fix.
