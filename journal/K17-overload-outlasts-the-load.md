@@ -1,20 +1,25 @@
-# K17: an HTTP overload outlasted its load (reduced, open)
+# K17: an HTTP overload outlasted its load
 
 **Found by** the project's own measurements ([admission](admission.md)), with clients that ask the next server after 450 ms.
 
-**Test.** `saturation.TestHTTPOverloadWithFailoverEndsWithTheLoad` offers 4 times the peak, and then half of it. Before the fix, no read at all succeeded from 3 to 5 s after the load fell.
+**Test.** `saturation.TestHTTPOverloadWithFailoverEndsWithTheLoad` offers 4 times the peak, and then half of it. From 3 s later on, no read may fail or be slow. At first, none succeeded.
 
 **First cause.** A client that left freed its read's slot, but not the bytes that other servers had queued. So admission no longer bounded the work,
 and every read was abandoned. An admitted HTTP read now keeps its slot until it ends, for up to 2 s. Keeping the slots of stalled volumes instead did not help.
 
-**Second cause.** With that alone, 4 of 5 runs relapsed, and missed a fifth or more of the reads. A read of a saturated owner was repeated through all 14 servers.
+**Second cause.** A read of a saturated owner was repeated through all 14 servers.
 Their congestion windows served the oldest calls, which were about to be abandoned, and abandoned reads started reconstructions.
-Such a read now sends nothing more, and a window that it has left serves the newest call first for a second.
-Refunding only quick hedges did not help, nor did ignoring spare capacity.
+Such a read now sends nothing more, and its peer's window serves the newest call first for a second. About 1 run in 10 still relapsed.
 
-**Result.** 10 of 11 runs recovered: under 1% of their reads failed or were late from 3 to 9 s after the load fell. In the other, 30% did.
-So the test asserts only that reads succeed again, and the full recovery is an intermittent expected failure. That run was not traced.
-The suspect is the hedge that starts after 450 ms without any budget. Nothing was run on real processes.
-The share of the peak that is answered during an overload of the CPUs was not addressed.
+**Third cause.** A call that was abandoned while it waited for a window ended with an error without a class. The transport took that for a failure of the peer, and marked it as silent.
+Its other reads then became reconstructions, at ten times the cost. The error now has a class (`transport.TestCallThatIsAbandonedInTheCongestionWindowDoesNotMarkThePeer`).
+The earlier suspect, the hedge without a budget, was wrong: a relapse had no hedges.
 
-**Cost.** An abandoned read holds its slot and its memory for up to 2 s.
+**Fourth cause.** The windows of 14 servers together allowed a queue at a slow owner in which its larger photos took over 450 ms, so their repetitions kept it saturated.
+For a second after an abandoned call, the window now counts that peer's queue delay 16 times (`peertable.TestAbandonmentShrinksTheWindowOfABusyPeerButNotOfADistantOne`).
+With a later load of 60% of the peak, 3 of 3 runs still had repetitions after 4 s without this, and 0 of 6 missed a read by then with it.
+
+**Limits.** All of this was measured in simulation. The share of the peak that is answered during an overload of the CPUs was not addressed.
+
+**Cost.** An abandoned read holds its slot and its memory for up to 2 s. For a second after it, a server sends fewer reads at a time to a peer that replies later than its fastest one:
+about 6 if the difference is 10 ms, and 1 from 60 ms on.

@@ -177,7 +177,7 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 		if err := call.entry.AcquireSlot(ctx, transfer.Deadline); err != nil {
 			return err
 		}
-		defer call.entry.ReleaseSlot()
+		defer call.entry.ReleaseSlot(ctx)
 	}
 	acquired, isPooled, err := c.acquireConnection(ctx, target, call)
 	if err != nil {

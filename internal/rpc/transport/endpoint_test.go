@@ -54,6 +54,21 @@ func TestOnlyTransfersWaitForTheCongestionWindow(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestCallThatIsAbandonedInTheCongestionWindowDoesNotMarkThePeer(t *testing.T) {
+	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
+	entry := client.Peers.GetPeer(server.peer.Address)
+	require.NoError(t, entry.AcquireSlot(t.Context(), time.Time{}))
+	entry.RecordDelay(entry.RecordRequest() - time.Hour)
+	promptMethod := echoMethod
+	promptMethod.IsPrompt = true
+	abandoned := make(chan struct{})
+	close(abandoned)
+
+	_, _, err := promptMethod.CallWithBody(peertable.WithAbandonment(t.Context(), abandoned), client, server.peer, new("text"), Body{ReplyTransfer: new(peertable.Transfer)})
+	require.Equal(t, errcode.Unavailable, errcode.Classify(err))
+	require.False(t, entry.IsSilent())
+}
+
 func TestAbandonedDialJoinsPool(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
 	target := client.getOrCreateEndpoint(server.peer.Address)
