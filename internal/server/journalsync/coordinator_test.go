@@ -112,6 +112,12 @@ func TestCoordinatorAddsToFailedDisksOnlyMembersThatOthersCannotReach(t *testing
 	}
 }
 
+func TestCoordinatorBlamesTheVolumeIfMostDisksFail(t *testing.T) {
+	c := startParallelTest(t)
+	failWrites(c.tables[clustermap.ParityShardCount:clustermap.ShardCount]...)
+	require.ErrorIs(t, c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.NoQuorum)
+}
+
 func TestCoordinatorTellsHungDisksFromLinksThatPassOnlyPolls(t *testing.T) {
 	t.Parallel()
 	for name, expectedReason := range map[string]errcode.Reason{"hung disks": errcode.NoQuorum, "lost rounds": ""} {

@@ -72,11 +72,11 @@ func (t *Table) newTimeoutError(batch *lease.Batch, pending *pendingBatch) error
 	return err
 }
 
-// isVolumeAtFault reports whether more members answer this server than may be cut off with it, and the failing
-// members and those that are down prevent a quorum. Another coordinator may reach a member that only this server cannot.
+// isVolumeAtFault reports whether the members that refuse rounds and those that are down prevent a quorum.
+// Another coordinator may reach a member that only this server cannot.
 // A member that answers polls and no round counts for neither, because a slow or lossy link passes small messages.
 func (t *Table) isVolumeAtFault(batch *lease.Batch, pending *pendingBatch) bool {
-	var answeringCount, faultyCount int
+	faultyCount := 0
 	for _, server := range batch.GetPlacement().Holders() {
 		var calls memberCalls
 		if sent := pending.members[server]; sent != nil {
@@ -89,12 +89,11 @@ func (t *Table) isVolumeAtFault(batch *lease.Batch, pending *pendingBatch) bool 
 		hasFailedOthers := hasErrorReply && t.readClock() < errorTime+lease.QuorumTimeout
 		switch {
 		case calls.isAnswering || isReachable && confirmsOthers:
-			answeringCount++
 		case calls.hasReplied || server == t.node.ID || hasFailedOthers, !isReachable && t.deletes.silenceReports.isDown(server, t.readClock()):
 			faultyCount++
 		}
 	}
-	return answeringCount > clustermap.ParityShardCount && faultyCount > clustermap.ParityShardCount
+	return faultyCount > clustermap.ParityShardCount
 }
 
 // hasRepliedWithin reports whether server is this one, or has replied to a poll or a probe in the last period.
