@@ -8,7 +8,7 @@ The check of K90 also closed the whole pool after three losses in a row, and a d
 
 **Fix.**
 
-- A poll or a range that has no substitute is repeated on another connection (`wait.RepeatedCall`). Prompt polls pay for the former, and the hedge budget for the latter. Unlimited copies of polls had caused a collapse on 3 cores.
+- A poll that has no substitute is repeated on another connection (`wait.RepeatedCall`). Prompt polls pay for that: unlimited copies had caused a collapse on 3 cores.
 - A connection to a near peer has linear retransmission timeouts, which start at 20 ms where the kernel allows it (Linux 6.15).
 - The pool stays if an older connection has completed a call since the lost one was sent.
 
@@ -18,14 +18,17 @@ Failed / slow reads of about 7,000, in separate runs: 14 servers, 4 killed, a fi
 | --- | --- |
 | 9004693 | 209 / 198 |
 | Only polls are repeated | 15 / 52, 12 / 56, 9 / 28 |
-| The fix with the 200 ms minimum of older kernels, and 8 copies | 0 / 18, 0 / 21 |
-| The fix without copies of ranges | 0 / 5, 0 / 8 |
-| The fix | 0 / 1, 0 / 1 |
+| The 200 ms minimum of older kernels, and 8 copies of ranges | 0 / 18, 0 / 21 |
+| The fix | 0 / 5, 0 / 8 |
+| The fix and 3 copies of ranges | 0 / 1, 0 / 1 |
 
-**Cost.** A goroutine and a timer for each range, and up to 3 further copies. A near HTTP client that delays its acknowledgements may get a needless retransmission.
+**Undone.** 44e0662 also repeated a stalled range. An independent tester (a model) showed that a queue on the source's link looks like such a stall:
+with 4 members down and a fifth link 90% full, the copies failed 156 of 11,153 reads, against none before. Repeating only after that source has completed a younger call was not tried.
 
-**What is left.** A large range can stall on all of its connections, for up to 3.4 s in those runs. A sync also still gives up after 750 ms.
+**Cost.** A near HTTP client that delays its acknowledgements may get a needless retransmission.
+
+**What is left.** A range waits for the retransmissions of its one connection. A sync also still gives up after 750 ms.
 A longer wait was not built: a read or a delete that cannot succeed would pay it at each member, and miss its own bound.
 
-**Tests.** `journalsync.TestSyncWithoutASpareMemberSurvivesAStalledConnection`, `router.TestStalledRangeWithoutASpareSourceIsRepeated`, `transport.TestNearConnectionHasShortRetransmissionTimeouts`
-and `TestPoolSurvivesTheLossOfOneConnection`. `journalsync.TestSyncWithoutASpareMemberOutlastsRepeatedRetransmissions` is the expected failure.
+**Tests.** `journalsync.TestSyncWithoutASpareMemberSurvivesAStalledConnection`, `transport.TestNearConnectionHasShortRetransmissionTimeouts`
+and `TestPoolSurvivesTheLossOfOneConnection`. `journalsync.TestSyncWithoutASpareMemberOutlastsRepeatedRetransmissions` and `router.TestStalledRangeWithoutASpareSourceIsRepeated` are the expected failures.

@@ -13,12 +13,10 @@ const lingerTimeout = time.Second
 // exponentially longer times, while a copy on another connection may finish at once.
 type RepeatedCall[Value any] struct {
 	// Call runs one copy.
-	Call func(ctx context.Context, isRepeat bool) (Value, error)
+	Call func(ctx context.Context) (Value, error)
 	// Check decides whether another copy starts, first after FirstDelay. Run's goroutine calls it.
 	Check      func() (shouldRepeat bool, nextDelay time.Duration)
 	FirstDelay time.Duration
-	// Discard, if set, receives the value of each copy that Run does not return.
-	Discard func(Value)
 }
 
 // Run returns the result of the first copy, or that of a later one that succeeds sooner, or the error of ctx.
@@ -37,16 +35,12 @@ func (c RepeatedCall[Value]) Run(ctx context.Context) (value Value, err error) {
 		}
 	}()
 	runCopy := func(isRepeat bool) {
-		value, err := c.Call(copyCtx, isRepeat)
+		value, err := c.Call(copyCtx)
 		if err == nil || !isRepeat {
 			select {
 			case results <- result{value, err}:
-				return
 			case <-done:
 			}
-		}
-		if c.Discard != nil {
-			c.Discard(value)
 		}
 	}
 	go runCopy(false)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -42,14 +41,11 @@ func (r *Reconstructor) collectRanges(ctx context.Context, request Request, loca
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	size := int(location.RecordSize)
-	options := r.rankSources(request, size)
-	var hasUntriedSource atomic.Bool
 	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[source]) (rangeReply, error) {
-		rangeRequest := &protocol.ReadRangeRequest{ID: request.ID, ShardIndex: started.Key.shardIndex, Location: location, Verify: shouldVerify}
-		return r.fetchRangeRepeatedly(ctx, started, rangeRequest, hasUntriedSource.Load)
+		return r.fetchRange(ctx, started.Key.peer, &started.Transfer, &protocol.ReadRangeRequest{ID: request.ID, ShardIndex: started.Key.shardIndex, Location: location, Verify: shouldVerify})
 	})
 	race.Discard = func(unused rangeReply) { unused.contents.Release() }
-	demand := attempt.Demand[source]{Window: getWindow(size, r.config.Planner.Peers.EstimateBytesInFlight()), Options: slices.Values(options)}
+	demand := attempt.Demand[source]{Window: getWindow(size, r.config.Planner.Peers.EstimateBytesInFlight()), Options: slices.Values(r.rankSources(request, size))}
 	received := make([]Range, 0, clustermap.DataShardCount)
 	var failure error
 	for ctx.Err() == nil {
@@ -63,9 +59,6 @@ func (r *Reconstructor) collectRanges(ctx context.Context, request Request, loca
 		if race.Advance(demand).IsBlocked {
 			return nil, describeFailure(request, failure)
 		}
-		hasUntriedSource.Store(slices.ContainsFunc(options, func(option attempt.Option[source]) bool {
-			return race.CountAttempts(option.Key) == 0 && !r.config.Planner.Peers.IsSilent(option.Address)
-		}))
 		result, hasResult := race.Wait(nil)
 		if !hasResult {
 			continue

@@ -173,7 +173,7 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if transfer := call.body.ReplyTransfer; call.isPrompt && transfer != nil && !call.isRepeat {
+	if transfer := call.body.ReplyTransfer; call.isPrompt && transfer != nil {
 		if err := call.entry.AcquireSlot(ctx, transfer.Deadline); err != nil {
 			return err
 		}

@@ -24,7 +24,6 @@ type outgoingCall struct {
 	methodName        string
 	isUrgent          bool
 	isPrompt          bool
-	isRepeat          bool
 	skipsFailureMark  bool
 	negotiatesCluster bool
 	peer              Peer

@@ -102,8 +102,6 @@ func (e *endpoint) selectDialSlots(call *outgoingCall, isNode bool) (slots chan 
 	// Further connections cannot find a paused process sooner, and their handshakes would delay it when it resumes.
 	case call.methodID == probeMethod.ID && (!call.entry.IsSilent() || e.handshakeCount.Load() == 0):
 		return e.priorityDialSlots, e.connectionReturned
-	case call.isRepeat:
-		return e.dialSlots, e.connectionReturned
 	case call.entry.IsSilent(), e.wasDialQueued.Load(), isNode && !e.wasDialFast.Load():
 		return e.singleDialSlot, e.connectionReturned
 	}

@@ -24,9 +24,6 @@ type Method[Request, Response any] struct {
 	// IsPrompt means that an idle server replies at once, so that the delay of a reply measures its load.
 	// That delay limits the calls in flight that have a Body.ReplyTransfer. Polls and lookups must not wait behind those.
 	IsPrompt bool
-	// IsRepeat is set for a further copy of a stalled call. It waits neither in the congestion window nor for a stalled
-	// dial, so the caller must bound the rate of such copies.
-	IsRepeat bool
 	// SkipsFailureMark is for calls to arbitrary peers: an unreachable one is not marked, and so not probed.
 	SkipsFailureMark bool
 	// NegotiatesCluster leaves the comparison of the cluster IDs to the handler, which may replace an unused one.
@@ -123,8 +120,8 @@ func (m Method[Request, Response]) CallWithBody(ctx context.Context, client *Cli
 	defer body.release()
 	response := new(Response)
 	call := outgoingCall{
-		methodID: m.ID, methodName: m.Name, isUrgent: m.IsUrgent, isPrompt: m.IsPrompt, isRepeat: m.IsRepeat,
-		skipsFailureMark: m.SkipsFailureMark, negotiatesCluster: m.NegotiatesCluster, peer: peer, request: request, body: body, response: response,
+		methodID: m.ID, methodName: m.Name, isUrgent: m.IsUrgent, isPrompt: m.IsPrompt, skipsFailureMark: m.SkipsFailureMark,
+		negotiatesCluster: m.NegotiatesCluster, peer: peer, request: request, body: body, response: response,
 	}
 	if err := client.executeCall(ctx, &call); err != nil {
 		return nil, nil, err

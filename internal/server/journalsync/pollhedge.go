@@ -26,7 +26,7 @@ func (t *Table) callPeer(ctx context.Context, peer transport.Peer, poll *lease.P
 	delay := firstPollHedgeDelay
 	response, err := wait.RepeatedCall[*protocol.SyncResponse]{
 		FirstDelay: delay,
-		Call: func(ctx context.Context, _ bool) (*protocol.SyncResponse, error) {
+		Call: func(ctx context.Context) (*protocol.SyncResponse, error) {
 			return protocol.Sync.Call(ctx, t.node.Client, peer, poll.Request)
 		},
 		Check: func() (shouldRepeat bool, nextDelay time.Duration) {
