@@ -211,7 +211,8 @@ func (s *Scheduler) advanceOperation(current *batch, operation *masterstate.Oper
 	result := "finished"
 	if operation.Failure != "" {
 		result = "failed"
-		if operation.Kind == protocol.OperationDrain {
+		// The operator of a resumed drain has seen it succeed, and may stop the server at any time.
+		if operation.Kind == protocol.OperationDrain && !operation.IsAutomatic {
 			s.registry.SetDraining(operation.Server, false)
 		}
 	}

@@ -74,6 +74,12 @@ func (p *pass) findSealReason() string {
 			return fmt.Sprintf("replica server %s is down", server)
 		}
 	}
+	for slot, server := range p.placement.Members {
+		// Its drain has ended without this volume, so the operator may stop it at any time.
+		if _, isMoving := p.findMoveIntent(slot); p.GetServer(server).IsDraining && !isMoving {
+			return fmt.Sprintf("member %s is drained", server)
+		}
+	}
 	if p.hasLaggingLog(maxReplicaDelay) {
 		return "a replica has lost its log or cannot catch up"
 	}

@@ -89,3 +89,21 @@ func TestIncompleteIndexWaitsForAMissingLogUntilATimeout(t *testing.T) {
 	f.planAfter(catchUpTimeout)
 	assert.Empty(t, f.record.Placement.Replicas)
 }
+
+func TestVolumeWithADrainedMemberTakesNoUploads(t *testing.T) {
+	const slot = clustermap.ShardCount - 1
+	for _, isMoving := range []bool{false, true} {
+		f := newFixture(t, clustermap.Writable)
+		getServer, drained := f.environment.GetServer, f.record.Placement.Members[slot]
+		f.environment.GetServer = func(id clustermap.ServerID) ServerState {
+			state := getServer(id)
+			state.IsDraining = id == drained
+			return state
+		}
+		if isMoving {
+			f.record.Intents = []Intent{{Operation: 1, Kind: protocol.OperationDrain, Slot: slot, Source: drained}}
+		}
+		assert.Equal(t, isMoving, f.planAfter(0).AcceptsUploads)
+		assert.Equal(t, isMoving, f.record.Placement.State == clustermap.Writable)
+	}
+}

@@ -1,0 +1,37 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// resumeDrains drains a drained server again if it has a slot in a readable volume, as after a canceled retirement.
+func (s *Scheduler) resumeDrains(current *batch) {
+	running := s.listRunningOperations()
+	for _, server := range s.registry.ListServers() {
+		id := server.Entry.ID
+		isOwnDrain := func(operation masterstate.Operation) bool {
+			return operation.Kind == protocol.OperationDrain && operation.Server == id
+		}
+		if !server.IsDraining || !server.IsLive || slices.ContainsFunc(running, isOwnDrain) || !s.hasSlotInReadableVolume(id) {
+			continue
+		}
+		operation := &masterstate.Operation{ID: clustermap.NewRandomID[uint64](), Kind: protocol.OperationDrain, Server: id, IsAutomatic: true}
+		if s.startRound(current, operation); operation.PendingCount > 0 {
+			current.operations[operation.ID] = operation
+			current.addEvent(string(operation.Kind), 0, "started a drain operation", "the drained server "+id.String()+" has slots again")
+		}
+	}
+}
+
+func (s *Scheduler) hasSlotInReadableVolume(server clustermap.ServerID) bool {
+	for volume := range s.registry.GetServer(server).ListVolumes() {
+		if entry := s.volumes[volume]; entry != nil && entry.placement != nil && entry.placement.HasMember(server) && entry.status.Health != protocol.Unreadable {
+			return true
+		}
+	}
+	return false
+}
