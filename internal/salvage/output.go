@@ -38,7 +38,7 @@ func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, e
 		return nil, err
 	}
 	ids := export.ListIDs()
-	result := &Result{Volume: volume, Lost: []string{}, IsIncomplete: !export.IsComplete()}
+	result := &Result{Volume: volume, Lost: []string{}, IsIncomplete: !export.IsComplete(), hasLostPhoto: map[int]bool{}, isListed: map[clustermap.Generation]bool{}}
 	var mutex sync.Mutex
 	err = parallel.RunUntilError(ctx, ids, maxConcurrentPhotoCount, func(ctx context.Context, id photoid.ID) (err error) {
 		isDeleted := tombstones.IsGarbage(id)
@@ -50,11 +50,14 @@ func (s *Salvager) savePhotos(ctx context.Context, volume clustermap.VolumeID, e
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		for _, generation := range export.ListGenerations(id) {
+			result.isListed[generation] = true
+		}
 		switch {
 		case errors.Is(err, shardjob.ErrNeedleLost) && found.wasSavedEarlier(id, export.ListGenerations(id)):
 			result.EarlierCount++
 		case errors.Is(err, shardjob.ErrNeedleLost):
-			result.Lost = append(result.Lost, id.Redacted())
+			result.Lost, result.hasLostPhoto[id.Key.ShardIndex()] = append(result.Lost, id.Redacted()), true
 		case err != nil:
 			return fmt.Errorf("save photo %s: %w", id.Redacted(), err)
 		case isDeleted:

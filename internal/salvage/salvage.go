@@ -44,6 +44,10 @@ type Result struct {
 	Lost []string `json:"lost"`
 	// IsIncomplete is set if photos may be lost that no surviving index or log lists.
 	IsIncomplete bool `json:"incomplete"`
+	// hasLostPhoto is set for the data shards of the photos in Lost.
+	hasLostPhoto map[int]bool
+	// isListed is set for the generations whose index this run has read.
+	isListed map[clustermap.Generation]bool
 }
 
 // SalvageVolume fences a volume for good and saves its photos. Repeating it also saves what the servers

@@ -3,6 +3,7 @@ package salvage
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -63,6 +64,16 @@ func (s *Salvager) fenceServers(ctx context.Context, placement *clustermap.Place
 func (s *Survivors) GetRecord(server clustermap.ServerID, result *Result) protocol.SalvageRecord {
 	record := s.records[server]
 	record.CoversAll = len(result.Lost) == 0 && result.EarlierCount == 0 && !result.IsIncomplete
+	// Each server lists the saved shards of all, because any of them may be absent from the next salvage.
+	var saved protocol.SalvageRecord
+	for _, id := range slices.Sorted(maps.Keys(s.records)) {
+		saved.EarlierShards = append(saved.EarlierShards, s.records[id].EarlierShards...)
+		saved.Shards = append(saved.Shards, s.records[id].Shards...)
+	}
+	saved.Shards = slices.DeleteFunc(saved.Shards, func(shard protocol.ShardCopy) bool {
+		return result.hasLostPhoto[shard.ShardIndex] || !result.isListed[shard.Generation]
+	})
+	record.EarlierShards = listSavedShards(&saved)
 	return record
 }
 

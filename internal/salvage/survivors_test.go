@@ -116,3 +116,22 @@ func TestRecordKeepsTheShardsOfEarlierRuns(t *testing.T) {
 		require.False(t, record.CoversVolume())
 	}
 }
+
+func TestEachRecordListsTheSavedShardsOfEveryServer(t *testing.T) {
+	const generation, savedIndex, failedIndex = 7, 1, 2
+	first := &Survivors{Placement: &clustermap.Placement{}}
+	for index := range 3 {
+		shard := protocol.ShardReport{ShardCopy: protocol.ShardCopy{Generation: generation, ShardIndex: index}}
+		first.AddServer(clustermap.Server{ID: clustermap.ServerID(index + 1)}, &protocol.ExportJournalResponse{Report: protocol.VolumeReport{Shards: []protocol.ShardReport{shard}}}, nil)
+	}
+	record := first.GetRecord(1, &Result{IsIncomplete: true, hasLostPhoto: map[int]bool{failedIndex: true}, isListed: map[clustermap.Generation]bool{generation: true}})
+	second := &Survivors{Placement: first.Placement}
+	second.AddServer(clustermap.Server{ID: 1}, &protocol.ExportJournalResponse{Report: protocol.VolumeReport{Salvage: &record}}, nil)
+	for index, expected := range map[int]bool{savedIndex: true, failedIndex: false} {
+		var id photoid.ID
+		for id.Key.ShardIndex() != index {
+			id.Key++
+		}
+		require.Equal(t, expected, second.wasSavedEarlier(id, []clustermap.Generation{generation}), "shard %d", index)
+	}
+}

@@ -42,7 +42,7 @@ type SalvageRecord struct {
 	HasIntactJournal bool `cbor:"3,keyasint,omitempty"`
 	// HasCurrentJournal is set if the salvage knew that the server's journal was intact and current.
 	HasCurrentJournal bool `cbor:"10,keyasint,omitempty"`
-	// EarlierShards lists the Shards of the records that this one has replaced. It covers no file.
+	// EarlierShards lists the shards of any server whose photos this salvage or an earlier one has saved. It covers no file.
 	EarlierShards []ShardCopy `cbor:"11,keyasint,omitempty"`
 	// CoversAll is set if the salvage lost no photo, or the operator has discarded the rest.
 	CoversAll bool `cbor:"4,keyasint,omitempty"`
