@@ -15,6 +15,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"retire-with-a-failed-directory":        (*cluster).retireWithFailedDirectory,
 	"retire-after-an-io-error-in-a-log":     (*cluster).retireAfterIOErrorInLog,
 	"salvage-after-a-retirement":            (*cluster).salvageAfterRetirement,
+	"delete-beside-a-late-replica":          (*cluster).deleteBesideLateReplica,
 	"drain-with-retained-files":             (*cluster).drainWithRetainedFiles,
 	"upload-after-a-forced-retirement":      (*cluster).uploadAfterForcedRetirement,
 	"forced-retirement-in-a-partition":      (*cluster).uploadAfterRetirementInPartition,

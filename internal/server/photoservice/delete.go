@@ -142,9 +142,9 @@ func (s *Service) checkExistence(ctx context.Context, id photoid.ID, view resolv
 	return location.RecordSize, err
 }
 
-// mayBeOmitted reports whether id is absent from an incomplete index, and no replica is left to look it up.
-// Such a photo must be deletable: damaged files are kept for it, and it may be recovered.
+// mayBeOmitted reports whether id is absent from an incomplete index.
+// Such a photo must be deletable: damaged files or a late replica may hold it, and it may be recovered.
 func (s *Service) mayBeOmitted(id photoid.ID, placement *clustermap.Placement) bool {
 	_, err := s.shards.Find(id, placement.Generation)
-	return len(placement.Replicas) == 0 && errors.Is(err, shard.ErrIncompleteIndex)
+	return errors.Is(err, shard.ErrIncompleteIndex)
 }
