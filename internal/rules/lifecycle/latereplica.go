@@ -30,8 +30,11 @@ func (p *pass) waitForLateReplica() bool {
 			lateReplica = server
 		}
 	}
-	if lateReplica == 0 {
+	switch state := p.GetServer(lateReplica); {
+	case lateReplica == 0 || !p.record.LateReplicaTime.IsZero() && p.hasReached(p.record.LateReplicaTime.Add(p.MaxGarbageAge)):
 		return false
+	case !state.IsLive && p.record.LateReplicaTime.IsZero():
+		p.changeRecord().LateReplicaTime = state.DownTime
 	}
 	p.waitFor("the logs are kept until the log of replica %s returns and completes the index, or until 'bellstore acknowledge'", lateReplica)
 	// The shards hold every needle of the logs, so keeping those costs no redundancy.

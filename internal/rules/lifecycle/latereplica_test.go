@@ -78,3 +78,12 @@ func TestStoppedReplicaIsNotDrainedAfterTheOtherLogsAreReleased(t *testing.T) {
 	f.planAfter(0)
 	require.Equal(t, []Outcome{{}}, f.outcomes)
 }
+
+func TestRestartOfTheMastersDoesNotRenewTheWaitForALateReplica(t *testing.T) {
+	f := newFixtureWithIncompleteIndex(t)
+	f.stopServers(spareServer)
+	require.True(t, f.keepsLogsAfter(f.environment.MaxGarbageAge/2))
+	f.planner = Planner{}
+	f.stopServers(spareServer)
+	require.False(t, f.keepsLogsAfter(f.environment.MaxGarbageAge/2))
+}

@@ -107,7 +107,7 @@ func (p *pass) retireLogs() bool {
 		return false
 	}
 	if status.IsIncomplete && p.waitForReplicas() {
-		return false
+		return p.decision.Change != nil
 	}
 	if next := p.issueEpoch(); next != nil {
 		next.Replicas, p.changeRecord().AbsentReplicas = nil, ListIrreplaceableReplicas(p.record, status, p.GetServer)

@@ -27,6 +27,8 @@ type Record struct {
 	AbsentReplicas []clustermap.ServerID `cbor:"8,keyasint,omitempty"`
 	// AwaitsRetirement is set from a salvage of a retired volume until the next retirement. Its files stay meanwhile.
 	AwaitsRetirement bool `cbor:"9,keyasint,omitempty"`
+	// LateReplicaTime is the DownTime of the first replica for which the logs were kept, or zero. A restart of the masters renews a DownTime.
+	LateReplicaTime time.Time `cbor:"10,keyasint,omitzero"`
 }
 
 // Intent is requested work on one volume. It stays in the record until it has an Outcome.
