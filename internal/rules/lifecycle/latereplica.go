@@ -47,9 +47,14 @@ func (p *pass) waitForLateReplica() bool {
 // ListIrreplaceableReplicas returns the replicas that are not live and may hold photos that no live server has.
 // They may have lost their slots. The log of a live server shows in its report instead.
 func ListIrreplaceableReplicas(record *Record, status *protocol.VolumeStatus, getServer func(clustermap.ServerID) ServerState) []clustermap.ServerID {
+	return slices.DeleteFunc(listNeededReplicas(record, status), func(server clustermap.ServerID) bool { return getServer(server).IsLive })
+}
+
+// listNeededReplicas returns every present or former replica if the volume may lack photos. A live one may run without the disk of its log.
+func listNeededReplicas(record *Record, status *protocol.VolumeStatus) []clustermap.ServerID {
 	lacksLog := record.Placement.State < clustermap.Sealed && status.ReplicaCount == 0
 	if record.Placement.IsFenced() || record.IsRetirementDeferred || !status.MayLackPhotos && !lacksLog {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Concat(record.Placement.Replicas, record.AbsentReplicas), func(server clustermap.ServerID) bool { return getServer(server).IsLive })
+	return slices.Concat(record.Placement.Replicas, record.AbsentReplicas)
 }

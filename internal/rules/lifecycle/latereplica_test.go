@@ -87,3 +87,15 @@ func TestRestartOfTheMastersDoesNotRenewTheWaitForALateReplica(t *testing.T) {
 	f.stopServers(spareServer)
 	require.False(t, f.keepsLogsAfter(f.environment.MaxGarbageAge/2))
 }
+
+func TestReplicaThatRanWithoutItsLogIsNotDrainedOnceItStops(t *testing.T) {
+	f := newFixtureWithIncompleteIndex(t)
+	f.editReport(spareServer).Replica = &protocol.ReplicaReport{IsMarked: true}
+	require.True(t, f.keepsLogsAfter(0))
+	require.False(t, f.keepsLogsAfter(f.environment.RepairDelay))
+	f.editReport(1).Replica, f.editReport(2).Replica, f.editReport(spareServer).Replica = nil, nil, nil
+	f.stopServers(spareServer)
+	f.grantLeases(f.record.Placement.Members[:]...)
+	f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: spareServer, IsCommitted: true}}
+	require.Contains(t, f.planAfter(0).WaitReason, "may hold photos that no other server has")
+}

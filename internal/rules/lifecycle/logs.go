@@ -110,7 +110,7 @@ func (p *pass) retireLogs() bool {
 		return p.decision.Change != nil
 	}
 	if next := p.issueEpoch(); next != nil {
-		next.Replicas, p.changeRecord().AbsentReplicas = nil, ListIrreplaceableReplicas(p.record, status, p.GetServer)
+		next.Replicas, p.changeRecord().AbsentReplicas = nil, listNeededReplicas(p.record, status)
 	}
 	return true
 }

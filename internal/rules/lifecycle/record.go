@@ -23,7 +23,7 @@ type Record struct {
 	AcknowledgedGeneration clustermap.Generation `cbor:"6,keyasint,omitempty"`
 	// IsRetirementDeferred is set while the volume counts as retired, although Placement is not fenced. See MustDeferRetirement.
 	IsRetirementDeferred bool `cbor:"7,keyasint,omitempty"`
-	// AbsentReplicas lists the replicas whose logs an incomplete index had not seen when Placement.Replicas was cleared.
+	// AbsentReplicas keeps Placement.Replicas if the volume might lack photos when that was cleared.
 	AbsentReplicas []clustermap.ServerID `cbor:"8,keyasint,omitempty"`
 	// AwaitsRetirement is set from a salvage of a retired volume until the next retirement. Its files stay meanwhile.
 	AwaitsRetirement bool `cbor:"9,keyasint,omitempty"`
