@@ -14,7 +14,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - In the simulation, masters on a backup fenced a volume from a stale placement. The real leader refuses that only while a live server reports a newer epoch.
 - A salvage or a discard commits its fence without a fence of the members' incarnation, so a second group of masters might supersede it.
 - While a retirement is deferred, a listing that reaches none of the volume's 10 servers omits their uploads.
-- File identities in manifests were tested only on ext4 and tmpfs.
+- File identities in manifests were tested only on ext4 and tmpfs. Without creation times, a restore that reuses inode numbers could exchange the IDs of equal files.
 
 ## Stuck work
 
@@ -57,6 +57,9 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - K13, K19 and K20 have fixes and tests, but were not reproduced on real processes.
 - A coordinator on a slow or lossy link adds 5 s to a delete, which took up to 9.1 s. A request that never reaches a coordinator which answers probes waits 30 s.
 - A batch over 465 volumes without a quorum failed after 5.9 s on 3 shared cores, because the 4.9 s start after its route lookups.
+- With 5 members paused 30 ms before it, a delete failed after 5.65 s in 3 of 6 tries.
+- Beside a server with one hung disk and 4 dead ones, batches wait in order. One over 249 volumes without a quorum failed after 12 s, and with thousands, other deletes could time out. Members of 9004693 still show K267.
+- `list` stops after 64 unreadable volumes in a row, so the backup then saves only the volumes before them.
 - About 185 reads took 4 to 8 s to fail while most nodes were down or starting, at 80 to 90% busy cores.
 - A client without the `shards` scope repeats its local reconstruction within one read. A read retries a direct source without a lease before it has asked all coordinators. `hasSpareCapacity` counts distance as load.
 - An operation that outlasts its caller's deadline is reported as "no leading master".
