@@ -199,7 +199,8 @@ func (p *pass) chooseEncoder(logs, targets []Holder) clustermap.ServerID {
 // chooseExecutor returns one of candidates: one with a log if possible, and another after each failure.
 func (p *pass) chooseExecutor(logs, candidates []Holder) clustermap.ServerID {
 	local := slices.DeleteFunc(slices.Clone(logs), func(log Holder) bool { return !containsServer(candidates, log.Server) })
-	if len(local) > 0 {
+	// The executor must reach every log, which no replica does if the links of one to the others are down.
+	if len(local) > 0 && (len(logs) == 1 || p.failures.count < len(local)) {
 		// Only the primary has the log in its page cache.
 		primaryIndex := slices.IndexFunc(local, func(log Holder) bool { return slices.Index(p.placement.Replicas, log.Server) == 0 })
 		return local[(max(primaryIndex, 0)+p.failures.count)%len(local)].Server

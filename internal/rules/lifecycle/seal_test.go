@@ -1,10 +1,12 @@
 package lifecycle
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -106,4 +108,34 @@ func TestVolumeWithADrainedMemberTakesNoUploads(t *testing.T) {
 		assert.Equal(t, isMoving, f.planAfter(0).AcceptsUploads)
 		assert.Equal(t, isMoving, f.record.Placement.State == clustermap.Writable)
 	}
+}
+
+func TestEncodeOfSeveralLogsMovesToMembersWithoutALog(t *testing.T) {
+	f := newFixture(t, clustermap.Sealing)
+	for _, replica := range f.record.Placement.Replicas {
+		f.editReport(replica).Replica = &protocol.ReplicaReport{NeedleCount: 1}
+	}
+	executors := map[clustermap.ServerID]bool{}
+	for range clustermap.ReplicaCount + clustermap.ShardCount {
+		job := f.planAfter(time.Minute).Job
+		require.NotNil(t, job)
+		require.Len(t, job.Sources, clustermap.ReplicaCount)
+		executors[job.Executor] = true
+		f.planner.StartJob(job, f.reports)
+		f.planner.FinishJob(nil, errors.New("a log is unreachable"), f.environment.Now)
+	}
+	assert.Len(t, executors, clustermap.ShardCount)
+}
+
+func TestLogsAreNotKeptForAReplacedReplica(t *testing.T) {
+	f := newFixtureWithIncompleteIndex(t)
+	f.stopServers(spareServer)
+	require.True(t, f.keepsLogsAfter(2*f.environment.RepairDelay))
+	getServer := f.environment.GetServer
+	f.environment.GetServer = func(id clustermap.ServerID) ServerState {
+		state := getServer(id)
+		state.IsReplaced = id == spareServer
+		return state
+	}
+	require.False(t, f.keepsLogsAfter(0))
 }
