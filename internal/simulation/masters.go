@@ -46,7 +46,7 @@ func (s *simulation) startMasters() {
 	placement.Replicas = placement.Members[:clustermap.ReplicaCount]
 	s.masters.config = lifecycle.Config{
 		LeaseDuration: lease.Duration, RepairDelay: drawElement(s, 0, 2*time.Second, 10*time.Second),
-		GarbageThreshold: 0.3, MaxGarbageAge: time.Hour, ScrubInterval: 30 * time.Second,
+		GarbageThreshold: 0.3, MaxGarbageAge: 2 * time.Minute, ScrubInterval: 30 * time.Second,
 	}
 	s.masters.log = []masterState{
 		{record: &lifecycle.Record{Volume: volumeID}},

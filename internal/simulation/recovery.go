@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -40,22 +39,6 @@ func (s *simulation) stopFaults() {
 	s.network, s.onBranch = network{}, nil
 	for _, h := range s.hosts {
 		h.wallClockError, h.placementStallEnd = 0, 0
-	}
-	s.driver.startTask(s.releaseLogsOfLostReplicas)
-}
-
-// releaseLogsOfLostReplicas stands for an operator who knows that a replica will not return. The leader would
-// keep the other logs of an incomplete volume for MaxGarbageAge.
-func (s *simulation) releaseLogsOfLostReplicas() {
-	isLostForGood := func(id clustermap.ServerID) bool {
-		h := s.hosts[getAddress(id)]
-		return h.isDestroyed || h.id != id
-	}
-	for ; ; s.driver.sleep(taskDuration) {
-		placement := s.masters.getPlacement()
-		if placement != nil && strings.Contains(s.history.waitReason, "the log of replica") && slices.ContainsFunc(placement.Replicas, isLostForGood) {
-			s.requestOperation(lifecycle.Intent{Kind: protocol.OperationSeal})
-		}
 	}
 }
 

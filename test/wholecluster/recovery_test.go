@@ -136,8 +136,9 @@ func (c *cluster) waitForRecovery() (placements []*clustermap.Placement) {
 	startTime := time.Now()
 	c.waitUntil("the cluster has full redundancy", func() (err error) {
 		if placements, err = c.checkRedundancy(); err != nil {
-			c.releaseLogsOfLostReplicas()
+			// By then every replica that can return has done so, and has had time to complete the index.
 			if time.Since(startTime) > reclaimDelay {
+				c.releaseLogsOfLostReplicas()
 				c.reclaimIDsOfRemovedClones()
 			}
 		}
