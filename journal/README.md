@@ -274,6 +274,12 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K176](K176-damaged-start-loses-log.md) | Two adjacent bad blocks cost a whole log |
 | [K177](K177-unacknowledged-needle-makes-index-incomplete.md) | A corrupt upload that was never acknowledged made a complete index incomplete |
 | [K178](K178-drop-files-after-a-failed-directory.md) | Acknowledge --drop-files erased shards that a failed disk could have completed |
+| [K179](K179-refused-drop-files-acknowledges.md) | A refused `acknowledge --drop-files` still acknowledged the loss |
+| [K180](K180-drop-files-beside-unreachable-server.md) | `acknowledge --drop-files` erased shards that an unreachable server could have completed |
+| [K181](K181-retire-beside-failed-directory.md) | `salvage` and `retire` took the shards of a failed directory for lost |
+| [K182](K182-check-stop-before-second-salvage.md) | `check-stop` allowed the loss of files that a second salvage needed |
+| [K183](K183-retire-after-log-io-error.md) | `retire` erased the last log after a read of it had failed |
+| [K184](K184-repeated-salvage-releases-files.md) | A salvage of a retired volume released its files before the photos were stored |
 | [K185](K185-repeated-salvage-reports-saved-photos.md) | A repeated salvage printed `lost` for photos that an earlier run had saved |
 | [K186](K186-status-omits-returned-photos.md) | `status` omitted a retired volume whose lost photos had returned |
 | [K187](K187-salvage-trusts-old-records.md) | A repeated salvage trusted the records of 9004693 |
@@ -285,6 +291,11 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K207](K207-verify-names-skips-silently.md) | Put --verify-names skipped photos without a notice |
 | [K208](K208-compact-misses-a-recent-delete.md) | Compact --wait succeeded without erasing a recent delete |
 | [K209](K209-absolute-lines-stay-with-the-original.md) | Files with absolute lines were stored again in a copy of their directory |
+| [K210](K210-equal-file-takes-renamed-id.md) | A link or a copy took the ID of a renamed file of the same run |
+| [K211](K211-equal-file-with-the-old-name.md) | An equal file with the old name of a renamed file takes its ID |
+| [K212](K212-stale-sources-slow-put.md) | The sources of a removed manifest made put quadratic |
+| [K213](K213-copied-manifest-without-state.md) | A copied manifest without a state file stored files again |
+| [K214](K214-unreadable-volume-stops-the-backup.md) | One unreadable volume stopped the backup |
 | [K220](K220-syncs-resend-long-journals.md) | A sync resent a long journal from its start |
 | [K221](K221-drop-of-a-large-volume.md) | The drop after the compaction of a large volume failed reads, and never ended |
 | [K222](K222-dead-members-and-failing-disks.md) | A delete took 25 s to fail if dead members and failing disks together prevented its quorum |
@@ -304,9 +315,19 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K247](K247-own-drop-reported-as-damage.md) | A server reported its own drop of a log as damage |
 | [K248](K248-empty-servers-hide-volumes.md) | Empty servers on old addresses made restored masters omit a volume |
 | [K249](K249-drop-needs-an-inode.md) | A disk without free inodes could not drop a journal |
+| [K250](K250-unrelated-volume-keeps-a-server-superseded.md) | Any incomplete volume kept a superseded server out |
+| [K251](K251-empty-volume-keeps-a-server-superseded.md) | An empty volume kept a superseded server out |
+| [K252](K252-drain-forgets-a-replica-that-was-live.md) | A drain succeeded for a stopped replica that had run without its log |
 | [K255](K255-encoder-applies-an-unreplicated-tombstone.md) | An encoder applied a tombstone that no other member had |
 | [K256](K256-aliased-subdirectories.md) | A server erased files that it saw under two paths |
 | [K257](K257-duplicate-shard-file.md) | A shard file that was copied to a second directory kept deleted photos |
 | [K258](K258-journal-stays-marked-as-damaged.md) | A journal stayed marked as damaged after one failed write |
 | [K265](K265-coordinator-with-five-broken-links.md) | A delete failed at a coordinator with 5 to 9 broken links |
 | [K266](K266-delete-stops-at-a-silent-coordinator.md) | A delete gave up when a later coordinator became silent |
+| [K267](K267-stall-of-one-disk-fails-other-deletes.md) | Deletes in volumes with a quorum failed beside volumes without one |
+| [K268](K268-slow-failure-with-most-disks-hung.md) | A delete took 25 s to fail if 10 or more members had failing disks |
+| [K275](K275-unreadable-unacknowledged-needle.md) | A bad sector in a needle that was never acknowledged kept a log for ever |
+| [K276](K276-drained-servers-take-uploads.md) | A canceled retirement sent uploads to drained servers |
+| [K277](K277-lost-without-earlier-survivor.md) | A repeated salvage printed `lost` for saved photos if their server was gone |
+| [K278](K278-delete-beside-late-replica.md) | Deletes of omitted photos failed while the logs were kept for a late replica |
+| [K279](K279-restart-renews-late-replica-wait.md) | Each restart of the masters renewed the wait for a late replica |

@@ -14,6 +14,13 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - In the simulation, masters on a backup fenced a volume from a stale placement. The real leader refuses that only while a live server reports a newer epoch.
 - A salvage or a discard commits its fence without a fence of the members' incarnation, so a second group of masters might supersede it.
 - While a retirement is deferred, a listing that reaches none of the volume's 10 servers omits their uploads.
+- Uploads can reach a volume that returns on drained servers before its freeze, and the drain resumes only after about 30 s. `check-stop` is UNSAFE meanwhile (K276).
+- Masters that lose their log between a repeated `salvage` and its `retire` release the files at once (K184).
+- If a deferral is canceled just before `DiscardVolumes` runs, a record that covers every file may be stored on an unfenced volume.
+- `acknowledge` of a volume without replicas appears to ignore the intact shards of an encode that was never committed.
+- The supersession mark is written to the data directories one after another, so a hung or read-only disk can lose it.
+- Outdated drain or replacement marks in a backup could let restored masters confirm a list that lacks a volume.
+- A draining server with a volume's last log left `status` while all other servers were paused. Its drain probably succeeds while no shard holder of that volume reports (K235).
 - File identities in manifests were tested only on ext4 and tmpfs. Without creation times, a restore that reuses inode numbers could exchange the IDs of equal files.
 
 ## Stuck work
@@ -26,6 +33,9 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - Two servers that cannot connect to the other 15 become `isolated` only after 45 to 70 s.
 - Placement and the automatic rebalance keep offering slots to a server that is cut from too many members for a lease. It cannot drop files either, so `seal --all --wait` failed for 2 of 8 volumes.
 - The first creation of a state file can keep the reserve's inode. `recoverSalt` reads 256 KiB for each occurrence of the volume ID, so a photo full of it could slow a start after header damage.
+- A superseded server logs no hint at `--reclaim-id` unless 9 current, upgraded peers answer.
+- Slow appends mark a directory as stalled, which skips its checks of free space and presence.
+- A `retire` within one heartbeat of a second salvage can be refused once. The salvage script probably fails if `VOLUMES` names a fully salvaged volume and `saved` was removed.
 - Cluster metrics vanish while a new leader collects reports, which may restart the alerts' timers. No alert covers a scrape target that is down.
 - K76 remains if the only master that servers reach has a one-way cut to or from the leader.
 - `verifyBeforeDrop` blocks a volume's maintenance while its copy job keeps failing. `status` reports it as stalled.
@@ -68,6 +78,8 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 ## Tests
 
 - Two planted bugs now need further planted faults to show: "a retained generation is not dropped" and "a volume without a lease counts as healthy".
+- The whole-cluster simulation stands in for an operator after a minute: it seals a volume that waits for an absent replica, and reclaims the ID of a removed copy.
+- `forced-retirement-in-a-partition` skips its check if its delete selects the uploaded photo. No test defers the retirement of a `sealing` volume, or lets a server return during the final salvage.
 
 ## Not tried
 
