@@ -7,6 +7,8 @@ They started once more, and those volumes took new uploads. After the drained se
 
 **Fix.** The leader seals a writable volume with a drained member that no operation moves. It also drains a live, drained server again while that has a slot in a readable volume. A failure of that drain leaves the server draining.
 
-**Cost.** The drain resumes within about 30 s after the last change of any server. Until it ends, `status` shows the server as draining, and `check-stop` counts its files.
+**Cost.** Until the resumed drain ends, `status` shows the server as draining, and `check-stop` counts its files.
+
+**Later finds.** [K191](K191-resumed-drain-is-postponed.md) and [K192](K192-uploads-before-the-freeze-on-drained-servers.md).
 
 **Tests** that fail without the fix: `lifecycle.TestVolumeWithADrainedMemberTakesNoUploads` and `scheduler.TestDrainedServerWithSlotsIsDrainedAgain`.

@@ -184,7 +184,7 @@ func (s *Scheduler) startAutomaticRebalance(current *batch) {
 		return
 	}
 	s.rebalanceTime = current.now.Add(rebalanceInterval)
-	if s.resumeDrains(current); len(s.listRunningOperations()) > 0 || len(current.operations) > 0 {
+	if len(s.listRunningOperations()) > 0 || len(current.operations) > 0 {
 		return
 	}
 	operation := &masterstate.Operation{ID: clustermap.NewRandomID[uint64](), Kind: protocol.OperationRebalance, IsAutomatic: true}

@@ -1,22 +1,25 @@
 package scheduler
 
 import (
-	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
+// drainRetryInterval is the time from the failure of a resumed drain to the next one.
+const drainRetryInterval = 30 * time.Second
+
 // resumeDrains drains a drained server again if it has a slot in a readable volume, as after a canceled retirement.
 func (s *Scheduler) resumeDrains(current *batch) {
-	running := s.listRunningOperations()
 	for _, server := range s.registry.ListServers() {
 		id := server.Entry.ID
-		isOwnDrain := func(operation masterstate.Operation) bool {
-			return operation.Kind == protocol.OperationDrain && operation.Server == id
+		isBlockingDrain := func(operation *masterstate.Operation) bool {
+			hasJustFailed := operation.Failure != "" && current.now.Sub(operation.EndTime) < drainRetryInterval
+			return operation.Kind == protocol.OperationDrain && operation.Server == id && (operation.EndTime.IsZero() || hasJustFailed)
 		}
-		if !server.IsDraining || !server.IsLive || slices.ContainsFunc(running, isOwnDrain) || !s.hasSlotInReadableVolume(id) {
+		if !server.IsDraining || !server.IsLive || !s.hasSlotInReadableVolume(id) || len(s.state.ListOperations(isBlockingDrain)) > 0 {
 			continue
 		}
 		operation := &masterstate.Operation{ID: clustermap.NewRandomID[uint64](), Kind: protocol.OperationDrain, Server: id, IsAutomatic: true}

@@ -1,25 +1,38 @@
 package scheduler
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
+
+// markDrained leaves servers in the state that a finished drain leaves, without moving their slots.
+func (c *fakeCluster) markDrained(servers ...clustermap.ServerID) {
+	leader := c.leader.Load()
+	_, err := leader.commitBatch(func(current *batch) error {
+		for _, server := range servers {
+			leader.registry.SetDraining(server, true)
+		}
+		leader.applyServerChanges(current)
+		return nil
+	})
+	require.NoError(c.t, err)
+}
 
 // The end of a deferred retirement leaves a drained server with slots and without a drain operation.
 func TestDrainedServerWithSlotsIsDrainedAgain(t *testing.T) {
 	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
-		placement, leader := c.listPlacements(clustermap.Sealed)[0], c.leader.Load()
+		placement := c.listPlacements(clustermap.Sealed)[0]
 		drained := placement.Members[0]
-		_, err := leader.commitBatch(func(current *batch) error {
-			leader.registry.SetDraining(drained, true)
-			leader.applyServerChanges(current)
-			return nil
-		})
-		require.NoError(t, err)
+		c.markDrained(drained)
 		c.waitUntil(5*time.Minute, "the drain has finished", func() bool {
 			for _, server := range c.getStatus().Servers {
 				if server.ID == drained {
@@ -29,5 +42,51 @@ func TestDrainedServerWithSlotsIsDrainedAgain(t *testing.T) {
 			return false
 		})
 		require.False(t, c.getPlacement(placement.Volume).HasMember(drained))
+	})
+}
+
+func TestChangesOfOtherServersDoNotPostponeAResumedDrain(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		drained := c.listPlacements(clustermap.Sealed)[0].Members[0]
+		c.markDrained(drained)
+		for range 4 {
+			c.addServer("")
+			time.Sleep(rebalanceInterval / 2)
+		}
+		require.Zero(t, c.leader.Load().state.GetLoad(drained))
+	})
+}
+
+func TestFailedResumedDrainIsRepeatedAfterAnInterval(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		// 13 other servers cannot hold a volume.
+		drained := c.listPlacements(clustermap.Sealed)[0].Members[:7]
+		c.markDrained(drained...)
+		time.Sleep(3 * drainRetryInterval)
+		operations := c.leader.Load().state.ListOperations(func(operation *masterstate.Operation) bool {
+			return operation.Kind == protocol.OperationDrain
+		})
+		require.Greater(t, len(operations), len(drained))
+		require.LessOrEqual(t, len(operations), 4*len(drained))
+	})
+}
+
+// A freeze needs a quorum, which may return while no master leads.
+func TestVolumeWithADrainedReplicaAndNoQuorumIsNotOfferedForUploads(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		placement := c.listPlacements(clustermap.Writable)[0]
+		others := slices.DeleteFunc(slices.Clone(placement.Members[:]), placement.HasReplica)
+		c.killServers(others[:clustermap.ParityShardCount+1]...)
+		c.waitUntil(time.Minute, "the volume has no quorum", func() bool { return c.getStatus().Health == protocol.Unreadable })
+		c.markDrained(placement.Replicas[0])
+		time.Sleep(time.Minute)
+		knownbug.ExpectFailure(t, "K192", func() error {
+			for _, offered := range c.leader.Load().state.Map.ListWritable() {
+				if offered.Volume == placement.Volume {
+					return fmt.Errorf("volume %s is offered for uploads, and its replica %s is drained", offered.Volume, placement.Replicas[0])
+				}
+			}
+			return nil
+		})
 	})
 }

@@ -222,6 +222,7 @@ func (s *Scheduler) fillBatch(current *batch, isTick bool) {
 	s.refillPool(current)
 	if isTick {
 		s.confirmVolumes(current)
+		s.resumeDrains(current)
 		s.startAutomaticRebalance(current)
 	}
 }
