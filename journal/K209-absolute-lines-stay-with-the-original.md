@@ -6,7 +6,7 @@
 
 **Fix.** When the base follows the manifest, each absolute line below the old base gets a relative successor, if the new base has that file.
 
-**Limit.** The base follows only on the evidence of relative lines. Without them, an absolute path keeps naming the original, and its copy is another file.
+**Limit.** The base follows only on the evidence of relative lines. Without them, `put` asks ([K216](K216-copied-manifest-with-only-absolute-lines.md)).
 
 **Cost.** That one run reads those files, and indexes the manifest twice.
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -114,7 +115,7 @@ func (m *manifest) loadUploads(roots []string) error {
 	}
 	err = m.buildIndexes()
 	if err == nil && hasFollowedManifest {
-		if err = m.relocateAbsoluteLines(string(recorded.BaseDirectory)); err == nil {
+		if err = m.relocateAbsoluteLines(string(cmp.Or(recorded.BaseDirectory, recorded.ManifestDirectory))); err == nil {
 			err = m.buildIndexes()
 		}
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,10 +25,12 @@ func (m *manifest) selectBaseDirectory(roots []string) (hasFollowedManifest bool
 	var base string
 	switch {
 	case len(lines) == 0:
-		base = m.workingDirectory
+		if base, hasFollowedManifest, err = m.selectBaseWithoutRelativeLines(); err != nil {
+			return false, err
+		}
 	case m.state.BaseDirectory == "":
 		if base = m.inferBaseDirectory(lines, roots); base != "" {
-			if err := m.checkAbsoluteLines(base); err != nil {
+			if err := m.checkAbsoluteLines(base, true); err != nil {
 				return false, err
 			}
 		}
@@ -41,9 +44,23 @@ func (m *manifest) selectBaseDirectory(roots []string) (hasFollowedManifest bool
 	return hasFollowedManifest, nil
 }
 
-// checkAbsoluteLines serves a manifest without a state file. It fails if a file of an absolute line lies below another
-// manifest of that name, and has a copy below this one. Either manifest may then be the copy of the other.
-func (m *manifest) checkAbsoluteLines(base string) error {
+// selectBaseWithoutRelativeLines has no evidence that the files were copied with the manifest, so it leaves that to
+// the user. A state with only the ManifestDirectory of the original is the confirmation.
+func (m *manifest) selectBaseWithoutRelativeLines() (base string, hasFollowedManifest bool, err error) {
+	hasBase := m.state.BaseDirectory != ""
+	hasMoved := m.state.ManifestDirectory != "" && string(m.state.ManifestDirectory) != filepath.Dir(m.path)
+	if hasMoved && !hasBase {
+		return filepath.Dir(m.path), true, nil
+	}
+	if hasMoved || !hasBase {
+		err = m.checkAbsoluteLines(m.workingDirectory, false)
+	}
+	return m.workingDirectory, false, err
+}
+
+// checkAbsoluteLines serves a manifest without a state file or without relative lines. It fails if a file of an absolute line
+// lies below another manifest of that name, and has a copy below this one. Either manifest may then be the copy of the other.
+func (m *manifest) checkAbsoluteLines(base string, hasRelativeLines bool) error {
 	ownDirectory := filepath.Dir(m.path)
 	var lastDirectory, otherDirectory string
 	scanner := m.newScanner()
@@ -59,9 +76,13 @@ func (m *manifest) checkAbsoluteLines(base string) error {
 		relativePath, pathErr := filepath.Rel(otherDirectory, path)
 		relativeBase, baseErr := filepath.Rel(ownDirectory, base)
 		if pathErr == nil && baseErr == nil && otherDirectory != ownDirectory && hasChecksum(filepath.Join(ownDirectory, relativePath), line.fields.Checksum) {
+			copiedState := fmt.Sprintf(`"manifest_directory": %q`, otherDirectory)
+			if hasRelativeLines {
+				copiedState = fmt.Sprintf(`"base_directory": %q, %s`, filepath.Join(otherDirectory, relativeBase), copiedState)
+			}
 			return errcode.InvalidArgument.Errorf(
-				`cannot tell whether it was copied from %s together with %s; write {"base_directory": %q, "manifest_directory": %q} to %s if so, or else {"base_directory": %q}`,
-				quoteIfNeeded(otherDirectory), quoteIfNeeded(relativePath), filepath.Join(otherDirectory, relativeBase), otherDirectory, quoteIfNeeded(m.getStatePath()), base)
+				`cannot tell whether it was copied from %s together with %s; write {%s} to %s if so, or else {"base_directory": %q}`,
+				quoteIfNeeded(otherDirectory), quoteIfNeeded(relativePath), copiedState, quoteIfNeeded(m.getStatePath()), base)
 		}
 	}
 	return scanner.Err()

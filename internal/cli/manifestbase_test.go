@@ -150,6 +150,30 @@ func TestCopiedManifestWithoutStateUploadsNoFileOfAnAbsoluteLine(t *testing.T) {
 	}
 }
 
+func TestCopiedManifestWithOnlyAbsoluteLinesUploadsNoFileUnconfirmed(t *testing.T) {
+	for _, keepsState := range []bool{false, true} {
+		for remedyIndex, expectedUploadCount := range []int{0, 2} {
+			parent := t.TempDir()
+			writeEqualFiles(t, parent+"/album/photos/a", parent+"/album/photos/b")
+			first := runPutIn(t, parent+"/album", "m.tsv", parent+"/album/photos")
+			if !keepsState {
+				removeStateFiles(t, "m.tsv")
+			}
+			require.NoError(t, os.CopyFS(parent+"/copy", os.DirFS(parent+"/album")))
+			assertResumed(t, first, runPutIn(t, parent+"/album", "m.tsv", "photos"))
+
+			outcome := runPutIn(t, parent+"/copy", "m.tsv", parent+"/copy/photos")
+			require.ErrorContains(t, outcome.err, "cannot tell whether it was copied")
+			remedies := regexp.MustCompile(`\{.*?\}`).FindAllString(outcome.err.Error(), -1)
+			require.NoError(t, os.WriteFile("m.tsv.state", []byte(remedies[remedyIndex]), 0o600))
+			outcome = runPutIn(t, parent, "copy/m.tsv", "copy/photos")
+			require.NoError(t, outcome.err)
+			assert.Equal(t, expectedUploadCount, outcome.uploadCount)
+			assertResumed(t, outcome, runPutIn(t, parent+"/copy", "m.tsv", "photos"))
+		}
+	}
+}
+
 func TestManifestResumesFromOutsideItsRenamedBaseDirectory(t *testing.T) {
 	parent, first := uploadAlbum(t, "m.tsv", true)
 	require.NoError(t, os.Rename(parent+"/album", parent+"/renamed"))
@@ -254,13 +278,13 @@ func TestEqualFilesKeepTheirIDsInARenamedDirectory(t *testing.T) {
 
 func TestEqualFilesFailWhenEachIsRenamed(t *testing.T) {
 	for name, test := range map[string]struct {
-		areLinks       bool
-		policy         equalFilePolicy
-		expectedRemedy string
+		areLinks                              bool
+		policy                                equalFilePolicy
+		expectedRemedy, expectedLineTieRemedy string
 	}{
-		"hard links":           {true, equalFilesFail, "into its line"},
-		"no identities":        {false, equalFilesFail, "--equal-files=moved"},
-		"no identities, moved": {false, equalFilesAreMoved, "into its line"},
+		"hard links":           {true, equalFilesFail, "into its line", "which were equal; write its path into its line"},
+		"no identities":        {false, equalFilesFail, "--equal-files=moved", "--equal-files=moved"},
+		"no identities, moved": {false, equalFilesAreMoved, "into its line", "which were equal; write its path into its line"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
@@ -277,6 +301,13 @@ func TestEqualFilesFailWhenEachIsRenamed(t *testing.T) {
 			assert.ErrorContains(t, repeated.err, "2 of 2 failed")
 			assert.Empty(t, repeated.lines)
 			assert.Contains(t, repeated.stderr, test.expectedRemedy)
+
+			// With one file left, only the two lines tie.
+			require.NoError(t, os.Remove("photos/d"))
+			repeated = runPutWithPolicy(t, directory, "m.tsv", "photos", test.policy)
+			assert.ErrorContains(t, repeated.err, "1 of 1 failed")
+			assert.Empty(t, repeated.lines)
+			assert.Contains(t, repeated.stderr, test.expectedLineTieRemedy)
 		})
 	}
 }

@@ -222,3 +222,42 @@ func TestEqualFileNeverTakesTheIDOfARenamedFileInRandomHistories(t *testing.T) {
 		}
 	}
 }
+
+// deduplicateFiles replaces each uploaded file with a hard link to the first equal one, whose paths it returns.
+func (m *manifestModel) deduplicateFiles() (targets []string) {
+	firstPaths := map[string]string{}
+	for _, path := range slices.Sorted(maps.Keys(m.files)) {
+		if !strings.HasPrefix(path, m.album+"/") {
+			continue
+		}
+		if target, found := firstPaths[m.files[path].content]; found {
+			require.NoError(m.t, errors.Join(os.Remove(path), os.Link(target, path)))
+		} else {
+			firstPaths[m.files[path].content], targets = path, append(targets, path)
+		}
+	}
+	return targets
+}
+
+func TestUnmovedFileKeepsItsIDAfterADeduplicationInRandomHistories(t *testing.T) {
+	for _, removesTargets := range []bool{false, true} {
+		t.Run(fmt.Sprint("removes targets: ", removesTargets), func(t *testing.T) {
+			runRandomHistories(t, 5, 10, func(m *manifestModel) {
+				for range 3 {
+					m.writeFile(m.album+"/photos/"+m.createName(), m.nameCount, "duplicate")
+				}
+				m.runCompletePut()
+				for _, target := range m.deduplicateFiles() {
+					if removesTargets {
+						require.NoError(m.t, os.Remove(target))
+						delete(m.files, target)
+					} else {
+						m.renamePath(target, m.album+"/photos/"+m.createName())
+					}
+				}
+				m.runCompletePut()
+				m.runCompletePut()
+			})
+		})
+	}
+}

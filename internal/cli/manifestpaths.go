@@ -87,9 +87,14 @@ func hasChecksum(path string, expected uint32) bool {
 
 // compareChecksum is false for an empty file, because no photo is empty.
 func compareChecksum(path string, expected uint32) (isEqual bool, err error) {
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() > needle.MaxContentSize {
-		return false, err
-	}
-	content, err := os.ReadFile(path)
+	content, err := readPhotoFile(path)
 	return len(content) > 0 && checksum.Compute(content) == expected, err
+}
+
+// readPhotoFile returns no content for a file whose type or size no photo has.
+func readPhotoFile(path string) ([]byte, error) {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() > needle.MaxContentSize {
+		return nil, err
+	}
+	return os.ReadFile(path)
 }

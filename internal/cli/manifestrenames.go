@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -18,6 +19,8 @@ const (
 	replacementRank
 	// identityRank is that of a file with the content and the recorded identity of a line.
 	identityRank
+	// conflictRank is that of a file with the path of one line and the recorded identity of another.
+	conflictRank
 	// walkRank exceeds the rank of every match.
 	walkRank
 )
@@ -73,6 +76,8 @@ type renameQuery struct {
 	rivals *deferredFiles
 	// isEqual compares the file with the photo of a line, because a checksum does not identify a file among millions.
 	isEqual func(manifestLine) (bool, error)
+	// differsFromFile reports whether the file at path is known to have other bytes.
+	differsFromFile func(path string) bool
 }
 
 // findRenamed returns the ID that the file of query had under another path or identity. isListed is set if the
@@ -82,33 +87,66 @@ func (m *manifest) findRenamed(query renameQuery) (id client.ID, found, isListed
 		return id, false, false, nil
 	}
 	query.path = m.resolvePath(joinPath(m.workingDirectory, query.path))
-	if id, found, err = m.findLostLine(query); found || err != nil {
-		return id, found, false, err
+	pathLine, hasPathLine, err := m.findPathLine(query)
+	matchesByIdentity := query.minRank >= identityRank
+	if err == nil && hasPathLine && matchesByIdentity {
+		matchesByIdentity, err = m.yieldsPathLine(pathLine, query)
 	}
-	if id, found, err = m.findReplacedLine(query); found || err != nil || query.policy == equalFilesAreNew {
-		return id, found, found, err
+	if err == nil && matchesByIdentity {
+		id, found, err = m.findLostLine(query)
+	}
+	switch {
+	case found || err != nil:
+		return id, found, false, err
+	case hasPathLine && replacementRank < query.minRank:
+		return id, false, false, &deferralError{matchKey{m.buildLineKey(pathLine), replacementRank}}
+	case hasPathLine:
+		return pathLine.id, true, true, m.checkRivals(pathLine, query, replacementRank)
+	case query.policy == equalFilesAreNew:
+		return id, false, false, nil
 	}
 	query.identity = ""
 	id, found, err = m.findLostLine(query)
 	return id, found, false, err
 }
 
-// findReplacedLine returns the ID of a line with the path and the checksum of query, unless the file with that line's
-// identity has taken it. The files of a restored or copied directory keep their IDs this way.
-func (m *manifest) findReplacedLine(query renameQuery) (id client.ID, found bool, err error) {
-	key := matchKey{m.buildNameKey(query.path, query.contentChecksum), replacementRank}
-	found, err = m.byName.searchLines(key.text, func(location lineRange) (lineVerdict, error) {
-		line, isAvailable, err := m.readAvailableLine(location)
-		switch {
-		case err != nil || !isAvailable || m.buildLineKey(line) != key.text:
-			return lineVerdict{}, err
-		case key.rank < query.minRank:
-			return lineVerdict{}, &deferralError{key}
-		}
-		id = line.id
-		return lineVerdict{isMatch: true}, m.checkRivals(line, query, key.rank)
+// findPathLine returns a line with the path and the checksum of query, unless the file with that line's
+// identity has taken it. The files of a restored, copied or deduplicated directory keep their IDs this way.
+func (m *manifest) findPathLine(query renameQuery) (line manifestLine, found bool, err error) {
+	key := m.buildNameKey(query.path, query.contentChecksum)
+	found, err = m.byName.searchLines(key, func(location lineRange) (_ lineVerdict, err error) {
+		var isAvailable bool
+		line, isAvailable, err = m.readAvailableLine(location)
+		return lineVerdict{isMatch: err == nil && isAvailable && m.buildLineKey(line) == key}, err
 	})
-	return id, found, err
+	return line, found, err
+}
+
+// buildConflictKey differs from every key of a line, so that a file with this key is no rival for the line of its identity.
+func buildConflictKey(contentChecksum uint32, identity string) matchKey {
+	return matchKey{fmt.Sprint("conflict ", contentChecksum, ":", identity), conflictRank}
+}
+
+// yieldsPathLine reports whether another file of the run has the recorded identity of line, a result of findPathLine.
+// That is known only after the walk, so it defers a file that matches another line by its identity.
+func (m *manifest) yieldsPathLine(line manifestLine, query renameQuery) (bool, error) {
+	if query.rivals == nil {
+		return false, nil
+	}
+	if query.minRank == walkRank {
+		_, _, err := m.findLostLine(query)
+		if _, isDeferred := errors.AsType[*deferralError](err); isDeferred {
+			err = &deferralError{buildConflictKey(query.contentChecksum, query.identity)}
+		}
+		return false, err
+	}
+	identity, err := m.sources.findSource(line.id)
+	if err != nil || identity == "" {
+		return false, err
+	}
+	keys := append(listMatchKeys(line.fields.Checksum, identity, line.name), buildConflictKey(line.fields.Checksum, identity))
+	_, found, err := m.findRival(keys, query, identityRank)
+	return found, err
 }
 
 // findLostLine returns the ID of a line whose path no longer has its file, whose photo passes query.isEqual, and
@@ -184,17 +222,27 @@ func (m *manifest) checkRivals(line manifestLine, query renameQuery, rank int) e
 	if err != nil {
 		return err
 	}
+	rival, found, err := m.findRival(keys, query, rank)
+	if err != nil || !found {
+		return err
+	}
+	return errcode.InvalidArgument.Errorf("cannot tell whether this file or %s, which is equal, was %s of the manifest; write the path of that file into its line or, if both are new, remove the line",
+		quoteIfNeeded(rival), quoteIfNeeded(line.name))
+}
+
+// findRival returns another file that was deferred under one of keys with at least minRank. Except for replacementRank,
+// at which query has not passed isEqual, a file with other bytes does not count.
+func (m *manifest) findRival(keys []matchKey, query renameQuery, minRank int) (path string, found bool, err error) {
+	isRival := func(path string) bool {
+		return m.resolvePath(joinPath(m.workingDirectory, path)) != query.path && (minRank == replacementRank || !query.differsFromFile(path))
+	}
 	for _, key := range keys {
-		if key.rank < rank {
+		if key.rank < minRank {
+			continue
+		}
+		if path, found, err = query.rivals.findPath(key, isRival); found || err != nil {
 			break
 		}
-		rival, found, err := query.rivals.findPath(key, func(path string) bool { return m.resolvePath(joinPath(m.workingDirectory, path)) != query.path })
-		if err != nil {
-			return err
-		} else if found {
-			return errcode.InvalidArgument.Errorf("cannot tell whether this file or %s, which is equal, was %s of the manifest; write the path of that file into its line or, if both are new, remove the line",
-				quoteIfNeeded(rival), quoteIfNeeded(line.name))
-		}
 	}
-	return nil
+	return path, found, err
 }

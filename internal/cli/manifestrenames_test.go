@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
@@ -23,6 +25,28 @@ func TestEqualFilesThatSwapTheirNamesKeepTheirIDs(t *testing.T) {
 	for range 2 {
 		assert.ElementsMatch(t, []string{swapper.Replace(first.lines[0]), swapper.Replace(first.lines[1])}, runPutIn(t, directory, "m.tsv", "photos").lines)
 	}
+}
+
+func TestEqualFileTakesItsLineAtThePathOfARenamedFile(t *testing.T) {
+	directory := t.TempDir()
+	writeEqualFiles(t, directory+"/photos/a", directory+"/photos/b")
+	first := runPutIn(t, directory, "m.tsv", "photos")
+	require.NoError(t, errors.Join(os.Rename("photos/b", "photos/c"), os.Rename("photos/a", "photos/b")))
+	renamer := strings.NewReplacer("/a\n", "/b\n", "/b\n", "/c\n")
+	assert.ElementsMatch(t, []string{renamer.Replace(first.lines[0]), renamer.Replace(first.lines[1])}, runPutIn(t, directory, "m.tsv", "photos").lines)
+}
+
+func TestRenamedFilesWithOneChecksumKeepTheirIDs(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(directory+"/photos", 0o755))
+	for _, name := range []string{"a", "b"} {
+		// Every content that ends with its own CRC has the same CRC.
+		content := binary.LittleEndian.AppendUint32([]byte(name), checksum.Compute([]byte(name)))
+		require.NoError(t, os.WriteFile(directory+"/photos/"+name, content, 0o644))
+	}
+	first := runPutIn(t, directory, "m.tsv", "photos")
+	require.NoError(t, errors.Join(os.Rename("photos/a", "photos/c"), os.Rename("photos/b", "photos/d"), os.Remove("m.tsv.sources")))
+	assertResumed(t, first, runPutWithPolicy(t, directory, "m.tsv", "photos", equalFilesAreMoved))
 }
 
 func TestDistantFileTakesNoLineForWhichCloserFilesTie(t *testing.T) {

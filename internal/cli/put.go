@@ -343,6 +343,10 @@ func (u *uploader) resumeRenamed(ctx context.Context, result *putResult, content
 		}
 		return isEqual, nil
 	}
+	query.differsFromFile = func(path string) bool {
+		other, err := readPhotoFile(path)
+		return err == nil && !bytes.Equal(other, content)
+	}
 	result.ID, result.IsResumed, result.isListed, err = u.manifest.findRenamed(query)
 	return err
 }
