@@ -5,8 +5,9 @@ and was destroyed. The masters and the other replicas restarted. The original ne
 
 **Cause.** `check-stop` called the stop of a server without an inventory unsafe for every incomplete index, also for that of a volume that never took an upload.
 
-**Fix.** That rule omits a volume with an empty index of which no serving member has an upload mark or a needle.
+**Fix.** The rules for incomplete indexes omit a volume with an empty index and no upload mark in any report.
+The first version still counted needles, and seed 241044 then failed on a volume whose only upload was canceled.
 
 **Cost.** None.
 
-**Test.** The scenario `successor-is-a-replica-of-an-empty-volume` of `wholecluster.TestScenarios` fails without the fix.
+**Test.** The scenario `successor-is-a-replica-of-an-empty-volume` of `wholecluster.TestScenarios` and `lifecycle.TestStopOfAServerWithOnlyUnacknowledgedNeedlesIsSafe` fail without the fix.

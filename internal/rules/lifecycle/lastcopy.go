@@ -13,14 +13,14 @@ func (p *Planner) GetToleranceAfterStop(environment *Environment, record *Record
 	tolerance := GetProvenFailureTolerance(environment, record, reports)
 	view := newInventory(record.Placement, reports, environment.GetServer)
 	generation := view.describeGeneration()
-	if !view.isSealed() || !generation.IsIncomplete {
+	// A volume without an acknowledged upload has no photo to lack. Without the quorum that proves it, tolerance is negative already.
+	hasUpload := generation.NeedleCount > 0 || slices.ContainsFunc(reports, func(report Report) bool { return report.HasUploadMark })
+	if !view.isSealed() || !generation.IsIncomplete || !hasUpload {
 		return tolerance
 	}
 	logTolerance := view.countReports((*Report).hasCompleteLog) - 1
-	// A volume without an upload has no photo to lack. Without the quorum that proves it, tolerance is negative already.
-	mayLackPhotos := (generation.NeedleCount > 0 || !view.isEmpty()) && !record.acknowledgesLossOf(generation)
 	for server := range isStopped {
-		if environment.GetServer(server).HasUnknownFiles && mayLackPhotos {
+		if environment.GetServer(server).HasUnknownFiles && !record.acknowledgesLossOf(generation) {
 			tolerance = min(tolerance, logTolerance)
 		}
 	}

@@ -27,6 +27,7 @@ func TestStopOfTheLastCopyOfOmittedPhotosIsUnsafe(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, clustermap.Sealed)
 			f.editReport(spareServer).VolumeReport = files
+			f.editReport(clustermap.ShardCount).HasUploadMark = true
 			require.Equal(t, clustermap.ParityShardCount, f.getToleranceAfterStop(spareServer), "the index is complete")
 			for _, member := range f.record.Placement.Members {
 				shard := &f.editReport(member).Shards[0]
@@ -94,6 +95,7 @@ func (f *fixture) encodeLateLog() {
 
 func TestDamagedLogOfAnAcknowledgedVolumeIsNeededUntilItIsEncoded(t *testing.T) {
 	f := newFixtureWithLateLog(t)
+	f.editReport(clustermap.ShardCount).HasUploadMark = true
 	f.record.AcknowledgedGeneration = f.record.Placement.Generation
 	require.Negative(t, f.getToleranceAfterStop(spareServer))
 	f.encodeLateLog()
@@ -133,4 +135,15 @@ func TestStopOfAServerWithUnsalvagedFilesIsUnsafe(t *testing.T) {
 			require.False(t, isNeeded(spareServer), "a salvage has saved every photo")
 		})
 	}
+}
+
+func TestStopOfAServerWithOnlyUnacknowledgedNeedlesIsSafe(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	for _, member := range f.record.Placement.Members {
+		f.editReport(member).Shards[0].IsIncomplete = true
+	}
+	f.editReport(spareServer).Replica = &protocol.ReplicaReport{NeedleCount: 1}
+	require.Equal(t, clustermap.ParityShardCount, f.getToleranceAfterStop(spareServer))
+	f.editReport(spareServer).HasUploadMark = true
+	require.Negative(t, f.getToleranceAfterStop(spareServer), "only the stopped server knows of an upload")
 }
