@@ -49,8 +49,10 @@ type outageTracker struct {
 	failureCount, causeCount int
 	failedVolumes            map[clustermap.VolumeID]bool
 	lastSuccessTime          time.Time
-	// skipEndTimes holds the time until which the items of a volume fail without a request.
+	// skipEndTimes holds the time until which the items of a volume fail without a request. Each other volume in
+	// failedVolumes extends it by skipDuration, or it would end before the workers have waited for those volumes.
 	skipEndTimes map[clustermap.VolumeID]time.Time
+	skipDuration time.Duration
 }
 
 func newOutageTracker() *outageTracker {
@@ -84,7 +86,7 @@ func (t *outageTracker) recordOutage(err error, skipDuration time.Duration) bool
 		t.causeCount++
 	}
 	if t.failureCount >= maxConsecutiveOutageCount {
-		t.skipEndTimes[failure.volume] = time.Now().Add(skipDuration)
+		t.skipEndTimes[failure.volume], t.skipDuration = time.Now().Add(skipDuration), skipDuration
 	}
 	return t.causeCount >= maxConsecutiveOutageCount
 }
@@ -97,7 +99,8 @@ func (t *outageTracker) checkVolume(id client.ID) error {
 		return nil
 	}
 	volume := getVolume(id)
-	if time.Now().Before(t.skipEndTimes[volume]) {
+	extension := time.Duration(max(len(t.failedVolumes)-1, 0)) * t.skipDuration
+	if time.Now().Before(t.skipEndTimes[volume].Add(extension)) {
 		return &volumeError{error: fmt.Errorf("skipped, because the requests for volume %s keep failing: %w", volume, errcode.Unavailable), volume: volume, isSkipped: true}
 	}
 	delete(t.skipEndTimes, volume)

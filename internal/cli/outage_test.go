@@ -69,6 +69,44 @@ func TestOutageOfManyVolumesStopsTheCommand(t *testing.T) {
 	runIDCommands(t, 200, 2, 0, func(err error, _ int) { assert.ErrorContains(t, err, "stopped early") })
 }
 
+func TestOutageOfFewVolumesInMixedOrderSkipsTheirIDs(t *testing.T) {
+	const volumeCount, idCount, timeout = 40, 6000, 2 * time.Second
+	for _, concurrency := range []int{1, 8} {
+		synctest.Test(t, func(t *testing.T) {
+			var text strings.Builder
+			for index := range idCount {
+				fmt.Fprintln(&text, photoid.ID{Volume: clustermap.VolumeID(1 + index%volumeCount), Cookie: uint64(index)})
+			}
+			var requestCount atomic.Int64
+			b := startBatch(t.Context(), &printer{stdout: io.Discard, stderr: io.Discard}, "get", concurrency, timeout)
+			err := b.printMissingIDs(idInput{lines: strings.NewReader(text.String())}, func(context.Context, client.ID) (client.Metadata, error) {
+				requestCount.Add(1)
+				time.Sleep(timeout)
+				return client.Metadata{}, errcode.Unavailable
+			})
+			assert.ErrorContains(t, err, "6000 of 6000 failed")
+			assert.Less(t, int(requestCount.Load()), 4*maxConsecutiveOutageCount)
+		})
+	}
+}
+
+func TestSuccessEndsTheExtendedSkipOfAVolume(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tracker := newOutageTracker()
+		var id client.ID
+		for index := range maxConsecutiveOutageCount {
+			var err error
+			id, err = client.ParseID(photoid.ID{Volume: clustermap.VolumeID(1 + index%8)}.String())
+			assert.NoError(t, err)
+			tracker.recordOutage(attributeToVolume(id, time.Now(), errcode.Unavailable), time.Second)
+		}
+		time.Sleep(time.Second)
+		assert.Error(t, tracker.checkVolume(id))
+		tracker.recordSuccess()
+		assert.NoError(t, tracker.checkVolume(id))
+	})
+}
+
 func TestConcurrentFailuresBetweenSuccessesStopNoDelete(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const volumeCount = 3000
