@@ -5,8 +5,8 @@ It was stopped, its drain succeeded, and it left `status` although its disk had 
 
 **Cause.** The volume's record kept only the replicas that were down when the placement dropped them.
 
-**Fix.** It keeps all of them while the volume may lack photos. Each use still omits the live ones.
+**Fix.** It keeps all of them while the volume may lack photos. Each use omits the live ones, unless a directory of theirs is out of service: a further tester (a model) drained such a server while it ran.
 
 **Cost.** Until `acknowledge`, the drain also fails for a stopped replica whose log was encoded.
 
-**Test.** `lifecycle.TestReplicaThatRanWithoutItsLogIsNotDrainedOnceItStops` fails without the fix.
+**Test.** `lifecycle.TestReplicaThatRanWithoutItsLogIsNotDrainedOnceItStops` and `TestRunningReplicaIsNotDrainedWhileADirectoryIsOutOfService` fail without the fix.

@@ -29,6 +29,8 @@ type ServerState struct {
 	// Fault is why the server is not live.
 	Fault      protocol.ServerFault
 	IsDraining bool
+	// HasFailedDirectory is set while a data directory is out of service, so that the reports omit its files.
+	HasFailedDirectory bool
 	// IsReplaced is set if the server is down and a new, empty server has taken its address.
 	IsReplaced bool
 	// DownTime is when the server stopped being live.

@@ -70,7 +70,7 @@ func (p *pass) finishIntents() bool {
 		case intent.Kind == protocol.OperationAcknowledge:
 			isDone = p.decision.Status.Health != protocol.Unreadable && !p.keepsDamagedFiles()
 		case intent.Kind == protocol.OperationDrain && slices.Contains(ListIrreplaceableReplicas(p.record, &p.decision.Status, p.GetServer), intent.Source):
-			p.waitFor("the log on server %s may hold photos that no other server has: start that server, or run bellstore acknowledge", intent.Source)
+			p.waitFor("the log on server %s may hold photos that no other server has: start that server with all of its disks, or run bellstore acknowledge", intent.Source)
 			isDone = false
 		case intent.Kind == protocol.OperationDrain && isDone && !p.getReport(intent.Source).IsEmpty():
 			if p.keepsDamagedFiles() {

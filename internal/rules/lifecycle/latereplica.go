@@ -44,10 +44,13 @@ func (p *pass) waitForLateReplica() bool {
 	return true
 }
 
-// ListIrreplaceableReplicas returns the replicas that are not live and may hold photos that no live server has.
-// They may have lost their slots. The log of a live server shows in its report instead.
+// ListIrreplaceableReplicas returns the replicas that may hold photos that no live server reports.
+// They may have lost their slots. The log of a live server with all of its directories shows in its report instead.
 func ListIrreplaceableReplicas(record *Record, status *protocol.VolumeStatus, getServer func(clustermap.ServerID) ServerState) []clustermap.ServerID {
-	return slices.DeleteFunc(listNeededReplicas(record, status), func(server clustermap.ServerID) bool { return getServer(server).IsLive })
+	return slices.DeleteFunc(listNeededReplicas(record, status), func(server clustermap.ServerID) bool {
+		state := getServer(server)
+		return state.IsLive && !state.HasFailedDirectory
+	})
 }
 
 // listNeededReplicas returns every present or former replica if the volume may lack photos. A live one may run without the disk of its log.

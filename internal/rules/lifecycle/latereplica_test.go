@@ -99,3 +99,20 @@ func TestReplicaThatRanWithoutItsLogIsNotDrainedOnceItStops(t *testing.T) {
 	f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: spareServer, IsCommitted: true}}
 	require.Contains(t, f.planAfter(0).WaitReason, "may hold photos that no other server has")
 }
+
+func TestRunningReplicaIsNotDrainedWhileADirectoryIsOutOfService(t *testing.T) {
+	f := newFixtureWithIncompleteIndex(t)
+	f.editReport(spareServer).Replica = &protocol.ReplicaReport{IsMarked: true}
+	require.True(t, f.keepsLogsAfter(0))
+	require.False(t, f.keepsLogsAfter(f.environment.RepairDelay))
+	f.editReport(1).Replica, f.editReport(2).Replica, f.editReport(spareServer).Replica = nil, nil, nil
+	f.grantLeases(f.record.Placement.Members[:]...)
+	getServer := f.environment.GetServer
+	f.environment.GetServer = func(id clustermap.ServerID) ServerState {
+		state := getServer(id)
+		state.HasFailedDirectory = id == spareServer
+		return state
+	}
+	f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: spareServer, IsCommitted: true}}
+	require.Contains(t, f.planAfter(0).WaitReason, "may hold photos that no other server has")
+}
