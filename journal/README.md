@@ -286,6 +286,8 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K188](K188-salvage-script-fences-healthy-volumes.md) | The manual's salvage retired healthy volumes |
 | [K189](K189-three-dead-replicas.md) | A volume whose 3 replicas were lost had no remedy |
 | [K190](K190-backup-of-masters-before-retirement.md) | Masters on a backup from before a retirement kept that volume unreadable |
+| [K191](K191-resumed-drain-is-postponed.md) | Any change of a server postponed a resumed drain |
+| [K192](K192-uploads-before-the-freeze-on-drained-servers.md) | Drained servers that return can take uploads until a leader freezes their volume |
 | [K205](K205-unreadable-volume-stops-bulk-commands.md) | One unreadable volume stopped get and delete |
 | [K206](K206-repeated-path-is-stored-twice.md) | A file that two arguments named was stored twice |
 | [K207](K207-verify-names-skips-silently.md) | Put --verify-names skipped photos without a notice |
@@ -296,6 +298,9 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K212](K212-stale-sources-slow-put.md) | The sources of a removed manifest made put quadratic |
 | [K213](K213-copied-manifest-without-state.md) | A copied manifest without a state file stored files again |
 | [K214](K214-unreadable-volume-stops-the-backup.md) | One unreadable volume stopped the backup |
+| [K215](K215-deduplicated-file-changes-id.md) | An unmoved file lost its ID after a deduplication with hard links |
+| [K216](K216-copied-manifest-with-only-absolute-lines.md) | A copied manifest with only absolute lines stored every file again |
+| [K217](K217-checksum-collision-ties.md) | Different renamed files with one checksum tied |
 | [K220](K220-syncs-resend-long-journals.md) | A sync resent a long journal from its start |
 | [K221](K221-drop-of-a-large-volume.md) | The drop after the compaction of a large volume failed reads, and never ended |
 | [K222](K222-dead-members-and-failing-disks.md) | A delete took 25 s to fail if dead members and failing disks together prevented its quorum |

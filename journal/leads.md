@@ -14,7 +14,10 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - In the simulation, masters on a backup fenced a volume from a stale placement. The real leader refuses that only while a live server reports a newer epoch.
 - A salvage or a discard commits its fence without a fence of the members' incarnation, so a second group of masters might supersede it.
 - While a retirement is deferred, a listing that reaches none of the volume's 10 servers omits their uploads.
-- Uploads can reach a volume that returns on drained servers before its freeze, and the drain resumes only after about 30 s. `check-stop` is UNSAFE meanwhile (K276).
+- `drain` skips members that hold only a journal of a retired volume, even while a second salvage needs 6 journals. Only `check-stop` warns.
+- A directory that fails after `--drop-files` has committed its generation might end the automatic recovery, although the command fails. A resumed drain may end the wait for a late replica.
+- A server on its only, read-only disk exits, so `retire` counts its files as lost. It erased 9 shards beside that intact tenth.
+- A renamed original that is unreadable may lose its ID to a copy at its old path. K213's check is skipped if the base directory is unknown, or if the manifest was moved.
 - Masters that lose their log between a repeated `salvage` and its `retire` release the files at once (K184).
 - If a deferral is canceled just before `DiscardVolumes` runs, a record that covers every file may be stored on an unfenced volume.
 - `acknowledge` of a volume without replicas appears to ignore the intact shards of an encode that was never committed.
@@ -34,6 +37,8 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - Placement and the automatic rebalance keep offering slots to a server that is cut from too many members for a lease. It cannot drop files either, so `seal --all --wait` failed for 2 of 8 volumes.
 - The first creation of a state file can keep the reserve's inode. `recoverSalt` reads 256 KiB for each occurrence of the volume ID, so a photo full of it could slow a start after header damage.
 - A superseded server logs no hint at `--reclaim-id` unless 9 current, upgraded peers answer.
+- A superseded server waits for any unreadable volume, and for any incomplete one if the leader never had its copy's inventory. `--reclaim-id` ends that.
+- `retire` is accepted and fails after 30 s if the only log has an unreadable first sector, although every photo was saved. Its refusal for missing evidence exits with 2, and that of `salvage` with 1.
 - Slow appends mark a directory as stalled, which skips its checks of free space and presence.
 - A `retire` within one heartbeat of a second salvage can be refused once. The salvage script probably fails if `VOLUMES` names a fully salvaged volume and `saved` was removed.
 - Cluster metrics vanish while a new leader collects reports, which may restart the alerts' timers. No alert covers a scrape target that is down.
@@ -72,13 +77,14 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - `list` stops after 64 unreadable volumes in a row, so the backup then saves only the volumes before them.
 - About 185 reads took 4 to 8 s to fail while most nodes were down or starting, at 80 to 90% busy cores.
 - A client without the `shards` scope repeats its local reconstruction within one read. A read retries a direct source without a lease before it has asked all coordinators. `hasSpareCapacity` counts distance as load.
+- `unleasedServers` is kept per server, so one volume without a quorum demotes its members as coordinators of others. `RepeatedCall.Run` returns the first error while a repeat is in flight.
 - An operation that outlasts its caller's deadline is reported as "no leading master".
 - A follower master ended without a log line after a SIGSTOP. It may have been the harness.
 
 ## Tests
 
 - Two planted bugs now need further planted faults to show: "a retained generation is not dropped" and "a volume without a lease counts as healthy".
-- The whole-cluster simulation stands in for an operator after a minute: it seals a volume that waits for an absent replica, and reclaims the ID of a removed copy.
+- The whole-cluster simulation stands in for an operator after a minute: it seals a volume that waits for an absent replica, and reclaims the ID of a removed copy while any volume may lack photos. A second reader judged the latter weaker: only the directed scenario would show a return of K250.
 - `forced-retirement-in-a-partition` skips its check if its delete selects the uploaded photo. No test defers the retirement of a `sealing` volume, or lets a server return during the final salvage.
 
 ## Not tried
