@@ -16,12 +16,13 @@ Its other reads then became reconstructions, at ten times the cost. The error no
 The earlier suspect, the hedge without a budget, was wrong: a relapse had no hedges.
 
 **Fourth cause.** The windows of 14 servers together allowed a queue at a slow owner in which its larger photos took over 450 ms, so their repetitions kept it saturated.
-For a second after an abandoned call, the window now counts that peer's queue delay 16 times (`peertable.TestAbandonmentShrinksTheWindowOfABusyPeerButNotOfADistantOne`).
+ab1e21b counted that peer's queue delay 16 times for a second after an abandoned call. That was undone: an independent tester (a model) showed that it took a peer's distance for a queue.
+With 7 of 14 servers 40 ms away, 25 aborted requests per second raised the p99 of the other reads from 0.13 to 1.3 s. Subtracting each peer's own least delay was not tried.
 
-**Result.** Some read failed or was slow in 5 of 15 runs before the last two fixes, in 5 of 16 with only the third, and in 2 of 42 with both, where 6 and 59 of about 1,400 reads failed.
-So the full recovery stays an intermittent expected failure. Those two runs were not traced. The suspect is the largest photos of a slow owner: with one call from each of
-14 servers they still take over 450 ms, and a client repeats them for up to 6 s.
-All of this was measured in simulation. The share of the peak that is answered during an overload of the CPUs was not addressed.
+**Result.** In simulation, some read failed or was slow in 5 of 15 runs before the third fix, in 5 of 16 with it, and in 2 of 42 with the undone one too. So the full recovery stays an intermittent expected failure.
 
-**Cost.** An abandoned read holds its slot and its memory for up to 2 s. For a second after it, a server sends fewer reads at a time to a peer that replies later than its fastest one:
-about 6 if the difference is 10 ms, and 1 from 60 ms on.
+**On real processes,** an overload of the CPUs can also feed itself. With 4 of 14 servers killed for 10 s at 800 reads/s on 3 cores, the restarted servers sometimes took over 30 s to become ready.
+18102f9 failed 0 to 3,697 reads in 8 runs. Later builds failed 3,867 to 27,367 in 4 runs, and 0 to 22,660 in 19 runs with parts of the changes for K12, K150 and K157 removed. The outcome has two modes, and no removal ended the worse one.
+4 further runs, one of them of 18102f9, gave no result. So this may be a regression, whose cause is unknown.
+
+**Cost.** An abandoned read holds its slot and its memory for up to 2 s.

@@ -29,35 +29,8 @@ func TestWindowServesTheNewestCallOnlyAfterAnAbandonment(t *testing.T) {
 				ctx = WithAbandonment(t.Context(), ctx.Done())
 			}
 			require.ErrorIs(t, peer.AcquireSlot(ctx, time.Time{}), context.Canceled)
-			peer.ReleaseSlot(t.Context())
+			peer.ReleaseSlot()
 			require.Equal(t, expectedIndex, <-grantedIndexes)
-		})
-	}
-}
-
-func newAbandonedContext(t *testing.T) context.Context {
-	abandoned := make(chan struct{})
-	close(abandoned)
-	return WithAbandonment(t.Context(), abandoned)
-}
-
-func TestAbandonmentShrinksTheWindowOfABusyPeerButNotOfADistantOne(t *testing.T) {
-	const delay = maxQueuedDelay / 10
-	for leastDelay, expectedSize := range map[time.Duration]int{time.Millisecond: 1, delay: 10} {
-		synctest.Test(t, func(t *testing.T) {
-			table := New(t.Context(), ignoreProbe)
-			peer := table.GetPeer(address)
-			recordDelays(peer, delay, 200)
-			recordDelays(table.GetPeer("nearest"), leastDelay, 1)
-			require.True(t, peer.tryAcquireSlot())
-			peer.ReleaseSlot(newAbandonedContext(t))
-			size := 0
-			for peer.tryAcquireSlot() {
-				size++
-			}
-			require.InDelta(t, expectedSize, size, 1)
-			time.Sleep(maxQueuedDelay)
-			require.True(t, peer.tryAcquireSlot())
 		})
 	}
 }

@@ -28,8 +28,8 @@ type Peer struct {
 	slotCount int
 	// slotWaiters holds a chan struct{} for each call that waits for the congestion window, the oldest first.
 	slotWaiters list.List
-	// abandonmentEndTime is the time until which the window is smaller, and they are served in reverse order.
-	abandonmentEndTime time.Duration
+	// newestFirstEndTime is the time until which they are served in reverse order.
+	newestFirstEndTime time.Duration
 	// delay is the average time from a request to the start of its reply, as of delayTime.
 	delay, delayTime time.Duration
 	// byteTime is the average number of nanoseconds per byte of a body, as of byteTimeTime.

@@ -39,7 +39,7 @@ func TestCongestionWindowFollowsTheDelay(t *testing.T) {
 		require.Equal(t, 3, fillWindow(maxQueuedDelay*2/5))
 		require.ErrorIs(t, peer.AcquireSlot(t.Context(), time.Time{}), errcode.Overloaded)
 
-		time.AfterFunc(maxQueuedDelay/2, func() { peer.ReleaseSlot(t.Context()) })
+		time.AfterFunc(maxQueuedDelay/2, peer.ReleaseSlot)
 		require.Zero(t, fillWindow(maxQueuedDelay*2/5))
 		require.NoError(t, peer.AcquireSlot(t.Context(), time.Time{}))
 		require.InDelta(t, 100-3, fillWindow(maxQueuedDelay/100), 1)
@@ -100,14 +100,14 @@ func TestPausedPeerGetsFewCallsAndRecoversItsWindow(t *testing.T) {
 
 		for _, sendTime := range sendTimes {
 			peer.RecordDelay(sendTime)
-			peer.ReleaseSlot(t.Context())
+			peer.ReleaseSlot()
 		}
 		for range 50 {
 			require.NoError(t, peer.AcquireSlot(t.Context(), time.Time{}))
 			sendTime := peer.RecordRequest()
 			time.Sleep(time.Millisecond)
 			peer.RecordDelay(sendTime)
-			peer.ReleaseSlot(t.Context())
+			peer.ReleaseSlot()
 		}
 		for range 100 {
 			require.True(t, peer.tryAcquireSlot())

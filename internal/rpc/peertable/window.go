@@ -13,10 +13,6 @@ import (
 // without a deadline. With n clients and a service time s, the server's queue settles at sqrt(n * s * maxQueuedDelay).
 const maxQueuedDelay = time.Second
 
-// While callers abandon the calls to a peer, its queue delay counts abandonmentDelayFactor times, which shortens that queue
-// to a quarter. The peer must serve an abandoned call that was sent, whereas one that waits for the window costs nothing.
-const abandonmentDelayFactor = 16
-
 var errCongested = errcode.Overloaded.Errorf("the server is overloaded: the request timed out while it waited for the replies to earlier ones")
 
 // errAbandoned has a class, because the transport takes an error without one for a failure of the peer while the context of the call is live.
@@ -49,17 +45,12 @@ func (p *Peer) AcquireSlot(ctx context.Context, deadline time.Time) error {
 	if wait.IsClosed(granted) {
 		return nil
 	}
-	p.recordAbandonment(ctx)
+	if wait.IsClosed(GetAbandonment(ctx)) {
+		p.newestFirstEndTime = p.table.getTime() + maxQueuedDelay
+	}
 	p.slotWaiters.Remove(element)
 	p.grantSlots() // The peer's delay may have decayed.
 	return err
-}
-
-// recordAbandonment needs mutex.
-func (p *Peer) recordAbandonment(ctx context.Context) {
-	if wait.IsClosed(GetAbandonment(ctx)) {
-		p.abandonmentEndTime = p.table.getTime() + maxQueuedDelay
-	}
 }
 
 // grantSlots serves the oldest calls first, unless callers abandon them. The oldest are then about to be abandoned too,
@@ -67,7 +58,7 @@ func (p *Peer) recordAbandonment(ctx context.Context) {
 func (p *Peer) grantSlots() {
 	for ; p.slotWaiters.Len() > 0 && p.hasFreeSlot(); p.slotCount++ {
 		next := p.slotWaiters.Front()
-		if p.table.getTime() < p.abandonmentEndTime {
+		if p.table.getTime() < p.newestFirstEndTime {
 			next = p.slotWaiters.Back()
 		}
 		close(p.slotWaiters.Remove(next).(chan struct{}))
@@ -117,19 +108,13 @@ func (p *Peer) tryAcquireSlot() bool {
 
 // hasFreeSlot needs mutex.
 func (p *Peer) hasFreeSlot() bool {
-	now := p.table.getTime()
-	delay := p.getCurrentDelay(now)
-	if now < p.abandonmentEndTime {
-		delay += (abandonmentDelayFactor - 1) * max(delay-p.table.leastDelay.getValue(now), 0)
-	}
-	return p.slotCount == 0 || time.Duration(p.slotCount)*delay < maxQueuedDelay
+	return p.slotCount == 0 || time.Duration(p.slotCount)*p.getCurrentDelay(p.table.getTime()) < maxQueuedDelay
 }
 
-// ReleaseSlot ends the call of AcquireSlot with ctx.
-func (p *Peer) ReleaseSlot(ctx context.Context) {
+// ReleaseSlot ends a call of AcquireSlot.
+func (p *Peer) ReleaseSlot() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.recordAbandonment(ctx)
 	p.slotCount--
 	p.grantSlots()
 }

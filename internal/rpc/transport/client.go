@@ -177,7 +177,7 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 		if err := call.entry.AcquireSlot(ctx, transfer.Deadline); err != nil {
 			return err
 		}
-		defer call.entry.ReleaseSlot(ctx)
+		defer call.entry.ReleaseSlot()
 	}
 	acquired, isPooled, err := c.acquireConnection(ctx, target, call)
 	if err != nil {
