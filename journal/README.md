@@ -301,6 +301,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K215](K215-deduplicated-file-changes-id.md) | An unmoved file lost its ID after a deduplication with hard links |
 | [K216](K216-copied-manifest-with-only-absolute-lines.md) | A copied manifest with only absolute lines stored every file again |
 | [K217](K217-checksum-collision-ties.md) | Different renamed files with one checksum tied |
+| [K218](K218-short-timeout-skips-too-few-volumes.md) | With a short timeout, get and put waited for each ID in a full outage |
 | [K220](K220-syncs-resend-long-journals.md) | A sync resent a long journal from its start |
 | [K221](K221-drop-of-a-large-volume.md) | The drop after the compaction of a large volume failed reads, and never ended |
 | [K222](K222-dead-members-and-failing-disks.md) | A delete took 25 s to fail if dead members and failing disks together prevented its quorum |
@@ -331,6 +332,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K266](K266-delete-stops-at-a-silent-coordinator.md) | A delete gave up when a later coordinator became silent |
 | [K267](K267-stall-of-one-disk-fails-other-deletes.md) | Deletes in volumes with a quorum failed beside volumes without one |
 | [K268](K268-slow-failure-with-most-disks-hung.md) | A delete took 25 s to fail if 10 or more members had failing disks |
+| [K269](K269-deletes-wait-behind-hung-disks.md) | Deletes with a quorum time out behind volumes on hung disks |
 | [K275](K275-unreadable-unacknowledged-needle.md) | A bad sector in a needle that was never acknowledged kept a log for ever |
 | [K276](K276-drained-servers-take-uploads.md) | A canceled retirement sent uploads to drained servers |
 | [K277](K277-lost-without-earlier-survivor.md) | A repeated salvage printed `lost` for saved photos if their server was gone |

@@ -17,7 +17,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - `drain` skips members that hold only a journal of a retired volume, even while a second salvage needs 6 journals. Only `check-stop` warns.
 - A directory that fails after `--drop-files` has committed its generation might end the automatic recovery, although the command fails. A resumed drain may end the wait for a late replica.
 - A server on its only, read-only disk exits, so `retire` counts its files as lost. It erased 9 shards beside that intact tenth.
-- A renamed original that is unreadable may lose its ID to a copy at its old path. K213's check is skipped if the base directory is unknown, or if the manifest was moved.
+- A renamed original that is unreadable may lose its ID to a copy at its old path. K213's check is skipped if the base directory is unknown, or if the manifest was moved, so one with only absolute lines uploads a copy of its directory again.
 - Masters that lose their log between a repeated `salvage` and its `retire` release the files at once (K184).
 - If a deferral is canceled just before `DiscardVolumes` runs, a record that covers every file may be stored on an unfenced volume.
 - `acknowledge` of a volume without replicas appears to ignore the intact shards of an encode that was never committed.
@@ -73,7 +73,9 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - A coordinator on a slow or lossy link adds 5 s to a delete, which took up to 9.1 s. A request that never reaches a coordinator which answers probes waits 30 s.
 - A batch over 465 volumes without a quorum failed after 5.9 s on 3 shared cores, because the 4.9 s start after its route lookups.
 - With 5 members paused 30 ms before it, a delete failed after 5.65 s in 3 of 6 tries.
-- Beside a server with one hung disk and 4 dead ones, batches wait in order. One over 249 volumes without a quorum failed after 12 s, and with thousands, other deletes could time out. Members of 9004693 still show K267.
+- Beside a server with one hung disk and 4 dead ones, a batch over 249 volumes without a quorum failed after 12 s. Members of 9004693 still show K267, and beside them a delete takes up to 25 s to fail.
+- With 7 of 14 servers 50 to 70 ms away, 54 to 63% of 300 to 700 HTTP reads per second got 503 `overloaded`. The adaptive slots may shrink once reads exceed their target of 100 ms.
+- Once, a server was not ready 30 s after 4 paused servers had resumed. Three repeats did not show it.
 - `list` stops after 64 unreadable volumes in a row, so the backup then saves only the volumes before them.
 - About 185 reads took 4 to 8 s to fail while most nodes were down or starting, at 80 to 90% busy cores.
 - A client without the `shards` scope repeats its local reconstruction within one read. A read retries a direct source without a lease before it has asked all coordinators. `hasSpareCapacity` counts distance as load.
@@ -89,5 +91,6 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Not tried
 
-- No independent tester has run the fixes of K9, K17, K19, K20, K29, K32, K74, K75, K77, K82, K96 to K98, K108, K111 to K113, K116, K119, K120, K122, K144 to K146, K151, K158 and K159.
+- No independent tester has run the fixes of K9, K19, K20, K29, K32, K74, K75, K77, K82, K96 to K98, K108, K111 to K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K187, K207, K215 to K218, K223, K244 to K247, K249, K256 and K258.
+  Nor has one run the last parts of K242 and K252, or read the assertions that were added to `TestEqualFilesFailWhenEachIsRenamed`.
 - The systemd units, 14 of the 21 alerts in Prometheus, the renewal of own certificates, the encode and rebuild of a shard over 4 GiB, and clock steps.

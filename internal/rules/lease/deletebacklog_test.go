@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // The servers 1 to stalledServerCount are members of each volume of addTestDelete.
@@ -84,4 +86,24 @@ func TestStallEndsWithTheRoundsToItsServer(t *testing.T) {
 	const laterTime = QuorumTimeout + windowTimeout
 	queue.Advance(laterTime)
 	require.Empty(t, queue.stalls.listStalled(0, laterTime))
+}
+
+func TestVolumesOnHungDisksOfWorkingServersDoNotDelayOtherDeletes(t *testing.T) {
+	const failingVolumeCount = 500
+	var queue DeleteQueue
+	addDeletesInVolumes(&queue, failingVolumeCount, 0)
+	other := addDeleteWithAQuorum(&queue, failingVolumeCount+1)
+	const step = roundInterval / 2
+	for now := Instant(0); now < QuorumTimeout; now += step {
+		runQueue(&queue, now, Never, now+step)
+		for server := range clustermap.ServerID(stalledServerCount) {
+			queue.RecordWorkingDirectory(1 + server)
+		}
+	}
+	knownbug.ExpectFailure(t, "K269", func() error {
+		if other.deletion == nil {
+			return fmt.Errorf("the delete with a quorum has not started after %v", QuorumTimeout)
+		}
+		return nil
+	})
 }
