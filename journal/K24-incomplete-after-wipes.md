@@ -12,7 +12,7 @@ An epoch copies the acknowledged generation into the placement, and members then
 Recording in the shards which logs they hold would need no kept logs. It was rejected without building: a log can gain a needle from a peer after it was encoded, so listings of different times prove nothing.
 
 **Cost.** Two logs, with their deleted photos, stay for up to 7 days unless the operator acknowledges the loss. The placement has one more optional key, which earlier versions discard, so drops ignore it.
-Both simulations now release the logs of a replica that is lost for good, as an operator would.
+After a minute, the whole-cluster simulation releases the logs of a replica that is lost for good, as an operator would.
 
 **Still open.** For wiped replicas, [two histories give the same reports](incomplete-indexes.md#wiped-replicas-not-changed), and a complete index would give false 404s in one of them.
 `faults.TestVolumeIsCompleteAfterATotalRestartWithTwoWipedReplicas` is the expected failure. `mayBeIncomplete` still excuses such volumes in the whole-cluster simulation.

@@ -338,3 +338,4 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K277](K277-lost-without-earlier-survivor.md) | A repeated salvage printed `lost` for saved photos if their server was gone |
 | [K278](K278-delete-beside-late-replica.md) | Deletes of omitted photos failed while the logs were kept for a late replica |
 | [K279](K279-restart-renews-late-replica-wait.md) | Each restart of the masters renewed the wait for a late replica |
+| [K290](K290-replaced-master-returns-at-once.md) | A replaced master that returns at once displaces its replacement |
