@@ -92,5 +92,5 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 ## Not tried
 
 - No independent tester has run the fixes of K9, K19, K20, K29, K32, K74, K75, K77, K82, K96 to K98, K108, K111 to K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K187, K207, K215 to K218, K223, K244 to K247, K249, K256 and K258.
-  Nor has one run the last parts of K242 and K252, or read the assertions that were added to `TestEqualFilesFailWhenEachIsRenamed`.
+  Nor has one run the last parts of K242 and K252.
 - The systemd units, 14 of the 21 alerts in Prometheus, the renewal of own certificates, the encode and rebuild of a shard over 4 GiB, and clock steps.

@@ -26,6 +26,7 @@ func init() {
 		"masters-reached-by-one-server":         (*cluster).partitionMastersFromMostServers,
 		"masters-without-running-servers":       (*cluster).keepLeaderWithoutServers,
 		"masters-one-replaced-returns":          (*cluster).restartReplacedMaster,
+		"masters-one-replaced-returns-at-once":  (*cluster).restartReplacedMasterAtOnce,
 		"masters-two-replaced-return":           (*cluster).restartTwoReplacedMasters,
 		"masters-two-replaced-return-first":     (*cluster).restartReplacedMastersFirst,
 		"masters-two-replaced-elect-a-leader":   (*cluster).restartReplacedMastersInPartition,

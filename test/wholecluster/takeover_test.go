@@ -215,3 +215,31 @@ func (c *cluster) restartRefusedMasterBeforeReplacement(_, _ roles) {
 	require.ElementsMatch(c.t, listAddresses(c.masters), status.Masters)
 	c.startOnBackups(nil)
 }
+
+// restartReplacedMasterAtOnce starts the old master as soon as the status lists its replacement.
+func (c *cluster) restartReplacedMasterAtOnce(_, _ roles) {
+	c.waitForMasters()
+	oldPeers, leader := slices.Clone(c.masters), c.listLeaders(c.masters)[0]
+	index := slices.IndexFunc(c.masters, func(master *node) bool { return master != leader })
+	old := c.replaceMasterHosts(index)[0]
+	replacement := c.masters[index]
+	c.startNodes(replacement)
+	checkListed := func() error {
+		status, err := c.fetchStatus()
+		if err == nil && !slices.Contains(status.Masters, replacement.address) {
+			err = fmt.Errorf("the masters are %v, expected %v", status.Masters, listAddresses(c.masters))
+		}
+		return err
+	}
+	for deadline := time.Now().Add(time.Minute); checkListed() != nil; time.Sleep(time.Millisecond) {
+		require.True(c.t, time.Now().Before(deadline), "the replacement has not joined")
+	}
+	c.startWithPeers(oldPeers, old)
+	time.Sleep(masterFaultDuration)
+	knownbug.ExpectIntermittentFailure(c.t, "K290", checkListed)
+	// The remedy in the error of the replacement must work.
+	c.stopNodes(shutDown, old, replacement)
+	c.writeMasterFiles(replacement, nil)
+	c.startNodes(replacement)
+	c.waitForMasters()
+}
