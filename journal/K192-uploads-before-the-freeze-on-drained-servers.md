@@ -5,10 +5,23 @@ Five returned, which canceled the retirement. The other five returned while the 
 
 **Cause.** A freeze needs a leader and a quorum at the same time. Until then the placement is writable, and only the masters know that a server is drained.
 
-**Still open.** No fix was built. A list of drained servers in the heartbeat reply would cover only servers that have reached a leader since their start.
-Drained servers that start during an outage of the masters cannot learn of their drain, and uploads must succeed in such an outage (K100).
+**Fix.** The leader stores a [seal mark](../docs/drops.md#seal-marks), which needs no quorum, on each live member of a volume whose retirement is deferred, or that has a draining member and no quorum.
+Members pass it on with their polls. So one contact of a returning server with a leader, or with a member that has had one, stops the uploads for good.
 
-Once a leader returns, it seals the volume and empties the servers again (K276, K191). Until then they are not `drained` in `status`, and `check-stop` says UNSAFE.
-If they are stopped before that, those uploads are unreadable until they start again, and lost if their disks are erased.
+On real processes, that case sent 4 of 40 uploads to the volume before the fix, and none after it.
 
-**Test.** `scheduler.TestVolumeWithADrainedReplicaAndNoQuorumIsNotOfferedForUploads` is the expected failure.
+**Cost.** Such a volume is sealed early when its quorum returns.
+
+**Still open.** Ten members with the 3 replicas run, and none has merged a marked journal or reached a leader since the retirement. They acknowledge uploads.
+If they stop again before any contact, those photos are unreadable and `list` omits them until the servers return. They are lost if the disks are erased.
+
+No fix exists while 10 members must accept uploads without a master:
+
+1. The 10 have the same disks and receive the same messages as in an outage of the masters and 4 members without a retirement. They must acknowledge uploads there, so they do here.
+2. The other nodes have the same disks and receive the same messages as if the 10 had never run again. There, `list` and `drain` must succeed after the retirement, or servers that are lost for good
+   would fail every listing and stay in `status` for ever. So they succeed here. Any further confirmation by the operator is the same case again.
+
+While the 10 run without a leader, `status` and `check-stop` fail. Once one of them reaches a leader, the volume is in `status` again, and the server is not `drained`.
+
+**Tests** that fail without the fix: `scheduler.TestVolumeWithADrainedReplicaAndNoQuorumGetsSealMarks` and `wholecluster.TestScenarios/deferred-retirement-with-survivors`.
+`deferred-retirement-without-contact` is the expected failure.

@@ -3,6 +3,8 @@ package wholecluster
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/salvage"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
@@ -76,20 +79,103 @@ func (c *cluster) uploadAfterRetirementInPartition(writable, _ roles) {
 	}
 }
 
-// uploadAfterUndeliveredRetirement stops the fifth member between salvage.Salvager.CheckLiveServers and the commit.
+// leaveFiveMembers stops all members of quorum but one, which it returns.
+func (c *cluster) leaveFiveMembers(volume clustermap.VolumeID, quorum []*node) (fifth *node) {
+	c.stopNodes(kill, quorum[:len(quorum)-1]...)
+	c.waitForMemberCount(volume, clustermap.ParityShardCount+1)
+	return quorum[len(quorum)-1]
+}
+
+// requireRefusedUploads requires that the running members acknowledge no upload to volume, although they have a quorum.
+func (c *cluster) requireRefusedUploads(volume clustermap.VolumeID) {
+	for range 10 {
+		require.Error(c.t, c.uploadToVolume(volume))
+		time.Sleep(time.Second)
+	}
+	require.ErrorContains(c.t, c.uploadToVolume(volume), "has a seal mark")
+}
+
+// uploadAfterRefusedRetirement stops the fifth member between salvage.Salvager.CheckLiveServers and the request.
+func (c *cluster) uploadAfterRefusedRetirement(writable, _ roles) {
+	quorum, others := c.splitAtQuorum(writable)
+	c.stopNodes(kill, c.leaveFiveMembers(writable.volume, quorum))
+	err := c.runOperation(protocol.Operation{Kind: protocol.OperationRetire, Volumes: []clustermap.VolumeID{writable.volume}, IsForced: true})
+	c.requireReadableAndListed(c.uploadWithQuorumOnly(writable.volume, quorum, others))
+	require.ErrorContains(c.t, err, "may still accept uploads")
+}
+
+// discardWithUndeliveredFence commits a fence that the fifth member fails to write, and stops that member.
+func (c *cluster) discardWithUndeliveredFence(volume clustermap.VolumeID, fifth *node) {
+	c.runLocked(func() { c.salvagedVolume = volume })
+	const writesPerAppend = 2
+	c.observeCalls(func(server *node, observed call, _ string) error {
+		// The first append is the seal mark.
+		isAfterFirstAppend := observed.Operation == memfs.Write && (observed.File != "writable.journal" || observed.Ordinal > writesPerAppend)
+		if server == fifth && strings.HasPrefix(observed.File, "writable.journal") && isAfterFirstAppend {
+			return syscall.ENOMEM
+		}
+		return nil
+	})
+	require.ErrorContains(c.t, c.discardVolume(volume), "repeat the command")
+	c.stopNodes(kill, fifth)
+	c.diskHook.Store(nil)
+}
+
 func (c *cluster) uploadAfterUndeliveredRetirement(writable, _ roles) {
 	quorum, others := c.splitAtQuorum(writable)
-	c.runLocked(func() { c.salvagedVolume = writable.volume })
-	c.stopNodes(kill, quorum[:len(quorum)-1]...)
-	c.waitForMemberCount(writable.volume, clustermap.ParityShardCount+1)
-	c.stopNodes(kill, quorum[len(quorum)-1])
-	require.ErrorContains(c.t, c.discardVolume(writable.volume), "repeat the command")
+	c.discardWithUndeliveredFence(writable.volume, c.leaveFiveMembers(writable.volume, quorum))
+	c.stopNodes(kill, others...)
+	c.startNodes(quorum...)
+	c.requireRefusedUploads(writable.volume)
+	c.startNodes(others...)
+}
+
+// uploadBesideSurvivorsOfDeferredRetirement needs a survivor for the quorum, while no master leads.
+func (c *cluster) uploadBesideSurvivorsOfDeferredRetirement(writable, _ roles) {
+	quorum, _ := c.splitAtQuorum(writable)
+	c.stopNodes(kill, quorum...)
+	c.waitForMemberCount(writable.volume, clustermap.ParityShardCount)
+	require.NoError(c.t, c.discardVolume(writable.volume))
+	c.stopNodes(kill, c.masters...)
+	c.startNodes(quorum[:len(quorum)-1]...)
+	c.requireRefusedUploads(writable.volume)
+	c.startNodes(c.masters...)
+	c.waitForServer(quorum[0])
+	c.waitForVolume(writable.volume, func(status protocol.VolumeStatus) bool { return status.State == clustermap.Sealed })
+}
+
+// listAfterUnobservedUpload lets the absent members of a deferred retirement run without any contact with another node.
+func (c *cluster) listAfterUnobservedUpload(writable, _ roles) {
+	quorum, others := c.splitAtQuorum(writable)
+	c.stopNodes(kill, quorum...)
+	c.waitForMemberCount(writable.volume, clustermap.ParityShardCount)
+	require.NoError(c.t, c.discardVolume(writable.volume))
+	c.stopNodes(kill, others...)
+	c.startNodes(quorum...)
+	c.waitUntil("an upload succeeds", func() error { return c.uploadToVolume(writable.volume) })
+	c.stopNodes(kill, quorum...)
+	c.startNodes(others...)
+	c.waitForServer(others[0])
+	knownbug.ExpectFailure(c.t, "K192", func() error {
+		for listed, err := range c.reader.ListPhotos(c.ctx, writable.volume) {
+			if err != nil || listed.ID == c.photos[len(c.photos)-1].id {
+				return nil
+			}
+		}
+		return fmt.Errorf("the listing of volume %s succeeds without its acknowledged upload", writable.volume)
+	})
+	c.startNodes(quorum...)
+}
+
+// salvageUploadAfterRetirement returns the fifth member to a disk that lacks the seal mark.
+func (c *cluster) salvageUploadAfterRetirement(writable, _ roles) {
+	quorum, others := c.splitAtQuorum(writable)
+	fifth := c.leaveFiveMembers(writable.volume, quorum)
+	backup := fifth.fs.Crash()
+	c.discardWithUndeliveredFence(writable.volume, fifth)
+	c.runLocked(func() { fifth.fs = backup })
 	uploaded := c.uploadWithQuorumOnly(writable.volume, quorum, others)
 	require.Contains(c.t, c.fetchVolumeStatus(writable.volume).WaitReason, "no salvage has read")
-	knownbug.ExpectFailure(c.t, "K100", func() error {
-		_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
-		return err
-	})
 
 	require.NoError(c.t, c.savePhotos(writable.volume))
 	c.runLocked(func() { require.True(c.t, uploaded.isReleased, "the salvage has saved the upload") })

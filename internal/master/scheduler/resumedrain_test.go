@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // markDrained leaves servers in the state that a finished drain leaves, without moving their slots.
@@ -72,21 +70,22 @@ func TestFailedResumedDrainIsRepeatedAfterAnInterval(t *testing.T) {
 }
 
 // A freeze needs a quorum, which may return while no master leads.
-func TestVolumeWithADrainedReplicaAndNoQuorumIsNotOfferedForUploads(t *testing.T) {
+func TestVolumeWithADrainedReplicaAndNoQuorumGetsSealMarks(t *testing.T) {
 	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
 		placement := c.listPlacements(clustermap.Writable)[0]
 		others := slices.DeleteFunc(slices.Clone(placement.Members[:]), placement.HasReplica)
 		c.killServers(others[:clustermap.ParityShardCount+1]...)
 		c.waitUntil(time.Minute, "the volume has no quorum", func() bool { return c.getStatus().Health == protocol.Unreadable })
-		c.markDrained(placement.Replicas[0])
-		time.Sleep(time.Minute)
-		knownbug.ExpectFailure(t, "K192", func() error {
-			for _, offered := range c.leader.Load().state.Map.ListWritable() {
-				if offered.Volume == placement.Volume {
-					return fmt.Errorf("volume %s is offered for uploads, and its replica %s is drained", offered.Volume, placement.Replicas[0])
-				}
+		requireSealMarks := func(isExpected bool) {
+			time.Sleep(3 * time.Second)
+			for _, member := range slices.Concat(placement.Replicas, others[clustermap.ParityShardCount+1:]) {
+				var hasSealMark bool
+				c.editVolume(member, placement.Volume, func(volume *fakeVolume) { hasSealMark = volume.HasSealMark })
+				require.Equal(t, isExpected, hasSealMark, "server %s", member)
 			}
-			return nil
-		})
+		}
+		requireSealMarks(false)
+		c.markDrained(placement.Replicas[0])
+		requireSealMarks(true)
 	})
 }

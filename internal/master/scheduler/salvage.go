@@ -3,6 +3,7 @@ package scheduler
 import (
 	"slices"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -10,21 +11,14 @@ import (
 )
 
 // fenceVolumes commits the state of request's kind.
-func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operation, request *protocol.Operation) error {
+func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operation, request *protocol.Operation, marks sealMarks) error {
 	records, err := s.selectRecords(request)
 	if err != nil {
 		return err
 	}
-	environment := &lifecycle.Environment{GetServer: s.registry.GetServerState, FindFailedDirectory: s.registry.FindFailedDirectory}
 	for _, record := range records {
-		placement, err := lifecycle.FencePlacement(record.Placement, request, s.state.Incarnation(), s.registry.GetReports(record.Volume), s.registry.GetServerState)
+		placement, err := s.planFence(record, request)
 		if err != nil {
-			return err
-		}
-		if err := lifecycle.CheckEvidence(environment, record.GetEffectivePlacement(), request, s.registry.GetReports(record.Volume)); err != nil {
-			return err
-		}
-		if err := lifecycle.CheckSalvageRecords(record.GetEffectivePlacement(), request, s.registry.GetReports(record.Volume), s.registry.GetServerState); err != nil {
 			return err
 		}
 		if awaitsRetirement := lifecycle.AwaitsRetirementAfter(record, request, s.registry.GetReports(record.Volume), s.registry.GetServerState); awaitsRetirement != record.AwaitsRetirement {
@@ -32,14 +26,13 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 			next.AwaitsRetirement, current.records[record.Volume] = awaitsRetirement, &next
 		}
 		if placement != record.Placement {
-			if s.getVolume(record.Volume).isAdopting {
-				return errcode.Unavailable.Errorf("a server has a newer placement of volume %s than the masters", record.Volume)
-			}
 			next := *record
 			next.IsRetirementDeferred = lifecycle.MustDeferRetirement(record.Placement, request, s.registry.GetReports(record.Volume), s.registry.GetServerState)
 			message := "the volume is " + placement.State.String()
 			if next.IsRetirementDeferred {
 				message += ", unless a replica or a fifth member returns"
+			} else if err := lifecycle.CheckSealMarks(record.Placement, marks[record.Volume], s.registry.GetReports(record.Volume), s.registry.GetServerState); err != nil {
+				return err
 			} else {
 				next.Placement = placement
 			}
@@ -53,6 +46,26 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 		}
 	}
 	return nil
+}
+
+// planFence returns the result of lifecycle.FencePlacement, unless request must be refused.
+func (s *Scheduler) planFence(record *lifecycle.Record, request *protocol.Operation) (*clustermap.Placement, error) {
+	environment := &lifecycle.Environment{GetServer: s.registry.GetServerState, FindFailedDirectory: s.registry.FindFailedDirectory}
+	reports := s.registry.GetReports(record.Volume)
+	placement, err := lifecycle.FencePlacement(record.Placement, request, s.state.Incarnation(), reports, environment.GetServer)
+	if err != nil {
+		return nil, err
+	}
+	if err := lifecycle.CheckEvidence(environment, record.GetEffectivePlacement(), request, reports); err != nil {
+		return nil, err
+	}
+	if err := lifecycle.CheckSalvageRecords(record.GetEffectivePlacement(), request, reports, environment.GetServer); err != nil {
+		return nil, err
+	}
+	if placement != record.Placement && s.getVolume(record.Volume).isAdopting {
+		return nil, errcode.Unavailable.Errorf("a server has a newer placement of volume %s than the masters", record.Volume)
+	}
+	return placement, nil
 }
 
 // listUnfencedRecords also omits the volumes whose retirement is deferred.

@@ -90,6 +90,8 @@ type VolumeReport struct {
 	IsGarbageUnchecked bool `cbor:"41,keyasint,omitempty"`
 	// HasUploadMark is set if the volume is known to have acknowledged an upload.
 	HasUploadMark bool `cbor:"7,keyasint,omitempty"`
+	// HasSealMark is set if the journal forbids uploads although its placement is writable.
+	HasSealMark bool `cbor:"50,keyasint,omitempty"`
 	// HasUnreadableLog is set if the server keeps a log file that it could not open or merge.
 	HasUnreadableLog bool `cbor:"8,keyasint,omitempty"`
 	// HasDamagedJournal is set if the journal may lack tombstones that it once confirmed, and has not caught up.

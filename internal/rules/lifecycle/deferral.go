@@ -1,8 +1,6 @@
 package lifecycle
 
 import (
-	"slices"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
@@ -15,12 +13,10 @@ func MustDeferRetirement(current *clustermap.Placement, request *protocol.Operat
 }
 
 // mayAcceptUploadsAfterFence reports whether the servers that would miss a fence include a quorum and every replica.
-// Only a live server with a journal persists a fence. A shard proves that a quorum has persisted the freeze.
+// Only a live server with a journal persists a fence.
 func (v *inventory) mayAcceptUploadsAfterFence() bool {
-	missesFence := func(server clustermap.ServerID) bool { return v.getReport(server).Epoch == clustermap.Epoch{} }
-	return v.placement.State < clustermap.Sealed && v.liveSlotCount < clustermap.QuorumSize && v.countReports((*Report).hasPhotos) == 0 &&
-		v.countSlots(func(holder Holder) bool { return missesFence(holder.Server) }) >= clustermap.QuorumSize &&
-		!slices.ContainsFunc(v.placement.Replicas, func(server clustermap.ServerID) bool { return !missesFence(server) })
+	persistsFence := func(server clustermap.ServerID) bool { return v.getReport(server).Epoch != clustermap.Epoch{} }
+	return v.liveSlotCount < clustermap.QuorumSize && v.countReports((*Report).hasPhotos) == 0 && v.mayAcceptUploadsWithout(persistsFence)
 }
 
 // planDeferredRetirement treats the volume as retired, until the return of a replica or a fifth member cancels the retirement.

@@ -198,7 +198,7 @@ func (s *Store) getStatus(r *replica) (status needlelog.Status, needsSeal bool) 
 		sizeLimit, isPrimary = placement.SizeLimit, placement.Replicas[0] == s.node.ID
 	}
 	status = r.log.GetStatus(sizeLimit)
-	return status, r.isSealRequested.Load() || status.Failure != nil || isPrimary && status.IsFull && r.activeUploadCount.Load() == 0
+	return status, r.isSealRequested.Load() || status.Failure != nil || s.members.HasSealMark(r.volume) || isPrimary && status.IsFull && r.activeUploadCount.Load() == 0
 }
 
 // scheduleReport reports the need for a seal at once, and a new size after sizeReportInterval.

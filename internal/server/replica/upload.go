@@ -175,6 +175,9 @@ func (s *Store) getWritablePlacement(id clustermap.VolumeID) (*clustermap.Placem
 	if placement == nil || !placement.HasReplica(s.node.ID) {
 		return nil, s.newNoLogError(id)
 	}
+	if s.members.HasSealMark(id) {
+		return nil, errcode.Conflict.Errorf("volume %s has a seal mark and takes no uploads", id)
+	}
 	return placement, nil
 }
 

@@ -49,6 +49,9 @@ func NewCancellation(id photoid.ID, recordSize uint32) Tombstone {
 	return Tombstone{Key: photoid.NewKey(cancellationShardIndex, id.Checksum&photoid.MaxSequence), Cookie: id.Cookie, RecordSize: recordSize}
 }
 
+// NewSealMark returns the tombstone that stops the uploads of its volume. It matches no needle.
+func NewSealMark() Tombstone { return Tombstone{Key: photoid.NewKey(unverifiedShardIndex, 0)} }
+
 // IsCancellation reports whether t is a result of NewCancellation.
 func (t Tombstone) IsCancellation() bool { return t.Key.ShardIndex() == cancellationShardIndex }
 
