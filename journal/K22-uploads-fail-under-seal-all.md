@@ -1,15 +1,27 @@
-# K22: uploads failed while `seal --all` ran twice a second (open)
+# K22: uploads failed when all writable volumes were new, beside a slow disk
 
-Found once by the project's [release audit](release-audit.md): 92 failed uploads and 5 slow reads with no fault, on a slow machine. Its logs were not kept.
+**Found by** the project's [release audit](release-audit.md): 92 failed uploads and 5 slow reads while `seal --all` ran twice a second on a slow machine. Its logs were not kept,
+and continuous seals alone did not reproduce it. Frozen disks did: after a seal of all volumes beside 4 of them, 24 of 24 uploads got 503.
 
-**Attempts to reproduce it.** On 3 cores, `seal --all` with pauses of 500 ms and of 20 ms failed none of 1,800 uploads, and the slowest read took 0.3 s.
-The history checker, with continuous seals beside 4 throttled disks, failed none of 1,673. The audit's other slow reads were not traced.
+**Cause.** After such a seal there is no older volume, and a new one waited for slow disks in two ways.
 
-**A cause that fits.** A new volume takes no upload for up to a minute while a member that answers polls has yet to create its journal.
-After a seal of all volumes there is no older one, so a slow disk among the members of each fails all uploads.
+1. It took no upload for up to a minute while a member that answers polls had not caught up, which needed the creation of its journal.
+   That wait protects reads: [no wait and a shorter one both failed them](deletes.md#members-that-are-still-joining).
+2. Every new volume can have a slow server among its replicas, and has one if those fill one of 3 racks. The leader replaced such volumes after 10 s, with the same choice of racks. An upload retries for 8 s.
 
-**Why it stays.** That wait protects reads, and [no wait and a shorter one both failed them](deletes.md#members-that-are-still-joining). Two other fixes were examined, and not built.
-Placing new volumes without the slow servers needs 14 fast ones, and the test has 13. Freezing a volume only once a successor takes uploads would work for an operator's seal,
-which would then take up to a minute longer. The leader would need the primary's verdict in its reports, and volumes that fill up would still leave none open.
+**Fix.** The wait stays, but no longer includes a disk. A member catches up and gives grants while it creates the journal of a first epoch (`Member.ObserveCreation`).
+A crash then loses only the placement, which leaves the state of a member that was down at the creation. Its reports, reads and confirmations still need the file,
+so 10 members have persisted the volume before the upload mark, and so before the first acknowledgement.
 
-**Test.** `faults.TestUploadAfterASealOfAllVolumesBesideSlowDisks` is an expected failure.
+2 s after a volume's creation, the leader notes the members that lack their files if a log is among them. It avoids those as replicas, and creates a further volume if all others wait.
+
+| Real processes, 4 of 16 disks frozen | Before | After |
+| --- | --- | --- |
+| Failed uploads after the seals, of 24 | 24 | 0, within 0.1 s |
+| The same, with the 4 as one of 3 racks | 24 | 0, within 2.0 s |
+| Failed reads of the new photos after 4 other members were killed | No photo | 0 |
+
+**Cost.** A volume that avoids a slow rack may have two replicas in another one, as beside a dead rack. With 5 or more slow members, a first upload now waits up to 5 s for its mark, where it was refused at once.
+The wait for the disk remains for a member of an earlier release, for one that must first persist a master's fence, and for an empty volume that gets a second epoch.
+
+**Tests.** `faults.TestUploadAfterASealOfAllVolumesBesideSlowDisks`, `faults.TestUploadAfterASealOfAllVolumesBesideSlowReplicas` and `journalsync.TestMembersThatAreCreatingTheirJournalsGiveGrantsAndConfirmNothing`.

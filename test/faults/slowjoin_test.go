@@ -3,26 +3,46 @@ package faults
 import (
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestUploadAfterASealOfAllVolumesBesideSlowDisks(t *testing.T) {
 	t.Parallel()
 	m := startMemoryCluster(t, 1)
+	// Every new volume has a member among these servers.
+	m.verifyUploadAfterSeals(m.machines[clustermap.ShardCount-1:])
+}
+
+func TestUploadAfterASealOfAllVolumesBesideSlowReplicas(t *testing.T) {
+	t.Parallel()
+	// With 3 racks, every new volume has a replica in the rack of the slow servers.
+	m := startCustomMemoryCluster(t, 1, func(m *memoryCluster) {
+		for index, added := range m.machines {
+			if added.node.Rack = "slow"; index >= clustermap.ParityShardCount {
+				added.node.Rack = strconv.Itoa(index % 2)
+			}
+		}
+	})
+	m.verifyUploadAfterSeals(m.machines[:clustermap.ParityShardCount])
+}
+
+// verifyUploadAfterSeals seals all volumes while slowMachines finish the creation of no journal, and requires one upload.
+func (m *memoryCluster) verifyUploadAfterSeals(slowMachines []*machine) {
 	m.UploadPhotos(1)
 	placements := m.listPlacements()
-	// Every new volume has a member among these servers.
-	for _, slow := range m.machines[clustermap.ShardCount-1:] {
+	for _, slow := range slowMachines {
 		slow.fs.SetHook(func(operation memfs.Operation, path string) error {
 			volume, _, isJournal := strings.Cut(filepath.Base(path), ".journal")
 			isOld := slices.ContainsFunc(placements, func(placement *clustermap.Placement) bool { return placement.Volume.String() == volume })
 			if operation == memfs.Sync && isJournal && !isOld {
-				<-t.Context().Done()
+				<-m.T.Context().Done()
 			}
 			return nil
 		})
@@ -34,8 +54,6 @@ func TestUploadAfterASealOfAllVolumesBesideSlowDisks(t *testing.T) {
 	for _, waitForSeal := range seals {
 		waitForSeal()
 	}
-	knownbug.ExpectIntermittentFailure(t, "K22", func() error {
-		_, err := m.TryUpload(photoSize)
-		return err
-	})
+	_, err := m.TryUpload(photoSize)
+	require.NoError(m.T, err)
 }

@@ -103,8 +103,8 @@ func NewPolicy(candidates []Candidate, random *rand.Rand) *Policy {
 
 // ChooseVolume returns the members, the replicas (primary first) and the size limit of a new volume. The limit
 // is maxSize, or less if the headroom is short. Dead servers fill the slots beyond a quorum, so that a small
-// cluster takes uploads with a rack down.
-func (p *Policy) ChooseVolume(maxSize int64) (*clustermap.Placement, error) {
+// cluster takes uploads with a rack down. One of slowServers becomes a replica only if no other server can.
+func (p *Policy) ChooseVolume(maxSize int64, slowServers ...clustermap.ServerID) (*clustermap.Placement, error) {
 	liveCount := 0
 	for _, candidate := range p.candidates {
 		if candidate.IsLive {
@@ -116,7 +116,7 @@ func (p *Policy) ChooseVolume(maxSize int64) (*clustermap.Placement, error) {
 			clustermap.ShardCount, clustermap.QuorumSize, len(p.candidates), liveCount)
 	}
 	for size := maxSize; size >= p.getMinVolumeSize(maxSize); size /= 2 {
-		if members := p.chooseMembers(size); members != nil {
+		if members := p.chooseMembers(size, slowServers); members != nil {
 			placement := p.assignSlots(members)
 			placement.SizeLimit = size
 			p.reserveSpace(VolumeUsage{Placement: placement})
@@ -127,13 +127,16 @@ func (p *Policy) ChooseVolume(maxSize int64) (*clustermap.Placement, error) {
 }
 
 // chooseMembers returns the members of a volume of size bytes, the replicas first, or nil if too few have room.
-func (p *Policy) chooseMembers(size int64) (chosen []*Candidate) {
+func (p *Policy) chooseMembers(size int64, slowServers []clustermap.ServerID) (chosen []*Candidate) {
 	rackCounts := make([]int, len(p.rackShares))
 	addMembers := func(total int, isEligible func(*Candidate) bool) bool {
 		for len(chosen) < total {
 			isOption := func(c *Candidate) bool { return isEligible(c) && !slices.Contains(chosen, c) }
 			options := p.listOptions(isOption, func(c *Candidate) int {
 				if total == clustermap.ReplicaCount {
+					if slices.Contains(slowServers, c.ID) {
+						return math.MaxInt
+					}
 					// Replicas need distinct racks, and then the fewest replicas, because they carry all upload traffic.
 					return rackCounts[c.rackIndex]<<24 + c.ReplicaCount
 				}

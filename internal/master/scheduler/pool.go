@@ -3,6 +3,7 @@ package scheduler
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -30,6 +31,8 @@ type pool struct {
 	retryTime                           time.Time
 	// failure is why the last attempt created no volume, or nil.
 	failure error
+	// unpreparedServers holds each volume's lifecycle.Decision.UnpreparedServers, unless that is empty.
+	unpreparedServers map[*volume][]clustermap.ServerID
 }
 
 func (p *pool) describeFailure() string {
@@ -46,6 +49,34 @@ func (p *pool) updateVolume(entry *volume, acceptsUploads bool) {
 	if entry.acceptsUploads = acceptsUploads; acceptsUploads {
 		p.volumeCount++
 	}
+}
+
+func (p *pool) setUnpreparedServers(entry *volume, servers []clustermap.ServerID) {
+	if len(servers) == 0 {
+		delete(p.unpreparedServers, entry)
+		return
+	}
+	if p.unpreparedServers == nil {
+		p.unpreparedServers = map[*volume][]clustermap.ServerID{}
+	}
+	p.unpreparedServers[entry] = servers
+}
+
+// findSlowServers returns the servers that delay new volumes, and whether they delay all volumes of the pool. It returns
+// none if they are more than may be faulty: the disks are then overloaded, and further volumes would add to that.
+func (p *pool) findSlowServers() (servers []clustermap.ServerID, blocksPool bool) {
+	blockedCount := 0
+	for entry, unprepared := range p.unpreparedServers {
+		servers = append(servers, unprepared...)
+		if entry.acceptsUploads {
+			blockedCount++
+		}
+	}
+	slices.Sort(servers)
+	if servers = slices.Compact(servers); len(servers) > clustermap.ParityShardCount {
+		return nil, false
+	}
+	return servers, blockedCount > 0 && blockedCount == p.volumeCount
 }
 
 // throttleAfterEmptySeal keeps a replica that takes no appends from causing a stream of empty volumes.
@@ -79,6 +110,10 @@ func (s *Scheduler) getPolicy(now time.Time) *placement.Policy {
 
 func (s *Scheduler) refillPool(current *batch) {
 	targetCount := max(minPoolSize, s.pool.liveServerCount/serversPerPoolVolume)
+	slowServers, blocksPool := s.pool.findSlowServers()
+	if blocksPool {
+		targetCount = max(targetCount, s.pool.volumeCount+1)
+	}
 	if s.pool.volumeCount >= targetCount || current.now.Before(s.pool.retryTime) {
 		return
 	}
@@ -88,9 +123,12 @@ func (s *Scheduler) refillPool(current *batch) {
 		return
 	}
 	reason := fmt.Sprintf("%d volumes accept uploads, expected %d", s.pool.volumeCount, targetCount)
+	if blocksPool {
+		reason = fmt.Sprintf("each of %d writable volumes waits for a log on one of the servers %v", s.pool.volumeCount, slowServers)
+	}
 	s.getPolicy(current.now).PlanSpace(s.listVolumeUsage())
 	for s.pool.failure = nil; s.pool.volumeCount < targetCount; {
-		if s.pool.failure = s.createVolume(current, reason); s.pool.failure != nil {
+		if s.pool.failure = s.createVolume(current, reason, slowServers); s.pool.failure != nil {
 			s.pool.retryTime = current.now.Add(poolRetryInterval)
 			return
 		}
@@ -113,12 +151,12 @@ func (s *Scheduler) IsOutOfSpace() bool {
 	return s.pool.volumeCount == 0 && errors.Is(s.pool.failure, errcode.OutOfSpace)
 }
 
-func (s *Scheduler) createVolume(current *batch, reason string) error {
+func (s *Scheduler) createVolume(current *batch, reason string, slowServers []clustermap.ServerID) error {
 	// A new volume could get the ID of an unknown one, whose shards would then be dropped as another generation.
 	if err := s.checkVolumesAreKnown(s.config.IsRecovery); err != nil {
 		return err
 	}
-	created, err := s.getPolicy(current.now).ChooseVolume(s.config.VolumeSize)
+	created, err := s.getPolicy(current.now).ChooseVolume(s.config.VolumeSize, slowServers...)
 	if err != nil {
 		return err
 	}

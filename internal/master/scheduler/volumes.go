@@ -122,6 +122,7 @@ func (s *Scheduler) planVolume(current *batch, environment *lifecycle.Environmen
 		entry.reconstructionCount = 0
 	}
 	s.pool.updateVolume(entry, decision.AcceptsUploads)
+	s.pool.setUnpreparedServers(entry, decision.UnpreparedServers)
 	s.setWakeTime(entry, decision.WakeTime)
 	s.epochs.updateVolume(entry, &decision)
 	s.updateTask(entry, &decision)

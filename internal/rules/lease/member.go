@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -11,7 +12,8 @@ import (
 // Member is the protocol state of one server process, for all of its volumes.
 //
 // The routes and tombstones of every received message are handled first, in three steps: PlanUpdate,
-// a durable write of its result, and ObserveJournal. Member therefore only sees durable state.
+// a durable write of its result, and ObserveJournal. Member therefore only sees durable state,
+// except for the first placement of a volume: see ObserveCreation.
 type Member struct {
 	boot       *Boot
 	id         clustermap.ServerID
@@ -89,7 +91,7 @@ func (m *Member) TakeActions() Actions {
 // GetStatus returns the status of a volume.
 func (m *Member) GetStatus(id clustermap.VolumeID) Status {
 	v := m.volumes[id]
-	if v == nil || v.Condition == tombstone.Dropped {
+	if v == nil || v.Condition == tombstone.Dropped || v.isCreationPending {
 		return Status{}
 	}
 	return Status{
@@ -143,6 +145,9 @@ func (m *Member) HasJoiningMembers(id clustermap.VolumeID, now Instant) bool {
 // PlanUpdate returns what the server must persist of a received placement, which may be nil, and tombstones.
 // A replica that has lost its slot and its journal persists it too, because a complete index needs its log.
 func (m *Member) PlanUpdate(id clustermap.VolumeID, placement *clustermap.Placement, tombstones []tombstone.Tombstone) tombstone.Update {
+	if v := m.volumes[id]; v != nil && v.isCreationPending {
+		return tombstone.Update{Placement: cmp.Or(placement, v.Placement), Tombstones: tombstones}
+	}
 	if m.GetStatus(id).Placement == nil && (placement == nil || !placement.HasMember(m.id) && !placement.HasReplica(m.id)) {
 		return tombstone.Update{}
 	}
@@ -154,6 +159,18 @@ func (m *Member) LoadJournal(state tombstone.State) { m.updateVolume(state, fals
 
 // ObserveJournal records the state of a journal after a write. States must be passed in order.
 func (m *Member) ObserveJournal(state tombstone.State, now Instant) { m.updateVolume(state, true, now) }
+
+// ObserveCreation precedes the write of placement to a journal in the state stored. If that write creates the journal of a
+// new volume, the server catches up and gives grants without waiting for it. A crash loses nothing that a grant relies on:
+// the journal has no tombstone, and no earlier epoch exists. A replica waits, because the volume takes no upload without its disk.
+func (m *Member) ObserveCreation(stored tombstone.State, placement *clustermap.Placement, now Instant) {
+	isNewJournal := m.volumes[placement.Volume] == nil && stored.Placement == nil && stored.Condition == tombstone.Intact
+	if !isNewJournal || !placement.IsInitial() || !placement.HasMember(m.id) || placement.HasReplica(m.id) {
+		return
+	}
+	m.updateVolume(tombstone.State{Placement: placement, Condition: tombstone.Intact}, true, now)
+	m.volumes[placement.Volume].isCreationPending = true
+}
 
 func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instant) {
 	if state.Placement == nil {
@@ -172,7 +189,7 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 	}
 	digest := computeDigest(state)
 	switch {
-	case isNewEpoch, state.Condition != v.Condition, digest != v.digest && v.Log.DeletedCount == 0:
+	case isNewEpoch, v.isCreationPending, state.Condition != v.Condition, digest != v.digest && v.Log.DeletedCount == 0:
 		m.actions.ReportVolumes = append(m.actions.ReportVolumes, id)
 	case digest != v.digest:
 		m.actions.ReportDeletes = append(m.actions.ReportDeletes, id)
@@ -180,7 +197,7 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 	for _, l := range v.links {
 		l.peer.digest += digest - v.digest
 	}
-	v.State, v.digest = state, digest
+	v.State, v.digest, v.isCreationPending = state, digest, false
 	if isNewEpoch {
 		m.enterEpoch(v, sendsRoute, now)
 	}

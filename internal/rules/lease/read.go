@@ -34,7 +34,7 @@ func (m *Member) HasWarmLease(id clustermap.VolumeID, now Instant) bool {
 // but never for a read: the clock of now may have been stopped while a delete bypassed this member.
 func (m *Member) ReuseLease(id clustermap.VolumeID, now Instant) bool {
 	v := m.volumes[id]
-	if v == nil || !v.isMember {
+	if v == nil || !v.isMember || v.isCreationPending {
 		return false
 	}
 	if m.updateLease(v, now); now >= v.leaseExpiry {
@@ -48,7 +48,7 @@ func (m *Member) ReuseLease(id clustermap.VolumeID, now Instant) bool {
 // caller passes the Read to CheckRead.
 func (m *Member) StartRead(id clustermap.VolumeID, now Instant) (Read, Verdict) {
 	v := m.volumes[id]
-	if v == nil || !v.isMember {
+	if v == nil || !v.isMember || v.isCreationPending {
 		return Read{}, NotMember
 	}
 	m.recordActivity(v, now)

@@ -18,6 +18,8 @@ type volume struct {
 	digest   uint64
 	isMember bool
 	slot     int
+	// isCreationPending is set while State is not durable. The server then only sends and answers polls.
+	isCreationPending bool
 	// links has an entry for each other member of the current epoch, and none unless isMember.
 	links []*link
 	// joinSequence is that of the first poll since the server got its slot. An earlier poll may

@@ -85,6 +85,9 @@ type Decision struct {
 	IsAdopting bool
 	// AcceptsUploads is set if the volume counts toward the pool of writable volumes.
 	AcceptsUploads bool
+	// UnpreparedServers is set while a new volume takes no upload, because the creation of a log is overdue. It lists the
+	// live members that lack their journal or their log.
+	UnpreparedServers []clustermap.ServerID
 	// QueuedEpochPriority is set if AdmitsEpoch has refused an epoch. Plan must run again once it would not.
 	QueuedEpochPriority *Priority
 	// LaggingServers lists the live members that are still busy with the newest epoch.

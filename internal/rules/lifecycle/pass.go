@@ -30,7 +30,7 @@ func (p *pass) planVolume() {
 				status.Health = protocol.Healthy
 			}
 		}
-		p.decision.AcceptsUploads = p.canAcceptUploads()
+		p.decision.AcceptsUploads, p.decision.UnpreparedServers = p.canAcceptUploads(), p.listUnpreparedServers()
 	}
 	if p.adoptPlacement() || p.placement == nil {
 		return

@@ -14,6 +14,8 @@ const (
 	maxReplicaDelay = 30 * time.Second
 	// catchUpTimeout is how long a volume counts toward the pool while one of its logs has not caught up.
 	catchUpTimeout = 10 * time.Second
+	// logCreationTimeout leaves an upload, which retries for 8 s, time to find a further volume.
+	logCreationTimeout = 2 * time.Second
 	// maxGenerationIncrement bounds the random step between the ascending generations of a volume.
 	maxGenerationIncrement = 1 << 44
 )
@@ -26,6 +28,19 @@ func (p *pass) canAcceptUploads() bool {
 	return !slices.ContainsFunc(p.placement.Replicas, func(server clustermap.ServerID) bool {
 		log := p.getReport(server).Replica
 		return !p.GetServer(server).IsLive || log != nil && log.NeedsSeal
+	})
+}
+
+// listUnpreparedServers returns Decision.UnpreparedServers.
+func (p *pass) listUnpreparedServers() []clustermap.ServerID {
+	lacksLog := func(server clustermap.ServerID) bool {
+		return p.placement.HasReplica(server) && p.GetServer(server).IsLive && p.getReport(server).Replica == nil
+	}
+	if !p.placement.IsInitial() || !p.hasLaggingLog(logCreationTimeout) || !slices.ContainsFunc(p.placement.Replicas, lacksLog) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(p.placement.Members[:]), func(server clustermap.ServerID) bool {
+		return !lacksLog(server) && (!p.GetServer(server).IsLive || p.getReport(server).Epoch == p.placement.Epoch)
 	})
 }
 

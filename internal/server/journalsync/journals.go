@@ -62,6 +62,9 @@ func (t *Table) persistReceived(volume clustermap.VolumeID, route *clustermap.Ro
 	if update.IsEmpty() {
 		return nil
 	}
+	if placement != nil && placement.IsInitial() && t.GetPlacement(volume) == nil {
+		t.applyEvent(func() { t.member.ObserveCreation(t.GetJournalState(volume), placement, t.readClock()) })
+	}
 	if len(update.Tombstones) == 0 {
 		defer t.admitPlacement(update.Placement)()
 	}

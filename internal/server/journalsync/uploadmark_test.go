@@ -1,11 +1,18 @@
 package journalsync
 
 import (
+	"context"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
@@ -27,4 +34,63 @@ func TestMemberThatCannotCreateItsJournalDoesNotDelayTheFirstUpload(t *testing.T
 			})
 		})
 	}
+}
+
+// createVolume tells the first server alone of a new volume.
+func (c *testCluster) createVolume() clustermap.VolumeID {
+	c.commitEpoch(func(placement *clustermap.Placement) {
+		placement.Volume, placement.Epoch.Counter = placement.Volume+1, 1
+	})
+	return c.placement.Volume
+}
+
+func TestMembersThatAreCreatingTheirJournalsGiveGrantsAndConfirmNothing(t *testing.T) {
+	c := startParallelTest(t)
+	hang, endHang := context.WithCancel(t.Context())
+	defer endHang()
+	primary, stopped, hung := c.tables[0], c.tables[1:1+clustermap.ParityShardCount], c.tables[clustermap.QuorumSize:clustermap.ShardCount]
+	for _, table := range hung {
+		getFS(table).SetHook(func(memfs.Operation, string) error {
+			<-hang.Done()
+			return nil
+		})
+	}
+	volume := c.createVolume()
+	c.waitUntil(func() bool {
+		return primary.AcquireLease(t.Context(), volume) == nil && !primary.MustDelayFirstUpload(volume)
+	})
+	require.NoError(t, primary.StoreUploadMark(t.Context(), volume))
+
+	stopServers(stopped...)
+	require.True(t, c.readIsDeleted(primary, getUploadMark(volume)), "the lease needs the grants of all hung members")
+	id := photoid.ID{Volume: volume, Key: testPhoto.Key}
+	require.Error(t, primary.Delete(t.Context(), volume, lease.DeleteTarget{ID: id, RecordSize: 1}), "only 6 members have a journal")
+	for _, table := range hung {
+		require.Nil(t, table.GetPlacement(volume))
+		require.ErrorIs(t, table.AcquireLease(t.Context(), volume), errcode.Moved)
+	}
+	endHang()
+	for _, table := range hung {
+		require.True(t, c.readIsDeleted(table, getUploadMark(volume)))
+	}
+}
+
+func TestTombstoneOfAPeerRepeatsAFailedJournalCreation(t *testing.T) {
+	c := startParallelTest(t)
+	var isFull atomic.Bool
+	isFull.Store(true)
+	primary, full := c.tables[0], c.tables[5]
+	getFS(full).SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.Create && isFull.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	volume := c.createVolume()
+	c.waitForLeases(primary)
+	require.NoError(t, primary.StoreUploadMark(t.Context(), volume))
+	isFull.Store(false)
+	// The reads of another volume make the server poll.
+	c.waitUntil(func() bool { return full.AcquireLease(t.Context(), testVolume) == nil && full.HasUploadMark(volume) })
+	require.Equal(t, c.placement.Epoch, full.GetJournalState(volume).Placement.Epoch)
 }
