@@ -9,7 +9,7 @@ all its volumes failed without having been sent.
 **Fix.** A member that refuses a round reports whether it has several directories, of which one is neither failed nor stalled. That ends its stall, as a confirmation does.
 The tester's script then failed none of 150.
 
-**Cost.** One optional field, which members of earlier versions do not set. Beside such a server, batches wait in order, as before K147:
+**Cost.** One optional field, which members of earlier versions do not set. Beside such a server, batches waited in order until the fix of [K269](K269-deletes-wait-behind-hung-disks.md):
 in that run, deletes with a quorum took up to 10 s, and a batch over 249 volumes without one failed after 12 s.
 
 **Test.** `journalsync.TestHungDirectoryFailsNoWaitingDeleteInAnotherDirectory`.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
@@ -35,4 +36,6 @@ type TombstoneResult struct {
 	Error    *errcode.Error    `cbor:"2,keyasint,omitempty"`
 	// HasWorkingDirectory is set with Error if the responder may still store the tombstones of other volumes.
 	HasWorkingDirectory bool `cbor:"3,keyasint,omitempty"`
+	// StalledVolumes is set with HasWorkingDirectory if the write has stalled. It lists the journals of that directory.
+	StalledVolumes []clustermap.VolumeID `cbor:"4,keyasint,omitempty"`
 }

@@ -1,7 +1,7 @@
 package lease
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +10,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // The servers 1 to stalledServerCount are members of each volume of addTestDelete.
@@ -88,22 +87,62 @@ func TestStallEndsWithTheRoundsToItsServer(t *testing.T) {
 	require.Empty(t, queue.stalls.listStalled(0, laterTime))
 }
 
-func TestVolumesOnHungDisksOfWorkingServersDoNotDelayOtherDeletes(t *testing.T) {
-	const failingVolumeCount = 500
-	var queue DeleteQueue
-	addDeletesInVolumes(&queue, failingVolumeCount, 0)
-	other := addDeleteWithAQuorum(&queue, failingVolumeCount+1)
-	const step = roundInterval / 2
-	for now := Instant(0); now < QuorumTimeout; now += step {
-		runQueue(&queue, now, Never, now+step)
-		for server := range clustermap.ServerID(stalledServerCount) {
-			queue.RecordWorkingDirectory(1 + server)
+// runQueueBesideHungDirectories is runQueue with stalled servers that have a working directory too. From reportTime
+// on, they answer each round of hungVolumes with that list.
+func runQueueBesideHungDirectories(queue *DeleteQueue, hungVolumes []clustermap.VolumeID, reportTime, endTime Instant) map[*Batch]Instant {
+	endTimes := map[*Batch]Instant{}
+	for now := Instant(0); now <= endTime; now += timeStep {
+		step := queue.Advance(now)
+		for _, round := range step.Rounds {
+			for _, server := range round.Placement.Members {
+				if server > stalledServerCount || !slices.Contains(hungVolumes, round.Placement.Volume) {
+					round.HandleReply(server, &protocol.TombstoneResponse{Epoch: round.Placement.Epoch})
+					continue
+				}
+				if queue.RecordWorkingDirectory(server); now >= reportTime {
+					round.HandleDirectoryStall(server, hungVolumes, now)
+				}
+			}
+		}
+		for _, batch := range step.Finished {
+			endTimes[batch] = now
 		}
 	}
-	knownbug.ExpectFailure(t, "K269", func() error {
-		if other.deletion == nil {
-			return fmt.Errorf("the delete with a quorum has not started after %v", QuorumTimeout)
-		}
-		return nil
-	})
+	return endTimes
+}
+
+func listBatchVolumes(batches []*Batch) (volumes []clustermap.VolumeID) {
+	for _, batch := range batches {
+		volumes = append(volumes, batch.placement.Volume)
+	}
+	return volumes
+}
+
+func TestVolumesOnHungDisksOfWorkingServersDoNotDelayOtherDeletes(t *testing.T) {
+	const failingVolumeCount, reportTime = 500, 3750 * time.Millisecond
+	var queue DeleteQueue
+	failing := addDeletesInVolumes(&queue, failingVolumeCount, 0)
+	// It has the same members, but its journals are in their working directories.
+	other := addTestDelete(&queue, failingVolumeCount+1, 0)
+	endTimes := runQueueBesideHungDirectories(&queue, listBatchVolumes(failing), reportTime, 2*QuorumTimeout)
+
+	require.Equal(t, LeasesExpired, other.Outcome)
+	require.Less(t, other.startTime, QuorumTimeout)
+	for _, batch := range failing {
+		require.Equal(t, TimedOut, batch.Outcome)
+		require.Equal(t, QuorumTimeout, endTimes[batch])
+	}
+}
+
+func TestDirectoryStallEndsWithAConfirmationOrWithoutReports(t *testing.T) {
+	var queue DeleteQueue
+	addTestDelete(&queue, 1, 0)
+	round := queue.Advance(0).Rounds[0]
+	round.HandleDirectoryStall(1, []clustermap.VolumeID{1}, 0)
+	round.HandleDirectoryStall(2, []clustermap.VolumeID{1}, 0)
+	round.HandleReply(1, &protocol.TombstoneResponse{Epoch: round.Placement.Epoch})
+	require.False(t, round.HasStalledDirectory(1))
+	require.True(t, round.HasStalledDirectory(2))
+	queue.Advance(directoryStallLifetime)
+	require.False(t, round.HasStalledDirectory(2))
 }

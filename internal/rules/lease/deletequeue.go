@@ -135,7 +135,7 @@ func (q *DeleteQueue) AddDelete(placement *clustermap.Placement, target DeleteTa
 
 // RecordWorkingDirectory ends the stall of server, which has failed a round but may confirm those of other volumes.
 func (q *DeleteQueue) RecordWorkingDirectory(server clustermap.ServerID) {
-	q.stalls.recordConfirmation(server)
+	delete(q.stalls.stalls, server)
 }
 
 // Advance returns the next step. The caller calls it after AddDelete, after HandleReply and at QueueStep.WakeTime.
@@ -165,9 +165,13 @@ func (q *DeleteQueue) applyStalls(now Instant) {
 	stalled, fatallyStalled := q.stalls.listStalled(windowTimeout, now), q.stalls.listStalled(fatalStallDuration, now)
 	for _, batch := range q.batches {
 		batch.addTime = min(batch.addTime, now)
-		batch.isBlocked = !batch.HasQuorum() && preventsQuorum(stalled, batch.GetPlacement())
-		if batch.isBlocked && now >= batch.addTime+QuorumTimeout && preventsQuorum(fatallyStalled, batch.GetPlacement()) {
-			batch.StalledServers = fatallyStalled
+		placement := batch.GetPlacement()
+		batch.isBlocked = !batch.HasQuorum() && preventsQuorum(q.stalls.addStalledForVolume(stalled, placement.Volume, windowTimeout, now), placement)
+		if !batch.isBlocked || now < batch.addTime+QuorumTimeout {
+			continue
+		}
+		if servers := q.stalls.addStalledForVolume(fatallyStalled, placement.Volume, fatalStallDuration, now); preventsQuorum(servers, placement) {
+			batch.StalledServers = servers
 		}
 	}
 }
@@ -255,7 +259,21 @@ func (q *DeleteQueue) forgetBatch(batch *Batch) {
 // HandleReply records the reply of a holder of r.Placement.
 func (r BatchRound) HandleReply(server clustermap.ServerID, response *protocol.TombstoneResponse) {
 	if response.Epoch != (clustermap.Epoch{}) {
-		r.stalls.recordConfirmation(server)
+		r.stalls.recordConfirmation(server, r.Placement.Volume)
 	}
 	r.Batch.deletion.HandleReply(r.Round, server, response)
+}
+
+// HandleDirectoryStall records that server has not finished the write of r, and stores the journals of volumes in the same directory.
+func (r BatchRound) HandleDirectoryStall(server clustermap.ServerID, volumes []clustermap.VolumeID, now Instant) {
+	reported := directoryStall{server: server, volumes: make(map[clustermap.VolumeID]bool, len(volumes)), startTime: r.Batch.startTime, lastReportTime: now}
+	for _, volume := range volumes {
+		reported.volumes[volume] = true
+	}
+	r.stalls.recordDirectoryStall(reported, r.Placement.Volume)
+}
+
+// HasStalledDirectory reports whether server has reported a stall of the directory with the journal of r.
+func (r BatchRound) HasStalledDirectory(server clustermap.ServerID) bool {
+	return r.stalls.findDirectoryStall(server, r.Placement.Volume) >= 0
 }

@@ -207,6 +207,9 @@ func (t *Table) advanceDeletes(replies []roundReply) lease.Instant {
 		if reply.hasWorkingDirectory {
 			d.queue.RecordWorkingDirectory(reply.server)
 		}
+		if len(reply.stalledVolumes) > 0 {
+			reply.rounds[0].HandleDirectoryStall(reply.server, reply.stalledVolumes, t.readClock())
+		}
 		if pending := d.batches[reply.rounds[0].Batch]; pending != nil {
 			pending.recordReply(reply)
 			if reply.rounds[0].Batch.HasQuorum() {

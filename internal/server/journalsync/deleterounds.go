@@ -28,6 +28,8 @@ const (
 	maxConcurrentAppendCount = 16
 )
 
+var errWriteStalled = errcode.Unavailable.Errorf("the journal write has not finished within %v", stallReplyDelay)
+
 // memberCalls is the state of one batch's calls to one member, of which at most one is in flight.
 type memberCalls struct {
 	// unsentRounds have one placement, and so one request. A single call delivers it for all of them,
@@ -37,6 +39,7 @@ type memberCalls struct {
 	// resendTime is zero unless the member has confirmed the last call, or has yet to answer it.
 	resendTime time.Time
 	// hasTimedOut gives the batch calls of its own, because another volume of the call may be on a hung disk.
+	// It is set from the start if the member has reported that of this volume.
 	hasTimedOut bool
 	// isAnswering is set if the last finished call has succeeded, and hasReplied if it has had any reply.
 	isAnswering, hasReplied bool
@@ -72,8 +75,9 @@ type roundReply struct {
 	server   clustermap.ServerID
 	response *protocol.TombstoneResponse
 	err      error
-	// hasWorkingDirectory is that of protocol.TombstoneResult.
+	// hasWorkingDirectory and stalledVolumes are those of protocol.TombstoneResult.
 	hasWorkingDirectory bool
+	stalledVolumes      []clustermap.VolumeID
 	// unanswered is that of the request.
 	unanswered []clustermap.ServerID
 }
@@ -82,7 +86,7 @@ func (p *pendingBatch) queueRound(round lease.BatchRound) {
 	isObsolete := func(unsent lease.BatchRound) bool { return unsent.Placement != round.Placement }
 	for _, server := range round.Placement.Holders() {
 		if p.members[server] == nil {
-			p.members[server] = &memberCalls{}
+			p.members[server] = &memberCalls{hasTimedOut: round.HasStalledDirectory(server)}
 		}
 		p.members[server].unsentRounds = append(slices.DeleteFunc(p.members[server].unsentRounds, isObsolete), round)
 	}
@@ -143,7 +147,7 @@ func (t *Table) callMember(server clustermap.ServerID, requests ...roundRequest)
 		if err == nil {
 			result := &(*results)[index]
 			if reply.response = &result.Response; result.Error != nil {
-				reply.err, reply.hasWorkingDirectory = result.Error, result.HasWorkingDirectory
+				reply.err, reply.hasWorkingDirectory, reply.stalledVolumes = result.Error, result.HasWorkingDirectory, result.StalledVolumes
 			} else if route := result.Response.Route; route != nil {
 				volume := request.rounds[0].Placement.Volume
 				if reply.err = t.mergeRoute(volume, route); reply.err == nil {
@@ -182,6 +186,9 @@ func (t *Table) handleStoreTombstones(_ context.Context, _ *transport.Call, requ
 			if response, err := t.storeOrReportStall(&request); err != nil {
 				results[index].Error = errcode.Convert(err)
 				results[index].HasWorkingDirectory = len(t.node.Directories.List()) > 1 && t.node.Directories.HasResponsiveDirectory()
+				if results[index].HasWorkingDirectory && errors.Is(err, errWriteStalled) {
+					results[index].StalledVolumes = t.journals.ListVolumesInSameDirectory(request.Route.Placement.Volume)
+				}
 			} else {
 				results[index].Response = *response
 			}
@@ -199,7 +206,7 @@ func (t *Table) storeOrReportStall(request *protocol.TombstoneRequest) (*protoco
 	defer cancel()
 	response, err := wait.CallBlocking(ctx, 0, func() (*protocol.TombstoneResponse, error) { return t.storeTombstones(request) })
 	if errors.Is(err, context.DeadlineExceeded) {
-		err = errcode.Unavailable.Errorf("the journal write has not finished within %v", stallReplyDelay)
+		err = errWriteStalled
 	}
 	return response, err
 }

@@ -18,8 +18,18 @@ import (
 )
 
 func TestHungDirectoryFailsNoWaitingDeleteInAnotherDirectory(t *testing.T) {
+	verifyDeleteBesideHungDirectory(t, 200, lease.QuorumTimeout+time.Second)
+}
+
+// In the order of their arrival, the batches of the hung directory would take about 50 s.
+func TestDeleteInAnotherDirectoryPassesThoseOfAHungOne(t *testing.T) {
+	const hangDuration = 25 * time.Second
+	require.Less(t, verifyDeleteBesideHungDirectory(t, 500, hangDuration), hangDuration)
+}
+
+// verifyDeleteBesideHungDirectory returns the duration of a delete that follows one in each volume without a quorum.
+func verifyDeleteBesideHungDirectory(t *testing.T, volumeCount int, hangDuration time.Duration) time.Duration {
 	t.Parallel()
-	const volumeCount = 200
 	c := startCluster(t, clustermap.ShardCount, newMemoryFS)
 	faulty, err := Open(nodetest.Start(t, memfs.New(), clustermap.NewMap(), "/data", "/hung"))
 	require.NoError(t, err)
@@ -50,7 +60,7 @@ func TestHungDirectoryFailsNoWaitingDeleteInAnotherDirectory(t *testing.T) {
 		c.waitUntil(func() bool { return table.IsCaughtUp(workingID.Volume) })
 	}
 	stopServers(c.tables[clustermap.QuorumSize:]...)
-	hang, endHang := context.WithTimeout(t.Context(), lease.QuorumTimeout+time.Second)
+	hang, endHang := context.WithTimeout(t.Context(), hangDuration)
 	defer endHang()
 	getFS(faulty).SetHook(func(_ memfs.Operation, path string) error {
 		if strings.HasPrefix(path, "/hung/") {
@@ -59,8 +69,10 @@ func TestHungDirectoryFailsNoWaitingDeleteInAnotherDirectory(t *testing.T) {
 		return nil
 	})
 
+	startTime := time.Now()
 	for _, id := range hungIDs {
 		c.tables[0].StartDelete(id, 1)
 	}
 	require.NoError(t, c.tables[0].Delete(t.Context(), workingID.Volume, lease.DeleteTarget{ID: workingID, RecordSize: 1}))
+	return time.Since(startTime)
 }

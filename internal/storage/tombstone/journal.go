@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
 )
 
@@ -23,8 +24,9 @@ type Journal struct {
 	contents Contents
 	// isDurable is set while the file is known to hold all of contents.
 	isDurable bool
-	// revision is a copy of file.revision that can be read during a write.
-	revision uint64
+	// revision and directory are copies of those of file, which can be read during a write.
+	revision  uint64
+	directory *datadir.Directory
 	// dropCount is the number of times that this process has discarded the tombstones.
 	dropCount int
 	// nextBatch collects the updates that arrive during a write.
@@ -44,6 +46,12 @@ func (j *Journal) GetState() State {
 	j.mutex.RLock()
 	defer j.mutex.RUnlock()
 	return j.contents.State
+}
+
+func (j *Journal) getDirectory() *datadir.Directory {
+	j.mutex.RLock()
+	defer j.mutex.RUnlock()
+	return j.directory
 }
 
 // Find returns the tombstone with the key and cookie of id.
@@ -135,7 +143,7 @@ func (j *Journal) finishWrite(update Update, err error) error {
 		return fmt.Errorf("write the journal of volume %s: %w", j.file.volume, err)
 	}
 	j.contents.Apply(update)
-	j.revision = j.file.revision
+	j.revision, j.directory = j.file.revision, j.file.directory
 	return nil
 }
 

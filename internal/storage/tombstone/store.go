@@ -89,6 +89,7 @@ func (s *Store) loadJournal(volume clustermap.VolumeID, locations []location, ex
 	}
 	merged := MergeCopies(copies, expected)
 	journal.contents, journal.revision, journal.file.revision = merged.Contents, merged.Revision, merged.Revision
+	journal.directory = journal.file.directory
 	if merged.Condition == Damaged {
 		s.logger.Warn("journal is lost or damaged, and must catch up from the other members", "volume", volume, "copies", len(copies))
 	}
@@ -143,6 +144,23 @@ func (s *Store) List() []*Journal {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return slices.Collect(maps.Values(s.journals))
+}
+
+// ListVolumesInSameDirectory returns the volumes whose journals are in the directory of that of volume, if that has a file.
+// It waits for no write.
+func (s *Store) ListVolumesInSameDirectory(volume clustermap.VolumeID) (volumes []clustermap.VolumeID) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.journals[volume] == nil {
+		return nil
+	}
+	directory := s.journals[volume].getDirectory()
+	for other, journal := range s.journals {
+		if directory != nil && journal.getDirectory() == directory {
+			volumes = append(volumes, other)
+		}
+	}
+	return volumes
 }
 
 // LeaveFailedDirectories rewrites the journals of failed directories in other directories.
