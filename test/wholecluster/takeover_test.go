@@ -27,6 +27,9 @@ func init() {
 		"masters-recovery-with-foreign-server":   (*cluster).recoverMastersWithForeignServer,
 		"masters-all-replaced-return-in-outage":  (*cluster).restartReplacedSetDuringOutage,
 		"masters-refused-restarts-first":         (*cluster).restartRefusedMasterBeforeReplacement,
+		"masters-one-replaced-empty-at-once":     (*cluster).restartReplacedMasterEmptyAtOnce,
+		"masters-replacement-crashes-at-once":    (*cluster).restartReplacedMasterAfterReplacementCrash,
+		"masters-backups-beside-replaced":        (*cluster).restoreBackupsBesideReplacedMaster,
 	})
 }
 
@@ -216,30 +219,66 @@ func (c *cluster) restartRefusedMasterBeforeReplacement(_, _ roles) {
 	c.startOnBackups(nil)
 }
 
-// restartReplacedMasterAtOnce starts the old master as soon as the status lists its replacement.
-func (c *cluster) restartReplacedMasterAtOnce(_, _ roles) {
+// replaceFollower returns as soon as the status lists the replacement, which is before the leader issues a set.
+func (c *cluster) replaceFollower() (oldPeers []*node, old, replacement *node) {
 	c.waitForMasters()
 	oldPeers, leader := slices.Clone(c.masters), c.listLeaders(c.masters)[0]
 	index := slices.IndexFunc(c.masters, func(master *node) bool { return master != leader })
-	old := c.replaceMasterHosts(index)[0]
-	replacement := c.masters[index]
+	old = c.replaceMasterHosts(index)[0]
+	replacement = c.masters[index]
 	c.startNodes(replacement)
-	checkListed := func() error {
-		status, err := c.fetchStatus()
-		if err == nil && !slices.Contains(status.Masters, replacement.address) {
-			err = fmt.Errorf("the masters are %v, expected %v", status.Masters, listAddresses(c.masters))
-		}
-		return err
-	}
-	for deadline := time.Now().Add(time.Minute); checkListed() != nil; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); c.checkVoters() != nil; time.Sleep(time.Millisecond) {
 		require.True(c.t, time.Now().Before(deadline), "the replacement has not joined")
 	}
+	return oldPeers, old, replacement
+}
+
+// checkVoters fails unless the status lists exactly c.masters.
+func (c *cluster) checkVoters() error {
+	status, err := c.fetchStatus()
+	if expected := listAddresses(c.masters); err == nil && !slices.Equal(slices.Sorted(slices.Values(status.Masters)), slices.Sorted(slices.Values(expected))) {
+		err = fmt.Errorf("the masters are %v, expected %v", status.Masters, expected)
+	}
+	return err
+}
+
+func (c *cluster) restartReplacedMasterAtOnce(_, _ roles) {
+	oldPeers, old, replacement := c.replaceFollower()
 	c.startWithPeers(oldPeers, old)
-	time.Sleep(masterFaultDuration)
-	knownbug.ExpectIntermittentFailure(c.t, "K290", checkListed)
-	// The remedy in the error of the replacement must work.
+	c.requireNoLeaderAmong([]*node{old})
+	require.NoError(c.t, c.checkVoters())
+	c.waitForMasters()
+	// The replacement can still lose its disk.
 	c.stopNodes(shutDown, old, replacement)
 	c.writeMasterFiles(replacement, nil)
 	c.startNodes(replacement)
 	c.waitForMasters()
+}
+
+func (c *cluster) restartReplacedMasterEmptyAtOnce(_, _ roles) {
+	oldPeers, old, _ := c.replaceFollower()
+	c.writeMasterFiles(old, nil)
+	c.startWithPeers(oldPeers, old)
+	c.requireNoLeaderAmong([]*node{old})
+	require.NoError(c.t, c.checkVoters())
+	c.waitForMasters()
+}
+
+func (c *cluster) restartReplacedMasterAfterReplacementCrash(_, _ roles) {
+	oldPeers, old, replacement := c.replaceFollower()
+	c.stopNodes(kill, replacement)
+	c.startWithPeers(oldPeers, old)
+	c.requireNoLeaderAmong([]*node{old})
+	require.NoError(c.t, c.checkVoters())
+	c.startOnBackups(nil)
+}
+
+// restoreBackupsBesideReplacedMaster gives the leader a configuration in which the running, replaced master is a voter.
+func (c *cluster) restoreBackupsBesideReplacedMaster(_, _ roles) {
+	backups, oldPeers := c.backUpMasters(), slices.Clone(c.masters)
+	old := c.replaceMasterHosts(2)[0]
+	c.startOnBackups(nil)
+	c.startWithPeers(oldPeers, old)
+	time.Sleep(5 * time.Second)
+	c.restoreMasters(backups[:2])
 }

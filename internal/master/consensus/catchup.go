@@ -166,7 +166,7 @@ func (c *catchUp) followLeader(ctx context.Context, leader *protocol.MasterState
 	case !slices.Contains(leader.Masters, c.config.Address):
 		c.mergeReportedSet(leader.MasterSet)
 		sets := c.sets.getSets()
-		if slices.Equal(sets.RefusedPeers, c.config.Peers) || sets.isReplaced(c.config.Address) {
+		if slices.Equal(sets.RefusedPeers, c.config.Peers) || sets.wasRemovedBy(leader.MasterSet, c.config.Address) {
 			return
 		}
 		if isRefused := c.requestJoin(ctx, leader.Address); isRefused {

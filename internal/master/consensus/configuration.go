@@ -110,6 +110,22 @@ func (n *Node) requestJoin(ctx context.Context, leader string) (isRefused bool) 
 	return errors.Is(err, errcode.Conflict)
 }
 
+// checkRemovable fails unless each of voters is down or replaced. A replaced master is a voter in a log from a backup.
+// Any other excluded master has just started or joined. That error is temporary, so the master on requester asks again.
+func (n *Node) checkRemovable(ctx context.Context, voters []string, requester string) (err error) {
+	sets := n.sets.getSets()
+	for index, state := range n.getMasterStates(ctx, voters) {
+		switch address := voters[index]; {
+		case state == nil:
+		case !state.IsExcluded:
+			return errcode.Conflict.Errorf("the --peers of %s omit the running master %s: to replace that one, stop it and restart the new one on an empty directory", requester, address)
+		case !sets.isReplaced(address) && !(storedSets{Own: state.MasterSet, Newest: sets.Newest}).isReplaced(address):
+			err = errcode.Unavailable.Errorf("the --peers of %s omit the starting master %s: to replace that one, stop it", requester, address)
+		}
+	}
+	return err
+}
+
 // handleJoinMasters leaves only voters that request.Peers lists, or changes nothing. It removes before it adds,
 // so that the quorum never grows to need an empty master.
 func (n *Node) handleJoinMasters(ctx context.Context, _ *transport.Call, request *protocol.JoinMastersRequest) (*protocol.Empty, error) {
@@ -121,10 +137,8 @@ func (n *Node) handleJoinMasters(ctx context.Context, _ *transport.Call, request
 		return nil, errcode.Unavailable.Errorf("leader cannot reach the advertised address %s: %v", request.Address, err)
 	}
 	omitted := slices.DeleteFunc(n.listVoters(), func(address string) bool { return slices.Contains(request.Peers, address) })
-	for index, state := range n.getMasterStates(ctx, omitted) {
-		if state != nil && !state.IsExcluded {
-			return nil, errcode.Conflict.Errorf("the --peers of %s omit the running master %s: to replace that one, stop it and restart the new one on an empty directory", request.Address, omitted[index])
-		}
+	if err := n.checkRemovable(ctx, omitted, request.Address); err != nil {
+		return nil, err
 	}
 	// A call that ctx has ended shows nothing about its master.
 	if err := ctx.Err(); err != nil {

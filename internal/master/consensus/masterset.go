@@ -58,6 +58,12 @@ func (s storedSets) isReplaced(address string) bool {
 	return s.Newest.Version > s.Own.Version && s.Own.Contains(address) && !s.Newest.Contains(address)
 }
 
+// wasRemovedBy reports whether a leader with leaderSet, whose voters omit address, has removed the master since its log was last
+// caught up. The leader issues the set that omits the master only later, so leaderSet may still be the newest and contain it.
+func (s storedSets) wasRemovedBy(leaderSet protocol.MasterSet, address string) bool {
+	return s.isReplaced(address) || s.Own.Contains(address) && leaderSet.Contains(address) && leaderSet.Version >= s.Newest.Version
+}
+
 // masterSets is what a master knows of the sets of its cluster.
 type masterSets struct {
 	mutex   sync.Mutex
