@@ -13,3 +13,7 @@ Stepping down for a lack of heartbeats was rejected: it would rotate the leaders
 
 **Tests.** The scenarios `masters-leader-without-servers` and `masters-without-running-servers` of `wholecluster.TestScenarios`; the second also passed before.
 `leader_without_servers.py` passes, with another leader, 16 live servers and 377 of 377 uploads.
+
+**The only proxy is cut from the leader.** The bug remained if the servers reached just one follower, and that had no link to the leader in one direction or both.
+Such a follower now passes the heartbeats once to a master that has a leader. The leader counts that master as the proxy, so it never transfers the leadership to one that it cannot reach.
+That adds one optional field to a forwarded heartbeat. The scenario `masters-only-proxy-without-leader` fails without it, and so does `only_proxy_without_leader.py`.

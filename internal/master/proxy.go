@@ -67,7 +67,7 @@ func (m *master) watchHeartbeatPaths(ctx context.Context) {
 }
 
 func (m *master) handleFindProxy(context.Context, *transport.Call, *protocol.Empty) (*transport.Peer, error) {
-	if leader := m.consensus.GetLiveLeader(); leader == "" || m.client.Peers.IsSilent(leader) {
+	if leader := m.consensus.GetLiveLeader(); (leader == "" || m.client.Peers.IsSilent(leader)) && m.consensus.GetRelay() == "" {
 		return nil, errcode.Unavailable.Errorf("master %s reaches no leader", m.address)
 	}
 	return &transport.Peer{Address: m.address}, nil
@@ -80,6 +80,9 @@ func (m *master) handleForwardHeartbeat(ctx context.Context, _ *transport.Call, 
 	leader := m.consensus.GetLiveLeader()
 	if leader == m.address {
 		return m.receiveHeartbeat(ctx, m.address, &request.Heartbeat)
+	}
+	if relay := m.consensus.GetRelay(); relay != "" && !request.IsRelayed {
+		return leaderclient.New(m.client, nil).RelayHeartbeat(ctx, relay, request)
 	}
 	return leaderclient.New(m.client, []string{leader}).ForwardHeartbeat(ctx, m.address, request)
 }

@@ -23,6 +23,7 @@ const masterFaultDuration = 25 * time.Second
 func init() {
 	maps.Copy(scenarios, map[string]func(c *cluster, writable, sealed roles){
 		"masters-leader-without-servers":        (*cluster).partitionLeaderFromServers,
+		"masters-only-proxy-without-leader":     (*cluster).partitionOnlyProxyFromLeader,
 		"masters-reached-by-one-server":         (*cluster).partitionMastersFromMostServers,
 		"masters-without-running-servers":       (*cluster).keepLeaderWithoutServers,
 		"masters-one-replaced-returns":          (*cluster).restartReplacedMaster,
@@ -137,6 +138,21 @@ func (c *cluster) partitionLeaderFromServers(_, _ roles) {
 	c.blockLinks(leaders, c.servers)
 	c.requireNoRepairDuringPartition()
 	require.Empty(c.t, listAddresses(c.listLeaders(leaders)), "a master that no server reaches still leads")
+}
+
+// partitionOnlyProxyFromLeader leaves the path from the servers over both followers to the leader.
+func (c *cluster) partitionOnlyProxyFromLeader(_, _ roles) {
+	c.waitForMasters()
+	leader := c.listLeaders(c.masters)[0]
+	followers := slices.DeleteFunc(slices.Clone(c.masters), func(listed *node) bool { return listed == leader })
+	servers := listAddresses(c.servers)
+	isBlocked := func(first, second string) bool {
+		return first == leader.address && second == followers[0].address ||
+			(first == leader.address || first == followers[1].address) && slices.Contains(servers, second)
+	}
+	c.network.SetPartition(func(sender, receiver string) bool { return isBlocked(sender, receiver) || isBlocked(receiver, sender) })
+	time.Sleep(masterFaultDuration)
+	c.requireNoRepairDuringPartition()
 }
 
 func (c *cluster) partitionMastersFromMostServers(_, _ roles) {

@@ -68,6 +68,8 @@ type Node struct {
 	storage *storage
 	gate    *voteGate
 	sets    masterSets
+	// relay is the string of GetRelay.
+	relay atomic.Value
 	// isJoinRunning is set while the leader changes the configuration.
 	isJoinRunning atomic.Bool
 	// stopped is closed once Raft has shut down, after which it may never complete a future.

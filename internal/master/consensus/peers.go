@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -20,6 +21,25 @@ func (n *Node) getMasterStates(ctx context.Context, addresses []string) []*proto
 		state, _ := n.GetMasterState(ctx, address)
 		return state
 	})
+}
+
+// GetRelay returns a voter that has a leader, if this master had no link to a leader at its last poll. Otherwise it returns "".
+func (n *Node) GetRelay() string {
+	relay, _ := n.relay.Load().(string)
+	return relay
+}
+
+// updateRelay takes the states of the masters that have answered a poll.
+func (n *Node) updateRelay(states []*protocol.MasterState) {
+	leader, voters, relay := n.GetLiveLeader(), n.listVoters(), ""
+	reachesLeader := slices.ContainsFunc(states, func(state *protocol.MasterState) bool { return state.Address == leader })
+	for _, state := range states {
+		isCandidate := state.HasLeader && state.IsCaughtUp && state.Address != n.config.Address && slices.Contains(voters, state.Address)
+		if isCandidate && !reachesLeader && n.sets.isMember.Load() && (relay == "" || state.IsLeader) {
+			relay = state.Address
+		}
+	}
+	n.relay.Store(relay)
 }
 
 // confirmTerm returns nil once a majority of the voters has reported term, so that no later term had a leader

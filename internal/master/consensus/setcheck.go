@@ -95,6 +95,7 @@ func (c *setCheck) collectEvidence(ctx context.Context) (evidence setEvidence) {
 	c.reportCount, evidence.voters = c.sets.serverReportCount.Load(), mergeAddresses(c.listVoters())
 	states := c.getMasterStates(ctx, mergeAddresses(c.config.Peers, group, c.sets.getSets().Newest.Addresses))
 	states = slices.DeleteFunc(states, func(state *protocol.MasterState) bool { return state == nil })
+	c.updateRelay(states)
 	for _, state := range states {
 		c.mergeReportedSet(state.MasterSet)
 	}

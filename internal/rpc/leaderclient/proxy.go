@@ -127,3 +127,10 @@ func (c *Client) ForwardHeartbeat(ctx context.Context, address string, request *
 	response, _, err := attemptCall(ctx, c, protocol.ForwardHeartbeat, transport.Peer{Address: addresses[0]}, forwarded)
 	return response, err
 }
+
+// RelayHeartbeat sends request once, to the master on relay. The leader takes that master for the proxy.
+func (c *Client) RelayHeartbeat(ctx context.Context, relay string, request *protocol.ForwardedHeartbeat) (*protocol.HeartbeatResponse, error) {
+	relayed := &protocol.ForwardedHeartbeat{Heartbeat: request.Heartbeat, IsRelayed: true}
+	response, _, err := attemptCall(ctx, c, protocol.ForwardHeartbeat, transport.Peer{Address: relay}, relayed)
+	return response, err
+}

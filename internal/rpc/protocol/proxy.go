@@ -18,4 +18,6 @@ type ForwardedHeartbeat struct {
 	Heartbeat HeartbeatRequest `cbor:"1,keyasint"`
 	// Proxy is the address of the proxy. Only the request to the leader has it, and that is not forwarded again.
 	Proxy string `cbor:"2,keyasint,omitempty"`
+	// IsRelayed is set by a master that reaches no leader, in its request to a master that does. That one relays it no further.
+	IsRelayed bool `cbor:"3,keyasint,omitempty"`
 }
