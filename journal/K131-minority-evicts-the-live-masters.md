@@ -8,7 +8,7 @@
 
 **Fix.** A group that does not descend from the newest set issues one only while more than half of the servers that hold slots send their heartbeats to it.
 A server leaves no leader that answers, so masters whose leader keeps half of those servers cannot be evicted. Nor can masters of which one answers,
-unless the operator has restarted a master of their set with the new group's `--peers`. Until then the group keeps asking, and stops at the first sign of the other leader.
+unless the operator has restarted a master of their set with the new group's `--peers`, or the group has [only unused addresses](K291-lost-master-blocks-new-set.md). Until then the group keeps asking, and stops at the first sign of the other leader.
 A change through Raft raises the version by 1, so a stale group cannot pass a takeover that way.
 
 The count is of slot holders, because an address book also names servers that are gone. Leading needs no majority, so a cluster that has lost half of its servers can still be salvaged.

@@ -89,7 +89,8 @@ func runMaster(ctx context.Context, config Config) error {
 		ListServers: func() []clustermap.Server {
 			return m.rendezvous.CompleteServers(m.identity.getCluster(), m.state.Map.ListServers())
 		},
-		GetPluralityCluster: m.rendezvous.GetPluralityCluster,
+		GetPluralityCluster:  m.rendezvous.GetPluralityCluster,
+		HasNewClusterServers: m.rendezvous.HasNewClusterServers,
 		HasServerMajority: func() bool {
 			current := m.scheduler.Load()
 			return current != nil && current.HasServerMajority()

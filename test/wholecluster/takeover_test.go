@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -19,17 +20,20 @@ import (
 
 func init() {
 	maps.Copy(scenarios, map[string]func(c *cluster, writable, sealed roles){
-		"masters-two-replaced-return-empty":      (*cluster).restartTwoReplacedMastersEmpty,
-		"masters-lost-return-during-recovery":    (*cluster).restartLostMasterDuringRecovery,
-		"masters-all-replaced-return-empty":      (*cluster).restartWholeReplacedSetEmpty,
-		"masters-all-replaced-in-a-minority":     (*cluster).restartReplacedSetWithOneServer,
-		"masters-mixed-backups-on-old-addresses": (*cluster).restoreMixedBackupsOnOldAddresses,
-		"masters-recovery-with-foreign-server":   (*cluster).recoverMastersWithForeignServer,
-		"masters-all-replaced-return-in-outage":  (*cluster).restartReplacedSetDuringOutage,
-		"masters-refused-restarts-first":         (*cluster).restartRefusedMasterBeforeReplacement,
-		"masters-one-replaced-empty-at-once":     (*cluster).restartReplacedMasterEmptyAtOnce,
-		"masters-replacement-crashes-at-once":    (*cluster).restartReplacedMasterAfterReplacementCrash,
-		"masters-backups-beside-replaced":        (*cluster).restoreBackupsBesideReplacedMaster,
+		"masters-two-replaced-return-empty":       (*cluster).restartTwoReplacedMastersEmpty,
+		"masters-lost-return-during-recovery":     (*cluster).restartLostMasterDuringRecovery,
+		"masters-all-replaced-return-empty":       (*cluster).restartWholeReplacedSetEmpty,
+		"masters-all-replaced-in-a-minority":      (*cluster).restartReplacedSetWithOneServer,
+		"masters-mixed-backups-on-old-addresses":  (*cluster).restoreMixedBackupsOnOldAddresses,
+		"masters-recovery-with-foreign-server":    (*cluster).recoverMastersWithForeignServer,
+		"masters-all-replaced-return-in-outage":   (*cluster).restartReplacedSetDuringOutage,
+		"masters-refused-restarts-first":          (*cluster).restartRefusedMasterBeforeReplacement,
+		"masters-one-replaced-empty-at-once":      (*cluster).restartReplacedMasterEmptyAtOnce,
+		"masters-replacement-crashes-at-once":     (*cluster).restartReplacedMasterAfterReplacementCrash,
+		"masters-backups-beside-replaced":         (*cluster).restoreBackupsBesideReplacedMaster,
+		"masters-lost-return-before-the-set":      (*cluster).restartLostMasterBeforeNewSet,
+		"masters-replaced-empty-without-quorum":   (*cluster).restartReplacedSetEmptyWithoutQuorum,
+		"masters-new-cluster-with-foreign-server": (*cluster).startNewClusterWithForeignServer,
 	})
 }
 
@@ -281,4 +285,72 @@ func (c *cluster) restoreBackupsBesideReplacedMaster(_, _ roles) {
 	c.startWithPeers(oldPeers, old)
 	time.Sleep(5 * time.Second)
 	c.restoreMasters(backups[:2])
+}
+
+// restartLostMasterBeforeNewSet recovers on 3 new addresses while one lost master runs. A second one then completes their quorum.
+func (c *cluster) restartLostMasterBeforeNewSet(_, _ roles) {
+	c.waitForMasters()
+	lost := c.replaceMasterHosts(0, 1, 2)
+	c.restartNodes(shutDown, c.servers...)
+	c.startNodes(c.masters...)
+	time.Sleep(5 * time.Second)
+	c.startWithPeers(lost, lost[0])
+	c.waitForMasters()
+	c.requireStateSurvives(lost, func() { c.startWithPeers(lost, lost[1]) })
+}
+
+// restartReplacedSetEmptyWithoutQuorum differs from restartLostMasterBeforeNewSet only in that the addresses were masters before.
+func (c *cluster) restartReplacedSetEmptyWithoutQuorum(_, _ roles) {
+	replaced := c.replaceAllMasters()
+	c.eraseMasters(replaced)
+	c.requireStateSurvives(replaced, func() {
+		c.stopNodes(kill, c.masters[1:]...)
+		time.Sleep(5 * time.Second)
+		c.startWithPeers(replaced, replaced...)
+		time.Sleep(2 * masterFaultDuration)
+		c.startNodes(c.masters...)
+		time.Sleep(masterFaultDuration)
+	})
+}
+
+// startNewClusterWithForeignServer gives the masters of a second cluster one heartbeat of a server of c, and then simulates their own servers.
+func (c *cluster) startNewClusterWithForeignServer(writable, _ roles) {
+	c.waitForMasters()
+	entry, found := c.fetchEntry(writable.members[0].address)
+	require.True(c.t, found)
+	report, err := protocol.GetMasterSet.Call(c.ctx, c.connections, transport.Peer{Address: entry.Address}, &protocol.Empty{})
+	require.NoError(c.t, err)
+	var masters []*node
+	for _, name := range []string{"second0", "second1", "second2"} {
+		masters = append(masters, &node{name: name, address: name + ":1", directory: c.t.TempDir()})
+	}
+	c.startWithPeers(masters, masters...)
+	defer c.stopNodes(shutDown, masters...)
+	time.Sleep(pollInterval)
+	var client *transport.Client
+	c.runLocked(func() {
+		client = transport.NewClient(transport.ClientConfig{DialContext: c.addMachine("second-servers:1").Dial})
+	})
+	defer client.Close()
+	sendHeartbeat := func(request *protocol.HeartbeatRequest) (cluster clustermap.ClusterID) {
+		for _, address := range listAddresses(masters) {
+			if response, err := protocol.Heartbeat.CallWithTimeout(c.ctx, time.Second, client, transport.Peer{Address: address}, request); err == nil {
+				cluster = response.Cluster
+			}
+		}
+		return cluster
+	}
+	sendHeartbeat(&protocol.HeartbeatRequest{Cluster: report.MasterSet.Cluster, Server: entry, MasterSet: report.MasterSet})
+	time.Sleep(10 * time.Second)
+	var cluster clustermap.ClusterID
+	for deadline := time.Now().Add(masterFaultDuration); cluster == 0; time.Sleep(pollInterval) {
+		require.True(c.t, time.Now().Before(deadline), "the second cluster has no leader")
+		cluster = slices.Max(parallel.Map(c.servers, func(server *node) clustermap.ClusterID {
+			id := clustermap.ServerID(slices.Index(c.servers, server) + 1)
+			return sendHeartbeat(&protocol.HeartbeatRequest{Server: clustermap.Server{ID: id, Version: 1, Address: "second-" + server.address}})
+		}))
+	}
+	require.NotEqual(c.t, report.MasterSet.Cluster, cluster)
+	time.Sleep(masterFaultDuration)
+	require.Len(c.t, c.listLeaders(masters), 1)
 }

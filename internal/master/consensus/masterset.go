@@ -12,6 +12,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
+// maxFormerAddressCount bounds the size of a set, which every heartbeat carries.
+const maxFormerAddressCount = 32
+
 var masterSetsKey = recordKey{stableBucket, "MasterSets"}
 
 // storedSets is the record under masterSetsKey.
@@ -62,6 +65,17 @@ func (s storedSets) isReplaced(address string) bool {
 // caught up. The leader issues the set that omits the master only later, so leaderSet may still be the newest and contain it.
 func (s storedSets) wasRemovedBy(leaderSet protocol.MasterSet, address string) bool {
 	return s.isReplaced(address) || s.Own.Contains(address) && leaderSet.Contains(address) && leaderSet.Version >= s.Newest.Version
+}
+
+// buildNextSet returns the set of voters that follows the newest one.
+func (s storedSets) buildNextSet(version uint64, voters []string) protocol.MasterSet {
+	var former []string
+	for _, address := range slices.Concat(s.Newest.FormerAddresses, s.Newest.Addresses) {
+		if !slices.Contains(voters, address) {
+			former = append(former, address)
+		}
+	}
+	return protocol.MasterSet{Version: version, Addresses: voters, FormerAddresses: former[max(len(former)-maxFormerAddressCount, 0):]}
 }
 
 // masterSets is what a master knows of the sets of its cluster.

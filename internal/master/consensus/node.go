@@ -56,6 +56,8 @@ type Config struct {
 	ListServers func() []clustermap.Server
 	// GetPluralityCluster, if set, returns the cluster of which the most servers have sent a heartbeat, or zero.
 	GetPluralityCluster func() clustermap.ClusterID
+	// HasNewClusterServers, if set, reports whether the heartbeats come from the servers of a cluster that has yet to be formed.
+	HasNewClusterServers func() bool
 	// HasServerMajority, if set, reports whether the master leads, and most servers that hold slots send their heartbeats to it.
 	HasServerMajority func() bool
 	Logger            *slog.Logger

@@ -55,6 +55,8 @@ type setEvidence struct {
 	hasOtherLeader bool
 	// hasServerMajority is set if Config.HasServerMajority had held for a heartbeat interval at the start of the poll.
 	hasServerMajority bool
+	// isNewCluster is set if the master has no cluster ID, and nor have its servers. The sets are then those of a foreign server.
+	isNewCluster bool
 }
 
 func (n *Node) runSetChecks(ctx context.Context) error {
@@ -79,6 +81,7 @@ func (n *Node) runSetChecks(ctx context.Context) error {
 }
 
 func (c *setCheck) collectEvidence(ctx context.Context) (evidence setEvidence) {
+	evidence.isNewCluster = c.config.Client.GetCluster() == 0 && c.config.HasNewClusterServers != nil && c.config.HasNewClusterServers()
 	// This deactivates the set that the master has learned for another cluster.
 	c.mergeReportedSet(protocol.MasterSet{Cluster: c.getPresumedCluster()})
 	previous, group := c.sets.getSets(), c.listGroup()
@@ -149,8 +152,10 @@ func (c *setCheck) pollServers(ctx context.Context) (reports []*protocol.MasterS
 func (c *setCheck) updateOwnSet(evidence setEvidence) {
 	sets, voters := evidence.sets, evidence.voters
 	isChosen := !slices.Equal(sets.Own.Addresses, voters) || evidence.isUnanimous && slices.Equal(c.config.Peers, voters)
-	// An operator has moved a master of the newest set to this group, and so has given up the others.
-	isNewestAbandoned := evidence.isUnanimous && !isDisjoint(voters, sets.Newest.Addresses) && len(voters) >= len(sets.Newest.Addresses)
+	// An operator has given up the newest set by moving one of its masters to this group, or by starting it on unused addresses.
+	// Only a group with a former address can be replaced masters that have returned.
+	mayHaveReturned := isDisjoint(voters, sets.Newest.Addresses) && slices.ContainsFunc(sets.Newest.FormerAddresses, protocol.MasterSet{Addresses: voters}.Contains)
+	isNewestAbandoned := evidence.isUnanimous && !mayHaveReturned && len(voters) >= len(sets.Newest.Addresses)
 	switch {
 	case !c.IsCaughtUp():
 	case slices.Equal(sets.Newest.Addresses, voters):
@@ -161,11 +166,11 @@ func (c *setCheck) updateOwnSet(evidence setEvidence) {
 		c.logError("a master of another set runs, and this leader stops if that set elects one: stop the masters that are replaced")
 	case !evidence.isSuperseded && sets.Newest.Version != 0:
 		// The version stays below that of a takeover of which this group has not heard.
-		c.sets.replaceOwnSet(protocol.MasterSet{Version: sets.Newest.Version + 1, Addresses: voters})
+		c.sets.replaceOwnSet(sets.buildNextSet(sets.Newest.Version+1, voters))
 	case evidence.hasServerMajority:
 		// The clock orders the set after one that no reachable node remembers.
 		version := max(sets.Newest.Version+1, uint64(max(time.Now().UnixNano(), 0)))
-		c.sets.replaceOwnSet(protocol.MasterSet{Version: version, Addresses: voters})
+		c.sets.replaceOwnSet(sets.buildNextSet(version, voters))
 	}
 }
 
@@ -207,7 +212,7 @@ func (c *setCheck) getExclusionReason(evidence setEvidence) string {
 	// Any other master is in the newest set, and has only missed a change of the configuration.
 	needsTakeover := isReplaced || len(evidence.sets.Own.Addresses) == 0 || !evidence.sets.Newest.Contains(c.config.Address)
 	switch {
-	case !evidence.isSuperseded && !isReplaced:
+	case !evidence.isSuperseded && !isReplaced, evidence.isNewCluster && len(evidence.sets.Own.Addresses) == 0:
 	case evidence.sets.HasSeenSuccessor, isReplaced && (!evidence.isUnanimous || evidence.isSuccessorRunning):
 		return "this master is replaced, and neither votes nor leads: stop it, or start it on an empty directory with the correct --peers"
 	case needsTakeover && time.Since(c.successorTime) <= takeoverDelay, evidence.hasOtherLeader && c.raft.State() == raft.Leader:

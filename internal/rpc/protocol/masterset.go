@@ -20,6 +20,8 @@ type MasterSet struct {
 	Version uint64 `cbor:"2,keyasint,omitempty"`
 	// Addresses is sorted.
 	Addresses []string `cbor:"3,keyasint,omitempty"`
+	// FormerAddresses holds the masters of earlier sets that Addresses omits, the most recently replaced one last.
+	FormerAddresses []string `cbor:"4,keyasint,omitempty"`
 }
 
 // Contains reports whether s has the master on address.

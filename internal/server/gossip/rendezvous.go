@@ -3,13 +3,18 @@ package gossip
 import (
 	"cmp"
 	"context"
+	"maps"
 	"sync"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
+
+// unjoinedTimeout is the time without a heartbeat after which a server without a cluster has stopped, or has joined one.
+const unjoinedTimeout = 3 * protocol.HeartbeatInterval
 
 // Rendezvous holds, in a master's memory, the addresses of the servers that have called it. Through it,
 // servers and readers find each other while the masters have no leader or no state. It is safe for concurrent use.
@@ -21,24 +26,31 @@ type Rendezvous struct {
 	senders map[clustermap.ClusterID]map[clustermap.ServerID]bool
 	// pluralityCluster is the first cluster to have reached the highest count of senders.
 	pluralityCluster clustermap.ClusterID
+	// unjoinedTimes holds the time of the last heartbeat of each sender without a cluster.
+	unjoinedTimes map[clustermap.ServerID]time.Time
 }
 
 // NewRendezvous returns a rendezvous that knows no server.
 func NewRendezvous() *Rendezvous {
 	return &Rendezvous{
-		addressBooks: map[clustermap.ClusterID]*clustermap.Map{},
-		senders:      map[clustermap.ClusterID]map[clustermap.ServerID]bool{},
+		addressBooks:  map[clustermap.ClusterID]*clustermap.Map{},
+		senders:       map[clustermap.ClusterID]map[clustermap.ServerID]bool{},
+		unjoinedTimes: map[clustermap.ServerID]time.Time{},
 	}
 }
 
 // RecordServer merges the entry of the sender of a heartbeat, unless it has joined no cluster.
 func (r *Rendezvous) RecordServer(cluster clustermap.ClusterID, server clustermap.Server) {
-	if cluster == 0 {
-		return
+	if cluster != 0 {
+		r.getAddressBook(cluster).MergeServers(server)
 	}
-	r.getAddressBook(cluster).MergeServers(server)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if cluster == 0 {
+		r.unjoinedTimes[server.ID] = time.Now()
+		return
+	}
+	delete(r.unjoinedTimes, server.ID)
 	if r.senders[cluster] == nil {
 		r.senders[cluster] = map[clustermap.ServerID]bool{}
 	}
@@ -53,6 +65,16 @@ func (r *Rendezvous) GetPluralityCluster() clustermap.ClusterID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.pluralityCluster
+}
+
+// HasNewClusterServers reports whether the servers that wait to join a cluster suffice for a volume, and outnumber the senders of each cluster.
+func (r *Rendezvous) HasNewClusterServers() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.unjoinedTimes, func(_ clustermap.ServerID, heartbeatTime time.Time) bool {
+		return time.Since(heartbeatTime) > unjoinedTimeout
+	})
+	return len(r.unjoinedTimes) >= clustermap.ShardCount && len(r.unjoinedTimes) > len(r.senders[r.pluralityCluster])
 }
 
 // CompleteServers returns committed with the newer and the further entries of cluster. If cluster is zero,
