@@ -111,7 +111,7 @@ var lifecycleRules = []rule{
 	{"logs replace an undecodable generation", "corruption-after-a-degraded-seal", assumeFalse("rules/lifecycle/repair.go", "len(logs) > 0")},
 	{"lost shards are repaired", "", assumeFalse("rules/lifecycle/repair.go", "p.restoreShards()")},
 	{"an unsealed volume replaces lost members", "three-members-down", assumeTrue("rules/lifecycle/repair.go", "«!p.needsReplacement(slot)» || p.isActiveReplica(member)")},
-	{"an urgent repair has no grace period", "three-members-down", assumeFalse("rules/lifecycle/repair.go", "(«p.isUrgent()» || p.hasReached")},
+	{"an urgent repair has no grace period", "three-members-down", assumeFalse("rules/lifecycle/repair.go", "(«p.isUrgent()» || p.hasElapsed")},
 	{"a volume with a lost replica is sealed", "lost-replica", assumeFalse("rules/lifecycle/seal.go", "p.isLost(server, min(p.RepairDelay, maxReplicaDelay))")},
 	{"the decodable photos of a damaged generation are encoded again", "undecodable-photo", assumeFalse("rules/lifecycle/repair.go", "p.encodeDecodableNeedles()")},
 	{"a retained generation is not dropped", "undecodable-photo", withTrustingServer(assumeFalse("rules/lifecycle/drop.go", "slices.Contains(p.describeGeneration().RetainedGenerations, shard.Generation)"))},

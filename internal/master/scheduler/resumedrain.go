@@ -16,7 +16,7 @@ func (s *Scheduler) resumeDrains(current *batch) {
 	for _, server := range s.registry.ListServers() {
 		id := server.Entry.ID
 		isBlockingDrain := func(operation *masterstate.Operation) bool {
-			hasJustFailed := operation.Failure != "" && current.now.Sub(operation.EndTime) < drainRetryInterval
+			hasJustFailed := operation.Failure != "" && current.now.Sub(operation.EndTime).Abs() < drainRetryInterval
 			return operation.Kind == protocol.OperationDrain && operation.Server == id && (operation.EndTime.IsZero() || hasJustFailed)
 		}
 		if !server.IsDraining || !server.IsLive || !s.hasSlotInReadableVolume(id) || len(s.state.ListOperations(isBlockingDrain)) > 0 {

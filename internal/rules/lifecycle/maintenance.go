@@ -26,7 +26,7 @@ type scrubProgress struct {
 }
 
 func (p *pass) isGarbageExpired() bool {
-	return !p.record.GarbageTime.IsZero() && p.hasReached(p.record.GarbageTime.Add(p.MaxGarbageAge))
+	return !p.record.GarbageTime.IsZero() && p.hasElapsed(p.record.GarbageTime, p.MaxGarbageAge)
 }
 
 // hasLostTombstones reports whether every live journal lacks a tombstone that the encoder applied, as one that was
@@ -124,7 +124,7 @@ func (p *pass) scrubVolume() {
 	job := Job{Kind: protocol.JobScrub, Priority: PriorityBackground, Reason: "periodic scrub"}
 	if isRequested {
 		job.Priority, job.Reason = PriorityRequested, describeIntent(intent)
-	} else if !p.hasReached(p.record.ScrubTime.Add(p.ScrubInterval)) {
+	} else if !p.hasElapsed(p.record.ScrubTime, p.ScrubInterval) {
 		if len(p.scrubErrors) > 0 {
 			// The operation has failed. The scrub stays due, also under another leader.
 			p.changeRecord().ScrubTime = time.Time{}

@@ -103,13 +103,13 @@ func GetProvenFailureTolerance(environment *Environment, record *Record, reports
 // incarnation may come from a backup, and the volume may have taken uploads on other servers since.
 func isNewVolume(environment *Environment, record *Record) bool {
 	isFirstEpoch := getEpoch(record.Placement) == clustermap.Epoch{Incarnation: environment.Incarnation, Counter: 1}
-	return isFirstEpoch && environment.Now.Before(record.ScrubTime.Add(catchUpTimeout))
+	return isFirstEpoch && environment.Now.Sub(record.ScrubTime).Abs() < catchUpTimeout
 }
 
 // explainUncountedCopies names a live server whose copy does not count, unless the volume waits for something else.
 func (p *pass) explainUncountedCopies() {
 	if p.isNew && p.countSlots(p.hasLease) < p.liveSlotCount {
-		p.wakeAt(p.record.ScrubTime.Add(catchUpTimeout))
+		p.wakeAt(p.toMonotonic(p.record.ScrubTime).Add(catchUpTimeout))
 	}
 	if health := p.decision.Status.Health; health != protocol.Degraded && health != protocol.Unreadable {
 		return

@@ -45,7 +45,7 @@ func (p *pass) isLost(server clustermap.ServerID, gracePeriod time.Duration) boo
 		return false
 	}
 	gracePeriod = GetGracePeriod(state.Fault, gracePeriod)
-	return state.IsReplaced || p.hasReached(p.RepairHoldTime) && (p.isUrgent() || p.hasReached(state.DownTime.Add(gracePeriod)))
+	return state.IsReplaced || p.hasReached(p.RepairHoldTime) && (p.isUrgent() || p.hasElapsed(state.DownTime, gracePeriod))
 }
 
 // needsEveryShard reports whether intent cannot finish while a member is unusable. A log outlasts any missing shard.

@@ -20,7 +20,7 @@ const (
 func (p *pass) isOverdue(kind protocol.JobKind) bool {
 	if kind == protocol.JobScrub {
 		// A scrub that keeps failing gains nothing from a larger share.
-		return len(p.scrubErrors) == 0 && p.hasReached(p.record.ScrubTime.Add(p.ScrubInterval).Add(p.ScrubInterval/scrubDelayDivisor))
+		return len(p.scrubErrors) == 0 && p.hasReached(p.toMonotonic(p.record.ScrubTime).Add(p.ScrubInterval).Add(p.ScrubInterval/scrubDelayDivisor))
 	}
 	return kind == protocol.JobEncode && !p.isSealed() && p.hasReached(p.freezeTime.Add(maxSealDelay))
 }
