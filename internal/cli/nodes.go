@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"io"
 	"log/slog"
 	"math"
 	"time"
@@ -63,10 +64,13 @@ func (f *nodeFlags) loadSecurity() (security transport.Security, err error) {
 // default logger, which packages without a configured one use.
 func (f *nodeFlags) newLogger(output *printer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.logLevel}
-	logger := slog.New(slog.NewJSONHandler(output.stderr, options))
-	if isTerminal(output.stderr) && !output.isJSON {
-		logger = slog.New(slog.NewTextHandler(output.stderr, options))
+	newLoggerFor := func(destination io.Writer) *slog.Logger {
+		if isTerminal(output.stderr) && !output.isJSON {
+			return slog.New(slog.NewTextHandler(destination, options))
+		}
+		return slog.New(slog.NewJSONHandler(destination, options))
 	}
+	logger := newLoggerFor(&logWriter{destination: output.stderr, directLogger: newLoggerFor(output.stderr)})
 	slog.SetDefault(logger)
 	return logger
 }

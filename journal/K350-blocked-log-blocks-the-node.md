@@ -1,0 +1,14 @@
+# K350: A blocked standard error blocked the node
+
+**Found by** an independent tester of the operator's tools (a model). The leader's file system was frozen, and its standard error was a file on it.
+After 70 s it still led, every upload got 503, and a lost shard was not rebuilt. With the log on another disk, it stepped down as K75 intends.
+
+**Cause.** Every log call wrote to standard error and waited. Raft logs a failed commit before it steps down, so its main loop blocked while its heartbeats continued.
+A full pipe could block any other code that logs, in servers and gateways too.
+
+**Fix.** A node's log call waits for at most 100 ms. While that write is blocked, later lines are queued without a wait. Beyond 4,096 they are dropped, and a line reports their number.
+A writer that is always asynchronous was rejected, because it loses the last lines before a crash.
+
+**Cost.** Lines that are still queued when the process ends are lost.
+
+**Test.** `cli.TestBlockedStandardErrorDoesNotBlockANode` deadlocks without the fix. On real processes, another master now leads, uploads succeed and the shard is rebuilt.
