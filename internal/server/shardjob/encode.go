@@ -36,6 +36,9 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 	if err := e.recoverOmittedNeedles(ctx, needles); err != nil {
 		return err
 	}
+	if err := e.recoverUncommittedNeedles(ctx, needles); err != nil {
+		return err
+	}
 	if err := e.encodeCatalog(ctx, needles); !errors.Is(err, errNoIntactLog) {
 		return err
 	}
@@ -59,7 +62,7 @@ func (e *execution) omitLostNeedles(needles *catalog) {
 		needles.retainedGenerations = slices.Clone(needles.generation.manifest.RetainedGenerations)
 	}
 	hasLostIndexedNeedle := slices.ContainsFunc(needles.entries, func(entry *catalogEntry) bool { return entry.isLost && entry.generation != nil })
-	if hasLostIndexedNeedle {
+	if hasLostIndexedNeedle && e.placement.Generation != 0 {
 		needles.retainedGenerations = append(needles.retainedGenerations, e.placement.Generation)
 	}
 	needles.isComplete = needles.hasCompleteGeneration() && !hasLostIndexedNeedle

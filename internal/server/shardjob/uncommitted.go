@@ -1,0 +1,36 @@
+package shardjob
+
+import (
+	"context"
+	"slices"
+)
+
+// recoverUncommittedNeedles adds the decodable needles of earlier attempts to the first generation, if the logs may lack them.
+// The index stays incomplete, and a shard with further needles stays as irreplaceable.
+func (e *execution) recoverUncommittedNeedles(ctx context.Context, needles *catalog) error {
+	if needles.isComplete {
+		return nil
+	}
+	for _, generation := range e.job.UncommittedGenerations {
+		reader, indexed, err := e.listGeneration(ctx, generation, e.job.ShardHolders)
+		if isTransient(err) {
+			return err
+		}
+		var recovered []*catalogEntry
+		for _, indexEntry := range indexed {
+			entry := &catalogEntry{IndexEntry: indexEntry, generation: reader}
+			if needles.hasEntry(entry) || needles.isDeleted(entry.ID) {
+				continue
+			}
+			if err := entry.checkDecodable(ctx); err == nil {
+				recovered = append(recovered, entry)
+			} else if isTransient(err) {
+				return err
+			}
+			e.progress.DoneBytes.Add(int64(entry.RecordSize))
+		}
+		needles.entries = append(needles.entries, recovered...)
+		slices.SortFunc(needles.entries, compareEntries)
+	}
+	return nil
+}

@@ -1,0 +1,13 @@
+# K314: `acknowledge` gave up photos that the shards of an uncommitted encode held
+
+**Found by** reading the code (a model), and reproduced by a developer (a model). The leader failed between an encode and its commit, and then the 3 replicas were lost.
+`acknowledge` sealed the volume with an empty index (K189). Every photo got 503 beside 11 intact shards, which `--drop-files` would have erased.
+
+**Cause.** The first encode read only logs, and no other job reads a generation that was never committed.
+
+**Fix.** If the logs may lack photos, the first encode adds each undeleted photo that it can decode from an earlier attempt. It is repeated if a source is silent.
+The index stays incomplete, because nothing has committed that attempt. Shards with further photos [stay](../docs/drops.md#shards-that-stay), and are not read again if more of them return later.
+
+**Cost.** That encode reads those photos twice. A job has one more optional field, which an earlier release ignores.
+
+**Test** that fails without the fix: `wholecluster.TestScenarios/acknowledge-after-uncommitted-encode`. On real processes, 0 of 8 photos were readable before the fix, and 8 after it.
