@@ -49,7 +49,7 @@ type Server struct {
 	// Fault and FaultReason say why the server is not live. The next leader starts from that verdict.
 	Fault       protocol.ServerFault `cbor:"5,keyasint,omitempty"`
 	FaultReason string               `cbor:"6,keyasint,omitempty"`
-	// MayHoldUnknownVolumes is set from the replacement until a leader knows all volumes.
+	// MayHoldUnknownVolumes is set from the replacement, or from the discovery that the log is outdated, until a leader knows all volumes.
 	MayHoldUnknownVolumes bool `cbor:"7,keyasint,omitempty"`
 }
 

@@ -25,3 +25,13 @@ func (r *Registry) ConfirmReplacements() {
 		}
 	}
 }
+
+// DistrustRemovals records that the log is outdated, so that a drained or replaced server may have been in service since.
+func (r *Registry) DistrustRemovals() {
+	for _, server := range r.servers {
+		if (server.IsDraining || server.IsReplaced) && !server.MayHoldUnknownVolumes {
+			server.MayHoldUnknownVolumes = true
+			r.markChanged(server, true)
+		}
+	}
+}

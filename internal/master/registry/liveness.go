@@ -74,7 +74,7 @@ func (r *Registry) registerServer(request *protocol.HeartbeatRequest, now time.T
 	if request.Cluster == 0 {
 		for _, other := range r.servers {
 			if other.Entry.Address == request.Server.Address && !other.IsReplaced {
-				other.IsReplaced, other.MayHoldUnknownVolumes = true, true
+				other.IsReplaced, other.MayHoldUnknownVolumes = true, other.MayHoldUnknownVolumes || !other.IsDraining
 				r.markDown(other, now, fmt.Sprintf("the new server %s has taken its address", request.Server.ID))
 			}
 		}

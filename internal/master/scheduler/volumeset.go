@@ -27,14 +27,14 @@ func (p peerSet) mergeEntries(entries []clustermap.Server) {
 }
 
 // listAbsentServers returns the servers that may store volumes and do not report, except drained ones, and those
-// that were replaced while all volumes were known.
+// that were replaced while all volumes were known. Neither counts if it is from a log that has proved outdated.
 func (s *Scheduler) listAbsentServers() peerSet {
 	absent := maps.Clone(s.peers)
 	for _, id := range s.state.ListHolders() {
 		absent.mergeEntries([]clustermap.Server{{ID: id}})
 	}
 	for _, server := range s.registry.ListServers() {
-		if absent[server.Entry.ID] = server.Entry; server.IsReporting() || server.IsDraining || server.IsReplaced && !server.MayHoldUnknownVolumes {
+		if absent[server.Entry.ID] = server.Entry; server.IsReporting() || (server.IsDraining || server.IsReplaced) && !server.MayHoldUnknownVolumes {
 			delete(absent, server.Entry.ID)
 		}
 	}
