@@ -6,6 +6,6 @@
 
 **Fix.** Such a salvage marks the volume's record. The leader treats the volume as salvaged until the next `retire`, which makes the same checks as the first. `status` lists it meanwhile.
 
-**Cost.** A repeated salvage needs its own `retire`, which the manual's script runs. Volume records have the optional key 9. Masters that lose their log between the two commands release the files as before.
+**Cost.** A repeated salvage needs its own `retire`, which the manual's script runs. Volume records have the optional key 9. [K310](K310-lost-log-releases-salvaged-files.md) covers masters that lose their log between the two commands.
 
 **Test.** `wholecluster.TestScenarios/salvage-after-a-retirement` fails without the fix.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -20,12 +21,35 @@ func (s *Salvager) DiscardVolumes(ctx context.Context, volumes []clustermap.Volu
 	status, err := s.fetchStatus(ctx)
 	for index := 0; index < len(volumes) && err == nil; index++ {
 		if !slices.Contains(status.DeferredRetirements, volumes[index]) {
-			err = s.storeRecords(ctx, volumes[index], listLiveServers(status), func(clustermap.ServerID) protocol.SalvageRecord {
-				return protocol.SalvageRecord{CoversAll: true, IsLocal: true}
-			})
+			err = s.discardVolume(ctx, volumes[index], listLiveServers(status))
 		}
 	}
 	return err
+}
+
+// discardVolume fails for a canceled retirement, because no later salvage replaces a record that covers every file.
+func (s *Salvager) discardVolume(ctx context.Context, volume clustermap.VolumeID, servers []clustermap.Server) error {
+	placement, err := s.fetchPlacement(ctx, volume)
+	if err != nil {
+		return err
+	}
+	if placement == nil || placement.State != clustermap.Retired {
+		return errcode.Unavailable.Errorf("volume %s is not retired: its servers have returned, or the leader has changed; check bellstore status", volume)
+	}
+	return s.storeRecords(ctx, volume, servers, func(clustermap.ServerID) protocol.SalvageRecord {
+		return protocol.SalvageRecord{CoversAll: true, IsLocal: true}
+	})
+}
+
+// fetchPlacement returns nil for a volume that the leader does not know.
+func (s *Salvager) fetchPlacement(ctx context.Context, volume clustermap.VolumeID) (*clustermap.Placement, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	lookup, err := leaderclient.Call(ctx, s.Leader, protocol.Lookup, &protocol.LookupRequest{Volume: volume})
+	if err != nil || len(lookup.Placements) != 1 {
+		return nil, err
+	}
+	return lookup.Placements[0], nil
 }
 
 // CheckLiveServers fails if a server that the leader counts as live does not answer. It precedes the commit of a fence,

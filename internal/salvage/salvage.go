@@ -104,18 +104,16 @@ func (s *Salvager) commitOperation(ctx context.Context, kind protocol.OperationK
 
 // fetchFencedPlacement also returns every live server, because a former member may still hold files.
 func (s *Salvager) fetchFencedPlacement(ctx context.Context, volume clustermap.VolumeID) (*clustermap.Placement, []clustermap.Server, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
 	status, err := s.fetchStatus(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	lookup, err := leaderclient.Call(ctx, s.Leader, protocol.Lookup, &protocol.LookupRequest{Volume: volume})
+	placement, err := s.fetchPlacement(ctx, volume)
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(lookup.Placements) != 1 || !lookup.Placements[0].IsFenced() {
+	if placement == nil || !placement.IsFenced() {
 		return nil, nil, errcode.Unavailable.Errorf("the leader has changed; repeat the command")
 	}
-	return lookup.Placements[0], listLiveServers(status), nil
+	return placement, listLiveServers(status), nil
 }

@@ -64,6 +64,9 @@ func (s *Salvager) fenceServers(ctx context.Context, placement *clustermap.Place
 func (s *Survivors) GetRecord(server clustermap.ServerID, result *Result) protocol.SalvageRecord {
 	record := s.records[server]
 	record.CoversAll = len(result.Lost) == 0 && result.EarlierCount == 0 && !result.IsIncomplete
+	if s.Placement.State == clustermap.Retired {
+		record.RetiredEpoch = s.Placement.Epoch
+	}
 	// Each server lists the saved shards of all, because any of them may be absent from the next salvage.
 	var saved protocol.SalvageRecord
 	for _, id := range slices.Sorted(maps.Keys(s.records)) {

@@ -22,7 +22,7 @@ func (s *simulation) requestFence(kind protocol.OperationKind, expected clusterm
 func (l *leader) commitFence() bool {
 	next, request := l.state, l.masters.fenceRequest
 	l.masters.fenceRequest = nil
-	fenced, err := lifecycle.FencePlacement(next.record.Placement, request, next.incarnation, l.registry.GetReports(volumeID), l.registry.GetServerState)
+	fenced, err := lifecycle.FencePlacement(next.record.GetPlacementBefore(request), request, next.incarnation, l.registry.GetReports(volumeID), l.registry.GetServerState)
 	if err == nil {
 		err = lifecycle.CheckEvidence(&lifecycle.Environment{GetServer: l.registry.GetServerState}, next.record.Placement, request, l.registry.GetReports(volumeID))
 	}
@@ -34,6 +34,7 @@ func (l *leader) commitFence() bool {
 		return true
 	}
 	next.record = new(*next.record)
+	next.record.AwaitsRetirement = lifecycle.AwaitsRetirementAfter(next.record, request, l.registry.GetReports(volumeID), l.registry.GetServerState)
 	next.record.Placement = fenced
 	return l.commitState(next)
 }

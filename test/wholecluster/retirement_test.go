@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/salvage"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
@@ -195,4 +197,96 @@ func (c *cluster) restoreMastersAfterRetirement(_, sealed roles) {
 		}
 		return err
 	})
+}
+
+func (c *cluster) retireAndStartFiveMembers(sealed roles) (returned []*node) {
+	returned = c.salvageWithoutFiveMembers(sealed)
+	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
+	c.startNodes(returned...)
+	for _, server := range returned {
+		c.waitForServer(server)
+	}
+	return returned
+}
+
+func (c *cluster) loseMastersAfterRepeatedSalvage(_, sealed roles) {
+	returned := c.retireAndStartFiveMembers(sealed)
+	require.NoError(c.t, c.savePhotos(sealed.volume))
+	c.stopNodes(shutDown, c.masters...)
+	for _, stopped := range c.masters {
+		c.writeMasterFiles(stopped, nil)
+	}
+	c.startNodes(c.masters...)
+	time.Sleep(2 * time.Minute) // The leader repeats the orders for kept files every minute.
+	for _, server := range returned {
+		require.True(c.t, c.hasFile(server, shardKind, sealed.volume))
+	}
+	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
+	for _, server := range returned {
+		require.False(c.t, c.hasFile(server, shardKind, sealed.volume))
+	}
+}
+
+// discardAfterCanceledDeferral delays the second step of retire --discard-unsalvaged until the volume is back in service.
+func (c *cluster) discardAfterCanceledDeferral(writable, _ roles) {
+	quorum, _ := c.splitAtQuorum(writable)
+	volumes := []clustermap.VolumeID{writable.volume}
+	// The padding of an empty shard would let 9 others decode every photo.
+	for hasPhoto := (map[int]bool{}); len(hasPhoto) < clustermap.DataShardCount; {
+		require.NoError(c.t, c.uploadToVolume(writable.volume))
+		hasPhoto[c.photos[len(c.photos)-1].id.Key.ShardIndex()] = true
+	}
+	c.stopNodes(kill, quorum...)
+	c.waitForMemberCount(writable.volume, clustermap.ParityShardCount)
+	require.NoError(c.t, c.runOperation(protocol.Operation{Kind: protocol.OperationRetire, Volumes: volumes, IsForced: true}))
+	c.startNodes(quorum...)
+	time.Sleep(observationDuration)
+	require.NoError(c.t, c.runOnVolume(protocol.OperationSeal, writable.volume))
+	salvager := salvage.Salvager{Client: c.connections, Leader: c.leader, Timeout: requestTimeout}
+	err := salvager.DiscardVolumes(c.ctx, volumes)
+
+	// A record that covers every file would let the retirement erase the shards that no salvage has read.
+	sealed := c.fetchRoles(writable.volume)
+	// A leader that notices the failures one at a time would replace members.
+	c.stopNodes(kill, slices.Concat(c.masters, victimSelectors["five"](sealed))...)
+	c.startNodes(c.masters...)
+	c.waitForServer(sealed.members[clustermap.ShardCount-1])
+	returned := c.retireAndStartFiveMembers(sealed)
+	time.Sleep(2 * time.Minute)
+	for _, server := range returned {
+		require.True(c.t, c.hasFile(server, shardKind, writable.volume))
+	}
+	require.ErrorContains(c.t, err, "is not retired")
+}
+
+// acknowledgeAfterUncommittedEncode loses the masters during an encode, and the replicas after it.
+func (c *cluster) acknowledgeAfterUncommittedEncode(writable, _ roles) {
+	replicas, last := writable.members[:clustermap.ReplicaCount], writable.members[clustermap.ShardCount-1]
+	isEncoding, isResumed := make(chan struct{}), make(chan struct{})
+	signalEncode := sync.OnceFunc(func() { close(isEncoding) })
+	c.setDiskHook(func(server *node, operation memfs.Operation, path string) error {
+		if server == last && operation == memfs.Sync && strings.HasPrefix(c.classifyPath(path), "writable.shard") {
+			signalEncode()
+			<-isResumed
+		}
+		return nil
+	})
+	_, err := leaderclient.StartOperation(c.ctx, c.leader, &protocol.Operation{Kind: protocol.OperationSeal, Volumes: []clustermap.VolumeID{writable.volume}})
+	require.NoError(c.t, err)
+	<-isEncoding
+	c.stopNodes(cutPower, c.masters...)
+	close(isResumed)
+	time.Sleep(time.Second)
+	require.True(c.t, c.hasFile(last, shardKind, writable.volume))
+	c.stopNodes(kill, replicas...)
+	c.startNodes(c.masters...)
+	c.waitForServer(last)
+	c.waitUntil("the loss is acknowledged", func() error { return c.runOnVolume(protocol.OperationAcknowledge, writable.volume) })
+	c.waitForVolume(writable.volume, func(status protocol.VolumeStatus) bool { return status.State == clustermap.Sealed })
+	time.Sleep(observationDuration)
+	var live []*photo
+	c.runLocked(func() { live = c.listLivePhotos(writable.volume) })
+	for _, stored := range live {
+		c.requireReadableAndListed(stored)
+	}
 }

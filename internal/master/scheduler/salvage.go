@@ -21,12 +21,12 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 		if err != nil {
 			return err
 		}
-		if awaitsRetirement := lifecycle.AwaitsRetirementAfter(record, request, s.registry.GetReports(record.Volume), s.registry.GetServerState); awaitsRetirement != record.AwaitsRetirement {
-			next := *record
-			next.AwaitsRetirement, current.records[record.Volume] = awaitsRetirement, &next
+		next := *record
+		next.AwaitsRetirement = lifecycle.AwaitsRetirementAfter(record, request, s.registry.GetReports(record.Volume), s.registry.GetServerState)
+		if next.AwaitsRetirement != record.AwaitsRetirement {
+			current.records[record.Volume] = &next
 		}
 		if placement != record.Placement {
-			next := *record
 			next.IsRetirementDeferred = lifecycle.MustDeferRetirement(record.Placement, request, s.registry.GetReports(record.Volume), s.registry.GetServerState)
 			message := "the volume is " + placement.State.String()
 			if next.IsRetirementDeferred {
@@ -52,7 +52,7 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 func (s *Scheduler) planFence(record *lifecycle.Record, request *protocol.Operation) (*clustermap.Placement, error) {
 	environment := &lifecycle.Environment{GetServer: s.registry.GetServerState, FindFailedDirectory: s.registry.FindFailedDirectory}
 	reports := s.registry.GetReports(record.Volume)
-	placement, err := lifecycle.FencePlacement(record.Placement, request, s.state.Incarnation(), reports, environment.GetServer)
+	placement, err := lifecycle.FencePlacement(record.GetPlacementBefore(request), request, s.state.Incarnation(), reports, environment.GetServer)
 	if err != nil {
 		return nil, err
 	}

@@ -49,6 +49,8 @@ type SalvageRecord struct {
 	// IsLocal limits CoversAll to the server that stores the record. It is set for the discard of an unsealed volume,
 	// whose absent members may form a quorum and acknowledge further uploads.
 	IsLocal bool `cbor:"9,keyasint,omitempty"`
+	// RetiredEpoch is the epoch of the volume if it was retired before the salvage. Its files stay until a later epoch.
+	RetiredEpoch clustermap.Epoch `cbor:"13,keyasint,omitzero"`
 }
 
 // ExcludeFailedShards keeps only the shards that current lists as intact. One that has proved corrupt

@@ -24,7 +24,9 @@ func FencePlacement(current *clustermap.Placement, request *protocol.Operation, 
 		return current, nil
 	}
 	view := newInventory(current, reports, getServer)
-	if err := checkFenceRequest(current, request, view.liveSlotCount, view.lacksShardsForRepair()); err != nil {
+	// A member without a journal may have left the volume under a placement that masters on a backup lack.
+	journalCount := view.countSlots(func(holder Holder) bool { return view.getReport(holder.Server).Epoch != clustermap.Epoch{} })
+	if err := checkFenceRequest(current, request, view.liveSlotCount, journalCount, view.lacksShardsForRepair()); err != nil {
 		return nil, err
 	}
 	next := *current
@@ -41,14 +43,14 @@ func (v *inventory) lacksShardsForRepair() bool {
 		v.countCopies().memberCount >= clustermap.QuorumSize
 }
 
-func checkFenceRequest(placement *clustermap.Placement, request *protocol.Operation, liveCount int, lacksShards bool) error {
+func checkFenceRequest(placement *clustermap.Placement, request *protocol.Operation, liveCount, journalCount int, lacksShards bool) error {
 	switch {
 	case liveCount >= clustermap.QuorumSize && !lacksShards:
 		return errcode.InvalidArgument.Errorf("volume %s still has a quorum: %d members are live, and %s needs fewer than %d, or fewer than %d shards",
 			placement.Volume, liveCount, request.Kind, clustermap.QuorumSize, clustermap.DataShardCount)
-	case request.Kind == protocol.OperationSalvage && liveCount < clustermap.MinIntactJournalCount:
-		return errcode.InvalidArgument.Errorf("volume %s has %d live members, and salvage needs the journals of %d to exclude every deleted photo",
-			placement.Volume, liveCount, clustermap.MinIntactJournalCount)
+	case request.Kind == protocol.OperationSalvage && journalCount < clustermap.MinIntactJournalCount:
+		return errcode.InvalidArgument.Errorf("volume %s has %d live members with a journal, and salvage needs the journals of %d to exclude every deleted photo",
+			placement.Volume, journalCount, clustermap.MinIntactJournalCount)
 	case request.Kind == protocol.OperationFinishSalvage && placement.State != clustermap.Salvaging:
 		return errcode.InvalidArgument.Errorf("volume %s is %s, expected %s", placement.Volume, placement.State, clustermap.Salvaging)
 	case request.Kind == protocol.OperationRetire && placement.State != clustermap.Salvaged && !request.IsForced:
@@ -114,8 +116,27 @@ func (r *Record) GetEffectivePlacement() *clustermap.Placement {
 	return &placement
 }
 
+// GetPlacementBefore returns the argument of FencePlacement for request. A retirement that the record awaits
+// gets a new epoch, which tells any later leader that the salvage records of the previous one release files.
+func (r *Record) GetPlacementBefore(request *protocol.Operation) *clustermap.Placement {
+	if request.Kind == protocol.OperationRetire {
+		return r.GetEffectivePlacement()
+	}
+	return r.Placement
+}
+
+// followsRetirement reports whether the salvage record of report is from after the last retirement.
+func (v *inventory) followsRetirement(report *Report) bool {
+	return v.placement.State == clustermap.Retired && report.Salvage != nil && !v.placement.Epoch.IsAfter(report.Salvage.RetiredEpoch)
+}
+
 // planFencedVolume keeps every file until the volume is retired.
 func (p *pass) planFencedVolume() {
+	if !p.record.AwaitsRetirement && p.countReports(p.followsRetirement) > 0 {
+		p.changeRecord().AwaitsRetirement = true
+		p.describeChange("recover", "the volume awaits another retirement", "a server holds the record of a salvage that the masters lack")
+		return
+	}
 	hasPendingDrops, state := false, p.record.GetEffectivePlacement().State
 	switch state {
 	case clustermap.Salvaging:
@@ -135,6 +156,8 @@ func (p *pass) endFencedIntents(state clustermap.State, hasPendingDrops bool) {
 		awaitsDrops := intent.Kind == protocol.OperationRetire || intent.Kind == protocol.OperationDrain
 		if state != clustermap.Retired || !awaitsDrops {
 			p.failIntent(intent, fmt.Sprintf("the volume is %s", state))
+		} else if intent.Kind == protocol.OperationDrain && p.isJournalNeededAfterDrains(intent.Source, p.GetServer) {
+			p.failIntent(intent, fmt.Sprintf("the next salvage needs the journal on server %s: repeat bellstore salvage, or run retire --discard-unsalvaged", intent.Source))
 		} else if !hasPendingDrops || intent.Kind == protocol.OperationDrain && !p.hasPendingDrop(p.getReport(intent.Source)) {
 			p.endIntent(intent, Outcome{})
 		}
@@ -148,10 +171,11 @@ func (v *inventory) hasPendingDrop(report *Report) bool {
 	return report.hasPhotos() || !report.IsEmpty() && (v.isSalvageExhaustive() || report.Salvage.CoversVolume())
 }
 
-// KeepsOnlyRetiredJournal reports whether the volume is retired, and server has at most the journal that stays for a later salvage.
+// KeepsOnlyRetiredJournal reports whether the volume is retired, and server has at most the journal that stays for a later salvage,
+// which that salvage can do without.
 func KeepsOnlyRetiredJournal(placement *clustermap.Placement, server clustermap.ServerID, reports []Report, getServer func(clustermap.ServerID) ServerState) bool {
 	view := newInventory(placement, reports, getServer)
-	return placement.State == clustermap.Retired && !view.hasPendingDrop(view.getReport(server))
+	return placement.State == clustermap.Retired && !view.hasPendingDrop(view.getReport(server)) && !view.isJournalNeededAfterDrains(server, getServer)
 }
 
 // HasUnsalvagedPhotos reports whether a live server holds photos of a retired volume that no salvage record covers, or that

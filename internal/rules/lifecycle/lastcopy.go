@@ -101,12 +101,22 @@ func IsNeededForSalvage(environment *Environment, placement *clustermap.Placemen
 // losesSalvageSource reports whether a running server in isStopped has a file that the next salvage needs: one of too few journals,
 // a shard or a log. An earlier salvage may have read those, but they decode further photos together with the unread ones.
 func (v *inventory) losesSalvageSource(isStopped map[clustermap.ServerID]bool) bool {
+	return slices.ContainsFunc(v.listRunningReports(), func(report *Report) bool {
+		isJournalNeeded := v.isJournalNeeded(report, func(server clustermap.ServerID) bool { return isStopped[server] })
+		return isStopped[report.Server] && (isJournalNeeded || len(report.Shards) > 0 || report.hasNeedles() || report.HasUnreadableLog)
+	})
+}
+
+// isJournalNeeded reports whether report has an intact journal of a last member, and a salvage has too few without the servers that match isStopped.
+func (v *inventory) isJournalNeeded(report *Report, isStopped func(clustermap.ServerID) bool) bool {
 	hasJournal := func(report *Report) bool {
 		return slices.Contains(v.placement.Members[:], report.Server) && report.Epoch != clustermap.Epoch{} && !report.HasDamagedJournal
 	}
-	remainingJournalCount := v.countReports(func(report *Report) bool { return hasJournal(report) && !isStopped[report.Server] })
-	return slices.ContainsFunc(v.listRunningReports(), func(report *Report) bool {
-		isJournalNeeded := hasJournal(report) && remainingJournalCount < clustermap.MinIntactJournalCount
-		return isStopped[report.Server] && (isJournalNeeded || len(report.Shards) > 0 || report.hasNeedles() || report.HasUnreadableLog)
-	})
+	return hasJournal(report) && v.countReports(func(other *Report) bool { return hasJournal(other) && !isStopped(other.Server) }) < clustermap.MinIntactJournalCount
+}
+
+// isJournalNeededAfterDrains reports whether a running server has photos that no salvage could save without the journal of the draining server.
+func (v *inventory) isJournalNeededAfterDrains(server clustermap.ServerID, getServer func(clustermap.ServerID) ServerState) bool {
+	return !v.isSalvageExhaustive() && slices.ContainsFunc(v.listRunningReports(), (*Report).hasUnsalvagedPhotos) &&
+		v.isJournalNeeded(v.getReport(server), func(other clustermap.ServerID) bool { return getServer(other).IsDraining })
 }

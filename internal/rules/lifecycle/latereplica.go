@@ -56,7 +56,9 @@ func ListIrreplaceableReplicas(record *Record, status *protocol.VolumeStatus, ge
 // listNeededReplicas returns every present or former replica if the volume may lack photos. A live one may run without the disk of its log.
 func listNeededReplicas(record *Record, status *protocol.VolumeStatus) []clustermap.ServerID {
 	lacksLog := record.Placement.State < clustermap.Sealed && status.ReplicaCount == 0
-	if record.Placement.IsFenced() || record.IsRetirementDeferred || !status.MayLackPhotos && !lacksLog {
+	// Only a shard shows whether the index is complete.
+	isIndexUnknown := record.Placement.State == clustermap.Sealed && status.ShardCount == 0 && record.AcknowledgedGeneration == 0
+	if record.Placement.IsFenced() || record.IsRetirementDeferred || !status.MayLackPhotos && !lacksLog && !isIndexUnknown {
 		return nil
 	}
 	return slices.Concat(record.Placement.Replicas, record.AbsentReplicas)

@@ -116,3 +116,15 @@ func TestRunningReplicaIsNotDrainedWhileADirectoryIsOutOfService(t *testing.T) {
 	f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: spareServer, IsCommitted: true}}
 	require.Contains(t, f.planAfter(0).WaitReason, "may hold photos that no other server has")
 }
+
+func TestStoppedReplicaIsIrreplaceableWhileNoShardIsReported(t *testing.T) {
+	f := newFixtureWithIncompleteIndex(t)
+	f.record.Placement.Replicas, f.record.AbsentReplicas = nil, []clustermap.ServerID{spareServer}
+	f.stopServers(spareServer)
+	f.stopServers(f.record.Placement.Members[:]...)
+	status := f.planAfter(0).Status
+	require.Equal(t, f.record.AbsentReplicas, ListIrreplaceableReplicas(f.record, &status, f.environment.GetServer))
+
+	f.record.AcknowledgedGeneration = f.record.Placement.Generation
+	require.Empty(t, ListIrreplaceableReplicas(f.record, &status, f.environment.GetServer))
+}
