@@ -55,7 +55,9 @@ func runPrematureSalvage(s *simulation) {
 	s.isolateAddresses(quorumOverlap, heartbeatTraffic)
 	s.disconnectMembers(0)
 	s.requestFence(protocol.OperationFinishSalvage, clustermap.Salvaged)
-	s.requestFence(protocol.OperationRetire, clustermap.Retired)
+	if s.requestFence(protocol.OperationRetire, clustermap.Retired) {
+		s.reportViolation(NoRecovery, "a volume is retired before any salvage, and will never answer a read")
+	}
 	s.requireProgress("the salvage has not finished", s.salvageVolume)
 	s.deleteAndWait(1)
 }
