@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -109,6 +110,9 @@ func (s *Store) CheckLoaded() error {
 func (s *Store) loadLog(id clustermap.VolumeID, file logFile) error {
 	defer s.unscanned.removeLog(file) // This follows addReplica, so Find sees at least one of the two.
 	log, err := s.unscanned.openLog(file, s.getIdentity(id))
+	if err == nil {
+		file = s.renameLog(file, log.AddSaltHash(file.path))
+	}
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	switch {
@@ -124,6 +128,33 @@ func (s *Store) loadLog(id clustermap.VolumeID, file logFile) error {
 		s.addReplica(newReplica(id, log, file))
 	}
 	return nil
+}
+
+// renameLog returns the location of file after an attempt to rename it to path. The next start repeats a failed attempt.
+func (s *Store) renameLog(file logFile, path string) logFile {
+	if path == file.path {
+		return file
+	}
+	fs := s.node.Directories.FS
+	err := file.directory.RunOperation(func() error {
+		names, err := file.directory.ListFiles(datadir.Replicas)
+		if err != nil {
+			return err
+		}
+		// file may be a restored backup of the log that has path.
+		if slices.Contains(names, filepath.Base(path)) {
+			return errcode.Conflict.Errorf("file %s exists", path)
+		}
+		return fs.Rename(file.path, path)
+	})
+	if err == nil {
+		file.path = path
+		err = file.directory.RunOperation(func() error { return fs.SyncDirectory(filepath.Dir(path)) })
+	}
+	if file.reportError(err); err != nil {
+		s.node.Logger.Warn("cannot add the hash of its salt to the name of a log", "path", file.path, "error", err)
+	}
+	return file
 }
 
 // combineLogs moves the needles of the smaller log to the larger one, which it returns. A volume has

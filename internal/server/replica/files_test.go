@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"errors"
 	"maps"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/progress"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -202,4 +205,52 @@ func TestMergeTakesEachNeedleFromAnIntactPeer(t *testing.T) {
 	c.restartServer(2, oldDisk)
 	c.waitUntilCaughtUp()
 	c.requirePhotos(photos, 2)
+}
+
+// moveLogToRandomName stops a server, and returns its disk with the log under a name of an earlier release.
+func (c *testCluster) moveLogToRandomName(index int) (disk *memfs.FS, path string) {
+	file := c.getLogFile(index)
+	c.getServer(index).stop()
+	disk, path = c.snapshotDisk(index), file.directory.Join(datadir.Replicas, testVolume.String()+"-0123456789abcdef"+logSuffix)
+	require.NoError(c.t, errors.Join(disk.Rename(file.path, path), disk.SyncDirectory(filepath.Dir(path))))
+	return disk, path
+}
+
+func TestLogOfAnEarlierReleaseSurvivesDamageToItsStartAfterOneOpen(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	_, err := c.uploadPhoto(strings.Repeat("damaged", vfs.DirectAlignment))
+	require.NoError(t, err)
+	photos := c.uploadPhotos(5)
+	disk, _ := c.moveLogToRandomName(0)
+	c.startServer(0, disk)
+	wasDamaged, err := c.getServer(0).verifyHeader(c.getServer(0).getReplica(testVolume))
+	require.NoError(t, err)
+	require.False(t, wasDamaged, "the rename counts as a removal")
+	path := c.getLogFile(0).path
+	for index := range clustermap.ReplicaCount {
+		c.getServer(index).stop()
+	}
+	disk = c.snapshotDisk(0)
+	disk.EditFile(path, func(contents []byte) []byte { clear(contents[:2*vfs.DirectAlignment]); return contents })
+	c.startServer(0, disk)
+	c.requirePhotos(photos, 0)
+}
+
+func TestRestoredLogOfAnEarlierReleaseDoesNotReplaceTheRenamedOne(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	disk, path := c.moveLogToRandomName(0)
+	backup := disk.ReadFiles()[path]
+	c.startServer(0, disk)
+	c.waitUntilCaughtUp()
+	photos := c.uploadPhotos(5)
+	for index := range clustermap.ReplicaCount {
+		c.getServer(index).stop()
+	}
+	disk = c.snapshotDisk(0)
+	require.NoError(t, vfs.ReplaceFile(disk, path, backup))
+	for range 2 {
+		c.restartServer(0, disk)
+		c.requirePhotos(photos, 0)
+		disk = c.snapshotDisk(0)
+	}
 }

@@ -1,23 +1,27 @@
 package needlelog
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"strings"
 
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 const (
 	// FileSuffix ends the name of every log.
-	FileSuffix = ".log"
+	FileSuffix   = ".log"
+	maxFrameSize = maxFrameHeaderSize + needle.MaxContentSize
 	// maxSaltSearchSize covers two frames of any size. It bounds the start with a log whose name has no salt hash.
-	maxSaltSearchSize = 2 * (maxFrameHeaderSize + needle.MaxContentSize)
+	maxSaltSearchSize = 2 * maxFrameSize
 )
 
 // Template describes a log that has no file yet.
@@ -46,19 +50,54 @@ func (s salt) formatSuffix() string {
 	return fmt.Sprintf("-%x%s", hash[:saltSize], FileSuffix)
 }
 
-// recoverSalt returns the salt of the first frame, or else of a later one that matches the hash in path.
-// Only that hash tells a later frame from an imitation in the content of a photo.
+// AddSaltHash returns path with the hash of the salt of l, which an earlier release did not put into its names.
+func (l *Log) AddSaltHash(path string) string {
+	if suffix := l.salt.formatSuffix(); !strings.HasSuffix(path, suffix) {
+		return strings.TrimSuffix(path, FileSuffix) + suffix
+	}
+	return path
+}
+
+// recoverSalt returns the salt of the first frame, or else that of a later frame which cannot be an imitation in the
+// content of a photo. Either it matches the hash in path, or its frames span more than maxFrameSize with no other among them.
 func (l *Log) recoverSalt(reader io.ReaderAt, path string) (recovered salt, found bool, err error) {
+	var first frameHeader
+	hasSingleSalt := true
+	err = l.searchFrameHeaders(reader, func(frame frameHeader) (isDone bool) {
+		first = cmp.Or(first, frame)
+		hasSingleSalt = hasSingleSalt && frame.salt == first.salt
+		found = frame.offset == firstFrameOffset || strings.HasSuffix(path, frame.salt.formatSuffix()) ||
+			hasSingleSalt && frame.offset-first.offset > maxFrameSize
+		recovered = frame.salt
+		return found
+	})
+	return recovered, found, err
+}
+
+// searchFrameHeaders calls visit for each valid frame header before maxSaltSearchSize, whatever its salt. It reads each byte once.
+func (l *Log) searchFrameHeaders(reader io.ReaderAt, visit func(frameHeader) (isDone bool)) error {
+	// Each record starts with the volume ID.
 	volume := binary.BigEndian.AppendUint32(nil, uint32(l.identity.Volume))
-	for offset := int64(firstFrameOffset); err == nil && offset+framePrefixSize < maxSaltSearchSize; offset -= framePrefixSize {
-		frame, isValid, readErr := l.readFrameHeader(reader, offset)
-		if isValid && (offset == firstFrameOffset || strings.HasSuffix(filepath.Base(path), frame.salt.formatSuffix())) {
-			return frame.salt, true, nil
+	window := buffer.Get(searchWindowSize)
+	defer window.Release()
+	const stride = searchWindowSize - maxFrameHeaderSize
+	for offset := int64(firstFrameOffset); offset < maxSaltSearchSize; offset += stride {
+		count, err := reader.ReadAt(window.Bytes, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
 		}
-		if err = readErr; err == nil {
-			// Each record starts with the volume ID.
-			offset, err = findBytes(reader, volume, offset+framePrefixSize+1, maxSaltSearchSize)
+		for index := 0; index+framePrefixSize < count; index++ {
+			distance := bytes.Index(window.Bytes[index+framePrefixSize:count], volume)
+			if index += distance; distance < 0 || index >= stride {
+				break
+			}
+			if frame, isValid := parseFrameHeader(offset+int64(index), window.Bytes[index:count]); isValid && visit(frame) {
+				return nil
+			}
+		}
+		if count <= stride {
+			break
 		}
 	}
-	return salt{}, false, err
+	return nil
 }
