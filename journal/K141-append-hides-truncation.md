@@ -6,7 +6,7 @@
 
 **Fix.** Each write first compares the size with its offset, and marks the needles in between as damaged. If an append in progress has lost bytes, the log fails.
 
-**Cost.** One `fstat` per batch of appends. A truncation between that call and the write is still found only by a read, a scrub or a restart.
+**Cost.** One `fstat` per batch of appends. [K330](K330-truncation-during-an-append.md) covers a truncation between that call and the write.
 
 **Tests.** `needlelog.TestAppendDoesNotHideATruncation` and `TestTruncatedUnsyncedFrameIsNotCommittedWithALaterOne` failed before.
 

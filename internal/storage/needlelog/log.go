@@ -62,6 +62,8 @@ type Log struct {
 	hasUnreadableBlock          bool
 	// hasUnreportedTruncation is the next result of DetectTruncation.
 	hasUnreportedTruncation bool
+	// lastKey is the needle that was indexed last, and holeCheckKey the one that the next detectHole reads.
+	lastKey, holeCheckKey indexKey
 }
 
 // indexKey is a photo ID without its volume.
@@ -194,6 +196,9 @@ func (l *Log) countFrame(frame *frameHeader) {
 // indexFrame adds a durable frame. It returns the hash of a needle that is new to the log, or zero.
 func (l *Log) indexFrame(frame *frameHeader) (addedHash uint64) {
 	key := newIndexKey(frame.needle.ID)
+	if l.lastKey = key; len(l.index) == 0 {
+		l.holeCheckKey = key
+	}
 	if _, isDuplicate := l.index[key]; !isDuplicate {
 		addedHash = computeIDHash(frame.needle.ID)
 	}

@@ -69,7 +69,7 @@ func (u *UnscannedLog) ScanFrames() (*Log, error) {
 	if err := log.verifyListedNeedles(u.reader, u.damagedOffsets); err != nil {
 		return nil, u.closeAfterError(err)
 	}
-	log.hasUnreadableBlock = u.reader.Err != nil
+	log.hasUnreadableBlock, log.holeCheckKey = u.reader.Err != nil, log.lastKey
 	log.file = vfs.GetUnwatchedFile(log.watchedFile)
 	log.direct.file = log.watchedFile
 	return log, nil

@@ -12,11 +12,30 @@ func (l *Log) DetectTruncation() (isTruncated bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if size >= syncedSize && l.detectHole() {
+		size = 0 // The start of the hole is unknown.
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.markTruncatedNeedles(size, syncedSize)
 	isTruncated, l.hasUnreportedTruncation = l.hasUnreportedTruncation, false
 	return isTruncated, nil
+}
+
+// detectHole reports whether the log has grown since the previous call, and the frame that was then the last has
+// become zeros. A truncation between checkSizeBeforeWrite and the write leaves such a hole.
+func (l *Log) detectHole() bool {
+	l.mutex.Lock()
+	key, hasGrown := l.holeCheckKey, l.holeCheckKey != l.lastKey
+	offset, isDamaged := l.index[key].recordOffset-framePrefixSize, l.damagedNeedles[key]
+	l.holeCheckKey = l.lastKey
+	l.mutex.Unlock()
+	if !hasGrown || isDamaged {
+		return false
+	}
+	var stored salt
+	_, err := l.file.ReadAt(stored[:], offset) // A read or a scrub handles a bad block.
+	return err == nil && stored == salt{}
 }
 
 // checkSizeBeforeWrite precedes a write at offset, which would turn a truncation into a hole that no size reveals.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
 func TestAppendDoesNotHideATruncation(t *testing.T) {
@@ -46,4 +47,35 @@ func TestTruncatedUnsyncedFrameIsNotCommittedWithALaterOne(t *testing.T) {
 	_, err = uploadContent(log, buildContent(1), noSizeLimit)
 	require.Error(t, err)
 	require.Error(t, pending.Commit())
+}
+
+// truncateDuringAppend truncates the log to size between the size check and the write of one append.
+func truncateDuringAppend(t *testing.T, fs *memfs.FS, log *Log, size int64) {
+	fs.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation != memfs.Write {
+			return nil
+		}
+		fs.SetHook(nil)
+		return log.file.Truncate(size)
+	})
+	uploadPhotos(t, log, buildContent(9))
+}
+
+func TestTruncationAfterTheSizeCheckOfAnAppendIsDetected(t *testing.T) {
+	for _, isCheckedBefore := range []bool{false, true} {
+		fs, log := createLog(t)
+		uploadPhotos(t, log, buildContent(0), buildContent(1), buildContent(2))
+		size := int64(0)
+		if isCheckedBefore {
+			isTruncated, err := log.DetectTruncation()
+			require.NoError(t, err)
+			require.False(t, isTruncated)
+			size = log.ListNeedles()[1].RecordOffset
+		}
+		truncateDuringAppend(t, fs, log, size)
+		isTruncated, err := log.DetectTruncation()
+		require.NoError(t, err)
+		require.True(t, isTruncated)
+		require.True(t, log.IsNeedleDamaged(log.ListNeedles()[1].ID))
+	}
 }
