@@ -98,6 +98,8 @@ func (s *Store) verifyNeedle(ctx context.Context, r *replica, id photoid.ID) (wa
 			return nil, nil
 		}
 		r.file.reportError(damage)
+		// The process may end while healNeedle waits for a peer.
+		r.file.reportError(r.log.PersistDamage())
 		defer s.reportDamage(r)
 		if err := s.healNeedle(ctx, r, id); err != nil {
 			s.node.Logger.Error("cannot replace a damaged needle", "needle", id, "damage", damage, "error", err)

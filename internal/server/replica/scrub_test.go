@@ -3,6 +3,7 @@ package replica
 import (
 	"log/slog"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -116,4 +117,23 @@ func TestLogThatIsBeingDroppedIsNotDamaged(t *testing.T) {
 	})
 	require.NoError(t, server.Drop(testVolume))
 	require.False(t, <-results)
+}
+
+func TestDamageIsDurableBeforeAPeerIsAskedForItsCopy(t *testing.T) {
+	c := startCluster(t, largeSizeLimit)
+	id, err := c.uploadPhoto("photo")
+	require.NoError(t, err)
+	c.corruptNeedle(0, id)
+	record, err := c.getServer(0).Find(id)
+	require.NoError(t, err)
+	require.NoError(t, record.File.Sync())
+	snapshots := make(chan *memfs.FS, clustermap.ReplicaCount)
+	c.interceptLog(1, memfs.Read, func() error {
+		snapshots <- c.snapshotDisk(0)
+		return syscall.ENOMEM
+	})
+	c.getServer(0).VerifyNeedle(id)
+	require.NotEmpty(t, snapshots)
+	c.restartServer(0, <-snapshots)
+	require.True(t, c.getReport(0).IsDamaged)
 }
