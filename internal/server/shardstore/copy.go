@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 // storedCopy is one installed shard file.
@@ -20,8 +21,10 @@ type storedCopy struct {
 	// file is nil if the header is unreadable, in which case openErr and isCorrupt are set.
 	file    *shard.File
 	openErr error
+	// hasIOErrorMark is set with isCorrupt at the load, and then belongs to verifyMarkedCopies, which clears it with its verdict.
+	hasIOErrorMark bool
 
-	// isCorrupt is never cleared: a repair installs another copy.
+	// isCorrupt is cleared only by verifyMarkedCopy. A repair installs another copy.
 	isCorrupt  atomic.Bool
 	isVerified atomic.Bool
 	// isIrreplaceable is set once the verification of a drop has found needles that the members may lack.
@@ -81,13 +84,25 @@ func (s *Store) recordError(stored *storedCopy, err error) error {
 	if stored.isCorrupt.CompareAndSwap(false, true) {
 		s.node.Logger.Error("shard file is corrupt", "path", stored.getPath(), "error", err)
 		stored.directory.ReportError(err)
-		if stored.file != nil && errors.Is(err, errcode.Corrupt) {
-			// A start checks only the header and the size. If the mark fails, the next scrub finds the damage again.
-			stored.directory.RunCheck(func() { stored.directory.ReportError(stored.file.MarkCorrupt()) })
-		}
+		stored.persistError(err)
 		s.node.MarkChanged(stored.name.Volume)
 	}
 	return stored.newCorruptError(err)
+}
+
+// persistError marks the file, because a start checks only its header and its size. If the mark fails, the next
+// scrub finds the damage again.
+func (c *storedCopy) persistError(err error) {
+	addMark := c.file.MarkCorrupt
+	if vfs.IsMediumError(err) {
+		addMark = c.file.MarkIOError
+	} else if !errors.Is(err, errcode.Corrupt) {
+		return
+	}
+	if c.file != nil {
+		// The failed read may have stalled the directory, which RunCheck would skip.
+		c.directory.RunUntilStalled(func() { c.directory.ReportError(addMark()) })
+	}
 }
 
 // newCorruptError tells a read that has failed from one that has shown wrong or missing bytes.

@@ -1,6 +1,7 @@
 package shardstore
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -62,4 +63,36 @@ func TestHungTransferExpiresWhenItsDirectoryFails(t *testing.T) {
 	f.beginPartialTransfer()
 	f.requireReturnFromHungDirectory(memfs.Remove, func() { f.runMaintenance(time.Now().Add(transferExpiry)) })
 	require.Empty(t, f.transfers)
+}
+
+func TestShardWithAnIOErrorCountsAfterARestartOnlyIfItReadsBack(t *testing.T) {
+	for _, isPermanent := range []bool{true, false} {
+		original, path := startWithShard(t)
+		contents := original.fs.ReadFiles()[path]
+		original.fs.DamageBlock(path, dataOffset)
+		original.requireScrubResult(1)
+		fs := original.fs.Crash()
+		if !isPermanent {
+			file, err := fs.Open(path)
+			require.NoError(t, err)
+			_, err = file.WriteAt(contents, 0)
+			require.NoError(t, errors.Join(err, file.Sync()))
+		}
+		f := startFixture(t, fs)
+		require.True(t, f.getOnlyReport().IsCorrupt)
+		f.verifyMarkedCopies(t.Context(), f.node.Directories.List()[0])
+		require.Equal(t, isPermanent, f.getOnlyReport().IsCorrupt)
+		require.Equal(t, isPermanent, startFixture(t, fs.Crash()).getOnlyReport().IsCorrupt)
+	}
+}
+
+func TestCorruptShardInAStalledDirectoryIsMarked(t *testing.T) {
+	f, path := startWithShard(t)
+	directory := f.node.Directories.List()[0]
+	go func() { _ = directory.RunOperation(func() error { <-t.Context().Done(); return nil }) }()
+	require.Eventually(t, func() bool { return !f.node.Directories.HasResponsiveDirectory() }, 30*time.Second, time.Millisecond)
+	flipByte(dataOffset)(f, path)
+	f.requireScrubResult(1)
+	markedSize := int(f.listCopies(testVolume)[0].file.Size()) + 1
+	require.Eventually(t, func() bool { return len(f.fs.Crash().ReadFiles()[path]) == markedSize }, 10*time.Second, time.Millisecond)
 }

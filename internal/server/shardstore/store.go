@@ -54,8 +54,13 @@ func Open(n *node.Node) (*Store, error) {
 	return store, nil
 }
 
-// Run expires abandoned transfers and detects removed files until ctx ends.
+// Run verifies the files that had I/O errors, expires abandoned transfers and detects removed files until ctx ends.
 func (s *Store) Run(ctx context.Context) {
+	var verifications sync.WaitGroup
+	defer verifications.Wait()
+	for _, directory := range s.node.Directories.List() {
+		verifications.Go(func() { s.verifyMarkedCopies(ctx, directory) })
+	}
 	for wait.Sleep(ctx, maintenanceInterval) {
 		s.runMaintenance(time.Now())
 	}

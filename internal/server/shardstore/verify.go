@@ -7,9 +7,11 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/progress"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // Scrub reads back every copy of volume, and returns the number that are corrupt.
@@ -70,6 +72,52 @@ func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, counter *pro
 		return err
 	}
 	defer file.Close()
+	if err := s.verifyBody(ctx, stored, file, counter); err != nil {
+		return err
+	}
+	if !stored.isVerified.Swap(true) {
+		s.node.MarkChanged(stored.name.Volume)
+	}
+	return nil
+}
+
+// verifyMarkedCopies returns to service each copy of directory that had an I/O error before the start, and now reads back intact.
+func (s *Store) verifyMarkedCopies(ctx context.Context, directory *datadir.Directory) {
+	for hasPendingCopy := true; hasPendingCopy; hasPendingCopy = hasPendingCopy && wait.Sleep(ctx, maintenanceInterval) {
+		hasPendingCopy = false
+		for _, stored := range s.listDirectoryCopies(directory) {
+			if stored.hasIOErrorMark {
+				err := s.recordError(stored, s.verifyMarkedCopy(ctx, stored))
+				stored.hasIOErrorMark = err != nil && !errors.Is(err, errcode.Corrupt)
+				hasPendingCopy = hasPendingCopy || stored.hasIOErrorMark
+			}
+		}
+	}
+}
+
+func (s *Store) verifyMarkedCopy(ctx context.Context, stored *storedCopy) error {
+	var file *shard.File // It is read only if the operation has returned.
+	err := stored.directory.RunOperation(func() (err error) {
+		file, err = s.openFile(vfs.DirectReadFS{FS: s.node.Directories.FS}, stored)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := s.verifyBody(ioscheduler.WithJobClass(ctx, ioscheduler.UrgentRepair), stored, file, new(progress.Counter)); err != nil {
+		return err
+	}
+	if err := stored.directory.RunOperation(stored.file.RemoveMark); err != nil {
+		return err
+	}
+	stored.isCorrupt.Store(false)
+	s.node.MarkChanged(stored.name.Volume)
+	return nil
+}
+
+// verifyBody checks every block of file, which is another descriptor of stored.
+func (s *Store) verifyBody(ctx context.Context, stored *storedCopy, file *shard.File, counter *progress.Counter) error {
 	bodySize := file.Header.GetBodySize(stored.name.ShardIndex)
 	counter.TotalBytes.Add(bodySize)
 	class := ioscheduler.GetJobClass(ctx)
@@ -86,9 +134,6 @@ func (s *Store) verifyCopy(ctx context.Context, stored *storedCopy, counter *pro
 			return s.recordError(stored, err)
 		}
 		counter.DoneBytes.Add(length)
-	}
-	if !stored.isVerified.Swap(true) {
-		s.node.MarkChanged(stored.name.Volume)
 	}
 	return nil
 }

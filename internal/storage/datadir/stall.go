@@ -43,8 +43,15 @@ func (d *Directory) waitForOperation(start func(func()) <-chan struct{}, operati
 // RunCheck waits up to StallTimeout for a check that is repeated later. It skips a stalled directory.
 func (d *Directory) RunCheck(check func()) {
 	if !d.isStalled() {
+		d.RunUntilStalled(check)
+	}
+}
+
+// RunUntilStalled always starts operation. It waits up to StallTimeout, or not at all if the directory is stalled.
+func (d *Directory) RunUntilStalled(operation func()) {
+	if done := d.startOperation(operation); !d.isStalled() {
 		select {
-		case <-d.startOperation(check):
+		case <-done:
 		case <-time.After(StallTimeout):
 		}
 	}

@@ -76,12 +76,36 @@ func (f *File) VerifySize() error {
 	return err
 }
 
-// MarkCorrupt durably extends the file by one byte, so that VerifySize fails from then on.
-func (f *File) MarkCorrupt() error {
+// A mark is a number of zero bytes after the end of the file, with which VerifySize fails.
+const (
+	corruptionMarkSize = 1
+	ioErrorMarkSize    = 2
+)
+
+// MarkCorrupt durably records a checksum mismatch.
+func (f *File) MarkCorrupt() error { return f.addMark(corruptionMarkSize) }
+
+// MarkIOError durably records a failed read.
+func (f *File) MarkIOError() error { return f.addMark(ioErrorMarkSize) }
+
+func (f *File) addMark(markSize int64) error {
 	if f.VerifySize() != nil {
 		return nil
 	}
-	return errors.Join(f.file.Truncate(f.Size()+1), f.file.Sync())
+	return f.setMarkSize(markSize)
+}
+
+// HasIOErrorMark reports whether the file has the size that MarkIOError gives it.
+func (f *File) HasIOErrorMark() bool {
+	size, err := f.file.Size()
+	return err == nil && size == f.Size()+ioErrorMarkSize
+}
+
+// RemoveMark undoes MarkIOError. The caller has verified every block.
+func (f *File) RemoveMark() error { return f.setMarkSize(0) }
+
+func (f *File) setMarkSize(markSize int64) error {
+	return errors.Join(f.file.Truncate(f.Size()+markSize), f.file.Sync())
 }
 
 // FindNeedle looks id up in the index.

@@ -1,0 +1,15 @@
+# K325: a restart made a shard with a bad sector count again
+
+**Found by** reading the code (a model), and reproduced on real processes. A read met the sector while no master ran, and the server restarted.
+With 4 other members down, `status` gave a failure tolerance of 0 for a volume that had 9 readable shards.
+
+**Cause.** Only a checksum mismatch marked the file. That mark was also skipped while the directory was stalled, as it is during a slow, failing read.
+
+**Fix.** An I/O error gets a mark of its own, and a stall no longer skips either. A start reports such a shard as corrupt, and reads it back from the device.
+If every block is intact, the mark is removed. A lasting mark was rejected: a passing fault of 5 controllers would have left a volume unreadable in `status` for good.
+
+**Cost.** After a passing error, the shard counts again only once it has been read back, at the pace of an urgent repair. It serves reads meanwhile.
+An earlier release takes the mark for that of a corrupt shard.
+
+**Tests.** `shardstore.TestShardWithAnIOErrorCountsAfterARestartOnlyIfItReadsBack` and `TestCorruptShardInAStalledDirectoryIsMarked` failed before.
+On ext4 over a faulty device, the shard no longer counts, and a passing error leaves no mark.
