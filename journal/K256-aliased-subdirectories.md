@@ -10,7 +10,7 @@ and none of 98 journals. A log that was moved to the other directory and replace
 **Fix.** A start also locks `journals/`, `replicas/` and `shards/`, before it removes any temporary file. The lock belongs to the inode, so it finds links and bind mounts, within
 a server and between servers. The server does not start after a conflict, or if one of those subdirectories holds a symbolic link. A subdirectory may still be a link or a mount of its own.
 
-**Limit.** An alias that has its own inodes, such as a FUSE view, or a bind mount of a single file, is not detected.
+**Limit.** [K329](K329-views-with-own-inodes.md) covers a FUSE view, and a bind mount of a single file.
 
 **Cost.** 3 more descriptors per directory. A server whose files are symbolic links must have them replaced before it starts.
 

@@ -43,6 +43,8 @@ type Directory struct {
 	// failed is closed when failure is set.
 	failed    chan struct{}
 	isProbing atomic.Bool
+	// isInspecting is set while the check of Inspect runs.
+	isInspecting atomic.Bool
 	// isExhausted is set if the last probe ran out of space. usage shows neither a quota nor a lack of inodes.
 	isExhausted atomic.Bool
 	// hasSpaceError makes the next Inspect start a probe, so a full disk gets at most one for each heartbeat.
@@ -136,7 +138,10 @@ func (d *Directory) probe() error {
 	if err := d.set.FS.Remove(path); err != nil {
 		return err
 	}
-	return d.fillReserve()
+	if err := d.fillReserve(); err != nil {
+		return err
+	}
+	return d.createStateFiles()
 }
 
 // probeSubdirectory checks that subdirectory can be listed and accepts a new file.

@@ -37,12 +37,37 @@ type hostWrite struct {
 	err  error
 }
 
-func (s *Set) loadHostCopy() error {
-	name := fmt.Sprintf("%s-%s", expectedFile.Name, s.ServerID())
-	stored := stateCopy{file: expectedFile}
-	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
+func (s *Set) getHostFileName(file StateFile) string {
+	return fmt.Sprintf("%s-%s", file.Name, s.ServerID())
+}
+
+func (s *Set) readHostFile(file StateFile, timeout time.Duration) stateCopy {
+	name, stored := s.getHostFileName(file), stateCopy{file: file}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	stored.contents, stored.err = wait.CallBlocking(ctx, StallTimeout, func() ([]byte, error) { return s.FS.ReadHostFile(name) })
+	return stored
+}
+
+// ReadHostState decodes the result of the last WriteHostState into fields. Without one, the error is os.ErrNotExist.
+func (s *Set) ReadHostState(file StateFile, fields any) error {
+	return s.readHostFile(file, hostWriteTimeout).decodeFields(fields)
+}
+
+// WriteHostState durably replaces the copy of file in the state directory of the host, which needs no data directory.
+func (s *Set) WriteHostState(file StateFile, fields any) error {
+	contents, err := file.Format.Encode(fields)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), hostWriteTimeout)
+	defer cancel()
+	_, err = wait.CallBlocking(ctx, StallTimeout, func() (*struct{}, error) { return nil, s.FS.ReplaceHostFile(s.getHostFileName(file), contents) })
+	return err
+}
+
+func (s *Set) loadHostCopy() error {
+	name, stored := s.getHostFileName(expectedFile), s.readHostFile(expectedFile, hangTimeout)
 	var fields expectations
 	stored.err = stored.decodeFields(&fields)
 	switch {

@@ -104,3 +104,25 @@ func (d *Directory) growReserve(targetSize int64) (err error) {
 	}
 	return errors.Join(file.Sync(), d.set.FS.SyncDirectory(d.Path))
 }
+
+// createStateFiles stores each absent state file without fields, while the disk has inodes. Its first write could
+// otherwise take the inode of the reserve, and would not return it.
+func (d *Directory) createStateFiles() error {
+	d.stateMutex.Lock()
+	defer d.stateMutex.Unlock()
+	d.expectedMutex.Lock()
+	defer d.expectedMutex.Unlock()
+	for _, file := range []StateFile{expectedFile, SalvageFile} {
+		if !errors.Is(file.readCopy(d.set.FS, d.Path).err, os.ErrNotExist) {
+			continue
+		}
+		contents, err := file.Format.Encode(struct{}{})
+		if err == nil {
+			err = d.replaceStateFile(file, contents)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

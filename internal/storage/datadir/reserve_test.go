@@ -28,3 +28,19 @@ func TestReserveServesAFullDiskAndIsRefilled(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, reserve, reserveSize)
 }
+
+func TestFirstWriteOfAStateFileReturnsTheInodeOfTheReserve(t *testing.T) {
+	fs := memfs.New()
+	set := openSet(t, fs, "/disk")
+	require.NoError(t, set.List()[0].probe())
+	inodeCount := len(fs.ListPaths())
+	fs.SetHook(func(operation memfs.Operation, _ string) error {
+		if operation == memfs.Create && len(fs.ListPaths()) >= inodeCount {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	require.NoError(t, set.WriteState(SalvageFile, struct{}{}))
+	set.RecordFiles(Journals, Revisions{1: 1})
+	require.NoError(t, set.RaiseFence(7))
+}

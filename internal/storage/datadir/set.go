@@ -58,7 +58,7 @@ func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 	for _, path := range paths {
 		set.directories = append(set.directories, &Directory{Path: path, set: set, failed: make(chan struct{})})
 	}
-	for _, runStep := range []func() error{set.openDirectories, set.loadIdentity, set.loadHostCopy, set.loadExpectations} {
+	for _, runStep := range []func() error{set.openDirectories, set.loadIdentity, set.checkAliases, set.loadHostCopy, set.loadExpectations} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, set.Close())
 		}
@@ -79,7 +79,7 @@ func (s *Set) openDirectories() error {
 			}
 			return directory.open()
 		})
-		if errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, errSymbolicLink) || IsResourceError(err) {
+		if errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, errSymbolicLink) || errors.Is(err, errMountPoint) || IsResourceError(err) {
 			return err
 		} else if err != nil {
 			directory.MarkFailed(err)
@@ -208,7 +208,13 @@ func (s *Set) Inspect() []clustermap.DirectoryReport {
 			reports[index].Failure = (*failure).Error()
 			continue
 		}
-		directory.RunCheck(func() { directory.ReportError(errors.Join(directory.updateUsage(), directory.checkPresence())) })
+		// Overlapping slow appends keep a directory stalled, while it fills or is unmounted.
+		if directory.isInspecting.CompareAndSwap(false, true) {
+			directory.RunUntilStalled(func() {
+				defer directory.isInspecting.Store(false)
+				directory.ReportError(errors.Join(directory.updateUsage(), directory.checkPresence()))
+			})
+		}
 		usage := directory.usage.Load()
 		reports[index].CapacityBytes, reports[index].FreeBytes, reports[index].FileSystem = usage.CapacityBytes, usage.FreeBytes, usage.FileSystem
 		if directory.isExhausted.Load() {

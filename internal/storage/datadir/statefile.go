@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
@@ -161,8 +162,8 @@ func (s *Set) writeState(files []StateFile, fields any, checkDirectory func(*Dir
 	if len(directories) == 0 {
 		return errcode.Unavailable.Errorf("no data directory is in service")
 	}
-	var failures []error
-	for _, directory := range directories {
+	// A hung directory must not keep the file from the others.
+	failures := parallel.Map(directories, func(directory *Directory) error {
 		err := directory.RunEssentialWrite(func() error {
 			directory.stateMutex.Lock()
 			defer directory.stateMutex.Unlock()
@@ -174,15 +175,13 @@ func (s *Set) writeState(files []StateFile, fields any, checkDirectory func(*Dir
 			}
 			return err
 		})
-		if err != nil {
-			directory.ReportError(err)
-			failures = append(failures, err)
-		}
+		directory.ReportError(err)
+		return err
+	})
+	if slices.Contains(failures, nil) {
+		return nil
 	}
-	if len(failures) == len(directories) {
-		return errors.Join(failures...)
-	}
-	return nil
+	return errors.Join(failures...)
 }
 
 // replaceStateFile keeps a file of an unknown version.
