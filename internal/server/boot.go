@@ -25,6 +25,7 @@ func (s *server) watchBoot(ctx context.Context, stopReports context.CancelFunc) 
 		}
 	}
 	stopReports()
+	s.gossip.PersistSupersession()
 	s.Logger.Error("this process only routes requests while the other one runs; run one process for each server ID", "error", s.Boot.CheckCurrent())
 	if !masterlink.WaitUntilSuccessorStops(ctx, s.Node, s.masters) {
 		return nil

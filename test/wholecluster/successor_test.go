@@ -3,6 +3,7 @@ package wholecluster
 import (
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
 func init() {
@@ -20,6 +22,8 @@ func init() {
 	scenarios["successor-stops-and-peers-roll-back"] = (*cluster).rollBackPeersAfterTakeover
 	scenarios["successors-are-down-and-originals-restart"] = (*cluster).restartSupersededOriginals
 	scenarios["successor-is-down-and-original-restarts"] = (*cluster).restartOriginalWithoutSuccessor
+	scenarios["successors-replace-read-only-originals"] = (*cluster).restartReadOnlyOriginals
+	scenarios["successor-has-the-last-intact-needle"] = (*cluster).isolateSuccessorWithLastIntactNeedle
 	scenarios["successor-has-a-needed-log"] = (*cluster).removeSuccessorWithNeededLog
 	scenarios["successor-is-no-replica-of-an-incomplete-volume"] = (*cluster).removeSuccessorBesideIncompleteVolume
 	scenarios["successor-is-a-replica-of-an-empty-volume"] = (*cluster).removeSuccessorOfEmptyVolume
@@ -227,4 +231,41 @@ func (c *cluster) removeSuccessorOfEmptyVolume(writable, _ roles) {
 	c.waitForServer(empty.members[1])
 	c.waitForVolume(empty.volume, func(status protocol.VolumeStatus) bool { return status.IsIncomplete })
 	c.waitForServer(original)
+}
+
+// restartReadOnlyOriginals requires that a supersession outlasts a restart, although no data directory could record it.
+func (c *cluster) restartReadOnlyOriginals(writable, _ roles) {
+	originals := writable.members[:clustermap.ReplicaCount]
+	c.setDiskHook(func(server *node, operation memfs.Operation, path string) error {
+		if slices.Contains(originals, server) && operation == memfs.Create && c.classifyPath(path) == "peers.tmp" {
+			return syscall.EROFS
+		}
+		return nil
+	})
+	copies, uploaded := c.startCopies(originals)
+	time.Sleep(3 * time.Second)
+	c.stopNodes(kill, slices.Concat(originals, copies)...)
+	c.diskHook.Store(nil)
+	c.startNodes(originals...)
+	time.Sleep(masterFaultDuration)
+	_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
+	require.NotErrorIs(c.t, err, errcode.NotFound)
+	c.replaceOriginalDisks(copies)
+}
+
+// isolateSuccessorWithLastIntactNeedle requires that the original does not rely on one log that no read has verified.
+func (c *cluster) isolateSuccessorWithLastIntactNeedle(writable, _ roles) {
+	c.preventNewShards() // The seal of a large volume takes minutes.
+	copies, uploaded := c.startCopies(writable.members[:1])
+	lost, corrupt := writable.members[1], writable.members[2]
+	c.runLocked(func() { c.photos = c.photos[:len(c.photos)-1] }) // A read would reveal the damage.
+	c.applyDamage(damage{flipBit, logKind.name, "last-content", true}, writable.volume, []*node{corrupt}, nil)
+	c.markFaults(unavailable, lost)
+	c.stopNodes(kill, lost)
+	c.requireNoTakeover(copies)
+	c.waitUntil("the copy serves the photo", func() error {
+		_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
+		return err
+	})
+	c.replaceOriginalDisks(copies)
 }

@@ -72,6 +72,12 @@ func checkRedundancy(ctx context.Context, id clustermap.ServerID, masters *leade
 	if count := status.VolumeCounts.MayLackPhotos; count > 0 && !hasNoNeededLog {
 		return errcode.Unavailable.Errorf("%d volumes may lack photos, and server %s may have a log of one", count, id)
 	}
+	// No read has verified the last copy of a photo, so it may be corrupt. The seal or the repair that follows reads it.
+	// Without a further live server, only this boot can raise the tolerance.
+	liveServers := slices.DeleteFunc(status.Servers, func(server protocol.ServerStatus) bool { return !server.IsLive })
+	if status.FailureTolerance == 0 && len(liveServers) > clustermap.QuorumSize {
+		return errcode.Unavailable.Errorf("a volume has a failure tolerance of 0 without server %s", id)
+	}
 	response, err := leaderclient.Call(ctx, masters, protocol.CheckStop, &protocol.CheckStopRequest{Servers: []string{id.String()}})
 	if err == nil && len(response.UnreadableVolumes) > 0 {
 		return errcode.Unavailable.Errorf("%d volumes are unreadable without server %s", len(response.UnreadableVolumes), id)
