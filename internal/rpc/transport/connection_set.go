@@ -2,11 +2,15 @@ package transport
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"net"
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
@@ -15,6 +19,8 @@ const (
 	evictionSampleSize = 64
 	// evictionGracePeriod outlasts the handshakes of a new connection, and the time between the syncs of two nodes.
 	evictionGracePeriod = 2 * time.Second
+	// closeTimeout bounds the wait of a shutdown for a sendfile from a hung disk.
+	closeTimeout = time.Second
 )
 
 // connectionState orders connections for eviction, the lowest first. The states leave room for a time.
@@ -124,20 +130,30 @@ func (s *connectionSet) evictConnection() (wasEvicted bool) {
 	}
 	s.mutex.Unlock()
 	if selected != nil {
-		s.closeConnection(selected)
+		// The accept loop must not wait for a sendfile from a hung disk.
+		selected.startAbort()
+		s.removeConnection(selected)
 	}
 	return selected != nil
 }
 
 // closeUpTo closes the connections whose state is at most maxState.
 func (s *connectionSet) closeUpTo(maxState connectionState) (remainingCount int) {
+	var selected []*serverConnection
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for member := range s.members {
 		if member.evictionRank.Load()>>stateShift <= int64(maxState)>>stateShift {
-			member.abort()
+			selected = append(selected, member)
 			delete(s.members, member)
 		}
 	}
-	return len(s.members)
+	remainingCount = len(s.members)
+	s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	// A connection that outlasts closeTimeout is closed when its system call returns.
+	_, _ = wait.CallBlocking(ctx, 0, func() ([]error, error) {
+		return parallel.Map(selected, func(member *serverConnection) error { return member.socket.Close() }), nil
+	})
+	return remainingCount
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -31,4 +32,29 @@ func TestConnectionLimitEvictsStalledRequestsBeforeNodesAndHandshakes(t *testing
 	}
 	callAsNode(pooled)
 	callAsNode(handshaking)
+}
+
+// blockedSocket behaves like a socket whose sendfile waits for a hung disk.
+type blockedSocket struct {
+	net.Conn
+	unblocked <-chan struct{}
+}
+
+func (s blockedSocket) Close() error {
+	<-s.unblocked
+	return nil
+}
+
+func TestBlockedCloseStopsNeitherAnEvictionNorAShutdown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set, socket := newConnectionSet(), blockedSocket{unblocked: t.Context().Done()}
+		set.limit = 2
+		startTime := time.Now()
+		for range set.limit + 1 {
+			require.True(t, set.addConnection(&serverConnection{connection: newConnection(socket, socket)}))
+		}
+		require.Zero(t, time.Since(startTime))
+		require.Zero(t, set.closeUpTo(stateNodeRequest))
+		require.Less(t, time.Since(startTime), shutdownTimeout)
+	})
 }
