@@ -9,6 +9,7 @@ after any offset. A second pass covers frames that are up to 128 positions out o
 A stored index would cover every order, but is a new format that can itself be outdated or damaged.
 
 **Still open.** A needle that is further out of order in all 3 logs, as after a repair of each, still waits for the scan. `needlelog.TestSearchFindsNeedlesThatAreFarOutOfOrder` is the expected failure.
+Its frames are in random order and nothing locates them, so any search must read the frame headers, which is the scan. Only a stored index would help, and only for logs written with it.
 
 **Cost.** By calculation, a search of 30 GB reads about 17 windows of 256 KiB or more, beside the scan. 16 searches of a log run at once.
 

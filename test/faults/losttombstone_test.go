@@ -3,6 +3,7 @@ package faults
 import (
 	"bytes"
 	"encoding/binary"
+	"net/http"
 	"os"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/test/harness"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // removeTombstone overwrites the record of photo with the upload mark, which leaves the journal at path intact.
@@ -53,4 +55,39 @@ func TestDeleteOfTheSizeOfALostTombstoneIsErased(t *testing.T) {
 	v.DeletePhotos(second)
 	v.RestartNodes(v.Masters()...)
 	v.waitForCondition("the second photo is erased", func() bool { return v.countStoredPhotos([]*harness.Photo{second}) == 0 })
+}
+
+// The edited journals are those that remain if an encoder of 9004693 had the only tombstone, and is lost.
+func TestPhotoOfATombstoneThatAnEarlierEncoderLostStaysNotFound(t *testing.T) {
+	t.Parallel()
+	v := startCluster(t, localcluster.Config{MasterCount: 1}).fillVolume()
+	photo, logPath := v.photos[0], v.listFiles(v.listReplicas()[0], datadir.Replicas)[0]
+	lateLog, err := os.ReadFile(logPath)
+	require.NoError(t, err)
+	v.DeletePhotos(photo)
+	v.runOperation("seal")
+	v.WaitUntil(v.checkRedundancy)
+	members := v.listMembers()
+	var journalPaths []string
+	for _, member := range members {
+		journalPaths = append(journalPaths, v.listFiles(member, datadir.Journals)...)
+	}
+	v.KillNodes(v.Masters()...)
+	v.KillNodes(members...)
+	for _, path := range journalPaths {
+		removeTombstone(t, path, photo)
+	}
+	require.NoError(t, os.WriteFile(logPath, lateLog, 0o600))
+	v.RestartNodes(members...)
+	v.waitForCondition("a repeated delete is answered", func() bool {
+		status, _, _ := v.SendRequest(members[0], http.MethodDelete, photo.Path(), nil)
+		return status == http.StatusNotFound || status == http.StatusNoContent
+	})
+	v.RestartNodes(v.Masters()...)
+	v.waitForCondition("the late log is dropped", func() bool {
+		_, err := os.Stat(logPath)
+		return err != nil
+	})
+	v.WaitUntil(v.checkRedundancy)
+	knownbug.ExpectFailure(t, "K336", func() error { return v.CheckHTTPRead(members[0], photo) })
 }
