@@ -290,3 +290,24 @@ func (c *cluster) acknowledgeAfterUncommittedEncode(writable, _ roles) {
 		c.requireReadableAndListed(stored)
 	}
 }
+
+// retireBesideReadOnlyServer starts the holder of the tenth shard on read-only disks, so that it exits.
+func (c *cluster) retireBesideReadOnlyServer(_, sealed roles) {
+	lost := c.salvageWithoutFiveMembers(sealed)
+	c.setDiskHook(func(server *node, operation memfs.Operation, _ string) error {
+		if server == lost[0] && (operation == memfs.Create || operation == memfs.Open) { // vfs.FS opens every file for writing.
+			return syscall.EROFS
+		}
+		return nil
+	})
+	c.startNodes(lost[0])
+	time.Sleep(observationDuration)
+	knownbug.ExpectFailure(c.t, "K317", func() error {
+		if c.runOnVolume(protocol.OperationRetire, sealed.volume) == nil && !c.hasFile(sealed.members[len(lost)], shardKind, sealed.volume) {
+			return fmt.Errorf("retire has erased 9 shards beside the intact tenth on %s", lost[0].name)
+		}
+		return nil
+	})
+	c.diskHook.Store(nil)
+	c.restartNodes(kill, lost...)
+}
