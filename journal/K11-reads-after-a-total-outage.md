@@ -6,10 +6,12 @@ Found by the project's promise check. **Still open** after a pause or a partitio
 Probes had dialed each silent server twice per second, and each dial stayed open for 5 s. After a partition of 16 servers, they accepted 4,360 connections in 2 s.
 
 **Changes.** Probes share one dial while a silent peer has an unfinished handshake. A dial to a silent peer ends with its caller, unless it has connected.
-A client dials one at a time after a failed or queued dial. A server starts no handshake on a connection that the caller has closed. K10 and K98 also apply.
+A client dials one at a time after a failed or queued dial. A server starts no handshake on a connection that the caller has closed. K10, K98 and K300 also apply.
 
 **What failed.** Leaving the outage out of the delay samples showed no gain, and broke the rule that lets a backlog start with few calls.
 Probing all silent peers as soon as one returns showed no gain either: 58 failed and 246 slow reads after 4 partitions on 3 cores, against 49 and 240.
+Serving a congestion window's backlog after all later calls, once a call had timed out, made it worse. The expected failure missed 74 to 125 reads in 4 runs, against 5 to 41.
+On real processes, 118 and 1,182 reads failed after a pause of all servers, against 25 and 47, and 5,143 after their restart on new ports, against 1,827.
 
 **Cost.** A client's pool grows more slowly at a busy server.
 
@@ -22,7 +24,11 @@ Probing all silent peers as soon as one returns showed no gain either: 58 failed
 | Restarted, or restarted on new ports | Not run | 0 / 0 | |
 
 A later run by an independent tester (a model) did have misses after restarts on new addresses: 4 failed and 65 slow reads in 3 of 10 rounds, at 88 to 93% busy cores.
-Reads that span the end of the outage can still take over 4 s to fail. Left to try: serve the newest reads first after an outage, and keep a connection whose probe has timed out.
+Reads that span the end of the outage can still take over 4 s to fail.
+
+With 14 servers on 2 cores and 4 clients on a third, at 900 reads/s, the fix of K300 lowered the failed / slow reads after a pause of 5 s from 304 / 188 and 414 / 364 to 25 / 111 and 47 / 29.
+After a restart on new ports, it lowered them from 3,867 / 2,972 to 1,827 / 2,103, in one run. Handshakes then take about a seventh of the CPU time, and the backlog most of the rest.
+The connection of a probe that has timed out is already kept for 5 s.
 
 **Tests.** `transport.TestProbesDoNotFillTheBacklogOfAPausedServer` and `TestServerStartsNoHandshakeWithACallerThatHasLeft`. The two other rules for dials have no test of their own.
 The expected failure is `saturation.TestBacklogOfAStallFailsNoLaterReadOfABusyCluster`, which has the backlog but no handshakes.

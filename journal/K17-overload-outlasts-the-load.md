@@ -21,8 +21,6 @@ With 7 of 14 servers 40 ms away, 25 aborted requests per second raised the p99 o
 
 **Result.** In simulation, some read failed or was slow in 5 of 15 runs before the third fix, in 5 of 16 with it, and in 2 of 42 with the undone one too. So the full recovery stays an intermittent expected failure.
 
-**On real processes,** an overload of the CPUs can also feed itself. With 4 of 14 servers killed for 10 s at 800 reads/s on 3 cores, the restarted servers sometimes took over 30 s to become ready.
-18102f9 failed 0 to 3,697 reads in 8 runs. Later builds failed 3,867 to 27,367 in 4 runs, and 0 to 22,660 in 19 runs with parts of the changes for K12, K150 and K157 removed. The outcome has two modes, and no removal ended the worse one.
-4 further runs, one of them of 18102f9, gave no result. So this may be a regression, whose cause is unknown.
+An overload of a Go client's CPU that fed itself on real processes had another cause: [K300](K300-client-backlog-sustains-itself.md).
 
 **Cost.** An abandoned read holds its slot and its memory for up to 2 s.

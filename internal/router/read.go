@@ -92,7 +92,9 @@ func (o readOperation) readInline(ctx context.Context, route readState, option r
 		return shared.recovery
 	}
 	shared.done.Add(1)
-	timer := time.AfterFunc(attempt.GetWatchDelay(option.Estimate), func() {
+	watchTime := time.Now().Add(attempt.GetWatchDelay(option.Estimate))
+	timer := time.AfterFunc(time.Until(watchTime), func() {
+		o.planner.SchedulingDelay.RecordWakeup(watchTime)
 		defer shared.done.Done()
 		defer cancelInline()
 		if !o.isHeaderOnly && shared.first.Transfer.GetSize() == 0 {

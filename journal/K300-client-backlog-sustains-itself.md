@@ -1,0 +1,38 @@
+# K300: the backlog of a client that lacks CPU time sustains itself
+
+**Found by** a developer (a model) while checking the fixes of K17. With 14 servers and the load on 3 cores, 4 servers were killed for 10 s.
+In some runs, reads kept failing long after their restart. It was taken for a regression since 18102f9, but that build shows it too.
+
+**Cause.** The loop is in the Go client. With the load on separate cores, the misses of that fault ended within 3 s of the restart.
+
+1. A client's read gave up its slot after 100 ms, so that slow servers cannot occupy all slots. In a client that waits for its CPU, every read takes
+   that long. Admission then bounded nothing, and about 2,000 reads waited for congestion windows, with 2 or 3 goroutines each.
+2. Each waiting read ranked its 14 members again every 25 to 100 ms. That was 9,000 decisions per second for 1,000 reads, and over half of the client's CPU time.
+3. The client's own delay counted as that of the servers, and shrank their windows. So the backlog stayed, although the same load needs about two thirds of the cores.
+
+Handshakes and reconstructions did not keep it going: in a failing second after the restart, there were about 20 new connections and 15 reconstructions.
+
+**Fix.** The client measures how late its timers fire, and a read keeps its slot in proportion to that. The excess then waits for admission, or is refused, at almost no cost.
+The time for which a decision stays valid grows with the number of waiting operations, up to 450 ms. Probes keep their pace.
+
+**Result.** 14 servers with TLS and a reconstruction cache of 4 MiB, and 4 clients in one process, all on 3 cores. 1,000 reads/s of 50 to 600 KB. The table counts reads that started after the restart.
+The machine was busy, so two builds ran side by side.
+
+| Build | Failed / slow reads of 20,000 | End of the misses, after the restart |
+| --- | --- | --- |
+| 9004693, whose reads wait for no sync | 787 / 1,374, 840 / 363, 3,541 / 1,710 | 4, 3 and 7 s |
+| 18102f9 | 5,936 / 4,560, 7,979 / 5,430, 5,208 / 4,270 | 18 s, or not within the 20 s |
+| 941f6c2 | 8,323 / 5,110, 11,347 / 5,685, 7,795 / 5,874 | Not within the 20 s |
+| The fix | 2,375 / 1,464, 1,682 / 237, 1,508 / 366 | 14, 4 and 5 s |
+
+So the loop is much weaker, but cores that stay this close to saturation still need seconds to work off the backlog.
+In shorter runs, fewer decisions alone did not end the overload. The slots alone failed 4,607 and 5,506 reads in all, against 2,771 and 3,956 with both.
+
+Plain load, 4 killed or paused servers, 7 servers 40 ms away, aborted reads, and overloads of clients and of HTTP that end, showed no change beyond the noise.
+With those distant servers and a client that lacked CPU time, 4,878 and 6,231 of 10,000 reads failed before, and 2,495 and 2,713 now.
+
+**Not reproduced.** The first report also had restarted servers that took over 30 s to become ready. Polled from a separate process, none took over 3.1 s, even with all 14 restarted on 2 cores.
+
+**Cost.** Beside slow servers, a client whose timers are more than 2 ms late has fewer reads in flight. A backlog notices a changed estimate up to 450 ms later.
+
+**Tests.** `router.TestClientWithoutCPUTimeAdmitsNoMoreReadsThanItHasSlots`, `attempt.TestBacklogRepeatsFewDecisionsAndStillProbes` and `TestSchedulingDelayFollowsTheWakeupsOfRaces`.
