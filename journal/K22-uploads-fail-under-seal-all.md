@@ -12,6 +12,7 @@ and continuous seals alone did not reproduce it. Frozen disks did: after a seal 
 **Fix.** The wait stays, but no longer includes a disk. A member catches up and gives grants while it creates the journal of a first epoch (`Member.ObserveCreation`).
 A crash then loses only the placement, which leaves the state of a member that was down at the creation. Its reports, reads and confirmations still need the file,
 so 10 members have persisted the volume before the upload mark, and so before the first acknowledgement.
+A fence that the member has yet to persist, as after a restart of the masters, does not delay a volume that was created under it.
 
 2 s after a volume's creation, the leader notes the members that lack their files if a log is among them. It avoids those as replicas, and creates a further volume if all others wait.
 
@@ -19,9 +20,11 @@ so 10 members have persisted the volume before the upload mark, and so before th
 | --- | --- | --- |
 | Failed uploads after the seals, of 24 | 24 | 0, within 0.1 s |
 | The same, with the 4 as one of 3 racks | 24 | 0, within 2.0 s |
+| With a restart of the master before the seals | 24, without the exception for fences | 0, within 0.2 s |
 | Failed reads of the new photos after 4 other members were killed | No photo | 0 |
 
 **Cost.** A volume that avoids a slow rack may have two replicas in another one, as beside a dead rack. With 5 or more slow members, a first upload now waits up to 5 s for its mark, where it was refused at once.
-The wait for the disk remains for a member of an earlier release, for one that must first persist a master's fence, and for an empty volume that gets a second epoch.
+A member of an earlier release still waits for its disk, and so does one that joins an empty volume under a later epoch.
 
-**Tests.** `faults.TestUploadAfterASealOfAllVolumesBesideSlowDisks`, `faults.TestUploadAfterASealOfAllVolumesBesideSlowReplicas` and `journalsync.TestMembersThatAreCreatingTheirJournalsGiveGrantsAndConfirmNothing`.
+**Tests.** `faults.TestUploadAfterASealOfAllVolumesBesideSlowDisks`, `faults.TestUploadAfterASealOfAllVolumesBesideSlowReplicas`,
+`lease.TestPendingFenceDelaysNoVolumeThatItsLeaderHasCreated` and `journalsync.TestMembersThatAreCreatingTheirJournalsGiveGrantsAndConfirmNothing`.

@@ -210,3 +210,15 @@ func TestMemberWithAStalledDiskIsJoiningUntilTheTimeout(t *testing.T) {
 	c.advanceTime(timeStep)
 	require.False(t, server.HasJoiningMembers(testVolume, c.now))
 }
+
+func TestPendingFenceDelaysNoVolumeThatItsLeaderHasCreated(t *testing.T) {
+	const fence = 5
+	c := newCluster(t)
+	server := c.servers[1]
+	server.SuspendCatchUp(fence)
+	for _, epoch := range []clustermap.Epoch{{Incarnation: fence - 1, Counter: 1}, {Incarnation: fence, Counter: 2}, {Incarnation: fence, Counter: 1}} {
+		c.commitEpoch(func(p *clustermap.Placement) { p.Volume, p.Epoch = p.Volume+1, epoch })
+		c.deliverPolls()
+		require.Equal(t, epoch == clustermap.Epoch{Incarnation: fence, Counter: 1}, server.GetStatus(c.placement.Volume).IsCaughtUp, "epoch %s", epoch)
+	}
+}

@@ -177,7 +177,9 @@ func (v *volume) countAnsweringSlots() int {
 func (v *volume) hasSpareMembers() bool { return v.countAnsweringSlots() >= clustermap.QuorumSize+2 }
 
 func (m *Member) updateCatchUp(v *volume) {
-	if v.isCaughtUp || m.pendingFence != 0 {
+	// A fence excludes earlier leaders, and those have no order for a volume that was created since.
+	isNewerThanFence := v.Placement.IsInitial() && v.Placement.Epoch.Incarnation >= m.pendingFence
+	if v.isCaughtUp || m.pendingFence != 0 && !isNewerThanFence {
 		return
 	}
 	merged := v.selectSlots(true, func(l *link) bool { return l.isMerged })
