@@ -27,6 +27,8 @@ type batch struct {
 	// hasExhaustedRetries is set once a request has failed throughout retryWindow.
 	hasExhaustedRetries atomic.Bool
 	outages             *outageTracker
+	// probeCluster, if set, is called when outages would stop the batch. If it succeeds, the batch continues.
+	probeCluster func(context.Context) error
 
 	// totalCount is an estimate for the progress bar.
 	totalCount   atomic.Int64
@@ -71,9 +73,18 @@ func (b *batch) recordResult(item string, err error) {
 	if _, isSourceError := errors.AsType[*sourceError](err); isSourceError {
 		return
 	}
-	if errors.Is(err, errcode.Unauthorized) || isOutage(err) && b.outages.recordOutage(err, b.retryWindow) {
+	if errors.Is(err, errcode.Unauthorized) || isOutage(err) && b.outages.recordOutage(err, b.retryWindow) && b.confirmOutage() {
 		b.stop(err)
 	}
+}
+
+// confirmOutage reports whether the failures in a row are those of the cluster, and not of their items alone.
+func (b *batch) confirmOutage() bool {
+	if b.probeCluster == nil || b.probeCluster(b.stopContext) != nil {
+		return true
+	}
+	b.outages.recordSuccess()
+	return false
 }
 
 // stopOnError stops the batch unless err is nil, and returns err.

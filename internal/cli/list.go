@@ -59,6 +59,11 @@ With --output, the file appears only once it is complete, and repeating an inter
 			return err
 		}
 		batch := startBatch(command.Context(), output, "list", *concurrency, 0)
+		// The volumes have a fixed order, so a stop at unreadable ones would hide the later ones from every run.
+		batch.probeCluster = func(ctx context.Context) error {
+			_, err := runRequest(ctx, connection, store.ListVolumes)
+			return err
+		}
 		batch.totalCount.Store(int64(len(volumes)))
 		for _, volume := range volumes {
 			batch.runItem("volume "+volume, func(context.Context) error {

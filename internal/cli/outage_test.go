@@ -128,3 +128,16 @@ func TestConcurrentFailuresBetweenSuccessesStopNoDelete(t *testing.T) {
 		assert.EqualError(t, b.waitForItems(), "delete: 1000 of 3000 failed")
 	})
 }
+
+func TestFailuresInARowStopAListingOnlyIfTheProbeFails(t *testing.T) {
+	const failingCount = 3 * maxConsecutiveOutageCount
+	for probeErr, expected := range map[error]string{nil: "list: 192 of 193 failed", errcode.Unavailable: "stopped early, with 0 done and 64 failed"} {
+		b := startBatch(t.Context(), &printer{stdout: io.Discard, stderr: io.Discard}, "list", 1, 0)
+		b.probeCluster = func(context.Context) error { return probeErr }
+		for range failingCount {
+			b.runItem("unreadable volume", func(context.Context) error { return errcode.Unavailable })
+		}
+		b.runItem("readable volume", func(context.Context) error { return nil })
+		assert.ErrorContains(t, b.waitForItems(), expected)
+	}
+}
