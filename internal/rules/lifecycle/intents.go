@@ -49,8 +49,8 @@ func (p *pass) failIntent(intent Intent, reason string) {
 // isAwaitingDrop reports whether the result of intent depends on an obsolete file that is overdue.
 func (p *pass) isAwaitingDrop(intent Intent) bool {
 	return slices.ContainsFunc(p.undroppedServers, func(server clustermap.ServerID) bool {
-		if intent.Kind == protocol.OperationMove {
-			return !p.placement.HasMember(server)
+		if intent.Kind == protocol.OperationMove && p.placement.HasMember(server) {
+			return false
 		}
 		return intent.Kind != protocol.OperationSeal && (intent.Source == 0 || intent.Source == server)
 	})

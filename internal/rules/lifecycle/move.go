@@ -119,7 +119,10 @@ func (p *pass) completeMove(target Holder) {
 	intent, found := p.findMoveIntent(target.Slot)
 	if found && intent.Source != target.Server && (intent.Kind != protocol.OperationMove || intent.Target == target.Server) {
 		kind, reason = "move", describeIntent(intent)
-		p.changeRecord().Intents[slices.Index(p.record.Intents, intent)].IsCommitted = true
+		committed := &p.changeRecord().Intents[slices.Index(p.record.Intents, intent)]
+		if committed.IsCommitted = true; intent.Kind == protocol.OperationMove {
+			committed.Source = source
+		}
 	}
 	p.describeChange(kind, fmt.Sprintf("moved slot %d from server %s to %s", target.Slot, source, target.Server), reason)
 	p.failures = failureHistory{}

@@ -36,7 +36,7 @@ type Intent struct {
 	Operation uint64                 `cbor:"1,keyasint"`
 	Kind      protocol.OperationKind `cbor:"2,keyasint"`
 	// Slot, Source and Target describe a move. Only protocol.OperationMove requires Target: the other
-	// kinds use the placement policy if Target is zero or unusable.
+	// kinds use the placement policy if Target is zero or unusable. That kind gets its Source with IsCommitted.
 	Slot   int                 `cbor:"3,keyasint,omitempty"`
 	Source clustermap.ServerID `cbor:"4,keyasint,omitempty"`
 	Target clustermap.ServerID `cbor:"5,keyasint,omitempty"`

@@ -126,6 +126,25 @@ func TestUndroppableFileStopsNoMaintenance(t *testing.T) {
 	assert.False(t, f.planAfter(0).Status.IsStalled)
 }
 
+func TestMoveWaitsOnlyForTheDropOnItsOwnSource(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.installShard(Holder{spareServer + 1, 4}, f.record.Placement.Generation)
+	f.record.Intents = []Intent{{Operation: 1, Kind: protocol.OperationMove, Target: spareServer}}
+	f.planAfter(0)
+	f.planAfter(dropTimeout)
+	f.runJob(protocol.JobCopy, protocol.JobStatus{})
+	f.planAfter(0)
+	f.grantLeases(append(f.record.Placement.Members[:], spareServer)...)
+	f.planAfter(0)
+	f.grantLeases(f.record.Placement.Members[:]...)
+	f.planAfter(0)
+	require.Equal(t, spareServer, f.record.Placement.Members[0])
+	require.Empty(t, f.outcomes, "the source still has its shard")
+	f.reports = f.reports[1:]
+	f.planAfter(0)
+	assert.Equal(t, []Outcome{{Operation: 1}}, f.outcomes)
+}
+
 func TestCompactOperationFailsWhileAnOldShardStays(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
 	f.installShard(Holder{5, 4}, 1)
