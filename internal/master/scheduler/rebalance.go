@@ -175,7 +175,7 @@ func (s *Scheduler) addBalancingIntents(current *batch, operation *masterstate.O
 func (s *Scheduler) isRebalanceOnHold(now time.Time) bool {
 	return len(s.state.ListOperations(func(operation *masterstate.Operation) bool {
 		isDeliberateMove := operation.Kind == protocol.OperationMove || operation.MoveCount > 0
-		return !operation.IsAutomatic && (operation.EndTime.IsZero() || isDeliberateMove && now.Sub(operation.EndTime) < operatorHoldDuration)
+		return !operation.IsAutomatic && (operation.EndTime.IsZero() || isDeliberateMove && now.Sub(operation.EndTime).Abs() < operatorHoldDuration)
 	})) > 0
 }
 

@@ -24,14 +24,14 @@ func (p *pass) waitForLateReplica() bool {
 		switch state, report := p.GetServer(server), p.getReport(server); {
 		case state.IsLive && (!report.hasLog() || report.Replica.IsDamaged):
 			return false
-		case !state.IsLive && (state.IsReplaced || p.hasReached(state.DownTime.Add(p.MaxGarbageAge))):
+		case !state.IsLive && (state.IsReplaced || p.hasReached(p.toMonotonic(state.DownTime).Add(p.MaxGarbageAge))):
 			return false
 		case !state.IsLive || isMarked(server):
 			lateReplica = server
 		}
 	}
 	switch state := p.GetServer(lateReplica); {
-	case lateReplica == 0 || !p.record.LateReplicaTime.IsZero() && p.hasReached(p.record.LateReplicaTime.Add(p.MaxGarbageAge)):
+	case lateReplica == 0 || !p.record.LateReplicaTime.IsZero() && p.hasReached(p.toMonotonic(p.record.LateReplicaTime).Add(p.MaxGarbageAge)):
 		return false
 	case !state.IsLive && p.record.LateReplicaTime.IsZero():
 		p.changeRecord().LateReplicaTime = state.DownTime
