@@ -14,7 +14,8 @@ A change through Raft raises the version by 1, so a stale group cannot pass a ta
 The count is of slot holders, because an address book also names servers that are gone. Leading needs no majority, so a cluster that has lost half of its servers can still be salvaged.
 
 **Still open.** Old masters take over if they have never seen their successors lead, and all of those are unreachable for 15 s, also for most servers. No node can tell that from the documented recovery.
-No fix was tried: it would need a recovery that the operator declares. The scenario `masters-all-replaced-return-in-outage` shows the eviction as an expected failure under the ID K131, and requires that every photo survives it.
+The former addresses of K291 do not help, because a restore of backups on their old addresses has the same directories, flags and replies, and must succeed.
+No fix was built: it would need a recovery that the operator declares. The scenario `masters-all-replaced-return-in-outage` shows the eviction as an expected failure under the ID K131, and requires that every photo survives it.
 
 **Cost.** A cluster has no set before its first volume. Until recovered masters have issued a set, they yield to a returning majority of the lost ones.
 
