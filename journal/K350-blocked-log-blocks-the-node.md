@@ -2,6 +2,7 @@
 
 **Found by** an independent tester of the operator's tools (a model). The leader's file system was frozen, and its standard error was a file on it.
 After 70 s it still led, every upload got 503, and a lost shard was not rebuilt. With the log on another disk, it stepped down as K75 intends.
+A stalled reader of a pipe had the same result on healthy disks, because the scheduler logs within its cycle.
 
 **Cause.** Every log call wrote to standard error and waited. Raft logs a failed commit before it steps down, so its main loop blocked while its heartbeats continued.
 A full pipe could block any other code that logs, in servers and gateways too.
@@ -11,4 +12,4 @@ A writer that is always asynchronous was rejected, because it loses the last lin
 
 **Cost.** Lines that are still queued when the process ends are lost.
 
-**Test.** `cli.TestBlockedStandardErrorDoesNotBlockANode` deadlocks without the fix. On real processes, another master now leads, uploads succeed and the shard is rebuilt.
+**Test.** `cli.TestBlockedStandardErrorDoesNotBlockANode` deadlocks without the fix. In both cases on real processes, uploads now succeed and the shard is rebuilt.

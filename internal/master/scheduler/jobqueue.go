@@ -55,10 +55,12 @@ func newTask(entry *volume, job *lifecycle.Job) *task {
 	return &task{volume: entry, job: job, servers: servers, shardSize: entry.status.NeedleBytes / clustermap.DataShardCount}
 }
 
-// isBefore puts the most endangered volume first, and then the hottest.
+// isBefore puts the most endangered volume first, and then the hottest. Background jobs recur, so any fixed order
+// could starve some: they start in the order in which they became due.
 func (t *task) isBefore(other *task) bool {
 	return cmp.Or(
 		cmp.Compare(t.job.Priority, other.job.Priority),
+		t.job.DueTime.Compare(other.job.DueTime),
 		cmp.Compare(t.job.FailureTolerance, other.job.FailureTolerance),
 		cmp.Compare(other.volume.reconstructionCount, t.volume.reconstructionCount),
 		// A stable order finishes the jobs of one volume before it starts those of the next.

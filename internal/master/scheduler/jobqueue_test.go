@@ -100,3 +100,10 @@ func TestJobQueueLimitsTheStartRateOfShortJobs(t *testing.T) {
 		assert.Equal(t, maxJobStartRate, runJobs())
 	})
 }
+
+func TestBackgroundJobsStartInTheOrderOfTheirDueTimes(t *testing.T) {
+	queue, now := newJobQueue(), time.Now()
+	queue.addTask(newTask(&volume{id: 1, reconstructionCount: 9}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityBackground, DueTime: now}))
+	queue.addTask(newTask(&volume{id: 2}, &lifecycle.Job{Executor: 1, Priority: lifecycle.PriorityBackground, FailureTolerance: 4, DueTime: now.Add(-time.Second)}))
+	assert.EqualValues(t, 2, queue.takeRunnableTask(getServerWithTwoShardsFree).volume.id)
+}

@@ -178,6 +178,8 @@ type Job struct {
 	Priority             Priority
 	// IsOverdue is set for a seal or a periodic scrub that has fallen behind. It gets a larger share of the servers' time.
 	IsOverdue bool
+	// DueTime is when a job of PriorityBackground became due. It is zero for the other priorities.
+	DueTime time.Time
 	// FailureTolerance is that of the volume when the job was planned.
 	FailureTolerance int
 	Reason           string

@@ -150,7 +150,7 @@ func (p *pass) proposeJob(job Job) {
 		return
 	}
 	job.Incarnation, job.Placement, job.intents = p.Incarnation, p.placement, p.record.Intents
-	job.FailureTolerance, job.IsOverdue = p.decision.Status.FailureTolerance, p.isOverdue(job.Kind)
+	job.FailureTolerance, job.IsOverdue, job.DueTime = p.decision.Status.FailureTolerance, p.isOverdue(job.Kind), p.getDueTime(&job)
 	if job.Generation == 0 {
 		job.Generation = p.placement.Generation
 	}
