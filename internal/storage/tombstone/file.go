@@ -63,13 +63,15 @@ func (f *journalFile) removeCopy(old location) {
 }
 
 func (f *journalFile) syncCopy(source location) error {
-	return source.directory.RunEssentialWrite(func() error {
-		file, err := f.directories.FS.Open(source.path)
-		if err != nil {
-			return err
-		}
-		return errors.Join(file.Sync(), file.Close())
-	})
+	return source.directory.RunEssentialWrite(func() error { return syncFile(f.directories.FS, source.path) })
+}
+
+func syncFile(fs vfs.FS, path string) error {
+	file, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 func (f *journalFile) verifyState(expected State) error {
@@ -149,7 +151,7 @@ func (f *journalFile) writeRecords(records []byte, expectedSize int64) (err erro
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	// The synced size is a lower bound, so it is written after the sync and needs none of its own.
+	// The synced size is a lower bound, so it is written after the sync. A sizeSync makes it durable.
 	_, err = file.WriteAt(f.encodeSyncedSize(f.layout.fileSize+int64(len(records))), f.layout.headerSize)
 	return err
 }

@@ -31,6 +31,8 @@ type Journal struct {
 	dropCount int
 	// nextBatch collects the updates that arrive during a write.
 	nextBatch *batch
+	// sizeSync is nil until the first append of tombstones. A writer holds writeMutex too.
+	sizeSync *sizeSync
 }
 
 // batch is the union of the updates that share one sync.
@@ -120,10 +122,20 @@ func (j *Journal) commitUpdate(update Update) error {
 	update = j.contents.selectChanges(update)
 	// The condition is in the header, so only a rewrite changes it.
 	canAppend := j.isDurable && !update.IsCaughtUp && j.contents.Condition != Dropped
-	if canAppend && (update.IsEmpty() || j.finishWrite(update, j.file.appendUpdate(update)) == nil) {
+	if canAppend && (update.IsEmpty() || j.finishWrite(update, j.appendToFile(update)) == nil) {
 		return nil
 	}
 	return j.rewriteFile(update)
+}
+
+func (j *Journal) appendToFile(update Update) error {
+	err := j.file.appendUpdate(update)
+	if err == nil && len(update.Tombstones) > 0 {
+		j.mutex.Lock()
+		defer j.mutex.Unlock()
+		j.sizeSync = &sizeSync{done: make(chan struct{})}
+	}
+	return err
 }
 
 // rewriteFile replaces the file with contents and update. The caller holds writeMutex.

@@ -173,10 +173,13 @@ func (s *Store) LeaveFailedDirectories() {
 	s.RecordJournals(s.List()...)
 }
 
-// RecordJournals makes a later loss of journals detectable. It waits as datadir.Set.RecordFiles does.
+// RecordJournals makes a later loss of journals, or of their latest tombstones, detectable. It waits as datadir.Set.RecordFiles does.
 func (s *Store) RecordJournals(journals ...*Journal) {
 	revisions := datadir.Revisions{}
 	for _, journal := range journals {
+		if pending := journal.startSizeSync(); pending != nil {
+			defer pending.waitUntilDone()
+		}
 		journal.mutex.RLock()
 		if state := journal.contents.State; state.Placement != nil && state.NeedsRecord() {
 			revisions[state.Placement.Volume] = journal.revision

@@ -3,9 +3,12 @@ package tombstone
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -59,4 +62,34 @@ func TestTruncationAtAnyStepOfAnAppendIsRepairedOrDetected(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestDamageToTheLastAppendIsDetectedAfterAnImmediatePowerLoss(t *testing.T) {
+	for _, removedSize := range []int{1, tombstoneRecordSize} {
+		synctest.Test(t, func(t *testing.T) {
+			_, fs := createJournal(t)
+			fs = fs.Crash()
+			journal, store := openJournal(t, fs)
+			require.NoError(t, journal.Append(Update{Tombstones: newTombstones(3, 1)}))
+			store.RecordJournals(journal)
+			fs = fs.Crash()
+			fs.EditFile(testPath, func(contents []byte) []byte { return contents[:len(contents)-removedSize] })
+			require.Equal(t, Damaged, recoverState(t, fs).Condition)
+		})
+	}
+}
+
+func TestHungSyncOfTheSizeDelaysOnlyOneRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, fs := createJournal(t)
+		fs = fs.Crash()
+		journal, store := openJournal(t, fs)
+		require.NoError(t, journal.Append(Update{Tombstones: newTombstones(3, 1)}))
+		fs.SetHook(func(memfs.Operation, string) error { <-t.Context().Done(); return nil })
+		startTime := time.Now()
+		for range 3 {
+			store.RecordJournals(journal)
+		}
+		require.Equal(t, datadir.StallTimeout, time.Since(startTime))
+	})
 }
