@@ -32,8 +32,13 @@ func (s *Server) HasReported() bool { return s.volumes != nil }
 
 // ReportsVolume reports whether the server is live and stores any file of volume.
 func (s *Server) ReportsVolume(volume clustermap.VolumeID) bool {
+	return s.IsLive && s.HasReportOf(volume)
+}
+
+// HasReportOf reports whether the server's latest reports include volume, also while it is down.
+func (s *Server) HasReportOf(volume clustermap.VolumeID) bool {
 	_, found := s.volumes[volume]
-	return found && s.IsLive
+	return found
 }
 
 // ListVolumes yields the volumes of the server's latest reports, also while it is down.

@@ -120,10 +120,11 @@ func (r *Registry) ListUnregistered(ids []clustermap.ServerID) (servers []*Serve
 func (r *Registry) GetServerState(id clustermap.ServerID) lifecycle.ServerState {
 	server := r.servers[id]
 	if server == nil {
-		return lifecycle.ServerState{DownTime: r.RegistrationTime}
+		return lifecycle.ServerState{DownTime: r.RegistrationTime, HasUnknownFiles: true}
 	}
 	state := lifecycle.ServerState{IsLive: server.IsLive, IsDraining: server.IsDraining, IsReplaced: server.IsReplaced, DownTime: server.DownTime, FreeBytes: server.maxFileBytes}
 	state.Rack, state.Fault, state.ReportTime = server.Entry.Rack, server.Fault, server.reportTime
+	state.HasUnknownFiles = !server.HasReported()
 	state.HasFailedDirectory = slices.ContainsFunc(server.Directories, func(directory clustermap.DirectoryReport) bool { return directory.Failure != "" })
 	if state.DownTime.IsZero() {
 		state.DownTime = server.heartbeatTime

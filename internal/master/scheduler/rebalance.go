@@ -131,7 +131,9 @@ func (s *Scheduler) addDrainIntents(current *batch, operation *masterstate.Opera
 		}
 		// A former member may still hold files. Its intent has nothing to commit, and waits for their drop.
 		slot, isMember := record.Placement.FindSlot(operation.Server)
-		if isMember || slices.Contains(s.listIrreplaceableReplicas(record), operation.Server) || s.registry.GetServer(operation.Server).ReportsVolume(record.Volume) &&
+		server := s.registry.GetServer(operation.Server)
+		isNeeded := slices.Contains(s.listIrreplaceableReplicas(record), operation.Server) || s.needsAbsentShards(record) && s.mayHoldAbsentShard(server, record)
+		if isMember || isNeeded || server.ReportsVolume(record.Volume) &&
 			!lifecycle.KeepsOnlyRetiredJournal(record.Placement, operation.Server, s.registry.GetReports(record.Volume), s.registry.GetServerState) {
 			current.addIntent(operation, record.Volume, lifecycle.Intent{Slot: slot, Source: operation.Server, IsCommitted: !isMember})
 		}
@@ -144,6 +146,15 @@ func (s *Scheduler) listIrreplaceableReplicas(record *lifecycle.Record) []cluste
 		return nil
 	}
 	return lifecycle.ListIrreplaceableReplicas(record, &entry.status, s.registry.GetServerState)
+}
+
+func (s *Scheduler) needsAbsentShards(record *lifecycle.Record) bool {
+	entry := s.volumes[record.Volume]
+	return entry != nil && lifecycle.NeedsAbsentShards(record, &entry.status)
+}
+
+func (s *Scheduler) mayHoldAbsentShard(server *registry.Server, record *lifecycle.Record) bool {
+	return s.registry.GetServerState(server.Entry.ID).MayHoldAbsentShard(server.HasReportOf(record.Volume))
 }
 
 // addRandomIntents moves distinct random shards. The planner chooses each target when the move starts.

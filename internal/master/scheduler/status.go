@@ -97,7 +97,11 @@ func getSeverity(health protocol.Health) int {
 
 func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) []protocol.ServerStatus {
 	hasNeededLog := map[clustermap.ServerID]bool{}
+	var damagedRecords []*lifecycle.Record
 	for _, record := range s.state.ListRecords() {
+		if s.needsAbsentShards(record) {
+			damagedRecords = append(damagedRecords, record)
+		}
 		for _, replica := range s.listIrreplaceableReplicas(record) {
 			hasNeededLog[replica] = true
 		}
@@ -106,7 +110,11 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 	for _, server := range slices.Concat(s.registry.ListServers(), s.registry.ListUnregistered(s.state.ListHolders())) {
 		load := s.state.GetLoad(server.Entry.ID)
 		isEmpty := load.SlotCount == 0 && !hasNeededLog[server.Entry.ID]
-		if isRetired := !server.IsLive && (server.IsDraining || server.IsReplaced) && isEmpty; isRetired {
+		// A drain ends only after the server has dropped its files, and succeeds only if no volume needs a shard of it.
+		isDrained := server.IsDraining && isEmpty &&
+			!slices.ContainsFunc(operations, func(operation protocol.OperationProgress) bool { return operation.Server == server.Entry.ID })
+		isRetired := !server.IsLive && (server.IsDraining || server.IsReplaced) && isEmpty
+		if isRetired && (isDrained || !slices.ContainsFunc(damagedRecords, func(record *lifecycle.Record) bool { return s.mayHoldAbsentShard(server, record) })) {
 			continue
 		}
 		status := protocol.ServerStatus{
@@ -117,9 +125,7 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 			status.StoredBytes = server.Inventory.StoredBytes
 		}
 		status.RawSpace = protocol.SumRawSpace(server.Directories)
-		// A drain ends only after the server has dropped its files.
-		status.IsDrained = server.IsDraining && isEmpty &&
-			!slices.ContainsFunc(operations, func(operation protocol.OperationProgress) bool { return operation.Server == status.ID })
+		status.IsDrained = isDrained
 		if status.Fault != "" && load.SlotCount > 0 {
 			status.RepairTime = s.getRepairTime(server)
 		}

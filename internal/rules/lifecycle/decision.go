@@ -22,7 +22,7 @@ type Config struct {
 
 // ServerState is the leader's view of a server.
 type ServerState struct {
-	// HasUnknownFiles is set for GetToleranceAfterStop if the leader has had no inventory of the server.
+	// HasUnknownFiles is set if the leader has had no inventory of the server.
 	HasUnknownFiles bool
 	// IsLive is set while the server is usable. It may be full.
 	IsLive bool

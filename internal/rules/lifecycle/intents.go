@@ -72,6 +72,9 @@ func (p *pass) finishIntents() bool {
 		case intent.Kind == protocol.OperationDrain && slices.Contains(ListIrreplaceableReplicas(p.record, &p.decision.Status, p.GetServer), intent.Source):
 			p.waitFor("the log on server %s may hold photos that no other server has: start that server with all of its disks, or run bellstore acknowledge", intent.Source)
 			isDone = false
+		case intent.Kind == protocol.OperationDrain && isDone && p.mayHoldNeededShard(intent.Source):
+			p.waitFor("server %s may hold a shard with photos that no other server has: start that server with all of its disks, or run bellstore acknowledge", intent.Source)
+			isDone = false
 		case intent.Kind == protocol.OperationDrain && isDone && !p.getReport(intent.Source).IsEmpty():
 			if p.keepsDamagedFiles() {
 				p.waitFor("server %s keeps files for photos that the index omits: %s", intent.Source, acknowledgeHint)
