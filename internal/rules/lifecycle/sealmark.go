@@ -10,9 +10,6 @@ import (
 // A seal mark stops the uploads of a volume without an epoch, and so without a quorum. It is a tombstone, which
 // every lease merges. Unlike a fence it is harmless if the volume returns to service, which then seals it.
 
-// OrderSealMark stores a seal mark.
-const OrderSealMark = OrderDrop + 1
-
 // requestSealMarks stops the uploads of a volume without a quorum, if the operator may stop one of its members at any time.
 // A freeze needs the quorum, which may return while no master leads.
 func (p *pass) requestSealMarks() {
