@@ -210,6 +210,9 @@ func (d *Directory) prepareSubdirectories() error {
 }
 
 func (d *Directory) open() error {
+	if err := d.checkUnidentified(); err != nil {
+		return err
+	}
 	if err := d.set.FS.CreateDirectory(d.Path); err != nil {
 		return err
 	}

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -64,6 +66,18 @@ func (s *Set) WriteHostState(file StateFile, fields any) error {
 	defer cancel()
 	_, err = wait.CallBlocking(ctx, StallTimeout, func() (*struct{}, error) { return nil, s.FS.ReplaceHostFile(s.getHostFileName(file), contents) })
 	return err
+}
+
+// checkUnidentified keeps a directory without an identity out of service while the host's list of mount points hangs.
+// Only that list may tell an unmounted disk from a wiped one.
+func (d *Directory) checkUnidentified() error {
+	if _, err := d.set.FS.GetMounts(d.Path); !errors.Is(err, vfs.ErrHostTimeout) {
+		return nil
+	}
+	if names, _ := d.set.FS.ListDirectory(d.Path); slices.Contains(names, identityFile.Name) || slices.Contains(names, overrideFileName) {
+		return nil
+	}
+	return fmt.Errorf("data directory %s has no %s file and may be an unmounted disk: %w", d.Path, identityFile.Name, vfs.ErrHostTimeout)
 }
 
 func (s *Set) loadHostCopy() error {

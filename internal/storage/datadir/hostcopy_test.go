@@ -91,3 +91,19 @@ func TestOpenContinuesWithoutAHostThatHangs(t *testing.T) {
 		require.Len(t, set.List(), 2)
 	})
 }
+
+type hostWithoutMountRecords struct{ vfs.FS }
+
+func (h hostWithoutMountRecords) GetMounts(path string) (vfs.Mounts, error) {
+	return vfs.Mounts{Path: path}, vfs.ErrHostTimeout
+}
+
+func TestHungHostKeepsOnlyDirectoriesWithoutAnIdentityOutOfService(t *testing.T) {
+	fs := memfs.New()
+	require.NoError(t, openSet(t, fs, "/known").Close())
+	reports := openSet(t, hostWithoutMountRecords{fs}, "/known", "/empty").Inspect()
+	require.Empty(t, reports[0].Failure)
+	require.Contains(t, reports[1].Failure, "may be an unmounted disk")
+	_, err := fs.ListDirectory("/empty")
+	require.ErrorIs(t, err, os.ErrNotExist)
+}

@@ -41,11 +41,15 @@ func getStateDirectory() string {
 func (osFS) GetMounts(path string) (Mounts, error) { return getHostMounts().getMounts(path) }
 
 func (osFS) RecordMountPoint(mountPoint string) error {
-	return getHostMounts().recordMountPoint(mountPoint)
+	if hostReads.hungCount.Load() > 0 {
+		return ErrHostTimeout
+	}
+	_, err := callHost(hostWrites, func() (*struct{}, error) { return nil, getHostMounts().recordMountPoint(mountPoint) })
+	return err
 }
 
 func (osFS) ReadHostFile(name string) ([]byte, error) {
-	return os.ReadFile(filepath.Join(getStateDirectory(), name))
+	return callHost(hostReads, func() ([]byte, error) { return os.ReadFile(filepath.Join(getStateDirectory(), name)) })
 }
 
 func (fs osFS) ReplaceHostFile(name string, contents []byte) error {
@@ -70,7 +74,7 @@ func (h hostMounts) getMounts(path string) (Mounts, error) {
 	for _, mountPoint := range listed {
 		mounts.Expected = append(mounts.Expected, resolveLinks(mountPoint))
 	}
-	names, recordErr := OS.ListDirectory(h.recordDirectory)
+	names, recordErr := callHost(hostReads, func() ([]string, error) { return OS.ListDirectory(h.recordDirectory) })
 	for _, name := range names {
 		if mountPoint, err := url.PathUnescape(name); err == nil {
 			mounts.Expected = append(mounts.Expected, mountPoint)
