@@ -28,7 +28,14 @@ Reads that span the end of the outage can still take over 4 s to fail.
 
 With 14 servers on 2 cores and 4 clients on a third, at 900 reads/s, the fix of K300 lowered the failed / slow reads after a pause of 5 s from 304 / 188 and 414 / 364 to 25 / 111 and 47 / 29.
 After a restart on new ports, it lowered them from 3,867 / 2,972 to 1,827 / 2,103, in one run. Handshakes then take about a seventh of the CPU time, and the backlog most of the rest.
-The connection of a probe that has timed out is already kept for 5 s.
+
+**On saturated cores, the overload can last over a minute.** The history checker ran 23 nodes and all clients on 3 cores, at 300 reads/s. A total partition of at most 10 s and the checker's commands around it took 59 to 87 s or more
+in 2 of 2 runs of 941f6c2, and in 2 of the 4 runs with the fix of K300 that logged a round. Requests kept failing in the traced ones, so K300 is not the whole cause.
+In one profile, the nodes had 89% of the CPU time, a fifth of it in TLS handshakes. The starved clients made 300 to 450 dials per second, mostly for probes and lookups, and completed about 45 reads.
+They also marked up to 40 peers per second as failed because a call had waited 5 s for their own dial slots. Not counting that as a failure of the peer was not tried.
+
+A call whose context ends just after its reply has arrived closes its connection, which happened about 3,000 times per run. Keeping those connections was built and left out:
+that count fell to 0, but a round still took 60 and 71 s in 2 of 3 runs. A probe whose reply has not arrived already keeps its connection for 5 s.
 
 **Tests.** `transport.TestProbesDoNotFillTheBacklogOfAPausedServer` and `TestServerStartsNoHandshakeWithACallerThatHasLeft`. The two other rules for dials have no test of their own.
 The expected failure is `saturation.TestBacklogOfAStallFailsNoLaterReadOfABusyCluster`, which has the backlog but no handshakes.

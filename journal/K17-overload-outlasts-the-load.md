@@ -17,7 +17,9 @@ The earlier suspect, the hedge without a budget, was wrong: a relapse had no hed
 
 **Fourth cause.** The windows of 14 servers together allowed a queue at a slow owner in which its larger photos took over 450 ms, so their repetitions kept it saturated.
 ab1e21b counted that peer's queue delay 16 times for a second after an abandoned call. That was undone: an independent tester (a model) showed that it took a peer's distance for a queue.
-With 7 of 14 servers 40 ms away, 25 aborted requests per second raised the p99 of the other reads from 0.13 to 1.3 s. Subtracting each peer's own least delay was not tried.
+With 7 of 14 servers 40 ms away, 25 aborted requests per second raised the p99 of the other reads from 0.13 to 1.3 s.
+Subtracting each peer's own least delay was tried and left out. With those distant servers, aborted requests still raised the p99 at their server from 129 to 172 ms,
+and the slowest read from 0.2 s to 0.4 and 0.7 s, in 2 runs. The simulation still missed reads in 1 of 6 runs.
 
 **Result.** In simulation, some read failed or was slow in 5 of 15 runs before the third fix, in 5 of 16 with it, and in 2 of 42 with the undone one too. So the full recovery stays an intermittent expected failure.
 
