@@ -39,7 +39,7 @@ func (b *batch) readIDs(input idInput, visit func(item string, id client.ID)) {
 	if input.lines == nil {
 		return
 	}
-	readItems(b, input.lines, parseIDLine, visit)
+	readItems(b, input.lines, parseIDLine, visit, func(line inputLine, err error) { b.recordResult(line.getItemName(), err) })
 }
 
 func parseIDLine(line inputLine) (client.ID, error) {

@@ -41,6 +41,20 @@ func TestImportFailsLinesWithAnEmptyCell(t *testing.T) {
 	assert.ErrorContains(t, runImport("4\t@/4\n").err, "line 1 has no key")
 }
 
+func TestImportFailsTheLaterLinesOfAKeyWhoseFirstLineIsRejected(t *testing.T) {
+	for _, firstLine := range []string{"key\t@/1#2", "key\t", "key\thost/1", "key", "\t\t\"note\nkey\t@/1\nend\""} {
+		runImport := startPathSource(t)
+		outcome := runImport(firstLine + "\nkey\t@/second\n")
+		assert.Zero(t, outcome.uploadCount, firstLine)
+		assert.Contains(t, outcome.stderr, "an earlier line has the same key and has failed")
+
+		outcome = runImport("key\t@/first\n" + firstLine + "\nkey\t@/first\n")
+		require.Len(t, outcome.lines, 2)
+		outcome.lines = slices.Compact(outcome.lines)
+		assert.Equal(t, map[string]string{"key": "/first"}, mapKeysToContents(t, outcome))
+	}
+}
+
 func TestImportReadsQuotedKeysAsASpreadsheetDoes(t *testing.T) {
 	runImport := startPathSource(t)
 	input, expected := "", map[string]string{}

@@ -63,9 +63,9 @@ func scanInput(ctx context.Context, input io.Reader) iter.Seq2[inputLine, error]
 	}
 }
 
-// readItems calls visit for each line of input until b stops. A line that parse rejects is a failed item. A read
-// error stops b.
-func readItems[Item any](b *batch, input io.Reader, parse func(inputLine) (Item, error), visit func(name string, item Item)) {
+// readItems calls visit for each line of input until b stops. It calls reject instead for a line that parse rejects,
+// or that is skipped. A read error stops b.
+func readItems[Item any](b *batch, input io.Reader, parse func(inputLine) (Item, error), visit func(name string, item Item), reject func(inputLine, error)) {
 	if file, isFile := input.(*os.File); isFile && b.progress != nil {
 		go b.countLines(file)
 	}
@@ -75,7 +75,7 @@ func readItems[Item any](b *batch, input io.Reader, parse func(inputLine) (Item,
 			return
 		}
 		if item, err := parse(line); err != nil {
-			b.recordResult(line.getItemName(), err)
+			reject(line, err)
 		} else {
 			visit(line.getItemName(), item)
 		}
@@ -84,7 +84,7 @@ func readItems[Item any](b *batch, input io.Reader, parse func(inputLine) (Item,
 			enclosed, _ := newInputParser(strings.NewReader(text)).readRow()
 			enclosed.number = line.number + 1 + index
 			if _, err := parse(enclosed); err == nil {
-				b.recordResult(enclosed.getItemName(), errcode.InvalidArgument.Errorf(
+				reject(enclosed, errcode.InvalidArgument.Errorf(
 					"skipped, because it is within a quoted cell of line %d; remove that column or its quotes", line.number))
 			}
 		}

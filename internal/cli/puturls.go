@@ -68,6 +68,10 @@ func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput
 		u.batch.runItem(fmt.Sprintf("%s (%s)", name, keyPrefix), keys.serializeItem(u.batch.stopContext, line.key, func(ctx context.Context) error {
 			return run.importLine(ctx, line)
 		}))
+	}, func(line inputLine, err error) {
+		u.batch.runItem(line.getItemName(), keys.serializeItem(u.batch.stopContext, line.exactFirstCell, func(context.Context) error {
+			return cmp.Or(run.recordRejectedKey(line.exactFirstCell), err)
+		}))
 	})
 	return u.batch.waitForItems()
 }
@@ -86,6 +90,15 @@ func parseURLLine(line inputLine) (urlLine, error) {
 		urlDigest:      fmt.Sprintf("%x", sha256.Sum256([]byte(line.cells[1]))),
 		mayBeTruncated: line.isUnterminated && len(line.cells) == 2,
 	}, err
+}
+
+// recordRejectedKey fails the later lines of key if its first line was rejected.
+func (i *importer) recordRejectedKey(key string) error {
+	_, isRepeated, err := i.keys.findKey(key)
+	if err == nil && !isRepeated {
+		err = i.keys.addKey(key, importedKey{})
+	}
+	return i.batch.stopOnError(err)
 }
 
 func (i *importer) importLine(ctx context.Context, line urlLine) error {
