@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
 // maxConsecutiveOutageCount is the number of items in a row that may fail because of the cluster before a batch
@@ -22,8 +24,8 @@ type volumeError struct {
 	volume clustermap.VolumeID
 	// startTime is that of the first attempt.
 	startTime time.Time
-	// isSkipped is set if no request was sent.
-	isSkipped bool
+	// isIgnored is set if the error says nothing about the volume: no request was sent, or the volume answers others.
+	isIgnored bool
 }
 
 func (e *volumeError) Unwrap() error { return e.error }
@@ -53,6 +55,8 @@ type outageTracker struct {
 	// failedVolumes extends it by skipDuration, or it would end before the workers have waited for those volumes.
 	skipEndTimes map[clustermap.VolumeID]time.Time
 	skipDuration time.Duration
+	// failedProbes holds the IDs of the volumes that have failed a probe.
+	failedProbes sync.Map
 }
 
 func newOutageTracker() *outageTracker {
@@ -69,7 +73,7 @@ func (t *outageTracker) recordSuccess() {
 // recordOutage reports whether the remaining items would fail too, whatever their volumes.
 func (t *outageTracker) recordOutage(err error, skipDuration time.Duration) bool {
 	failure, hasVolume := errors.AsType[*volumeError](err)
-	if hasVolume && failure.isSkipped {
+	if hasVolume && failure.isIgnored {
 		return false
 	}
 	t.mutex.Lock()
@@ -91,6 +95,30 @@ func (t *outageTracker) recordOutage(err error, skipDuration time.Duration) bool
 	return t.causeCount >= maxConsecutiveOutageCount
 }
 
+// isPhotoFailure reports whether the volume of id answers, so that readErr concerns that photo alone, as after
+// damage beyond the tolerance. It probes with an ID that was never issued, which needs a quorum but no shard block.
+// A volume that fails the probe gets no other, because each would wait as long as a read.
+func (t *outageTracker) isPhotoFailure(id client.ID, readErr error, sendProbe func(client.ID) error) bool {
+	// Only the message of this error survives the wire.
+	isAnswer := func(err error) bool {
+		return err == nil || errors.Is(err, errcode.NotFound) || strings.Contains(err.Error(), shard.ErrIncompleteIndex.Error())
+	}
+	fields, _ := photoid.Parse(id.String()) // A client.ID is valid.
+	if isAnswer(readErr) {
+		t.failedProbes.Delete(fields.Volume)
+		return true
+	}
+	if _, hasFailed := t.failedProbes.Load(fields.Volume); hasFailed {
+		return false
+	}
+	fields.Cookie = ^fields.Cookie
+	if probeID, err := client.ParseID(fields.String()); err == nil && isAnswer(sendProbe(probeID)) {
+		return true
+	}
+	t.failedProbes.Store(fields.Volume, true)
+	return false
+}
+
 // checkVolume fails while the volume of id is skipped.
 func (t *outageTracker) checkVolume(id client.ID) error {
 	t.mutex.Lock()
@@ -101,7 +129,7 @@ func (t *outageTracker) checkVolume(id client.ID) error {
 	volume := getVolume(id)
 	extension := time.Duration(max(len(t.failedVolumes)-1, 0)) * t.skipDuration
 	if time.Now().Before(t.skipEndTimes[volume].Add(extension)) {
-		return &volumeError{error: fmt.Errorf("skipped, because the requests for volume %s keep failing: %w", volume, errcode.Unavailable), volume: volume, isSkipped: true}
+		return &volumeError{error: fmt.Errorf("skipped, because the requests for volume %s keep failing: %w", volume, errcode.Unavailable), volume: volume, isIgnored: true}
 	}
 	delete(t.skipEndTimes, volume)
 	return nil

@@ -50,5 +50,11 @@ func requestPhoto[Result any](ctx context.Context, b *batch, id client.ID, reque
 	}
 	startTime := time.Now()
 	result, err = retryRequest(b, func() (Result, error) { return request(ctx, id) })
+	if errors.Is(err, errcode.Unavailable) && b.startedCount.Load() > 1 && b.stopContext.Err() == nil && b.outages.isPhotoFailure(id, err, func(probeID client.ID) error {
+		_, err := request(ctx, probeID)
+		return err
+	}) {
+		return result, &volumeError{error: err, isIgnored: true}
+	}
 	return result, attributeToVolume(id, startTime, err)
 }

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+)
+
+func TestDamagedPhotosCauseNoSkipOfTheIntactOnes(t *testing.T) {
+	const photoCount, damagedCount = 500, 200
+	for _, volumeCount := range []int{1, 3} {
+		for _, absenceErr := range []error{errcode.NotFound, errcode.Unavailable.Errorf("read photo: %v", shard.ErrIncompleteIndex)} {
+			synctest.Test(t, func(t *testing.T) {
+				b := startBatch(t.Context(), &printer{stdout: io.Discard, stderr: io.Discard}, "get", testConcurrency, defaultPhotoTimeout)
+				err := b.printMissingIDs(buildIDInput(volumeCount, photoCount), func(_ context.Context, id client.ID) (client.Metadata, error) {
+					switch fields, _ := photoid.Parse(id.String()); {
+					case fields.Cookie >= uint64(volumeCount*photoCount):
+						return client.Metadata{}, absenceErr
+					case fields.Cookie%photoCount < damagedCount:
+						time.Sleep(2 * time.Second)
+						return client.Metadata{}, errcode.Unavailable.Errorf("fewer than 10 shards are usable")
+					}
+					return client.Metadata{}, nil
+				})
+				assert.EqualError(t, err, fmt.Sprintf("get: %d of %d failed", volumeCount*damagedCount, volumeCount*photoCount))
+			})
+		}
+	}
+}
