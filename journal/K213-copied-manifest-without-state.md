@@ -10,3 +10,5 @@ It cannot decide: the other directory may be a mirror that was uploaded on purpo
 **Cost.** One more pass over a manifest without a state file, and that error.
 
 **Test** that fails without the fix: `TestCopiedManifestWithoutStateUploadsNoFileOfAnAbsoluteLine`. On real processes, the restore now stops with that error.
+
+The rule of [K355](K355-copied-manifest-stored-again.md) has replaced this check.

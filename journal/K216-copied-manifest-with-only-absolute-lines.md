@@ -10,3 +10,5 @@
 **Cost.** One more pass over such a manifest, and an error until the user answers.
 
 **Test** that fails without the fix: `TestCopiedManifestWithOnlyAbsoluteLinesUploadsNoFileUnconfirmed`.
+
+The rule of [K355](K355-copied-manifest-stored-again.md) has replaced this check.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -52,8 +51,9 @@ type manifest struct {
 	appendErr   error
 	sources     *sourceTable
 	// The indexes cover the lines of earlier runs. A manifest with exact keys has no byID. Only a pathManifest has
-	// bySuffix, with the lines whose files may be lost, and unassigned, with the IDs that no renamed file has taken.
-	byName, byID, bySuffix, unassigned *lineIndex
+	// bySuffix, with the lines whose files may be lost, unassigned, with the IDs that no renamed file has taken,
+	// and inherited, with the IDs of sourceTable.isInherited whose files this run has not found.
+	byName, byID, bySuffix, unassigned, inherited *lineIndex
 	// removedLine was the last line of a keyManifest, and had no line end. A key that a crash has cut short may
 	// be another key, so the line counts only once its photo is compared.
 	removedLine manifestLine
@@ -109,13 +109,16 @@ func (m *manifest) loadUploads(roots []string) error {
 	m.state.HasExactKeys = m.state.HasExactKeys || m.kind == keyManifest && info.Size() == 0
 	var hasFollowedManifest bool
 	if m.kind == pathManifest {
+		if err := m.sources.recordManifestDirectory(filepath.Dir(m.path), string(recorded.ManifestDirectory)); err != nil {
+			return err
+		}
 		if hasFollowedManifest, err = m.selectBaseDirectory(roots); err != nil {
 			return err
 		}
 	}
 	err = m.buildIndexes()
 	if err == nil && hasFollowedManifest {
-		if err = m.relocateAbsoluteLines(string(cmp.Or(recorded.BaseDirectory, recorded.ManifestDirectory))); err == nil {
+		if err = m.relocateAbsoluteLines(string(recorded.BaseDirectory)); err == nil {
 			err = m.buildIndexes()
 		}
 	}
@@ -130,7 +133,7 @@ func (m *manifest) loadUploads(roots []string) error {
 func (m *manifest) buildIndexes() (err error) {
 	indexes := []**lineIndex{&m.byName}
 	if m.kind == pathManifest {
-		indexes = append(indexes, &m.byID, &m.bySuffix, &m.unassigned)
+		indexes = append(indexes, &m.byID, &m.bySuffix, &m.unassigned, &m.inherited)
 	} else if !m.state.HasExactKeys {
 		indexes = append(indexes, &m.byID)
 	}
@@ -207,6 +210,11 @@ func (m *manifest) indexLine(line manifestLine, location lineRange) error {
 		return nil
 	}
 	m.unassigned.addLine(line.id.String(), location)
+	if isInherited, err := m.sources.isInherited(line.id); err != nil {
+		return err
+	} else if isInherited {
+		m.inherited.addLine(line.id.String(), location)
+	}
 	keys, err := m.listLineKeys(line)
 	for _, key := range keys {
 		m.bySuffix.addLine(key.text, location)
@@ -326,5 +334,5 @@ func (m *manifest) Close() error {
 }
 
 func (m *manifest) closeFiles() error {
-	return errors.Join(m.sources.Close(), m.file.Close(), m.byName.Close(), m.byID.Close(), m.bySuffix.Close(), m.unassigned.Close())
+	return errors.Join(m.sources.Close(), m.file.Close(), m.byName.Close(), m.byID.Close(), m.bySuffix.Close(), m.unassigned.Close(), m.inherited.Close())
 }

@@ -3,13 +3,10 @@ package cli
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
 // maxSampledLineCount bounds the files that are read in each candidate for the base directory.
@@ -25,78 +22,15 @@ func (m *manifest) selectBaseDirectory(roots []string) (hasFollowedManifest bool
 	var base string
 	switch {
 	case len(lines) == 0:
-		if base, hasFollowedManifest, err = m.selectBaseWithoutRelativeLines(); err != nil {
-			return false, err
-		}
+		base = m.workingDirectory
 	case m.state.BaseDirectory == "":
-		if base = m.inferBaseDirectory(lines, roots); base != "" {
-			if err := m.checkAbsoluteLines(base, true); err != nil {
-				return false, err
-			}
-		}
+		base = m.inferBaseDirectory(lines, roots)
 	default:
-		if base, err = m.relocateBaseDirectory(lines); err != nil {
-			return false, err
-		}
+		base = m.relocateBaseDirectory(lines)
 		hasFollowedManifest = base != string(m.state.BaseDirectory) && filepath.Dir(m.path) != string(m.state.ManifestDirectory)
 	}
 	m.state.BaseDirectory, m.state.ManifestDirectory = quotedText(base), quotedText(filepath.Dir(m.path))
 	return hasFollowedManifest, nil
-}
-
-// selectBaseWithoutRelativeLines has no evidence that the files were copied with the manifest, so it leaves that to
-// the user. A state with only the ManifestDirectory of the original is the confirmation.
-func (m *manifest) selectBaseWithoutRelativeLines() (base string, hasFollowedManifest bool, err error) {
-	hasBase := m.state.BaseDirectory != ""
-	hasMoved := m.state.ManifestDirectory != "" && string(m.state.ManifestDirectory) != filepath.Dir(m.path)
-	if hasMoved && !hasBase {
-		return filepath.Dir(m.path), true, nil
-	}
-	if hasMoved || !hasBase {
-		err = m.checkAbsoluteLines(m.workingDirectory, false)
-	}
-	return m.workingDirectory, false, err
-}
-
-// checkAbsoluteLines serves a manifest without a state file or without relative lines. It fails if a file of an absolute line
-// lies below another manifest of that name, and has a copy below this one. Either manifest may then be the copy of the other.
-func (m *manifest) checkAbsoluteLines(base string, hasRelativeLines bool) error {
-	ownDirectory := filepath.Dir(m.path)
-	var lastDirectory, otherDirectory string
-	scanner := m.newScanner()
-	for scanner.Scan() {
-		line, err := parseManifestLine(scanner.Text())
-		if err != nil || !filepath.IsAbs(line.name) {
-			continue
-		}
-		path := m.resolvePath(line.getPath(""))
-		if directory := filepath.Dir(path); directory != lastDirectory {
-			lastDirectory, otherDirectory = directory, findDirectoryWithFile(directory, filepath.Base(m.path))
-		}
-		relativePath, pathErr := filepath.Rel(otherDirectory, path)
-		relativeBase, baseErr := filepath.Rel(ownDirectory, base)
-		if pathErr == nil && baseErr == nil && otherDirectory != ownDirectory && hasChecksum(filepath.Join(ownDirectory, relativePath), line.fields.Checksum) {
-			copiedState := fmt.Sprintf(`"manifest_directory": %q`, otherDirectory)
-			if hasRelativeLines {
-				copiedState = fmt.Sprintf(`"base_directory": %q, %s`, filepath.Join(otherDirectory, relativeBase), copiedState)
-			}
-			return errcode.InvalidArgument.Errorf(
-				`cannot tell whether it was copied from %s together with %s; write {%s} to %s if so, or else {"base_directory": %q}`,
-				quoteIfNeeded(otherDirectory), quoteIfNeeded(relativePath), copiedState, quoteIfNeeded(m.getStatePath()), base)
-		}
-	}
-	return scanner.Err()
-}
-
-// findDirectoryWithFile returns directory or its closest ancestor that has an entry called name, or "".
-func findDirectoryWithFile(directory, name string) string {
-	for ; ; directory = filepath.Dir(directory) {
-		if _, err := os.Stat(filepath.Join(directory, name)); err == nil {
-			return directory
-		} else if directory == filepath.Dir(directory) {
-			return ""
-		}
-	}
 }
 
 // relocateAbsoluteLines appends a relative line for each absolute one below oldBase whose file the new base directory
@@ -150,30 +84,20 @@ func (m *manifest) sampleRelativeLines() (lines []manifestLine, err error) {
 }
 
 // relocateBaseDirectory returns the recorded base directory, unless most of its files were moved or copied with the
-// manifest, or it was renamed to the working directory. It fails if two directories remain possible.
-func (m *manifest) relocateBaseDirectory(lines []manifestLine) (string, error) {
+// manifest, or it was renamed to the working directory. If it keeps the original of a copy, findLostLine fails the copied files.
+func (m *manifest) relocateBaseDirectory(lines []manifestLine) string {
 	recorded := string(m.state.BaseDirectory)
 	relative, err := filepath.Rel(string(m.state.ManifestDirectory), recorded)
 	if candidate := filepath.Join(filepath.Dir(m.path), relative); err == nil && candidate != recorded {
-		recordedCount, candidateCount := len(m.listMatchingFiles(recorded, lines)), len(m.listMatchingFiles(candidate, lines))
-		hasMajority := candidateCount > len(lines)/2
-		_, err := os.Stat(filepath.Join(string(m.state.ManifestDirectory), filepath.Base(m.path)))
-		mayBePartialCopy := err == nil && candidateCount > 0
-		switch {
-		case m.workingDirectory == recorded && recordedCount > 0:
-			return recorded, nil
-		case hasMajority && (m.workingDirectory == candidate || m.workingDirectory != recorded && recordedCount == 0):
-			return candidate, nil
-		case hasMajority || mayBePartialCopy:
-			return "", errcode.InvalidArgument.Errorf(
-				`it was moved or copied, and its relative paths may start in %s or in %s; set "base_directory" and remove "manifest_directory" in %s`,
-				quoteIfNeeded(recorded), quoteIfNeeded(candidate), quoteIfNeeded(m.getStatePath()))
+		hasMajority := len(m.listMatchingFiles(candidate, lines)) > len(lines)/2
+		if hasMajority && (m.workingDirectory == candidate || m.workingDirectory != recorded && len(m.listMatchingFiles(recorded, lines)) == 0) {
+			return candidate
 		}
 	}
 	if _, err := os.Stat(recorded); isAbsent(err) && m.checkMounted(recorded) == nil && m.hasOnlyOriginalFiles(m.workingDirectory, lines) {
-		return m.workingDirectory, nil
+		return m.workingDirectory
 	}
-	return recorded, nil
+	return recorded
 }
 
 // hasOnlyOriginalFiles reports whether directory has a file of lines, and no equal file in the place of one.

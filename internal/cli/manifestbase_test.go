@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -107,6 +106,9 @@ func TestEqualFileFailsWhileTheBaseDirectoryIsUnknown(t *testing.T) {
 
 	require.NoError(t, os.WriteFile("../m.tsv.state", fmt.Appendf(nil, `{"base_directory": %q}`, parent+"/album"), 0o600))
 	outcome = runPutIn(t, parent+"/other", "../m.tsv", "photos")
+	assert.Zero(t, outcome.uploadCount)
+	assert.Regexp(t, "photos/equal: cannot tell .*--equal-files=new", outcome.stderr)
+	outcome = runPutWithPolicy(t, parent+"/other", "../m.tsv", "photos", equalFilesAreNew)
 	require.NoError(t, outcome.err)
 	assert.Equal(t, 1, outcome.uploadCount)
 }
@@ -132,7 +134,7 @@ func TestAbsoluteLinesFollowACopyOfTheManifestWithItsDirectory(t *testing.T) {
 }
 
 func TestCopiedManifestWithoutStateUploadsNoFileOfAnAbsoluteLine(t *testing.T) {
-	for remedyIndex, expectedUploadCount := range []int{0, 1} {
+	for policy, expectedUploadCount := range map[equalFilePolicy]int{equalFilesAreMoved: 0, equalFilesAreNew: 1} {
 		parent, _ := uploadAlbum(t, "album/m.tsv", true)
 		writeEqualFiles(t, "photos/second")
 		first := runPutIn(t, parent+"/album", "m.tsv", parent+"/album/photos")
@@ -141,10 +143,10 @@ func TestCopiedManifestWithoutStateUploadsNoFileOfAnAbsoluteLine(t *testing.T) {
 		assertResumed(t, first, runPutIn(t, parent+"/album", "m.tsv", "photos"))
 
 		outcome := runPutIn(t, parent+"/copy", "m.tsv", "photos")
-		require.ErrorContains(t, outcome.err, "cannot tell whether it was copied")
-		remedies := regexp.MustCompile(`\{.*?\}`).FindAllString(outcome.err.Error(), -1)
-		require.NoError(t, os.WriteFile("m.tsv.state", []byte(remedies[remedyIndex]), 0o600))
-		outcome = runPutIn(t, parent+"/copy", "m.tsv", "photos")
+		require.ErrorContains(t, outcome.err, "1 of 4 failed")
+		assert.Zero(t, outcome.uploadCount)
+		assert.Regexp(t, "photos/second: cannot tell .*--equal-files=moved", outcome.stderr)
+		outcome = runPutWithPolicy(t, parent+"/copy", "m.tsv", "photos", policy)
 		require.NoError(t, outcome.err)
 		assert.Equal(t, expectedUploadCount, outcome.uploadCount)
 	}
@@ -152,7 +154,7 @@ func TestCopiedManifestWithoutStateUploadsNoFileOfAnAbsoluteLine(t *testing.T) {
 
 func TestCopiedManifestWithOnlyAbsoluteLinesUploadsNoFileUnconfirmed(t *testing.T) {
 	for _, keepsState := range []bool{false, true} {
-		for remedyIndex, expectedUploadCount := range []int{0, 2} {
+		for policy, expectedUploadCount := range map[equalFilePolicy]int{equalFilesAreMoved: 0, equalFilesAreNew: 2} {
 			parent := t.TempDir()
 			writeEqualFiles(t, parent+"/album/photos/a", parent+"/album/photos/b")
 			first := runPutIn(t, parent+"/album", "m.tsv", parent+"/album/photos")
@@ -162,11 +164,8 @@ func TestCopiedManifestWithOnlyAbsoluteLinesUploadsNoFileUnconfirmed(t *testing.
 			require.NoError(t, os.CopyFS(parent+"/copy", os.DirFS(parent+"/album")))
 			assertResumed(t, first, runPutIn(t, parent+"/album", "m.tsv", "photos"))
 
-			outcome := runPutIn(t, parent+"/copy", "m.tsv", parent+"/copy/photos")
-			require.ErrorContains(t, outcome.err, "cannot tell whether it was copied")
-			remedies := regexp.MustCompile(`\{.*?\}`).FindAllString(outcome.err.Error(), -1)
-			require.NoError(t, os.WriteFile("m.tsv.state", []byte(remedies[remedyIndex]), 0o600))
-			outcome = runPutIn(t, parent, "copy/m.tsv", "copy/photos")
+			assertAmbiguous(t, runPutIn(t, parent+"/copy", "m.tsv", parent+"/copy/photos"))
+			outcome := runPutWithPolicy(t, parent, "copy/m.tsv", "copy/photos", policy)
 			require.NoError(t, outcome.err)
 			assert.Equal(t, expectedUploadCount, outcome.uploadCount)
 			assertResumed(t, outcome, runPutIn(t, parent+"/copy", "m.tsv", "photos"))
@@ -238,10 +237,13 @@ func TestManifestBesideAMirrorResumesInTheWorkingDirectory(t *testing.T) {
 		if !keepsState {
 			require.NoError(t, os.Remove(parent+"/backup/m.tsv.state"))
 		}
-		ambiguous := runPutIn(t, parent, "backup/m.tsv", "album/photos")
-		assert.Zero(t, ambiguous.uploadCount)
-		assert.Contains(t, ambiguous.stderr+fmt.Sprint(ambiguous.err), "base_directory")
 		first.lines = removePathLine(first.lines, "photos/a")
+		if outcome := runPutIn(t, parent, "backup/m.tsv", "album/photos"); keepsState {
+			assertResumed(t, first, outcome)
+		} else {
+			assert.Zero(t, outcome.uploadCount)
+			assert.Contains(t, outcome.stderr, "base_directory")
+		}
 		assertResumed(t, first, runPutIn(t, parent+"/album", "../backup/m.tsv", "photos"))
 	}
 }
@@ -250,7 +252,86 @@ func TestOneEqualFileDoesNotRelocateTheBaseDirectory(t *testing.T) {
 	parent, _ := uploadAlbum(t, "album/m.tsv", true)
 	writeEqualFiles(t, parent+"/other/photos/equal")
 	moveManifest(t, parent+"/other")
-	assert.Equal(t, 1, runPutIn(t, parent+"/other", "m.tsv", "photos").uploadCount)
+	assertAmbiguous(t, runPutIn(t, parent+"/other", "m.tsv", "photos"))
+	assert.Equal(t, 1, runPutWithPolicy(t, parent+"/other", "m.tsv", "photos", equalFilesAreNew).uploadCount)
+}
+
+// Each history ends with a run from the root directory, which appends absolute lines.
+func TestDirectoryThatIsCopiedWithItsManifestIsNeverUploadedAgain(t *testing.T) {
+	histories := map[string]func(t *testing.T, parent, manifestPath string){
+		"only absolute lines": func(*testing.T, string, string) {},
+		"relative to the parent": func(t *testing.T, parent, manifestPath string) {
+			require.NoError(t, runPutIn(t, parent, manifestPath, "album/photos").err)
+		},
+		"relative and absolute lines": func(t *testing.T, parent, manifestPath string) {
+			require.NoError(t, runPutIn(t, parent+"/album", manifestPath, "photos/a").err)
+		},
+		"superseded relative lines": func(t *testing.T, parent, manifestPath string) {
+			require.NoError(t, os.Rename(parent+"/album/photos", parent+"/album/old"))
+			require.NoError(t, errors.Join(runPutIn(t, parent+"/album", manifestPath, "old").err, os.Rename("old", "photos")))
+		},
+		"removed relative file": func(t *testing.T, parent, manifestPath string) {
+			require.NoError(t, os.WriteFile(parent+"/album/test", []byte("test"), 0o644))
+			require.NoError(t, errors.Join(runPutIn(t, parent+"/album", manifestPath, "test").err, os.Remove("test")))
+		},
+	}
+	for name, runHistory := range histories {
+		for _, manifestName := range []string{"m.tsv", "meta/m.tsv"} {
+			for _, change := range []string{"none", "no state files", "no sources", "edited state"} {
+				t.Run(fmt.Sprint(name, ", ", manifestName, ", ", change), func(t *testing.T) {
+					parent := t.TempDir()
+					original, copied := parent+"/album/"+manifestName, parent+"/copy/"+manifestName
+					writeEqualFiles(t, parent+"/album/photos/a", parent+"/album/photos/b", parent+"/album/meta/notes")
+					runHistory(t, parent, original)
+					first := runPutIn(t, "/", original, parent+"/album/photos")
+					require.NoError(t, errors.Join(first.err, os.CopyFS(parent+"/copy", os.DirFS(parent+"/album"))))
+					switch change {
+					case "no state files":
+						removeStateFiles(t, copied)
+					case "no sources":
+						require.NoError(t, os.Remove(copied+".sources"))
+					case "edited state":
+						require.NoError(t, os.WriteFile(copied+".state", fmt.Appendf(nil, `{"base_directory": %q}`, parent+"/copy"), 0o600))
+					}
+					// The first run sees only one of the files, and the later ones have a state of the new directory.
+					assert.Zero(t, runPutIn(t, "/", copied, parent+"/copy/photos/a").uploadCount)
+					assert.Zero(t, runPutIn(t, parent+"/copy", copied, "photos").uploadCount)
+					outcome := runPutWithPolicy(t, parent+"/copy", copied, "photos", equalFilesAreMoved)
+					if strings.Contains(outcome.stderr, "base_directory") {
+						require.NoError(t, os.WriteFile(copied+".state", fmt.Appendf(nil, `{"base_directory": %q}`, parent+"/copy"), 0o600))
+						outcome = runPutWithPolicy(t, parent+"/copy", copied, "photos", equalFilesAreMoved)
+					}
+					assertResumed(t, first, outcome)
+					writeEqualFiles(t, "new")
+					assert.Equal(t, 1, runPutIn(t, parent+"/copy", copied, "new").uploadCount)
+				})
+			}
+		}
+	}
+}
+
+func TestDeletedPhotoThatTwoArgumentsNameIsNotUploadedInACopy(t *testing.T) {
+	parent, first := uploadAlbum(t, "album/m.tsv", true)
+	line, err := parseManifestLine(first.lines[0])
+	require.NoError(t, errors.Join(err, os.CopyFS(parent+"/copy", os.DirFS(parent+"/album"))))
+	storedPhotos.Delete(line.id)
+	t.Chdir(parent + "/copy")
+	roots := []string{"photos", line.name}
+	outcome := runUploaderWithManifest("m.tsv", pathManifest, nil, func(u *uploader) error { return u.uploadPaths(t.Context(), roots, 1) }, roots...)
+	assert.ErrorContains(t, outcome.err, "2 of 4 failed")
+	assert.Zero(t, outcome.uploadCount)
+}
+
+func TestEqualFileTakesNoLineWhoseFileTheRunFindsAfterTheManifestHasMoved(t *testing.T) {
+	for _, policy := range []equalFilePolicy{equalFilesFail, equalFilesAreMoved} {
+		parent, first := uploadAlbum(t, "album/m.tsv", true)
+		moveManifest(t, parent)
+		writeEqualFiles(t, "photos/0")
+		repeated := runPutWithPolicy(t, parent+"/album", "../m.tsv", "photos", policy)
+		require.Equal(t, 1, repeated.uploadCount)
+		repeated.lines, repeated.uploadCount = removePathLine(repeated.lines, "photos/0"), 0
+		assertResumed(t, first, repeated)
+	}
 }
 
 func TestManifestWithoutStateResumesAfterItsFirstFilesAreRemoved(t *testing.T) {

@@ -153,6 +153,8 @@ func (m *manifest) yieldsPathLine(line manifestLine, query renameQuery) (bool, e
 // which has query.identity, unless that is "". The longest common suffix with query.path decides among such lines.
 // Each line is returned at most once. It fails if two lines or two files tie, if only lines whose files may still exist match, or
 // if neither the identity nor query.policy says that the file has moved.
+// Without an identity, an inherited line counts as lost even if its path has its content. So the files that were copied
+// together with a manifest are never uploaded again unless query.policy says so, whatever base directory was selected.
 func (m *manifest) findLostLine(query renameQuery) (id client.ID, found bool, err error) {
 	var unresolved error
 	for _, key := range listMatchKeys(query.contentChecksum, query.identity, query.path) {
@@ -164,8 +166,13 @@ func (m *manifest) findLostLine(query renameQuery) (id client.ID, found bool, er
 				return lineVerdict{removesLine: true}, err
 			}
 			isLost, ambiguity := m.hasLostFile(line, query.identity)
-			if !isLost && ambiguity == nil {
-				return lineVerdict{removesLine: true}, nil
+			reason := "is gone"
+			if !isLost && ambiguity == nil && query.identity == "" {
+				isLost, err = m.findInherited(line.id, false)
+				reason = "no run has seen since the manifest came to " + quoteIfNeeded(filepath.Dir(m.path))
+			}
+			if err != nil || !isLost && ambiguity == nil {
+				return lineVerdict{removesLine: true}, err
 			}
 			if key.rank < query.minRank {
 				return lineVerdict{}, &deferralError{key}
@@ -176,8 +183,8 @@ func (m *manifest) findLostLine(query renameQuery) (id client.ID, found bool, er
 			case ambiguity != nil:
 				unresolved = fmt.Errorf("cannot tell whether this file is %s of the manifest or a copy of it: %w", quoteIfNeeded(line.name), ambiguity)
 			case query.identity == "" && query.policy != equalFilesAreMoved:
-				err = errcode.InvalidArgument.Errorf("cannot tell whether this file is %s of the manifest, which is gone, or a copy of it; repeat with --equal-files=%s to keep its ID, or with --equal-files=%s to upload it",
-					quoteIfNeeded(line.name), equalFilesAreMoved, equalFilesAreNew)
+				err = errcode.InvalidArgument.Errorf("cannot tell whether this file is %s of the manifest, which %s, or a copy of it; repeat with --equal-files=%s to keep its ID, or with --equal-files=%s to upload it",
+					quoteIfNeeded(line.name), reason, equalFilesAreMoved, equalFilesAreNew)
 			case matchLocation != nil:
 				err = errcode.InvalidArgument.Errorf("cannot tell whether this file was %s or %s of the manifest, which were equal; write its path into its line or, if it is new, remove those lines",
 					quoteIfNeeded(line.name), quoteIfNeeded(match.name))
@@ -203,6 +210,15 @@ func (m *manifest) readAvailableLine(location lineRange) (line manifestLine, isA
 		isAvailable, err = m.findUnassigned(line.id, location, false)
 	}
 	return line, isAvailable, err
+}
+
+// findInherited reports whether id is inherited, and this run has not found the file of its line. With removesLine,
+// the caller has found it.
+func (m *manifest) findInherited(id client.ID, removesLine bool) (bool, error) {
+	return m.inherited.searchLines(id.String(), func(location lineRange) (lineVerdict, error) {
+		line, err := m.readLine(location)
+		return lineVerdict{isMatch: line.id == id && !removesLine, removesLine: line.id == id && removesLine}, err
+	})
 }
 
 // findUnassigned reports whether no renamed file has taken the line. With removesLine, the caller takes it.

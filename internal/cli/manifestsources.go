@@ -7,13 +7,19 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
+
+// directoryLinePrefix starts a line of a sourceTable with the directory that held the manifest from then on.
+// Earlier releases skip it, like any line without an ID.
+const directoryLinePrefix = "manifest_directory\t"
 
 // sourceTable is MANIFEST.sources, a file of "ID<TAB>source" lines. A source says what an ID belongs to where the
 // manifest's name cannot: it is a result of readFileIdentity, or an exact key. The last line of an ID counts.
@@ -24,6 +30,9 @@ type sourceTable struct {
 	size  int64
 	// index covers the lines of earlier runs and of claimID.
 	index *lineIndex
+	// directoryLine is the last line with directoryLinePrefix, and directoryLineEnd the offset after it, or zero.
+	directoryLine    string
+	directoryLineEnd int64
 	// appendErr is the first failure of a write, which may have left a partial line.
 	appendErr error
 }
@@ -87,31 +96,62 @@ func (t *sourceTable) indexLines() error {
 		if line, err := parseManifestLine(text); err == nil {
 			t.index.addLine(line.id.String(), lineRange{t.size, uint32(len(text))})
 		}
-		t.size += int64(len(text))
+		if t.size += int64(len(text)); strings.HasPrefix(text, directoryLinePrefix) {
+			t.directoryLine, t.directoryLineEnd = text, t.size
+		}
 	}
+}
+
+// recordManifestDirectory makes every ID inherited if directory is not the recorded one. A table of an earlier
+// release records none, so stateDirectory stands in. The call must precede saveState and any concurrent use.
+func (t *sourceTable) recordManifestDirectory(directory, stateDirectory string) error {
+	line := directoryLinePrefix + quoteName(directory) + "\n"
+	if t.directoryLine == line || t.directoryLine == "" && stateDirectory == directory {
+		return nil
+	}
+	if _, err := t.file.WriteString(line); err != nil {
+		return err
+	}
+	t.size += int64(len(line))
+	t.directoryLine, t.directoryLineEnd = line, t.size
+	return errors.Join(t.file.Sync(), vfs.OS.SyncDirectory(directory))
+}
+
+// isInherited reports whether no earlier run has printed id since the manifest came to its directory. The path
+// in its line may then name an original that was copied together with the manifest.
+func (t *sourceTable) isInherited(id client.ID) (bool, error) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	_, offset, err := t.searchSource(id)
+	return offset < t.directoryLineEnd, err
 }
 
 // findSource returns "" if id has no source.
 func (t *sourceTable) findSource(id client.ID) (string, error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.searchSource(id)
-}
-
-func (t *sourceTable) searchSource(id client.ID) (source string, err error) {
-	_, err = t.index.searchLines(id.String(), func(location lineRange) (lineVerdict, error) {
-		line, err := readManifestLine(t.file, location)
-		if line.id == id {
-			source = line.name
-		}
-		return lineVerdict{isMatch: line.id == id}, err
-	})
+	source, _, err := t.searchSource(id)
 	return source, err
 }
 
-// recordSource makes source that of id for later runs.
+// searchSource also returns the offset of the line. Both are zero values if id has none.
+func (t *sourceTable) searchSource(id client.ID) (source string, offset int64, err error) {
+	_, err = t.index.searchLines(id.String(), func(location lineRange) (lineVerdict, error) {
+		line, err := readManifestLine(t.file, location)
+		if line.id == id {
+			source, offset = line.name, location.offset
+		}
+		return lineVerdict{isMatch: line.id == id}, err
+	})
+	return source, offset, err
+}
+
+// recordSource makes source that of id for later runs, in which id is not inherited.
 func (t *sourceTable) recordSource(id client.ID, source string) error {
-	if recorded, err := t.findSource(id); err != nil || recorded == source {
+	t.mutex.RLock()
+	recorded, offset, err := t.searchSource(id)
+	t.mutex.RUnlock()
+	if err != nil || recorded == source && offset >= t.directoryLineEnd {
 		return err
 	}
 	t.mutex.Lock()
@@ -123,7 +163,7 @@ func (t *sourceTable) recordSource(id client.ID, source string) error {
 func (t *sourceTable) claimID(id client.ID, source string) (bool, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if recorded, err := t.searchSource(id); err != nil || recorded != "" {
+	if recorded, _, err := t.searchSource(id); err != nil || recorded != "" {
 		return recorded == source, err
 	}
 	offset := t.size

@@ -87,7 +87,7 @@ With --manifest, repeating the command uploads only the items that are missing, 
 	urlFilePath := command.Flags().String("from-urls", "", "download the photos that this `file` lists; - is standard input")
 	verifiesNames := command.Flags().Bool("verify-names", false, "fail each file whose content does not match the ID in its name, as in a damaged backup")
 	equalFiles := command.Flags().String("equal-files", string(equalFilesFail),
-		"`policy` for a file that equals a vanished file of the manifest, and is not known to be that file: fail, moved or new")
+		"`policy` for a file that equals a vanished file of the manifest or one from before it was moved, and is not known to be that file: fail, moved or new")
 	concurrency := addConcurrencyFlag(command.Flags(), defaultConcurrency, "uploads")
 
 	command.RunE = func(_ *cobra.Command, paths []string) error {
@@ -317,6 +317,10 @@ func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content 
 	contentChecksum := checksum.Compute(content)
 	if result.ID, result.isListed, err = u.manifest.findByName(result.Path, contentChecksum, result.source); err == nil && !result.isListed {
 		err = u.resumeRenamed(ctx, result, content, contentChecksum)
+	}
+	if result.isListed {
+		_, removalErr := u.manifest.findInherited(result.ID, true)
+		err = errors.Join(err, removalErr)
 	}
 	if err != nil || !result.isListed {
 		return err
