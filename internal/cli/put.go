@@ -31,6 +31,9 @@ import (
 // maxBufferedBytes bounds the file contents in memory. A larger file is uploaded alone.
 const maxBufferedBytes = 128 << 20
 
+// errSkippedAsDeleted is reported, but does not fail its file.
+var errSkippedAsDeleted = errors.New("skipped, because its ID in the manifest is deleted or belongs to another cluster")
+
 // putResult is the JSON form of an upload. It has either Path or Key.
 type putResult struct {
 	ID   client.ID `json:"id"`
@@ -59,6 +62,8 @@ type uploader struct {
 	// verifiesNames is the value of --verify-names.
 	verifiesNames bool
 	equalFiles    equalFilePolicy
+	// skipsDeleted is the value of --skip-deleted.
+	skipsDeleted bool
 
 	batch  *batch
 	memory *semaphore.Weighted
@@ -86,6 +91,7 @@ With --manifest, repeating the command uploads only the items that are missing, 
 	manifestPath := command.Flags().String("manifest", "", "append each upload to this `file`, and skip the items that it lists")
 	urlFilePath := command.Flags().String("from-urls", "", "download the photos that this `file` lists; - is standard input")
 	verifiesNames := command.Flags().Bool("verify-names", false, "fail each file whose content does not match the ID in its name, as in a damaged backup")
+	skipsDeleted := command.Flags().Bool("skip-deleted", false, "with --verify-names, skip each file whose ID in the manifest is not found, instead of failing it")
 	equalFiles := command.Flags().String("equal-files", string(equalFilesFail),
 		"`policy` for a file that equals a vanished file of the manifest or one from before it was moved, and is not known to be that file: fail, moved or new")
 	concurrency := addConcurrencyFlag(command.Flags(), defaultConcurrency, "uploads")
@@ -96,6 +102,10 @@ With --manifest, repeating the command uploads only the items that are missing, 
 		}
 		if *verifiesNames && *urlFilePath != "" {
 			return errcode.InvalidArgument.Errorf("--verify-names and --from-urls exclude each other")
+		}
+		// Without an ID in its name, a new file may be taken for the deleted photo by its checksum alone.
+		if *skipsDeleted && !*verifiesNames {
+			return errcode.InvalidArgument.Errorf("--skip-deleted needs --verify-names")
 		}
 		policy := equalFilePolicy(*equalFiles)
 		if !slices.Contains([]equalFilePolicy{equalFilesFail, equalFilesAreMoved, equalFilesAreNew}, policy) {
@@ -108,7 +118,7 @@ With --manifest, repeating the command uploads only the items that are missing, 
 			return err
 		}
 		defer store.Close()
-		u := &uploader{output: output, timeout: connection.timeout, verifiesNames: *verifiesNames, equalFiles: policy}
+		u := &uploader{output: output, timeout: connection.timeout, verifiesNames: *verifiesNames, equalFiles: policy, skipsDeleted: *skipsDeleted}
 		u.putPhoto = func(ctx context.Context, content []byte, contentType string) (client.ID, error) {
 			return runRequest(ctx, connection, func(ctx context.Context) (client.ID, error) { return store.Put(ctx, content, contentType) })
 		}
@@ -224,6 +234,10 @@ func (u *uploader) startFile(path string, info os.FileInfo) {
 	}
 	u.batch.runWork(1, func(ctx context.Context) {
 		err := process(ctx)
+		if errors.Is(err, errSkippedAsDeleted) {
+			u.output.printItemError(path, err)
+			err = nil
+		}
 		if deferral, isDeferred := errors.AsType[*deferralError](err); !isDeferred {
 			u.batch.recordResult(path, err)
 		} else if err := u.deferred.addPath(path, deferral.key); err != nil {
@@ -284,7 +298,9 @@ func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo
 
 // storeFile completes and records result.
 func (u *uploader) storeFile(ctx context.Context, result *putResult, content []byte) (err error) {
-	if err := u.resumeUpload(ctx, result, content); err != nil {
+	if err := u.resumeUpload(ctx, result, content); u.skipsDeleted && errors.Is(err, errcode.NotFound) {
+		return errSkippedAsDeleted
+	} else if err != nil {
 		return err
 	}
 	if !result.IsResumed {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
@@ -65,6 +66,29 @@ esac`)
 	}
 	require.NoError(t, f.runOperationsScript("Salvage", path, "VOLUMES="+filepath.Base(getSalvageDirectory(f.photos[0]))))
 	f.requireMapping(f.photos)
+}
+
+func TestSalvageScriptIsRepeatedAfterADeleteOfASalvagedPhoto(t *testing.T) {
+	f := startScriptFixture(t)
+	path := f.wrapProgram("bellstore", `case $1 in
+status) echo '{"volumes": [{"volume": "0000000a"}]}'; exit 4 ;;
+salvage) echo report ;;
+retire) echo "$@" >> retired.txt ;;
+*) exec bellstore "$@" ;;
+esac`)
+	runSalvage := func(photos []*harness.Photo) {
+		for _, photo := range photos {
+			f.writeFile(getSalvageDirectory(photo)+photo.ID.String()+".jpeg", string(photo.Content))
+		}
+		require.NoError(t, f.runOperationsScript("Salvage", path, "VOLUMES=0000000a"))
+	}
+	runSalvage(f.photos[:1])
+	newID, err := client.ParseID(strings.Fields(readFile(t, f.getPath("old-to-new.tsv")))[1])
+	require.NoError(t, err)
+	require.NoError(t, f.NewClient().Delete(t.Context(), newID))
+	runSalvage(f.photos)
+	f.requireMapping(f.photos[1:])
+	require.Equal(t, 2, strings.Count(readFile(t, f.getPath("retired.txt")), "retire"))
 }
 
 func TestRestartScriptStopsAtTheFirstFailure(t *testing.T) {
