@@ -42,6 +42,7 @@ func (m *master) registerMethods(processCtx context.Context) {
 	})
 	protocol.FindProxy.Handle(m.server, m.handleFindProxy)
 	protocol.ForwardHeartbeat.Handle(m.server, m.handleForwardHeartbeat)
+	handleOnLeader(m, protocol.ReportStartFailure, (*scheduler.Scheduler).RecordStartFailure)
 	handleOnLeader(m, protocol.GetStatus, m.getLeaderStatus)
 	handleOnLeader(m, protocol.StartOperation, (*scheduler.Scheduler).StartOperation)
 	handleOnLeader(m, protocol.WaitForOperation, (*scheduler.Scheduler).WaitForOperation)

@@ -60,6 +60,14 @@ type server struct {
 func Run(ctx context.Context, config Config) error {
 	for {
 		err := runBoot(ctx, config)
+		if isReadOnlyFailure(err) {
+			// Each attempt renews the report to the leader, also without a supervisor.
+			config.Logger.Error("repeating the start until a data directory is writable", "error", err)
+			if !wait.Sleep(ctx, startRetryInterval) {
+				return nil
+			}
+			continue
+		}
 		if !errors.Is(err, errSuccessorStopped) {
 			return err
 		}
@@ -85,6 +93,10 @@ func runBoot(ctx context.Context, config Config) (err error) {
 	s := &server{registry: prometheus.NewRegistry()}
 	defer func() { err = errors.Join(err, s.close()) }()
 	if err := s.openNode(&config); err != nil {
+		if errors.Is(err, datadir.ErrNoUsableDirectory) {
+			_ = listener.Close() // Peers must get a refusal, not a timeout, during the report.
+			reportStartFailure(ctx, &config)
+		}
 		return err
 	}
 	if s.gossip, err = gossip.Open(ctx, s.Node, s.masters, config.Advertise, config.Rack, config.ReclaimsID); err != nil {

@@ -291,7 +291,7 @@ func (c *cluster) acknowledgeAfterUncommittedEncode(writable, _ roles) {
 	}
 }
 
-// retireBesideReadOnlyServer starts the holder of the tenth shard on read-only disks, so that it exits.
+// retireBesideReadOnlyServer starts the holder of the tenth shard on read-only disks, so that it sends no heartbeat.
 func (c *cluster) retireBesideReadOnlyServer(_, sealed roles) {
 	lost := c.salvageWithoutFiveMembers(sealed)
 	c.setDiskHook(func(server *node, operation memfs.Operation, _ string) error {
@@ -302,12 +302,11 @@ func (c *cluster) retireBesideReadOnlyServer(_, sealed roles) {
 	})
 	c.startNodes(lost[0])
 	time.Sleep(observationDuration)
-	knownbug.ExpectFailure(c.t, "K317", func() error {
-		if c.runOnVolume(protocol.OperationRetire, sealed.volume) == nil && !c.hasFile(sealed.members[len(lost)], shardKind, sealed.volume) {
-			return fmt.Errorf("retire has erased 9 shards beside the intact tenth on %s", lost[0].name)
-		}
-		return nil
-	})
+	require.ErrorContains(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume), "is out of service")
+	require.True(c.t, c.hasFile(sealed.members[len(lost)], shardKind, sealed.volume))
 	c.diskHook.Store(nil)
+	c.waitForServer(lost[0])
+	require.NoError(c.t, c.savePhotos(sealed.volume))
+	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
 	c.restartNodes(kill, lost...)
 }

@@ -51,6 +51,8 @@ type Server struct {
 	FaultReason string               `cbor:"6,keyasint,omitempty"`
 	// MayHoldUnknownVolumes is set from the replacement, or from the discovery that the log is outdated, until a leader knows all volumes.
 	MayHoldUnknownVolumes bool `cbor:"7,keyasint,omitempty"`
+	// UnusableDirectory is the path in a recent protocol.StartFailure, or empty.
+	UnusableDirectory string `cbor:"20,keyasint,omitempty"`
 }
 
 // Operation is the progress of a protocol.Operation. Its work is stored as intents in the volume records.

@@ -121,6 +121,7 @@ func (r *Registry) ExpireServers(now time.Time) {
 			}
 			r.markDown(server, now, fmt.Sprintf(format, silence.Truncate(time.Second)))
 		}
+		r.expireStartFailure(server, now)
 		if server.isReporting {
 			reportingCount++
 			r.queueProbe(server, now)
@@ -131,8 +132,11 @@ func (r *Registry) ExpireServers(now time.Time) {
 
 // ExtendTimeouts keeps the time since the last call of ExpireServers from counting against the servers.
 func (r *Registry) ExtendTimeouts(now time.Time) {
+	extendTime := func(lastTime time.Time) time.Time {
+		return lastTime.Add(max(min(now.Sub(r.expiryTime), now.Sub(lastTime)), 0))
+	}
 	for _, server := range r.servers {
-		server.heartbeatTime = server.heartbeatTime.Add(max(min(now.Sub(r.expiryTime), now.Sub(server.heartbeatTime)), 0))
+		server.heartbeatTime, server.startFailureTime = extendTime(server.heartbeatTime), extendTime(server.startFailureTime)
 	}
 	r.expiryTime = now
 }

@@ -31,6 +31,8 @@ type Server struct {
 	sequenceTime, reportTime time.Time
 	// answerTime is a time after which the server has answered a probe under bootID.
 	answerTime time.Time
+	// startFailureTime is when UnusableDirectory was last reported, or when the registry was created.
+	startFailureTime time.Time
 	// isReporting is set while the server sends heartbeats and the registry has its whole inventory.
 	isReporting bool
 	// isInventoryRequested is set from the first heartbeat that the registry cannot apply until one that it can.
@@ -90,7 +92,7 @@ func New(committed []masterstate.Server, now time.Time, onReportChange func(clus
 		onReportChange: onReportChange,
 	}
 	for _, state := range committed {
-		r.servers[state.Entry.ID] = &Server{Server: state, heartbeatTime: now.Add(leaderDiscoveryDelay)}
+		r.servers[state.Entry.ID] = &Server{Server: state, heartbeatTime: now.Add(leaderDiscoveryDelay), startFailureTime: now}
 	}
 	return r
 }

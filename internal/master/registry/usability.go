@@ -65,12 +65,21 @@ func (s *Server) GetFault() (fault protocol.ServerFault, reason string) {
 	return cmp.Or(s.Fault, protocol.FaultDown), cmp.Or(s.FaultReason, "no heartbeat")
 }
 
-// FindFailedDirectory describes a data directory that a server with current heartbeats has taken out of service, or returns "".
+// FindFailedDirectory describes a data directory that a server with current heartbeats has taken out of service,
+// or that has recently failed a start. It returns "" if there is none.
 func (r *Registry) FindFailedDirectory() string {
+	describeDirectory := func(server *Server, path string) string {
+		return fmt.Sprintf("directory %q of server %s at %s", path, server.Entry.ID, server.Entry.Address)
+	}
 	for _, server := range r.ListServers() {
+		// A heartbeat from before the failed start may be recent enough for isReporting.
+		hasStartedSince := server.isReporting && server.sequenceTime.After(server.startFailureTime)
+		if server.UnusableDirectory != "" && !server.IsReplaced && !hasStartedSince {
+			return describeDirectory(server, server.UnusableDirectory)
+		}
 		for _, directory := range server.Directories {
 			if server.isReporting && directory.Failure != "" {
-				return fmt.Sprintf("directory %q of server %s at %s", directory.Path, server.Entry.ID, server.Entry.Address)
+				return describeDirectory(server, directory.Path)
 			}
 		}
 	}

@@ -73,6 +73,24 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest, cluster c
 	return response
 }
 
+// RecordStartFailure implements protocol.ReportStartFailure.
+func (s *Scheduler) RecordStartFailure(_ context.Context, failure *protocol.StartFailure) (*protocol.Empty, error) {
+	if failure.Address == "" || failure.Directory == "" {
+		return nil, errcode.InvalidArgument.Errorf("start failure has address %q and directory %q, expected both", failure.Address, failure.Directory)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// After a loss of the log, only the address books of other servers know the address.
+	for id, entry := range s.peers {
+		if entry.Address == failure.Address {
+			s.registerAbsentServer(id.String())
+		}
+	}
+	s.registry.RecordStartFailure(failure, time.Now())
+	s.wake.Notify()
+	return &protocol.Empty{}, nil
+}
+
 // resolveClusterConflict lets a side that has never had a volume take the cluster ID of the other. Masters
 // on empty disks choose a new ID if only new servers have reported, and must then yield to the old servers.
 func (s *Scheduler) resolveClusterConflict(request *protocol.HeartbeatRequest, cluster clustermap.ClusterID) (*protocol.HeartbeatResponse, error) {

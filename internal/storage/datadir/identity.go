@@ -14,6 +14,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
+// ErrNoUsableDirectory is the error of Open if every directory is out of service. It is wrapped with the failure of each.
+var ErrNoUsableDirectory = errors.New("no data directory is usable")
+
 var identityFile = StateFile{Name: "identity", Format: fileheader.Format{Magic: "BELLIDNT", Version: 1}}
 
 // identityBackupFile stands in for a damaged identityFile, without which every file of the directory would be lost.
@@ -169,7 +172,11 @@ func (s *Set) loadIdentity() error {
 		}
 	}
 	if len(s.List()) == 0 {
-		return fmt.Errorf("no data directory is usable: %w", *s.directories[0].failure.Load())
+		err := ErrNoUsableDirectory
+		for _, directory := range s.directories {
+			err = fmt.Errorf("%w: %w", err, *directory.failure.Load())
+		}
+		return err
 	}
 	merged.Server = cmp.Or(merged.Server, clustermap.NewRandomID[clustermap.ServerID]())
 	s.identity.Store(&merged)

@@ -1,0 +1,31 @@
+package registry
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// StartFailureTimeout is how long a failed start counts without another report. It exceeds a restart by a supervisor and an election.
+const StartFailureTimeout = 15 * time.Second
+
+// RecordStartFailure records a directory that is out of service for the servers at failure.Address. Their liveness does not change.
+func (r *Registry) RecordStartFailure(failure *protocol.StartFailure, now time.Time) {
+	for _, server := range r.servers {
+		if server.Entry.Address != failure.Address || server.IsReplaced {
+			continue
+		}
+		if server.startFailureTime = now; server.UnusableDirectory != failure.Directory {
+			server.UnusableDirectory = failure.Directory
+			r.recordEvent(server, now, "cannot start", fmt.Sprintf("directory %q is out of service, and no other is usable", failure.Directory))
+		}
+	}
+}
+
+func (r *Registry) expireStartFailure(server *Server, now time.Time) {
+	if server.UnusableDirectory != "" && now.Sub(server.startFailureTime) > StartFailureTimeout {
+		server.UnusableDirectory = ""
+		r.markChanged(server, true)
+	}
+}
