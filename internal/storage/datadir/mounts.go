@@ -25,32 +25,64 @@ func (s *Set) readMountPoints() (map[*Directory][]string, error) {
 	return mountPoints, nil
 }
 
-// checkMount tells an unmounted disk from a wiped one. It fails if the host or another directory expects
-// a mount point on the path of d that is not mounted. Otherwise it records the one that is.
+// checkMount tells an unmounted disk from a wiped one. It fails if the host or another directory expects a mount
+// point on the path of d or of a subdirectory that is not mounted. Otherwise it records those that are.
 func (d *Directory) checkMount(storedMountPoints map[*Directory][]string) error {
-	mounts, err := d.set.FS.GetMounts(d.Path)
-	if IsResourceError(err) {
-		return err
-	} else if err != nil {
-		d.set.logger.Warn("cannot list all mount points, so an unmounted disk may count as wiped", "path", d.Path, "error", err)
-	}
-	for _, mountPoints := range storedMountPoints {
-		mounts.Expected = append(mounts.Expected, mountPoints...)
-	}
-	current, expected := mounts.FindMountPoint(mounts.Mounted), mounts.FindMountPoint(mounts.Expected)
-	// A directory that lists the mount point itself holds the data of that disk, as after a copy.
-	if len(expected) > len(current) && !slices.Contains(storedMountPoints[d], expected) {
-		if names, _ := d.set.FS.ListDirectory(d.Path); !slices.Contains(names, overrideFileName) {
+	var mountPoints []string
+	var rootMountPoint string
+	for _, subdirectory := range append([]Subdirectory{""}, subdirectories...) {
+		current, expected, err := d.findMountPoints(d.Join(subdirectory, ""), storedMountPoints)
+		if err != nil {
+			return err
+		}
+		mountPoints = append(mountPoints, current)
+		if subdirectory == "" {
+			rootMountPoint = expected
+		}
+		// A directory that lists the mount point itself holds the data of that disk, as after a copy. A subdirectory has no such list.
+		isCopy := func() bool {
+			if expected == rootMountPoint {
+				return slices.Contains(storedMountPoints[d], expected)
+			}
+			names, _ := d.ListFiles(subdirectory)
+			return len(names) > 0
+		}
+		if len(expected) > len(current) && !isCopy() && !d.hasOverrideFile() {
 			return fmt.Errorf("data directory %s needs the mount point %s, which is not mounted: mount its disk, or create the file %s to use the directory as it is",
 				d.Path, expected, filepath.Join(d.Path, overrideFileName))
 		}
 	}
-	if current == "/" {
-		return nil
-	}
-	d.set.expected.addEntries(expectations{MountPoints: []string{current}})
-	if err := d.set.FS.RecordMountPoint(current); err != nil {
-		d.set.logger.Warn("cannot record a mount point on the host: list it in /etc/fstab", "mount_point", current, "error", err)
+	for _, mountPoint := range slices.Compact(mountPoints) {
+		d.recordMountPoint(mountPoint)
 	}
 	return nil
+}
+
+func (d *Directory) hasOverrideFile() bool {
+	names, _ := d.set.FS.ListDirectory(d.Path)
+	return slices.Contains(names, overrideFileName)
+}
+
+// findMountPoints returns the mount point that holds path, and the one that is expected to hold it.
+func (d *Directory) findMountPoints(path string, storedMountPoints map[*Directory][]string) (current, expected string, err error) {
+	mounts, err := d.set.FS.GetMounts(path)
+	if IsResourceError(err) {
+		return "", "", err
+	} else if err != nil {
+		d.set.logger.Warn("cannot list all mount points, so an unmounted disk may count as wiped", "path", path, "error", err)
+	}
+	for _, mountPoints := range storedMountPoints {
+		mounts.Expected = append(mounts.Expected, mountPoints...)
+	}
+	return mounts.FindMountPoint(mounts.Mounted), mounts.FindMountPoint(mounts.Expected), nil
+}
+
+func (d *Directory) recordMountPoint(mountPoint string) {
+	if mountPoint == "/" {
+		return
+	}
+	d.set.expected.addEntries(expectations{MountPoints: []string{mountPoint}})
+	if err := d.set.FS.RecordMountPoint(mountPoint); err != nil {
+		d.set.logger.Warn("cannot record a mount point on the host: list it in /etc/fstab", "mount_point", mountPoint, "error", err)
+	}
 }

@@ -40,6 +40,25 @@ func TestHostTellsAnUnmountedOnlyDiskFromAWipedOne(t *testing.T) {
 	}
 }
 
+func TestUnmountedSubdirectoryIsNotTakenForAWipedOne(t *testing.T) {
+	for _, subdirectory := range subdirectories {
+		fs, mountPoint := memfs.New(), "/data/"+string(subdirectory)
+		fs.SetMounted(mountPoint, true)
+		require.NoError(t, openSet(t, fs, "/data").Close())
+
+		fs.SetMounted(mountPoint, false)
+		_, err := Open(fs, []string{"/data"}, logger)
+		require.ErrorContains(t, err, "mount point "+mountPoint+", which is not mounted")
+
+		for _, path := range []string{"/data/" + overrideFileName, mountPoint + "/copied"} {
+			require.NoError(t, fs.CreateDirectory(mountPoint))
+			require.NoError(t, vfs.ReplaceFile(fs, path, nil))
+			require.NoError(t, openSet(t, fs, "/data").Close(), path)
+			require.NoError(t, fs.Remove(path))
+		}
+	}
+}
+
 func TestOtherDirectoriesRememberAMountPoint(t *testing.T) {
 	original := memfs.New()
 	original.SetMounted("/disk", true)
