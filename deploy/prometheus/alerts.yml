@@ -125,7 +125,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-          description: "Install a new --tls-cert and restart the node. Callers refuse an expired certificate."
+          description: "Install a new --tls-cert, or a new --tls-ca if its issuer expires, and restart the node. Callers refuse an expired certificate."
 
       - alert: BellstoreLeaseFailures
         expr: rate(bellstore_lease_failures_total[5m]) > 1

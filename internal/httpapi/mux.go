@@ -44,7 +44,7 @@ func NewMux(registry *prometheus.Registry, isReady func() bool) *http.ServeMux {
 func RegisterCertificateExpiry(registry *prometheus.Registry, getSecondsUntilExpiry func() float64) {
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bellstore_tls_certificate_expiry_seconds",
-		Help: "Time until the certificate of --tls-cert expires; +Inf without one.",
+		Help: "Time until the certificate of --tls-cert or one of its issuers expires; +Inf without one.",
 	}, getSecondsUntilExpiry))
 }
 

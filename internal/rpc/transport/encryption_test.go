@@ -229,6 +229,23 @@ func openStream(t *testing.T, client *Client, server testServer, address string)
 	return dialed, accepted
 }
 
+func TestExpiryCoversTheIssuerInTheCAFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rootPath := tlstest.CreateCAFile(t, 10*time.Minute)
+		leafPath := tlstest.CreateIssuedPEMFile(t, rootPath)
+		root, err := os.ReadFile(rootPath)
+		require.NoError(t, err)
+		unrelated, err := os.ReadFile(tlstest.CreateCAFile(t, time.Minute))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(rootPath, append(unrelated, root...), 0o600))
+		config, err := LoadTLS(TLSFiles{Certificate: leafPath, Key: leafPath, CA: rootPath})
+		require.NoError(t, err)
+		require.InDelta(t, 600, Security{TLS: config}.GetSecondsUntilExpiry(), 0)
+		time.Sleep(11 * time.Minute)
+		require.InDelta(t, -60, Security{TLS: config}.GetSecondsUntilExpiry(), 0)
+	})
+}
+
 func TestExpiryCoversIntermediateCertificates(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		leafPath := tlstest.CreatePEMFile(t)

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -58,10 +60,31 @@ func (s Security) GetSecondsUntilExpiry() float64 {
 	}
 	chain := s.TLS.Certificates[0]
 	expiry := chain.Leaf.NotAfter.Unix()
+	intermediates := x509.NewCertPool()
 	for _, encoded := range chain.Certificate[1:] {
 		if intermediate, err := x509.ParseCertificate(encoded); err == nil {
 			expiry = min(expiry, intermediate.NotAfter.Unix())
+			intermediates.AddCert(intermediate)
 		}
 	}
+	if s.TLS.RootCAs != nil {
+		expiry = min(expiry, getTrustExpiry(chain.Leaf, intermediates, s.TLS.RootCAs))
+	}
 	return float64(expiry - time.Now().Unix())
+}
+
+// getTrustExpiry returns the Unix time until which some chain from leaf to roots is valid, or math.MaxInt64 if none is known.
+func getTrustExpiry(leaf *x509.Certificate, intermediates, roots *x509.CertPool) int64 {
+	chains, err := leaf.Verify(x509.VerifyOptions{Intermediates: intermediates, Roots: roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}})
+	if invalid, found := errors.AsType[x509.CertificateInvalidError](err); found && invalid.Reason == x509.Expired {
+		return invalid.Cert.NotAfter.Unix()
+	} else if err != nil {
+		return math.MaxInt64
+	}
+	var expiry int64
+	for _, chain := range chains {
+		earliest := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		expiry = max(expiry, earliest.NotAfter.Unix())
+	}
+	return expiry
 }
