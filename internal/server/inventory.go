@@ -32,6 +32,10 @@ func (s *server) ListVolumes() []clustermap.VolumeID {
 func (s *server) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport {
 	report := s.drops.BuildReport(volume)
 	s.counter.FillReport(&report)
+	isIncomplete := slices.ContainsFunc(report.Shards, func(shard protocol.ShardReport) bool { return shard.IsIncomplete })
+	if stored := s.members.GetPlacement(volume); isIncomplete && stored != nil && stored.Epoch == report.Epoch {
+		report.AcknowledgedGeneration = new(stored.AcknowledgedGeneration)
+	}
 	return report
 }
 

@@ -98,6 +98,9 @@ type VolumeReport struct {
 	HasDamagedJournal bool `cbor:"10,keyasint,omitempty"`
 	// HasStalledFile is set while a shard or the log is in a data directory that completes no read.
 	HasStalledFile bool `cbor:"14,keyasint,omitempty"`
+	// AcknowledgedGeneration is that of the placement of Epoch in the server's journal. It is nil if no shard
+	// is incomplete, or if the server's version discards that field.
+	AcknowledgedGeneration *clustermap.Generation `cbor:"60,keyasint,omitempty"`
 	// Salvage is nil unless an operator's command has stored a record on the server.
 	Salvage *SalvageRecord `cbor:"20,keyasint,omitempty"`
 }

@@ -55,6 +55,32 @@ func TestDegradedVolumeReportsThatItMayLackPhotos(t *testing.T) {
 	require.Zero(t, f.planAfter(0).Status.AcknowledgedGeneration, "a later loss is not acknowledged")
 }
 
+func TestAcknowledgementThatMembersDiscardedIsPublishedAgainAfterTheirUpgrade(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	f.markIncomplete()
+	members, generation := f.record.Placement.Members[:], f.record.Placement.Generation
+	f.record.AcknowledgedGeneration = generation
+	reportAcknowledgement := func(stored clustermap.Generation, servers ...clustermap.ServerID) {
+		for _, server := range servers {
+			f.editReport(server).AcknowledgedGeneration = &stored
+		}
+	}
+	require.Equal(t, generation, f.planAfter(0).Change.Record.Placement.AcknowledgedGeneration)
+	f.grantLeases(members...)
+	reportAcknowledgement(0, members[1:]...)
+	require.Nil(t, f.planAfter(0).Change, "one member runs an earlier version")
+
+	reportAcknowledgement(generation, members[0])
+	epoch := f.record.Placement.Epoch
+	f.planAfter(0)
+	require.True(t, f.record.Placement.Epoch.IsAfter(epoch))
+	require.Equal(t, generation, f.record.Placement.AcknowledgedGeneration)
+
+	f.grantLeases(members[:clustermap.QuorumSize]...)
+	reportAcknowledgement(generation, members[:clustermap.QuorumSize]...)
+	require.Nil(t, f.planAfter(0).Change, "the other members have yet to store the new epoch")
+}
+
 func TestVolumeWithTooFewIntactJournalsIsUnreadable(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
 	members := f.record.Placement.Members

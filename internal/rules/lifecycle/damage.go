@@ -102,7 +102,7 @@ func coversLoss(acknowledged clustermap.Generation, generation protocol.ShardRep
 // publishAcknowledgement copies the acknowledgement to the placement, so that a listing needs no master.
 func (p *pass) publishAcknowledgement() bool {
 	generation := p.decision.Status.AcknowledgedGeneration
-	if generation == 0 || generation == p.placement.AcknowledgedGeneration {
+	if generation == 0 || generation == p.placement.AcknowledgedGeneration && !p.needsRepeatedAcknowledgement() {
 		return false
 	}
 	next := p.issueEpoch()
@@ -110,6 +110,21 @@ func (p *pass) publishAcknowledgement() bool {
 		next.AcknowledgedGeneration = generation
 	}
 	return next != nil
+}
+
+// needsRepeatedAcknowledgement reports whether a member has stored the current epoch without its AcknowledgedGeneration.
+// It is false while a live member may run an earlier version, which would pass the next epoch on without that field.
+func (p *pass) needsRepeatedAcknowledgement() (isMissing bool) {
+	for _, report := range p.reports {
+		switch {
+		case !p.placement.HasMember(report.Server):
+		case report.AcknowledgedGeneration == nil:
+			return false
+		case report.Epoch == p.placement.Epoch && *report.AcknowledgedGeneration != p.placement.AcknowledgedGeneration:
+			isMissing = true
+		}
+	}
+	return isMissing
 }
 
 // isDiscardingOmitted depends on the intent, which ends, so that an acknowledgement drops no file that turns up later.
