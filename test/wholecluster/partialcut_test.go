@@ -12,6 +12,7 @@ import (
 func init() {
 	scenarios["member-cannot-catch-up"] = (*cluster).restartMemberWithoutQuorum
 	scenarios["seal-with-a-replica-cut-from-the-others"] = (*cluster).sealWithCutReplica
+	scenarios["check-stop-with-cut-links"] = (*cluster).checkStopWithCutLinks
 }
 
 // restartMemberWithoutQuorum cuts a member from too few servers for a fault, and from too many members for a lease.
@@ -30,6 +31,17 @@ func (c *cluster) restartMemberWithoutQuorum(writable, sealed roles) {
 	}
 	c.readAllPhotos()
 	c.network.SetPartition(nil)
+}
+
+// checkStopWithCutLinks leaves 8 members with exactly a quorum, which includes the 6 others.
+func (c *cluster) checkStopWithCutLinks(_, sealed roles) {
+	const groupSize = clustermap.ParityShardCount
+	stopped := sealed.members[2*groupSize]
+	c.blockLinks(sealed.members[:groupSize], sealed.members[groupSize:][:groupSize])
+	require.NotContains(c.t, c.checkStop(), sealed.volume)
+	require.Contains(c.t, c.checkStop(stopped), sealed.volume)
+	c.network.SetPartition(nil)
+	require.NotContains(c.t, c.checkStop(stopped), sealed.volume)
 }
 
 func (c *cluster) sealWithCutReplica(writable, _ roles) {

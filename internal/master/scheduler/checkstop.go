@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -27,17 +28,19 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 	if err := s.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
-	var isReached map[clustermap.ServerID]bool
-	var probes sync.WaitGroup
-	probes.Go(func() { isReached = s.listReachedServers(ctx) })
-	unleasedVolumes := s.checkFiles(ctx)
-	probes.Wait()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	isStopped, err := s.selectServers(request)
+	s.mutex.Unlock()
 	if err != nil {
 		return nil, err
 	}
+	var isReached map[clustermap.ServerID]bool
+	var probes sync.WaitGroup
+	probes.Go(func() { isReached = s.listReachedServers(ctx) })
+	unleasedVolumes := s.checkFiles(ctx, &protocol.CheckFilesRequest{StoppedServers: slices.Collect(maps.Keys(isStopped))})
+	probes.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	environment := &lifecycle.Environment{Now: time.Now(), Incarnation: s.state.Incarnation()}
 	response := &protocol.CheckStopResponse{ServerCount: len(isStopped), UnreadableVolumes: []clustermap.VolumeID{}, FailureTolerance: clustermap.ParityShardCount}
 	getServer := func(id clustermap.ServerID) lifecycle.ServerState {
@@ -96,7 +99,7 @@ func (s *Scheduler) selectServers(request *protocol.CheckStopRequest) (map[clust
 
 // checkFiles makes the live servers renew their reports. It returns the set of volumes without a lease for each
 // server that has done so.
-func (s *Scheduler) checkFiles(ctx context.Context) map[clustermap.ServerID]map[clustermap.VolumeID]bool {
+func (s *Scheduler) checkFiles(ctx context.Context, request *protocol.CheckFilesRequest) map[clustermap.ServerID]map[clustermap.VolumeID]bool {
 	ctx, cancel := context.WithTimeout(ctx, fileCheckWaitTimeout)
 	defer cancel()
 	var servers []clustermap.ServerID
@@ -109,7 +112,7 @@ func (s *Scheduler) checkFiles(ctx context.Context) map[clustermap.ServerID]map[
 	s.mutex.Unlock()
 	unleasedVolumes := map[clustermap.ServerID]map[clustermap.VolumeID]bool{}
 	for reply := range parallel.Stream(servers, func(server clustermap.ServerID) (*protocol.CheckFilesResponse, error) {
-		return s.config.Servers.CheckFiles(ctx, s.getPeer(server))
+		return s.config.Servers.CheckFiles(ctx, s.getPeer(server), request)
 	}) {
 		if reply.Err != nil {
 			s.config.Logger.Warn("check-stop counts a server as stopped, because it has not confirmed its files", "server", reply.Item, "error", reply.Err)

@@ -291,7 +291,7 @@ func (c *fakeCluster) installShards(job *protocol.Job, generation clustermap.Gen
 	return nil
 }
 
-func (c *fakeCluster) CheckFiles(ctx context.Context, peer transport.Peer) (*protocol.CheckFilesResponse, error) {
+func (c *fakeCluster) CheckFiles(ctx context.Context, peer transport.Peer, _ *protocol.CheckFilesRequest) (*protocol.CheckFilesResponse, error) {
 	return &protocol.CheckFilesResponse{}, c.callServer(ctx, peer, nil, time.Millisecond, func(*fakeServer) error { return nil })
 }
 

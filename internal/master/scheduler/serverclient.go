@@ -21,7 +21,7 @@ type ServerClient interface {
 	RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error)
 	Drop(ctx context.Context, peer transport.Peer, orders []protocol.DropOrder) error
 	ListNeedles(ctx context.Context, peer transport.Peer, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error)
-	CheckFiles(ctx context.Context, peer transport.Peer) (*protocol.CheckFilesResponse, error)
+	CheckFiles(ctx context.Context, peer transport.Peer, request *protocol.CheckFilesRequest) (*protocol.CheckFilesResponse, error)
 	// ExchangeCalls takes the replies in a heartbeat of server, and returns the calls for the response.
 	ExchangeCalls(server clustermap.ServerID, replies []transport.EmbeddedReply) []transport.EmbeddedCall
 }
@@ -90,8 +90,8 @@ func (c networkClient) Drop(ctx context.Context, peer transport.Peer, orders []p
 	return err
 }
 
-func (c networkClient) CheckFiles(ctx context.Context, peer transport.Peer) (*protocol.CheckFilesResponse, error) {
-	response, err := callServer(ctx, c, protocol.CheckFiles, peer, &protocol.Empty{})
+func (c networkClient) CheckFiles(ctx context.Context, peer transport.Peer, request *protocol.CheckFilesRequest) (*protocol.CheckFilesResponse, error) {
+	response, err := callServer(ctx, c, protocol.CheckFiles, peer, request)
 	// A rolling upgrade depends on CheckStop, so the reports alone describe a server that lacks the method.
 	if errors.Is(err, errcode.Unavailable) && strings.Contains(err.Error(), "the node has no handler") {
 		return &protocol.CheckFilesResponse{}, nil

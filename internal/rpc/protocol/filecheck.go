@@ -13,10 +13,16 @@ const FileCheckTimeout = 3 * time.Second
 
 // CheckFiles makes a server check its disks, files and leases. It replies once the leader has acknowledged the
 // resulting reports, and fails if a data directory has completed no check.
-var CheckFiles = transport.Method[Empty, CheckFilesResponse]{ID: 64, Name: "CheckFiles", Scope: auth.ScopeNode}
+var CheckFiles = transport.Method[CheckFilesRequest, CheckFilesResponse]{ID: 64, Name: "CheckFiles", Scope: auth.ScopeNode}
+
+// CheckFilesRequest describes the stop that CheckStop evaluates.
+type CheckFilesRequest struct {
+	// StoppedServers lists the servers whose grants count toward no lease of the check.
+	StoppedServers []clustermap.ServerID `cbor:"1,keyasint,omitempty"`
+}
 
 // CheckFilesResponse holds what no VolumeReport shows.
 type CheckFilesResponse struct {
-	// UnleasedVolumes lists the volumes of which the server is a member that gets no lease.
+	// UnleasedVolumes lists the volumes of which the server is a member that gets no lease without StoppedServers.
 	UnleasedVolumes []clustermap.VolumeID `cbor:"1,keyasint,omitempty"`
 }

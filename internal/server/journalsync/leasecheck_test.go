@@ -24,10 +24,10 @@ func startClusterWithVolumes(t *testing.T, volumeCount int) *testCluster {
 	return c
 }
 
-func listUnleasedVolumes(table *Table, timeout time.Duration) []clustermap.VolumeID {
+func listUnleasedVolumes(table *Table, timeout time.Duration, excludedServers ...clustermap.ServerID) []clustermap.VolumeID {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	return table.ListUnleasedVolumes(ctx)
+	return table.ListUnleasedVolumes(ctx, excludedServers)
 }
 
 func TestLeaseCheckSharesItsSyncsBetweenVolumes(t *testing.T) {
@@ -39,6 +39,21 @@ func TestLeaseCheckSharesItsSyncsBetweenVolumes(t *testing.T) {
 
 	stopServers(c.tables[clustermap.QuorumSize-1:]...)
 	require.Len(t, listUnleasedVolumes(checked, 200*time.Millisecond), volumeCount, "the grants of the previous check do not count")
+}
+
+func TestLeaseCheckIgnoresTheGrantsOfExcludedServers(t *testing.T) {
+	const volumeCount = 4
+	c := startClusterWithVolumes(t, volumeCount)
+	checked := c.tables[0]
+	var excluded []clustermap.ServerID
+	for _, table := range c.tables[1:][:clustermap.ParityShardCount] {
+		excluded = append(excluded, table.node.ID)
+	}
+	require.Empty(t, listUnleasedVolumes(checked, time.Minute, excluded...), "the check queries the 9 remaining peers")
+
+	stopServers(c.tables[clustermap.ShardCount-1])
+	require.Len(t, listUnleasedVolumes(checked, 500*time.Millisecond, excluded...), volumeCount)
+	require.Empty(t, listUnleasedVolumes(checked, time.Minute, excluded[1:]...))
 }
 
 func TestLeaseCheckListsOnlyTheVolumeThatCannotStoreATombstone(t *testing.T) {
