@@ -3,6 +3,7 @@ package scheduler
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -87,5 +88,27 @@ func TestVolumeWithADrainedReplicaAndNoQuorumGetsSealMarks(t *testing.T) {
 		requireSealMarks(false)
 		c.markDrained(placement.Replicas[0])
 		requireSealMarks(true)
+	})
+}
+
+func TestDrainOutlastsARestartOfItsOnlyTarget(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t)
+		c.startLeader(nil, true)
+		var servers []clustermap.ServerID
+		for range clustermap.ShardCount + 1 {
+			servers = append(servers, c.addServer(""))
+		}
+		c.waitUntil(5*time.Second, "a writable volume", func() bool { return c.getStatus().VolumeCounts.AcceptingUploads > 0 })
+		c.requireOperation(protocol.Operation{Kind: protocol.OperationSeal, All: true})
+		c.waitUntilClean(time.Second)
+		placement := c.listPlacements(clustermap.Sealed)[0]
+		target := slices.DeleteFunc(servers, placement.HasMember)[0]
+		c.killServers(target)
+		id := c.startOperation(protocol.Operation{Kind: protocol.OperationDrain, Server: placement.Members[0].String()})
+		time.Sleep(25 * time.Second)
+		c.restartServers(target)
+		require.Empty(t, c.waitForOperation(id).Failure)
 	})
 }

@@ -40,6 +40,8 @@ func (p *pass) startMove() bool {
 		p.failIntent(intent, fmt.Sprintf("target server %s already holds another slot", intent.Target))
 	case isTargetRequired && !p.canJoin(intent.Target):
 		p.decision.WaitReason = fmt.Sprintf("target server %s is down or draining", intent.Target)
+	case err != nil && intent.WaitsForTarget:
+		p.decision.WaitReason = fmt.Sprintf("no server can take slot %d: %v", intent.Slot, err)
 	case err != nil:
 		p.failIntent(intent, fmt.Sprintf("no server can take slot %d: %v", intent.Slot, err))
 	case !p.isSealed():

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 	"testing"
@@ -208,4 +209,25 @@ func TestSealAndScrubThatFallBehindAreOverdue(t *testing.T) {
 	assert.False(t, decision.Job.IsOverdue)
 	f.environment.Now = decision.WakeTime
 	assert.True(t, f.planAfter(0).Job.IsOverdue)
+}
+
+func TestDrainWaitsForATargetUntilTheIntentTimeout(t *testing.T) {
+	f := newFixture(t, clustermap.Sealed)
+	chooseTarget := f.environment.ChooseTarget
+	f.environment.ChooseTarget = func(*clustermap.Placement, int, ...clustermap.ServerID) (clustermap.ServerID, error) {
+		return 0, errors.New("no live server")
+	}
+	drain := []Intent{{Kind: protocol.OperationDrain, Source: 1, WaitsForTarget: true}}
+	f.record.Intents = drain
+	f.planAfter(0)
+	f.planAfter(intentTimeout - time.Second)
+	require.Empty(t, f.outcomes)
+	f.planAfter(time.Second)
+	require.Len(t, f.outcomes, 1)
+	require.Contains(t, f.outcomes[0].Failure, "no server can take slot 0")
+
+	f.record.Intents = drain
+	f.planAfter(0)
+	f.environment.ChooseTarget = chooseTarget
+	f.runJob(protocol.JobCopy, protocol.JobStatus{})
 }
