@@ -10,6 +10,8 @@ A full pipe could block any other code that logs, in servers and gateways too.
 **Fix.** A node's log call waits for at most 100 ms. While that write is blocked, later lines are queued without a wait. Beyond 4,096 they are dropped, and a line reports their number.
 A writer that is always asynchronous was rejected, because it loses the last lines before a crash.
 
+A second tester (a model) showed that a node with a fatal error still did not exit, because its error message blocked. That message now gets 1 s.
+
 **Cost.** Lines that are still queued when the process ends are lost.
 
-**Test.** `cli.TestBlockedStandardErrorDoesNotBlockANode` deadlocks without the fix. In both cases on real processes, uploads now succeed and the shard is rebuilt.
+**Tests.** `cli.TestBlockedStandardErrorDoesNotBlockANode` and `TestNodeWithAnErrorExitsAlthoughStandardErrorIsBlocked` deadlock without the fix. In both cases on real processes, uploads now succeed and the shard is rebuilt.

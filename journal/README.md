@@ -140,8 +140,8 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K18](K18-reads-wait-for-the-log-scan.md) | Unsealed photos waited for the scan of their log |
 | [K19](K19-popular-photo-on-saturated-owner.md) | A popular photo on a saturated owner missed the bound |
 | [K20](K20-deposed-leader-denies-volume.md) | A deposed leader briefly denied a new volume |
-| [K21](K21-client-without-cpu.md) | A busy client that loses much of its CPU fails thousands of reads |
-| [K22](K22-uploads-fail-under-seal-all.md) | Uploads failed while `seal --all` ran twice a second (open) |
+| [K21](K21-client-without-cpu.md) | A busy client that loses much of its CPU fails thousands of reads (reduced, open) |
+| [K22](K22-uploads-fail-under-seal-all.md) | Uploads failed when all writable volumes were new, beside a slow disk |
 | [K23](K23-writes-beside-faulty-servers.md) | Uploads and deletes failed beside a few faulty servers |
 | [K24](K24-incomplete-after-wipes.md) | A volume stays incomplete with no photo lost |
 | [K25](K25-list-after-drains.md) | Without a leader, a listing fails once 10 former servers are silent |
@@ -332,10 +332,49 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K266](K266-delete-stops-at-a-silent-coordinator.md) | A delete gave up when a later coordinator became silent |
 | [K267](K267-stall-of-one-disk-fails-other-deletes.md) | Deletes in volumes with a quorum failed beside volumes without one |
 | [K268](K268-slow-failure-with-most-disks-hung.md) | A delete took 25 s to fail if 10 or more members had failing disks |
-| [K269](K269-deletes-wait-behind-hung-disks.md) | Deletes with a quorum time out behind volumes on hung disks |
+| [K269](K269-deletes-wait-behind-hung-disks.md) | Deletes with a quorum timed out behind volumes on hung disks |
 | [K275](K275-unreadable-unacknowledged-needle.md) | A bad sector in a needle that was never acknowledged kept a log for ever |
 | [K276](K276-drained-servers-take-uploads.md) | A canceled retirement sent uploads to drained servers |
 | [K277](K277-lost-without-earlier-survivor.md) | A repeated salvage printed `lost` for saved photos if their server was gone |
 | [K278](K278-delete-beside-late-replica.md) | Deletes of omitted photos failed while the logs were kept for a late replica |
 | [K279](K279-restart-renews-late-replica-wait.md) | Each restart of the masters renewed the wait for a late replica |
 | [K290](K290-replaced-master-returns-at-once.md) | A replaced master that returns at once displaces its replacement |
+| [K291](K291-lost-master-blocks-new-set.md) | One lost master keeps recovered masters from issuing their set |
+| [K292](K292-foreign-server-blocks-new-cluster.md) | One server of another cluster blocks the masters of a new one |
+| [K293](K293-stored-times-of-a-fast-clock.md) | Times that a fast clock has stored postpone repairs, compactions and scrubs |
+| [K300](K300-client-backlog-sustains-itself.md) | The backlog of a client that lacks CPU time sustains itself |
+| [K310](K310-lost-log-releases-salvaged-files.md) | Masters that lost their log released the files of a repeated salvage |
+| [K311](K311-discard-after-a-canceled-retirement.md) | A discard stored its records on a volume that was back in service |
+| [K312](K312-drain-of-a-needed-journal.md) | A drain succeeded for a server whose journal the next salvage needed |
+| [K313](K313-last-log-without-reported-shards.md) | A server with a volume's last log left `status` while no shard was reported |
+| [K314](K314-acknowledge-ignores-uncommitted-shards.md) | `acknowledge` gave up photos that the shards of an uncommitted encode held |
+| [K315](K315-salvage-of-a-stale-placement.md) | Masters on a backup fenced a volume from a stale placement |
+| [K316](K316-outdated-drain-marks.md) | Drain marks in a backup let the masters confirm a list that lacked a volume |
+| [K317](K317-retire-beside-a-read-only-server.md) | `retire` erased shards beside a server that exited on its read-only disk |
+| [K318](K318-drain-of-a-retained-shard.md) | A drain succeeded for a stopped server with the only source of omitted photos |
+| [K325](K325-restart-forgets-io-error.md) | A restart made a shard with a bad sector count again |
+| [K326](K326-crash-during-repair-forgets-damage.md) | A crash during the repair of a needle forgot its damage |
+| [K327](K327-supersession-on-a-failed-disk.md) | A hung or read-only disk lost the mark of a supersession |
+| [K328](K328-takeover-at-tolerance-zero.md) | A superseded server replaced the copy that had the last intact needle |
+| [K329](K329-views-with-own-inodes.md) | A server erased a log that it saw through FUSE or a bind mount of the file |
+| [K330](K330-truncation-during-an-append.md) | A log that was truncated during an append still counted |
+| [K331](K331-damaged-last-journal-append.md) | After a power loss, a damaged last tombstone looked like an interrupted append |
+| [K332](K332-stalled-directory-is-not-inspected.md) | Slow writes froze the reported free space of a directory |
+| [K333](K333-new-state-file-keeps-the-inode.md) | The first write of a state file kept the inode of the reserve |
+| [K334](K334-slow-salt-search.md) | A photo full of its volume ID slowed a start after header damage |
+| [K335](K335-eviction-waits-for-sendfile.md) | A hung `sendfile` stopped the accept loop |
+| [K336](K336-tombstone-lost-by-an-earlier-encoder.md) | A tombstone that an encoder of 9004693 lost can still restore its photo |
+| [K337](K337-hung-state-directory-fails-data-disks.md) | A hung state directory of the host took healthy data directories out of service |
+| [K340](K340-list-stops-at-unreadable-volumes.md) | A listing stopped at 64 unreadable volumes in a row |
+| [K341](K341-move-waits-for-another-servers-drop.md) | A finished move failed because an earlier member kept a file |
+| [K350](K350-blocked-log-blocks-the-node.md) | A blocked standard error blocked the node |
+| [K351](K351-background-jobs-starve.md) | Volumes with high IDs were never scrubbed beside a busy disk |
+| [K355](K355-copied-manifest-stored-again.md) | A directory that was copied with its manifest was stored again in silence |
+| [K356](K356-rejected-first-line-of-a-key.md) | A key whose first line was rejected got the photo of its second line |
+| [K357](K357-damaged-photos-starve-intact-ones.md) | Damaged photos kept get from downloading the intact photos of their volume |
+| [K358](K358-salvage-script-after-a-delete.md) | One delete of a salvaged photo made each later run of the salvage script fail |
+| [K365](K365-check-stop-counts-grants-of-stopped-servers.md) | `check-stop` printed SAFE although the remaining members could form no lease |
+| [K366](K366-acknowledgement-lost-in-a-rolling-upgrade.md) | After a rolling upgrade, an acknowledged volume could not be listed without a master |
+| [K367](K367-unmounted-subdirectory.md) | An unmounted `shards/` counted as wiped |
+| [K368](K368-expiry-of-the-issuer.md) | The expiry metric ignored `--tls-ca` |
+| [K369](K369-drain-fails-during-a-restart.md) | A drain failed at once while its only target restarted |
