@@ -14,6 +14,8 @@ import (
 const (
 	// logWriteTimeout is how long a caller waits for the destination of its log line.
 	logWriteTimeout = 100 * time.Millisecond
+	// exitMessageTimeout is how long a node that ends with an error waits for the destination of its message.
+	exitMessageTimeout = time.Second
 	// maxQueuedLogLineCount bounds the memory of the lines that wait for a blocked destination.
 	maxQueuedLogLineCount = 4096
 )
@@ -42,10 +44,7 @@ func (w *logWriter) Write(line []byte) (int, error) {
 	w.isWriting = true
 	w.mutex.Unlock()
 	if !wasWriting {
-		ctx, cancel := context.WithTimeout(context.Background(), logWriteTimeout)
-		defer cancel()
-		// After the timeout, the lines are still written once the destination resumes.
-		_, _ = wait.CallBlocking(ctx, 0, func() (struct{}, error) { w.writeQueuedLines(); return struct{}{}, nil })
+		runWithTimeout(logWriteTimeout, w.writeQueuedLines)
 	}
 	return len(line), nil
 }
@@ -66,4 +65,11 @@ func (w *logWriter) writeQueuedLines() {
 			w.directLogger.Error("log lines were dropped while standard error was blocked", "line_count", droppedCount)
 		}
 	}
+}
+
+// runWithTimeout waits up to timeout for write, which then continues in the background.
+func runWithTimeout(timeout time.Duration, write func()) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	_, _ = wait.CallBlocking(ctx, 0, func() (struct{}, error) { write(); return struct{}{}, nil })
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -71,4 +72,17 @@ func TestBlockedStandardErrorDoesNotBlockANode(t *testing.T) {
 		require.Equal(t, lineCount+1, nextIndex, "each line is written in order, or counted as dropped")
 		require.Contains(t, stderr.written.String(), "log lines were dropped")
 	})
+}
+
+func TestNodeWithAnErrorExitsAlthoughStandardErrorIsBlocked(t *testing.T) {
+	stderr := &blockedWriter{unblocked: make(chan struct{})}
+	defer close(stderr.unblocked)
+	code := make(chan int, 1)
+	go func() { code <- Run([]string{"server"}, io.Discard, stderr) }()
+	select {
+	case actual := <-code:
+		require.EqualValues(t, exitUsage, actual)
+	case <-time.After(30 * time.Second):
+		require.Fail(t, "Run has not returned")
+	}
 }

@@ -60,7 +60,12 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	if !isParsed {
 		err = errcode.InvalidArgument.Errorf("%v\nRun '%s --help' for usage.", err, command.CommandPath())
 	}
-	output.printError(err)
+	if getCommandGroup(command) == nodeGroup {
+		// A supervisor restarts a node only once it has exited.
+		runWithTimeout(exitMessageTimeout, func() { output.printError(err) })
+	} else {
+		output.printError(err)
+	}
 	if errors.Is(err, errcode.InvalidArgument) {
 		return int(exitUsage)
 	}
