@@ -20,5 +20,7 @@ No delete and no concurrent read failed.
 | 400 ms | 484 ms | 894 ms |
 | 1 s | 1.1 s | 1.6 s |
 
+Where 5 or more of a volume's journals were on disks with 14 writes/s, an independent tester (a model) saw 83 of 150 deletes fail, against 58 before.
+
 **Tests.** `tombstone.TestDamageToTheLastAppendIsDetectedAfterAnImmediatePowerLoss` failed before, and `TestHungSyncOfTheSizeDelaysOnlyOneRecord` bounds the wait.
 On real processes, the photo gets 503, and `status` lists the volume as unreadable.

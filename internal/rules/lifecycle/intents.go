@@ -56,6 +56,16 @@ func (p *pass) isAwaitingDrop(intent Intent) bool {
 	})
 }
 
+// selectAwaitedServer prefers, among servers with obsolete files, the one whose drop an intent waits for.
+func (p *pass) selectAwaitedServer(servers []clustermap.ServerID) clustermap.ServerID {
+	for _, intent := range p.record.Intents {
+		if slices.Contains(servers, intent.Source) {
+			return intent.Source
+		}
+	}
+	return servers[0]
+}
+
 // finishIntents ends the intents whose work is committed. The caller has found no obsolete file outside undroppedServers.
 func (p *pass) finishIntents() bool {
 	for _, intent := range p.record.Intents {

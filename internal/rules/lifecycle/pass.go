@@ -73,7 +73,7 @@ func (p *pass) runSteps() {
 	}
 	if len(obsoleteServers) > 0 {
 		// The reason of any other step comes first.
-		defer p.waitForDrops(obsoleteServers[0])
+		defer p.waitForDrops(p.selectAwaitedServer(obsoleteServers))
 		if !isDropOverdue {
 			return
 		}
