@@ -7,7 +7,7 @@
 **Fix.** Every read of the state directory times out after 40 s, and the record of a mount point after 10 s. While such a call hangs, further ones fail at once.
 Without the list, a directory that has no identity stays out of service, because it may be an unmounted disk.
 
-**Limit.** A hung mount that `/etc/fstab` lists can still block the resolution of its path. That was not tried.
+Calls that fail slowly, and the mounts of `/etc/fstab`, are [K338](K338-slow-host-fails-data-disks.md).
 
 **Cost.** A new or wiped disk is not used until a start finds the state directory working, or it has the file `allow-unmounted`.
 

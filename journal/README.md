@@ -365,6 +365,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K335](K335-eviction-waits-for-sendfile.md) | A hung `sendfile` stopped the accept loop |
 | [K336](K336-tombstone-lost-by-an-earlier-encoder.md) | A tombstone that an encoder of 9004693 lost can still restore its photo |
 | [K337](K337-hung-state-directory-fails-data-disks.md) | A hung state directory of the host took healthy data directories out of service |
+| [K338](K338-slow-host-fails-data-disks.md) | A slow state directory or an unrelated dead mount failed a server's start |
 | [K340](K340-list-stops-at-unreadable-volumes.md) | A listing stopped at 64 unreadable volumes in a row |
 | [K341](K341-move-waits-for-another-servers-drop.md) | A finished move failed because an earlier member kept a file |
 | [K350](K350-blocked-log-blocks-the-node.md) | A blocked standard error blocked the node |

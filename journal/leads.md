@@ -25,7 +25,6 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - A master with a clock beyond the year 2106 raises the Raft term above 2³² for good, so the index of a recovery overflows.
 - Once, on saturated emulated cores, a master that returned after a repeated term (K9) was not ready within 30 s, and the leadership kept changing.
 - A change of leader restarts the hour after which a seal is overdue, and a volume's scrub. A member that is down at the end of a scrub waits a further `--scrub-interval`.
-- A hung mount that /etc/fstab lists may block `GetMounts`, and so take every data directory out of service (K337).
 - A hang of a journal or a state file under a running server has no whole-cluster test.
 - Two servers that cannot connect to the other 15 become `isolated` only after 45 to 70 s.
 - Placement and the automatic rebalance keep offering slots to a server that is cut from too many members for a lease. It cannot drop files either, so `seal --all --wait` failed for 2 of 8 volumes.

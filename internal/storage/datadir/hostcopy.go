@@ -71,13 +71,13 @@ func (s *Set) WriteHostState(file StateFile, fields any) error {
 // checkUnidentified keeps a directory without an identity out of service while the host's list of mount points hangs.
 // Only that list may tell an unmounted disk from a wiped one.
 func (d *Directory) checkUnidentified() error {
-	if _, err := d.set.FS.GetMounts(d.Path); !errors.Is(err, vfs.ErrHostTimeout) {
+	if !errors.Is(d.set.hostMountsErr, vfs.ErrHostTimeout) {
 		return nil
 	}
 	if names, _ := d.set.FS.ListDirectory(d.Path); slices.Contains(names, identityFile.Name) || slices.Contains(names, overrideFileName) {
 		return nil
 	}
-	return fmt.Errorf("data directory %s has no %s file and may be an unmounted disk: %w", d.Path, identityFile.Name, vfs.ErrHostTimeout)
+	return fmt.Errorf("data directory %s has no %s file and may be an unmounted disk: %w", d.Path, identityFile.Name, d.set.hostMountsErr)
 }
 
 func (s *Set) loadHostCopy() error {

@@ -94,8 +94,21 @@ func TestOpenContinuesWithoutAHostThatHangs(t *testing.T) {
 
 type hostWithoutMountRecords struct{ vfs.FS }
 
-func (h hostWithoutMountRecords) GetMounts(path string) (vfs.Mounts, error) {
-	return vfs.Mounts{Path: path}, vfs.ErrHostTimeout
+func (h hostWithoutMountRecords) ListExpectedMountPoints() ([]string, error) {
+	return nil, vfs.ErrHostTimeout
+}
+
+type hostWithSlowMountRecords struct{ vfs.FS }
+
+func (h hostWithSlowMountRecords) ListExpectedMountPoints() ([]string, error) {
+	time.Sleep(2 * hangTimeout)
+	return nil, os.ErrDeadlineExceeded
+}
+
+func TestSlowListOfMountPointsFailsNoDataDirectory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Len(t, openSet(t, hostWithSlowMountRecords{memfs.New()}, "/first", "/second").List(), 2)
+	})
 }
 
 func TestHungHostKeepsOnlyDirectoriesWithoutAnIdentityOutOfService(t *testing.T) {

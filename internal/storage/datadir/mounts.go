@@ -25,6 +25,22 @@ func (s *Set) readMountPoints() (map[*Directory][]string, error) {
 	return mountPoints, nil
 }
 
+// readHostMountPoints runs outside the operations of the data directories, which a slow host would make look hung.
+func (s *Set) readHostMountPoints() error {
+	s.hostMountPoints, s.hostMountsErr = s.FS.ListExpectedMountPoints()
+	return s.checkMountsError(s.hostMountsErr)
+}
+
+// checkMountsError returns err only if it must end the start.
+func (s *Set) checkMountsError(err error) error {
+	if IsResourceError(err) {
+		return err
+	} else if err != nil {
+		s.logger.Warn("cannot list all mount points, so an unmounted disk may count as wiped", "error", err)
+	}
+	return nil
+}
+
 // checkMount tells an unmounted disk from a wiped one. It fails if the host or another directory expects a mount
 // point on the path of d or of a subdirectory that is not mounted. Otherwise it records those that are.
 func (d *Directory) checkMount(storedMountPoints map[*Directory][]string) error {
@@ -66,15 +82,14 @@ func (d *Directory) hasOverrideFile() bool {
 // findMountPoints returns the mount point that holds path, and the one that is expected to hold it.
 func (d *Directory) findMountPoints(path string, storedMountPoints map[*Directory][]string) (current, expected string, err error) {
 	mounts, err := d.set.FS.GetMounts(path)
-	if IsResourceError(err) {
+	if err := d.set.checkMountsError(err); err != nil {
 		return "", "", err
-	} else if err != nil {
-		d.set.logger.Warn("cannot list all mount points, so an unmounted disk may count as wiped", "path", path, "error", err)
 	}
+	candidates := slices.Clone(d.set.hostMountPoints)
 	for _, mountPoints := range storedMountPoints {
-		mounts.Expected = append(mounts.Expected, mountPoints...)
+		candidates = append(candidates, mountPoints...)
 	}
-	return mounts.FindMountPoint(mounts.Mounted), mounts.FindMountPoint(mounts.Expected), nil
+	return mounts.FindMountPoint(mounts.Mounted), mounts.FindMountPoint(candidates), nil
 }
 
 func (d *Directory) recordMountPoint(mountPoint string) {

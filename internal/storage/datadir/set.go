@@ -32,6 +32,9 @@ type Set struct {
 	probes   sync.WaitGroup
 	expected expectationStore
 	host     hostCopy
+	// hostMountPoints and hostMountsErr are the result of ListExpectedMountPoints at the start.
+	hostMountPoints []string
+	hostMountsErr   error
 	// states maps a StateFile other than expectedFile to its latest contents.
 	states sync.Map
 	// initialCopies holds the input of DecodeInitialCopies. It does not change after Open.
@@ -70,6 +73,9 @@ func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 func (s *Set) openDirectories() error {
 	mountPoints, err := s.readMountPoints()
 	if err != nil {
+		return err
+	}
+	if err := s.readHostMountPoints(); err != nil {
 		return err
 	}
 	for _, directory := range s.directories {

@@ -9,18 +9,17 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-// ErrHostTimeout means that a call of the state directory of the host has not returned.
-var ErrHostTimeout = errors.New("the state directory of the host does not respond")
+// ErrHostTimeout means that a call of the state directory of the host, or of a path in its fstab, has not returned.
+var ErrHostTimeout = errors.New("the state directory or a mount of the host does not respond")
 
-// hostCalls bounds one kind of call of the state directory. A start makes them while it opens a data directory,
-// which would otherwise count as hung.
+// hostCalls bounds one kind of call of the host, so that a start ends.
 type hostCalls struct {
 	timeout time.Duration
 	// hungCount is the number of calls that have timed out and still run.
 	hungCount atomic.Int64
 }
 
-// The sum of the timeouts is below that of an operation of a data directory. A frozen file system blocks only writes.
+// A write is part of an operation of a data directory, and must end well before that counts as hung. A frozen file system blocks only writes.
 var (
 	hostReads  = &hostCalls{timeout: 40 * time.Second}
 	hostWrites = &hostCalls{timeout: 10 * time.Second}

@@ -15,7 +15,9 @@ func TestHungStateDirectoryDelaysOnlyOneCall(t *testing.T) {
 	t.Setenv("STATE_DIRECTORY", stateDirectory)
 	require.NoError(t, OS.ReplaceHostFile("stored", nil))
 	listErrors := func() []error {
-		mounts, listErr := OS.GetMounts(stateDirectory)
+		mounts, err := OS.GetMounts(stateDirectory)
+		require.NoError(t, err)
+		_, listErr := OS.ListExpectedMountPoints()
 		require.NotEmpty(t, mounts.Mounted)
 		_, readErr := OS.ReadHostFile("stored")
 		return []error{listErr, readErr, OS.RecordMountPoint("/disk")}

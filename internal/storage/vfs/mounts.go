@@ -7,8 +7,6 @@ type Mounts struct {
 	// Path is absolute and has no symbolic link.
 	Path    string
 	Mounted []string
-	// Expected holds the mount points that the host has configured or recorded, whether or not they are mounted.
-	Expected []string
 }
 
 // FindMountPoint returns the longest of mountPoints that is m.Path or one of its parents, or "/".

@@ -2,11 +2,15 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"net/url"
 	"os"
 	"os/user"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 )
 
 // hostMounts locates what the host knows of its mount points.
@@ -40,6 +44,10 @@ func getStateDirectory() string {
 
 func (osFS) GetMounts(path string) (Mounts, error) { return getHostMounts().getMounts(path) }
 
+func (osFS) ListExpectedMountPoints() ([]string, error) {
+	return getHostMounts().listExpectedMountPoints()
+}
+
 func (osFS) RecordMountPoint(mountPoint string) error {
 	if hostReads.hungCount.Load() > 0 {
 		return ErrHostTimeout
@@ -70,17 +78,39 @@ func (h hostMounts) getMounts(path string) (Mounts, error) {
 	if mounts.Mounted, err = readMountTable(h.mountTablePath); err != nil {
 		return Mounts{}, err
 	}
+	return mounts, nil
+}
+
+func (h hostMounts) listExpectedMountPoints() ([]string, error) {
+	mounted, mountedErr := readMountTable(h.mountTablePath)
 	listed, fstabErr := readMountTable(h.fstabPath)
-	for _, mountPoint := range listed {
-		mounts.Expected = append(mounts.Expected, resolveLinks(mountPoint))
-	}
+	expected, resolveErr := resolveMountPoints(listed, mounted, resolveLinks)
 	names, recordErr := callHost(hostReads, func() ([]string, error) { return OS.ListDirectory(h.recordDirectory) })
 	for _, name := range names {
 		if mountPoint, err := url.PathUnescape(name); err == nil {
-			mounts.Expected = append(mounts.Expected, mountPoint)
+			expected = append(expected, mountPoint)
 		}
 	}
-	return mounts, errors.Join(ignoreAbsence(fstabErr), ignoreAbsence(recordErr))
+	return expected, errors.Join(mountedErr, ignoreAbsence(fstabErr), resolveErr, ignoreAbsence(recordErr))
+}
+
+// resolveMountPoints applies resolve to the entries of listed. One that is mounted has no link, and is not accessed, because it may hang.
+func resolveMountPoints(listed, mounted []string, resolve func(string) string) ([]string, error) {
+	resolved := slices.Clone(listed)
+	var errs []error
+	for reply := range parallel.Stream(listed, func(mountPoint string) (string, error) {
+		if slices.Contains(mounted, mountPoint) {
+			return mountPoint, nil
+		}
+		return callHost(&hostCalls{timeout: hostReads.timeout}, func() (string, error) { return resolve(mountPoint), nil })
+	}) {
+		if reply.Err != nil {
+			errs = append(errs, fmt.Errorf("resolve the mount point %s of fstab: %w", reply.Item, reply.Err))
+		} else {
+			resolved[slices.Index(listed, reply.Item)] = reply.Value
+		}
+	}
+	return resolved, errors.Join(errs...)
 }
 
 func ignoreAbsence(err error) error {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -18,13 +19,37 @@ func TestMountsComeFromTheMountTableFstabAndRecords(t *testing.T) {
 	mounts, err := host.getMounts(filepath.Join(root, "link/missing/data"))
 	require.NoError(t, err)
 	require.Equal(t, root+"/disk 1", mounts.FindMountPoint(mounts.Mounted))
-	require.Empty(t, mounts.Expected)
+	mountPoints, err := host.listExpectedMountPoints()
+	require.NoError(t, err)
+	require.Empty(t, mountPoints)
 
 	require.NoError(t, os.WriteFile(host.fstabPath, []byte("#/dev/c /comment xfs\n\n/dev/d none swap\nLABEL=e\t/srv/disk/ xfs nofail\n"), 0o600))
 	require.NoError(t, host.recordMountPoint("/srv/disk/nested"))
+	mountPoints, err = host.listExpectedMountPoints()
+	require.NoError(t, err)
 	for path, expected := range map[string]string{"/srv/disk": "/srv/disk", "/srv/disk/nested/data": "/srv/disk/nested", "/srv/disk2": "/", "/comment": "/"} {
 		mounts, err := host.getMounts(path)
 		require.NoError(t, err)
-		require.Equal(t, expected, mounts.FindMountPoint(mounts.Expected), path)
+		require.Equal(t, expected, mounts.FindMountPoint(mountPoints), path)
 	}
+}
+
+func TestHungMountInFstabIsSkippedOrNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resolve := func(path string) string {
+			if path != "/link" {
+				<-t.Context().Done()
+			}
+			return "/target"
+		}
+		mounted := []string{"/hung"}
+		resolved, err := resolveMountPoints([]string{"/hung", "/link"}, mounted, resolve)
+		require.NoError(t, err)
+		require.Equal(t, []string{"/hung", "/target"}, resolved)
+
+		resolved, err = resolveMountPoints([]string{"/hung/child", "/link"}, mounted, resolve)
+		require.ErrorIs(t, err, ErrHostTimeout)
+		require.ErrorContains(t, err, "/hung/child")
+		require.Equal(t, []string{"/hung/child", "/target"}, resolved)
+	})
 }

@@ -40,9 +40,12 @@ type FS interface {
 	GetUsage(path string) (Usage, error)
 	// GetScheduler returns the scheduler of the disk that holds path. Its files pass their device operations to it.
 	GetScheduler(path string) *ioscheduler.Scheduler
-	// GetMounts describes the mount points for path, which need not exist. With an error, Expected may be incomplete.
+	// GetMounts describes the mount points for path, which need not exist. It accesses no other file system.
 	GetMounts(path string) (Mounts, error)
-	// RecordMountPoint durably adds mountPoint to Mounts.Expected. The record is kept by the host, not under mountPoint.
+	// ListExpectedMountPoints returns those that the host has configured or recorded, whether or not they are mounted.
+	// With an error, the list may be incomplete. It can wait for unrelated file systems, until ErrHostTimeout.
+	ListExpectedMountPoints() ([]string, error)
+	// RecordMountPoint durably adds mountPoint to that list. The record is kept by the host, not under mountPoint.
 	RecordMountPoint(mountPoint string) error
 	// ReadHostFile and ReplaceHostFile are ReadFile and ReplaceFile in the state directory of the host.
 	ReadHostFile(name string) ([]byte, error)

@@ -22,9 +22,14 @@ func (f *FS) SetMounted(path string, isMounted bool) {
 func (f *FS) GetMounts(path string) (vfs.Mounts, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return vfs.Mounts{
-		Path: filepath.Clean(path), Mounted: slices.Sorted(maps.Keys(f.mountPoints)), Expected: slices.Sorted(maps.Keys(f.recordedMountPoints)),
-	}, nil
+	return vfs.Mounts{Path: filepath.Clean(path), Mounted: slices.Sorted(maps.Keys(f.mountPoints))}, nil
+}
+
+// ListExpectedMountPoints implements vfs.FS. It does not call the hook.
+func (f *FS) ListExpectedMountPoints() ([]string, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Sorted(maps.Keys(f.recordedMountPoints)), nil
 }
 
 // RecordMountPoint implements vfs.FS. It does not call the hook.
