@@ -21,6 +21,7 @@ No delete and no concurrent read failed.
 | 1 s | 1.1 s | 1.6 s |
 
 Where 5 or more of a volume's journals were on disks with 14 writes/s, an independent tester (a model) saw 83 of 150 deletes fail, against 58 before.
+With 1.4 to 1.6 s added to every sync of all 14 servers, and 3 deletes per second on one volume, another saw 33 of 100 fail, against none.
 
 **Tests.** `tombstone.TestDamageToTheLastAppendIsDetectedAfterAnImmediatePowerLoss` failed before, and `TestHungSyncOfTheSizeDelaysOnlyOneRecord` bounds the wait.
 On real processes, the photo gets 503, and `status` lists the volume as unreadable.

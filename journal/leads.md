@@ -11,6 +11,9 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - K318 does not cover the former members of a volume that is being salvaged.
 - `check-stop` requires that a member reaches 9 others, not that those hold intact shards. Its margin, like that of `status`, ignores cut links. Servers of 9004693 check no leases.
 - With only 10 live servers, a superseded server still resumes at a failure tolerance of 0. That is deliberate (K328).
+- K328's guard tests for a tolerance of exactly 0, which a fenced volume at -1 may hide. A superseded copy on the same host overwrites the original's `peers-<ID>` (K327).
+- `isDecodable` ignores a shard whose I/O mark awaits its read-back, and that mark may fail if the bad sector is in the file's last block (K325).
+- A delete that is repeated after a restart is confirmed without the second sync of K331.
 - K329 does not detect a FUSE or NFS view of another server's subdirectory. A stalled directory skips the check for removed shard files.
 - A leader whose clock jumps ahead by more than `--max-garbage-age` ends the wait for a late replica at once.
 - A line of `--from-urls` with a space instead of a tab has no known key, so a later line of that key counts as the first.
@@ -55,6 +58,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - `get --concurrency 32` of 64 MiB photos used 940 MB. Under successive faults, listings took up to 150 s.
 - During the repair after a quarter of the servers were killed, some successful reads took 10 s, and `bellbench` counted none as slow.
 - With all 14 disks limited to 5 or 10 writes per second, up to 9 deletes and 10 uploads failed in a run, against 0 and 1 on 9004693.
+- Beside capped disks, 2 to 4% of the deletes failed although 10 journals were on fast ones. A new volume with 5 hung members stays in the upload pool.
 - After a firewall dropped the pooled connections, 11 deletes took 5 to 8 s.
 - Of 4 concurrent chunked uploads of 40 MB at 4 MB/s to an idle server, one gets 503, because each is charged 64 MiB. That was reproduced, and is the documented charge.
 - When the masters return to full volumes on 100 Mbit/s links, one read took 2.8 s on 8 cores, and hundreds were slow on 3 (see K111).
