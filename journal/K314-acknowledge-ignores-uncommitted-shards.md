@@ -6,7 +6,7 @@
 **Cause.** The first encode read only logs, and no other job reads a generation that was never committed.
 
 **Fix.** If the logs may lack photos, the first encode adds each undeleted photo that it can decode from an earlier attempt. It is repeated if a source is silent.
-The index stays incomplete, because nothing has committed that attempt. Shards with further photos [stay](../docs/drops.md#shards-that-stay), and are not read again if more of them return later.
+The index stays incomplete, because nothing has committed that attempt. Shards with further photos [stay](../docs/drops.md#shards-that-stay), until `--drop-files` reads them again (K373).
 
 **Cost.** That encode reads those photos twice. A job has one more optional field, which an earlier release ignores.
 

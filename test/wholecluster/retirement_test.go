@@ -259,8 +259,8 @@ func (c *cluster) discardAfterCanceledDeferral(writable, _ roles) {
 	require.ErrorContains(c.t, err, "is not retired")
 }
 
-// acknowledgeAfterUncommittedEncode loses the masters during an encode, and the replicas after it.
-func (c *cluster) acknowledgeAfterUncommittedEncode(writable, _ roles) {
+// loseReplicasAfterUncommittedEncode loses the masters during an encode, and the replicas after it.
+func (c *cluster) loseReplicasAfterUncommittedEncode(writable roles) {
 	replicas, last := writable.members[:clustermap.ReplicaCount], writable.members[clustermap.ShardCount-1]
 	isEncoding, isResumed := make(chan struct{}), make(chan struct{})
 	signalEncode := sync.OnceFunc(func() { close(isEncoding) })
@@ -281,8 +281,16 @@ func (c *cluster) acknowledgeAfterUncommittedEncode(writable, _ roles) {
 	c.stopNodes(kill, replicas...)
 	c.startNodes(c.masters...)
 	c.waitForServer(last)
-	c.waitUntil("the loss is acknowledged", func() error { return c.runOnVolume(protocol.OperationAcknowledge, writable.volume) })
-	c.waitForVolume(writable.volume, func(status protocol.VolumeStatus) bool { return status.State == clustermap.Sealed })
+}
+
+func (c *cluster) sealWithoutReplicas(volume clustermap.VolumeID) {
+	c.waitUntil("the loss is acknowledged", func() error { return c.runOnVolume(protocol.OperationAcknowledge, volume) })
+	c.waitForVolume(volume, func(status protocol.VolumeStatus) bool { return status.State == clustermap.Sealed })
+}
+
+func (c *cluster) acknowledgeAfterUncommittedEncode(writable, _ roles) {
+	c.loseReplicasAfterUncommittedEncode(writable)
+	c.sealWithoutReplicas(writable.volume)
 	time.Sleep(observationDuration)
 	var live []*photo
 	c.runLocked(func() { live = c.listLivePhotos(writable.volume) })

@@ -28,6 +28,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"masters-lost-after-a-second-salvage":   (*cluster).loseMastersAfterRepeatedSalvage,
 	"discard-after-a-canceled-retirement":   (*cluster).discardAfterCanceledDeferral,
 	"acknowledge-after-uncommitted-encode":  (*cluster).acknowledgeAfterUncommittedEncode,
+	"drop-files-after-uncommitted-encode":   (*cluster).dropFilesAfterUncommittedEncode,
 	"retire-beside-a-read-only-server":      (*cluster).retireBesideReadOnlyServer,
 	"acknowledge-with-io-errors-in-logs":    (*cluster).acknowledgeWithIOErrorInLogs,
 	"recovery-beside-a-lost-quorum":         (*cluster).loseQuorumOfOneVolume,

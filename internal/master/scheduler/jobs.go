@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -81,7 +80,7 @@ func (s *Scheduler) pollJob(ctx context.Context, running *task) (*protocol.JobSt
 		ID:    clustermap.NewRandomID[uint64](), Kind: job.Kind, Generation: job.Generation, DiscardsOmitted: job.DiscardsOmitted,
 		Sources: s.resolveHolders(job.Sources), Targets: s.resolveHolders(job.Targets), ShardHolders: s.resolveHolders(job.ShardHolders),
 		MaxGenerationOffset: maxGenerationOffset, SkippableTargetCount: job.SkippableTargetCount, IsUrgent: job.Priority == lifecycle.PriorityUrgent,
-		IsOverdue: job.IsOverdue, UncommittedGenerations: s.listUncommittedGenerations(job),
+		IsOverdue: job.IsOverdue, UncommittedGenerations: job.UncommittedGenerations,
 	}
 	var lastStatus *protocol.JobStatus
 	for progressTime := time.Now(); time.Since(progressTime) < jobStallTimeout; {
@@ -111,20 +110,4 @@ func (s *Scheduler) resolveHolders(holders []lifecycle.Holder) []protocol.ShardH
 		resolved[index].ShardIndex = holder.Slot
 	}
 	return resolved
-}
-
-// listUncommittedGenerations returns the generations that the shard holders of the first encode of a volume report.
-func (s *Scheduler) listUncommittedGenerations(job *lifecycle.Job) (generations []clustermap.Generation) {
-	if job.Placement.Generation != 0 || len(job.ShardHolders) == 0 {
-		return nil
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, report := range s.registry.GetReports(job.Placement.Volume) {
-		for _, shard := range report.Shards {
-			generations = append(generations, shard.Generation)
-		}
-	}
-	slices.Sort(generations)
-	return slices.Compact(generations)
 }

@@ -109,7 +109,7 @@ type Job struct {
 	Targets             []ShardHolder
 	// ShardHolders lists the shard files of any generation, for JobEncode and JobCheckRetained.
 	ShardHolders []ShardHolder
-	// UncommittedGenerations lists, for the first JobEncode of a volume, the generations of earlier attempts.
+	// UncommittedGenerations lists, for the first JobEncode of a volume or one with DiscardsOmitted, the generations of earlier attempts.
 	UncommittedGenerations []clustermap.Generation `cbor:",omitempty"`
 	// DiscardsOmitted makes JobEncode stop retaining the generations whose omitted needles it cannot recover.
 	DiscardsOmitted bool

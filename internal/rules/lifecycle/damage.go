@@ -25,6 +25,8 @@ type damageProgress struct {
 	// recoverableGeneration omits a needle that can be decoded now, or no longer needs its retained generations.
 	recoverableGeneration clustermap.Generation
 	checkTime             time.Time
+	// encodedIntents is Job.intents of the last committed encode with DiscardsOmitted.
+	encodedIntents []Intent
 }
 
 // encodeDecodableNeedles replaces a generation that cannot be rebuilt. The new one needs 14 live
@@ -55,9 +57,10 @@ func (p *pass) encodeDecodableNeedles() bool {
 func (p *pass) recoverOmittedNeedles() bool {
 	if len(p.describeGeneration().RetainedGenerations) == 0 {
 		if report := p.findIrreplaceableShard(); report != nil {
+			p.proposeLastAttempt()
 			p.waitFor("server %s keeps a shard of another generation, with photos that the index lacks", report.Server)
 		}
-		return false
+		return p.hasAction()
 	}
 	switch {
 	case p.isDiscardingOmitted():

@@ -173,6 +173,8 @@ type Job struct {
 	Targets     []Holder
 	// ShardHolders lists the shard files of any generation on live servers.
 	ShardHolders []Holder
+	// UncommittedGenerations lists those from which an encode adds the decodable photos that an incomplete index lacks.
+	UncommittedGenerations []clustermap.Generation
 	// DiscardsOmitted is set for the encode of an acknowledge operation.
 	DiscardsOmitted bool
 	// SkippableTargetCount is nonzero only for a rebuild, and for the retry of an encode whose result may be degraded.

@@ -25,6 +25,9 @@ func (p *pass) dropObsoleteFiles() (servers []clustermap.ServerID) {
 			continue
 		}
 		interval := keptFileRetryInterval
+		if p.isDiscardingOmitted() {
+			interval = orderRetryInterval
+		}
 		if isLive := index < len(p.reports); !isRefused(&order, report) && (isLive || !order.Replica) {
 			if interval = orderRetryInterval; isLive {
 				servers = append(servers, report.Server)
@@ -83,12 +86,13 @@ func (p *pass) waitForDropOn(server clustermap.ServerID) {
 }
 
 func (p *pass) buildDropOrder(report *Report) Order {
-	order := Order{Kind: OrderDrop, Server: report.Server, DiscardsOmitted: p.isDiscardingOmitted()}
+	order := Order{Kind: OrderDrop, Server: report.Server}
 	for _, shard := range report.Shards {
 		if p.isShardObsolete(report.Server, shard.ShardCopy) {
 			order.Shards = append(order.Shards, shard.ShardCopy)
 		}
 	}
+	order.DiscardsOmitted = p.isDiscardingOmitted() && !slices.ContainsFunc(order.Shards, p.mustKeepOmittedPhotos)
 	if report.hasLog() && len(p.placement.Replicas) == 0 && p.decision.Status.ShardCount == clustermap.ShardCount {
 		if p.GetServer(report.Server).IsLive {
 			order.Replica = p.isLogRedundant(report.Server)

@@ -186,6 +186,7 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 		Kind: protocol.JobEncode, Executor: p.chooseEncoder(logs, targets), Sources: logs, Targets: targets, ShardHolders: p.listShardHolders(),
 		Generation: p.placement.Generation + clustermap.Generation(p.Random.Uint64N(maxGenerationIncrement)+1), Priority: priority, Reason: reason,
 		DiscardsOmitted: p.isDiscardingOmitted(), SkippableTargetCount: optionalCount, logVersions: p.listLogVersions(logs),
+		UncommittedGenerations: p.listUncommittedGenerations(),
 	})
 }
 
@@ -262,6 +263,9 @@ func (p *pass) commitGeneration() bool {
 		if job.SkippableTargetCount > 0 && p.findIntactShard(target, job.Generation) == nil {
 			p.failures.excludeServer(target.Server)
 		}
+	}
+	if job.DiscardsOmitted {
+		p.damage.encodedIntents = job.intents
 	}
 	p.logs = logProgress{generation: job.Generation, encoded: job.logVersions}
 	return true

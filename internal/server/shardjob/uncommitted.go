@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// recoverUncommittedNeedles adds the decodable needles of earlier attempts to the first generation, if the logs may lack them.
+// recoverUncommittedNeedles adds the decodable needles of earlier attempts to a catalog that may lack them.
 // The index stays incomplete, and a shard with further needles stays as irreplaceable.
 func (e *execution) recoverUncommittedNeedles(ctx context.Context, needles *catalog) error {
 	if needles.isComplete {
@@ -13,7 +13,7 @@ func (e *execution) recoverUncommittedNeedles(ctx context.Context, needles *cata
 	}
 	for _, generation := range e.job.UncommittedGenerations {
 		reader, indexed, err := e.listGeneration(ctx, generation, e.job.ShardHolders)
-		if isTransient(err) {
+		if err := e.checkSkippable(err); err != nil {
 			return err
 		}
 		var recovered []*catalogEntry
@@ -24,7 +24,7 @@ func (e *execution) recoverUncommittedNeedles(ctx context.Context, needles *cata
 			}
 			if err := entry.checkDecodable(ctx); err == nil {
 				recovered = append(recovered, entry)
-			} else if isTransient(err) {
+			} else if err := e.checkSkippable(err); err != nil {
 				return err
 			}
 			e.progress.DoneBytes.Add(int64(entry.RecordSize))
@@ -33,4 +33,12 @@ func (e *execution) recoverUncommittedNeedles(ctx context.Context, needles *cata
 		slices.SortFunc(needles.entries, compareEntries)
 	}
 	return nil
+}
+
+// checkSkippable returns nil if the encode may omit the needles whose read has returned readErr.
+func (e *execution) checkSkippable(readErr error) error {
+	if isTransient(readErr) {
+		return readErr
+	}
+	return e.checkDiscard(readErr)
 }

@@ -1,0 +1,51 @@
+package wholecluster
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func (c *cluster) addServers(count int) {
+	for index := range count {
+		name := fmt.Sprint("added", index)
+		added := &node{name: name, address: name + ":1", rack: name, fs: c.newServerDisks()}
+		c.runLocked(func() { c.servers = append(c.servers, added) })
+		c.startNodes(added)
+	}
+}
+
+// dropFilesAfterUncommittedEncode leaves 9 of the 11 uncommitted shards to the seal. The other two return on replaced servers.
+func (c *cluster) dropFilesAfterUncommittedEncode(writable, _ roles) {
+	var live []*photo
+	c.runLocked(func() { live = c.listLivePhotos(writable.volume) })
+	route, err := c.fetchPlacement(writable.volume)
+	require.NoError(c.t, err)
+	absent := slices.DeleteFunc(slices.Clone(writable.members[clustermap.ReplicaCount:]), func(member *node) bool {
+		slot, _ := route.Placement.FindSlot(c.waitForServer(member).ID)
+		return !slices.ContainsFunc(live, func(stored *photo) bool { return stored.id.Key.ShardIndex() == slot })
+	})[:2]
+	hasAllShards := func(status protocol.VolumeStatus) bool { return status.ShardCount == clustermap.ShardCount }
+
+	c.addServers(clustermap.ReplicaCount)
+	c.loseReplicasAfterUncommittedEncode(writable)
+	c.waitForMemberCount(writable.volume, clustermap.ShardCount)
+	c.stopNodes(kill, absent...)
+	c.waitForMemberCount(writable.volume, clustermap.ShardCount-len(absent))
+	c.sealWithoutReplicas(writable.volume)
+	time.Sleep(observationDuration)
+	c.waitForVolume(writable.volume, hasAllShards)
+	c.startNodes(absent...)
+	time.Sleep(observationDuration)
+	require.Less(c.t, c.fetchVolumeStatus(writable.volume).NeedleCount, int64(len(live)))
+
+	require.NoError(c.t, c.runUntilEnd(protocol.Operation{Kind: protocol.OperationAcknowledge, Volumes: []clustermap.VolumeID{writable.volume}, IsForced: true}))
+	for _, stored := range live {
+		c.requireReadableAndListed(stored)
+	}
+}
