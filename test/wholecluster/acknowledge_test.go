@@ -49,3 +49,17 @@ func (c *cluster) dropFilesAfterUncommittedEncode(writable, _ roles) {
 		c.requireReadableAndListed(stored)
 	}
 }
+
+func (c *cluster) loseMastersAfterAcknowledgement(_, sealed roles) {
+	c.retainGeneration(sealed)
+	require.NoError(c.t, c.runOnVolume(protocol.OperationAcknowledge, sealed.volume))
+	time.Sleep(observationDuration)
+	c.stopNodes(shutDown, c.masters...)
+	c.eraseMasters(c.masters)
+	c.startNodes(c.masters...)
+	time.Sleep(observationDuration)
+	status := c.fetchVolumeStatus(sealed.volume)
+	require.True(c.t, status.IsIncomplete)
+	require.Equal(c.t, protocol.Healthy, status.Health)
+	require.False(c.t, status.MayLackPhotos)
+}

@@ -26,6 +26,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"deferred-retirement-with-survivors":    (*cluster).uploadBesideSurvivorsOfDeferredRetirement,
 	"deferred-retirement-without-contact":   (*cluster).listAfterUnobservedUpload,
 	"masters-lost-after-a-second-salvage":   (*cluster).loseMastersAfterRepeatedSalvage,
+	"masters-lost-after-acknowledge":        (*cluster).loseMastersAfterAcknowledgement,
 	"discard-after-a-canceled-retirement":   (*cluster).discardAfterCanceledDeferral,
 	"acknowledge-after-uncommitted-encode":  (*cluster).acknowledgeAfterUncommittedEncode,
 	"drop-files-after-uncommitted-encode":   (*cluster).dropFilesAfterUncommittedEncode,

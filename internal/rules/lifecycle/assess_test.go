@@ -81,6 +81,34 @@ func TestAcknowledgementThatMembersDiscardedIsPublishedAgainAfterTheirUpgrade(t 
 	require.Nil(t, f.planAfter(0).Change, "the other members have yet to store the new epoch")
 }
 
+func TestAdoptedAcknowledgementCoversNoLaterLoss(t *testing.T) {
+	newAdoptedFixture := func() *fixture {
+		f := newFixture(t, clustermap.Sealed)
+		f.markIncomplete()
+		f.record.Placement.AcknowledgedGeneration = f.record.Placement.Generation
+		return f
+	}
+	f := newAdoptedFixture()
+	generation := f.record.Placement.Generation
+	require.True(t, f.planAfter(0).IsAdopting)
+	require.Equal(t, generation, f.planAfter(0).Status.AcknowledgedGeneration)
+	f.reports[0].Shards[0].RetainedGenerations = []clustermap.Generation{generation}
+	require.Zero(t, f.planAfter(0).Status.AcknowledgedGeneration, "a loss after the recovery")
+
+	f = newAdoptedFixture()
+	f.record.Placement.AcknowledgedGeneration--
+	f.planAfter(0)
+	require.Zero(t, f.record.AcknowledgedGeneration, "the acknowledgement is of an earlier generation")
+
+	f = newAdoptedFixture()
+	f.reports[0].Shards[0].RetainedGenerations = []clustermap.Generation{generation - 1}
+	f.record.Intents = []Intent{{Operation: 1, Kind: protocol.OperationAcknowledge, Generation: generation - 1}}
+	require.Nil(t, f.planAfter(0).Job, "an intent from a backup must not discard a later loss")
+	require.Contains(t, f.outcomes[0].Failure, "more photos became undecodable")
+	f.planAfter(0)
+	require.Equal(t, generation, f.record.AcknowledgedGeneration)
+}
+
 func TestVolumeWithTooFewIntactJournalsIsUnreadable(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
 	members := f.record.Placement.Members

@@ -115,6 +115,18 @@ func (p *pass) publishAcknowledgement() bool {
 	return next != nil
 }
 
+// restoreAcknowledgement copies the acknowledgement of an adopted placement to the record. That of an earlier
+// generation may predate a loss. It waits for the end of an acknowledge intent, which would drop the files of every covered loss.
+func (p *pass) restoreAcknowledgement() bool {
+	generation := p.placement.AcknowledgedGeneration
+	if generation != p.placement.Generation || generation <= p.record.AcknowledgedGeneration || p.isLossAcknowledged() || p.hasIntent(protocol.OperationAcknowledge) {
+		return false
+	}
+	p.decision.IsAdopting, p.changeRecord().AcknowledgedGeneration = true, generation
+	p.describeChange("recover", AcknowledgementMessage, "the placement holds an acknowledgement that the masters lack")
+	return true
+}
+
 // needsRepeatedAcknowledgement reports whether a member has stored the current epoch without its AcknowledgedGeneration.
 // It is false while a live member may run an earlier version, which would pass the next epoch on without that field.
 func (p *pass) needsRepeatedAcknowledgement() (isMissing bool) {

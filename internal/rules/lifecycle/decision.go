@@ -81,7 +81,7 @@ type Decision struct {
 	WakeTime time.Time
 	// WaitReason names the condition that unfinished work waits for, or is empty.
 	WaitReason string
-	// IsAdopting is set while a live server holds a newer placement than the record.
+	// IsAdopting is set while a live server holds a newer placement than the record, or the record lacks the placement's acknowledgement.
 	IsAdopting bool
 	// AcceptsUploads is set if the volume counts toward the pool of writable volumes.
 	AcceptsUploads bool

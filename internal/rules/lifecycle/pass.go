@@ -32,7 +32,7 @@ func (p *pass) planVolume() {
 		}
 		p.decision.AcceptsUploads, p.decision.UnpreparedServers = p.canAcceptUploads(), p.listUnpreparedServers()
 	}
-	if p.adoptPlacement() || p.placement == nil {
+	if p.adoptPlacement() || p.placement == nil || p.restoreAcknowledgement() {
 		return
 	}
 	p.pushPlacement()
