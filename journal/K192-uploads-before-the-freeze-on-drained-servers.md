@@ -23,5 +23,5 @@ No fix exists while 10 members must accept uploads without a master:
 
 While the 10 run without a leader, `status` and `check-stop` fail. Once one of them reaches a leader, the volume is in `status` again, and the server is not `drained`.
 
-**Tests** that fail without the fix: `scheduler.TestVolumeWithADrainedReplicaAndNoQuorumGetsSealMarks` and `wholecluster.TestScenarios/deferred-retirement-with-survivors`.
+**Tests** that fail without the fix: `scheduler.TestVolumeWithADrainedReplicaAndNoQuorumGetsSealMarks`, and the scenarios `upload-after-a-drain-without-quorum` and `deferred-retirement-with-survivors` of `wholecluster`, which assert that uploads stop.
 `deferred-retirement-without-contact` is the expected failure.

@@ -146,6 +146,21 @@ func (c *cluster) uploadBesideSurvivorsOfDeferredRetirement(writable, _ roles) {
 	c.waitForVolume(writable.volume, func(status protocol.VolumeStatus) bool { return status.State == clustermap.Sealed })
 }
 
+// uploadAfterDrainWithoutQuorum returns the quorum of a volume with a draining member while no master leads.
+func (c *cluster) uploadAfterDrainWithoutQuorum(writable, _ roles) {
+	absent := writable.members[clustermap.QuorumSize-1:]
+	c.addServers(len(absent))
+	c.stopNodes(kill, absent...)
+	c.waitForMemberCount(writable.volume, clustermap.QuorumSize-1)
+	_, err := leaderclient.StartOperation(c.ctx, c.leader, &protocol.Operation{Kind: protocol.OperationDrain, Server: writable.members[0].address})
+	require.NoError(c.t, err)
+	time.Sleep(3 * time.Second)
+	c.stopNodes(kill, c.masters...)
+	c.startNodes(absent...)
+	c.requireRefusedUploads(writable.volume)
+	c.startNodes(c.masters...)
+}
+
 // listAfterUnobservedUpload lets the absent members of a deferred retirement run without any contact with another node.
 func (c *cluster) listAfterUnobservedUpload(writable, _ roles) {
 	quorum, others := c.splitAtQuorum(writable)

@@ -33,6 +33,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"retire-beside-a-read-only-server":      (*cluster).retireBesideReadOnlyServer,
 	"acknowledge-with-io-errors-in-logs":    (*cluster).acknowledgeWithIOErrorInLogs,
 	"recovery-beside-a-lost-quorum":         (*cluster).loseQuorumOfOneVolume,
+	"upload-after-a-drain-without-quorum":   (*cluster).uploadAfterDrainWithoutQuorum,
 	"drain-after-a-retirement":              (*cluster).drainAfterRetirement,
 	"drain-of-a-reused-address":             (*cluster).drainReusedAddress,
 	"empty-volume-without-replicas":         (*cluster).loseReplicasOfEmptyVolume,
