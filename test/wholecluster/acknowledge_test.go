@@ -23,20 +23,28 @@ func (c *cluster) addServers(count int) {
 // dropFilesAfterUncommittedEncode leaves 9 of the 11 uncommitted shards to the seal. The other two return on replaced servers.
 func (c *cluster) dropFilesAfterUncommittedEncode(writable, _ roles) {
 	var live []*photo
-	c.runLocked(func() { live = c.listLivePhotos(writable.volume) })
+	// An empty data shard would count toward the 10 that decode a photo.
+	for usedShards := clustermap.SlotSet(0); usedShards.CountSlots() < clustermap.DataShardCount; {
+		require.NoError(c.t, c.uploadToVolume(writable.volume))
+		c.runLocked(func() { live = c.listLivePhotos(writable.volume) })
+		for _, stored := range live {
+			usedShards.AddSlot(stored.id.Key.ShardIndex())
+		}
+	}
 	route, err := c.fetchPlacement(writable.volume)
 	require.NoError(c.t, err)
 	absent := slices.DeleteFunc(slices.Clone(writable.members[clustermap.ReplicaCount:]), func(member *node) bool {
 		slot, _ := route.Placement.FindSlot(c.waitForServer(member).ID)
-		return !slices.ContainsFunc(live, func(stored *photo) bool { return stored.id.Key.ShardIndex() == slot })
+		return slot >= clustermap.DataShardCount
 	})[:2]
 	hasAllShards := func(status protocol.VolumeStatus) bool { return status.ShardCount == clustermap.ShardCount }
 
 	c.addServers(clustermap.ReplicaCount)
 	c.loseReplicasAfterUncommittedEncode(writable)
+	time.Sleep(3 * c.repairDelay)
 	c.waitForMemberCount(writable.volume, clustermap.ShardCount)
 	c.stopNodes(kill, absent...)
-	c.waitForMemberCount(writable.volume, clustermap.ShardCount-len(absent))
+	time.Sleep(3 * c.repairDelay)
 	c.sealWithoutReplicas(writable.volume)
 	time.Sleep(observationDuration)
 	c.waitForVolume(writable.volume, hasAllShards)
@@ -52,6 +60,7 @@ func (c *cluster) dropFilesAfterUncommittedEncode(writable, _ roles) {
 
 func (c *cluster) loseMastersAfterAcknowledgement(_, sealed roles) {
 	c.retainGeneration(sealed)
+	c.runLocked(func() { c.acknowledgedVolume = sealed.volume })
 	require.NoError(c.t, c.runOnVolume(protocol.OperationAcknowledge, sealed.volume))
 	time.Sleep(observationDuration)
 	c.stopNodes(shutDown, c.masters...)

@@ -34,7 +34,9 @@ func (p *pass) needsLastAttempt(shard protocol.ShardCopy) bool {
 
 // proposeLastAttempt encodes the volume again before an acknowledge intent discards a shard with photos that the index lacks.
 func (p *pass) proposeLastAttempt() {
-	isUnread := func(shard protocol.ShardReport) bool { return shard.IsIrreplaceable && p.needsLastAttempt(shard.ShardCopy) }
+	isUnread := func(shard protocol.ShardReport) bool {
+		return shard.IsIrreplaceable && p.needsLastAttempt(shard.ShardCopy)
+	}
 	if p.decision.Status.IsIncomplete && p.countReports(func(report *Report) bool { return slices.ContainsFunc(report.Shards, isUnread) }) > 0 {
 		p.proposeEncode(nil, PriorityRequested, "shards of another generation may hold omitted photos")
 	}

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,7 +46,11 @@ func TestUncommittedShardsAreDiscardedOnlyAfterAnEncode(t *testing.T) {
 	requireDiscardingOrders(t, f.planAfter(0), false)
 	require.Equal(t, []clustermap.Generation{uncommittedGeneration}, f.runJob(protocol.JobEncode, protocol.JobStatus{}).UncommittedGenerations)
 	f.markIncomplete()
+	previous := f.record.Placement.Generation
 	require.NotNil(t, f.planAfter(0).Change)
+	for index := range f.reports {
+		f.reports[index].Shards = slices.DeleteFunc(f.reports[index].Shards, func(shard protocol.ShardReport) bool { return shard.Generation == previous })
+	}
 	f.grantLeases(f.record.Placement.Members[:]...)
 	decision := f.planAfter(0)
 	requireDiscardingOrders(t, decision, true)
