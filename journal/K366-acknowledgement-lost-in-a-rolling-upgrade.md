@@ -17,6 +17,6 @@ It waits until every live member reports the field, because an earlier version p
 | --- | --- |
 | `MasterSet`, `DeferredRetirements` | Every heartbeat's reply has them |
 | `Job.UncommittedGenerations`, and the fields of syncs, drop evidence and listings | They describe one call, and nothing stores them |
-| Those of `SalvageRecord` | Only a `salvage` or `retire` during the upgrade sends them to such a server. It then stores the record that 9004693 would have written, and only a repeated command can supply the fields |
+| Those of `SalvageRecord` | Only a `salvage` or `retire` during the upgrade sends them to such a server. It refuses a record that needs them (K374) |
 
 **Tests.** `lifecycle.TestAcknowledgementThatMembersDiscardedIsPublishedAgainAfterTheirUpgrade` failed before. The tester's case passes on real processes.

@@ -15,4 +15,4 @@ A generation of which no member holds a shard is not read. It may be of an older
 **Cost.** One encode, which needs 14 live members, where the command only erased files before.
 
 **Tests** that fail without the fix: `wholecluster.TestScenarios/drop-files-after-uncommitted-encode`, `lifecycle.TestUncommittedShardsAreDiscardedOnlyAfterAnEncode`
-and `lifecycle.TestDecodableGenerationOutsideTheMembersIsNotDiscarded`.
+and `lifecycle.TestDecodableGenerationOutsideTheMembersIsNotDiscarded`. On real processes, the command now makes all 50 photos readable, of which 20 got 503 before it.

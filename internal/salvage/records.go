@@ -36,7 +36,7 @@ func (s *Salvager) discardVolume(ctx context.Context, volume clustermap.VolumeID
 	if placement == nil || placement.State != clustermap.Retired {
 		return errcode.Unavailable.Errorf("volume %s is not retired: its servers have returned, or the leader has changed; check bellstore status", volume)
 	}
-	return s.storeRecords(ctx, volume, servers, func(clustermap.ServerID) protocol.SalvageRecord {
+	return s.storeRecords(ctx, placement, servers, func(clustermap.ServerID) protocol.SalvageRecord {
 		return protocol.SalvageRecord{CoversAll: true, IsLocal: true}
 	})
 }
@@ -84,12 +84,24 @@ func listLiveServers(status *protocol.ClusterStatus) (servers []clustermap.Serve
 }
 
 // storeRecords bypasses the masters, so that a server need not trust one before it erases a retired volume.
-func (s *Salvager) storeRecords(ctx context.Context, volume clustermap.VolumeID, servers []clustermap.Server, getRecord func(clustermap.ServerID) protocol.SalvageRecord) error {
+func (s *Salvager) storeRecords(ctx context.Context, placement *clustermap.Placement, servers []clustermap.Server, getRecord func(clustermap.ServerID) protocol.SalvageRecord) error {
 	return parallel.RunUntilError(ctx, servers, maxConcurrentCallCount, func(ctx context.Context, server clustermap.Server) error {
-		request := &protocol.RecordSalvageRequest{Volume: volume, Record: getRecord(server.ID)}
-		if _, err := protocol.RecordSalvage.CallWithTimeout(ctx, s.Timeout, s.Client, transport.NewPeer(server), request); err != nil {
-			return fmt.Errorf("store the salvage record of volume %s on server %s: %w; repeat the command", volume, server.ID, err)
+		request := &protocol.RecordSalvageRequest{Volume: placement.Volume, Record: getRecord(server.ID)}
+		method, remedy := protocol.RecordSalvage, "repeat the command"
+		if mayBeRestricted(placement, &request.Record) {
+			method, remedy = protocol.RecordRestrictedSalvage, "upgrade that server if it runs an earlier version, and repeat the command"
+		}
+		if _, err := method.CallWithTimeout(ctx, s.Timeout, s.Client, transport.NewPeer(server), request); err != nil {
+			return fmt.Errorf("store the salvage record of volume %s on server %s: %w; %s", placement.Volume, server.ID, err, remedy)
 		}
 		return nil
 	})
+}
+
+// mayBeRestricted reports whether record needs protocol.RecordRestrictedSalvage. Its server clears IsLocal for a sealed
+// volume, and sets HasDamagedLog, which CoversAll overrides.
+func mayBeRestricted(placement *clustermap.Placement, record *protocol.SalvageRecord) bool {
+	isUnsealed := placement.Generation == 0
+	mayHaveLog := isUnsealed || record.LogNeedleCount > 0
+	return record.IsLocal && isUnsealed || !record.CoversAll && mayHaveLog || record.RetiredEpoch != clustermap.Epoch{}
 }

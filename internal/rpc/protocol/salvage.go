@@ -25,6 +25,10 @@ type ExportJournalResponse struct {
 // so no master can release the files of a retired volume.
 var RecordSalvage = transport.Method[RecordSalvageRequest, Empty]{ID: 83, Name: "RecordSalvage", Scope: auth.ScopeAdmin}
 
+// RecordRestrictedSalvage is RecordSalvage for a record that IsLocal, HasDamagedLog or RetiredEpoch may restrict.
+// An earlier version would store it without those fields, and so has no handler for this method.
+var RecordRestrictedSalvage = transport.Method[RecordSalvageRequest, Empty]{ID: 84, Name: "RecordRestrictedSalvage", Scope: auth.ScopeAdmin}
+
 // RecordSalvageRequest replaces the server's record of a volume, unless that covers every file.
 type RecordSalvageRequest struct {
 	Volume clustermap.VolumeID

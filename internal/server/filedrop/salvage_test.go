@@ -34,6 +34,22 @@ func TestSalvageFileGoldenBytes(t *testing.T) {
 	require.Equal(t, fields, decoded)
 }
 
+func TestEvidenceOmitsARecordThatCoversOnlyItsServer(t *testing.T) {
+	n := nodetest.Start(t, memfs.New(), clustermap.NewMap())
+	members, err := journalsync.Open(n)
+	require.NoError(t, err)
+	defer members.Close()
+	shards, err := shardstore.Open(n)
+	require.NoError(t, err)
+	service := Open(Config{Node: n, Members: members, Replicas: replica.Open(n, members, 1), Shards: shards})
+	require.NoError(t, service.salvages.storeRecord(n.Directories, 7, &protocol.SalvageRecord{CoversAll: true, IsLocal: true}))
+	require.NoError(t, service.salvages.storeRecord(n.Directories, 8, &protocol.SalvageRecord{CoversAll: true}))
+
+	evidence := service.buildEvidence([]clustermap.VolumeID{7, 8})
+	require.False(t, evidence[0].Report.Salvage.CoversVolume(), "release 9004693 ignores IsLocal")
+	require.True(t, evidence[1].Report.Salvage.CoversVolume())
+}
+
 func TestStoredRecordCoversNoShardThatIsCorruptByThen(t *testing.T) {
 	n := nodetest.Start(t, memfs.New(), clustermap.NewMap())
 	name := shard.Name{Volume: 7, Generation: 5, ShardIndex: 6, InstallID: 8}

@@ -52,6 +52,7 @@ func Open(config Config) *Service {
 	protocol.FindMissingNeedles.Handle(s.Node.Server, s.handleFindMissingNeedles)
 	protocol.MergeTombstones.Handle(s.Node.Server, s.handleMergeTombstones)
 	protocol.RecordSalvage.Handle(s.Node.Server, s.handleRecordSalvage)
+	protocol.RecordRestrictedSalvage.Handle(s.Node.Server, s.handleRecordSalvage)
 	return s
 }
 

@@ -23,9 +23,12 @@ func (s *Service) buildEvidence(volumes []clustermap.VolumeID) (evidence []proto
 		if erasure, found := s.erasures.Load(volume); found && !dropcheck.IsSamePlacement(erasure.(*clustermap.Placement), placement) {
 			continue
 		}
-		evidence = append(evidence, protocol.DropEvidence{
-			Placement: placement, Report: s.buildReportWithoutLogs(volume), TombstoneDigest: s.Members.GetJournalState(volume).Log.Digest,
-		})
+		report := s.buildReportWithoutLogs(volume)
+		if !report.Salvage.CoversPeers() {
+			// An earlier version ignores IsLocal, and would erase its own files.
+			report.Salvage = nil
+		}
+		evidence = append(evidence, protocol.DropEvidence{Placement: placement, Report: report, TombstoneDigest: s.Members.GetJournalState(volume).Log.Digest})
 	}
 	return evidence
 }
