@@ -7,17 +7,17 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// listUncommittedGenerations returns Job.UncommittedGenerations. After the first encode, only those on members count:
-// other servers may hold an older volume with the same ID, whose tombstones the members lack.
+// listUncommittedGenerations returns Job.UncommittedGenerations. They may be of an older volume with the same ID, so only
+// an operator's acknowledgement reads them, and only those on members, because the members lack the tombstones of other servers.
 func (p *pass) listUncommittedGenerations() (generations []clustermap.Generation) {
-	if p.isSealed() && !p.isDiscardingOmitted() {
+	if p.record.getRequestedAcknowledgement() == 0 || p.isSealed() && !p.isDiscardingOmitted() {
 		return nil
 	}
 	retained := p.describeGeneration().RetainedGenerations
 	for _, report := range p.listRunningReports() {
 		for _, shard := range report.Shards {
 			isKnown := shard.Generation == p.placement.Generation || slices.Contains(retained, shard.Generation)
-			if !isKnown && (!p.isSealed() || p.placement.HasMember(report.Server)) {
+			if !isKnown && p.placement.HasMember(report.Server) {
 				generations = append(generations, shard.Generation)
 			}
 		}
