@@ -29,12 +29,18 @@ func (s *Service) findLocalNeedle(id photoid.ID) (protocol.NeedleLocation, error
 	return protocol.NeedleLocation{RecordSize: uint32(section.Length)}, logErr
 }
 
+// isConclusive reports whether a lookup that has returned err needs no other index or log.
+func isConclusive(err error) bool { return err == nil || errors.Is(err, errcode.NotFound) }
+
 // findNeedle asks the other members if the server has no usable index or log.
 func (s *Service) findNeedle(ctx context.Context, id photoid.ID, view resolver.View) (protocol.NeedleLocation, error) {
-	location, err := s.findLocalNeedle(id)
-	if err == nil || errors.Is(err, errcode.NotFound) {
+	if location, err := s.findLocalNeedle(id); isConclusive(err) {
 		return location, err
 	}
+	return s.findRemoteNeedle(ctx, id, view)
+}
+
+func (s *Service) findRemoteNeedle(ctx context.Context, id photoid.ID, view resolver.View) (protocol.NeedleLocation, error) {
 	return s.reconstructor.FindNeedle(ctx, id, view, len(view.Placement.Replicas) == 0)
 }
 

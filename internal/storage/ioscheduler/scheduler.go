@@ -18,11 +18,14 @@ const (
 	targetDuration     = 25 * time.Millisecond
 	// queueTimeout is the longest wait. A client's read is then refused, and any other operation starts.
 	queueTimeout = 500 * time.Millisecond
+	// LateReadDuration is a time within which a disk that is only busy completes or refuses a client's small read.
+	LateReadDuration = queueTimeout + 4*targetDuration
 )
 
 var (
 	errOverloaded = errcode.Overloaded.Errorf("the server is overloaded: a read has waited %s for its disk", queueTimeout)
-	errStalled    = errcode.Unavailable.Errorf("the disk has completed no operation for %s", queueTimeout)
+	// ErrStalled is the refusal of a client's read by a disk that makes no progress.
+	ErrStalled = errcode.Unavailable.Errorf("the disk has completed no operation for %s", queueTimeout)
 )
 
 // Scheduler admits the operations of one disk to the device. It delays nothing on a disk from which no client has
@@ -113,7 +116,7 @@ func (s *Scheduler) waitForDevice(ctx context.Context, class Class) error {
 		s.addRunning(class, 1)
 		return nil
 	case s.completionCount == completionCount:
-		return errStalled
+		return ErrStalled
 	}
 	return errOverloaded
 }

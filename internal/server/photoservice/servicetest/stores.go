@@ -27,6 +27,9 @@ type State struct {
 	IsCutFromQuorum bool
 	// DiskDelay delays every access to the shard.
 	DiskDelay time.Duration
+	// IndexDelay delays every lookup in the index, which then fails with IndexErr if that is set.
+	IndexDelay time.Duration
+	IndexErr   error
 	// DiskRate, if not zero, limits each read of a shard or a log, in bytes per second.
 	DiskRate       int
 	IsShardCorrupt bool
@@ -40,6 +43,8 @@ type State struct {
 
 	// UploadCount counts the upload requests, failed ones too.
 	UploadCount int
+	// IndexLookupCount counts the lookups in the index that have started.
+	IndexLookupCount int
 	// WasCorruptionFound is set when a verification finds the shard corrupt.
 	WasCorruptionFound bool
 
@@ -179,10 +184,16 @@ func (s fakeShards) FindRecord(_ context.Context, id photoid.ID, generation clus
 
 func (s fakeShards) Find(id photoid.ID, _ clustermap.Generation) (protocol.NeedleLocation, error) {
 	state := s.GetState()
+	s.UpdateState(func(state *State) { state.IndexLookupCount++ })
+	if state.IndexDelay > 0 {
+		wait.Sleep(s.cluster.t.Context(), state.IndexDelay)
+	}
 	location, found := state.index[id]
 	switch {
 	case id.Volume != SealedVolume || state.shard == nil:
 		return protocol.NeedleLocation{}, errNoFile
+	case state.IndexErr != nil:
+		return protocol.NeedleLocation{}, state.IndexErr
 	case state.IsIndexCorrupt:
 		return protocol.NeedleLocation{}, errcode.Corrupt.Errorf("the index is corrupt")
 	case !found:
