@@ -24,6 +24,8 @@ type Machine struct {
 
 	idleTime time.Time
 	listener *listener
+	// maxSegmentSize is zero for no limit.
+	maxSegmentSize int
 }
 
 // Pause makes the machine complete handshakes and send no data from now on.
@@ -34,6 +36,13 @@ func (m *Machine) Stall(duration time.Duration) {
 	m.network.mutex.Lock()
 	defer m.network.mutex.Unlock()
 	m.idleTime = time.Now().Add(max(time.Until(m.idleTime), 0) + duration)
+}
+
+// DropLargeSegments makes the machine lose each segment that it sends with more than maxSize bytes, as an MTU black hole does.
+func (m *Machine) DropLargeSegments(maxSize int) {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	m.maxSegmentSize = maxSize
 }
 
 // Reset is Pause, but closes the listener and all connections, as the kernel does for a killed process.

@@ -11,7 +11,7 @@ const packetCost = 80 * time.Microsecond
 
 // Network maps addresses to machines. It is safe for concurrent use.
 type Network struct {
-	// mutex guards the fields below, and each machine's idleTime and listener.
+	// mutex guards the fields below, and each machine's idleTime, listener and maxSegmentSize.
 	mutex     sync.Mutex
 	machines  map[string]*Machine
 	isBlocked func(sender, receiver string) bool
@@ -57,6 +57,9 @@ func (n *Network) SetLatency(latency time.Duration) {
 
 // transmitSegment needs n.mutex.
 func (n *Network) transmitSegment(sent segment) {
+	if maxSize := sent.sender.maxSegmentSize; maxSize > 0 && sent.size > maxSize {
+		return
+	}
 	if n.isBlocked != nil && n.isBlocked(sent.sender.address, sent.receiver.address) {
 		n.blockedSegments = append(n.blockedSegments, sent)
 		return

@@ -1,0 +1,54 @@
+package saturation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
+)
+
+// maxFailoverDuration is the documented 750 ms at one coordinator, the wait for the leases at the next, and a margin for the rounds.
+const maxFailoverDuration = 750*time.Millisecond + lease.Duration + 250*time.Millisecond
+
+// measureDeleteAfterLinkFault deletes a volume's photos, 5 s after injectFault has changed the link of their first coordinator.
+func measureDeleteAfterLinkFault(t *testing.T, injectFault func(*cluster, *server)) (duration time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, clustermap.ShardCount, 1, photoservice.Config{})
+		target := c.volumes[1]
+		injectFault(c, c.servers[slices.IndexFunc(c.servers, func(s *server) bool { return s.node.ID == target.placement.Members[0] })])
+		time.Sleep(5 * time.Second)
+		startTime := time.Now()
+		require.NoError(t, errors.Join(c.readers[0].DeleteBatch(t.Context(), target.photos)...))
+		duration = time.Since(startTime)
+	})
+	return duration
+}
+
+func TestDeletePassesACoordinatorThatIsCutFromItsPeers(t *testing.T) {
+	duration := measureDeleteAfterLinkFault(t, func(c *cluster, coordinator *server) {
+		c.network.SetPartition(func(sender, receiver string) bool {
+			return sender == coordinator.node.Self().Address && slices.ContainsFunc(c.servers, func(s *server) bool { return s.node.Self().Address == receiver })
+		})
+	})
+	require.LessOrEqual(t, duration, maxFailoverDuration)
+}
+
+func TestDeletePassesACoordinatorWhoseLinkCarriesOnlyPolls(t *testing.T) {
+	duration := measureDeleteAfterLinkFault(t, func(_ *cluster, coordinator *server) { coordinator.machine.DropLargeSegments(1400) })
+	require.LessOrEqual(t, duration, lease.QuorumTimeout+maxFailoverDuration)
+	knownbug.ExpectFailure(t, "K381", func() error {
+		if duration > maxFailoverDuration {
+			return fmt.Errorf("the delete took %v, expected at most %v", duration, maxFailoverDuration)
+		}
+		return nil
+	})
+}
