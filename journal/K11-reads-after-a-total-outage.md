@@ -6,7 +6,7 @@ Found by the project's promise check. **Still open** after a pause or a partitio
 Probes had dialed each silent server twice per second, and each dial stayed open for 5 s. After a partition of 16 servers, they accepted 4,360 connections in 2 s.
 
 **Changes.** Probes share one dial while a silent peer has an unfinished handshake. A dial to a silent peer ends with its caller, unless it has connected.
-A client dials one at a time after a failed or queued dial. A server starts no handshake on a connection that the caller has closed. K10, K98 and K300 also apply.
+A client dials one at a time after a failed or queued dial. A server starts no handshake on a connection that the caller has closed. K10 and K98 also apply.
 
 **What failed.** Leaving the outage out of the delay samples showed no gain, and broke the rule that lets a backlog start with few calls.
 Probing all silent peers as soon as one returns showed no gain either: 58 failed and 246 slow reads after 4 partitions on 3 cores, against 49 and 240.
@@ -26,11 +26,11 @@ On real processes, 118 and 1,182 reads failed after a pause of all servers, agai
 A later run by an independent tester (a model) did have misses after restarts on new addresses: 4 failed and 65 slow reads in 3 of 10 rounds, at 88 to 93% busy cores.
 Reads that span the end of the outage can still take over 4 s to fail.
 
-With 14 servers on 2 cores and 4 clients on a third, at 900 reads/s, the fix of K300 lowered the failed / slow reads after a pause of 5 s from 304 / 188 and 414 / 364 to 25 / 111 and 47 / 29.
+With 14 servers on 2 cores and 4 clients on a third, at 900 reads/s, the undone attempt of K300 lowered the failed / slow reads after a pause of 5 s from 304 / 188 and 414 / 364 to 25 / 111 and 47 / 29.
 After a restart on new ports, it lowered them from 3,867 / 2,972 to 1,827 / 2,103, in one run. Handshakes then take about a seventh of the CPU time, and the backlog most of the rest.
 
 **On saturated cores, the overload can last over a minute.** The history checker ran 23 nodes and all clients on 3 cores, at 300 reads/s. A total partition of at most 10 s and the checker's commands around it took 59 to 87 s or more
-in 2 of 2 runs of 941f6c2, and in 2 of the 4 runs with the fix of K300 that logged a round. Requests kept failing in the traced ones, so K300 is not the whole cause.
+in 2 of 2 runs of 941f6c2, and in 2 of the 4 runs with the undone attempt of K300 that logged a round. Requests kept failing in the traced ones, so K300 is not the whole cause.
 In one profile, the nodes had 89% of the CPU time, a fifth of it in TLS handshakes. The starved clients made 300 to 450 dials per second, mostly for probes and lookups, and completed about 45 reads.
 They also marked up to 40 peers per second as failed because a call had waited 5 s for their own dial slots. Not counting that as a failure of the peer was not tried.
 

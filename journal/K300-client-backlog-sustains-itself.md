@@ -1,4 +1,4 @@
-# K300: the backlog of a client that lacks CPU time sustains itself
+# K300: the backlog of a client that lacks CPU time sustains itself (open)
 
 **Found by** a developer (a model) while checking the fixes of K17. With 14 servers and the load on 3 cores, 4 servers were killed for 10 s.
 In some runs, reads kept failing long after their restart. It was taken for a regression since 18102f9, but that build shows it too.
@@ -12,8 +12,8 @@ In some runs, reads kept failing long after their restart. It was taken for a re
 
 Handshakes and reconstructions did not keep it going: in a failing second after the restart, there were about 20 new connections and 15 reconstructions.
 
-**Fix.** The client measures how late its timers fire, and a read keeps its slot in proportion to that. The excess then waits for admission, or is refused, at almost no cost.
-The time for which a decision stays valid grows with the number of waiting operations, up to 450 ms. Probes keep their pace.
+**Attempt,** 46d953d, which was undone. The client measured how late its timers fire, and a read kept its slot in proportion to that.
+The time for which a decision stays valid grew with the number of waiting operations, up to 450 ms.
 
 **Result.** 14 servers with TLS and a reconstruction cache of 4 MiB, and 4 clients in one process, all on 3 cores. 1,000 reads/s of 50 to 600 KB. The table counts reads that started after the restart.
 The machine was busy, so two builds ran side by side.
@@ -23,16 +23,25 @@ The machine was busy, so two builds ran side by side.
 | 9004693, whose reads wait for no sync | 787 / 1,374, 840 / 363, 3,541 / 1,710 | 4, 3 and 7 s |
 | 18102f9 | 5,936 / 4,560, 7,979 / 5,430, 5,208 / 4,270 | 18 s, or not within the 20 s |
 | 941f6c2 | 8,323 / 5,110, 11,347 / 5,685, 7,795 / 5,874 | Not within the 20 s |
-| The fix | 2,375 / 1,464, 1,682 / 237, 1,508 / 366 | 14, 4 and 5 s |
+| The attempt | 2,375 / 1,464, 1,682 / 237, 1,508 / 366 | 14, 4 and 5 s |
 
-So the loop is much weaker, but cores that stay this close to saturation still need seconds to work off the backlog.
+So the loop was much weaker, although the cores still needed seconds to work off the backlog.
 In shorter runs, fewer decisions alone did not end the overload. The slots alone failed 4,607 and 5,506 reads in all, against 2,771 and 3,956 with both.
 
 Plain load, 4 killed or paused servers, 7 servers 40 ms away, aborted reads, and overloads of clients and of HTTP that end, showed no change beyond the noise.
-With those distant servers and a client that lacked CPU time, 4,878 and 6,231 of 10,000 reads failed before, and 2,495 and 2,713 now.
+With those distant servers and a client that lacked CPU time, 4,878 and 6,231 of 10,000 reads failed before, and 2,495 and 2,713 with the attempt.
 
 **Not reproduced.** The first report also had restarted servers that took over 30 s to become ready. Polled from a separate process, none took over 3.1 s, even with all 14 restarted on 2 cores.
 
-**Cost.** Beside slow servers, a client whose timers are more than 2 ms late has fewer reads in flight. A backlog notices a changed estimate up to 450 ms later.
+**Why it was undone.** Late timers do not show that reads wait for the CPU. An independent tester of the read path (a model) found that the attempt failed reads beside 4 slow servers, which 941f6c2 serves:
 
-**Tests.** `router.TestClientWithoutCPUTimeAdmitsNoMoreReadsThanItHasSlots`, `attempt.TestBacklogRepeatsFewDecisionsAndStillProbes` and `TestSchedulingDelayFollowsTheWakeupsOfRaces`.
+| Reader, and fault of 4 of 14 servers | Failed reads, 941f6c2 | The attempt |
+| --- | --- | --- |
+| A client beside 4 busy goroutines; a delay of 90 ms | 0 and 0 of 19,600 | 4,542 and 5,721 |
+| The same client; disks with 10 reads/s | 233 and 254 of 12,000 | 4,838 and 4,329 |
+| A gateway with a timer slack of 50 ms; the same disks | 0 of 10,800 | 3,737 |
+
+Those are within the tolerance, while the backlog needs saturated cores. The rarer decisions were undone too, because they do not end the overload alone.
+A next attempt could count only the CPU time that the reads themselves use.
+
+**Test.** `attempt.TestBacklogRepeatsFewDecisionsAndStillProbes` is the expected failure. It shows the second cause.

@@ -140,7 +140,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K18](K18-reads-wait-for-the-log-scan.md) | Unsealed photos waited for the scan of their log |
 | [K19](K19-popular-photo-on-saturated-owner.md) | A popular photo on a saturated owner missed the bound |
 | [K20](K20-deposed-leader-denies-volume.md) | A deposed leader briefly denied a new volume |
-| [K21](K21-client-without-cpu.md) | A busy client that loses much of its CPU fails thousands of reads (reduced, open) |
+| [K21](K21-client-without-cpu.md) | A busy client that loses much of its CPU fails thousands of reads (open) |
 | [K22](K22-uploads-fail-under-seal-all.md) | Uploads failed when all writable volumes were new, beside a slow disk |
 | [K23](K23-writes-beside-faulty-servers.md) | Uploads and deletes failed beside a few faulty servers |
 | [K24](K24-incomplete-after-wipes.md) | A volume stays incomplete with no photo lost |
@@ -342,7 +342,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K291](K291-lost-master-blocks-new-set.md) | One lost master keeps recovered masters from issuing their set |
 | [K292](K292-foreign-server-blocks-new-cluster.md) | One server of another cluster blocks the masters of a new one |
 | [K293](K293-stored-times-of-a-fast-clock.md) | Times that a fast clock has stored postpone repairs, compactions and scrubs |
-| [K300](K300-client-backlog-sustains-itself.md) | The backlog of a client that lacks CPU time sustains itself |
+| [K300](K300-client-backlog-sustains-itself.md) | The backlog of a client that lacks CPU time sustains itself (open) |
 | [K310](K310-lost-log-releases-salvaged-files.md) | Masters that lost their log released the files of a repeated salvage |
 | [K311](K311-discard-after-a-canceled-retirement.md) | A discard stored its records on a volume that was back in service |
 | [K312](K312-drain-of-a-needed-journal.md) | A drain succeeded for a server whose journal the next salvage needed |
@@ -379,3 +379,6 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K367](K367-unmounted-subdirectory.md) | An unmounted `shards/` counted as wiped |
 | [K368](K368-expiry-of-the-issuer.md) | The expiry metric ignored `--tls-ca` |
 | [K369](K369-drain-fails-during-a-restart.md) | A drain failed at once while its only target restarted |
+| [K373](K373-drop-files-erases-decodable-shards.md) | `acknowledge --drop-files` erased 11 intact shards that decoded every photo |
+| [K374](K374-salvage-records-during-an-upgrade.md) | Servers of an earlier release widened salvage records |
+| [K375](K375-masters-forget-an-acknowledgement.md) | Masters that lost their log forgot `acknowledge` |

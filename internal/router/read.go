@@ -92,9 +92,7 @@ func (o readOperation) readInline(ctx context.Context, route readState, option r
 		return shared.recovery
 	}
 	shared.done.Add(1)
-	watchTime := time.Now().Add(attempt.GetWatchDelay(option.Estimate))
-	timer := time.AfterFunc(time.Until(watchTime), func() {
-		o.planner.SchedulingDelay.RecordWakeup(watchTime)
+	timer := time.AfterFunc(attempt.GetWatchDelay(option.Estimate), func() {
 		defer shared.done.Done()
 		defer cancelInline()
 		if !o.isHeaderOnly && shared.first.Transfer.GetSize() == 0 {

@@ -80,9 +80,7 @@ func (r *recovery) yieldSlot(isBlocked bool) {
 	estimate := r.planner.Peers.EstimateCompletion("", r.getMeanSize()) * clustermap.ShardCount
 	// A client's slots must not all wait for the slowest servers. A server has few slots, and only they limit the work
 	// that it accepts, so its time has no cap: in an overload, every read would reach one.
-	// Nor does the cap apply to the time that a client waits for its own CPU, or it would accept more reads the later it is.
-	ownDelay := r.planner.SchedulingDelay.GetAverage() * clustermap.ShardCount
-	lateTime := r.startTime.Add(max(attempt.GetWatchDelay(estimate), attempt.GetLateTime(ownDelay)))
+	lateTime := r.startTime.Add(attempt.GetWatchDelay(estimate))
 	if r.config.ServerID != 0 {
 		lateTime = r.startTime.Add(attempt.GetLateTime(estimate))
 	}

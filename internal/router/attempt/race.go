@@ -5,18 +5,13 @@ import (
 	"iter"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 )
 
-const (
-	// maxWatchDelay bounds the time until the peer of an idle attempt is probed, however slow the other peers are.
-	maxWatchDelay = 100 * time.Millisecond
-	// decisionLifetimePerRace is far above the CPU time of one decision. See Planner.getDecisionLifetime.
-	decisionLifetimePerRace = 2 * time.Millisecond
-)
+// maxWatchDelay bounds the time until the peer of an idle attempt is probed, however slow the other peers are.
+const maxWatchDelay = 100 * time.Millisecond
 
 // GetWatchDelay returns the idle time after which the peer of an attempt with the given estimate is probed.
 func GetWatchDelay(estimate time.Duration) time.Duration {
@@ -25,17 +20,8 @@ func GetWatchDelay(estimate time.Duration) time.Duration {
 
 // Planner is what the operations of one process share.
 type Planner struct {
-	Peers           *peertable.Table
-	Budget          Budget
-	SchedulingDelay SchedulingDelay
-	// waitingCount is the number of races in Race.Wait.
-	waitingCount atomic.Int64
-}
-
-// getDecisionLifetime returns the time for which a decision is not repeated only because estimates may have changed.
-// With a fixed time, a backlog would use the CPU that its replies need, and so sustain itself.
-func (p *Planner) getDecisionLifetime() time.Duration {
-	return min(time.Duration(p.waitingCount.Load())*decisionLifetimePerRace, StallTimeout)
+	Peers  *peertable.Table
+	Budget Budget
 }
 
 // VerifyHint probes an address that another process has found to be late. In an overload every reply has
@@ -67,8 +53,7 @@ type Result[Key comparable, Value any] struct {
 // Race runs the attempts of one Plan. One goroutine calls its methods, except Deliver.
 type Race[Key comparable, Value any] struct {
 	Plan[Key]
-	planner *Planner
-	peers   *peertable.Table
+	peers *peertable.Table
 	// ctx ends the attempts.
 	ctx  context.Context
 	call func(context.Context, *Attempt[Key]) (Value, error)
@@ -79,12 +64,8 @@ type Race[Key comparable, Value any] struct {
 	statuses []Status
 	results  chan Result[Key, Value]
 	changed  <-chan struct{}
-	// options and decisionTime are those of the last Advance.
-	options      iter.Seq[Option[Key]]
-	decisionTime time.Time
-	// wakeTime ends Wait, and watchTime is that of the next watchPeers. Either may be zero.
-	wakeTime, watchTime time.Time
-	timer               *time.Timer
+	wakeTime time.Time
+	timer    *time.Timer
 }
 
 // NewRace returns a race that runs call for each attempt. The caller must cancel ctx when it has its results.
@@ -92,7 +73,7 @@ func NewRace[Key comparable, Value any](
 	ctx context.Context, planner *Planner, policy Policy, call func(context.Context, *Attempt[Key]) (Value, error),
 ) *Race[Key, Value] {
 	return &Race[Key, Value]{
-		Plan: Plan[Key]{Policy: policy, Budget: &planner.Budget}, planner: planner, peers: planner.Peers, ctx: ctx, call: call, results: make(chan Result[Key, Value]),
+		Plan: Plan[Key]{Policy: policy, Budget: &planner.Budget}, peers: planner.Peers, ctx: ctx, call: call, results: make(chan Result[Key, Value]),
 	}
 }
 
@@ -148,8 +129,8 @@ func (r *Race[Key, Value]) Advance(demand Demand[Key]) Decision[Key] {
 		}
 		decision := r.Decide(now, demand, r.statuses, r.peers.IsSilent)
 		if decision.Start == nil {
-			r.options, r.decisionTime, r.wakeTime = demand.Options, now, decision.WakeTime
-			r.watchPeers(now)
+			r.wakeTime = decision.WakeTime
+			r.watchPeers(now, demand.Options)
 			return decision
 		}
 		r.launchAttempt(decision, now)
@@ -175,9 +156,8 @@ func (r *Race[Key, Value]) launchAttempt(decision Decision[Key], now time.Time) 
 }
 
 // watchPeers has the peers of idle attempts probed.
-func (r *Race[Key, Value]) watchPeers(now time.Time) {
+func (r *Race[Key, Value]) watchPeers(now time.Time, options iter.Seq[Option[Key]]) {
 	isAnyInDoubt := false
-	r.watchTime = time.Time{}
 	for _, running := range r.pending {
 		if running.Address == "" {
 			continue
@@ -189,14 +169,11 @@ func (r *Race[Key, Value]) watchPeers(now time.Time) {
 			isAnyInDoubt = isAnyInDoubt || r.peers.GetSilenceDuration(running.Address) >= r.peers.GetSilenceTimeout(running.Address)/2
 			delay = min(max(idleTime/2, peertable.QuietTime), maxWatchDelay)
 		}
-		r.watchTime = getEarlierTime(r.watchTime, now.Add(delay))
-		if silentTime := running.Transfer.StartTime.Add(maxWatchDelay); running.wasSilent && r.decisionTime.Before(silentTime) {
-			r.WakeBy(silentTime)
-		}
+		r.WakeBy(now.Add(delay))
 	}
 	// Failures are correlated, and finding each silent option in turn would take too long.
 	if isAnyInDoubt && !r.Widens {
-		for option := range r.options {
+		for option := range options {
 			if option.Address != "" {
 				r.peers.Watch(option.Address)
 			}
@@ -206,52 +183,32 @@ func (r *Race[Key, Value]) watchPeers(now time.Time) {
 
 // WakeBy makes the next Wait return no later than wakeTime.
 func (r *Race[Key, Value]) WakeBy(wakeTime time.Time) {
-	r.wakeTime = getEarlierTime(r.wakeTime, wakeTime)
-}
-
-// getEarlierTime treats the zero time as never.
-func getEarlierTime(first, second time.Time) time.Time {
-	if first.IsZero() || !second.IsZero() && second.Before(first) {
-		return second
+	if r.wakeTime.IsZero() || wakeTime.Before(r.wakeTime) {
+		r.wakeTime = wakeTime
 	}
-	return first
 }
 
 // Wait follows Advance. It returns without a result if the decision may have changed, if event is closed, or if the
 // race's context ends.
 func (r *Race[Key, Value]) Wait(event <-chan struct{}) (result Result[Key, Value], hasResult bool) {
-	defer r.planner.waitingCount.Add(-1)
-	r.planner.waitingCount.Add(1)
-	for {
-		timerTime := getEarlierTime(r.wakeTime, r.watchTime)
-		select {
-		case result = <-r.results:
-			return result, true
-		case <-r.startTimer(timerTime):
-			r.planner.SchedulingDelay.RecordWakeup(timerTime)
-			if now := time.Now(); (r.wakeTime.IsZero() || now.Before(r.wakeTime)) && now.Sub(r.decisionTime) < r.planner.getDecisionLifetime() {
-				r.watchPeers(now)
-				continue
-			}
-		case <-r.changed:
-		case <-event:
-		case <-r.ctx.Done():
+	var timeout <-chan time.Time
+	if !r.wakeTime.IsZero() {
+		if r.timer == nil {
+			r.timer = time.NewTimer(time.Until(r.wakeTime))
+		} else {
+			r.timer.Reset(time.Until(r.wakeTime))
 		}
-		return result, false
+		timeout = r.timer.C
 	}
-}
-
-// startTimer returns nil if expiryTime is zero.
-func (r *Race[Key, Value]) startTimer(expiryTime time.Time) <-chan time.Time {
-	switch {
-	case expiryTime.IsZero():
-		return nil
-	case r.timer == nil:
-		r.timer = time.NewTimer(time.Until(expiryTime))
-	default:
-		r.timer.Reset(time.Until(expiryTime))
+	select {
+	case result = <-r.results:
+		return result, true
+	case <-timeout:
+	case <-r.changed:
+	case <-event:
+	case <-r.ctx.Done():
 	}
-	return r.timer.C
+	return result, false
 }
 
 // growStack gives a new goroutine the stack of a call while it has no frames. The runtime would otherwise double
