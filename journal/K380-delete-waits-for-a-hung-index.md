@@ -13,7 +13,7 @@ The local lookups continue, and the first conclusive result counts. A disk that 
 | Over 3 s | 44 | 0 |
 | Slowest | 5.6 s | 2.8 s |
 
-At its own 60 deletes/s, the slowest of 4,294 now takes 3.2 s.
+At its own 60 deletes/s, which keep those cores 78% busy, the slowest took 3.2 and 4.4 s in two runs. Beside 4 disks with 10 reads/s, the slowest of over 3,000 took 2.2 s before and after.
 
 **Cost.** At most one more search among the members for each ID of such a batch. The delete still waits the 600 ms, and 1,000 IDs beside 3 more hung disks up to 1.4 s in the simulation.
 A photo that is absent from an incomplete index still waits for the next coordinator.
