@@ -12,6 +12,7 @@ It still needs 15 s without a leader of that set, equal `--peers`, and the heart
 
 **Cost.** An optional field of up to 32 addresses in each set. Addresses that were replaced before the first set with that field are unknown. If all of such a group
 return empty while the current masters lack a quorum for 15 s, they take over as in K131, although one current master answers.
+The masters of another cluster also have unused addresses, which caused [K295](K295-foreign-masters-evict-the-own.md).
 
 **Tests.** The scenario `masters-lost-return-before-the-set` fails without the fix. `masters-replaced-empty-without-quorum` requires that former addresses stay blocked.
 `lost_master_blocks_new_set.py` fails before and passes after.

@@ -9,6 +9,6 @@
 **Fix.** A master without a cluster ID or a set of its own ignores the sets while 14 or more servers without a cluster have called it within 3 s, and outnumber the senders of each cluster.
 Servers that join another leader stop counting, so an expansion does not release replaced masters. If the leader takes the ID of an existing cluster after all, that cluster's sets apply again.
 
-**Cost.** None. A foreign server that calls the new leader before it has chosen an ID still gives it the foreign one, as a recovery requires.
+**Cost.** A foreign server that called the new leader before it had chosen an ID gave it the foreign one, which is [K294](K294-foreign-server-merges-clusters.md).
 
 **Tests.** The scenario `masters-new-cluster-with-foreign-server` fails without the fix. `foreign_server_blocks_new_cluster.py` fails before and passes after.

@@ -44,6 +44,8 @@ type master struct {
 	metrics   *metrics
 	samples   registry.SampleHistory
 	paths     heartbeatPaths
+
+	recoveryPolls recoveryPolls
 }
 
 // Run serves until ctx ends.
@@ -124,7 +126,7 @@ func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 			LeaseDuration: lease.Duration, RepairDelay: m.config.RepairDelay, ScrubInterval: m.config.ScrubInterval,
 			GarbageThreshold: m.config.GarbageThreshold, MaxGarbageAge: m.config.MaxGarbageAge,
 		},
-		VolumeSize: m.config.VolumeSize, Samples: &m.samples, IsRecovery: isRecovery,
+		VolumeSize: m.config.VolumeSize, Samples: &m.samples, IsRecovery: isRecovery, CheckRecovery: m.checkRecovery,
 		State: m.state, Log: m.consensus, Servers: scheduler.NewServerClient(m.client), Logger: m.config.Logger,
 	}
 	for {

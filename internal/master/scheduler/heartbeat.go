@@ -18,6 +18,9 @@ func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.Heart
 		return nil, errcode.InvalidArgument.Errorf("heartbeat has server ID %s and address %q, expected both", request.Server.ID, request.Server.Address)
 	}
 	if s.state.Cluster() == 0 {
+		if err := s.checkRecovery(ctx, request); err != nil {
+			return nil, err
+		}
 		s.recordClusterVote(request)
 		if err := s.waitForCommit(ctx, func() bool { return s.state.Cluster() != 0 }); err != nil {
 			return nil, err
@@ -32,7 +35,7 @@ func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.Heart
 		return &protocol.HeartbeatResponse{NeedsInventory: request.BaseSequence == 0}, nil
 	}
 	if request.Cluster != 0 && request.Cluster != cluster {
-		return s.resolveClusterConflict(request, cluster)
+		return s.resolveClusterConflict(ctx, request, cluster)
 	}
 	response := s.applyHeartbeat(request, cluster)
 	s.inventories.releaseSlot(request.Server.ID)
@@ -93,9 +96,14 @@ func (s *Scheduler) RecordStartFailure(_ context.Context, failure *protocol.Star
 
 // resolveClusterConflict lets a side that has never had a volume take the cluster ID of the other. Masters
 // on empty disks choose a new ID if only new servers have reported, and must then yield to the old servers.
-func (s *Scheduler) resolveClusterConflict(request *protocol.HeartbeatRequest, cluster clustermap.ClusterID) (*protocol.HeartbeatResponse, error) {
+func (s *Scheduler) resolveClusterConflict(ctx context.Context, request *protocol.HeartbeatRequest, cluster clustermap.ClusterID) (*protocol.HeartbeatResponse, error) {
 	if request.Incarnation == 0 && len(request.Volumes) == 0 {
 		return &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: true}, nil
+	}
+	if s.state.GetFinalCluster() == 0 {
+		if err := s.checkRecovery(ctx, request); err != nil {
+			return nil, err
+		}
 	}
 	_, err := s.commitBatch(func(current *batch) error {
 		if len(s.volumes) > 0 || s.registry.HasReports() || s.startup.usedClusters[cluster] {

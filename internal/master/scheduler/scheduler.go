@@ -17,6 +17,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/master/placement"
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -50,6 +51,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// Samples receives the traffic samples. If it is nil, they last only as long as the scheduler.
 	Samples *registry.SampleHistory
+	// CheckRecovery, if set, fails unless the masters may take the cluster ID of a heartbeat. It may block on the network.
+	CheckRecovery func(context.Context, *protocol.HeartbeatRequest) error
 }
 
 // Scheduler lives for one term of leadership. It is safe for concurrent use.

@@ -24,6 +24,8 @@ type startup struct {
 	// clusterVotes holds the cluster ID of each server, while the masters have none.
 	clusterVotes map[clustermap.ServerID]clustermap.ClusterID
 	lastVoteTime time.Time
+	// lastRefusalTime is that of the last failure of checkRecovery.
+	lastRefusalTime time.Time
 	// usedClusters holds the votes of the servers that have had a volume.
 	usedClusters map[clustermap.ClusterID]bool
 	// isClusterReplaced ends the scheduler, so that the next one waits for the servers' inventories again.
@@ -53,6 +55,20 @@ func (s *Scheduler) raiseIncarnation(current *batch) bool {
 	return true
 }
 
+// checkRecovery fails if request names a cluster whose ID the masters must not take.
+func (s *Scheduler) checkRecovery(ctx context.Context, request *protocol.HeartbeatRequest) error {
+	if request.Cluster == 0 || s.config.CheckRecovery == nil {
+		return nil
+	}
+	err := s.config.CheckRecovery(ctx, request)
+	if err != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.startup.lastRefusalTime = time.Now()
+	}
+	return err
+}
+
 func (s *Scheduler) recordClusterVote(request *protocol.HeartbeatRequest) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -74,7 +90,9 @@ func (s *Scheduler) chooseCluster(current *batch) bool {
 	if s.state.Cluster() != 0 {
 		return false
 	}
-	if len(s.startup.clusterVotes) == 0 && current.now.Sub(s.startup.startTime) > registry.HeartbeatTimeout {
+	// A refused server may be the first of a recovery, which a new ID would make impossible.
+	hasRefusedServer := current.now.Sub(s.startup.lastRefusalTime) < registry.HeartbeatTimeout
+	if len(s.startup.clusterVotes) == 0 && !hasRefusedServer && current.now.Sub(s.startup.startTime) > registry.HeartbeatTimeout {
 		s.markSettled()
 	}
 	if len(s.startup.clusterVotes) == 0 || current.now.Sub(s.startup.lastVoteTime) < registrationQuietPeriod {
@@ -88,6 +106,9 @@ func (s *Scheduler) chooseCluster(current *batch) bool {
 		}
 	}
 	if voteCounts[cluster] == 0 {
+		if hasRefusedServer {
+			return true
+		}
 		// A new cluster has no servers that are still to return.
 		s.registry.RepairHoldTime = time.Time{}
 	}

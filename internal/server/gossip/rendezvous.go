@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -65,6 +66,13 @@ func (r *Rendezvous) GetPluralityCluster() clustermap.ClusterID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.pluralityCluster
+}
+
+// ListSenders returns the servers of cluster that have sent a heartbeat.
+func (r *Rendezvous) ListSenders(cluster clustermap.ClusterID) []clustermap.ServerID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Keys(r.senders[cluster]))
 }
 
 // HasNewClusterServers reports whether the servers that wait to join a cluster suffice for a volume, and outnumber the senders of each cluster.
