@@ -14,6 +14,9 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - K328's guard tests for a tolerance of exactly 0, which a fenced volume at -1 may hide. A superseded copy on the same host overwrites the original's `peers-<ID>` (K327).
 - `isDecodable` ignores a shard whose I/O mark awaits its read-back, and that mark may fail if the bad sector is in the file's last block (K325).
 - A delete that is repeated after a restart is confirmed without the second sync of K331.
+- A salvage record that the command of 9004693 sends keeps that release's wider meaning (K374).
+- After `acknowledge`, an encode reads an older volume with the same ID if a member holds one of its shards. Only the members' tombstones apply, so a deleted photo could return (K314).
+- `put --skip-deleted` also skips salvaged uploads that a mistimed reconciliation has deleted. The salvage script then retires the volume.
 - K329 does not detect a FUSE or NFS view of another server's subdirectory. A stalled directory skips the check for removed shard files.
 - A leader whose clock jumps ahead by more than `--max-garbage-age` ends the wait for a late replica at once.
 - A line of `--from-urls` with a space instead of a tab has no known key, so a later line of that key counts as the first.
@@ -28,6 +31,8 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - A master with a clock beyond the year 2106 raises the Raft term above 2³² for good, so the index of a recovery overflows.
 - Once, on saturated emulated cores, a master that returned after a repeated term (K9) was not ready within 30 s, and the leadership kept changing.
 - A change of leader restarts the hour after which a seal is overdue, and a volume's scrub. A member that is down at the end of a scrub waits a further `--scrub-interval`.
+- 10 intact shards of another generation, of which no member holds one, stay unread, and `acknowledge --drop-files` fails (K373).
+- When several drains fail on one volume, each error names the first one's server. `status` shows a server that retries on a read-only disk as plain `down`.
 - A hang of a journal or a state file under a running server has no whole-cluster test.
 - Two servers that cannot connect to the other 15 become `isolated` only after 45 to 70 s.
 - Placement and the automatic rebalance keep offering slots to a server that is cut from too many members for a lease. It cannot drop files either, so `seal --all --wait` failed for 2 of 8 volumes.
@@ -59,6 +64,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - During the repair after a quarter of the servers were killed, some successful reads took 10 s, and `bellbench` counted none as slow.
 - With all 14 disks limited to 5 or 10 writes per second, up to 9 deletes and 10 uploads failed in a run, against 0 and 1 on 9004693.
 - Beside capped disks, 2 to 4% of the deletes failed although 10 journals were on fast ones. A new volume with 5 hung members stays in the upload pool.
+- Once, on saturated cores and before K380, a third of the deletes failed in the 60 s after a hang of 4 disks had ended. Once, 18 s after a fault, deletes took up to 7.1 s and 2 reads 2.1 s.
 - After a firewall dropped the pooled connections, 11 deletes took 5 to 8 s.
 - Of 4 concurrent chunked uploads of 40 MB at 4 MB/s to an idle server, one gets 503, because each is charged 64 MiB. That was reproduced, and is the documented charge.
 - When the masters return to full volumes on 100 Mbit/s links, one read took 2.8 s on 8 cores, and hundreds were slow on 3 (see K111).
@@ -67,7 +73,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - One `Locate` failed 0.2 s after a total restart without masters.
 - Degraded photos of 5 MB took over 2 s beside slow disks on an earlier commit. That was not measured after the fix of K16.
 - K13, K19 and K20 have fixes and tests, but were not reproduced on real processes.
-- A coordinator on a slow or lossy link adds 5 s to a delete, which took up to 9.1 s. A request that never reaches a coordinator which answers probes waits 30 s.
+- A request that never reaches a coordinator which answers probes waits 30 s.
 - A batch over 465 volumes without a quorum failed after 5.9 s on 3 shared cores, because the 4.9 s start after its route lookups.
 - Deletes without a quorum have a few times failed after 5.7 s, and twice after 10 to 12 s. About 500 directed tries did not repeat it.
 - Beside a server with one hung disk and 4 dead ones, a batch over 249 volumes without a quorum failed after 12 s. Members of 9004693 still show K267, and beside them a delete takes up to 25 s to fail.
