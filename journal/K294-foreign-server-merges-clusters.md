@@ -16,8 +16,8 @@ Counting the servers without a cluster would not do. They may be wiped ones, and
 **Cost.** A recovery on entirely new addresses needs those addresses on most running servers, and on at least 2. A sole surviving server needs a master on an old address.
 A new cluster does not form until the foreign server has its own leader again, or is stopped.
 
-**Limit.** If at least 2 servers call B's masters and fewer of A's other servers answer those, B still takes A's ID. The masters then see exactly what they see in a recovery
+**Still open.** If at least 2 servers call B's masters and fewer of A's other servers answer those, B still takes A's ID. The masters then see exactly what they see in a recovery
 from that many servers, which must succeed. For a cluster without a master set, 1 server suffices.
 
-**Tests.** The 4 scenarios `masters-foreign-server*` fail without the fix. `masters-new-addresses-with-two-old-servers` requires a recovery from 2 servers beside 14 empty ones.
+**Tests.** `masters-foreign-servers-without-their-peers` is the expected failure. The 4 other scenarios `masters-foreign-server*` fail without the fix. `masters-new-addresses-with-two-old-servers` requires a recovery from 2 servers beside 14 empty ones.
 `foreign_server_takes_new_cluster.py --outage` passes with outages of 5 and 30 s. With 15 of 20 servers wiped, real masters recovered from 1 server on their addresses in 3 s, and from 2 on new ones in 24 s.

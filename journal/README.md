@@ -342,6 +342,8 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K291](K291-lost-master-blocks-new-set.md) | One lost master keeps recovered masters from issuing their set |
 | [K292](K292-foreign-server-blocks-new-cluster.md) | One server of another cluster blocks the masters of a new one |
 | [K293](K293-stored-times-of-a-fast-clock.md) | Times that a fast clock has stored postpone repairs, compactions and scrubs |
+| [K294](K294-foreign-server-merges-clusters.md) | One foreign server merges a new cluster into a running one |
+| [K295](K295-foreign-masters-evict-the-own.md) | The masters of a new cluster evict those of a running one |
 | [K300](K300-client-backlog-sustains-itself.md) | The backlog of a client that lacks CPU time sustains itself (open) |
 | [K310](K310-lost-log-releases-salvaged-files.md) | Masters that lost their log released the files of a repeated salvage |
 | [K311](K311-discard-after-a-canceled-retirement.md) | A discard stored its records on a volume that was back in service |
@@ -382,3 +384,5 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K373](K373-drop-files-erases-decodable-shards.md) | `acknowledge --drop-files` erased 11 intact shards that decoded every photo |
 | [K374](K374-salvage-records-during-an-upgrade.md) | Servers of an earlier release widened salvage records |
 | [K375](K375-masters-forget-an-acknowledgement.md) | Masters that lost their log forgot `acknowledge` |
+| [K380](K380-delete-waits-for-a-hung-index.md) | A delete took 5 s if its coordinator's disk hung for reads too |
+| [K381](K381-coordinator-link-carries-only-polls.md) | A coordinator whose link carries only its polls adds 5 s to a delete |

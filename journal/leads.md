@@ -15,6 +15,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - `isDecodable` ignores a shard whose I/O mark awaits its read-back, and that mark may fail if the bad sector is in the file's last block (K325).
 - A delete that is repeated after a restart is confirmed without the second sync of K331.
 - A salvage record that the command of 9004693 sends keeps that release's wider meaning (K374).
+- Servers of a new cluster that have no ID yet serve reads of a misconfigured server's cluster (K294).
 - After `acknowledge`, an encode reads an older volume with the same ID if a member holds one of its shards. Only the members' tombstones apply, so a deleted photo could return (K314).
 - `put --skip-deleted` also skips salvaged uploads that a mistimed reconciliation has deleted. The salvage script then retires the volume.
 - K329 does not detect a FUSE or NFS view of another server's subdirectory. A stalled directory skips the check for removed shard files.
@@ -96,6 +97,5 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Not tried
 
-- No independent tester has run the fixes of K9, K19, K20, K29, K32, K74, K75, K77, K82, K96 to K98, K108, K111 to K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K187, K207, K215 to K218, K223, K244 to K247, K249, K256 and K258.
-  Nor has one run the last parts of K242 and K252.
-- The systemd units, 14 of the 21 alerts in Prometheus, the renewal of own certificates, the encode and rebuild of a shard over 4 GiB, and clock steps.
+- No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207 and K293, or the overdue seals of K32.
+- The systemd units, 14 of the 21 alerts in Prometheus, the renewal of own certificates, the encode and rebuild of a shard over 4 GiB, and volatile write caches.

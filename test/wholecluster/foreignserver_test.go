@@ -11,15 +11,17 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func init() {
 	maps.Copy(scenarios, map[string]func(c *cluster, writable, sealed roles){
-		"masters-foreign-server-with-new-servers":    (*cluster).startSecondClusterWithForeignServer,
-		"masters-foreign-servers-before-new-servers": (*cluster).startSecondMastersWithForeignServers,
-		"masters-foreign-server-after-new-servers":   (*cluster).sendForeignServerToEmptyCluster,
-		"masters-foreign-server-without-its-peers":   (*cluster).startSecondClusterWithOnlyRunningServer,
-		"masters-new-addresses-with-two-old-servers": (*cluster).recoverMastersFromTwoServers,
+		"masters-foreign-server-with-new-servers":     (*cluster).startSecondClusterWithForeignServer,
+		"masters-foreign-servers-before-new-servers":  (*cluster).startSecondMastersWithForeignServers,
+		"masters-foreign-server-after-new-servers":    (*cluster).sendForeignServerToEmptyCluster,
+		"masters-foreign-server-without-its-peers":    (*cluster).startSecondClusterWithOnlyRunningServer,
+		"masters-foreign-servers-without-their-peers": (*cluster).startSecondMastersWithOnlyRunningServers,
+		"masters-new-addresses-with-two-old-servers":  (*cluster).recoverMastersFromTwoServers,
 	})
 }
 
@@ -110,6 +112,26 @@ func (c *cluster) startSecondClusterWithOnlyRunningServer(_, _ roles) {
 		c.startWithPeers(second.masters, slices.Concat(second.masters, second.servers)...)
 		time.Sleep(masterFaultDuration)
 	})
+}
+
+func (c *cluster) startSecondMastersWithOnlyRunningServers(_, _ roles) {
+	c.waitForMasters()
+	second, clusterID := c.newSecondCluster(0), c.fetchAddressBook(c.masters[0]).Cluster
+	c.stopNodes(shutDown, c.servers[2:]...)
+	c.misconfigureServers(second, c.servers[:2]...)
+	c.startWithPeers(second.masters, second.masters...)
+	time.Sleep(2 * masterFaultDuration)
+	secondID := c.fetchAddressBook(second.masters[0]).Cluster
+	knownbug.ExpectFailure(c.t, "K294", func() error {
+		if secondID == clusterID {
+			return fmt.Errorf("the masters of a new cluster have taken the ID %v of a running one", clusterID)
+		}
+		return nil
+	})
+	// Every photo must survive the correction of --masters.
+	c.stopNodes(shutDown, slices.Concat(second.masters, c.servers[:2])...)
+	c.startNodes(c.listNodes()...)
+	c.waitForMasters()
 }
 
 // recoverMastersFromTwoServers requires that 2 old servers outvote 14 empty ones, and that these form no cluster beside the first old one.
