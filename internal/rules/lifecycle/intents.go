@@ -114,11 +114,16 @@ func (p *pass) failStalledIntents() {
 	isWorking := job != nil && job.Kind != protocol.JobCheckRetained && (job.Kind != protocol.JobScrub || job.Priority != PriorityBackground)
 	isWaiting := len(p.record.Intents) > 0 && p.decision.Change == nil && !isWorking && p.decision.QueuedEpochPriority == nil
 	if p.hasLasted(isWaiting, &p.waitTime, intentTimeout) || isWaiting && p.failures.count >= maxIntentFailureCount {
-		reason := p.decision.WaitReason
+		reason, stalled := p.decision.WaitReason, p.record.Intents
 		if p.failures.count >= maxIntentFailureCount {
 			reason = p.failures.message
+		} else if p.blockedMoveReason != "" {
+			// Drains choose among the same targets, so they fail together. The timeout of the other intents restarts.
+			reason, stalled = p.blockedMoveReason, slices.DeleteFunc(slices.Clone(stalled), func(intent Intent) bool {
+				return intent != p.blockedMove && (!p.blockedMove.WaitsForTarget || !intent.WaitsForTarget || !intent.isPendingMove())
+			})
 		}
-		for _, intent := range p.record.Intents {
+		for _, intent := range stalled {
 			p.failIntent(intent, reason)
 		}
 		p.decision.Job = nil

@@ -39,9 +39,9 @@ func (p *pass) startMove() bool {
 	case isTargetRequired && p.placement.HasMember(intent.Target):
 		p.failIntent(intent, fmt.Sprintf("target server %s already holds another slot", intent.Target))
 	case isTargetRequired && !p.canJoin(intent.Target):
-		p.decision.WaitReason = fmt.Sprintf("target server %s is down or draining", intent.Target)
+		p.blockMove(intent, fmt.Sprintf("target server %s is down or draining", intent.Target))
 	case err != nil && intent.WaitsForTarget:
-		p.decision.WaitReason = fmt.Sprintf("no server can take slot %d: %v", intent.Slot, err)
+		p.blockMove(intent, fmt.Sprintf("no server can take slot %d: %v", intent.Slot, err))
 	case err != nil:
 		p.failIntent(intent, fmt.Sprintf("no server can take slot %d: %v", intent.Slot, err))
 	case !p.isSealed():
@@ -51,7 +51,12 @@ func (p *pass) startMove() bool {
 	default:
 		p.proposeCopy(target, PriorityRequested, describeIntent(intent))
 	}
-	return true
+	return p.blockedMoveReason == ""
+}
+
+// blockMove records that intent waits for a target. The later steps of the pass need none, and still run.
+func (p *pass) blockMove(intent Intent, reason string) {
+	p.blockedMove, p.blockedMoveReason, p.decision.WaitReason = intent, reason, reason
 }
 
 // proposeCopy proposes a job that leaves a verified shard with a new install ID on target.

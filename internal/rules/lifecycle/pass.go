@@ -19,6 +19,9 @@ type pass struct {
 	decision Decision
 	// isBackingOff is set if a job waits for its retry time, and lacksTargets if an encode has too few targets.
 	isBackingOff, lacksTargets bool
+	// blockedMove is the requested move that waits for a target, and blockedMoveReason is empty if there is none.
+	blockedMove       Intent
+	blockedMoveReason string
 }
 
 func (p *pass) planVolume() {
