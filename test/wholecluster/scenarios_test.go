@@ -35,6 +35,7 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"recovery-beside-a-lost-quorum":         (*cluster).loseQuorumOfOneVolume,
 	"upload-after-a-drain-without-quorum":   (*cluster).uploadAfterDrainWithoutQuorum,
 	"drain-after-a-retirement":              (*cluster).drainAfterRetirement,
+	"drain-of-a-stopped-salvage-source":     (*cluster).drainStoppedSalvageSources,
 	"drain-of-a-reused-address":             (*cluster).drainReusedAddress,
 	"empty-volume-without-replicas":         (*cluster).loseReplicasOfEmptyVolume,
 	"check-stop-after-a-partial-salvage":    (*cluster).checkStopAfterPartialSalvage,

@@ -132,7 +132,7 @@ func (s *Scheduler) addDrainIntents(current *batch, operation *masterstate.Opera
 		// A former member may still hold files. Its intent has nothing to commit, and waits for their drop.
 		slot, isMember := record.Placement.FindSlot(operation.Server)
 		server := s.registry.GetServer(operation.Server)
-		isNeeded := slices.Contains(s.listIrreplaceableReplicas(record), operation.Server) || s.needsAbsentShards(record) && s.mayHoldAbsentShard(server, record)
+		isNeeded := slices.Contains(s.listIrreplaceableReplicas(record), operation.Server) || s.needsServerFiles(record, server)
 		if isMember || isNeeded || server.ReportsVolume(record.Volume) &&
 			!lifecycle.KeepsOnlyRetiredJournal(record.Placement, operation.Server, s.registry.GetReports(record.Volume), s.registry.GetServerState) {
 			current.addIntent(operation, record.Volume, lifecycle.Intent{Slot: slot, Source: operation.Server, IsCommitted: !isMember})
@@ -153,8 +153,12 @@ func (s *Scheduler) needsAbsentShards(record *lifecycle.Record) bool {
 	return entry != nil && lifecycle.NeedsAbsentShards(record, &entry.status)
 }
 
-func (s *Scheduler) mayHoldAbsentShard(server *registry.Server, record *lifecycle.Record) bool {
-	return s.registry.GetServerState(server.Entry.ID).MayHoldAbsentShard(server.HasReportOf(record.Volume))
+// needsServerFiles reports whether the volume may depend on a file of server that no drain can move.
+func (s *Scheduler) needsServerFiles(record *lifecycle.Record, server *registry.Server) bool {
+	if record.Placement.IsFenced() {
+		return lifecycle.MayHoldSalvageSource(record, server.Entry.ID, s.registry.GetReports(record.Volume), s.registry.GetServerState)
+	}
+	return s.needsAbsentShards(record) && s.registry.GetServerState(server.Entry.ID).MayHoldAbsentShard(server.HasReportOf(record.Volume))
 }
 
 // addRandomIntents moves distinct random shards. The planner chooses each target when the move starts.

@@ -23,7 +23,11 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 		}
 		next := *record
 		next.AwaitsRetirement = lifecycle.AwaitsRetirementAfter(record, request, s.registry.GetReports(record.Volume), s.registry.GetServerState)
-		if next.AwaitsRetirement != record.AwaitsRetirement {
+		if request.Kind == protocol.OperationRetire && (request.IsForced || record.AwaitsRetirement) {
+			// The operator gives up the servers that are down. The planner lists the running ones again.
+			next.UnsalvagedServers = nil
+		}
+		if next.AwaitsRetirement != record.AwaitsRetirement || len(next.UnsalvagedServers) != len(record.UnsalvagedServers) {
 			current.records[record.Volume] = &next
 		}
 		if placement != record.Placement {

@@ -99,7 +99,7 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 	hasNeededLog := map[clustermap.ServerID]bool{}
 	var damagedRecords []*lifecycle.Record
 	for _, record := range s.state.ListRecords() {
-		if s.needsAbsentShards(record) {
+		if s.needsAbsentShards(record) || record.Placement.IsFenced() {
 			damagedRecords = append(damagedRecords, record)
 		}
 		for _, replica := range s.listIrreplaceableReplicas(record) {
@@ -114,7 +114,7 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 		isDrained := server.IsDraining && isEmpty &&
 			!slices.ContainsFunc(operations, func(operation protocol.OperationProgress) bool { return operation.Server == server.Entry.ID })
 		isRetired := !server.IsLive && (server.IsDraining || server.IsReplaced) && isEmpty
-		if isRetired && (isDrained || !slices.ContainsFunc(damagedRecords, func(record *lifecycle.Record) bool { return s.mayHoldAbsentShard(server, record) })) {
+		if isRetired && (isDrained || !slices.ContainsFunc(damagedRecords, func(record *lifecycle.Record) bool { return s.needsServerFiles(record, server) })) {
 			continue
 		}
 		status := protocol.ServerStatus{

@@ -137,6 +137,7 @@ func (p *pass) planFencedVolume() {
 		p.describeChange("recover", "the volume awaits another retirement", "a server holds the record of a salvage that the masters lack")
 		return
 	}
+	p.recordUnsalvagedServers()
 	hasPendingDrops, state := false, p.record.GetEffectivePlacement().State
 	switch state {
 	case clustermap.Salvaging:
@@ -158,6 +159,8 @@ func (p *pass) endFencedIntents(state clustermap.State, hasPendingDrops bool) {
 			p.failIntent(intent, fmt.Sprintf("the volume is %s", state))
 		} else if intent.Kind == protocol.OperationDrain && p.isJournalNeededAfterDrains(intent.Source, p.GetServer) {
 			p.failIntent(intent, fmt.Sprintf("the next salvage needs the journal on server %s: repeat bellstore salvage, or run retire --discard-unsalvaged", intent.Source))
+		} else if intent.Kind == protocol.OperationDrain && MayHoldSalvageSource(p.record, intent.Source, p.allReports, p.GetServer) {
+			p.failIntent(intent, fmt.Sprintf("the next salvage may need a file on server %s: start every server that has returned, with all of its disks, and repeat bellstore salvage, or run retire --discard-unsalvaged", intent.Source))
 		} else if !hasPendingDrops || intent.Kind == protocol.OperationDrain && !p.hasPendingDrop(p.getReport(intent.Source)) {
 			p.endIntent(intent, Outcome{})
 		}

@@ -29,6 +29,8 @@ type Record struct {
 	AwaitsRetirement bool `cbor:"9,keyasint,omitempty"`
 	// LateReplicaTime is the DownTime of the first replica for which the logs were kept, or zero. A restart of the masters renews a DownTime.
 	LateReplicaTime time.Time `cbor:"10,keyasint,omitzero"`
+	// UnsalvagedServers lists the servers that have reported unsalvaged photos since the last retirement, also while they are down.
+	UnsalvagedServers []clustermap.ServerID `cbor:"14,keyasint,omitempty"`
 }
 
 // Intent is requested work on one volume. It stays in the record until it has an Outcome.

@@ -1,0 +1,52 @@
+package lifecycle
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func TestDrainOfAnAbsentServerFailsWhileASalvageNeedsItsFiles(t *testing.T) {
+	const returned, journalHolder = clustermap.ServerID(1), clustermap.ServerID(2)
+	for name, test := range map[string]struct {
+		journalCount                int
+		absent, source              clustermap.ServerID
+		fault                       protocol.ServerFault
+		hasReturnedShard, isFailure bool
+	}{
+		"stopped sixth journal":            {6, journalHolder, journalHolder, protocol.FaultDown, true, true},
+		"unreachable sixth journal":        {6, journalHolder, journalHolder, protocol.FaultUnreachable, true, true},
+		"stopped seventh journal":          {7, journalHolder, journalHolder, protocol.FaultDown, true, false},
+		"no unsalvaged photo":              {6, journalHolder, journalHolder, protocol.FaultDown, false, false},
+		"unreachable shard":                {9, returned, returned, protocol.FaultUnreachable, true, true},
+		"stopped shard":                    {9, returned, returned, protocol.FaultDown, true, true},
+		"live journal for a stopped shard": {7, returned, journalHolder, protocol.FaultDown, true, true},
+		"server that has not returned":     {6, journalHolder, clustermap.ShardCount, protocol.FaultDown, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, clustermap.Sealed)
+			f.record.Placement.State = clustermap.Retired
+			f.stopServers(f.record.Placement.Members[test.journalCount:]...)
+			for _, member := range f.record.Placement.Members[:test.journalCount] {
+				if member != returned || !test.hasReturnedShard {
+					f.editReport(member).Shards = nil
+				}
+			}
+			f.planAfter(0)
+			f.setFault(test.absent, test.fault)
+			getServer := f.environment.GetServer
+			f.environment.GetServer = func(id clustermap.ServerID) ServerState {
+				state := getServer(id)
+				state.IsDraining = id == test.source
+				return state
+			}
+			f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: test.source, IsCommitted: true}}
+			f.planAfter(0)
+			require.Len(t, f.outcomes, 1)
+			require.Equal(t, test.isFailure, f.outcomes[0].Failure != "", f.outcomes[0].Failure)
+		})
+	}
+}
