@@ -15,3 +15,5 @@ The first run after a move appends each source again. A manifest has a fifth ind
 
 **Test** that fails without the fix: `TestDirectoryThatIsCopiedWithItsManifestIsNeverUploadedAgain`. On real processes, both of the tester's scripts now store no file again.
 A first version marked a found line as taken, so a second argument for a deleted photo's file uploaded it: `TestDeletedPhotoThatTwoArgumentsNameIsNotUploadedInACopy`.
+
+**Later.** K359 and K360 narrowed the rule: a line whose file exists needs evidence of a copy, and `--equal-files=copied`.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // startPathSource enters a new working directory, and serves photos whose content is their path. It returns a
@@ -52,6 +54,23 @@ func TestImportFailsTheLaterLinesOfAKeyWhoseFirstLineIsRejected(t *testing.T) {
 		require.Len(t, outcome.lines, 2)
 		outcome.lines = slices.Compact(outcome.lines)
 		assert.Equal(t, map[string]string{"key": "/first"}, mapKeysToContents(t, outcome))
+	}
+}
+
+func TestImportStoresTheCorrectedFirstLineWhoseKeyWasNotInTheFirstCell(t *testing.T) {
+	for _, firstLine := range []string{"key @/first", "\tkey\t@/first"} {
+		runImport := startPathSource(t)
+		require.Error(t, runImport(firstLine+"\nkey\t@/second\n").err)
+		outcome := runImport("key\t@/first\nkey\t@/second\n")
+		require.NotEmpty(t, outcome.lines)
+		outcome.lines = slices.Compact(outcome.lines)
+		content := mapKeysToContents(t, outcome)["key"]
+		knownbug.ExpectFailure(t, "K361", func() error {
+			if content != "/first" {
+				return fmt.Errorf("the key has the photo %q, expected that of its first line", content)
+			}
+			return nil
+		})
 	}
 }
 

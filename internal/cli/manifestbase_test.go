@@ -40,6 +40,14 @@ func assertAmbiguous(t *testing.T, outcome putOutcome) {
 	assert.Contains(t, outcome.stderr, "--equal-files=moved")
 }
 
+func assertPossibleCopy(t *testing.T, outcome putOutcome) {
+	t.Helper()
+	assert.Error(t, outcome.err)
+	assert.Empty(t, outcome.lines)
+	assert.Regexp(t, "still exists.*--equal-files=new.*--equal-files=copied", outcome.stderr)
+	assert.NotContains(t, outcome.stderr, "remove its line")
+}
+
 // uploadAlbum uploads three files from album/photos in a new directory, in which manifestPath starts too.
 func uploadAlbum(t *testing.T, manifestPath string, keepsState bool) (parent string, outcome putOutcome) {
 	parent = t.TempDir()
@@ -106,9 +114,6 @@ func TestEqualFileFailsWhileTheBaseDirectoryIsUnknown(t *testing.T) {
 
 	require.NoError(t, os.WriteFile("../m.tsv.state", fmt.Appendf(nil, `{"base_directory": %q}`, parent+"/album"), 0o600))
 	outcome = runPutIn(t, parent+"/other", "../m.tsv", "photos")
-	assert.Zero(t, outcome.uploadCount)
-	assert.Regexp(t, "photos/equal: cannot tell .*--equal-files=new", outcome.stderr)
-	outcome = runPutWithPolicy(t, parent+"/other", "../m.tsv", "photos", equalFilesAreNew)
 	require.NoError(t, outcome.err)
 	assert.Equal(t, 1, outcome.uploadCount)
 }
@@ -134,7 +139,7 @@ func TestAbsoluteLinesFollowACopyOfTheManifestWithItsDirectory(t *testing.T) {
 }
 
 func TestCopiedManifestWithoutStateUploadsNoFileOfAnAbsoluteLine(t *testing.T) {
-	for policy, expectedUploadCount := range map[equalFilePolicy]int{equalFilesAreMoved: 0, equalFilesAreNew: 1} {
+	for policy, expectedUploadCount := range map[equalFilePolicy]int{equalFilesAreCopied: 0, equalFilesAreNew: 1} {
 		parent, _ := uploadAlbum(t, "album/m.tsv", true)
 		writeEqualFiles(t, "photos/second")
 		first := runPutIn(t, parent+"/album", "m.tsv", parent+"/album/photos")
@@ -145,7 +150,7 @@ func TestCopiedManifestWithoutStateUploadsNoFileOfAnAbsoluteLine(t *testing.T) {
 		outcome := runPutIn(t, parent+"/copy", "m.tsv", "photos")
 		require.ErrorContains(t, outcome.err, "1 of 4 failed")
 		assert.Zero(t, outcome.uploadCount)
-		assert.Regexp(t, "photos/second: cannot tell .*--equal-files=moved", outcome.stderr)
+		assert.Regexp(t, "photos/second: cannot tell .*--equal-files=copied", outcome.stderr)
 		outcome = runPutWithPolicy(t, parent+"/copy", "m.tsv", "photos", policy)
 		require.NoError(t, outcome.err)
 		assert.Equal(t, expectedUploadCount, outcome.uploadCount)
@@ -154,7 +159,7 @@ func TestCopiedManifestWithoutStateUploadsNoFileOfAnAbsoluteLine(t *testing.T) {
 
 func TestCopiedManifestWithOnlyAbsoluteLinesUploadsNoFileUnconfirmed(t *testing.T) {
 	for _, keepsState := range []bool{false, true} {
-		for policy, expectedUploadCount := range map[equalFilePolicy]int{equalFilesAreMoved: 0, equalFilesAreNew: 2} {
+		for policy, expectedUploadCount := range map[equalFilePolicy]int{equalFilesAreCopied: 0, equalFilesAreNew: 2} {
 			parent := t.TempDir()
 			writeEqualFiles(t, parent+"/album/photos/a", parent+"/album/photos/b")
 			first := runPutIn(t, parent+"/album", "m.tsv", parent+"/album/photos")
@@ -164,7 +169,7 @@ func TestCopiedManifestWithOnlyAbsoluteLinesUploadsNoFileUnconfirmed(t *testing.
 			require.NoError(t, os.CopyFS(parent+"/copy", os.DirFS(parent+"/album")))
 			assertResumed(t, first, runPutIn(t, parent+"/album", "m.tsv", "photos"))
 
-			assertAmbiguous(t, runPutIn(t, parent+"/copy", "m.tsv", parent+"/copy/photos"))
+			assertPossibleCopy(t, runPutIn(t, parent+"/copy", "m.tsv", parent+"/copy/photos"))
 			outcome := runPutWithPolicy(t, parent, "copy/m.tsv", "copy/photos", policy)
 			require.NoError(t, outcome.err)
 			assert.Equal(t, expectedUploadCount, outcome.uploadCount)
@@ -252,7 +257,7 @@ func TestOneEqualFileDoesNotRelocateTheBaseDirectory(t *testing.T) {
 	parent, _ := uploadAlbum(t, "album/m.tsv", true)
 	writeEqualFiles(t, parent+"/other/photos/equal")
 	moveManifest(t, parent+"/other")
-	assertAmbiguous(t, runPutIn(t, parent+"/other", "m.tsv", "photos"))
+	assertPossibleCopy(t, runPutIn(t, parent+"/other", "m.tsv", "photos"))
 	assert.Equal(t, 1, runPutWithPolicy(t, parent+"/other", "m.tsv", "photos", equalFilesAreNew).uploadCount)
 }
 
@@ -296,10 +301,10 @@ func TestDirectoryThatIsCopiedWithItsManifestIsNeverUploadedAgain(t *testing.T) 
 					// The first run sees only one of the files, and the later ones have a state of the new directory.
 					assert.Zero(t, runPutIn(t, "/", copied, parent+"/copy/photos/a").uploadCount)
 					assert.Zero(t, runPutIn(t, parent+"/copy", copied, "photos").uploadCount)
-					outcome := runPutWithPolicy(t, parent+"/copy", copied, "photos", equalFilesAreMoved)
+					outcome := runPutWithPolicy(t, parent+"/copy", copied, "photos", equalFilesAreCopied)
 					if strings.Contains(outcome.stderr, "base_directory") {
 						require.NoError(t, os.WriteFile(copied+".state", fmt.Appendf(nil, `{"base_directory": %q}`, parent+"/copy"), 0o600))
-						outcome = runPutWithPolicy(t, parent+"/copy", copied, "photos", equalFilesAreMoved)
+						outcome = runPutWithPolicy(t, parent+"/copy", copied, "photos", equalFilesAreCopied)
 					}
 					assertResumed(t, first, outcome)
 					writeEqualFiles(t, "new")
@@ -307,6 +312,34 @@ func TestDirectoryThatIsCopiedWithItsManifestIsNeverUploadedAgain(t *testing.T) 
 				})
 			}
 		}
+	}
+}
+
+func TestMovedPolicyTakesNoLineWhoseFileExists(t *testing.T) {
+	parent, _ := uploadAlbum(t, "album/m.tsv", true)
+	require.NoError(t, os.Rename(parent+"/album", parent+"/renamed"))
+	writeEqualFiles(t, parent+"/renamed/day2/other", parent+"/renamed/day3/equal")
+	assert.Equal(t, 1, runPutWithPolicy(t, parent+"/renamed", "m.tsv", "day2", equalFilesAreMoved).uploadCount)
+	assertPossibleCopy(t, runPutWithPolicy(t, parent+"/renamed", "m.tsv", "day3", equalFilesAreMoved))
+}
+
+func TestManifestWithoutStateUploadsADuplicateInAnotherDirectory(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		parent, first := uploadAlbum(t, "album/m.tsv", false)
+		for _, text := range first.lines {
+			line, err := parseManifestLine(text)
+			require.NoError(t, err)
+			if isDeleted {
+				storedPhotos.Delete(line.id)
+			}
+		}
+		writeEqualFiles(t, "day2/other", "day2/equal")
+		outcome := runPutIn(t, parent+"/album", "m.tsv", "day2")
+		require.NoError(t, outcome.err, outcome.stderr)
+		assert.Equal(t, 2, outcome.uploadCount)
+
+		require.NoError(t, os.CopyFS(parent+"/copy", os.DirFS(parent+"/album")))
+		assertPossibleCopy(t, runPutIn(t, "/", parent+"/copy/m.tsv", parent+"/copy/photos"))
 	}
 }
 

@@ -61,6 +61,8 @@ const (
 	equalFilesFail     equalFilePolicy = "fail"
 	equalFilesAreMoved equalFilePolicy = "moved"
 	equalFilesAreNew   equalFilePolicy = "new"
+	// equalFilesAreCopied extends equalFilesAreMoved to the inherited lines whose files still exist.
+	equalFilesAreCopied equalFilePolicy = "copied"
 )
 
 // renameQuery describes a file that no line has with its path and identity.
@@ -153,8 +155,8 @@ func (m *manifest) yieldsPathLine(line manifestLine, query renameQuery) (bool, e
 // which has query.identity, unless that is "". The longest common suffix with query.path decides among such lines.
 // Each line is returned at most once. It fails if two lines or two files tie, if only lines whose files may still exist match, or
 // if neither the identity nor query.policy says that the file has moved.
-// Without an identity, an inherited line counts as lost even if its path has its content. So the files that were copied
-// together with a manifest are never uploaded again unless query.policy says so, whatever base directory was selected.
+// Without an identity, an inherited line that passes isPossibleCopy counts although its file exists, whatever base directory
+// was selected. Only equalFilesAreCopied takes such a line, because its file then loses the ID.
 func (m *manifest) findLostLine(query renameQuery) (id client.ID, found bool, err error) {
 	var unresolved error
 	for _, key := range listMatchKeys(query.contentChecksum, query.identity, query.path) {
@@ -166,25 +168,23 @@ func (m *manifest) findLostLine(query renameQuery) (id client.ID, found bool, er
 				return lineVerdict{removesLine: true}, err
 			}
 			isLost, ambiguity := m.hasLostFile(line, query.identity)
-			reason := "is gone"
-			if !isLost && ambiguity == nil && query.identity == "" {
-				isLost, err = m.findInherited(line.id, false)
-				reason = "no run has seen since the manifest came to " + quoteIfNeeded(filepath.Dir(m.path))
-			}
-			if err != nil || !isLost && ambiguity == nil {
-				return lineVerdict{removesLine: true}, err
+			fileExists := !isLost && ambiguity == nil
+			if fileExists {
+				if isCopy, verdict, err := m.checkPossibleCopy(line, query, key); err != nil || !isCopy {
+					return verdict, err
+				}
 			}
 			if key.rank < query.minRank {
 				return lineVerdict{}, &deferralError{key}
 			}
-			isMatch, err := query.isEqual(line)
+			isMatch, err := query.compareLine(line, fileExists)
 			switch {
 			case err != nil || !isMatch:
 			case ambiguity != nil:
 				unresolved = fmt.Errorf("cannot tell whether this file is %s of the manifest or a copy of it: %w", quoteIfNeeded(line.name), ambiguity)
-			case query.identity == "" && query.policy != equalFilesAreMoved:
-				err = errcode.InvalidArgument.Errorf("cannot tell whether this file is %s of the manifest, which %s, or a copy of it; repeat with --equal-files=%s to keep its ID, or with --equal-files=%s to upload it",
-					quoteIfNeeded(line.name), reason, equalFilesAreMoved, equalFilesAreNew)
+			case query.identity == "" && query.policy != equalFilesAreMoved && query.policy != equalFilesAreCopied:
+				err = errcode.InvalidArgument.Errorf("cannot tell whether this file is %s of the manifest, which is gone, or a copy of it; repeat with --equal-files=%s to keep its ID, or with --equal-files=%s to upload it",
+					quoteIfNeeded(line.name), equalFilesAreMoved, equalFilesAreNew)
 			case matchLocation != nil:
 				err = errcode.InvalidArgument.Errorf("cannot tell whether this file was %s or %s of the manifest, which were equal; write its path into its line or, if it is new, remove those lines",
 					quoteIfNeeded(line.name), quoteIfNeeded(match.name))
@@ -202,6 +202,44 @@ func (m *manifest) findLostLine(query renameQuery) (id client.ID, found bool, er
 		}
 	}
 	return id, false, unresolved
+}
+
+// compareLine returns the result of isEqual. If the file of line exists, an equal or a deleted photo is an error unless
+// the policy is equalFilesAreCopied.
+func (query renameQuery) compareLine(line manifestLine, fileExists bool) (bool, error) {
+	isMatch, err := query.isEqual(line)
+	if fileExists && query.policy != equalFilesAreCopied && (isMatch || errors.Is(err, client.ErrNotFound)) {
+		return false, errcode.InvalidArgument.Errorf("cannot tell whether this file is new or was copied together with the manifest from %s, which still exists; repeat with --equal-files=%s to upload it, or with --equal-files=%s to take over the ID of that file",
+			quoteIfNeeded(line.name), equalFilesAreNew, equalFilesAreCopied)
+	}
+	return isMatch, err
+}
+
+// checkPossibleCopy takes a line whose file exists. Unless isCopy is set, verdict says whether another file may still match it under key.
+func (m *manifest) checkPossibleCopy(line manifestLine, query renameQuery, key matchKey) (isCopy bool, verdict lineVerdict, err error) {
+	// A copy keeps at least its base name, which the key with contentRank lacks.
+	if query.identity != "" || key.rank == contentRank {
+		return false, lineVerdict{removesLine: true}, nil
+	}
+	if isInherited, err := m.findInherited(line.id, false); err != nil || !isInherited {
+		return false, lineVerdict{removesLine: true}, err
+	}
+	isCopy, err = m.isPossibleCopy(query.path, line)
+	return isCopy, lineVerdict{}, err
+}
+
+// isPossibleCopy reports whether path, which has the base name of the inherited line, may have been copied together with
+// the manifest. A recorded source proves that the manifest has moved. Without one, the path of line must end with
+// the part of path below the deepest directory that also contains the manifest.
+func (m *manifest) isPossibleCopy(path string, line manifestLine) (bool, error) {
+	if source, err := m.sources.findSource(line.id); err != nil || source != "" {
+		return source != "", err
+	}
+	suffix, err := filepath.Rel(filepath.Dir(m.path), path)
+	for strings.HasPrefix(suffix, "../") {
+		suffix = strings.TrimPrefix(suffix, "../")
+	}
+	return strings.HasSuffix(m.resolvePath(line.getPath(string(m.state.BaseDirectory))), "/"+suffix), err
 }
 
 // readAvailableLine also reports whether the line is current, and no renamed file has taken it.

@@ -93,7 +93,7 @@ With --manifest, repeating the command uploads only the items that are missing, 
 	verifiesNames := command.Flags().Bool("verify-names", false, "fail each file whose content does not match the ID in its name, as in a damaged backup")
 	skipsDeleted := command.Flags().Bool("skip-deleted", false, "with --verify-names, skip each file whose ID in the manifest is not found, instead of failing it")
 	equalFiles := command.Flags().String("equal-files", string(equalFilesFail),
-		"`policy` for a file that equals a vanished file of the manifest or one from before it was moved, and is not known to be that file: fail, moved or new")
+		"`policy` for a file that equals a vanished file of the manifest or one from before it was moved, and is not known to be that file: fail, moved, copied or new")
 	concurrency := addConcurrencyFlag(command.Flags(), defaultConcurrency, "uploads")
 
 	command.RunE = func(_ *cobra.Command, paths []string) error {
@@ -108,8 +108,8 @@ With --manifest, repeating the command uploads only the items that are missing, 
 			return errcode.InvalidArgument.Errorf("--skip-deleted needs --verify-names")
 		}
 		policy := equalFilePolicy(*equalFiles)
-		if !slices.Contains([]equalFilePolicy{equalFilesFail, equalFilesAreMoved, equalFilesAreNew}, policy) {
-			return errcode.InvalidArgument.Errorf("--equal-files is %q, expected fail, moved or new", policy)
+		if !slices.Contains([]equalFilePolicy{equalFilesFail, equalFilesAreMoved, equalFilesAreCopied, equalFilesAreNew}, policy) {
+			return errcode.InvalidArgument.Errorf("--equal-files is %q, expected fail, moved, copied or new", policy)
 		}
 		ctx, stop := handleOutputSignals(command.Context())
 		defer stop()
@@ -351,7 +351,7 @@ func (u *uploader) resumeRenamed(ctx context.Context, result *putResult, content
 	query := renameQuery{path: result.Path, contentChecksum: contentChecksum, identity: result.source, policy: u.equalFiles, minRank: u.minRank, rivals: u.deferred}
 	// Files that are named by one ID are one photo. Files that are named by two IDs are two, whatever their content.
 	if u.verifiesNames {
-		query.policy, query.rivals = equalFilesAreMoved, nil
+		query.policy, query.rivals = equalFilesAreCopied, nil
 	}
 	query.isEqual = func(line manifestLine) (bool, error) {
 		if u.verifiesNames && !mayHaveSameID(line.name, result.Path) {

@@ -67,7 +67,10 @@ func runUploaderWithManifest(manifestPath string, kind manifestKind, beforeUploa
 		return client.Metadata{}, nil
 	}
 	u.getPhoto = func(_ context.Context, id client.ID) (*client.Photo, error) {
-		content, _ := storedPhotos.Load(id)
+		content, found := storedPhotos.Load(id)
+		if !found {
+			return nil, client.ErrNotFound
+		}
 		return &client.Photo{Content: content.([]byte)}, nil
 	}
 	var err error
