@@ -163,6 +163,14 @@ func TestBackupSavesTheListedPhotosAndMovesNoneAfterAnIncompleteListing(t *testi
 	f.requireFiles("photos", photos...)
 }
 
+func TestBackupSavesNewPhotosBeforeItChecksUnlistedOnes(t *testing.T) {
+	f := startScriptFixture(t)
+	require.NoError(t, f.runScript(backupHeading))
+	newPhoto := f.UploadPhotos(1)[0]
+	require.NoError(t, f.runScript(backupHeading, f.wrapProgram("bellstore", `[ "$2" != --print-missing ] || ls photos > saved-before-check.txt; exec bellstore "$@"`)))
+	require.Contains(t, readFile(t, f.getPath("saved-before-check.txt")), newPhoto.ID.String())
+}
+
 func TestBackupKeepsPhotosOfUnknownVolumes(t *testing.T) {
 	f := startScriptFixture(t)
 	foreign := harness.Start(t, localcluster.Config{MasterCount: 1}).UploadPhotos(1)[0]
