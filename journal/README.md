@@ -376,6 +376,10 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K356](K356-rejected-first-line-of-a-key.md) | A key whose first line was rejected got the photo of its second line |
 | [K357](K357-damaged-photos-starve-intact-ones.md) | Damaged photos kept get from downloading the intact photos of their volume |
 | [K358](K358-salvage-script-after-a-delete.md) | One delete of a salvaged photo made each later run of the salvage script fail |
+| [K359](K359-moved-policy-takes-an-existing-file.md) | `--equal-files=moved` gave a new file the ID of a file that still exists |
+| [K360](K360-duplicate-fails-with-an-old-manifest.md) | With a manifest of 9004693, `put` failed a plain duplicate |
+| [K361](K361-first-line-with-its-key-in-another-cell.md) | A key whose rejected first line lacks it in the first cell gets the photo of its second line |
+| [K362](K362-backup-waits-for-lost-photos.md) | After a loss, a backup checked every lost photo before it saved a new one |
 | [K365](K365-check-stop-counts-grants-of-stopped-servers.md) | `check-stop` printed SAFE although the remaining members could form no lease |
 | [K366](K366-acknowledgement-lost-in-a-rolling-upgrade.md) | After a rolling upgrade, an acknowledged volume could not be listed without a master |
 | [K367](K367-unmounted-subdirectory.md) | An unmounted `shards/` counted as wiped |
@@ -386,3 +390,5 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K375](K375-masters-forget-an-acknowledgement.md) | Masters that lost their log forgot `acknowledge` |
 | [K380](K380-delete-waits-for-a-hung-index.md) | A delete took 5 s if its coordinator's disk hung for reads too |
 | [K381](K381-coordinator-link-carries-only-polls.md) | A coordinator whose link carries only its polls adds 5 s to a delete |
+| [K385](K385-drain-of-an-absent-salvage-source.md) | A drain succeeded for a stopped or unreachable server whose files the next salvage needed |
+| [K386](K386-blocked-drain-fails-other-operations.md) | A drain that waited for a target failed `compact` and `scrub` |

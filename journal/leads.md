@@ -20,7 +20,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - `put --skip-deleted` also skips salvaged uploads that a mistimed reconciliation has deleted. The salvage script then retires the volume.
 - K329 does not detect a FUSE or NFS view of another server's subdirectory. A stalled directory skips the check for removed shard files.
 - A leader whose clock jumps ahead by more than `--max-garbage-age` ends the wait for a late replica at once.
-- A line of `--from-urls` with a space instead of a tab has no known key, so a later line of that key counts as the first.
+- A file that is copied with its manifest and also renamed is uploaded as new if the base directory did not follow (K360).
 - A renamed original that is unreadable may lose its ID to a copy at its old path.
 - File identities in manifests were tested only on ext4 and tmpfs. Without creation times, a restore that reuses inode numbers could exchange the IDs of equal files.
 
@@ -34,6 +34,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - A change of leader restarts the hour after which a seal is overdue, and a volume's scrub. A member that is down at the end of a scrub waits a further `--scrub-interval`.
 - 10 intact shards of another generation, of which no member holds one, stay unread, and `acknowledge --drop-files` fails (K373).
 - When several drains fail on one volume, each error names the first one's server. `status` shows a server that retries on a read-only disk as plain `down`.
+- If 5 of 14 members are killed around a volume's creation, it never has a quorum, and `salvage` asks for `--trust-restarted-members` although none restarted. That showed in 9 of 12 runs on loaded cores, also on 941f6c2.
 - A hang of a journal or a state file under a running server has no whole-cluster test.
 - Two servers that cannot connect to the other 15 become `isolated` only after 45 to 70 s.
 - Placement and the automatic rebalance keep offering slots to a server that is cut from too many members for a lease. It cannot drop files either, so `seal --all --wait` failed for 2 of 8 volumes.
@@ -53,14 +54,16 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - A server that joins during a bulk delete exchanges its whole journal with each member: 23 million tombstones for a journal of 680,000. No request failed.
 - A replica of a million photos peaked at 677 MiB while it was filled and sealed. Several such logs on one server were not measured.
 - With half of the servers not upgraded, the compaction of a million photos still fails `compact --wait` (K221).
+- After a move of a manifest, many equal files with one base name may each read every inherited equal file.
 
 ## Failed requests
 
 - Step 2 of a key rotation makes every node discard its pooled connections at once. Up to 41 reads took over 2 s, on 2 shared cores.
 - While all servers refuse connections, searches, probes and last-resort reads keep dialing. 8 clients at 1,200 reads/s spent about half a core on that.
 - In an overload, two late replies make any photo popular, which sends its reads to coordinators.
+- HTTP reads through a server beside 4 slow disks, at 800 per second, had 1,907, 3 and 20 misses on b3375ab, against 0, 1 and 0 on 941f6c2. That was not repeated after K300's attempt was undone.
 - A new volume whose logs cannot catch up, because a replica's disk hangs just then, leaves the pool only after 10 s. An upload retries for 8 s.
-- The probe of K357 recognizes an incomplete index by the text of its error. If it fails for another reason, that run may still skip intact photos.
+- The probe of K357 recognizes an incomplete index by the text of its error. If it fails for another reason, that run may still skip intact photos, because a successful read never clears `failedProbes`.
 - `get --concurrency 32` of 64 MiB photos used 940 MB. Under successive faults, listings took up to 150 s.
 - During the repair after a quarter of the servers were killed, some successful reads took 10 s, and `bellbench` counted none as slow.
 - With all 14 disks limited to 5 or 10 writes per second, up to 9 deletes and 10 uploads failed in a run, against 0 and 1 on 9004693.
@@ -93,6 +96,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - `forced-retirement-in-a-partition` skips its check if its delete selects the uploaded photo. No test defers the retirement of a `sealing` volume, or lets a server return during the final salvage.
 - The protocol simulation models neither seal marks, nor the grants of a member that is creating its journal (K22), nor the encoder's fix of K255.
 - K293's changes to the retry of a drain, the rebalance and the wait for a late replica have no test of their own.
+- `TestOneEqualFileDoesNotRelocateTheBaseDirectory` no longer requires an upload without a flag, because its layout equals a partial copy (K355).
 - On overloaded cores, `faults.TestFiveCorruptShardsGiveAnExplicitError` once had a read of 2.3 s, and `TestListOmitsCanceledUploads` once got `overloaded`. Neither was traced.
 
 ## Not tried
