@@ -6,7 +6,7 @@
 
 **Cause.** `checkMount` examined only the path of the data directory.
 
-**Fix.** It examines and records the mount points of the three subdirectories too. A subdirectory that has files counts as a copy of its disk, and needs no mount.
+**Fix.** It examines and records the mount points of the three subdirectories too. A subdirectory that has volume files ([K387](K387-writes-under-an-unmounted-subdirectory.md)) counts as a copy of its disk, and needs no mount.
 
 **Cost.** A start reads the mount table 4 times per directory. A subdirectory that is empty and no longer has its own mount needs the file `allow-unmounted`.
 

@@ -59,6 +59,8 @@ type Directory struct {
 	reserveMutex sync.Mutex
 	// initialStates holds the state files during Open.
 	initialStates map[StateFile]stateCopy
+	// subdirectoryMountPoints holds the mount points that differ from that of Path. It is constant after Open.
+	subdirectoryMountPoints map[Subdirectory]string
 	// stateMutex serializes the writes of the state files other than expectedFile.
 	stateMutex sync.Mutex
 	// expectedMutex serializes the writes of expectedFile, of which the directory durably holds expectedVersion.

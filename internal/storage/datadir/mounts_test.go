@@ -10,6 +10,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
+var volumeFileNames = map[Subdirectory]string{
+	Journals: "00000007.journal",
+	Replicas: "00000007-0000000000000001.log",
+	Shards:   "00000007-0000000000000001-03-0000000000000001.shard",
+}
+
 // copyStateFiles copies the state files of a data directory to another file system.
 func copyStateFiles(t *testing.T, source, destination vfs.FS, path string) {
 	require.NoError(t, destination.CreateDirectory(path))
@@ -50,7 +56,7 @@ func TestUnmountedSubdirectoryIsNotTakenForAWipedOne(t *testing.T) {
 		_, err := Open(fs, []string{"/data"}, logger)
 		require.ErrorContains(t, err, "mount point "+mountPoint+", which is not mounted")
 
-		for _, path := range []string{"/data/" + overrideFileName, mountPoint + "/copied"} {
+		for _, path := range []string{"/data/" + overrideFileName, mountPoint + "/" + volumeFileNames[subdirectory]} {
 			require.NoError(t, fs.CreateDirectory(mountPoint))
 			require.NoError(t, vfs.ReplaceFile(fs, path, nil))
 			require.NoError(t, openSet(t, fs, "/data").Close(), path)
@@ -79,4 +85,51 @@ func TestOtherDirectoriesRememberAMountPoint(t *testing.T) {
 	require.NoError(t, fs.CreateDirectory("/disk/data"))
 	require.NoError(t, vfs.ReplaceFile(fs, "/disk/data/"+overrideFileName, nil))
 	require.Len(t, openSet(t, fs, "/disk/data", "/kept").List(), 2)
+}
+
+func TestUnrelatedFileInAMountPointIsNotACopy(t *testing.T) {
+	for _, subdirectory := range subdirectories {
+		fs, mountPoint := memfs.New(), "/data/"+string(subdirectory)
+		fs.SetMounted(mountPoint, true)
+		require.NoError(t, openSet(t, fs, "/data").Close())
+
+		fs.SetMounted(mountPoint, false)
+		for _, name := range []string{".keep", "NOT_MOUNTED", volumeFileNames[subdirectory] + vfs.TemporarySuffix} {
+			require.NoError(t, vfs.ReplaceFile(fs, mountPoint+"/"+name, nil))
+			_, err := Open(fs, []string{"/data"}, logger)
+			require.ErrorContains(t, err, "mount point "+mountPoint+", which is not mounted", name)
+		}
+	}
+}
+
+func TestUnmountOfASubdirectoryTakesItsDirectoryOutOfService(t *testing.T) {
+	for _, subdirectory := range subdirectories {
+		fs, mountPoint := memfs.New(), "/data/"+string(subdirectory)
+		fs.SetMounted(mountPoint, true)
+		fs.SetMounted("/unrelated", true)
+		set := openSet(t, fs, "/data")
+
+		fs.SetMounted("/unrelated", false)
+		require.NoError(t, set.directories[0].probe())
+
+		fs.SetMounted(mountPoint, false)
+		set.Inspect()
+		set.probes.Wait()
+		require.Contains(t, set.Inspect()[0].Failure, "mount point "+mountPoint)
+		require.NoError(t, set.Close())
+	}
+}
+
+func TestNoFileIsCreatedBeforeAnUnmountIsDetected(t *testing.T) {
+	for _, subdirectory := range subdirectories {
+		fs, mountPoint := memfs.New(), "/data/"+string(subdirectory)
+		fs.SetMounted(mountPoint, true)
+		set := openSet(t, fs, "/data")
+		path := set.directories[0].Join(subdirectory, volumeFileNames[subdirectory])
+		require.NoError(t, vfs.ReplaceFile(set.FS, path, nil))
+
+		fs.SetMounted(mountPoint, false)
+		require.ErrorContains(t, vfs.ReplaceFile(set.FS, path, nil), "mount point "+mountPoint)
+		require.NoError(t, set.Close())
+	}
 }

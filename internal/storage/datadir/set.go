@@ -61,7 +61,7 @@ func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 	for _, path := range paths {
 		set.directories = append(set.directories, &Directory{Path: path, set: set, failed: make(chan struct{})})
 	}
-	for _, runStep := range []func() error{set.openDirectories, set.loadIdentity, set.checkAliases, set.loadHostCopy, set.loadExpectations} {
+	for _, runStep := range []func() error{set.openDirectories, set.installMountChecks, set.loadIdentity, set.checkAliases, set.loadHostCopy, set.loadExpectations} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, set.Close())
 		}
