@@ -8,13 +8,13 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - Only the leader checks `RetiredEpoch`. Replicas of 9004693 confirm a seal mark, but ignore it. A late contradiction does not undo a confirmation of the volumes (K316).
 - A server without a usable directory still counts as merely down if it cannot reach the leader, has a new address, or hangs at its start (K317).
 - A server whose read-only disk becomes writable starts by itself, and displaces a running copy of that disk, as it did under systemd.
-- K318 does not cover the former members of a volume that is being salvaged.
 - `check-stop` requires that a member reaches 9 others, not that those hold intact shards. Its margin, like that of `status`, ignores cut links. Servers of 9004693 check no leases.
 - With only 10 live servers, a superseded server still resumes at a failure tolerance of 0. That is deliberate (K328).
 - K328's guard tests for a tolerance of exactly 0, which a fenced volume at -1 may hide. A superseded copy on the same host overwrites the original's `peers-<ID>` (K327).
 - `isDecodable` ignores a shard whose I/O mark awaits its read-back, and that mark may fail if the bad sector is in the file's last block (K325).
 - A delete that is repeated after a restart is confirmed without the second sync of K331.
 - A salvage record that the command of 9004693 sends keeps that release's wider meaning (K374).
+- Masters that lose their log forget which stopped servers had returned with unsalvaged photos, so their drain succeeds (K385).
 - Servers of a new cluster that have no ID yet serve reads of a misconfigured server's cluster (K294).
 - After `acknowledge`, an encode reads an older volume with the same ID if a member holds one of its shards. Only the members' tombstones apply, so a deleted photo could return (K314).
 - `put --skip-deleted` also skips salvaged uploads that a mistimed reconciliation has deleted. The salvage script then retires the volume.

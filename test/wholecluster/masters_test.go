@@ -141,8 +141,10 @@ func (c *cluster) partitionLeaderFromServers(_, _ roles) {
 }
 
 // partitionOnlyProxyFromLeader leaves the path from the servers over both followers to the leader.
-func (c *cluster) partitionOnlyProxyFromLeader(_, _ roles) {
+func (c *cluster) partitionOnlyProxyFromLeader(_, sealed roles) {
 	c.waitForMasters()
+	// The fault outlasts the interval of the automatic rebalance, which an operator's move suspends.
+	require.NoError(c.t, c.moveShard(sealed))
 	leader := c.listLeaders(c.masters)[0]
 	followers := slices.DeleteFunc(slices.Clone(c.masters), func(listed *node) bool { return listed == leader })
 	servers := listAddresses(c.servers)
