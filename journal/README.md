@@ -392,3 +392,5 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K381](K381-coordinator-link-carries-only-polls.md) | A coordinator whose link carries only its polls adds 5 s to a delete |
 | [K385](K385-drain-of-an-absent-salvage-source.md) | A drain succeeded for a stopped or unreachable server whose files the next salvage needed |
 | [K386](K386-blocked-drain-fails-other-operations.md) | A drain that waited for a target failed `compact` and `scrub` |
+| [K387](K387-writes-under-an-unmounted-subdirectory.md) | A server wrote under the mount point of an unmounted subdirectory |
+| [K388](K388-safe-stop-with-cut-racks.md) | Requests fail after a SAFE stop while two pairs of racks are cut apart |

@@ -19,6 +19,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - After `acknowledge`, an encode reads an older volume with the same ID if a member holds one of its shards. Only the members' tombstones apply, so a deleted photo could return (K314).
 - `put --skip-deleted` also skips salvaged uploads that a mistimed reconciliation has deleted. The salvage script then retires the volume.
 - K329 does not detect a FUSE or NFS view of another server's subdirectory. A stalled directory skips the check for removed shard files.
+- A lazy unmount of a whole data directory is not checked at each file creation. At a start with a hung disk, `installMountChecks` may race with a timed-out open (K387).
 - A leader whose clock jumps ahead by more than `--max-garbage-age` ends the wait for a late replica at once.
 - A file that is copied with its manifest and also renamed is uploaded as new if the base directory did not follow (K360).
 - A renamed original that is unreadable may lose its ID to a copy at its old path.
@@ -61,6 +62,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - Step 2 of a key rotation makes every node discard its pooled connections at once. Up to 41 reads took over 2 s, on 2 shared cores.
 - While all servers refuse connections, searches, probes and last-resort reads keep dialing. 8 clients at 1,200 reads/s spent about half a core on that.
 - In an overload, two late replies make any photo popular, which sends its reads to coordinators.
+- In the simulation, K388's cut and a seal of all writable volumes once failed an upload without any stop.
 - HTTP reads through a server beside 4 slow disks, at 800 per second, had 1,907, 3 and 20 misses on b3375ab, against 0, 1 and 0 on 941f6c2. That was not repeated after K300's attempt was undone.
 - A new volume whose logs cannot catch up, because a replica's disk hangs just then, leaves the pool only after 10 s. An upload retries for 8 s.
 - The probe of K357 recognizes an incomplete index by the text of its error. If it fails for another reason, that run may still skip intact photos, because a successful read never clears `failedProbes`.
