@@ -42,6 +42,7 @@ With those distant servers and a client that lacked CPU time, 4,878 and 6,231 of
 | A gateway with a timer slack of 50 ms; the same disks | 0 of 10,800 | 3,737 |
 
 Those are within the tolerance, while the backlog needs saturated cores. The rarer decisions were undone too, because they do not end the overload alone.
+In one run of the history checker on 4 cores, the attempt failed 20 reads, and 941f6c2 615, so it is worth repairing.
 A next attempt could count only the CPU time that the reads themselves use.
 
 **Test.** `attempt.TestBacklogRepeatsFewDecisionsAndStillProbes` is the expected failure. It shows the second cause.

@@ -344,6 +344,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K293](K293-stored-times-of-a-fast-clock.md) | Times that a fast clock has stored postpone repairs, compactions and scrubs |
 | [K294](K294-foreign-server-merges-clusters.md) | One foreign server merges a new cluster into a running one |
 | [K295](K295-foreign-masters-evict-the-own.md) | The masters of a new cluster evict those of a running one |
+| [K296](K296-new-cluster-on-a-reused-master-address.md) | A new cluster whose master reuses an address merges into a running one (open) |
 | [K300](K300-client-backlog-sustains-itself.md) | The backlog of a client that lacks CPU time sustains itself (open) |
 | [K310](K310-lost-log-releases-salvaged-files.md) | Masters that lost their log released the files of a repeated salvage |
 | [K311](K311-discard-after-a-canceled-retirement.md) | A discard stored its records on a volume that was back in service |

@@ -16,6 +16,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - A salvage record that the command of 9004693 sends keeps that release's wider meaning (K374).
 - Masters that lose their log forget which stopped servers had returned with unsalvaged photos, so their drain succeeds (K385).
 - Servers of a new cluster that have no ID yet serve reads of a misconfigured server's cluster (K294).
+- A refusal of a cluster ID blocks a new ID, but not the first volume under an earlier provisional one. 14 empty servers could then end a recovery on new addresses (K294).
 - After `acknowledge`, an encode reads an older volume with the same ID if a member holds one of its shards. Only the members' tombstones apply, so a deleted photo could return (K314).
 - `put --skip-deleted` also skips salvaged uploads that a mistimed reconciliation has deleted. The salvage script then retires the volume.
 - K329 does not detect a FUSE or NFS view of another server's subdirectory. A stalled directory skips the check for removed shard files.
@@ -36,6 +37,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - 10 intact shards of another generation, of which no member holds one, stay unread, and `acknowledge --drop-files` fails (K373).
 - When several drains fail on one volume, each error names the first one's server. `status` shows a server that retries on a read-only disk as plain `down`.
 - If 5 of 14 members are killed around a volume's creation, it never has a quorum, and `salvage` asks for `--trust-restarted-members` although none restarted. That showed in 9 of 12 runs on loaded cores, also on 941f6c2.
+- After 11 wipes and a loss of the masters' log, `list` kept failing. The manual says to drain those IDs, but `status` was HEALTHY and omitted them. Two rebalances under faults took 313 and 156 s.
 - A hang of a journal or a state file under a running server has no whole-cluster test.
 - Two servers that cannot connect to the other 15 become `isolated` only after 45 to 70 s.
 - Placement and the automatic rebalance keep offering slots to a server that is cut from too many members for a lease. It cannot drop files either, so `seal --all --wait` failed for 2 of 8 volumes.
@@ -62,6 +64,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - Step 2 of a key rotation makes every node discard its pooled connections at once. Up to 41 reads took over 2 s, on 2 shared cores.
 - While all servers refuse connections, searches, probes and last-resort reads keep dialing. 8 clients at 1,200 reads/s spent about half a core on that.
 - In an overload, two late replies make any photo popular, which sends its reads to coordinators.
+- Once on ba09568, after 4 servers were wiped, 2,019 uploads, 622 deletes and 6,613 reads failed within 90 s. The disk was shared, and the host withheld up to 37% of the CPU time. Four such rounds on tmpfs were clean, but a regression is not ruled out.
 - In the simulation, K388's cut and a seal of all writable volumes once failed an upload without any stop.
 - HTTP reads through a server beside 4 slow disks, at 800 per second, had 1,907, 3 and 20 misses on b3375ab, against 0, 1 and 0 on 941f6c2. That was not repeated after K300's attempt was undone.
 - A new volume whose logs cannot catch up, because a replica's disk hangs just then, leaves the pool only after 10 s. An upload retries for 8 s.
@@ -103,5 +106,5 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Not tried
 
-- No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207 and K293, or the overdue seals of K32.
+- No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207, K293, K359, K360, K362 and K385 to K387, the last parts of K314, K341 and K350, or the overdue seals of K32.
 - The systemd units, 14 of the 21 alerts in Prometheus, the renewal of own certificates, the encode and rebuild of a shard over 4 GiB, and volatile write caches.

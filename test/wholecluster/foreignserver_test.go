@@ -16,12 +16,13 @@ import (
 
 func init() {
 	maps.Copy(scenarios, map[string]func(c *cluster, writable, sealed roles){
-		"masters-foreign-server-with-new-servers":     (*cluster).startSecondClusterWithForeignServer,
-		"masters-foreign-servers-before-new-servers":  (*cluster).startSecondMastersWithForeignServers,
-		"masters-foreign-server-after-new-servers":    (*cluster).sendForeignServerToEmptyCluster,
-		"masters-foreign-server-without-its-peers":    (*cluster).startSecondClusterWithOnlyRunningServer,
-		"masters-foreign-servers-without-their-peers": (*cluster).startSecondMastersWithOnlyRunningServers,
-		"masters-new-addresses-with-two-old-servers":  (*cluster).recoverMastersFromTwoServers,
+		"masters-foreign-server-with-new-servers":      (*cluster).startSecondClusterWithForeignServer,
+		"masters-foreign-servers-before-new-servers":   (*cluster).startSecondMastersWithForeignServers,
+		"masters-foreign-server-after-new-servers":     (*cluster).sendForeignServerToEmptyCluster,
+		"masters-foreign-server-without-its-peers":     (*cluster).startSecondClusterWithOnlyRunningServer,
+		"masters-foreign-servers-without-their-peers":  (*cluster).startSecondMastersWithOnlyRunningServers,
+		"masters-of-a-new-cluster-on-a-reused-address": (*cluster).startSecondMastersOnReusedAddress,
+		"masters-new-addresses-with-two-old-servers":   (*cluster).recoverMastersFromTwoServers,
 	})
 }
 
@@ -114,22 +115,45 @@ func (c *cluster) startSecondClusterWithOnlyRunningServer(_, _ roles) {
 	})
 }
 
+// expectTakenClusterID starts the masters of second, and expects bugID to give them clusterID.
+func (c *cluster) expectTakenClusterID(bugID string, second secondCluster, clusterID clustermap.ClusterID) {
+	c.startWithPeers(second.masters, second.masters...)
+	time.Sleep(2 * masterFaultDuration)
+	var secondIDs []clustermap.ClusterID
+	for _, master := range second.masters {
+		secondIDs = append(secondIDs, c.fetchAddressBook(master).Cluster)
+	}
+	knownbug.ExpectFailure(c.t, bugID, func() error {
+		if slices.Contains(secondIDs, clusterID) {
+			return fmt.Errorf("a master of a new cluster has taken the ID %v of a running one", clusterID)
+		}
+		return nil
+	})
+	c.stopNodes(shutDown, second.masters...)
+}
+
 func (c *cluster) startSecondMastersWithOnlyRunningServers(_, _ roles) {
 	c.waitForMasters()
 	second, clusterID := c.newSecondCluster(0), c.fetchAddressBook(c.masters[0]).Cluster
 	c.stopNodes(shutDown, c.servers[2:]...)
 	c.misconfigureServers(second, c.servers[:2]...)
-	c.startWithPeers(second.masters, second.masters...)
-	time.Sleep(2 * masterFaultDuration)
-	secondID := c.fetchAddressBook(second.masters[0]).Cluster
-	knownbug.ExpectFailure(c.t, "K294", func() error {
-		if secondID == clusterID {
-			return fmt.Errorf("the masters of a new cluster have taken the ID %v of a running one", clusterID)
-		}
-		return nil
-	})
+	c.expectTakenClusterID("K294", second, clusterID)
 	// Every photo must survive the correction of --masters.
-	c.stopNodes(shutDown, slices.Concat(second.masters, c.servers[:2])...)
+	c.stopNodes(shutDown, c.servers[:2]...)
+	c.startNodes(c.listNodes()...)
+	c.waitForMasters()
+}
+
+func (c *cluster) startSecondMastersOnReusedAddress(_, _ roles) {
+	c.waitForMasters()
+	second, clusterID := c.newSecondCluster(0), c.fetchAddressBook(c.masters[0]).Cluster
+	second.masters = second.masters[:1]
+	second.masters[0].address = c.masters[2].address
+	c.stopNodes(kill, c.masters[1:]...)
+	c.expectTakenClusterID("K296", second, clusterID)
+	// The new master has displaced the others. Every photo must survive their recovery.
+	c.replaceMasterHosts(0, 1, 2)
+	c.stopNodes(shutDown, c.servers...)
 	c.startNodes(c.listNodes()...)
 	c.waitForMasters()
 }
