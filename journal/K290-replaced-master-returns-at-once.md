@@ -18,4 +18,4 @@ the documented move back to the old address. A cluster has no set before its fir
 **Cost.** A new master that starts beside an excluded one waits until that one has been checked.
 
 **Tests.** The scenarios `masters-one-replaced-returns-at-once`, `masters-one-replaced-empty-at-once` and `masters-replacement-crashes-at-once` fail without the fix.
-`masters-backups-beside-replaced` covers the removal that must still work. On real processes, `replaced_master_returns_at_once.py` fails before and passes after, in the same three variants.
+`masters-backups-beside-replaced` covers the removal that must still work. On real processes, its script fails before and passes after, in the same three variants.

@@ -15,4 +15,4 @@ return empty while the current masters lack a quorum for 15 s, they take over as
 The masters of another cluster also have unused addresses, which caused [K295](K295-foreign-masters-evict-the-own.md).
 
 **Tests.** The scenario `masters-lost-return-before-the-set` fails without the fix. `masters-replaced-empty-without-quorum` requires that former addresses stay blocked.
-`lost_master_blocks_new_set.py` fails before and passes after.
+A script on real processes fails before and passes after.

@@ -11,4 +11,4 @@ Servers that join another leader stop counting, so an expansion does not release
 
 **Cost.** A foreign server that called the new leader before it had chosen an ID gave it the foreign one, which is [K294](K294-foreign-server-merges-clusters.md).
 
-**Tests.** The scenario `masters-new-cluster-with-foreign-server` fails without the fix. `foreign_server_blocks_new_cluster.py` fails before and passes after.
+**Tests.** The scenario `masters-new-cluster-with-foreign-server` fails without the fix. A script on real processes fails before and passes after.

@@ -20,4 +20,4 @@ A new cluster does not form until the foreign server has its own leader again, o
 from that many servers, which must succeed. For a cluster without a master set, 1 server suffices.
 
 **Tests.** `masters-foreign-servers-without-their-peers` is the expected failure. The 4 other scenarios `masters-foreign-server*` fail without the fix. `masters-new-addresses-with-two-old-servers` requires a recovery from 2 servers beside 14 empty ones.
-`foreign_server_takes_new_cluster.py --outage` passes with outages of 5 and 30 s. With 15 of 20 servers wiped, real masters recovered from 1 server on their addresses in 3 s, and from 2 on new ones in 24 s.
+A script on real processes passes with outages of 5 and 30 s. With 15 of 20 servers wiped, real masters recovered from 1 server on their addresses in 3 s, and from 2 on new ones in 24 s.

@@ -10,4 +10,4 @@
 
 **Cost.** That of K294.
 
-**Tests.** The scenario `masters-foreign-servers-before-new-servers` fails without the fix. `foreign_server_takes_new_cluster.py --outage --three` passes with an outage of 32 s.
+**Tests.** The scenario `masters-foreign-servers-before-new-servers` fails without the fix. A script on real processes passes with an outage of 32 s.
