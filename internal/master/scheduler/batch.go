@@ -44,7 +44,7 @@ func (b *batch) addIntent(operation *masterstate.Operation, volume clustermap.Vo
 		b.records[volume] = record
 	}
 	intent.Operation, intent.Kind = operation.ID, operation.Kind
-	intent.WaitsForTarget = operation.Kind == protocol.OperationDrain && !operation.IsAutomatic
+	intent.WaitsForTarget = hasRounds(operation) && !operation.IsAutomatic
 	record.Intents = append(slices.Clip(record.Intents), intent)
 	operation.PendingCount++
 }

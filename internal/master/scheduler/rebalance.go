@@ -78,6 +78,9 @@ func (s *Scheduler) prepareRebalance(operation *masterstate.Operation, request *
 	}
 	shardCount := len(s.listSealedPlacements(protocol.Unreadable)) * clustermap.ShardCount
 	if request.Fraction > 0 && shardCount > 0 {
+		if serverCount := len(s.registry.ListServers()); serverCount <= clustermap.ShardCount {
+			return errcode.InvalidArgument.Errorf("the cluster has %d servers, and a move needs one besides the %d members of a volume", serverCount, clustermap.ShardCount)
+		}
 		operation.MoveCount = max(1, int(math.Round(request.Fraction*float64(shardCount))))
 	}
 	return nil
@@ -94,9 +97,13 @@ func (s *Scheduler) listSealedPlacements(worstHealth protocol.Health) []*cluster
 	return placements
 }
 
+func hasRounds(operation *masterstate.Operation) bool {
+	return operation.Kind == protocol.OperationDrain || operation.Kind == protocol.OperationRebalance
+}
+
 // startRound adds the next intents of a drain or a rebalance, if it needs any.
 func (s *Scheduler) startRound(current *batch, operation *masterstate.Operation) {
-	if operation.Kind != protocol.OperationDrain && operation.Kind != protocol.OperationRebalance {
+	if !hasRounds(operation) {
 		return
 	}
 	if operation.FailedCount > 0 {

@@ -94,17 +94,8 @@ func TestVolumeWithADrainedReplicaAndNoQuorumGetsSealMarks(t *testing.T) {
 func TestDrainOutlastsARestartOfItsOnlyTarget(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := newFakeCluster(t)
-		c.startLeader(nil, true)
-		var servers []clustermap.ServerID
-		for range clustermap.ShardCount + 1 {
-			servers = append(servers, c.addServer(""))
-		}
-		c.waitUntil(5*time.Second, "a writable volume", func() bool { return c.getStatus().VolumeCounts.AcceptingUploads > 0 })
-		c.requireOperation(protocol.Operation{Kind: protocol.OperationSeal, All: true})
-		c.waitUntilClean(time.Second)
-		placement := c.listPlacements(clustermap.Sealed)[0]
-		target := slices.DeleteFunc(servers, placement.HasMember)[0]
+		c, targets := newClusterWithASealedVolume(t, clustermap.ShardCount+1)
+		placement, target := c.listPlacements(clustermap.Sealed)[0], targets[0]
 		c.killServers(target)
 		id := c.startOperation(protocol.Operation{Kind: protocol.OperationDrain, Server: placement.Members[0].String()})
 		time.Sleep(25 * time.Second)

@@ -118,7 +118,7 @@ func (p *pass) failStalledIntents() {
 		if p.failures.count >= maxIntentFailureCount {
 			reason = p.failures.message
 		} else if p.blockedMoveReason != "" {
-			// Drains choose among the same targets, so they fail together. The timeout of the other intents restarts.
+			// Drains and rebalances choose among the same targets, so they fail together. The timeout of the other intents restarts.
 			reason, stalled = p.blockedMoveReason, slices.DeleteFunc(slices.Clone(stalled), func(intent Intent) bool {
 				return intent != p.blockedMove && (!p.blockedMove.WaitsForTarget || !intent.WaitsForTarget || !intent.isPendingMove())
 			})

@@ -47,7 +47,7 @@ type Intent struct {
 	// Generation is the incomplete one of an acknowledge intent. It becomes Record.AcknowledgedGeneration
 	// only once the files are dropped, so that an intent that fails acknowledges nothing.
 	Generation clustermap.Generation `cbor:"7,keyasint,omitempty"`
-	// WaitsForTarget is set for an operator's drain, which no later operation repeats. Its target may only be restarting.
+	// WaitsForTarget is set for an operator's drain or rebalance, which no later operation repeats. Its target may only be restarting.
 	WaitsForTarget bool `cbor:"12,keyasint,omitempty"`
 }
 
