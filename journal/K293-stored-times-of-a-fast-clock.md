@@ -13,5 +13,6 @@ Nothing is rewritten, so a leader with a slow clock spoils no correct time. The 
 
 **Cost.** A leader whose clock is behind by more than a delay starts that work early.
 
-**Tests.** `lifecycle.TestTimeOfAFastClockPostponesNoWork`, `TestVolumeOfAFastClockIsNotNew` and `TestWakeTimeOfAStoredTimeIsMonotonic` fail without the fix.
+**Tests.** `lifecycle.TestTimeOfAFastClockPostponesNoWork`, `TestVolumeOfAFastClockIsNotNew`, `TestWakeTimeOfAStoredTimeIsMonotonic`, `TestStoredTimeOfALateReplicaIsMonotonicAndShortensNoWait`,
+`scheduler.TestFailedDrainOfAFastClockDoesNotPostponeTheNextOne` and `TestMoveOfAFastClockDoesNotPostponeTheAutomaticRebalance` fail without the fix.
 A script on real processes fails before and passes after: without a restart, with one, and with a failover.

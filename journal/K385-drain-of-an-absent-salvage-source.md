@@ -14,5 +14,5 @@ its drain needs another retirement, and so does that of any stopped server that 
 
 **Limit.** Masters that lose their log know only of the returned servers that run again. The others count as given up.
 
-**Tests** that fail without the fix: `lifecycle.TestDrainOfAnAbsentServerFailsWhileASalvageNeedsItsFiles` and `wholecluster.TestScenarios/drain-of-a-stopped-salvage-source`.
+**Tests** that fail without the fix: `lifecycle.TestDrainOfAnAbsentServerFailsWhileASalvageNeedsItsFiles`, `TestDrainOfAStoppedMemberFailsUntilItsVolumeIsRetired` and `wholecluster.TestScenarios/drain-of-a-stopped-salvage-source`.
 On real processes the drain now fails in all three of the tester's cases, and the next salvage saves the photos.

@@ -100,7 +100,6 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - The whole-cluster simulation stands in for an operator after a minute: it seals a volume that waits for an absent replica, and reclaims the ID of a removed copy while any volume may lack photos. A second reader judged the latter weaker: only the directed scenario would show a return of K250.
 - `forced-retirement-in-a-partition` skips its check if its delete selects the uploaded photo. No test defers the retirement of a `sealing` volume, or lets a server return during the final salvage.
 - The protocol simulation models neither seal marks, nor the grants of a member that is creating its journal (K22), nor the encoder's fix of K255.
-- K293's changes to the retry of a drain, the rebalance and the wait for a late replica have no test of their own.
 - `TestOneEqualFileDoesNotRelocateTheBaseDirectory` no longer requires an upload without a flag, because its layout equals a partial copy (K355).
 - On overloaded cores, `faults.TestFiveCorruptShardsGiveAnExplicitError` once had a read of 2.3 s, and `TestListOmitsCanceledUploads` once got `overloaded`. Neither was traced.
 

@@ -50,3 +50,18 @@ func TestDrainOfAnAbsentServerFailsWhileASalvageNeedsItsFiles(t *testing.T) {
 		})
 	}
 }
+
+func TestDrainOfAStoppedMemberFailsUntilItsVolumeIsRetired(t *testing.T) {
+	for state, isFailure := range map[clustermap.State]bool{clustermap.Salvaging: true, clustermap.Salvaged: true, clustermap.Retired: false} {
+		f := newFixture(t, clustermap.Sealed)
+		f.record.Placement.State = state
+		f.stopServers(f.record.Placement.Members[9:]...)
+		for _, member := range f.record.Placement.Members[:9] {
+			f.editReport(member).Shards = nil
+		}
+		f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: clustermap.ShardCount, IsCommitted: true}}
+		f.planAfter(0)
+		require.Len(t, f.outcomes, 1, state)
+		require.Equal(t, isFailure, f.outcomes[0].Failure != "", "%s: %s", state, f.outcomes[0].Failure)
+	}
+}

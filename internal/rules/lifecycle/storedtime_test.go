@@ -44,3 +44,14 @@ func TestWakeTimeOfAStoredTimeIsMonotonic(t *testing.T) {
 	require.Equal(t, f.environment.ScrubInterval, wakeTime.Sub(f.environment.Now))
 	require.Contains(t, wakeTime.String(), " m=")
 }
+
+func TestStoredTimeOfALateReplicaIsMonotonicAndShortensNoWait(t *testing.T) {
+	for _, clockError := range []time.Duration{0, 365 * 24 * time.Hour} {
+		f := newFixtureWithIncompleteIndex(t)
+		f.environment.Now = time.Now()
+		f.stopServers(spareServer)
+		f.downTimes[spareServer] = f.environment.Now.Round(0).Add(clockError)
+		require.True(t, f.keepsLogsAfter(0), clockError)
+		require.Contains(t, f.planAfter(0).WakeTime.String(), " m=", clockError)
+	}
+}
