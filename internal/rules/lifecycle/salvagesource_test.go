@@ -59,6 +59,8 @@ func TestDrainOfAStoppedMemberFailsUntilItsVolumeIsRetired(t *testing.T) {
 		for _, member := range f.record.Placement.Members[:9] {
 			f.editReport(member).Shards = nil
 		}
+		// The scheduler gives a drain an intent for the volume only if this holds.
+		require.Equal(t, isFailure, MayHoldSalvageSource(f.record, clustermap.ShardCount, f.reports, f.environment.GetServer), state)
 		f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: clustermap.ShardCount, IsCommitted: true}}
 		f.planAfter(0)
 		require.Len(t, f.outcomes, 1, state)
