@@ -10,8 +10,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // startPathSource enters a new working directory, and serves photos whose content is their path. It returns a
@@ -19,7 +17,7 @@ import (
 func startPathSource(t *testing.T) func(input string) putOutcome {
 	createPhotos(t, 1)
 	source := startRawSource(t, func(request *http.Request) string {
-		if request.URL.RawQuery == "expired" {
+		if request.URL.RawQuery == "expired" || request.URL.Query().Get("Expires") == "0" {
 			return formatResponse("403 Forbidden", "")
 		}
 		return formatResponse("200 OK", request.URL.Path)
@@ -58,19 +56,13 @@ func TestImportFailsTheLaterLinesOfAKeyWhoseFirstLineIsRejected(t *testing.T) {
 }
 
 func TestImportStoresTheCorrectedFirstLineWhoseKeyWasNotInTheFirstCell(t *testing.T) {
-	for _, firstLine := range []string{"key @/first", "\tkey\t@/first"} {
+	for _, firstLine := range []string{"key @/first", "\tkey\t@/first", "key,@/first", `"key";"@/first"`} {
 		runImport := startPathSource(t)
 		require.Error(t, runImport(firstLine+"\nkey\t@/second\n").err)
 		outcome := runImport("key\t@/first\nkey\t@/second\n")
 		require.NotEmpty(t, outcome.lines)
 		outcome.lines = slices.Compact(outcome.lines)
-		content := mapKeysToContents(t, outcome)["key"]
-		knownbug.ExpectFailure(t, "K361", func() error {
-			if content != "/first" {
-				return fmt.Errorf("the key has the photo %q, expected that of its first line", content)
-			}
-			return nil
-		})
+		assert.Equal(t, "/first", mapKeysToContents(t, outcome)["key"], firstLine)
 	}
 }
 
@@ -96,14 +88,14 @@ func TestImportCorrectsAKeyWhoseURLWasTruncated(t *testing.T) {
 	assert.Equal(t, map[string]string{"1": "/1", "123": "/123"}, mapKeysToContents(t, outcome))
 	assert.Contains(t, outcome.stderr, "truncated")
 	assert.Equal(t, outcome.lines, readManifestLines(t))
-	assert.Equal(t, putOutcome{lines: outcome.lines}, runImport("1\t@/1?expired\n123\t@/123?expired\n"))
+	assert.Equal(t, putOutcome{lines: outcome.lines}, runImport("1\t@/1?Expires=0\n123\t@/123?Expires=0\n"))
 }
 
 func TestImportKeepsTheIDOfACompleteURLWithoutALineEnd(t *testing.T) {
 	runImport := startPathSource(t)
 	lines := runImport("1\t@/1?old").lines
 	require.Len(t, lines, 1)
-	for _, input := range []string{"1\t@/1?old", "1\t@/1?new", "1\t@/1?newer\n", "1\t@/1?expired\n"} {
+	for _, input := range []string{"1\t@/1?old", "1\t@/1?new", "1\t@/1?newer\n", "1\t@/1?newer&Expires=0\n"} {
 		assert.Equal(t, putOutcome{lines: lines}, runImport(input), input)
 	}
 	assert.Equal(t, lines, readManifestLines(t))
@@ -215,7 +207,7 @@ func TestImportResumesFromKeysInTheirLegacySpelling(t *testing.T) {
 		}
 		writeLegacyManifest()
 		assert.Equal(t, putOutcome{lines: lines}, runImport(inputCell+"\t@/1\n"), inputCell)
-		assert.Equal(t, putOutcome{lines: lines}, runImport(inputCell+"\t@/1?expired\n"), inputCell)
+		assert.Equal(t, putOutcome{lines: lines}, runImport(inputCell+"\t@/1?Expires=0\n"), inputCell)
 		writeLegacyManifest()
 		assert.Equal(t, 1, runImport(inputCell+"\t@/other\n").uploadCount, inputCell)
 	}

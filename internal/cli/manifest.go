@@ -50,6 +50,8 @@ type manifest struct {
 	appendMutex sync.Mutex
 	appendErr   error
 	sources     *sourceTable
+	// urls is MANIFEST.urls of a keyManifest. The source of an ID is the computeResourceDigest of its URL.
+	urls *sourceTable
 	// The indexes cover the lines of earlier runs. A manifest with exact keys has no byID. Only a pathManifest has
 	// bySuffix, with the lines whose files may be lost, unassigned, with the IDs that no renamed file has taken,
 	// and inherited, with the IDs of sourceTable.isInherited whose files this run has not found.
@@ -104,6 +106,11 @@ func (m *manifest) loadUploads(roots []string) error {
 	m.estimatedCount = info.Size() / photoid.TextSize
 	if m.sources, err = openSourceTable(m.path+".sources", filepath.Dir(m.file.Name()), m.estimatedCount); err != nil {
 		return err
+	}
+	if m.kind == keyManifest {
+		if m.urls, err = openSourceTable(m.getURLTablePath(), filepath.Dir(m.file.Name()), 0); err != nil {
+			return err
+		}
 	}
 	recorded := m.state
 	m.state.HasExactKeys = m.state.HasExactKeys || m.kind == keyManifest && info.Size() == 0
@@ -334,5 +341,5 @@ func (m *manifest) Close() error {
 }
 
 func (m *manifest) closeFiles() error {
-	return errors.Join(m.sources.Close(), m.file.Close(), m.byName.Close(), m.byID.Close(), m.bySuffix.Close(), m.unassigned.Close(), m.inherited.Close())
+	return errors.Join(m.sources.Close(), m.urls.Close(), m.file.Close(), m.byName.Close(), m.byID.Close(), m.bySuffix.Close(), m.unassigned.Close(), m.inherited.Close())
 }

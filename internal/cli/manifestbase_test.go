@@ -30,7 +30,7 @@ func runPutWithPolicy(t *testing.T, workingDirectory, manifestPath, root string,
 
 // removeStateFiles leaves the manifest as 9004693 wrote it.
 func removeStateFiles(t *testing.T, manifestPath string) {
-	require.NoError(t, errors.Join(os.RemoveAll(manifestPath+".state"), os.RemoveAll(manifestPath+".sources")))
+	require.NoError(t, errors.Join(os.RemoveAll(manifestPath+".state"), os.RemoveAll(manifestPath+".sources"), os.RemoveAll(manifestPath+".urls")))
 }
 
 func assertAmbiguous(t *testing.T, outcome putOutcome) {

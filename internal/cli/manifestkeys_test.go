@@ -47,7 +47,7 @@ func TestImportVerifiesALegacyLineOnce(t *testing.T) {
 	lines := runImport("1\t@/1\n").lines
 	writeLegacyManifest(t, lines[0])
 	assert.Equal(t, putOutcome{lines: lines}, runImport("1\t@/1\n"))
-	assert.Equal(t, putOutcome{lines: lines}, runImport("1\t@/1?expired\n"))
+	assert.Equal(t, putOutcome{lines: lines}, runImport("1\t@/1?Expires=0\n"))
 	assert.Equal(t, lines, readManifestLines(t))
 
 	writeLegacyManifest(t, lines[0])

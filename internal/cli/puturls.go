@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/bellhaven-photos/bellstore/client"
@@ -16,6 +17,9 @@ import (
 )
 
 const urlDigestSize = 2 * sha256.Size
+
+// misplacedKeyPattern captures the text before the URL of a line that is indented, or has another separator than a tab.
+var misplacedKeyPattern = regexp.MustCompile(`^[\s"]*(.+?)"?[\s,;]+"?https?://`)
 
 // urlLine is one "KEY<TAB>URL" line.
 type urlLine struct {
@@ -69,8 +73,9 @@ func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput
 			return run.importLine(ctx, line)
 		}))
 	}, func(line inputLine, err error) {
-		u.batch.runItem(line.getItemName(), keys.serializeItem(u.batch.stopContext, line.exactFirstCell, func(context.Context) error {
-			return cmp.Or(run.recordRejectedKey(line.exactFirstCell), err)
+		key := findRejectedKey(line)
+		u.batch.runItem(line.getItemName(), keys.serializeItem(u.batch.stopContext, key, func(context.Context) error {
+			return cmp.Or(run.recordRejectedKey(key), err)
 		}))
 	})
 	return u.batch.waitForItems()
@@ -90,6 +95,15 @@ func parseURLLine(line inputLine) (urlLine, error) {
 		urlDigest:      fmt.Sprintf("%x", sha256.Sum256([]byte(line.cells[1]))),
 		mayBeTruncated: line.isUnterminated && len(line.cells) == 2,
 	}, err
+}
+
+// findRejectedKey returns the probable key of a rejected line. If it is wrong, a later line of the real key is
+// stored, and checkResource fails the corrected line.
+func findRejectedKey(line inputLine) string {
+	if match := misplacedKeyPattern.FindStringSubmatch(line.text); match != nil && (len(line.cells) < 2 || line.cells[0] == "") {
+		return match[1]
+	}
+	return line.exactFirstCell
 }
 
 // recordRejectedKey fails the later lines of key if its first line was rejected.
@@ -127,21 +141,52 @@ func (i *importer) importKey(ctx context.Context, line urlLine, result *putResul
 	if i.manifest.needsSource(line.key) {
 		result.source = line.key
 	}
+	resourceDigest := computeResourceDigest(line.location)
 	unconfirmed, isUnconfirmed := i.manifest.findUnconfirmed(line.key, result.ID)
 	if isListed && (!isUnconfirmed || unconfirmed.URLDigest == line.urlDigest) {
 		if err := i.resumeByID(ctx, result); err != nil {
 			return describeResumeFailure(err)
 		}
+		if err := i.checkResource(ctx, listedID, line.location, resourceDigest); err != nil {
+			return err
+		}
 	} else if err := i.transferPhoto(ctx, line, unconfirmed.ID, result); err != nil {
 		return err
 	}
-	if err := i.recordUpload(*result); err != nil {
+	// The ID is recorded also after an error of recordResource, or its photo would be an orphan.
+	resourceErr := i.manifest.recordResource(result.ID, resourceDigest)
+	if err := cmp.Or(i.recordUpload(*result), i.batch.stopOnError(resourceErr)); err != nil {
 		return err
 	}
 	if isUnconfirmed && result.ID == unconfirmed.ID && !line.mayBeTruncated {
 		return i.batch.stopOnError(i.manifest.removeUnconfirmed(unconfirmed))
 	}
 	return nil
+}
+
+// checkResource fails unless location is the resource from which the photo with id came, or has the same bytes.
+// It leaves a replacement to the user, because the application may already use id, and location may be the wrong one.
+func (i *importer) checkResource(ctx context.Context, id client.ID, location *url.URL, resourceDigest string) error {
+	if isChanged, err := i.manifest.hasOtherResource(id, resourceDigest); err != nil || !isChanged {
+		return i.batch.stopOnError(err)
+	}
+	if isEqual, err := i.compareSource(ctx, id, location); err != nil {
+		return fmt.Errorf("the key's URL has changed, and its photo could not be compared: %w (if no key's photo has changed, remove %s to skip the comparison)",
+			err, quoteIfNeeded(i.manifest.getURLTablePath()))
+	} else if !isEqual {
+		return errcode.InvalidArgument.Errorf("the key's URL has changed, and has another photo than %s of the manifest; correct the URL, or remove the key's line from the manifest to upload that photo", id.Redacted())
+	}
+	return nil
+}
+
+// compareSource downloads location, and reports whether it has the bytes of the photo with id.
+func (i *importer) compareSource(ctx context.Context, id client.ID, location *url.URL) (bool, error) {
+	photo, err := i.source.downloadPhoto(i.batch.stopContext, location)
+	if err != nil {
+		return false, err
+	}
+	defer i.memory.Release(photo.reservedBytes)
+	return i.hasContent(ctx, id, photo.content)
 }
 
 // claimCandidate completes result from the first of candidates whose photo has content, and whose ID no other key has.
@@ -232,12 +277,7 @@ func (i *importer) repeatKey(ctx context.Context, line urlLine, first importedKe
 		return errcode.InvalidArgument.Errorf("an earlier line has the same key and has failed")
 	}
 	if line.urlDigest != first.urlDigest {
-		photo, err := i.source.downloadPhoto(i.batch.stopContext, line.location)
-		if err != nil {
-			return err
-		}
-		defer i.memory.Release(photo.reservedBytes)
-		if isEqual, err := i.hasContent(ctx, first.id, photo.content); err != nil {
+		if isEqual, err := i.compareSource(ctx, first.id, line.location); err != nil {
 			return err
 		} else if !isEqual {
 			return errcode.InvalidArgument.Errorf("an earlier line has the same key and another photo")
