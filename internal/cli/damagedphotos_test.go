@@ -37,3 +37,22 @@ func TestDamagedPhotosCauseNoSkipOfTheIntactOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestProbeThatFailedInAnEarlierOutageCausesNoSkip(t *testing.T) {
+	const photoCount, damagedCount = 500, 200
+	synctest.Test(t, func(t *testing.T) {
+		outageEndTime := time.Now().Add(defaultPhotoTimeout + 20*time.Second)
+		b := startBatch(t.Context(), &printer{stdout: io.Discard, stderr: io.Discard}, "get", testConcurrency, defaultPhotoTimeout)
+		err := b.printMissingIDs(buildIDInput(1, photoCount), func(_ context.Context, id client.ID) (client.Metadata, error) {
+			switch fields, _ := photoid.Parse(id.String()); {
+			case time.Now().Before(outageEndTime) || fields.Cookie < damagedCount:
+				time.Sleep(2 * time.Second)
+				return client.Metadata{}, errcode.Unavailable
+			case fields.Cookie >= photoCount:
+				return client.Metadata{}, errcode.NotFound
+			}
+			return client.Metadata{}, nil
+		})
+		assert.EqualError(t, err, fmt.Sprintf("get: %d of %d failed", damagedCount, photoCount))
+	})
+}

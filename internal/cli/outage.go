@@ -26,6 +26,8 @@ type volumeError struct {
 	startTime time.Time
 	// isIgnored is set if the error says nothing about the volume: no request was sent, or the volume answers others.
 	isIgnored bool
+	// isUnprobed is set if only an earlier probe says that the volume does not answer.
+	isUnprobed bool
 }
 
 func (e *volumeError) Unwrap() error { return e.error }
@@ -51,11 +53,13 @@ type outageTracker struct {
 	failureCount, causeCount int
 	failedVolumes            map[clustermap.VolumeID]bool
 	lastSuccessTime          time.Time
+	// isSkipping is set from the first skip until the next success. A failure with isUnprobed does not set it.
+	isSkipping bool
 	// skipEndTimes holds the time until which the items of a volume fail without a request. Each other volume in
 	// failedVolumes extends it by skipDuration, or it would end before the workers have waited for those volumes.
 	skipEndTimes map[clustermap.VolumeID]time.Time
 	skipDuration time.Duration
-	// failedProbes holds the IDs of the volumes that have failed a probe.
+	// failedProbes holds the IDs of the volumes that have failed their latest probe, and have served no read since.
 	failedProbes sync.Map
 }
 
@@ -66,7 +70,7 @@ func newOutageTracker() *outageTracker {
 func (t *outageTracker) recordSuccess() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.failureCount, t.causeCount, t.lastSuccessTime = 0, 0, time.Now()
+	t.failureCount, t.causeCount, t.lastSuccessTime, t.isSkipping = 0, 0, time.Now(), false
 	clear(t.failedVolumes)
 }
 
@@ -89,34 +93,44 @@ func (t *outageTracker) recordOutage(err error, skipDuration time.Duration) bool
 		t.failedVolumes[failure.volume] = true
 		t.causeCount++
 	}
-	if t.failureCount >= maxConsecutiveOutageCount {
+	if t.isSkipping = t.isSkipping || t.failureCount >= maxConsecutiveOutageCount && !failure.isUnprobed; t.isSkipping {
 		t.skipEndTimes[failure.volume], t.skipDuration = time.Now().Add(skipDuration), skipDuration
 	}
 	return t.causeCount >= maxConsecutiveOutageCount
 }
 
-// isPhotoFailure reports whether the volume of id answers, so that readErr concerns that photo alone, as after
+// classifyReadFailure sets isIgnored if the volume of id answers, so that readErr concerns that photo alone, as after
 // damage beyond the tolerance. It probes with an ID that was never issued, which needs a quorum but no shard block.
-// A volume that fails the probe gets no other, because each would wait as long as a read.
-func (t *outageTracker) isPhotoFailure(id client.ID, readErr error, sendProbe func(client.ID) error) bool {
+// A volume that fails the probe gets another only before the first skip, because each would wait as long as a read.
+func (t *outageTracker) classifyReadFailure(id client.ID, startTime time.Time, readErr error, sendProbe func(client.ID) error) *volumeError {
 	// Only the message of this error survives the wire.
 	isAnswer := func(err error) bool {
 		return err == nil || errors.Is(err, errcode.NotFound) || strings.Contains(err.Error(), shard.ErrIncompleteIndex.Error())
 	}
 	fields, _ := photoid.Parse(id.String()) // A client.ID is valid.
-	if isAnswer(readErr) {
+	failure := &volumeError{error: readErr, volume: fields.Volume, startTime: startTime, isIgnored: isAnswer(readErr)}
+	if !failure.isIgnored {
+		if _, hasFailed := t.failedProbes.Load(fields.Volume); hasFailed && !t.isSkipImminent() {
+			failure.isUnprobed = true
+			return failure
+		}
+		fields.Cookie = ^fields.Cookie
+		probeID, err := client.ParseID(fields.String())
+		failure.isIgnored = err == nil && isAnswer(sendProbe(probeID))
+	}
+	if failure.isIgnored {
 		t.failedProbes.Delete(fields.Volume)
-		return true
+	} else {
+		t.failedProbes.Store(fields.Volume, true)
 	}
-	if _, hasFailed := t.failedProbes.Load(fields.Volume); hasFailed {
-		return false
-	}
-	fields.Cookie = ^fields.Cookie
-	if probeID, err := client.ParseID(fields.String()); err == nil && isAnswer(sendProbe(probeID)) {
-		return true
-	}
-	t.failedProbes.Store(fields.Volume, true)
-	return false
+	return failure
+}
+
+// isSkipImminent reports whether the next failure may set isSkipping.
+func (t *outageTracker) isSkipImminent() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return !t.isSkipping && t.failureCount+1 >= maxConsecutiveOutageCount
 }
 
 // checkVolume fails while the volume of id is skipped.

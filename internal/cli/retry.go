@@ -50,11 +50,14 @@ func requestPhoto[Result any](ctx context.Context, b *batch, id client.ID, reque
 	}
 	startTime := time.Now()
 	result, err = retryRequest(b, func() (Result, error) { return request(ctx, id) })
-	if errors.Is(err, errcode.Unavailable) && b.startedCount.Load() > 1 && b.stopContext.Err() == nil && b.outages.isPhotoFailure(id, err, func(probeID client.ID) error {
-		_, err := request(ctx, probeID)
-		return err
-	}) {
-		return result, &volumeError{error: err, isIgnored: true}
+	if err == nil {
+		b.outages.failedProbes.Delete(getVolume(id))
+	}
+	if errors.Is(err, errcode.Unavailable) && b.startedCount.Load() > 1 && b.stopContext.Err() == nil {
+		return result, b.outages.classifyReadFailure(id, startTime, err, func(probeID client.ID) error {
+			_, err := request(ctx, probeID)
+			return err
+		})
 	}
 	return result, attributeToVolume(id, startTime, err)
 }
