@@ -91,6 +91,34 @@ esac`)
 	require.Equal(t, 2, strings.Count(readFile(t, f.getPath("retired.txt")), "retire"))
 }
 
+func TestSalvageScriptRetiresNothingAfterADeleteOfAnUnpublishedID(t *testing.T) {
+	f := startScriptFixture(t)
+	path := f.wrapProgram("bellstore", `case $1 in
+status) echo '{"volumes": [{"volume": "0000000a"}]}'; exit 4 ;;
+salvage) echo report ;;
+retire) echo "$@" > retired.txt ;;
+*) exec bellstore "$@" ;;
+esac`)
+	runSalvage := func() error { return f.runOperationsScript("Salvage", path, "VOLUMES=0000000a") }
+	getName := func(photo *harness.Photo) string { return getSalvageDirectory(photo) + photo.ID.String() + ".jpeg" }
+	f.writeFile(getName(f.photos[0]), string(f.photos[0].Content))
+	f.writeFile(getName(f.photos[1]), "damaged")
+	require.Error(t, runSalvage())
+	orphanID, err := client.ParseID(strings.Fields(readFile(t, f.getPath("uploaded.tsv")))[0])
+	require.NoError(t, err)
+	f.DeletePhotos(&harness.Photo{ID: orphanID})
+	f.writeFile(getName(f.photos[1]), string(f.photos[1].Content))
+	require.Error(t, runSalvage())
+	require.NoFileExists(t, f.getPath("retired.txt"))
+	require.Equal(t, f.photos[0].ID.String()+"\n", readFile(t, f.getPath("unmapped.txt")))
+
+	_, otherLines, _ := strings.Cut(readFile(t, f.getPath("uploaded.tsv")), "\n")
+	f.writeFile("uploaded.tsv", otherLines)
+	require.NoError(t, runSalvage())
+	f.requireMapping(f.photos[:2])
+	require.FileExists(t, f.getPath("retired.txt"))
+}
+
 func TestRestartScriptStopsAtTheFirstFailure(t *testing.T) {
 	f := startScriptFixture(t)
 	const heading = "Upgrade, or restart every node"
