@@ -129,6 +129,11 @@ func buildConflictKey(contentChecksum uint32, identity string) matchKey {
 	return matchKey{fmt.Sprint("conflict ", contentChecksum, ":", identity), conflictRank}
 }
 
+// buildUnreadableKey is the key of a file whose content is unknown. It is a rival for each line with its identity.
+func buildUnreadableKey(identity string) matchKey {
+	return matchKey{"unreadable " + identity, conflictRank}
+}
+
 // yieldsPathLine reports whether another file of the run has the recorded identity of line, a result of findPathLine.
 // That is known only after the walk, so it defers a file that matches another line by its identity.
 func (m *manifest) yieldsPathLine(line manifestLine, query renameQuery) (bool, error) {
@@ -272,11 +277,12 @@ func (m *manifest) checkRivals(line manifestLine, query renameQuery, rank int) e
 	if query.rivals == nil || line.name == "" {
 		return nil
 	}
-	keys, err := m.listLineKeys(line)
-	if err != nil {
+	keys, keysErr := m.listLineKeys(line)
+	identity, err := m.sources.findSource(line.id)
+	if err = errors.Join(keysErr, err); err != nil {
 		return err
 	}
-	rival, found, err := m.findRival(keys, query, rank)
+	rival, found, err := m.findRival(append(keys, buildUnreadableKey(identity)), query, rank)
 	if err != nil || !found {
 		return err
 	}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -100,4 +102,27 @@ func TestSourcesOfARemovedManifestHaveABucketEach(t *testing.T) {
 	require.NoError(t, err)
 	assert.GreaterOrEqual(t, len(m.sources.index.buckets), fileCount)
 	require.NoError(t, m.Close())
+}
+
+func TestCopyAtTheOldPathTakesNoIDOfAnUnreadableRenamedFile(t *testing.T) {
+	directory := t.TempDir()
+	if os.Geteuid() == 0 { // File modes do not apply to root.
+		const unprivilegedUserID = 65534
+		require.NoError(t, errors.Join(os.Chmod(filepath.Dir(directory), 0o755), os.Chown(directory, unprivilegedUserID, -1)))
+		t.Chdir(directory)
+		require.NoError(t, syscall.Seteuid(unprivilegedUserID))
+		t.Cleanup(func() { require.NoError(t, syscall.Seteuid(0)) })
+	}
+	writeEqualFiles(t, directory+"/photos/a")
+	first := runPutIn(t, directory, "m.tsv", "photos")
+	require.NoError(t, errors.Join(os.Rename("photos/a", "photos/renamed"), os.Chmod("photos/renamed", 0)))
+	writeEqualFiles(t, "photos/a")
+	outcome := runPutIn(t, directory, "m.tsv", "photos")
+	assert.ErrorContains(t, outcome.err, "2 of 2 failed")
+	assert.Contains(t, outcome.stderr, "permission denied")
+
+	require.NoError(t, os.Chmod("photos/renamed", 0o644))
+	outcome = runPutIn(t, directory, "m.tsv", "photos")
+	require.NoError(t, outcome.err)
+	assert.Contains(t, outcome.lines, strings.Replace(first.lines[0], "/a\n", "/renamed\n", 1))
 }

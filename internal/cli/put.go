@@ -268,8 +268,14 @@ func (u *uploader) uploadFile(ctx context.Context, path string, info os.FileInfo
 	defer u.memory.Release(reservedBytes)
 	content, err := os.ReadFile(path)
 	result := putResult{Path: path, Size: len(content)}
-	if err == nil && u.manifest != nil {
-		result.source, err = readFileIdentity(path)
+	if u.manifest != nil {
+		var identityErr error
+		result.source, identityErr = readFileIdentity(path)
+		// The file may be a renamed one, whose line no copy may take. It is read again after the walk.
+		if err != nil && identityErr == nil && u.minRank == walkRank {
+			return &deferralError{buildUnreadableKey(result.source)}
+		}
+		err = cmp.Or(err, identityErr)
 	}
 	if err != nil {
 		return stripPath(err)
