@@ -137,7 +137,7 @@ func (r *recovery) advanceRead() bool {
 	if !shouldAttempt && !r.hasCoordinatorError {
 		r.WakeBy(now.Add(resolver.RetryInterval))
 	}
-	r.yieldSlot(decision.IsBlocked)
+	r.yieldSlot(view, decision.IsBlocked)
 	if !decision.IsBlocked {
 		return true
 	}

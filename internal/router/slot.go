@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 // volumeProgress tells a volume that answers no reads from one that is only slow. Its times are since creationTime.
@@ -76,12 +78,12 @@ func (r *Reader) executeRead(ctx context.Context, operation readOperation) (*Pho
 }
 
 // yieldSlot frees the slot of a read that is blocked or late, so that a silent server cannot starve the other reads.
-func (r *recovery) yieldSlot(isBlocked bool) {
+func (r *recovery) yieldSlot(view resolver.View, isBlocked bool) {
 	estimate := r.planner.Peers.EstimateCompletion("", r.getMeanSize()) * clustermap.ShardCount
 	// A client's slots must not all wait for the slowest servers. A server has few slots, and only they limit the work
-	// that it accepts, so its time has no cap: in an overload, every read would reach one.
+	// that it accepts, so its time has no cap: in an overload, every read would reach one. Nor has that of a client with a backlog.
 	lateTime := r.startTime.Add(attempt.GetWatchDelay(estimate))
-	if r.config.ServerID != 0 {
+	if r.config.ServerID != 0 || r.hasBacklog(view) {
 		lateTime = r.startTime.Add(attempt.GetLateTime(estimate))
 	}
 	if !isBlocked && time.Now().Before(lateTime) {
@@ -91,4 +93,14 @@ func (r *recovery) yieldSlot(isBlocked bool) {
 	if r.slot.Yield(r.cancel) && r.progress != nil {
 		r.progress.stallTime.Store(int64(r.startTime.Sub(r.creationTime)))
 	}
+}
+
+// hasBacklog reports whether view has a quorum, and most of its members are silent or have a full congestion window.
+// Further reads would then only wait, and use the CPU time that the replies need. The faulty members of a volume
+// cannot cause that alone, and neither can a process that is merely late.
+func (s *sharedState) hasBacklog(view resolver.View) bool {
+	isAccepting := func(member transport.Peer) bool {
+		return !s.planner.Peers.IsSilent(member.Address) && !s.planner.Peers.IsCongested(member.Address)
+	}
+	return len(slices.DeleteFunc(view.ListMembers(), isAccepting)) > clustermap.ShardCount/2 && s.canReachQuorum(view)
 }

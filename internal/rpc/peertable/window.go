@@ -53,6 +53,17 @@ func (p *Peer) AcquireSlot(ctx context.Context, deadline time.Time) error {
 	return err
 }
 
+// IsCongested reports whether calls wait for the congestion window of address.
+func (t *Table) IsCongested(address string) bool {
+	peer := t.findPeer(address)
+	if peer == nil {
+		return false
+	}
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	return peer.slotWaiters.Len() > 0
+}
+
 // grantSlots serves the oldest calls first, unless callers abandon them. The oldest are then about to be abandoned too,
 // and their repetitions through other servers would keep the peer saturated. The caller holds mutex.
 func (p *Peer) grantSlots() {
