@@ -25,6 +25,8 @@ and for 10 s, because its pass over hanging addresses exceeds the earlier 3 s. A
 **Cost.** Real masters recovered in 3.2 s on their addresses, as before. On one old address they took 20 s (before: 21), and 23 s (31) beside 2 paused old masters; one run each.
 While a lost master answers, a recovery with empty servers or with fewer masters waits until it is stopped. If a majority of the lost masters returns before the new ones have a volume,
 the reused master no longer rejoins them by itself: start it on an empty directory with their `--peers`.
+The ID is taken later, so empty servers have longer to form a cluster before the old ones have called every master. With one old server and hanging old masters,
+they did so in the simulation when they started 5 s after the masters (not before this fix), and not at 14 s. The documented order adds them after the recovery.
 
 **Still open.** B takes A's ID if B's masters receive the same flags, heartbeats and replies as in a recovery that must succeed:
 
