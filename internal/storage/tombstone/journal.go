@@ -31,7 +31,7 @@ type Journal struct {
 	dropCount int
 	// nextBatch collects the updates that arrive during a write.
 	nextBatch *batch
-	// sizeSync is nil until the first append of tombstones. A writer holds writeMutex too.
+	// sizeSync is nil until the journal has a tombstone. A writer holds writeMutex too.
 	sizeSync *sizeSync
 }
 
@@ -131,9 +131,7 @@ func (j *Journal) commitUpdate(update Update) error {
 func (j *Journal) appendToFile(update Update) error {
 	err := j.file.appendUpdate(update)
 	if err == nil && len(update.Tombstones) > 0 {
-		j.mutex.Lock()
-		defer j.mutex.Unlock()
-		j.sizeSync = &sizeSync{done: make(chan struct{})}
+		j.requireSizeSync()
 	}
 	return err
 }

@@ -48,6 +48,12 @@ func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
 		return nil, err
 	}
 	store.RecordJournals(store.List()...)
+	// A synced size may be only in the page cache. A delete that is repeated appends nothing, and must still sync it.
+	for _, journal := range store.List() {
+		if journal.isDurable && len(journal.contents.Log.Entries) > 0 {
+			journal.requireSizeSync()
+		}
+	}
 	return store, nil
 }
 

@@ -14,6 +14,12 @@ type sizeSync struct {
 	done     chan struct{}
 }
 
+func (j *Journal) requireSizeSync() {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.sizeSync = &sizeSync{done: make(chan struct{})}
+}
+
 // startSizeSync returns the sync that covers the latest append of tombstones, or nil. Concurrent calls share it.
 func (j *Journal) startSizeSync() *sizeSync {
 	j.mutex.Lock()

@@ -93,3 +93,21 @@ func TestHungSyncOfTheSizeDelaysOnlyOneRecord(t *testing.T) {
 		require.Equal(t, datadir.StallTimeout, time.Since(startTime))
 	})
 }
+
+func TestDeleteThatIsRepeatedAfterARestartSyncsTheSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, fs := createJournal(t)
+		fs = fs.Crash()
+		update := Update{Tombstones: newTombstones(3, 1)}
+		journal, _ := openJournal(t, fs)
+		require.NoError(t, journal.Append(update))
+		fs = fs.Crash()
+		// This start syncs the tail, and leaves the new size in the page cache.
+		journal, store := openJournal(t, fs)
+		require.NoError(t, journal.Append(update))
+		store.RecordJournals(journal)
+		fs = fs.Crash()
+		fs.EditFile(testPath, func(contents []byte) []byte { return contents[:len(contents)-1] })
+		require.Equal(t, Damaged, recoverState(t, fs).Condition)
+	})
+}
