@@ -36,7 +36,7 @@ func (s *Salvager) discardVolume(ctx context.Context, volume clustermap.VolumeID
 	if placement == nil || placement.State != clustermap.Retired {
 		return errcode.Unavailable.Errorf("volume %s is not retired: its servers have returned, or the leader has changed; check bellstore status", volume)
 	}
-	return s.storeRecords(ctx, placement, servers, func(clustermap.ServerID) protocol.SalvageRecord {
+	return s.storeRecords(ctx, placement, servers, nil, func(clustermap.ServerID) protocol.SalvageRecord {
 		return protocol.SalvageRecord{CoversAll: true, IsLocal: true}
 	})
 }
@@ -84,9 +84,11 @@ func listLiveServers(status *protocol.ClusterStatus) (servers []clustermap.Serve
 }
 
 // storeRecords bypasses the masters, so that a server need not trust one before it erases a retired volume.
-func (s *Salvager) storeRecords(ctx context.Context, placement *clustermap.Placement, servers []clustermap.Server, getRecord func(clustermap.ServerID) protocol.SalvageRecord) error {
+func (s *Salvager) storeRecords(ctx context.Context, placement *clustermap.Placement, servers []clustermap.Server, bootIDs map[clustermap.ServerID]clustermap.BootID,
+	getRecord func(clustermap.ServerID) protocol.SalvageRecord,
+) error {
 	return parallel.RunUntilError(ctx, servers, maxConcurrentCallCount, func(ctx context.Context, server clustermap.Server) error {
-		request := &protocol.RecordSalvageRequest{Volume: placement.Volume, Record: getRecord(server.ID)}
+		request := &protocol.RecordSalvageRequest{Volume: placement.Volume, Record: getRecord(server.ID), BootID: bootIDs[server.ID]}
 		method, remedy := protocol.RecordSalvage, "repeat the command"
 		if mayBeRestricted(placement, &request.Record) {
 			method, remedy = protocol.RecordRestrictedSalvage, "upgrade that server if it runs an earlier version, and repeat the command"

@@ -39,7 +39,7 @@ func TestEarlierVersionGetsNoRecordThatItWouldWiden(t *testing.T) {
 				return nil, nil
 			})
 			salvager := &Salvager{Client: server.Client, Timeout: time.Minute}
-			err := salvager.storeRecords(t.Context(), testCase.placement, []clustermap.Server{server.Self()}, func(clustermap.ServerID) protocol.SalvageRecord { return testCase.record })
+			err := salvager.storeRecords(t.Context(), testCase.placement, []clustermap.Server{server.Self()}, nil, func(clustermap.ServerID) protocol.SalvageRecord { return testCase.record })
 			require.Equal(t, testCase.isStored, isStored.Load())
 			if testCase.isStored {
 				require.NoError(t, err)

@@ -81,7 +81,7 @@ func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID
 	if err != nil {
 		return nil, err
 	}
-	if err := s.storeRecords(ctx, placement, servers, func(server clustermap.ServerID) protocol.SalvageRecord { return found.GetRecord(server, result) }); err != nil {
+	if err := s.storeRecords(ctx, placement, servers, found.bootIDs, func(server clustermap.ServerID) protocol.SalvageRecord { return found.GetRecord(server, result) }); err != nil {
 		return nil, err
 	}
 	return result, s.finishSalvage(ctx, volume)

@@ -37,6 +37,7 @@ type Survivors struct {
 	shardlessCount int
 	// records describes the files that each server has offered.
 	records map[clustermap.ServerID]protocol.SalvageRecord
+	bootIDs map[clustermap.ServerID]clustermap.BootID
 }
 
 // fenceServers persists the fenced placement on servers and merges their journals. Every one must reply:
@@ -121,7 +122,9 @@ func (s *Survivors) AddServer(server clustermap.Server, response *protocol.Expor
 	}
 	if s.shardHolders == nil {
 		s.shardHolders, s.records = map[clustermap.Generation][]protocol.ShardHolder{}, map[clustermap.ServerID]protocol.SalvageRecord{}
+		s.bootIDs = map[clustermap.ServerID]clustermap.BootID{}
 	}
+	s.bootIDs[server.ID] = response.BootID
 	for _, shard := range report.Shards {
 		if !shard.IsCorrupt {
 			record.Shards = append(record.Shards, shard.ShardCopy)

@@ -15,6 +15,7 @@ var ExportJournal = transport.Method[clustermap.Route, ExportJournalResponse]{ID
 // ExportJournalResponse describes one server's files of a volume.
 type ExportJournalResponse struct {
 	Report VolumeReport
+	BootID clustermap.BootID
 	// IsIntact is set if the server has a journal with no known loss of records.
 	IsIntact bool
 	// Tombstones is a result of tombstone.EncodeList.
@@ -33,6 +34,8 @@ var RecordRestrictedSalvage = transport.Method[RecordSalvageRequest, Empty]{ID: 
 type RecordSalvageRequest struct {
 	Volume clustermap.VolumeID
 	Record SalvageRecord
+	// BootID is that of the server's ExportJournalResponse, or zero. A restart forgets which reads of the salvage have failed.
+	BootID clustermap.BootID
 }
 
 // SalvageRecord lists the files of one server whose photos a salvage has saved. A nil record covers no file.

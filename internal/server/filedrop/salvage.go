@@ -84,6 +84,9 @@ func (s *Service) handleRecordSalvage(ctx context.Context, _ *transport.Call, re
 	if report.IsEmpty() {
 		return nil, nil
 	}
+	if !request.Record.CoversAll && request.BootID != 0 && request.BootID != s.Node.BootID {
+		return nil, errcode.Unavailable.Errorf("server %s has restarted during the salvage, and may now be able to read the lost photos", s.Node.ID)
+	}
 	if placement := s.Members.GetPlacement(request.Volume); placement != nil && placement.Generation != 0 {
 		request.Record.IsLocal = false
 	} else if placement != nil {

@@ -50,22 +50,39 @@ func TestEvidenceOmitsARecordThatCoversOnlyItsServer(t *testing.T) {
 	require.True(t, evidence[1].Report.Salvage.CoversVolume())
 }
 
-func TestStoredRecordCoversNoShardThatIsCorruptByThen(t *testing.T) {
+func openServiceWithAShard(t *testing.T) (*Service, clustermap.VolumeID) {
 	n := nodetest.Start(t, memfs.New(), clustermap.NewMap())
 	name := shard.Name{Volume: 7, Generation: 5, ShardIndex: 6, InstallID: 8}
 	require.NoError(t, vfs.ReplaceFile(n.Directories.FS, n.Directories.List()[0].Join(datadir.Shards, name.String()), []byte("damaged")))
 	members, err := journalsync.Open(n)
 	require.NoError(t, err)
-	defer members.Close()
+	t.Cleanup(func() { _ = members.Close() })
 	shards, err := shardstore.Open(n)
 	require.NoError(t, err)
-	service := Open(Config{Node: n, Members: members, Replicas: replica.Open(n, members, 1), Shards: shards})
+	return Open(Config{Node: n, Members: members, Replicas: replica.Open(n, members, 1), Shards: shards}), name.Volume
+}
 
-	read := service.BuildReport(name.Volume).Shards[0].ShardCopy
-	request := &protocol.RecordSalvageRequest{Volume: name.Volume, Record: protocol.SalvageRecord{Shards: []protocol.ShardCopy{read}}}
-	_, err = service.handleRecordSalvage(t.Context(), nil, request)
+func TestStoredRecordCoversNoShardThatIsCorruptByThen(t *testing.T) {
+	service, volume := openServiceWithAShard(t)
+	read := service.BuildReport(volume).Shards[0].ShardCopy
+	request := &protocol.RecordSalvageRequest{Volume: volume, Record: protocol.SalvageRecord{Shards: []protocol.ShardCopy{read}}}
+	_, err := service.handleRecordSalvage(t.Context(), nil, request)
 	require.NoError(t, err)
-	stored := service.BuildReport(name.Volume).Salvage
+	stored := service.BuildReport(volume).Salvage
 	require.NotNil(t, stored)
 	require.False(t, stored.CoversShard(read))
+}
+
+func TestPartialSalvageCoversNoFileOfAServerThatHasRestarted(t *testing.T) {
+	for _, coversAll := range []bool{false, true} {
+		service, volume := openServiceWithAShard(t)
+		request := &protocol.RecordSalvageRequest{Volume: volume, Record: protocol.SalvageRecord{CoversAll: coversAll}, BootID: service.Node.BootID + 1}
+		_, err := service.handleRecordSalvage(t.Context(), nil, request)
+		require.Equal(t, coversAll, err == nil, err)
+		require.Equal(t, coversAll, service.BuildReport(volume).Salvage != nil)
+
+		request.BootID = service.Node.BootID
+		_, err = service.handleRecordSalvage(t.Context(), nil, request)
+		require.NoError(t, err)
+	}
 }
