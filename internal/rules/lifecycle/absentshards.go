@@ -7,9 +7,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// NeedsAbsentShards reports whether a shard that no live server reports may restore photos of a sealed volume.
-// That shard may be of any generation, and on a server that lost its slot at any time.
+// NeedsAbsentShards reports whether a shard that no live server reports may restore photos of a volume.
+// That shard may be of any generation, committed or not, and on a server that lost its slot at any time.
 func NeedsAbsentShards(record *Record, status *protocol.VolumeStatus) bool {
+	if record.Placement.State == clustermap.Sealing {
+		return status.ReplicaCount == 0
+	}
 	return record.Placement.State == clustermap.Sealed && (status.MayLackPhotos || status.ShardCount < clustermap.DataShardCount)
 }
 
