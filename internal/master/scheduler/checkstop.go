@@ -62,7 +62,7 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 		reports, tolerance := s.registry.GetReports(record.Volume), -1
 		if !record.Placement.IsFenced() {
 			tolerance = s.getVolume(record.Volume).planner.GetToleranceAfterStop(environment, record, reports, isStopped)
-		} else if !lifecycle.IsNeededForSalvage(beforeStop, record.GetEffectivePlacement(), reports, isStopped) {
+		} else if !lifecycle.IsNeededForSalvage(beforeStop, record, reports, isStopped) {
 			continue
 		}
 		response.FailureTolerance = min(response.FailureTolerance, tolerance)

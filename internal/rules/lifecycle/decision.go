@@ -175,7 +175,7 @@ type Job struct {
 	ShardHolders []Holder
 	// UncommittedGenerations lists those from which an encode adds the decodable photos that an incomplete index lacks.
 	UncommittedGenerations []clustermap.Generation
-	// DiscardsOmitted is set for the encode of an acknowledge operation.
+	// DiscardsOmitted is set for the encode and the log check of an acknowledge operation.
 	DiscardsOmitted bool
 	// SkippableTargetCount is nonzero only for a rebuild, and for the retry of an encode whose result may be degraded.
 	SkippableTargetCount int

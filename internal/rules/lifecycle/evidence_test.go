@@ -84,7 +84,7 @@ func TestStopOfASourceOfTheNextSalvageIsUnsafe(t *testing.T) {
 			}
 			test.addFault(f)
 			isNeeded := func(server clustermap.ServerID) bool {
-				return IsNeededForSalvage(&f.environment, f.record.Placement, f.reports, map[clustermap.ServerID]bool{server: true})
+				return IsNeededForSalvage(&f.environment, f.record, f.reports, map[clustermap.ServerID]bool{server: true})
 			}
 			awaitsSalvage := name == "live" || test.isMissing && (state == clustermap.Salvaged || name != "failed directory")
 			require.Equal(t, awaitsSalvage, isNeeded(shardHolder), "%s, %s", state, name)

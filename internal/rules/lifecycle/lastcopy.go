@@ -74,10 +74,21 @@ func (p *pass) limitToleranceToLogs() {
 
 // IsNeededForSalvage reports whether a server in isStopped may have a file that a salvage of the fenced volume has
 // yet to read, or to read again. environment shows the servers as they are before the stop.
-func IsNeededForSalvage(environment *Environment, placement *clustermap.Placement, reports []Report, isStopped map[clustermap.ServerID]bool) bool {
+func IsNeededForSalvage(environment *Environment, record *Record, reports []Report, isStopped map[clustermap.ServerID]bool) bool {
+	placement := record.GetEffectivePlacement()
 	view := newInventory(placement, reports, environment.GetServer)
 	if view.isSalvageExhaustive() {
 		return false
+	}
+	getServer := func(id clustermap.ServerID) ServerState {
+		state := environment.GetServer(id)
+		state.IsDraining = isStopped[id]
+		return state
+	}
+	for server := range isStopped {
+		if len(record.UnsalvagedServers) > 0 && MayHoldSalvageSource(record, server, reports, getServer) {
+			return true
+		}
 	}
 	isRetired := placement.State == clustermap.Retired
 	// A retirement has found no evidence missing, and the journals that it leaves must not count for every later disk failure.

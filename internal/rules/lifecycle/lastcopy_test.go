@@ -117,7 +117,7 @@ func TestStopOfAServerWithUnsalvagedFilesIsUnsafe(t *testing.T) {
 			f := newFixture(t, clustermap.Writable)
 			f.record.Placement.State = state
 			isNeeded := func(server clustermap.ServerID) bool {
-				return IsNeededForSalvage(&f.environment, f.record.Placement, f.reports, map[clustermap.ServerID]bool{server: true})
+				return IsNeededForSalvage(&f.environment, f.record, f.reports, map[clustermap.ServerID]bool{server: true})
 			}
 			require.Equal(t, state == clustermap.Salvaging, isNeeded(clustermap.ShardCount), "the member has only a journal")
 			holder := f.editReport(spareServer)
@@ -146,4 +146,26 @@ func TestStopOfAServerWithOnlyUnacknowledgedNeedlesIsSafe(t *testing.T) {
 	require.Equal(t, clustermap.ParityShardCount, f.getToleranceAfterStop(spareServer))
 	f.editReport(spareServer).HasUploadMark = true
 	require.Negative(t, f.getToleranceAfterStop(spareServer), "only the stopped server knows of an upload")
+}
+
+func TestLogIsEncodedAgainOnceAnOmittedNeedleIsReadable(t *testing.T) {
+	for name, startCheck := range map[string]func(f *fixture){
+		"interval": func(f *fixture) { f.environment.Now = f.environment.Now.Add(logCheckInterval) },
+		"drop-files": func(f *fixture) {
+			f.record.Intents = []Intent{{Kind: protocol.OperationAcknowledge, Generation: f.record.Placement.Generation}}
+		},
+		"scrub": func(f *fixture) {
+			f.planner.StartJob(&Job{Kind: protocol.JobScrub, Executor: spareServer}, f.reports)
+			f.planner.FinishJob(&protocol.JobStatus{}, nil, f.environment.Now)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixtureWithLateLog(t)
+			f.encodeLateLog()
+			startCheck(f)
+			f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 1, IsRecoverable: true})
+			require.Zero(t, f.planAfter(0).Status.FailureTolerance)
+			f.runJob(protocol.JobEncode, protocol.JobStatus{})
+		})
+	}
 }

@@ -29,6 +29,8 @@ type logProgress struct {
 	checked           []logVersion
 	checkTime         time.Time
 	hasMissingNeedles bool
+	// isCheckedForDiscard is set once a check has run during the current acknowledge operation.
+	isCheckedForDiscard bool
 	// missingLogTime is when a live replica was first seen without a log, or zero.
 	missingLogTime time.Time
 	// markedLogTime is when a live replica was first seen with a marked log, or zero.
@@ -137,7 +139,7 @@ func (p *pass) waitForReplicas() bool {
 
 // encodeMissingNeedles encodes the volume again if logs can add needles or complete its index.
 func (p *pass) encodeMissingNeedles(logs []Holder) bool {
-	// The encoder omits a needle that is corrupt in every log, and would do so again.
+	// The encoder omits a needle that is corrupt in every log, and would do so again until a check can read one.
 	if containsAll(p.logs.encoded, p.listLogVersions(logs)) {
 		return false
 	}
@@ -155,7 +157,10 @@ func (p *pass) encodeMissingNeedles(logs []Holder) bool {
 
 func (p *pass) checkLogs(logs []Holder) bool {
 	versions := p.listLogVersions(logs)
-	isOutdated := p.logs.hasMissingNeedles && (len(versions) != len(p.logs.checked) || p.hasReached(p.logs.checkTime.Add(logCheckInterval)))
+	isDiscarding := p.isDiscardingOmitted()
+	p.logs.isCheckedForDiscard = p.logs.isCheckedForDiscard && isDiscarding
+	isOutdated := p.logs.hasMissingNeedles &&
+		(len(versions) != len(p.logs.checked) || isDiscarding && !p.logs.isCheckedForDiscard || p.hasReached(p.logs.checkTime.Add(logCheckInterval)))
 	if containsAll(p.logs.checked, versions) && !isOutdated {
 		return false
 	}
@@ -172,7 +177,7 @@ func (p *pass) checkLogs(logs []Holder) bool {
 	}
 	p.proposeJob(Job{
 		Kind: protocol.JobCheckReplica, Executor: p.chooseExecutor(localLogs, indexHolders), Sources: logs,
-		Priority: PriorityRedundancy, Reason: "a sealed volume still has logs", logVersions: versions,
+		Priority: PriorityRedundancy, Reason: "a sealed volume still has logs", DiscardsOmitted: isDiscarding, logVersions: versions,
 	})
 	return true
 }

@@ -191,16 +191,21 @@ func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time
 	case protocol.JobCopy, protocol.JobRebuild:
 		state.prepared = append(state.prepared, job.Targets...)
 	case protocol.JobCheckReplica:
-		if state.logs.hasMissingNeedles && status.MissingNeedleCount == 0 {
-			// The omitted needles are deleted, so an encode of the same logs can now complete the index.
+		if status.IsRecoverable || state.logs.hasMissingNeedles && status.MissingNeedleCount == 0 {
+			// Omitted needles are readable or deleted, so an encode of the same logs can now add to the index, or complete it.
 			state.logs.encoded = nil
 		}
+		state.logs.isCheckedForDiscard = job.DiscardsOmitted
 		state.logs.checked, state.logs.checkTime, state.logs.hasMissingNeedles = job.logVersions, now, status.MissingNeedleCount > 0
 	case protocol.JobCheckRetained:
 		if status.IsRecoverable {
 			state.damage.recoverableGeneration = job.Generation
 		}
 	case protocol.JobScrub:
+		if state.logs.hasMissingNeedles && slices.ContainsFunc(state.logs.checked, func(log logVersion) bool { return log.server == job.Executor }) {
+			// The scrub may have read the needles that the index omits.
+			state.logs.checkTime = time.Time{}
+		}
 		delete(state.scrubErrors, job.Executor)
 		state.scrub.servers = append(state.scrub.servers, job.Executor)
 		state.scrub.corruptFileCount += status.CorruptFileCount

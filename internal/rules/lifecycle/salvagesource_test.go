@@ -67,3 +67,28 @@ func TestDrainOfAStoppedMemberFailsUntilItsVolumeIsRetired(t *testing.T) {
 		require.Equal(t, isFailure, f.outcomes[0].Failure != "", "%s: %s", state, f.outcomes[0].Failure)
 	}
 }
+
+func TestReturnedServerWithUnsalvagedPhotosStillCountsAfterItStops(t *testing.T) {
+	const returned, journalHolder = clustermap.ServerID(1), clustermap.ServerID(2)
+	for journalCount, isJournalNeeded := range map[int]bool{7: true, 8: false} {
+		f := newFixture(t, clustermap.Sealed)
+		f.record.Placement.State = clustermap.Retired
+		f.stopServers(f.record.Placement.Members[journalCount:]...)
+		for _, member := range f.record.Placement.Members[1:] {
+			f.editReport(member).Shards = nil
+		}
+		f.planAfter(0)
+		f.stopServers(returned)
+		f.planAfter(0)
+		isNeeded := func(server clustermap.ServerID) bool {
+			return IsNeededForSalvage(&f.environment, f.record, f.reports, map[clustermap.ServerID]bool{server: true})
+		}
+		require.True(t, isNeeded(returned))
+		require.Equal(t, isJournalNeeded, isNeeded(journalHolder))
+		require.True(t, HasUnsalvagedPhotos(f.record, f.reports, f.environment.GetServer))
+
+		f.record.UnsalvagedServers = nil // As a retirement does.
+		require.False(t, isNeeded(returned))
+		require.False(t, HasUnsalvagedPhotos(f.record, f.reports, f.environment.GetServer))
+	}
+}

@@ -139,12 +139,12 @@ func (c *catalog) hasCompleteGeneration() bool {
 	return c.generation != nil && !c.generation.manifest.IsIncomplete
 }
 
-// isCorruptInEveryLog is false after an error that proves no damage.
-func (e *execution) isCorruptInEveryLog(ctx context.Context, entry *catalogEntry) bool {
+// verifyInLogs returns errNoIntactLog if the needle is corrupt in every log. Another error proves no damage.
+func (e *execution) verifyInLogs(ctx context.Context, entry *catalogEntry) error {
 	segment := buffer.Get(getSegmentSize(entry, 0))
 	defer segment.Release()
 	_, err := e.newLogReader().openRecord(ctx, entry, segment.Bytes)
-	return errors.Is(err, errNoIntactLog)
+	return err
 }
 
 // checkReplicas also counts a needle that is corrupt in every log, so that the logs are kept: a read
@@ -155,7 +155,20 @@ func (e *execution) checkReplicas(ctx context.Context) error {
 		return err
 	}
 	missing := slices.DeleteFunc(needles.entries, func(entry *catalogEntry) bool { return entry.generation != nil })
-	if !needles.hasCompleteGeneration() || slices.ContainsFunc(missing, func(entry *catalogEntry) bool { return !e.isCorruptInEveryLog(ctx, entry) }) {
+	checked := missing
+	if !needles.hasCompleteGeneration() && !e.job.DiscardsOmitted {
+		checked = sampleEntries(missing)
+	}
+	var readErr error
+	mayBeIntact := slices.ContainsFunc(checked, func(entry *catalogEntry) bool {
+		readErr = e.verifyInLogs(ctx, entry)
+		return !errors.Is(readErr, errNoIntactLog)
+	})
+	if mayBeIntact && readErr != nil && e.job.DiscardsOmitted {
+		return readErr
+	}
+	e.result.IsRecoverable = mayBeIntact && readErr == nil
+	if !needles.hasCompleteGeneration() || mayBeIntact {
 		e.result.MissingNeedleCount = len(missing)
 	}
 	return needles.indexErr

@@ -107,6 +107,19 @@ func TestNeedleThatIsCorruptInEveryLogDoesNotBlockSeal(t *testing.T) {
 	c.requireVolume(needles, true)
 }
 
+func TestCheckReportsAnOmittedNeedleThatALogCanSupply(t *testing.T) {
+	t.Parallel()
+	c, needles := startCluster(t), makeMixedNeedles()
+	c.writeLog(0, damageNeedles(needles, 0, 1), true)
+	c.writeLog(1, damageNeedles(needles, 0), true)
+	require.NoError(t, c.encodeVolume(1))
+	for logCount, expected := range map[int]bool{1: false, 2: true} {
+		status, err := c.runJob(5, protocol.Job{Kind: protocol.JobCheckReplica, Sources: c.listMembers(0, logCount)})
+		require.NoError(t, err)
+		require.Equal(t, expected, status.IsRecoverable)
+	}
+}
+
 func TestRecordsOfSeveralSegments(t *testing.T) {
 	t.Parallel()
 	// The small needles follow the large ones in their shards.

@@ -1,0 +1,17 @@
+# K418: A photo that a seal omitted after a temporary read error was never encoded
+
+**Found by** an independent tester of the storage path (a model), on real processes. Two replicas died, and one sector of the third log gave an I/O error only during the seal.
+
+**How it showed.** The photo read again, but only from that log, while `status` gave a tolerance of 4. The loss of that server lost it. `acknowledge --drop-files`, which `status` recommended, made it unreadable.
+
+**Cause.** A leader never encoded the same logs twice, and its periodic check only counted the omitted needles.
+
+**Fix.** The check reads a sample of them, as that of retained shards does, and a readable one starts another encode. It also runs after a scrub of that log.
+`--drop-files` first runs a check that reads all of them.
+
+**Limit.** Until the next check, at most 5 minutes after the error has ended, the leader still counts the photo as undecodable. `check-stop` is UNSAFE meanwhile.
+
+**Cost.** Each check reads up to 16 omitted needles. An executor of an earlier release reads none.
+
+**Tests** that failed before: `lifecycle.TestLogIsEncodedAgainOnceAnOmittedNeedleIsReadable` and `shardjob.TestCheckReportsAnOmittedNeedleThatALogCanSupply`.
+On real processes, the photo is readable after `--drop-files`, and after a scrub and the loss of that log.
