@@ -52,3 +52,35 @@ func TestDeletePassesACoordinatorWhoseLinkCarriesOnlyPolls(t *testing.T) {
 		return nil
 	})
 }
+
+func TestDeletePassesACoordinatorThatIsPausedRepeatedly(t *testing.T) {
+	const minPauseDuration, maxPauseDuration, runDuration = 200 * time.Millisecond, 1500 * time.Millisecond, 100 * time.Microsecond
+	var maxDuration time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, clustermap.ShardCount, 1, photoservice.Config{})
+		target := c.volumes[1]
+		coordinator := c.servers[slices.IndexFunc(c.servers, func(s *server) bool { return s.node.ID == target.placement.Members[0] })]
+		go func() {
+			for t.Context().Err() == nil {
+				pauseDuration := minPauseDuration + time.Duration(c.random.Int64N(int64(maxPauseDuration-minPauseDuration)))
+				coordinator.machine.Stall(pauseDuration)
+				time.Sleep(pauseDuration + runDuration)
+			}
+		}()
+		for _, id := range target.photos[:3*clustermap.DataShardCount] {
+			// The delay of this read raises the silence timeout of the coordinator.
+			if photo, err := c.readers[0].Read(t.Context(), target.photos[len(target.photos)-clustermap.DataShardCount]); err == nil {
+				photo.Release()
+			}
+			startTime := time.Now()
+			require.NoError(t, c.readers[0].Delete(t.Context(), id))
+			maxDuration = max(maxDuration, time.Since(startTime))
+		}
+	})
+	knownbug.ExpectFailure(t, "K410", func() error {
+		if maxDuration > maxFailoverDuration {
+			return fmt.Errorf("the slowest delete took %v, expected at most %v", maxDuration, maxFailoverDuration)
+		}
+		return nil
+	})
+}
