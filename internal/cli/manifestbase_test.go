@@ -443,3 +443,18 @@ func TestCopyThatIsVisitedBeforeItsRenamedOriginalGetsItsOwnID(t *testing.T) {
 		assert.Contains(t, repeated.lines, first.lines[0][:photoid.TextSize]+"\ttrip-2026/a\n")
 	}
 }
+
+func TestDeletedPhotoOfAnOlderManifestIsNotUploadedFromARenamedCopy(t *testing.T) {
+	parent := t.TempDir()
+	writeEqualFiles(t, parent+"/album/photos/a/0")
+	runPutOf := func(directory string) putOutcome { return runPutIn(t, "/", directory+"/m.tsv", directory+"/photos") }
+	line, err := parseManifestLine(runPutOf(parent + "/album").lines[0])
+	require.NoError(t, err)
+	removeStateFiles(t, parent+"/album/m.tsv")
+	storedPhotos.Delete(line.id)
+	require.Error(t, runPutOf(parent+"/album").err)
+	require.NoError(t, errors.Join(os.CopyFS(parent+"/copy", os.DirFS(parent+"/album")), os.Rename(parent+"/copy/photos/a", parent+"/copy/photos/b")))
+	outcome := runPutOf(parent + "/copy")
+	assert.Error(t, outcome.err)
+	assert.Zero(t, outcome.uploadCount)
+}

@@ -117,7 +117,7 @@ func (t *sourceTable) recordManifestDirectory(directory, stateDirectory string) 
 	return errors.Join(t.file.Sync(), vfs.OS.SyncDirectory(directory))
 }
 
-// isInherited reports whether no earlier run has printed id since the manifest came to its directory. The path
+// isInherited reports whether no earlier run has matched id since the manifest came to its directory. The path
 // in its line may then name an original that was copied together with the manifest.
 func (t *sourceTable) isInherited(id client.ID) (bool, error) {
 	t.mutex.RLock()

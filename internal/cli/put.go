@@ -348,7 +348,8 @@ func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content 
 		return err
 	}
 	if err := u.resumeByID(ctx, result); err != nil {
-		return describeResumeFailure(err)
+		// The file still has its line. Without a source, a later run may not recognize its copy, and upload a deleted photo.
+		return cmp.Or(u.batch.stopOnError(u.manifest.recordSource(result.ID, result.source)), describeResumeFailure(err))
 	}
 	return nil
 }
