@@ -64,6 +64,10 @@ func newDownloader(memory *semaphore.Weighted, concurrency int, timeout time.Dur
 // path or query may be a login page or a placeholder image.
 func checkRedirect(request *http.Request, previous []*http.Request) error {
 	request.Header.Del("Referer")
+	if target, err := url.Parse(request.Response.Header.Get("Location")); err == nil {
+		escapeRawPath(target)
+		request.URL = previous[len(previous)-1].URL.ResolveReference(target)
+	}
 	switch original := previous[0].URL; {
 	case len(previous) > maxRedirectCount:
 		return errcode.InvalidArgument.Errorf("the source redirects more than %d times", maxRedirectCount)
@@ -102,7 +106,17 @@ func parseSourceURL(text string) (*url.URL, error) {
 	if strings.Contains(text, "#") {
 		return nil, errcode.InvalidArgument.Errorf("the URL has a #, whose remainder would not be sent; write it as %%23")
 	}
+	escapeRawPath(source)
 	return source, nil
+}
+
+// unescapedPathPattern matches the characters that net/url does not accept in a RawPath.
+var unescapedPathPattern = regexp.MustCompile(`[^\w.~!$&'()*+,;=:@\[\]%/-]+`)
+
+// escapeRawPath keeps the escapes of a path that also has characters such as a space. net/url would encode the decoded
+// path instead, and so request "+" for "%2B", which may be another object.
+func escapeRawPath(location *url.URL) {
+	location.RawPath = unescapedPathPattern.ReplaceAllStringFunc(location.RawPath, url.PathEscape)
 }
 
 // downloadPhoto retries the failures that may be temporary, until stopContext ends. After a success, the caller

@@ -162,3 +162,17 @@ func TestPutURLsRejectsAManifestThatHasLostItsKeys(t *testing.T) {
 	assert.ErrorContains(t, outcome.err, "line 1 has no key")
 	assert.Zero(t, outcome.uploadCount)
 }
+
+func TestPutURLsKeepsTheEscapesOfAPartlyEscapedPath(t *testing.T) {
+	source := startRawSource(t, func(request *http.Request) string { return formatResponse("200 OK", request.RequestURI) })
+	for path, expected := range map[string]string{
+		"/café%2B1.jpg":      "/caf%C3%A9%2B1.jpg",
+		"/a b%2Fc%3B|d":      "/a%20b%2Fc%3B%7Cd",
+		"/é(1)+[2]%25?q=%2B": "/%C3%A9(1)+[2]%25?q=%2B",
+	} {
+		createPhotos(t, 1)
+		redirector := startRawSource(t, func(*http.Request) string { return formatResponse("302 Found\r\nLocation: "+source+path, "") })
+		outcome := runPutURLs(t, "direct\t"+source+path+"\nredirected\t"+redirector+path+"\n")
+		assert.Equal(t, map[string]string{"direct": expected, "redirected": expected}, mapKeysToContents(t, outcome))
+	}
+}
