@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -154,4 +155,20 @@ func TestKeyRotationScriptCreatesANewKeyEachTime(t *testing.T) {
 func getSalvageDirectory(photo *harness.Photo) string {
 	volume, _, _ := strings.Cut(photo.ID.Redacted(), "/")
 	return "saved/" + volume + "/"
+}
+
+func TestScriptsIgnoreTheJSONVariable(t *testing.T) {
+	const variable = "BELLSTORE_JSON=true"
+	f := startScriptFixture(t)
+	require.NoError(t, f.runScript(reconcileHeading, variable))
+	require.Equal(t, formatIDs(f.photos[0]), readFile(t, f.getPath("orphans.txt")))
+	require.NoError(t, errors.Join(f.runScript(backupHeading, variable), f.runScript(backupHeading, variable), f.runScript(restoreHeading, variable)))
+	f.requireMapping(f.photos)
+
+	f.writeFile(getSalvageDirectory(f.photos[0])+f.photos[0].ID.String(), string(f.photos[0].Content))
+	require.NoError(t, f.runOperationsScript("Salvage", variable, "VOLUMES=0000000a", f.wrapProgram("bellstore", `case $1 in
+salvage | retire) ;;
+*) exec bellstore "$@" ;;
+esac`)))
+	f.requireMapping(f.photos[:1])
 }
