@@ -132,8 +132,9 @@ func (v *inventory) getMember(slot int) Holder { return Holder{v.placement.Membe
 
 func (v *inventory) isSealed() bool { return v.placement.State == clustermap.Sealed }
 
-func (v *inventory) hasUploadMark() bool {
-	return slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasUploadMark })
+// hasUpload agrees with a listing, which takes a volume for empty only without a needle and without the upload mark.
+func (v *inventory) hasUpload() bool {
+	return v.describeGeneration().NeedleCount > 0 || slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasUploadMark })
 }
 
 // hasMarkedLog reports whether a server has detected a loss in its log.
@@ -206,7 +207,7 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 	}
 	v.correctGarbageCount(&status, generation.ExcludedCount)
 	// A volume whose replica died at its creation has an incomplete index too, but no photo to lack.
-	status.MayLackPhotos = status.IsIncomplete && v.hasUploadMark()
+	status.MayLackPhotos = status.IsIncomplete && v.hasUpload()
 	if !v.isSealed() {
 		status.MayLackPhotos = v.hasMarkedLog() && status.ReplicaCount == 0
 	}

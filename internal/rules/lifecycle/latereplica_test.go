@@ -128,3 +128,15 @@ func TestStoppedReplicaIsIrreplaceableWhileNoShardIsReported(t *testing.T) {
 	f.record.AcknowledgedGeneration = f.record.Placement.Generation
 	require.Empty(t, ListIrreplaceableReplicas(f.record, &status, f.environment.GetServer))
 }
+
+// A listing of such a volume fails, because an earlier release stored the mark after its first reply.
+func TestIncompleteIndexWithANeedleAndNoUploadMarkWaitsForALateReplica(t *testing.T) {
+	f := newFixtureWithIncompleteIndex(t)
+	for _, member := range f.record.Placement.Members {
+		report := f.editReport(member)
+		report.HasUploadMark, report.Shards[0].NeedleCount = false, 1
+	}
+	f.stopServers(spareServer)
+	require.True(t, f.keepsLogsAfter(2*f.environment.RepairDelay))
+	require.True(t, f.planAfter(0).Status.MayLackPhotos)
+}
