@@ -112,7 +112,7 @@ func (r *Registry) ListServers() []*Server {
 func (r *Registry) ListUnregistered(ids []clustermap.ServerID) (servers []*Server) {
 	for _, id := range slices.Sorted(slices.Values(ids)) {
 		if r.servers[id] == nil {
-			servers = append(servers, &Server{Server: masterstate.Server{Entry: clustermap.Server{ID: id}, DownTime: cmp.Or(r.RegistrationTime, r.startTime)}})
+			servers = append(servers, &Server{Server: masterstate.Server{Entry: clustermap.Server{ID: id}, DownTime: r.GetServerState(id).DownTime}})
 		}
 	}
 	return servers
@@ -122,7 +122,7 @@ func (r *Registry) ListUnregistered(ids []clustermap.ServerID) (servers []*Serve
 func (r *Registry) GetServerState(id clustermap.ServerID) lifecycle.ServerState {
 	server := r.servers[id]
 	if server == nil {
-		return lifecycle.ServerState{DownTime: r.RegistrationTime, HasUnknownFiles: true}
+		return lifecycle.ServerState{DownTime: cmp.Or(r.RegistrationTime, r.startTime), HasUnknownFiles: true}
 	}
 	state := lifecycle.ServerState{IsLive: server.IsLive, IsDraining: server.IsDraining, IsReplaced: server.IsReplaced, DownTime: server.DownTime, FreeBytes: server.maxFileBytes}
 	state.Rack, state.Fault, state.ReportTime = server.Entry.Rack, server.Fault, server.reportTime

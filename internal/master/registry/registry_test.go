@@ -117,3 +117,7 @@ func TestServerThatSendsNoInventoryIsNotAwaitedForEver(t *testing.T) {
 		assert.True(t, registry.GetServerState(1).IsLive)
 	}
 }
+
+func TestUnregisteredServerIsDownSinceTheStartOfALeaderWithoutRegistrations(t *testing.T) {
+	require.Equal(t, startTime, New(nil, startTime, func(clustermap.VolumeID) {}).GetServerState(1).DownTime)
+}
