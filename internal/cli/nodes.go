@@ -4,6 +4,8 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,6 +65,8 @@ func (f *nodeFlags) loadSecurity() (security transport.Security, err error) {
 // newLogger logs to stderr: key=value text on a terminal, and JSON otherwise. The result also becomes the
 // default logger, which packages without a configured one use.
 func (f *nodeFlags) newLogger(output *printer) *slog.Logger {
+	// The Go runtime would end the node at its first write to a standard error whose reader has exited.
+	signal.Ignore(syscall.SIGPIPE)
 	options := &slog.HandlerOptions{Level: f.logLevel}
 	newLoggerFor := func(destination io.Writer) *slog.Logger {
 		if isTerminal(output.stderr) && !output.isJSON {
