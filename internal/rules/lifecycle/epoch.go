@@ -131,10 +131,14 @@ func (p *pass) requestPlacement(report *Report) {
 // of the masters, only their dropped journals may show that the volume is retired.
 func (p *pass) requestDroppedPlacements() {
 	hasJournal := func(holder Holder) bool { return p.getReport(holder.Server).Epoch != clustermap.Epoch{} }
-	if p.hasOwnEpoch() || p.countSlots(hasJournal) >= clustermap.QuorumSize {
+	if p.hasOwnEpoch() || p.placement.State == clustermap.Retired || p.countSlots(hasJournal) >= clustermap.QuorumSize {
 		return
 	}
-	for slot, server := range p.placement.Holders() {
+	holders := p.placement.Holders()
+	if p.placement.IsFenced() {
+		holders = slices.All(p.placement.Members[:])
+	}
+	for slot, server := range holders {
 		if p.GetServer(server).IsLive && !hasJournal(Holder{server, slot}) {
 			p.sendOrder(Order{Kind: OrderFence, Server: server})
 		}

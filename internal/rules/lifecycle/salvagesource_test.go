@@ -92,3 +92,12 @@ func TestReturnedServerWithUnsalvagedPhotosStillCountsAfterItStops(t *testing.T)
 		require.False(t, HasUnsalvagedPhotos(f.record, f.reports, f.environment.GetServer))
 	}
 }
+
+func TestMastersOnABackupAskForTheRetirementOfAFencedVolume(t *testing.T) {
+	for state, expectedCount := range map[clustermap.State]int{clustermap.Salvaging: clustermap.ShardCount, clustermap.Salvaged: clustermap.ShardCount, clustermap.Retired: 0} {
+		f := newFixture(t, clustermap.Sealed)
+		f.record.Placement.State, f.reports = state, nil
+		f.environment.Incarnation++
+		require.Len(t, listOrders(f.planAfter(0), OrderFence), expectedCount, state)
+	}
+}
