@@ -3,6 +3,7 @@ package datadir
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
@@ -11,10 +12,8 @@ import (
 // overrideFileName marks a directory that is meant to be used although its mount point has no disk any more.
 const overrideFileName = "allow-unmounted"
 
-// isVolumeFileName reports whether name is that of a journal, a log or a shard.
-func isVolumeFileName(name string) bool {
-	return slices.Contains([]string{".journal", ".log", ".shard"}, filepath.Ext(name))
-}
+// volumeFilePattern matches the name of a journal, a log or a shard.
+var volumeFilePattern = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]+)*\.(journal|log|shard)$`)
 
 // readMountPoints returns, for each directory, the mount points that its copy of expectedFile lists.
 // It writes nothing, because a directory may be the empty mount point of its disk.
@@ -71,7 +70,7 @@ func (d *Directory) checkMount(storedMountPoints map[*Directory][]string) error 
 				return slices.Contains(storedMountPoints[d], expected)
 			}
 			names, _ := d.ListFiles(subdirectory)
-			return slices.ContainsFunc(names, isVolumeFileName)
+			return slices.ContainsFunc(names, volumeFilePattern.MatchString)
 		}
 		if len(expected) > len(current) && !isCopy() && !d.hasOverrideFile() {
 			return fmt.Errorf("data directory %s needs the mount point %s, which is not mounted: mount its disk, or create the file %s to use the directory as it is",

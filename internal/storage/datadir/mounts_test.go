@@ -94,7 +94,7 @@ func TestUnrelatedFileInAMountPointIsNotACopy(t *testing.T) {
 		require.NoError(t, openSet(t, fs, "/data").Close())
 
 		fs.SetMounted(mountPoint, false)
-		for _, name := range []string{".keep", "NOT_MOUNTED", volumeFileNames[subdirectory] + vfs.TemporarySuffix} {
+		for _, name := range []string{".keep", "NOT_MOUNTED", "mount.log", "00000007-notes.txt", volumeFileNames[subdirectory] + vfs.TemporarySuffix} {
 			require.NoError(t, vfs.ReplaceFile(fs, mountPoint+"/"+name, nil))
 			_, err := Open(fs, []string{"/data"}, logger)
 			require.ErrorContains(t, err, "mount point "+mountPoint+", which is not mounted", name)
