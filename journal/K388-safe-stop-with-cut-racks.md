@@ -1,6 +1,6 @@
 # K388: requests fail after a SAFE stop while two pairs of racks are cut apart
 
-**Open.** There was no time for a fix, and none was attempted.
+The reads are **fixed**. The uploads are **open**.
 
 **Found by** an independent tester of the fix of K365 (a model), on real processes.
 
@@ -11,11 +11,43 @@
 
 Both cases pass without the cut. No loss or wrong answer was seen.
 
-**Suspected causes**, neither of them traced.
+## Reads
 
-- Reads: the router spends its 2 s on the 3 members without a lease, and on local reconstructions from 9 shards.
-- Uploads: the members in rack 0 cannot catch up with a new volume, so they give no grant, and only 4 members get a lease. The leader keeps creating such volumes. `check-stop` examines only existing ones.
+**Cause.** After the stop, a router in rack 0 reaches 9 members. With fewer than 10, a read [stopped asking](unanswerable-reads.md#unreadable-volumes) once one coordinator had failed it.
+That coordinator could be in rack 0 too, while the 6 members in racks 2 and 3 had leases.
 
-**Test.** `wholecluster.TestScenarios/upload-after-a-safe-stop-with-cut-racks` expects a failed upload 20 s after the stop and a seal of all writable volumes. It does not cover the reads.
-The failure showed in 4 of 4 runs, and not in a run without the cut. It also showed in a run without the stop, so the cut and the replacement of all writable volumes may suffice.
+**Fix.** The read continues while an untried member responds and has not lacked a lease in the last 4 s. Beside a volume that really has no quorum, all members soon have.
+
+**Rerun.** Of 3,840 reads through rack 0, 23 failed before with rejected packets, and 20 with dropped ones. None failed afterwards, and the slowest took 0.9 s.
+
+**Cost.** In `unreadable-volumes` at 500 reads/s, 4 to 7 reads continued per run, of about 1,800 without a quorum. The cores were saturated and shared. The p99 after the kill was 102 to 420 ms
+in 6 runs before, and 81 to 324 ms in 8 runs afterwards. One of those 8 failed 14 reads in a way that was not traced. [K14](K14-nine-members.md) can do that in this workload.
+
+**Limit.** The record of missing leases is per server. Reads of volumes without a quorum can thus make a router stop as early as before.
+
+**Test.** `saturation.TestReadPassesCoordinatorsInItsOwnPartition` failed in 8 of 8 runs before.
+
+## Uploads
+
+Each server is cut from some peers, so the [guarantees](../docs/guarantees.md#not-promised) let uploads time out. `check-stop` answers only for reads.
+
+**Causes.** The first needs no stop.
+
+1. The replicas are in 3 racks, and any 3 include a cut pair. A new log must merge both others, so no new volume takes an upload. Older volumes do while the router reaches all replicas, and the primary its secondaries.
+2. After the stop, the members in rack 0 reach 9 slots, cannot catch up with a new volume, and give no grant. Only the 4 in rack 1 get a lease, which each log needs for its catch-up.
+   `status` calls these volumes unreadable, although they have acknowledged no upload.
+
+**What failed.** Each cell is one run of 32 HTTP uploads, 25 s after `seal --all`. Empty volumes from before the cut stayed writable, and may have taken some.
+
+| Program | Failed without the stop | With it |
+| --- | --- | --- |
+| Unchanged | 15 | 32 |
+| Random replicas, up to 2 in a rack | 0 | 13 |
+| The same, and a catch-up with 9 slots under a volume's first epoch | 0 | 11 |
+
+The first change leaves some new photos with one copy after the loss of a rack. With the second, the simulation's `old-disks-at-the-previous-epoch` returns a deleted photo. Both were left out.
+A fix needs a leader that knows which pairs of servers are connected, and chooses the replicas by that.
+
+**Test.** `wholecluster.TestScenarios/upload-after-a-safe-stop-with-cut-racks` expects a failed upload 20 s after the stop and a seal of all writable volumes.
+The failure showed in 4 of 4 runs, and not in a run without the cut. It also showed in a run without the stop.
 With a seal of only one volume it showed in 1 of 3 runs, so the test marks it as intermittent.

@@ -134,7 +134,7 @@ func (r *recovery) advanceRead() bool {
 		return false
 	}
 	now := time.Now()
-	if !shouldAttempt && !r.hasCoordinatorError {
+	if !shouldAttempt && r.canCoordinatorHelp(view) {
 		r.WakeBy(now.Add(resolver.RetryInterval))
 	}
 	r.yieldSlot(view, decision.IsBlocked)
@@ -158,18 +158,27 @@ func (r *recovery) advanceRead() bool {
 }
 
 // shouldAttempt is false while only a new route or a returning member can help. Members that are silent here may
-// still reach each other, so a few reads of the volume try until a coordinator fails.
+// still reach each other, so a few reads of the volume try while a coordinator can help.
 func (r *recovery) shouldAttempt(view resolver.View) bool {
 	switch {
 	case r.canReachQuorum(view):
 		return true
-	case r.hasCoordinatorError:
+	case !r.canCoordinatorHelp(view):
 		return false
 	case !r.progress.isStalled():
 		return true
 	}
 	r.isTrial = r.isTrial || r.progress.startTrial(time.Since(r.creationTime))
 	return r.isTrial
+}
+
+// canCoordinatorHelp reports whether no coordinator has failed the read, or a responsive one is untried and has not lately
+// lacked a lease. In a partition, a failure describes only its coordinator. Without a quorum, all soon lack a lease.
+func (r *recovery) canCoordinatorHelp(view resolver.View) bool {
+	return !r.hasCoordinatorError || slices.ContainsFunc(view.ListMembers(), func(member transport.Peer) bool {
+		return r.getCoordinatorRound(target{coordinatorTarget, member}) == 0 &&
+			!r.planner.Peers.IsSilent(member.Address) && !r.unleasedServers.hasServer(member.ID, time.Now())
+	})
 }
 
 // canReachQuorum reports whether enough holders of view for a lease or a reconstruction are not silent.

@@ -22,11 +22,16 @@ func (u *unleasedServers) addServer(id clustermap.ServerID) {
 	u.expiryTimes.Store(id, time.Now().Add(unleasedExpiry))
 }
 
+func (u *unleasedServers) hasServer(id clustermap.ServerID, now time.Time) bool {
+	expiryTime, found := u.expiryTimes.Load(id)
+	return found && now.Before(expiryTime.(time.Time))
+}
+
 // postponeOptions moves the options at those servers to the end, and keeps the order otherwise.
 func (u *unleasedServers) postponeOptions(options []readOption) {
 	now := time.Now()
 	getRank := func(option readOption) int {
-		if expiryTime, found := u.expiryTimes.Load(option.Key.peer.ID); found && now.Before(expiryTime.(time.Time)) {
+		if u.hasServer(option.Key.peer.ID, now) {
 			return 1
 		}
 		return 0
