@@ -32,7 +32,17 @@ After a restart on new ports, it lowered them from 3,867 / 2,972 to 1,827 / 2,10
 **On saturated cores, the overload can last over a minute.** The history checker ran 23 nodes and all clients on 3 cores, at 300 reads/s. A total partition of at most 10 s and the checker's commands around it took 59 to 87 s or more
 in 2 of 2 runs of 941f6c2, and in 2 of the 4 runs with the undone attempt of K300 that logged a round. Requests kept failing in the traced ones, so K300 is not the whole cause.
 In one profile, the nodes had 89% of the CPU time, a fifth of it in TLS handshakes. The starved clients made 300 to 450 dials per second, mostly for probes and lookups, and completed about 45 reads.
-They also marked up to 40 peers per second as failed because a call had waited 5 s for their own dial slots. Not counting that as a failure of the peer was not tried.
+They also marked up to 40 peers per second as failed because a call had waited 5 s for their own dial slots.
+
+Skipping that mark for a peer that had sent a byte during the wait was built and left out. It avoided 134 to 626 marks per run, but showed no gain after a total partition of 8 s in that scenario:
+
+| Build | Duration of the round | Failed reads that the checker reports as violations |
+| --- | --- | --- |
+| 4cc7046 | 47, 33 and 33 s | 3,141, 1,106 and 1,872 |
+| With the fix of K300 | 38, 82, 37 and 41 s | 1,108, 6,542, 2,316 and 2,391 |
+| Also without that mark | 73, 41 and 25 s | 7,265, 2,285 and 1,253 |
+
+So the fix of K300 does not help there either. With 14 servers on 2 cores and 4 clients on a third, it lowered the failed / slow reads after a pause of 5 s from 1,579 / 1,561 to 469 / 593, in one run.
 
 A call whose context ends just after its reply has arrived closes its connection, which happened about 3,000 times per run. Keeping those connections was built and left out:
 that count fell to 0, but a round still took 60 and 71 s in 2 of 3 runs. A probe whose reply has not arrived already keeps its connection for 5 s.

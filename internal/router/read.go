@@ -82,7 +82,7 @@ func (o readOperation) readInline(ctx context.Context, route readState, option r
 		err      error
 	}
 	shared.first.Option, shared.first.Transfer.StartTime = option, o.startTime
-	shared.first.Transfer.Deadline = o.getInitialDeadline()
+	shared.first.Transfer.Deadline, shared.first.Cancel = o.getInitialDeadline(), cancelInline
 	getRecovery := func() *recovery {
 		shared.once.Do(func() {
 			shared.recovery = o.newRecovery(ctx)

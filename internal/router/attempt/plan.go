@@ -61,6 +61,7 @@ type Policy struct {
 	Deadline time.Time
 	// CapsEstimates is for reads, whose alternatives must start in time even if the estimates are wrong. While there is
 	// spare capacity or budget, an estimate delays an attempt by at most StallTimeout, after which it is not optional.
+	// A transfer that the link of this process limits is exempt, and ends the other attempts. Demand.Count must be 1.
 	CapsEstimates bool
 	// Widens is for small requests of which only a few peers may answer. While the budget lasts, each finished
 	// attempt adds one to the demand, and each late one lateFactor-1.
@@ -71,6 +72,8 @@ type Policy struct {
 type Status struct {
 	// IsSilent is set if its peer is.
 	IsSilent bool
+	// IsLinkLimited is set if it receives bytes as fast as the link of this process allows. A hedge would only share that link.
+	IsLinkLimited bool
 	// Estimate is that of its option.
 	Estimate time.Duration
 	// IdleTime and RemainingTime are those of peertable.Transfer.GetProgress.
@@ -185,10 +188,16 @@ func (p *Plan[Key]) recordStart(key Key, state optionState) {
 	p.options[key] = state
 }
 
-// RecordEnd registers the end of the attempt at key. A hedge that has succeeded was no waste, and is refunded.
-func (p *Plan[Key]) RecordEnd(now time.Time, key Key, outcome Outcome) {
+// clearAttempt removes the attempt in flight at key, and returns its state.
+func (p *Plan[Key]) clearAttempt(key Key) optionState {
 	state := p.options[key]
 	p.options[key] = optionState{attemptCount: state.attemptCount}
+	return state
+}
+
+// RecordEnd registers the end of the attempt at key. A hedge that has succeeded was no waste, and is refunded.
+func (p *Plan[Key]) RecordEnd(now time.Time, key Key, outcome Outcome) {
+	state := p.clearAttempt(key)
 	if p.finishedCount++; outcome != Succeeded && now.Sub(state.startTime) >= StallTimeout {
 		p.stalledCount++
 	}
@@ -312,6 +321,9 @@ func (p *Plan[Key]) chooseOption(demand Demand[Key], pendingCount int, isSilent 
 func (p *Plan[Key]) getStartDelay(demand Demand[Key], pending []Status, lateTime time.Duration, cost int, hasBudget bool) (delay time.Duration, isDue bool) {
 	timelyCount, stalledCount, surplusCount := 0, p.stalledCount, len(pending)-demand.Count
 	for _, status := range pending {
+		if status.IsLinkLimited {
+			return 0, false
+		}
 		// A peer that was known to be slow is late only when it stalls. Hedging its ordinary requests would only spread its load tenfold.
 		if lag, lateTime := status.getLag(), max(lateTime, min(lateFactor*status.Estimate, StallTimeout*3/2)); lag < lateTime {
 			if timelyCount++; delay == 0 || lateTime-lag < delay {

@@ -39,8 +39,10 @@ type Attempt[Key comparable] struct {
 	MaxDuration time.Duration
 	IsHedge     bool
 	Transfer    peertable.Transfer
-	// wasSilent is set for a last resort.
-	wasSilent bool
+	// Cancel ends the call. An adopted attempt needs it if Policy.CapsEstimates is set.
+	Cancel context.CancelFunc
+	// wasSilent is set for a last resort, and wasCanceled by cancelSurplus.
+	wasSilent, wasCanceled bool
 }
 
 // Result is the end of an attempt.
@@ -125,8 +127,12 @@ func (r *Race[Key, Value]) Advance(demand Demand[Key]) Decision[Key] {
 			// A last resort gets a moment to reply before the next.
 			status.IsSilent = status.IsSilent && (!running.wasSilent || status.Age >= maxWatchDelay)
 			status.IdleTime, status.RemainingTime = running.Transfer.GetProgress(now)
+			// watchPeers repeats the decision within maxWatchDelay.
+			status.IsLinkLimited = r.CapsEstimates && running.Address != "" && !status.IsSilent && status.IdleTime < StallTimeout &&
+				r.peers.CheckLinkLimit(running.Address, &running.Transfer)
 			r.statuses = append(r.statuses, status)
 		}
+		r.cancelSurplus()
 		decision := r.Decide(now, demand, r.statuses, r.peers.IsSilent)
 		if decision.Start == nil {
 			r.wakeTime = decision.WakeTime
@@ -135,6 +141,27 @@ func (r *Race[Key, Value]) Advance(demand Demand[Key]) Decision[Key] {
 		}
 		r.launchAttempt(decision, now)
 	}
+}
+
+// cancelSurplus ends the other attempts if the transfer that will finish first is limited by the link, which they share.
+func (r *Race[Key, Value]) cancelSurplus() {
+	first := -1
+	for index, status := range r.statuses {
+		if status.RemainingTime > 0 && (first < 0 || status.RemainingTime < r.statuses[first].RemainingTime) {
+			first = index
+		}
+	}
+	if first < 0 || !r.statuses[first].IsLinkLimited {
+		return
+	}
+	for index, running := range r.pending {
+		if index != first {
+			running.wasCanceled = true
+			running.Cancel()
+			r.clearAttempt(running.Key)
+		}
+	}
+	r.pending, r.statuses = append(r.pending[:0], r.pending[first]), append(r.statuses[:0], r.statuses[first])
 }
 
 // Start begins an attempt that the caller has chosen.
@@ -148,9 +175,13 @@ func (r *Race[Key, Value]) launchAttempt(decision Decision[Key], now time.Time) 
 	started := &Attempt[Key]{Option: *decision.Start, MaxDuration: decision.MaxDuration, IsHedge: decision.IsHedge, wasSilent: r.peers.IsSilent(decision.Start.Address)}
 	started.Transfer.StartTime, started.Transfer.Deadline = now, r.Deadline
 	r.pending = append(r.pending, started)
+	ctx := r.ctx
+	if r.CapsEstimates {
+		ctx, started.Cancel = context.WithCancel(ctx)
+	}
 	go func() {
 		growStack()
-		value, err := r.call(r.ctx, started)
+		value, err := r.call(ctx, started)
 		r.Deliver(Result[Key, Value]{started, value, err})
 	}()
 }
@@ -202,7 +233,7 @@ func (r *Race[Key, Value]) Wait(event <-chan struct{}) (result Result[Key, Value
 	}
 	select {
 	case result = <-r.results:
-		return result, true
+		return result, !result.wasCanceled || result.Err == nil
 	case <-timeout:
 	case <-r.changed:
 	case <-event:

@@ -83,6 +83,7 @@ func (p *Peer) addDelaySample(sendTime, now time.Duration) {
 
 // RecordBody is called when a reply's body of size bytes has arrived within duration.
 func (p *Peer) RecordBody(size int64, duration time.Duration) {
+	p.recordLatestRate(size, duration)
 	if size < RequestBytes {
 		return
 	}

@@ -35,6 +35,9 @@ type Peer struct {
 	// byteTime is the average number of nanoseconds per byte of a body, as of byteTimeTime.
 	byteTime     float64
 	byteTimeTime time.Duration
+	// latestByteTime is that of the latest body, complete or not, as of latestBodyTime.
+	latestByteTime float64
+	latestBodyTime time.Duration
 	// requestTime is the send time of the first sampled request since the last sampled reply, or zero.
 	requestTime time.Duration
 }

@@ -15,10 +15,15 @@ type Transfer struct {
 	size, receivedBytes atomic.Int64
 	// progressAge is the age of the transfer at its last byte.
 	progressAge atomic.Int64
+	// headerAge is its age at the start of the body.
+	headerAge atomic.Int64
 }
 
 // RecordStart is called when the size of the body is known.
-func (t *Transfer) RecordStart(size int64) { t.size.Store(size) }
+func (t *Transfer) RecordStart(size int64) {
+	t.headerAge.Store(int64(time.Since(t.StartTime)))
+	t.size.Store(size)
+}
 
 // RecordBytes counts a part of the body.
 func (t *Transfer) RecordBytes(count int) {
