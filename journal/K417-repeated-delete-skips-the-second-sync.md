@@ -7,6 +7,6 @@ The repeated delete got 204. After a power loss and damage to the last byte of e
 
 **Fix.** Each loaded journal with tombstones has a pending sync of its size, which its next use starts.
 
-**Cost.** One more sync per journal and start, when that journal is next written or verified.
+**Cost.** One more sync per journal and start, when that journal is next written or verified. A failed directory starts none of them, which `TestFailureOfADirectorySyncsNoJournalOfAnother` checks.
 
 **Test.** `tombstone.TestDeleteThatIsRepeatedAfterARestartSyncsTheSize` failed before. On real processes, the photo gets 503.

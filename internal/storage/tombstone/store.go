@@ -47,7 +47,7 @@ func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
 	if err := loads.Wait(); err != nil {
 		return nil, err
 	}
-	store.RecordJournals(store.List()...)
+	store.recordRevisions(store.List())
 	// A synced size may be only in the page cache. A delete that is repeated appends nothing, and must still sync it.
 	for _, journal := range store.List() {
 		if journal.isDurable && len(journal.contents.Log.Entries) > 0 {
@@ -176,16 +176,22 @@ func (s *Store) LeaveFailedDirectories() {
 			s.logger.Error("cannot move a journal out of a failed directory", "error", err)
 		}
 	}
-	s.RecordJournals(s.List()...)
+	s.recordRevisions(s.List())
 }
 
 // RecordJournals makes a later loss of journals, or of their latest tombstones, detectable. It waits as datadir.Set.RecordFiles does.
 func (s *Store) RecordJournals(journals ...*Journal) {
-	revisions := datadir.Revisions{}
 	for _, journal := range journals {
 		if pending := journal.startSizeSync(); pending != nil {
 			defer pending.waitUntilDone()
 		}
+	}
+	s.recordRevisions(journals)
+}
+
+func (s *Store) recordRevisions(journals []*Journal) {
+	revisions := datadir.Revisions{}
+	for _, journal := range journals {
 		journal.mutex.RLock()
 		if state := journal.contents.State; state.Placement != nil && state.NeedsRecord() {
 			revisions[state.Placement.Volume] = journal.revision

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
@@ -109,5 +110,21 @@ func TestDeleteThatIsRepeatedAfterARestartSyncsTheSize(t *testing.T) {
 		fs = fs.Crash()
 		fs.EditFile(testPath, func(contents []byte) []byte { return contents[:len(contents)-1] })
 		require.Equal(t, Damaged, recoverState(t, fs).Condition)
+	})
+}
+
+func TestFailureOfADirectorySyncsNoJournalOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, fs := createJournal(t)
+		fs = fs.Crash()
+		journal, _ := openJournal(t, fs)
+		require.NoError(t, journal.Append(Update{Tombstones: newTombstones(3, 1)}))
+		fs = fs.Crash()
+		_, store := openJournal(t, fs)
+		fs.SetHook(func(operation memfs.Operation, path string) error {
+			assert.False(t, operation == memfs.Sync && path == testPath)
+			return nil
+		})
+		store.LeaveFailedDirectories()
 	})
 }
