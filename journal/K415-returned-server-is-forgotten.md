@@ -7,9 +7,12 @@ After the documented replacement of that disk, 7 or 8 recoverable photos were lo
 
 **Cause.** Only the drain read the list of returned servers that [K385](K385-drain-of-an-absent-salvage-source.md) added. The others used the reports of running servers.
 
-**Fix.** `check-stop` applies the drain's rule. A listed server is never shown as drained, and its volume stays in `status`.
+**Fix.** `check-stop` applies the drain's rule. A listed server stays in `status`, and is never shown as drained. So the verdict is DEGRADED while it is down.
 
-**Cost.** `status` stays UNREADABLE while that server is down, until a salvage or `retire --discard-unsalvaged`.
+**A regression,** which another tester (a model) found. At first the volume stayed in `status` as unreadable too. But the list is only an upper bound: it also keeps a server that has dropped its files
+and has a failed directory, and it returns with a backup of the masters. That part was undone, so the volume shows only while such a server runs.
+
+**Cost.** In those two cases `check-stop` is UNSAFE for that server, as its drain already failed. A restart without the failed directory, or `retire --discard-unsalvaged`, ends that.
 
 **Tests** that failed before: `lifecycle.TestReturnedServerWithUnsalvagedPhotosStillCountsAfterItStops` and `scheduler.TestDrainedServerThatReturnsWithUnsalvagedPhotosIsNotShownAsDrained`.
 The tester's three cases pass on real processes.

@@ -181,13 +181,10 @@ func KeepsOnlyRetiredJournal(placement *clustermap.Placement, server clustermap.
 	return placement.State == clustermap.Retired && !view.hasPendingDrop(view.getReport(server)) && !view.isJournalNeededAfterDrains(server, getServer)
 }
 
-// HasUnsalvagedPhotos reports whether a server that has run since the last retirement holds photos that no salvage record covers,
-// or that await the next retirement. A salvage can save them. Those of a log may have been acknowledged after the retirement.
+// HasUnsalvagedPhotos reports whether a live server holds photos of a retired volume that no salvage record covers, or that
+// await the next retirement. A salvage can save them. Those of a log may have been acknowledged after the retirement.
 func HasUnsalvagedPhotos(record *Record, reports []Report, getServer func(clustermap.ServerID) ServerState) bool {
 	view := newInventory(record.Placement, reports, getServer)
-	if len(record.UnsalvagedServers) > 0 && len(view.listUnsalvagedServers(record, getServer)) > 0 {
-		return true
-	}
 	return (record.AwaitsRetirement || !view.isSalvageExhaustive()) && view.countReports(func(report *Report) bool {
 		hasNeedles := len(report.Shards) > 0 || report.hasNeedles()
 		return hasNeedles && (record.AwaitsRetirement || !report.Salvage.CoversPhotos(&report.VolumeReport))

@@ -85,11 +85,9 @@ func TestReturnedServerWithUnsalvagedPhotosStillCountsAfterItStops(t *testing.T)
 		}
 		require.True(t, isNeeded(returned))
 		require.Equal(t, isJournalNeeded, isNeeded(journalHolder))
-		require.True(t, HasUnsalvagedPhotos(f.record, f.reports, f.environment.GetServer))
 
 		f.record.UnsalvagedServers = nil // As a retirement does.
 		require.False(t, isNeeded(returned))
-		require.False(t, HasUnsalvagedPhotos(f.record, f.reports, f.environment.GetServer))
 	}
 }
 
