@@ -6,12 +6,12 @@
 
 **Cause.** A leader never encoded the same logs twice, and its periodic check only counted the omitted needles.
 
-**Fix.** The check reads a sample of them, as that of retained shards does, and a readable one starts another encode. It also runs after a scrub of that log.
-`--drop-files` first runs a check that reads all of them.
+**Fix.** The check reads them, and a readable one starts another encode. It also runs after a scrub of that log, and before `--drop-files`.
+A sample of 16, the first version, missed the readable one beside 200 corrupt needles. The check that follows an encode starts no further one, so two executors that disagree cannot loop.
 
 **Limit.** Until the next check, at most 5 minutes after the error has ended, the leader still counts the photo as undecodable. `check-stop` is UNSAFE meanwhile.
 
-**Cost.** Each check reads up to 16 omitted needles. An executor of an earlier release reads none.
+**Cost.** Each check reads the omitted needles until one is intact. An executor of an earlier release reads none.
 
-**Tests** that failed before: `lifecycle.TestLogIsEncodedAgainOnceAnOmittedNeedleIsReadable` and `shardjob.TestCheckReportsAnOmittedNeedleThatALogCanSupply`.
+**Tests** that failed before: `lifecycle.TestLogIsEncodedAgainOnceAnOmittedNeedleIsReadable`, `TestCheckThatFollowsAnEncodeStartsNoFurtherOne` and `shardjob.TestCheckReportsAnOmittedNeedleThatALogCanSupply`.
 On real processes, the photo is readable after `--drop-files`, and after a scrub and the loss of that log.

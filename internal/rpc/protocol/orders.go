@@ -112,7 +112,7 @@ type Job struct {
 	// UncommittedGenerations lists, for the first JobEncode of a volume or one with DiscardsOmitted, the generations of earlier attempts.
 	UncommittedGenerations []clustermap.Generation `cbor:",omitempty"`
 	// DiscardsOmitted makes JobEncode stop retaining the generations whose omitted needles it cannot recover.
-	// It makes JobCheckReplica read every missing needle instead of a sample.
+	// It makes JobCheckReplica fail if a log gives no reply about a missing needle.
 	DiscardsOmitted bool
 	// SkippableTargetCount is the number of Targets that the job may skip if their transfers fail.
 	// For JobEncode it is safe only with a nonzero MaxGenerationOffset. A server that ignores one field ignores both.

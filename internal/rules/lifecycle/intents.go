@@ -106,13 +106,18 @@ func (p *pass) finishIntents() bool {
 	return p.decision.Change != nil
 }
 
+func (p *pass) isPeriodicCheck(job *Job) bool {
+	repeatsLogCheck := job.Kind == protocol.JobCheckReplica && containsAll(p.logs.checked, job.logVersions) && job.DiscardsOmitted == p.logs.isCheckedForDiscard
+	return repeatsLogCheck || job.Kind == protocol.JobCheckRetained || job.Kind == protocol.JobScrub && job.Priority == PriorityBackground
+}
+
 // failStalledIntents gives the operator the reason why the volume makes no progress. Seals and
 // repairs continue without an intent.
 func (p *pass) failStalledIntents() {
-	// A periodic check ends no wait, however often it runs.
-	job := p.decision.Job
-	isWorking := job != nil && job.Kind != protocol.JobCheckRetained && (job.Kind != protocol.JobScrub || job.Priority != PriorityBackground)
-	isWaiting := len(p.record.Intents) > 0 && p.decision.Change == nil && !isWorking && p.decision.QueuedEpochPriority == nil
+	// A periodic check ends no wait, however often it runs. Neither does the commit of its end.
+	job, change := p.decision.Job, p.decision.Change
+	isWorking := job != nil && !p.isPeriodicCheck(job) || change != nil && (len(change.Outcomes) > 0 || change.Record.ScrubTime.Equal(p.record.ScrubTime))
+	isWaiting := len(p.record.Intents) > 0 && !isWorking && p.decision.QueuedEpochPriority == nil
 	if p.hasLasted(isWaiting, &p.waitTime, intentTimeout) || isWaiting && p.failures.count >= maxIntentFailureCount {
 		reason, stalled := p.decision.WaitReason, p.record.Intents
 		if p.failures.count >= maxIntentFailureCount {

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -168,4 +169,31 @@ func TestLogIsEncodedAgainOnceAnOmittedNeedleIsReadable(t *testing.T) {
 			f.runJob(protocol.JobEncode, protocol.JobStatus{})
 		})
 	}
+}
+
+// An encode and a check may disagree, if only one executor has a cancellation.
+func TestCheckThatFollowsAnEncodeStartsNoFurtherOne(t *testing.T) {
+	f := newFixtureWithLateLog(t)
+	f.runJob(protocol.JobEncode, protocol.JobStatus{})
+	f.markIncomplete()
+	f.planAfter(0)
+	f.grantLeases(f.record.Placement.Members[:]...)
+	f.runJob(protocol.JobCheckReplica, protocol.JobStatus{MissingNeedleCount: 1, IsRecoverable: true})
+	job := f.planAfter(0).Job
+	require.True(t, job == nil || job.Kind != protocol.JobEncode)
+}
+
+func TestPeriodicScrubsDoNotRenewTheTimeoutOfAStalledOperation(t *testing.T) {
+	f := newFixtureWithLateLog(t)
+	f.encodeLateLog()
+	f.environment.ScrubInterval = intentTimeout / 3
+	f.record.Intents = []Intent{{Kind: protocol.OperationDrain, Source: spareServer, IsCommitted: true}}
+	for range 4 * intentTimeout / time.Second {
+		for job := f.planAfter(time.Second).Job; job != nil; job = f.planAfter(0).Job {
+			f.planner.StartJob(job, f.reports)
+			f.planner.FinishJob(&protocol.JobStatus{MissingNeedleCount: 1}, nil, f.environment.Now)
+		}
+	}
+	require.Len(t, f.outcomes, 1)
+	require.NotEmpty(t, f.outcomes[0].Failure)
 }

@@ -191,7 +191,7 @@ func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time
 	case protocol.JobCopy, protocol.JobRebuild:
 		state.prepared = append(state.prepared, job.Targets...)
 	case protocol.JobCheckReplica:
-		if status.IsRecoverable || state.logs.hasMissingNeedles && status.MissingNeedleCount == 0 {
+		if state.logs.hasMissingNeedles && (status.IsRecoverable || status.MissingNeedleCount == 0) {
 			// Omitted needles are readable or deleted, so an encode of the same logs can now add to the index, or complete it.
 			state.logs.encoded = nil
 		}

@@ -155,12 +155,8 @@ func (e *execution) checkReplicas(ctx context.Context) error {
 		return err
 	}
 	missing := slices.DeleteFunc(needles.entries, func(entry *catalogEntry) bool { return entry.generation != nil })
-	checked := missing
-	if !needles.hasCompleteGeneration() && !e.job.DiscardsOmitted {
-		checked = sampleEntries(missing)
-	}
 	var readErr error
-	mayBeIntact := slices.ContainsFunc(checked, func(entry *catalogEntry) bool {
+	mayBeIntact := slices.ContainsFunc(missing, func(entry *catalogEntry) bool {
 		readErr = e.verifyInLogs(ctx, entry)
 		return !errors.Is(readErr, errNoIntactLog)
 	})

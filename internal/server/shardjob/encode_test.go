@@ -110,8 +110,13 @@ func TestNeedleThatIsCorruptInEveryLogDoesNotBlockSeal(t *testing.T) {
 func TestCheckReportsAnOmittedNeedleThatALogCanSupply(t *testing.T) {
 	t.Parallel()
 	c, needles := startCluster(t), makeMixedNeedles()
-	c.writeLog(0, damageNeedles(needles, 0, 1), true)
-	c.writeLog(1, damageNeedles(needles, 0), true)
+	// Every needle is omitted, and the second log has only one of them intact.
+	indexes := make([]int, len(needles))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	c.writeLog(0, damageNeedles(needles, indexes...), true)
+	c.writeLog(1, damageNeedles(needles, indexes[1:]...), true)
 	require.NoError(t, c.encodeVolume(1))
 	for logCount, expected := range map[int]bool{1: false, 2: true} {
 		status, err := c.runJob(5, protocol.Job{Kind: protocol.JobCheckReplica, Sources: c.listMembers(0, logCount)})

@@ -95,15 +95,8 @@ func (e *execution) checkRetainedGenerations(ctx context.Context) error {
 		return err
 	}
 	omitted := e.listOmissions(ctx, needles)
-	sample := sampleEntries(omitted.entries)
+	sample := rand.Perm(len(omitted.entries))[:min(len(omitted.entries), maxCheckedNeedleCount)]
 	e.result.IsRecoverable = len(sample) == 0 && omitted.indexErr == nil ||
-		slices.ContainsFunc(sample, func(entry *catalogEntry) bool { return entry.checkDecodable(ctx) == nil })
+		slices.ContainsFunc(sample, func(index int) bool { return omitted.entries[index].checkDecodable(ctx) == nil })
 	return nil
-}
-
-func sampleEntries(entries []*catalogEntry) (sample []*catalogEntry) {
-	for _, index := range rand.Perm(len(entries))[:min(len(entries), maxCheckedNeedleCount)] {
-		sample = append(sample, entries[index])
-	}
-	return sample
 }
