@@ -1,0 +1,10 @@
+# K441: beside 4 slow disks, HTTP reads queue for the slots of a busy server, and some exceed 2 s (open)
+
+**Found by** an independent tester with a history checker (a model), on 4cc7046. 4 of 14 servers have disks with 10 reads/s, and another gets 1,400 to 1,700 HTTP reads/s of 40 to 100 KB.
+In 3 of 12 rounds, 422, 26 and 2 reads took 2 to 3 s, on cores that were 75 to 88% busy. None failed. With those servers paused or killed, the longest read took 0.8 s.
+
+**Cause.** A read waits 675 ms for an owner that is known to be slow (`getStartDelay`). On a server it keeps its admission slot meanwhile, for 56 times the mean estimate (`yieldSlot`).
+These reads fill the slots, so the reads of healthy disks queue too. The queue allows 1.5 s, and the 675 ms follow that.
+
+**Test.** `router.TestReadsOfSlowDisksDoNotFillTheSlotsOfAServer` is the expected failure. Its control with dead servers passes.
+It sends one burst, in which the queue also refuses reads.
