@@ -7,6 +7,6 @@
 **Fix.** The script keeps the old IDs that it has published in `mapped.txt`. If a saved photo is neither there nor in the new mapping, it names it in `unmapped.txt`, and fails before it publishes or retires anything.
 A delete after the publication still counts as deliberate.
 
-**Cost.** Two sorts of the saved IDs. In a directory of the previous script, a photo that the application has deleted must be added to `mapped.txt` once.
+**Cost.** Two sorts of the saved IDs.
 
 **Test** that fails without the fix: `TestSalvageScriptRetiresNothingAfterADeleteOfAnUnpublishedID`. On real processes, the repeat mapped 25 of 30 photos and succeeded. It now fails, and maps all photos after the remedy.

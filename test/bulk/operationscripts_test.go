@@ -120,6 +120,33 @@ esac`)
 	require.FileExists(t, f.getPath("retired.txt"))
 }
 
+func TestSalvageScriptCountsOnlyTheMappingOfASuccessfulRunAsPublished(t *testing.T) {
+	f := startScriptFixture(t)
+	path := f.wrapProgram("bellstore", `case $1 in
+status) echo '{"volumes": [{"volume": "0000000a"}]}'; exit 4 ;;
+salvage) echo report ;;
+retire) exit "$RETIRE_STATUS" ;;
+*) exec bellstore "$@" ;;
+esac`)
+	runSalvage := func(retireStatus string) error {
+		return f.runOperationsScript("Salvage", path, "VOLUMES=0000000a", "RETIRE_STATUS="+retireStatus)
+	}
+	photo := f.photos[0]
+	f.writeFile(getSalvageDirectory(photo)+photo.ID.String()+".jpeg", string(photo.Content))
+	require.Error(t, runSalvage("1"))
+	mapping := readFile(t, f.getPath("old-to-new.tsv"))
+	newID, err := client.ParseID(strings.Fields(mapping)[1])
+	require.NoError(t, err)
+	f.DeletePhotos(&harness.Photo{ID: newID})
+	require.Error(t, runSalvage("0"))
+	require.Equal(t, photo.ID.String()+"\n", readFile(t, f.getPath("unmapped.txt")))
+
+	// The previous script left a mapping, and no mapped.txt.
+	require.NoError(t, os.Remove(f.getPath("mapped.txt")))
+	f.writeFile("old-to-new.tsv", mapping)
+	require.NoError(t, runSalvage("0"))
+}
+
 func TestRestartScriptStopsAtTheFirstFailure(t *testing.T) {
 	f := startScriptFixture(t)
 	const heading = "Upgrade, or restart every node"
