@@ -8,6 +8,6 @@
 For a deleted photo, the error is the same as for a live one, and names `--equal-files=new`.
 
 **Cost.** A file that is copied with the manifest and also renamed, while its original exists and the base directory has not followed, is uploaded as a new file, as before K355.
-Without recorded sources, that also holds for a renamed subdirectory of the copy. Equal files with one base name are compared with each such inherited line.
+Without recorded sources, that also holds for a renamed subdirectory of the copy. That is the open bug [K435](K435-copied-and-renamed-file.md). Equal files with one base name are compared with each such inherited line.
 
 **Test** that fails without the fix: `TestManifestWithoutStateUploadsADuplicateInAnotherDirectory`. On real processes, both of the tester's cases exit with 0, and the scripts of K355 still store no file again.

@@ -5,11 +5,11 @@ Swapped columns, a mistyped key and a mistyped URL gave the same result.
 
 **Cause.** A resumed key's line was never compared with the stored photo. The fix of K356 records only the first cell of a rejected line, which here is not the key.
 
-**Fix.** `MANIFEST.urls` records a digest of each photo's URL, without the password and the known signing parameters. If a resumed key has another digest, `put` downloads it and compares the bytes.
+**Fix.** `MANIFEST.url-digests` records a digest of each photo's URL, without the password and the known signing parameters. If a resumed key has another digest, `put` downloads it and compares the bytes.
 The key fails if they differ, or if the download fails. It is not replaced, because the application may use the old ID, and the new URL may be the wrong one.
 A rejected line that is indented or has another separator also fails the later lines of the text before its URL, so that no wrong photo is stored first.
 
-**Cost.** 98 bytes per key, and an index on disk. After a change of the host or of an unknown kind of signature, each recorded key is downloaded once more, unless that file is removed.
+**Cost.** 98 bytes per key, and an index on disk. After each change of the host or path, each recorded key is downloaded once more, unless that file is removed. [K431](K431-renewed-signatures-stall-an-import.md) covers unknown signatures.
 Earlier releases recorded no URL. Their manifests are compared once (K156), except with `exact_keys`: then the first URL that this release sees is trusted.
 
 **Tests** that fail without the fix: `TestImportFailsAResumedKeyWhoseURLHasAnotherPhoto`, `TestImportComparesThePhotoOfAChangedURLOnce`, `TestImportStoresTheCorrectedFirstLineWhoseKeyWasNotInTheFirstCell`.

@@ -116,7 +116,10 @@ var unescapedPathPattern = regexp.MustCompile(`[^\w.~!$&'()*+,;=:@\[\]%/-]+`)
 // escapeRawPath keeps the escapes of a path that also has characters such as a space. net/url would encode the decoded
 // path instead, and so request "+" for "%2B", which may be another object.
 func escapeRawPath(location *url.URL) {
-	location.RawPath = unescapedPathPattern.ReplaceAllStringFunc(location.RawPath, url.PathEscape)
+	if escaped := unescapedPathPattern.ReplaceAllStringFunc(location.RawPath, url.PathEscape); escaped != location.RawPath {
+		// net/url escapes the brackets of such a path too, as RFC 3986 requires.
+		location.RawPath = strings.NewReplacer("[", "%5B", "]", "%5D").Replace(escaped)
+	}
 }
 
 // downloadPhoto retries the failures that may be temporary, until stopContext ends. After a success, the caller

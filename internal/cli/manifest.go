@@ -50,7 +50,7 @@ type manifest struct {
 	appendMutex sync.Mutex
 	appendErr   error
 	sources     *sourceTable
-	// urls is MANIFEST.urls of a keyManifest. The source of an ID is the computeResourceDigest of its URL.
+	// urls is MANIFEST.url-digests of a keyManifest. The source of an ID is the computeResourceDigest of its URL.
 	urls *sourceTable
 	// The indexes cover the lines of earlier runs. A manifest with exact keys has no byID. Only a pathManifest has
 	// bySuffix, with the lines whose files may be lost, unassigned, with the IDs that no renamed file has taken,

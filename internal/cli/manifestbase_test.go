@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // runPutIn uploads root from workingDirectory.
@@ -30,7 +31,7 @@ func runPutWithPolicy(t *testing.T, workingDirectory, manifestPath, root string,
 
 // removeStateFiles leaves the manifest as 9004693 wrote it.
 func removeStateFiles(t *testing.T, manifestPath string) {
-	require.NoError(t, errors.Join(os.RemoveAll(manifestPath+".state"), os.RemoveAll(manifestPath+".sources"), os.RemoveAll(manifestPath+".urls")))
+	require.NoError(t, errors.Join(os.RemoveAll(manifestPath+".state"), os.RemoveAll(manifestPath+".sources"), os.RemoveAll(manifestPath+".url-digests")))
 }
 
 func assertAmbiguous(t *testing.T, outcome putOutcome) {
@@ -457,4 +458,31 @@ func TestDeletedPhotoOfAnOlderManifestIsNotUploadedFromARenamedCopy(t *testing.T
 	outcome := runPutOf(parent + "/copy")
 	assert.Error(t, outcome.err)
 	assert.Zero(t, outcome.uploadCount)
+}
+
+func TestDeletedPhotoIsNotUploadedAfterARunThatSawOnlyItsCopy(t *testing.T) {
+	parent := t.TempDir()
+	writeEqualFiles(t, parent+"/photos/a/0")
+	line, err := parseManifestLine(runPutIn(t, parent, "m.tsv", "photos").lines[0])
+	require.NoError(t, err)
+	storedPhotos.Delete(line.id)
+	require.NoError(t, errors.Join(os.Rename(parent+"/photos/a", parent+"/photos/b"), os.CopyFS(parent+"/photos/a", os.DirFS(parent+"/photos/b"))))
+	require.Error(t, runPutIn(t, parent, "m.tsv", "photos/a").err)
+	outcome := runPutIn(t, parent, "m.tsv", "photos")
+	assert.Error(t, outcome.err)
+	assert.NotContains(t, strings.Join(outcome.lines, ""), "photos/b/0")
+}
+
+func TestFileThatIsCopiedWithItsManifestAndRenamedGetsNoSecondID(t *testing.T) {
+	parent := t.TempDir()
+	writeEqualFiles(t, parent+"/album/photos/a")
+	require.NoError(t, runPutIn(t, "/", parent+"/album/m.tsv", parent+"/album/photos").err)
+	require.NoError(t, errors.Join(os.CopyFS(parent+"/copy", os.DirFS(parent+"/album")), os.Rename(parent+"/copy/photos/a", parent+"/copy/photos/b")))
+	outcome := runPutIn(t, "/", parent+"/copy/m.tsv", parent+"/copy/photos")
+	knownbug.ExpectFailure(t, "K435", func() error {
+		if outcome.uploadCount != 0 {
+			return fmt.Errorf("uploadCount is %d, expected 0", outcome.uploadCount)
+		}
+		return nil
+	})
 }

@@ -23,7 +23,7 @@ const directoryLinePrefix = "manifest_directory\t"
 
 // sourceTable is MANIFEST.sources, a file of "ID<TAB>source" lines. A source says what an ID belongs to where the
 // manifest's name cannot: it is a result of readFileIdentity, or an exact key. The last line of an ID counts.
-// MANIFEST.urls has the same format. It is safe for concurrent use.
+// MANIFEST.url-digests has the same format. It is safe for concurrent use.
 type sourceTable struct {
 	file  *os.File
 	mutex sync.RWMutex

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"strings"
@@ -52,11 +53,11 @@ func TestImportComparesThePhotoOfAChangedURLOnce(t *testing.T) {
 	expiredInput := "key\t" + source + "/1?token=expired\n"
 	outcome := runPutURLs(t, expiredInput)
 	assert.Empty(t, outcome.lines)
-	assert.Contains(t, outcome.stderr, "manifest.tsv.urls")
+	assert.Contains(t, outcome.stderr, "manifest.tsv.url-digests")
 	assert.NotContains(t, outcome.stderr, "token")
 
 	// An earlier release leaves no such file either.
-	require.NoError(t, os.Remove(testManifestPath+".urls"))
+	require.NoError(t, os.Remove(testManifestPath+".url-digests"))
 	assert.Equal(t, putOutcome{lines: lines}, runPutURLs(t, expiredInput))
 	assert.EqualValues(t, 3, requestCount.Load())
 	assert.Equal(t, lines, readManifestLines(t))
@@ -84,10 +85,46 @@ func TestImportNeitherStoresNorComparesARenewedSignature(t *testing.T) {
 		require.Len(t, lines, 1, template)
 		assert.Equal(t, putOutcome{lines: lines}, runPutURLs(t, strings.ReplaceAll(input, "SECRET", "RENEWED")), template)
 		assert.EqualValues(t, 1, requestCount.Load(), template)
-		for _, suffix := range []string{"", ".state", ".sources", ".urls"} {
+		for _, suffix := range []string{"", ".state", ".sources", ".url-digests"} {
 			content, err := os.ReadFile(testManifestPath + suffix)
 			require.NoError(t, err)
 			assert.NotRegexp(t, "SECRET|RENEWED", string(content))
 		}
 	}
+}
+
+func TestImportLeavesAListWithTheSuffixURLsUnchanged(t *testing.T) {
+	runImport := startPathSource(t)
+	const input = "1\t@/1\n2\t@/2"
+	require.NoError(t, os.WriteFile(testManifestPath+".urls", []byte(input), 0o600))
+	require.NoError(t, runImport(input).err)
+	content, err := os.ReadFile(testManifestPath + ".urls")
+	require.NoError(t, err)
+	assert.Equal(t, input, string(content))
+}
+
+func TestImportComparesOnlyASampleAfterTheRenewalOfAnUnknownSignature(t *testing.T) {
+	createPhotos(t, 1)
+	var requestCount atomic.Int64
+	source := startRawSource(t, func(request *http.Request) string {
+		requestCount.Add(1)
+		return formatResponse("200 OK", request.URL.Query().Get("id"))
+	})
+	const keyCount = 100
+	runImport := func(token string, lastID int) putOutcome {
+		var input strings.Builder
+		for index := range keyCount {
+			fmt.Fprintf(&input, "%d\t%s/image?id=%d&token=%s\n", index, source, index, token)
+		}
+		requestCount.Store(0)
+		return runPutURLs(t, fmt.Sprintf("%slast\t%s/image?id=%d&token=%s\n", &input, source, lastID, token))
+	}
+	lines := runImport("first", 1000).lines
+	require.Len(t, lines, keyCount+1)
+	assert.ElementsMatch(t, lines, runImport("second", 1000).lines)
+	assert.Less(t, requestCount.Load(), int64(keyCount/2))
+
+	outcome := runImport("third", 1001)
+	require.ErrorContains(t, outcome.err, "1 of 101 failed")
+	assert.Contains(t, outcome.stderr, "has another photo")
 }

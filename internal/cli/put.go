@@ -349,7 +349,12 @@ func (u *uploader) resumeUpload(ctx context.Context, result *putResult, content 
 	}
 	if err := u.resumeByID(ctx, result); err != nil {
 		// The file still has its line. Without a source, a later run may not recognize its copy, and upload a deleted photo.
-		return cmp.Or(u.batch.stopOnError(u.manifest.recordSource(result.ID, result.source)), describeResumeFailure(err))
+		// Another recorded source stays, because it may be that of the renamed original.
+		recorded, sourceErr := u.manifest.sources.findSource(result.ID)
+		if sourceErr == nil && (recorded == "" || recorded == result.source) {
+			sourceErr = u.manifest.recordSource(result.ID, result.source)
+		}
+		return cmp.Or(u.batch.stopOnError(sourceErr), describeResumeFailure(err))
 	}
 	return nil
 }

@@ -36,8 +36,9 @@ type urlLine struct {
 // importer is one run of "put --from-urls".
 type importer struct {
 	*uploader
-	source *downloader
-	keys   *importedKeys
+	source   *downloader
+	keys     *importedKeys
+	renewals renewalDetector
 }
 
 // uploadURLFile uploads the "KEY<TAB>URL" lines of the file at path, or of standardInput.
@@ -65,6 +66,7 @@ func (u *uploader) uploadURLFile(ctx context.Context, path string, standardInput
 	defer keys.Close()
 	u.startUploads(ctx, concurrency)
 	run := &importer{uploader: u, source: newDownloader(u.memory, concurrency, u.timeout), keys: keys}
+	run.renewals.equalCounts = map[urlChange]int{}
 	defer run.source.client.CloseIdleConnections()
 	readItems(u.batch, input, parseURLLine, func(name string, line urlLine) {
 		// A key may itself be a signed URL.
@@ -164,16 +166,25 @@ func (i *importer) importKey(ctx context.Context, line urlLine, result *putResul
 	return nil
 }
 
-// checkResource fails unless location is the resource from which the photo with id came, or has the same bytes.
+// checkResource fails unless location is the resource from which the photo with id came, has the same bytes, or is a renewal.
 // It leaves a replacement to the user, because the application may already use id, and location may be the wrong one.
 func (i *importer) checkResource(ctx context.Context, id client.ID, location *url.URL, resourceDigest string) error {
-	if isChanged, err := i.manifest.hasOtherResource(id, resourceDigest); err != nil || !isChanged {
+	// Earlier releases recorded no digest.
+	recordedDigest, err := i.manifest.urls.findSource(id)
+	if err != nil || recordedDigest == "" || recordedDigest == resourceDigest {
 		return i.batch.stopOnError(err)
 	}
-	if isEqual, err := i.compareSource(ctx, id, location); err != nil {
+	change := urlChange{location.Host, listChangedParameters(recordedDigest, resourceDigest)}
+	if i.renewals.isRenewal(change) {
+		return nil
+	}
+	isEqual, err := i.compareSource(ctx, id, location)
+	if err != nil {
 		return fmt.Errorf("the key's URL has changed, and its photo could not be compared: %w (if no key's photo has changed, remove %s to skip the comparison)",
 			err, quoteIfNeeded(i.manifest.getURLTablePath()))
-	} else if !isEqual {
+	}
+	i.renewals.recordComparison(change, isEqual)
+	if !isEqual {
 		return errcode.InvalidArgument.Errorf("the key's URL has changed, and has another photo than %s of the manifest; correct the URL, or remove the key's line from the manifest to upload that photo", id.Redacted())
 	}
 	return nil

@@ -168,7 +168,8 @@ func TestPutURLsKeepsTheEscapesOfAPartlyEscapedPath(t *testing.T) {
 	for path, expected := range map[string]string{
 		"/café%2B1.jpg":      "/caf%C3%A9%2B1.jpg",
 		"/a b%2Fc%3B|d":      "/a%20b%2Fc%3B%7Cd",
-		"/é(1)+[2]%25?q=%2B": "/%C3%A9(1)+[2]%25?q=%2B",
+		"/é(1)+[2]%25?q=%2B": "/%C3%A9(1)+%5B2%5D%25?q=%2B",
+		"/a[1]%2B":           "/a[1]%2B",
 	} {
 		createPhotos(t, 1)
 		redirector := startRawSource(t, func(*http.Request) string { return formatResponse("302 Found\r\nLocation: "+source+path, "") })
