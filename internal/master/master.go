@@ -91,7 +91,6 @@ func runMaster(ctx context.Context, config Config) error {
 		ListServers: func() []clustermap.Server {
 			return m.rendezvous.CompleteServers(m.identity.getCluster(), m.state.Map.ListServers())
 		},
-		IsClusterProvisional: func() bool { return m.identity.learnFinalCluster(m.state) == 0 },
 		GetPluralityCluster:  m.rendezvous.GetPluralityCluster,
 		HasNewClusterServers: m.rendezvous.HasNewClusterServers,
 		HasServerMajority: func() bool {
@@ -127,8 +126,7 @@ func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 			LeaseDuration: lease.Duration, RepairDelay: m.config.RepairDelay, ScrubInterval: m.config.ScrubInterval,
 			GarbageThreshold: m.config.GarbageThreshold, MaxGarbageAge: m.config.MaxGarbageAge,
 		},
-		VolumeSize: m.config.VolumeSize, Samples: &m.samples, IsRecovery: isRecovery,
-		CheckRecovery: m.checkRecovery, HasOtherClusterSenders: m.rendezvous.HasOtherClusterSenders,
+		VolumeSize: m.config.VolumeSize, Samples: &m.samples, IsRecovery: isRecovery, CheckRecovery: m.checkRecovery,
 		State: m.state, Log: m.consensus, Servers: scheduler.NewServerClient(m.client), Logger: m.config.Logger,
 	}
 	for {

@@ -52,8 +52,6 @@ type Config struct {
 	Server    *transport.Server
 	// CheckCluster fails unless a master of the given cluster may lead this one. Server must apply it to streams.
 	CheckCluster func(clustermap.ClusterID) error
-	// IsClusterProvisional, if set, reports whether the master has seen no volume, so that a leader of any cluster passes CheckCluster.
-	IsClusterProvisional func() bool
 	// ListServers, if set, returns the servers that the master has heard of.
 	ListServers func() []clustermap.Server
 	// GetPluralityCluster, if set, returns the cluster of which the most servers have sent a heartbeat, or zero.
@@ -94,7 +92,7 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	node := &Node{config: config, storage: storage, gate: newVoteGate(config, raftConfig.Logger), stopped: make(chan struct{})}
-	node.gate.isOutsider, node.gate.isUnrelated = node.isOutsider, node.isUnrelated
+	node.gate.isOutsider = node.isOutsider
 	if err = node.loadConfiguration(*raftConfig); err == nil {
 		node.raft, err = raft.NewRaft(raftConfig, config.FSM, storage, storage, storage, node.gate)
 	}
