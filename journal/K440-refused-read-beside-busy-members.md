@@ -9,3 +9,21 @@ The fix of [K10](K10-refused-read-beside-slow-disks.md) lifts that only with bud
 A dead owner makes the same reconstruction start at once, and not optional.
 
 **Test.** `router.TestRefusedReadsAreReconstructedByBusyMembers` is the expected failure. Its control with dead servers passes.
+
+## Attempts, both left out
+
+1. `hasSpareCapacity` accepted members that reply within 400 ms, and not only 100 ms. The reconstruction is then not optional after 450 ms.
+2. The same, and a server's late read yielded its slot within 100 ms while there was such capacity, as in the attempt at [K441](K441-slow-disks-fill-routed-read-slots.md).
+
+Real processes on 6 cores, 330 reads/s, and links of 132 Mbit/s, which keeps the ratio of load to link. Each build had one run with two rounds of slow disks.
+
+| Build | Failed reads | Reads over 2 s | Most frequent error |
+| --- | --- | --- | --- |
+| Unchanged | 42 and 37 | 232 and 272 | The owner's refusal |
+| Attempt 1 | 492 and 767 | 159 and 151 | The routed read queue exceeds its delay limit |
+| Attempt 2 | 173 and 48 | 453 and 223 | The owner's refusal |
+
+With the 4 servers paused, no build failed a read or exceeded 2 s. At the tester's 500 reads/s, that control failed too on these cores, which also ran builds, so those runs do not count.
+
+**Lead, not tried.** Both attempts still ask the slow owner first, and start the reconstruction late. A read could skip an owner that is refusing reads, as it skips a silent one.
+That must not multiply the work of an overload of all servers ([K17](K17-overload-outlasts-the-load.md)).

@@ -8,3 +8,16 @@ These reads fill the slots, so the reads of healthy disks queue too. The queue a
 
 **Test.** `router.TestReadsOfSlowDisksDoNotFillTheSlotsOfAServer` is the expected failure. Its control with dead servers passes.
 It sends one burst, in which the queue also refuses reads.
+
+## The attempt, left out
+
+While 10 members replied within 100 ms, a server's late read yielded its slot within 100 ms, as that of a client does.
+Real processes on 6 cores, at 1,200 reads/s. Each build had one run with two rounds of slow disks, and no read failed.
+
+| Build | Reads over 2 s | 90th percentile | Longest read | Longest read with the 4 servers paused |
+| --- | --- | --- | --- | --- |
+| Unchanged | 2 and 0 | 429 and 615 ms | 2.0 and 1.7 s | 0.3 s |
+| The attempt | 0 and 8 | 521 and 937 ms | 1.7 and 2.2 s | 0.7 s |
+
+That is no measurable gain, although this load barely shows the bug. The test also still failed, with 473 of 512 reads against 465.
+The tester's other proposal was not tried: a read that has already queued could skip the 675 ms.
