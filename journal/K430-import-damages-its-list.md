@@ -4,8 +4,8 @@
 
 **Cause.** The table of URL digests had that natural name of a list.
 
-**Fix.** The table is `MANIFEST.url-digests`. No release wrote the other name.
+**Fix.** The table is `MANIFEST.url-digests`. No release wrote the other name. A list that is the manifest or one of its other files is refused.
 
-**Cost.** None. A list that has the name of one of the manifest's own files is still not refused.
+**Cost.** None.
 
-**Test** that fails without the fix: `TestImportLeavesAListWithTheSuffixURLsUnchanged`. On real processes, all keys are stored, and the list is unchanged.
+**Tests** that fail without the fix: `TestImportLeavesAListWithTheSuffixURLsUnchanged` and `TestImportRefusesAListThatIsAFileOfItsManifest`. On real processes, all keys are stored, and the list is unchanged.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -61,6 +62,25 @@ type manifest struct {
 	removedLine manifestLine
 }
 
+// These follow the path of a manifest in the names of its other files.
+const (
+	sourcesSuffix  = ".sources"
+	stateSuffix    = ".state"
+	urlTableSuffix = ".url-digests"
+)
+
+// isManifestFile reports whether openManifest(manifestPath) may write to the file at path.
+func isManifestFile(manifestPath, path string) bool {
+	info, err := os.Stat(path)
+	if resolvedPath, err := filepath.EvalSymlinks(manifestPath); err == nil {
+		manifestPath = resolvedPath
+	}
+	return err == nil && manifestPath != "" && slices.ContainsFunc([]string{"", sourcesSuffix, stateSuffix, urlTableSuffix}, func(suffix string) bool {
+		other, err := os.Stat(manifestPath + suffix)
+		return err == nil && os.SameFile(info, other)
+	})
+}
+
 // openManifest reads and locks the manifest at path, creating it if necessary. It returns nil for "".
 // roots are the paths that this run uploads.
 func openManifest(path string, kind manifestKind, roots ...string) (*manifest, error) {
@@ -104,7 +124,7 @@ func (m *manifest) loadUploads(roots []string) error {
 		return err
 	}
 	m.estimatedCount = info.Size() / photoid.TextSize
-	if m.sources, err = openSourceTable(m.path+".sources", filepath.Dir(m.file.Name()), m.estimatedCount); err != nil {
+	if m.sources, err = openSourceTable(m.path+sourcesSuffix, filepath.Dir(m.file.Name()), m.estimatedCount); err != nil {
 		return err
 	}
 	if m.kind == keyManifest {

@@ -48,7 +48,7 @@ func (t *quotedText) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func (m *manifest) getStatePath() string { return m.path + ".state" }
+func (m *manifest) getStatePath() string { return m.path + stateSuffix }
 
 func (m *manifest) loadState() error {
 	content, err := os.ReadFile(m.getStatePath())

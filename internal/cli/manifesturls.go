@@ -93,7 +93,7 @@ func (d *renewalDetector) recordComparison(change urlChange, isEqual bool) {
 	}
 }
 
-func (m *manifest) getURLTablePath() string { return m.path + ".url-digests" }
+func (m *manifest) getURLTablePath() string { return m.path + urlTableSuffix }
 
 // recordResource must precede the manifest's line for id, so that a killed run leaves no line without a digest.
 func (m *manifest) recordResource(id client.ID, resourceDigest string) error {

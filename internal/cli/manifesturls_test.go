@@ -128,3 +128,17 @@ func TestImportComparesOnlyASampleAfterTheRenewalOfAnUnknownSignature(t *testing
 	require.ErrorContains(t, outcome.err, "1 of 101 failed")
 	assert.Contains(t, outcome.stderr, "has another photo")
 }
+
+func TestImportRefusesAListThatIsAFileOfItsManifest(t *testing.T) {
+	useClosedEndpoint(t)
+	const input = "1\thttp://127.0.0.1:1/1"
+	for _, listPath := range []string{"m", "m.sources", "m.state", "m.url-digests"} {
+		t.Chdir(t.TempDir())
+		require.NoError(t, os.WriteFile(listPath, []byte(input), 0o600))
+		_, _, stderr := runCommand("put", "--timeout", "100ms", "--manifest", "m", "--from-urls", "./"+listPath)
+		assert.Contains(t, stderr, "is a file of the manifest", listPath)
+		content, err := os.ReadFile(listPath)
+		require.NoError(t, err)
+		assert.Equal(t, input, string(content), listPath)
+	}
+}

@@ -103,6 +103,9 @@ With --manifest, repeating the command uploads only the items that are missing, 
 		if *verifiesNames && *urlFilePath != "" {
 			return errcode.InvalidArgument.Errorf("--verify-names and --from-urls exclude each other")
 		}
+		if isManifestFile(*manifestPath, *urlFilePath) {
+			return errcode.InvalidArgument.Errorf("--from-urls %s is a file of the manifest, which put would change; rename the list", quoteIfNeeded(*urlFilePath))
+		}
 		// Without an ID in its name, a new file may be taken for the deleted photo by its checksum alone.
 		if *skipsDeleted && !*verifiesNames {
 			return errcode.InvalidArgument.Errorf("--skip-deleted needs --verify-names")
