@@ -345,7 +345,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K294](K294-foreign-server-merges-clusters.md) | One foreign server merges a new cluster into a running one |
 | [K295](K295-foreign-masters-evict-the-own.md) | The masters of a new cluster evict those of a running one |
 | [K296](K296-new-cluster-on-a-reused-master-address.md) | A new cluster whose master reuses an address merges into a running one (open) |
-| [K300](K300-client-backlog-sustains-itself.md) | The backlog of a client that lacks CPU time sustains itself (open) |
+| [K300](K300-client-backlog-sustains-itself.md) | The backlog of a client that lacks CPU time sustains itself (reduced, open) |
 | [K310](K310-lost-log-releases-salvaged-files.md) | Masters that lost their log released the files of a repeated salvage |
 | [K311](K311-discard-after-a-canceled-retirement.md) | A discard stored its records on a volume that was back in service |
 | [K312](K312-drain-of-a-needed-journal.md) | A drain succeeded for a server whose journal the next salvage needed |
@@ -379,7 +379,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K358](K358-salvage-script-after-a-delete.md) | One delete of a salvaged photo made each later run of the salvage script fail |
 | [K359](K359-moved-policy-takes-an-existing-file.md) | `--equal-files=moved` gave a new file the ID of a file that still exists |
 | [K360](K360-duplicate-fails-with-an-old-manifest.md) | With a manifest of 9004693, `put` failed a plain duplicate |
-| [K361](K361-first-line-with-its-key-in-another-cell.md) | A key whose rejected first line lacks it in the first cell gets the photo of its second line |
+| [K361](K361-first-line-with-its-key-in-another-cell.md) | A resumed key kept the photo of another URL |
 | [K362](K362-backup-waits-for-lost-photos.md) | After a loss, a backup checked every lost photo before it saved a new one |
 | [K365](K365-check-stop-counts-grants-of-stopped-servers.md) | `check-stop` printed SAFE although the remaining members could form no lease |
 | [K366](K366-acknowledgement-lost-in-a-rolling-upgrade.md) | After a rolling upgrade, an acknowledged volume could not be listed without a master |
@@ -395,3 +395,35 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K386](K386-blocked-drain-fails-other-operations.md) | A drain that waited for a target failed `compact` and `scrub` |
 | [K387](K387-writes-under-an-unmounted-subdirectory.md) | A server wrote under the mount point of an unmounted subdirectory |
 | [K388](K388-safe-stop-with-cut-racks.md) | Requests fail after a SAFE stop while two pairs of racks are cut apart |
+| [K389](K389-rebalance-fails-during-an-outage.md) | A rebalance failed at once while its targets were unreachable |
+| [K390](K390-empty-servers-end-a-recovery.md) | Empty servers form a new cluster during a recovery of the masters (open) |
+| [K391](K391-masters-restart-in-a-loop.md) | Beside 14 empty servers, recovering masters restart in a loop (open) |
+| [K392](K392-provisional-id-fails-reads.md) | One empty server makes new clients fail reads during a recovery of the masters |
+| [K395](K395-failed-probe-outlasts-the-outage.md) | After a short outage, damaged photos caused the skip of intact ones again |
+| [K396](K396-salvage-skips-an-unpublished-photo.md) | The salvage script retired a volume although a saved photo had no new ID |
+| [K398](K398-copy-takes-the-id-of-an-unreadable-file.md) | A copy at the old path took the ID of a renamed file that was unreadable |
+| [K399](K399-deleted-photo-returns-from-a-copy.md) | `put` uploaded a deleted photo again from a copied directory |
+| [K400](K400-import-requests-another-path.md) | An import requested another path than the listed one |
+| [K401](K401-scripts-read-json-as-columns.md) | With `BELLSTORE_JSON` set, the documented scripts read JSON as columns |
+| [K405](K405-hedges-keep-a-full-link-full.md) | After one burst, hedges kept a gateway's link full |
+| [K406](K406-downloads-fail-over-a-slow-link.md) | Hedges made downloads over a slow link time out (reduced, open) |
+| [K410](K410-repeatedly-paused-coordinator.md) | A coordinator that is paused repeatedly delays a delete by seconds |
+| [K415](K415-returned-server-is-forgotten.md) | `check-stop` and `status` forgot a returned server with unsalvaged photos once it stopped |
+| [K416](K416-drain-of-an-uncommitted-shard.md) | A drain succeeded for a stopped holder of an uncommitted shard that `acknowledge` needed |
+| [K417](K417-repeated-delete-skips-the-second-sync.md) | A delete that was repeated after a restart was confirmed without the second sync |
+| [K418](K418-omitted-photo-is-never-encoded.md) | A photo that a seal omitted after a temporary read error was never encoded |
+| [K419](K419-restart-during-a-salvage.md) | `retire` erased a file whose read error had cost the salvage a photo |
+| [K420](K420-list-fails-under-healthy.md) | After a power loss during a volume's first upload, `list` failed for good while `status` was HEALTHY |
+| [K421](K421-unregistered-server-has-no-repair-delay.md) | After a recovery of the masters, the next leader skipped the repair delay of absent servers |
+| [K422](K422-node-dies-with-its-log-reader.md) | A node died when the reader of its log exited |
+| [K423](K423-backup-during-a-salvage.md) | Masters on a backup from between a salvage and its retirement kept that volume unreadable |
+| [K424](K424-marker-with-a-log-extension.md) | Any `*.log` file in an unmounted subdirectory counted as a copy of its disk |
+| [K425](K425-scrubs-renew-the-operation-timeout.md) | Frequent scrubs kept a stalled operation from failing |
+| [K430](K430-import-damages-its-list.md) | An import took its URL list for its own table |
+| [K431](K431-renewed-signatures-stall-an-import.md) | An import with renewed signatures of an unlisted kind made no progress |
+| [K432](K432-salvage-counts-a-failed-run-as-published.md) | The salvage script misjudged which mappings were published |
+| [K433](K433-failed-run-replaces-a-source.md) | A deleted photo was uploaded again after a run that saw only its copy |
+| [K434](K434-import-sends-raw-brackets.md) | An import of `IMG [1].jpg` failed on a strict source |
+| [K435](K435-copied-and-renamed-file.md) | A file that is copied with its manifest and renamed gets a second ID |
+| [K440](K440-refused-read-beside-busy-members.md) | Beside 4 slow disks and on busy links, reads fail that succeed with the same servers dead (open) |
+| [K441](K441-slow-disks-fill-routed-read-slots.md) | Beside 4 slow disks, HTTP reads queue for the slots of a busy server, and some exceed 2 s (open) |

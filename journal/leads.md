@@ -12,19 +12,19 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - With only 10 live servers, a superseded server still resumes at a failure tolerance of 0. That is deliberate (K328).
 - K328's guard tests for a tolerance of exactly 0, which a fenced volume at -1 may hide. A superseded copy on the same host overwrites the original's `peers-<ID>` (K327).
 - `isDecodable` ignores a shard whose I/O mark awaits its read-back, and that mark may fail if the bad sector is in the file's last block (K325).
-- A delete that is repeated after a restart is confirmed without the second sync of K331.
 - A salvage record that the command of 9004693 sends keeps that release's wider meaning (K374).
 - Masters that lose their log forget which stopped servers had returned with unsalvaged photos, so their drain succeeds (K385).
 - Servers of a new cluster that have no ID yet serve reads of a misconfigured server's cluster (K294).
 - A refusal of a cluster ID blocks a new ID, but not the first volume under an earlier provisional one. 14 empty servers could then end a recovery on new addresses (K294).
 - After `acknowledge`, an encode reads an older volume with the same ID if a member holds one of its shards. Only the members' tombstones apply, so a deleted photo could return (K314).
-- `put --skip-deleted` also skips salvaged uploads that a mistimed reconciliation has deleted. The salvage script then retires the volume.
 - K329 does not detect a FUSE or NFS view of another server's subdirectory. A stalled directory skips the check for removed shard files.
-- A lazy unmount of a whole data directory is not checked at each file creation. At a start with a hung disk, `installMountChecks` may race with a timed-out open (K387).
-- A leader whose clock jumps ahead by more than `--max-garbage-age` ends the wait for a late replica at once.
-- A file that is copied with its manifest and also renamed is uploaded as new if the base directory did not follow (K360).
-- A renamed original that is unreadable may lose its ID to a copy at its old path.
+- A lazy unmount of a whole data directory is not checked at each file creation. That was harmless for an empty mount point, and not tried over an old copy. At a start with a hung disk, `installMountChecks` may race with a timed-out open (K387).
+- A leader whose clock jumps ahead by more than `--max-garbage-age` ends the wait for a late replica at once. With an emulated clock, no photo was lost, but the volume stayed incomplete.
 - File identities in manifests were tested only on ext4 and tmpfs. Without creation times, a restore that reuses inode numbers could exchange the IDs of equal files.
+- `put --from-urls` stops comparing a change of query parameters after 8 equal photos (K431). If one parameter both signs and selects, a corrected line among renewed ones may keep its old photo. A key without a recorded digest is never compared.
+- Salvage records merge by union, so a shard that one salvage covered and that gave an I/O error in the next may be covered again after a restart (K419).
+- After a plain `acknowledge`, `check-stop` probably says SAFE for the last log of a photo whose read error has ended, until the next check (K418).
+- The salvage script has no `pipefail`, so a failed `sort` of `saved.txt` gives an empty `unmapped.txt`.
 
 ## Stuck work
 
@@ -37,8 +37,8 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - 10 intact shards of another generation, of which no member holds one, stay unread, and `acknowledge --drop-files` fails (K373).
 - When several drains fail on one volume, each error names the first one's server. `status` shows a server that retries on a read-only disk as plain `down`.
 - If 5 of 14 members are killed around a volume's creation, it never has a quorum, and `salvage` asks for `--trust-restarted-members` although none restarted. That showed in 9 of 12 runs on loaded cores, also on 941f6c2.
-- After 11 wipes and a loss of the masters' log, `list` kept failing. The manual says to drain those IDs, but `status` was HEALTHY and omitted them. Two rebalances under faults took 313 and 156 s.
-- A hang of a journal or a state file under a running server has no whole-cluster test.
+- After 10 wipes and a loss of the masters' log, `list` fails until those IDs are drained, as the manual says, but `status` is HEALTHY and omits them. Two rebalances under faults took 313 and 156 s.
+- A hang of a journal or a state file under a running server has no whole-cluster test. On real processes, only hangs of `open` were tried, and failed no request.
 - Two servers that cannot connect to the other 15 become `isolated` only after 45 to 70 s.
 - Placement and the automatic rebalance keep offering slots to a server that is cut from too many members for a lease. It cannot drop files either, so `seal --all --wait` failed for 2 of 8 volumes.
 - A superseded server logs no hint at `--reclaim-id` unless 9 current, upgraded peers answer.
@@ -51,6 +51,9 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - A shard of an abandoned generation with a corrupt, unacknowledged needle is irreplaceable once its other photos are deleted, and `acknowledge --drop-files` refuses a complete volume.
 - After a restore of the masters, four volumes waited with "server still holds files that the volume needs".
 - After a start of all masters with half of the holders absent, no volume is created, although 14 other servers are live. That was reproduced, and is a deliberate guard: a new volume could take the ID of an unknown one.
+- Operations and the dashboard's samples are trimmed in the order of the wall clock. After 1,024 operations under a fast clock, `--wait` could lose a new result.
+- A valid `move` waits 30 s behind a blocked one of its volume. `--wait` exits with 2 if restored masters do not know the operation.
+- A renewed signature in a URL's path makes each import compare all stored keys first, until `MANIFEST.url-digests` is removed (K431).
 
 ## Cost that grows with real volumes
 
@@ -64,11 +67,8 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - Step 2 of a key rotation makes every node discard its pooled connections at once. Up to 41 reads took over 2 s, on 2 shared cores.
 - While all servers refuse connections, searches, probes and last-resort reads keep dialing. 8 clients at 1,200 reads/s spent about half a core on that.
 - In an overload, two late replies make any photo popular, which sends its reads to coordinators.
-- Once on ba09568, after 4 servers were wiped, 2,019 uploads, 622 deletes and 6,613 reads failed within 90 s. The disk was shared, and the host withheld up to 37% of the CPU time. Four such rounds on tmpfs were clean, but a regression is not ruled out.
-- In the simulation, K388's cut and a seal of all writable volumes once failed an upload without any stop.
-- HTTP reads through a server beside 4 slow disks, at 800 per second, had 1,907, 3 and 20 misses on b3375ab, against 0, 1 and 0 on 941f6c2. That was not repeated after K300's attempt was undone.
 - A new volume whose logs cannot catch up, because a replica's disk hangs just then, leaves the pool only after 10 s. An upload retries for 8 s.
-- The probe of K357 recognizes an incomplete index by the text of its error. If it fails for another reason, that run may still skip intact photos, because a successful read never clears `failedProbes`.
+- The probe of K357 recognizes an incomplete index by the text of its error. Both ends share that constant, so only a release that changes it would bring the skip back.
 - `get --concurrency 32` of 64 MiB photos used 940 MB. Under successive faults, listings took up to 150 s.
 - During the repair after a quarter of the servers were killed, some successful reads took 10 s, and `bellbench` counted none as slow.
 - With all 14 disks limited to 5 or 10 writes per second, up to 9 deletes and 10 uploads failed in a run, against 0 and 1 on 9004693.
@@ -84,7 +84,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - K13, K19 and K20 have fixes and tests, but were not reproduced on real processes.
 - A request that never reaches a coordinator which answers probes waits 30 s.
 - A batch over 465 volumes without a quorum failed after 5.9 s on 3 shared cores, because the 4.9 s start after its route lookups.
-- Deletes without a quorum have a few times failed after 5.7 s, and twice after 10 to 12 s. About 500 directed tries did not repeat it.
+- Deletes without a quorum took 6 to 12.5 s to fail when one partition ended and another began within 1 s. A retry probably passes the check of the quorum in the gap, and gets its own 5 s.
 - Beside a server with one hung disk and 4 dead ones, a batch over 249 volumes without a quorum failed after 12 s. Members of 9004693 still show K267, and beside them a delete takes up to 25 s to fail.
 - With 7 of 14 servers 50 to 70 ms away, 54 to 63% of 300 to 700 HTTP reads per second got 503 `overloaded`. The adaptive slots may shrink once reads exceed their target of 100 ms.
 - Once, a server was not ready 30 s after 4 paused servers had resumed. Three repeats did not show it.
@@ -93,6 +93,9 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - `unleasedServers` is kept per server, so one volume without a quorum demotes its members as coordinators of others. `RepeatedCall.Run` returns the first error while a repeat is in flight.
 - An operation that outlasts its caller's deadline is reported as "no leading master".
 - A follower master ended without a log line after a SIGSTOP. It may have been the harness.
+- Once in 8 runs of `unreadable-volumes` on saturated cores, after the fix of K388, 14 reads of readable photos failed. It may be K14.
+- Under packet loss at 4 of 14 servers, on 3 cores, 13 reads in 5 rounds of 10 s exceeded 2 s, and 24 before the fix of K405. They were not traced.
+- After a total partition, 1,108 to 6,542 reads failed with the fix of K300, and 1,106 to 3,141 without it. A slight worsening of K11 is not ruled out.
 
 ## Tests
 
