@@ -120,9 +120,18 @@ func (m *master) handleLookup(ctx context.Context, call *transport.Call, request
 	current := m.scheduler.Load()
 	isMapComplete := request.OmitsAddressBook && current != nil && current.HasKnownAllVolumes() && m.consensus.PollFollowers(ctx) == nil
 	response := request.Select(m.state.Map)
-	response.Cluster, response.IsMapComplete = m.state.Cluster(), isMapComplete
+	response.Cluster, response.IsMapComplete = m.state.Cluster(), isMapComplete && !m.mayChangeCluster()
 	if !request.OmitsAddressBook {
 		response.Servers = m.rendezvous.CompleteServers(cmp.Or(response.Cluster, call.GetCluster()), response.Servers)
+		switch {
+		case call.GetCluster() != 0 || !m.mayChangeCluster():
+		case request.Volume != 0:
+			// The volume's ID tells the clusters apart.
+			response.Cluster, response.Servers = 0, m.rendezvous.AddCallingClusters(response.Servers)
+		case response.Cluster != 0:
+			// The client would search only the provisional cluster's servers. With the others, an upload could reach a foreign cluster.
+			response.Servers = nil
+		}
 	}
 	return response, nil
 }

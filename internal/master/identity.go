@@ -31,6 +31,11 @@ func (i *identity) getCluster() clustermap.ClusterID {
 	return i.state.Cluster()
 }
 
+// mayChangeCluster reports whether the master has seen no volume while servers of another cluster call it, as in a recovery.
+func (m *master) mayChangeCluster() bool {
+	return m.identity.learnFinalCluster(m.state) == 0 && m.rendezvous.HasOtherClusterSenders(m.state.Cluster())
+}
+
 // checkMasterCluster fails unless a master of cluster remote may lead this one or ask for its vote. Only a follower
 // without volumes may learn another ID. A master without an ID is refused too: it would replace the state by an empty one.
 func (m *master) checkMasterCluster(remote clustermap.ClusterID) error {

@@ -53,8 +53,10 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	// The rendezvous outlasts ErrRestart. Servers that pass hanging addresses call later than empty ones, which would seem a new cluster.
+	rendezvous := gossip.NewRendezvous()
 	for {
-		err := runMaster(ctx, config)
+		err := runMaster(ctx, config, rendezvous)
 		if !errors.Is(err, consensus.ErrRestart) {
 			return err
 		}
@@ -65,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-func runMaster(ctx context.Context, config Config) error {
+func runMaster(ctx context.Context, config Config, rendezvous *gossip.Rendezvous) error {
 	listener, err := config.Network.Listen(config.Listen, config.Security)
 	if err != nil {
 		return err
@@ -75,12 +77,12 @@ func runMaster(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	m := &master{config: config, address: address, state: masterstate.New(), rendezvous: gossip.NewRendezvous()}
+	m := &master{config: config, address: address, state: masterstate.New(), rendezvous: rendezvous}
 	m.identity.state = m.state
 	m.client = transport.NewClient(transport.ClientConfig{CheckBoot: m.state.Map.CheckBoot, Security: config.Security, GetCluster: m.identity.getCluster, DialContext: config.Network.DialContext})
 	m.server = transport.NewServer(transport.ServerConfig{
 		Security: config.Security, Address: address, GetCluster: m.identity.getCluster, CheckStreamCaller: m.checkMasterCluster,
-		RequireReadToken: config.RequireReadToken, Logger: config.Logger,
+		MayChangeCluster: m.mayChangeCluster, RequireReadToken: config.RequireReadToken, Logger: config.Logger,
 	})
 	defer m.client.Close()
 	// m.state lacks the entries after the snapshot until a leader commits them, and the cluster ID may be among them.
@@ -91,6 +93,9 @@ func runMaster(ctx context.Context, config Config) error {
 		ListServers: func() []clustermap.Server {
 			return m.rendezvous.CompleteServers(m.identity.getCluster(), m.state.Map.ListServers())
 		},
+		IsClusterProvisional: func() bool { return m.identity.learnFinalCluster(m.state) == 0 },
+		GetHeartbeatAges:     m.rendezvous.GetHeartbeatAges,
+		MergeHeartbeatAges:   m.rendezvous.MergeHeartbeatAges,
 		GetPluralityCluster:  m.rendezvous.GetPluralityCluster,
 		HasNewClusterServers: m.rendezvous.HasNewClusterServers,
 		HasServerMajority: func() bool {
@@ -103,6 +108,8 @@ func runMaster(ctx context.Context, config Config) error {
 	}
 	// The servers of the stored log can tell the master that it is replaced, before it votes.
 	m.rendezvous.CompleteServers(m.identity.learnFinalCluster(replayed), replayed.Map.ListServers())
+	ctx, endLongPolls := context.WithCancel(ctx)
+	defer endLongPolls()
 	group, ctx := errgroup.WithContext(ctx)
 	m.monitor, m.metrics = newNodeMonitor(m.consensus), newMetrics(m)
 	m.registerMethods(ctx)
@@ -112,6 +119,8 @@ func runMaster(ctx context.Context, config Config) error {
 	group.Go(func() error { return m.server.Serve(listener, m.newHTTPHandler()) })
 	group.Go(func() error {
 		err := m.consensus.Run(ctx, m.runSchedulers)
+		// Shutdown closes the listener and waits for the long polls, which would delay a restart by shutdownTimeout.
+		endLongPolls()
 		shutdownCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 		defer cancel()
 		return errors.Join(err, m.server.Shutdown(shutdownCtx))
@@ -126,7 +135,8 @@ func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 			LeaseDuration: lease.Duration, RepairDelay: m.config.RepairDelay, ScrubInterval: m.config.ScrubInterval,
 			GarbageThreshold: m.config.GarbageThreshold, MaxGarbageAge: m.config.MaxGarbageAge,
 		},
-		VolumeSize: m.config.VolumeSize, Samples: &m.samples, IsRecovery: isRecovery, CheckRecovery: m.checkRecovery,
+		VolumeSize: m.config.VolumeSize, Samples: &m.samples, IsRecovery: isRecovery,
+		CheckRecovery: m.checkRecovery, HasOtherClusterSenders: m.rendezvous.HasOtherClusterSenders,
 		State: m.state, Log: m.consensus, Servers: scheduler.NewServerClient(m.client), Logger: m.config.Logger,
 	}
 	for {

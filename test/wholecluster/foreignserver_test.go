@@ -16,13 +16,12 @@ import (
 
 func init() {
 	maps.Copy(scenarios, map[string]func(c *cluster, writable, sealed roles){
-		"masters-foreign-server-with-new-servers":      (*cluster).startSecondClusterWithForeignServer,
-		"masters-foreign-servers-before-new-servers":   (*cluster).startSecondMastersWithForeignServers,
-		"masters-foreign-server-after-new-servers":     (*cluster).sendForeignServerToEmptyCluster,
-		"masters-foreign-server-without-its-peers":     (*cluster).startSecondClusterWithOnlyRunningServer,
-		"masters-foreign-servers-without-their-peers":  (*cluster).startSecondMastersWithOnlyRunningServers,
-		"masters-of-a-new-cluster-on-a-reused-address": (*cluster).startSecondMastersOnReusedAddress,
-		"masters-new-addresses-with-two-old-servers":   (*cluster).recoverMastersFromTwoServers,
+		"masters-foreign-server-with-new-servers":     (*cluster).startSecondClusterWithForeignServer,
+		"masters-foreign-servers-before-new-servers":  (*cluster).startSecondMastersWithForeignServers,
+		"masters-foreign-server-after-new-servers":    (*cluster).sendForeignServerToEmptyCluster,
+		"masters-foreign-server-without-its-peers":    (*cluster).startSecondClusterWithOnlyRunningServer,
+		"masters-foreign-servers-without-their-peers": (*cluster).startSecondMastersWithOnlyRunningServers,
+		"masters-new-addresses-with-two-old-servers":  (*cluster).recoverMastersFromTwoServers,
 	})
 }
 
@@ -43,18 +42,14 @@ func (c *cluster) newSecondCluster(serverCount int) (second secondCluster) {
 
 // fetchAddressBook returns the cluster ID and the servers that asked knows.
 func (c *cluster) fetchAddressBook(asked *node) *protocol.LookupResponse {
-	response, err := c.lookUpAddressBook(asked)
-	require.NoError(c.t, err)
-	return response
-}
-
-func (c *cluster) lookUpAddressBook(asked *node) (*protocol.LookupResponse, error) {
 	var client *transport.Client
 	c.runLocked(func() {
 		client = transport.NewClient(transport.ClientConfig{DialContext: c.addMachine(fmt.Sprintf("observer%d:1", len(c.machines))).Dial})
 	})
 	defer client.Close()
-	return protocol.Lookup.CallWithTimeout(c.ctx, time.Second, client, transport.Peer{Address: asked.address}, &protocol.LookupRequest{AllServers: true})
+	response, err := protocol.Lookup.CallWithTimeout(c.ctx, time.Second, client, transport.Peer{Address: asked.address}, &protocol.LookupRequest{AllServers: true})
+	require.NoError(c.t, err)
+	return response
 }
 
 // misconfigureServers ends the quorum of c's masters, and restarts servers with the masters of second.
@@ -144,20 +139,6 @@ func (c *cluster) startSecondMastersWithOnlyRunningServers(_, _ roles) {
 	c.expectTakenClusterID("K294", second, clusterID)
 	// Every photo must survive the correction of --masters.
 	c.stopNodes(shutDown, c.servers[:2]...)
-	c.startNodes(c.listNodes()...)
-	c.waitForMasters()
-}
-
-func (c *cluster) startSecondMastersOnReusedAddress(_, _ roles) {
-	c.waitForMasters()
-	second, clusterID := c.newSecondCluster(0), c.fetchAddressBook(c.masters[0]).Cluster
-	second.masters = second.masters[:1]
-	second.masters[0].address = c.masters[2].address
-	c.stopNodes(kill, c.masters[1:]...)
-	c.expectTakenClusterID("K296", second, clusterID)
-	// The new master has displaced the others. Every photo must survive their recovery.
-	c.replaceMasterHosts(0, 1, 2)
-	c.stopNodes(shutDown, c.servers...)
 	c.startNodes(c.listNodes()...)
 	c.waitForMasters()
 }

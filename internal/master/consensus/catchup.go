@@ -93,11 +93,7 @@ func hasConflict(snapshot snapshotMetadata, leader *protocol.MasterState) bool {
 }
 
 func (c *catchUp) pollMasters(ctx context.Context) error {
-	voters := c.listVoters()
-	addresses := mergeAddresses(c.config.Peers, voters)
-	if newest := c.sets.getSets().Newest; newest.Contains(c.config.Address) {
-		addresses = mergeAddresses(addresses, newest.Addresses)
-	}
+	voters, addresses := c.listVoters(), c.listRelatedMasters()
 	states := c.getMasterStates(ctx, addresses)
 	isColdStart, hasAnyLog, term := true, false, uint64(0)
 	for index, state := range states {

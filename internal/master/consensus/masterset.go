@@ -180,6 +180,28 @@ func (n *Node) mergeReportedSet(set protocol.MasterSet) {
 // listGroup returns the sorted voters, or those with which an empty log would be bootstrapped.
 func (n *Node) listGroup() []string { return mergeAddresses(n.ListMasters()) }
 
+func (n *Node) isClusterProvisional() bool {
+	return n.config.IsClusterProvisional != nil && n.config.IsClusterProvisional()
+}
+
+// listRelatedMasters returns the masters from which this one may catch up. Without a final cluster ID, its own address does not
+// relate it to the newest set, because a new cluster may have reused that address. It must share another one, current or former.
+func (n *Node) listRelatedMasters() []string {
+	addresses, newest := mergeAddresses(n.config.Peers, n.listVoters()), n.sets.getSets().Newest
+	isShared := func(address string) bool {
+		return address != n.config.Address && (newest.Contains(address) || slices.Contains(newest.FormerAddresses, address))
+	}
+	if newest.Contains(n.config.Address) && (!n.isClusterProvisional() || slices.ContainsFunc(addresses, isShared)) {
+		return mergeAddresses(addresses, newest.Addresses)
+	}
+	return addresses
+}
+
+// isUnrelated reports whether the master on address may belong to another cluster, although it has passed Config.CheckCluster.
+func (n *Node) isUnrelated(address string) bool {
+	return n.isClusterProvisional() && !slices.Contains(n.listRelatedMasters(), address)
+}
+
 // isOutsider reports whether the master on address is in no set that this one could still belong to.
 func (n *Node) isOutsider(address string) bool {
 	sets := n.sets.getSets()

@@ -52,6 +52,11 @@ type Config struct {
 	Server    *transport.Server
 	// CheckCluster fails unless a master of the given cluster may lead this one. Server must apply it to streams.
 	CheckCluster func(clustermap.ClusterID) error
+	// IsClusterProvisional, if set, reports whether the master has seen no volume, so that a leader of any cluster passes CheckCluster.
+	IsClusterProvisional func() bool
+	// GetHeartbeatAges, if set, returns protocol.MasterState.HeartbeatAges. MergeHeartbeatAges, if set, receives those of Peers.
+	GetHeartbeatAges   func() map[clustermap.ClusterID]time.Duration
+	MergeHeartbeatAges func(map[clustermap.ClusterID]time.Duration)
 	// ListServers, if set, returns the servers that the master has heard of.
 	ListServers func() []clustermap.Server
 	// GetPluralityCluster, if set, returns the cluster of which the most servers have sent a heartbeat, or zero.
@@ -92,7 +97,7 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	node := &Node{config: config, storage: storage, gate: newVoteGate(config, raftConfig.Logger), stopped: make(chan struct{})}
-	node.gate.isOutsider = node.isOutsider
+	node.gate.isOutsider, node.gate.isUnrelated = node.isOutsider, node.isUnrelated
 	if err = node.loadConfiguration(*raftConfig); err == nil {
 		node.raft, err = raft.NewRaft(raftConfig, config.FSM, storage, storage, storage, node.gate)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -106,5 +107,13 @@ func (n *Node) handleGetMasterState(context.Context, *transport.Call, *protocol.
 		IsExcluded:    !isMember,
 		SnapshotIndex: snapshot.Index,
 		SnapshotTerm:  snapshot.Term,
+		HeartbeatAges: n.getHeartbeatAges(),
 	}, nil
+}
+
+func (n *Node) getHeartbeatAges() map[clustermap.ClusterID]time.Duration {
+	if n.config.GetHeartbeatAges == nil || !n.isClusterProvisional() {
+		return nil
+	}
+	return n.config.GetHeartbeatAges()
 }

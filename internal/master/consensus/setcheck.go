@@ -19,14 +19,14 @@ const (
 	setCheckInterval = 500 * time.Millisecond
 	// serverSampleSize is the number of servers that one check asks for the newest set.
 	serverSampleSize = 5
-	// takeoverDelay is the time for which the newest set must show no leader before another group may lead. It exceeds a failover.
-	takeoverDelay = 15 * time.Second
+	// TakeoverDelay is the time for which the newest set must show no leader before another group may lead. It exceeds a failover.
+	TakeoverDelay = 15 * time.Second
 )
 
 // setCheck is the state of the loop that keeps a cluster from having two Raft groups.
 //
 // A group that does not descend from the newest set is a recovery if that set is lost, and a duplicate if not. Its takeover has two
-// steps. It may lead after takeoverDelay without a leader of that set, which changes nothing for the masters of that set. It issues
+// steps. It may lead after TakeoverDelay without a leader of that set, which changes nothing for the masters of that set. It issues
 // a set, which excludes them, only once most servers have left them, which no server does while their leader answers.
 type setCheck struct {
 	*Node
@@ -101,6 +101,9 @@ func (c *setCheck) collectEvidence(ctx context.Context) (evidence setEvidence) {
 	c.updateRelay(states)
 	for _, state := range states {
 		c.mergeReportedSet(state.MasterSet)
+		if c.config.MergeHeartbeatAges != nil && slices.Contains(c.config.Peers, state.Address) {
+			c.config.MergeHeartbeatAges(state.HeartbeatAges)
+		}
 	}
 	evidence.sets = c.sets.getSets()
 	evidence.isSuperseded = evidence.sets.isSuperseded(group)
@@ -153,9 +156,7 @@ func (c *setCheck) updateOwnSet(evidence setEvidence) {
 	sets, voters := evidence.sets, evidence.voters
 	isChosen := !slices.Equal(sets.Own.Addresses, voters) || evidence.isUnanimous && slices.Equal(c.config.Peers, voters)
 	// An operator has given up the newest set by moving one of its masters to this group, or by starting it on unused addresses.
-	// Only a group with a former address can be replaced masters that have returned.
-	mayHaveReturned := isDisjoint(voters, sets.Newest.Addresses) && slices.ContainsFunc(sets.Newest.FormerAddresses, protocol.MasterSet{Addresses: voters}.Contains)
-	isNewestAbandoned := evidence.isUnanimous && !mayHaveReturned && len(voters) >= len(sets.Newest.Addresses)
+	isNewestAbandoned := evidence.isUnanimous && sets.Newest.MayBeAbandonedFor(voters)
 	switch {
 	case !c.IsCaughtUp():
 	case slices.Equal(sets.Newest.Addresses, voters):
@@ -215,8 +216,8 @@ func (c *setCheck) getExclusionReason(evidence setEvidence) string {
 	case !evidence.isSuperseded && !isReplaced, evidence.isNewCluster && len(evidence.sets.Own.Addresses) == 0:
 	case evidence.sets.HasSeenSuccessor, isReplaced && (!evidence.isUnanimous || evidence.isSuccessorRunning):
 		return "this master is replaced, and neither votes nor leads: stop it, or start it on an empty directory with the correct --peers"
-	case needsTakeover && time.Since(c.successorTime) <= takeoverDelay, evidence.hasOtherLeader && c.raft.State() == raft.Leader:
-		return fmt.Sprintf("the cluster has other masters: this one neither votes nor leads until they add it, or have no leader for %s", takeoverDelay)
+	case needsTakeover && time.Since(c.successorTime) <= TakeoverDelay, evidence.hasOtherLeader && c.raft.State() == raft.Leader:
+		return fmt.Sprintf("the cluster has other masters: this one neither votes nor leads until they add it, or have no leader for %s", TakeoverDelay)
 	}
 	return ""
 }

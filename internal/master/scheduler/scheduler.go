@@ -53,6 +53,8 @@ type Config struct {
 	Samples *registry.SampleHistory
 	// CheckRecovery, if set, fails unless the masters may take the cluster ID of a heartbeat. It may block on the network.
 	CheckRecovery func(context.Context, *protocol.HeartbeatRequest) error
+	// HasOtherClusterSenders, if set, reports whether a server with another cluster ID than the given one has lately called this master.
+	HasOtherClusterSenders func(clustermap.ClusterID) bool
 }
 
 // Scheduler lives for one term of leadership. It is safe for concurrent use.

@@ -24,8 +24,6 @@ type startup struct {
 	// clusterVotes holds the cluster ID of each server, while the masters have none.
 	clusterVotes map[clustermap.ServerID]clustermap.ClusterID
 	lastVoteTime time.Time
-	// lastRefusalTime is that of the last failure of checkRecovery.
-	lastRefusalTime time.Time
 	// usedClusters holds the votes of the servers that have had a volume.
 	usedClusters map[clustermap.ClusterID]bool
 	// isClusterReplaced ends the scheduler, so that the next one waits for the servers' inventories again.
@@ -60,13 +58,13 @@ func (s *Scheduler) checkRecovery(ctx context.Context, request *protocol.Heartbe
 	if request.Cluster == 0 || s.config.CheckRecovery == nil {
 		return nil
 	}
-	err := s.config.CheckRecovery(ctx, request)
-	if err != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.startup.lastRefusalTime = time.Now()
-	}
-	return err
+	return s.config.CheckRecovery(ctx, request)
+}
+
+// hasRefusedServer reports whether a server may be waiting for checkRecovery to pass. It may be the first of a recovery, which
+// a new cluster ID or a first volume would make impossible.
+func (s *Scheduler) hasRefusedServer() bool {
+	return s.config.HasOtherClusterSenders != nil && s.config.HasOtherClusterSenders(s.state.Cluster())
 }
 
 func (s *Scheduler) recordClusterVote(request *protocol.HeartbeatRequest) {
@@ -90,8 +88,7 @@ func (s *Scheduler) chooseCluster(current *batch) bool {
 	if s.state.Cluster() != 0 {
 		return false
 	}
-	// A refused server may be the first of a recovery, which a new ID would make impossible.
-	hasRefusedServer := current.now.Sub(s.startup.lastRefusalTime) < registry.HeartbeatTimeout
+	hasRefusedServer := s.hasRefusedServer()
 	if len(s.startup.clusterVotes) == 0 && !hasRefusedServer && current.now.Sub(s.startup.startTime) > registry.HeartbeatTimeout {
 		s.markSettled()
 	}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -39,6 +41,8 @@ type MasterState struct {
 	IsExcluded bool
 	// SnapshotIndex and SnapshotTerm describe the last entry of the stored snapshot.
 	SnapshotIndex, SnapshotTerm uint64
+	// HeartbeatAges holds, by cluster, the time since a server last called the master. It is empty once the master has seen a volume.
+	HeartbeatAges map[clustermap.ClusterID]time.Duration `cbor:",omitempty"`
 }
 
 // MasterRole is the state of a master as the leader sees it.

@@ -27,6 +27,13 @@ type MasterSet struct {
 // Contains reports whether s has the master on address.
 func (s MasterSet) Contains(address string) bool { return slices.Contains(s.Addresses, address) }
 
+// MayBeAbandonedFor reports whether an operator may have given s up for group, although one of its masters answers. A shorter list
+// may be a forgotten flag, and a group with a former address and no current one may be replaced masters that have returned.
+func (s MasterSet) MayBeAbandonedFor(group []string) bool {
+	mayHaveReturned := !slices.ContainsFunc(group, s.Contains) && slices.ContainsFunc(s.FormerAddresses, MasterSet{Addresses: group}.Contains)
+	return !mayHaveReturned && len(group) >= len(s.Addresses)
+}
+
 // MasterSetReport is what a server knows of the masters.
 type MasterSetReport struct {
 	MasterSet MasterSet `cbor:"1,keyasint"`

@@ -42,6 +42,8 @@ type ServerConfig struct {
 	// GetBoot is nil on a master. A superseded server answers only the requests that name no server.
 	GetBoot    func() (version uint64, isSuperseded bool)
 	GetCluster ClusterFunc
+	// MayChangeCluster, if set, reports whether probes are answered without the cluster ID, so that no client selects that cluster.
+	MayChangeCluster func() bool
 	// CheckStreamCaller, if set, replaces CheckCluster for streams. It runs before each transfer.
 	CheckStreamCaller func(caller clustermap.ClusterID) error
 	RequireReadToken  bool
