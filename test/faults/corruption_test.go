@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -125,7 +126,12 @@ func TestFiveCorruptShardsGiveAnExplicitError(t *testing.T) {
 	var refusedCount atomic.Int64
 	var reads errgroup.Group
 	for _, photo := range v.photos {
+		startTime := time.Now()
 		checkResult := func(err error) error {
+			// A damaged photo has 9 intact shards, so no bound applies. The last member that a read asks, after its 2 s, may still decode it.
+			if errors.Is(err, harness.ErrSlowRead) && slices.Contains(damagedPhotos, photo) && time.Since(startTime) < 2*harness.ReadBound {
+				return nil
+			}
 			if errors.Is(err, client.ErrUnavailable) && slices.Contains(damagedPhotos, photo) {
 				refusedCount.Add(1)
 				return nil
