@@ -344,7 +344,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K293](K293-stored-times-of-a-fast-clock.md) | Times that a fast clock has stored postpone repairs, compactions and scrubs |
 | [K294](K294-foreign-server-merges-clusters.md) | One foreign server merges a new cluster into a running one |
 | [K295](K295-foreign-masters-evict-the-own.md) | The masters of a new cluster evict those of a running one |
-| [K296](K296-new-cluster-on-a-reused-master-address.md) | A new cluster whose master reuses an address merges into a running one (open) |
+| [K296](K296-new-cluster-on-a-reused-master-address.md) | A new cluster whose master reuses an address merges into a running one (partly open) |
 | [K300](K300-client-backlog-sustains-itself.md) | The backlog of a client that lacks CPU time sustains itself (reduced, open) |
 | [K310](K310-lost-log-releases-salvaged-files.md) | Masters that lost their log released the files of a repeated salvage |
 | [K311](K311-discard-after-a-canceled-retirement.md) | A discard stored its records on a volume that was back in service |
@@ -397,8 +397,9 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K388](K388-safe-stop-with-cut-racks.md) | Requests fail after a SAFE stop while two pairs of racks are cut apart |
 | [K389](K389-rebalance-fails-during-an-outage.md) | A rebalance failed at once while its targets were unreachable |
 | [K390](K390-empty-servers-end-a-recovery.md) | Empty servers form a new cluster during a recovery of the masters (open) |
-| [K391](K391-masters-restart-in-a-loop.md) | Beside 14 empty servers, recovering masters restart in a loop (open) |
+| [K391](K391-masters-restart-in-a-loop.md) | Beside 14 empty servers, recovering masters restart in a loop |
 | [K392](K392-provisional-id-fails-reads.md) | One empty server makes new clients fail reads during a recovery of the masters |
+| [K393](K393-restart-waits-for-long-polls.md) | A restarting master refuses connections for up to 5 s |
 | [K395](K395-failed-probe-outlasts-the-outage.md) | After a short outage, damaged photos caused the skip of intact ones again |
 | [K396](K396-salvage-skips-an-unpublished-photo.md) | The salvage script retired a volume although a saved photo had no new ID |
 | [K398](K398-copy-takes-the-id-of-an-unreadable-file.md) | A copy at the old path took the ID of a renamed file that was unreadable |

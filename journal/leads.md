@@ -25,6 +25,8 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - Salvage records merge by union, so a shard that one salvage covered and that gave an I/O error in the next may be covered again after a restart (K419).
 - After a plain `acknowledge`, `check-stop` probably says SAFE for the last log of a photo whose read error has ended, until the next check (K418).
 - The salvage script has no `pipefail`, so a failed `sort` of `saved.txt` gives an empty `unmapped.txt`.
+- While recovering masters wait under a provisional ID, `status` is HEALTHY with only the empty servers. A new client whose endpoints include an empty server and no old one may select that ID (K392).
+- A server without a cluster may learn a foreign address book from an empty master. A spare server that never had a volume may take the ID of a new cluster on a reused address (K296).
 
 ## Stuck work
 
@@ -96,6 +98,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - Once in 8 runs of `unreadable-volumes` on saturated cores, after the fix of K388, 14 reads of readable photos failed. It may be K14.
 - Under packet loss at 4 of 14 servers, on 3 cores, 13 reads in 5 rounds of 10 s exceeded 2 s, and 24 before the fix of K405. They were not traced.
 - After a total partition, 1,108 to 6,542 reads failed with the fix of K300, and 1,106 to 3,141 without it. A slight worsening of K11 is not ruled out.
+- The fix of K405 may not cover a link that small photos fill: once, 3 of 4 large reads took about 19 s, as before it. 5 slow servers, or TCP slow start, could suppress a needed hedge.
 
 ## Tests
 
@@ -104,9 +107,12 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - `forced-retirement-in-a-partition` skips its check if its delete selects the uploaded photo. No test defers the retirement of a `sealing` volume, or lets a server return during the final salvage.
 - The protocol simulation models neither seal marks, nor the grants of a member that is creating its journal (K22), nor the encoder's fix of K255.
 - `TestOneEqualFileDoesNotRelocateTheBaseDirectory` no longer requires an upload without a flag, because its layout equals a partial copy (K355).
-- On overloaded cores, `faults.TestFiveCorruptShardsGiveAnExplicitError` once had a read of 2.3 s, and `TestListOmitsCanceledUploads` once got `overloaded`. Neither was traced.
+- `faults.TestFiveCorruptShardsGiveAnExplicitError` lets a photo with 9 intact shards succeed after up to 4 s, as it lets it fail. Its earlier bound of 2 s, which no promise covers, failed under load.
+- `faults.TestPartitionedLeaderMakesNoServerUnusable` once saw 2 servers of the cut rack as down for 1 s, and passed 48 repeats under load. A peer of that rack may have offered itself as a proxy before it noticed the cut, and the next search waits for 1 s.
+- On overloaded cores, `TestListOmitsCanceledUploads` once got `overloaded`. That was not traced.
 
 ## Not tried
 
-- No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207, K293, K359, K360, K362 and K385 to K387, the last parts of K314, K341 and K350, or the overdue seals of K32.
-- The systemd units, 14 of the 21 alerts in Prometheus, the renewal of own certificates, the encode and rebuild of a shard over 4 GiB, and volatile write caches.
+- No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207, K425 and K430 to K434, or the last parts of K415, K417 and K418.
+  Those of K300, K388, K405 and K406 had only four comparisons with the build before them, and those of K390 to K393 about 10 minutes.
+- The systemd units, 14 of the 21 alerts in Prometheus, the renewal of own certificates, and the encode and rebuild of a shard over 4 GiB.
