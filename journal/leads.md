@@ -107,7 +107,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - `forced-retirement-in-a-partition` skips its check if its delete selects the uploaded photo. No test defers the retirement of a `sealing` volume, or lets a server return during the final salvage.
 - The protocol simulation models neither seal marks, nor the grants of a member that is creating its journal (K22), nor the encoder's fix of K255.
 - `TestOneEqualFileDoesNotRelocateTheBaseDirectory` no longer requires an upload without a flag, because its layout equals a partial copy (K355).
-- `faults.TestFiveCorruptShardsGiveAnExplicitError` lets a photo with 9 intact shards succeed after up to 4 s, as it lets it fail. Its earlier bound of 2 s, which no promise covers, failed under load.
+- `faults.TestFiveCorruptShardsGiveAnExplicitError` lets a photo with 9 intact shards succeed after up to 3 s, as it lets it fail. Its earlier bound of 2 s, which no promise covers, failed under load.
 - `faults.TestPartitionedLeaderMakesNoServerUnusable` once saw 2 servers of the cut rack as down for 1 s, and passed 48 repeats under load. A peer of that rack may have offered itself as a proxy before it noticed the cut, and the next search waits for 1 s.
 - On overloaded cores, `TestListOmitsCanceledUploads` once got `overloaded`. That was not traced.
 

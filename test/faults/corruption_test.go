@@ -129,7 +129,7 @@ func TestFiveCorruptShardsGiveAnExplicitError(t *testing.T) {
 		startTime := time.Now()
 		checkResult := func(err error) error {
 			// A damaged photo has 9 intact shards, so no bound applies. The last member that a read asks, after its 2 s, may still decode it.
-			if errors.Is(err, harness.ErrSlowRead) && slices.Contains(damagedPhotos, photo) && time.Since(startTime) < 2*harness.ReadBound {
+			if errors.Is(err, harness.ErrSlowRead) && slices.Contains(damagedPhotos, photo) && time.Since(startTime) < harness.ReadBound+time.Second {
 				return nil
 			}
 			if errors.Is(err, client.ErrUnavailable) && slices.Contains(damagedPhotos, photo) {
