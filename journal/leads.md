@@ -113,6 +113,6 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Not tried
 
-- No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207, K425 and K430 to K434, or the last parts of K415, K417 and K418.
-  Those of K300, K388, K405 and K406 had only four comparisons with the build before them, and those of K390 to K393 about 10 minutes.
+- No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207, K390 to K393, K425 and K430 to K434, or the last parts of K415, K417 and K418.
+  Those of K300, K388, K405 and K406 had only four comparisons with the build before them.
 - The systemd units, 14 of the 21 alerts in Prometheus, the renewal of own certificates, and the encode and rebuild of a shard over 4 GiB.
