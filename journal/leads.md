@@ -99,6 +99,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - Under packet loss at 4 of 14 servers, on 3 cores, 13 reads in 5 rounds of 10 s exceeded 2 s, and 24 before the fix of K405. They were not traced.
 - After a total partition, 1,108 to 6,542 reads failed with the fix of K300, and 1,106 to 3,141 without it. A slight worsening of K11 is not ruled out.
 - The fix of K405 may not cover a link that small photos fill: once, 3 of 4 large reads took about 19 s, as before it. 5 slow servers, or TCP slow start, could suppress a needed hedge.
+- In a history check of 876dc41, 3 deletes took up to 7.1 s beside a terminated server and a disk with I/O errors. 2 requests of a Go client took up to 7.2 s during a total power loss. Neither was traced.
 
 ## Tests
 
