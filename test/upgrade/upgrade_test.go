@@ -114,6 +114,10 @@ func TestClusterOfRelease9004693OpensWhole(t *testing.T) {
 	checkClusterOpensWhole(t, "testdata/9004693.tar.gz")
 }
 
+func TestClusterOfReleaseF728bdfOpensWhole(t *testing.T) {
+	checkClusterOpensWhole(t, "testdata/f728bdf.tar.gz")
+}
+
 func checkClusterOpensWhole(t *testing.T, archivePath string) {
 	t.Parallel()
 	directory := extractArchive(t, archivePath)
