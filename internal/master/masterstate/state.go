@@ -48,6 +48,7 @@ type contents struct {
 	loads  map[clustermap.ServerID]Load
 	// confirmedIncarnation is the highest Command.ConfirmedIncarnation.
 	confirmedIncarnation uint64
+	recovery             *Recovery
 	// deferredRetirements lists the volumes with Record.IsRetirementDeferred. It is shared with the map, so changes replace it.
 	deferredRetirements []clustermap.VolumeID
 }
@@ -71,6 +72,9 @@ func (c *contents) applyCommand(command *Command, revision uint64) *clustermap.D
 	}
 	c.incarnation = max(c.incarnation, command.Incarnation)
 	c.confirmedIncarnation = max(c.confirmedIncarnation, command.ConfirmedIncarnation)
+	if command.Recovery.supersedes(c.recovery) {
+		c.recovery = command.Recovery
+	}
 	delta := &clustermap.Delta{}
 	for _, server := range command.Servers {
 		if c.servers[server.Entry.ID].Entry != server.Entry {
