@@ -14,7 +14,7 @@ type VolumeID uint32
 // ServerID identifies the data directories of a server, whatever its address. Zero means no server.
 type ServerID uint64
 
-// ClusterID identifies a cluster. Zero means that the node has not joined one.
+// ClusterID identifies a cluster. "master init" generates it. Zero means no ID.
 type ClusterID uint64
 
 // Generation identifies one encoding run of a volume. Those of one volume ascend in random steps.
@@ -51,6 +51,18 @@ func (id *VolumeID) UnmarshalText(text []byte) error {
 // UnmarshalText parses 16 hexadecimal digits.
 func (id *ServerID) UnmarshalText(text []byte) error {
 	return parseHexadecimal(id, "server ID", 16, text)
+}
+
+// MarshalText returns the hexadecimal form of id.
+func (id ClusterID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText parses 16 hexadecimal digits, which must not all be zero.
+func (id *ClusterID) UnmarshalText(text []byte) error {
+	err := parseHexadecimal(id, "cluster ID", 16, text)
+	if err == nil && *id == 0 {
+		return fmt.Errorf("invalid cluster ID %q: expected a nonzero value", text)
+	}
+	return err
 }
 
 func parseHexadecimal[T ~uint32 | ~uint64](id *T, name string, digitCount int, text []byte) error {
