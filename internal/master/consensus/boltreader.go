@@ -130,7 +130,9 @@ func (r *boltReader) walkPage(page []byte, visit func(key, value []byte) error) 
 			if keyEnd := int(binary.NativeEndian.Uint32(element)) + int(binary.NativeEndian.Uint32(element[4:])); r.checksSizes && keyEnd > len(element) {
 				return errcode.Corrupt.Errorf("key %d of a branch page ends outside the page", index)
 			}
-			err = r.walkPageID(binary.NativeEndian.Uint64(element[8:]), visit)
+			if !r.readsLastChild || index == count-1 {
+				err = r.walkPageID(binary.NativeEndian.Uint64(element[8:]), visit)
+			}
 		} else { // Flags (4 bytes), key offset (4), key size (4), value size (4).
 			data, keySize := element[binary.NativeEndian.Uint32(element[4:]):], binary.NativeEndian.Uint32(element[8:])
 			err = visit(data[:keySize], data[keySize:][:binary.NativeEndian.Uint32(element[12:])])
