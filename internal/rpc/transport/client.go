@@ -32,8 +32,11 @@ type ClientConfig struct {
 	GetCluster ClusterFunc
 	// CheckBoot, if set, refuses the reply of a server whose process has been superseded.
 	CheckBoot func(server clustermap.ServerID, version uint64) error
-	// DialContext defaults to that of a net.Dialer.
-	DialContext func(ctx context.Context, network, address string) (net.Conn, error)
+	// DialContext defaults to TCP, with a cache of host names.
+	DialContext dialFunc
+
+	// hosts is the cache behind the default DialContext, or nil.
+	hosts *hostCache
 }
 
 // Client makes calls over pooled connections. It is safe for concurrent use.
@@ -107,7 +110,7 @@ func (c *Client) getOrCreateEndpoint(address string) *endpoint {
 	if target := c.findEndpoint(address); target != nil {
 		return target
 	}
-	value, _ := c.endpoints.LoadOrStore(address, newEndpoint())
+	value, _ := c.endpoints.LoadOrStore(address, newEndpoint(c.config.hosts.getRecord(address)))
 	return value.(*endpoint)
 }
 
@@ -156,6 +159,9 @@ func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {
 	defer call.entry.FinishCall()
 	err := c.sendCall(ctx, target, call)
 	if err == nil {
+		if mayComeFromAnotherNode(call.replyErr) {
+			target.host.startLookup()
+		}
 		return call.replyErr
 	}
 	if call.peer.ID != 0 && errors.Is(err, errcode.Unauthorized) {
@@ -166,6 +172,12 @@ func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {
 		c.Peers.MarkFailed(call.peer.Address)
 	}
 	return err
+}
+
+// mayComeFromAnotherNode reports whether err is a reply that a node gives to a call for another one. The pooled
+// connections may then lead to an IP address that their host name no longer has.
+func mayComeFromAnotherNode(err error) bool {
+	return errors.Is(err, errcode.WrongServer) || errors.Is(err, errcode.NotLeader) || errors.Is(err, errcode.Unavailable)
 }
 
 // sendCall returns nil if call received a reply, which may be an error reply.

@@ -101,7 +101,7 @@ func (c *Client) dialInPhases(connectCtx, ctx context.Context, address string, i
 	stopAbort := context.AfterFunc(ctx, dialed.abort)
 	err = dialed.authenticate(ctx, dialer.config)
 	if err == nil && isStream {
-		_, err = openStreamMethod.callOnConnection(ctx, dialed, nil)
+		_, err = openStreamMethod.callOnConnection(ctx, dialed, &openStreamRequest{Address: address})
 	}
 	if !stopAbort() || err != nil {
 		dialed.abort()

@@ -29,7 +29,9 @@ type Dialer struct {
 func NewDialer(config ClientConfig) *Dialer {
 	config.Token = strings.TrimSpace(config.Token)
 	if config.DialContext == nil {
-		config.DialContext = (&net.Dialer{KeepAlive: keepAliveDelay, Control: disablePacing}).DialContext
+		dialer := &net.Dialer{KeepAlive: keepAliveDelay, Control: disablePacing}
+		config.hosts = &hostCache{lookUpHost: net.DefaultResolver.LookupNetIP, dialIP: dialer.DialContext}
+		config.DialContext = config.hosts.dialContext
 	}
 	return &Dialer{config: config, sessions: tls.NewLRUClientSessionCache(maxSessionCount)}
 }

@@ -35,6 +35,8 @@ var errReplyTooLargeToDrain = errors.New("the reply to an abandoned call costs m
 
 // endpoint is a client's state for one address.
 type endpoint struct {
+	// host is nil unless the address has a host name.
+	host *hostRecord
 	// wasDialFast is set if the last dial succeeded within slowDialDuration.
 	wasDialFast atomic.Bool
 	// wasDialQueued is set if the last dial failed, or took slowDialDuration longer than the distance explains.
@@ -62,8 +64,9 @@ type endpoint struct {
 	isClosed bool
 }
 
-func newEndpoint() *endpoint {
+func newEndpoint(host *hostRecord) *endpoint {
 	return &endpoint{
+		host:               host,
 		connectionReturned: wait.NewSignal(),
 		dialSlots:          make(chan struct{}, maxDialCount), singleDialSlot: make(chan struct{}, 1), priorityDialSlots: make(chan struct{}, maxDialCount),
 	}
@@ -143,7 +146,8 @@ func (c *Client) dialInSlot(ctx context.Context, target *endpoint, call *outgoin
 }
 
 // takeConnection returns an idle connection, or nil. It discards those that authenticated with another
-// credential, because a key rotation is about to revoke it, or it is about to expire.
+// credential, because a key rotation is about to revoke it, or it is about to expire. It also discards those to a
+// former IP address of the host.
 func (e *endpoint) takeConnection(credentialID string, isUrgent bool) *clientConnection {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -152,7 +156,7 @@ func (e *endpoint) takeConnection(credentialID string, isUrgent bool) *clientCon
 			continue
 		}
 		e.idle = slices.Delete(e.idle, index, index+1)
-		if pooled.credentialID == credentialID {
+		if pooled.credentialID == credentialID && !e.host.isOutdated(pooled.RemoteAddr()) {
 			return pooled
 		}
 		pooled.abort()

@@ -15,7 +15,7 @@ var (
 	presentTokenMethod = Method[string, struct{}]{ID: 252, Name: "PresentToken", Scope: auth.ScopePublic}
 	getChallengeMethod = Method[auth.Nonce, auth.Nonce]{ID: 253, Name: "GetChallenge", Scope: auth.ScopePublic, NegotiatesCluster: true}
 	proveKeyMethod     = Method[[]byte, []byte]{ID: 254, Name: "ProveKey", Scope: auth.ScopePublic, NegotiatesCluster: true}
-	openStreamMethod   = Method[struct{}, struct{}]{ID: 255, Name: "OpenStream", Scope: auth.ScopeNode, NegotiatesCluster: true}
+	openStreamMethod   = Method[openStreamRequest, struct{}]{ID: 255, Name: "OpenStream", Scope: auth.ScopeNode, NegotiatesCluster: true}
 )
 
 // The tls-exporter channel binding of RFC 9266.

@@ -102,9 +102,18 @@ func (s *Server) StreamListener() net.Listener {
 	return s.streamQueue
 }
 
-func (s *Server) handleOpenStream(_ context.Context, call *Call, _ *struct{}) (*struct{}, error) {
+type openStreamRequest struct {
+	// Address is the advertised address of the expected node. Raft does not check whom a stream reaches, so with
+	// stale DNS one master would vote under two names.
+	Address string `cbor:"1,keyasint,omitempty"`
+}
+
+func (s *Server) handleOpenStream(_ context.Context, call *Call, request *openStreamRequest) (*struct{}, error) {
 	if !s.acceptsStreams.Load() {
 		return nil, errcode.Unavailable.Errorf("the node on %s accepts no streams", call.connection.LocalAddr())
+	}
+	if request.Address != "" && s.config.Address != "" && request.Address != s.config.Address {
+		return nil, errcode.Conflict.Errorf("the stream for %s reached %s", request.Address, s.config.Address)
 	}
 	stream := &checkedStream{
 		Conn: call.connection, localCluster: s.config.GetCluster.getCluster(), remoteCluster: call.cluster,

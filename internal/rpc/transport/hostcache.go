@@ -1,0 +1,140 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// minLookupInterval bounds the rate of the lookups of one host name.
+	minLookupInterval = time.Second
+	// lookupTimeout exceeds dialTimeout, because the resolver waits 5 s for each silent name server.
+	lookupTimeout = 30 * time.Second
+	// maxRefreshDelay is the time from the start of a lookup after which dials use the previous result.
+	maxRefreshDelay = 100 * time.Millisecond
+)
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// hostCache dials host names at the IP addresses of their last successful lookup, so that a DNS outage stops no dial.
+// An outdated result is safe, because each call names the cluster and the server that it is for.
+type hostCache struct {
+	lookUpHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	dialIP     dialFunc
+	// records maps a host name to its *hostRecord.
+	records sync.Map
+}
+
+type hostRecord struct {
+	cache *hostCache
+	name  string
+
+	mutex sync.Mutex
+	// addresses is the result of the last successful lookup, and is immutable.
+	addresses []netip.Addr
+	// lookupTime, lookupDone and lookupErr describe the last lookup, which may be running.
+	lookupTime time.Time
+	lookupDone chan struct{}
+	lookupErr  error
+	isRunning  bool
+}
+
+// getRecord returns nil if c is nil, or if address has no host name.
+func (c *hostCache) getRecord(address string) *hostRecord {
+	host, _, _ := net.SplitHostPort(address)
+	if _, err := netip.ParseAddr(host); c == nil || err == nil || host == "" {
+		return nil
+	}
+	record, _ := c.records.LoadOrStore(host, &hostRecord{cache: c, name: host})
+	return record.(*hostRecord)
+}
+
+// dialContext tries the IP addresses of a host in turn, each with an equal share of the remaining time.
+func (c *hostCache) dialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	record := c.getRecord(address)
+	if record == nil {
+		return c.dialIP(ctx, network, address)
+	}
+	addresses, err := record.resolveAddresses(ctx)
+	_, port, _ := net.SplitHostPort(address)
+	for index, ip := range addresses {
+		timeout := dialTimeout
+		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+			timeout = time.Until(deadline) / time.Duration(len(addresses)-index)
+		}
+		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+		socket, dialErr := c.dialIP(attemptCtx, network, net.JoinHostPort(ip.String(), port))
+		if cancel(); dialErr == nil {
+			return socket, nil
+		}
+		err = cmp.Or(err, dialErr)
+	}
+	return nil, err
+}
+
+// resolveAddresses returns either addresses or an error.
+func (r *hostRecord) resolveAddresses(ctx context.Context) ([]netip.Addr, error) {
+	r.startLookup()
+	r.mutex.Lock()
+	done := r.lookupDone
+	var timeout <-chan time.Time
+	if r.addresses != nil {
+		timeout = time.After(time.Until(r.lookupTime.Add(maxRefreshDelay)))
+	}
+	r.mutex.Unlock()
+	select {
+	case <-done:
+	case <-timeout:
+	case <-ctx.Done():
+		return nil, &net.DNSError{UnwrapErr: ctx.Err(), Err: ctx.Err().Error(), Name: r.name, IsTimeout: true}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.addresses == nil {
+		return nil, r.lookupErr
+	}
+	return r.addresses, nil
+}
+
+// startLookup does nothing if r is nil, or if its last lookup is recent. The lookup outlasts the dial that starts it.
+func (r *hostRecord) startLookup() {
+	if r == nil {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isRunning || time.Since(r.lookupTime) < minLookupInterval {
+		return
+	}
+	r.isRunning, r.lookupTime, r.lookupDone = true, time.Now(), make(chan struct{})
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
+		defer cancel()
+		addresses, err := r.cache.lookUpHost(ctx, "ip", r.name)
+		for index, ip := range addresses {
+			addresses[index] = ip.Unmap()
+		}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.isRunning, r.lookupErr = false, err; err == nil {
+			r.addresses = addresses
+		}
+		close(r.lookupDone)
+	}()
+}
+
+// isOutdated reports whether the host no longer has the IP address of remote. It is false if r is nil.
+func (r *hostRecord) isOutdated(remote net.Addr) bool {
+	tcpAddress, isTCP := remote.(*net.TCPAddr)
+	if r == nil || !isTCP {
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !slices.Contains(r.addresses, tcpAddress.AddrPort().Addr().Unmap())
+}
