@@ -62,11 +62,13 @@ type ClusterStatus struct {
 	MasterStatuses   []MasterStatus `json:"master_statuses"`
 	Servers          []ServerStatus `json:"servers"`
 	VolumeCounts     VolumeCounts   `json:"volume_counts"`
+	Racks            RackStatus     `json:"racks"`
 	// PoolFailure is the reason why no further writable volume can be created, or empty.
 	PoolFailure string `json:"pool_failure,omitempty"`
 	// DeferredRetirements lists the volumes that count as retired until their servers return. No other field covers them.
 	DeferredRetirements []clustermap.VolumeID `json:"deferred_retirements,omitempty"`
 	// NeedleCount and NeedleBytes include deleted photos until compaction. GarbageBytes is their part.
+	// These totals and PhotoCount omit the volumes that VolumeCounts.UnknownSize counts.
 	NeedleCount  int64 `json:"needle_count"`
 	NeedleBytes  int64 `json:"needle_bytes"`
 	GarbageBytes int64 `json:"garbage_bytes"`
@@ -123,6 +125,8 @@ type VolumeCounts struct {
 	MayLackPhotos int `json:"may_lack_photos"`
 	// Stalled counts the volumes with VolumeStatus.IsStalled, whatever their health.
 	Stalled int `json:"stalled"`
+	// UnknownSize counts the volumes with VolumeStatus.IsSizeUnknown.
+	UnknownSize int `json:"unknown_size"`
 	// AcceptingUploads counts the writable volumes with a quorum, three live replicas and space.
 	AcceptingUploads int `json:"accepting_uploads"`
 	// BySurvivingShards[i] counts the sealed volumes with i intact shards on live servers.
@@ -144,6 +148,9 @@ type ServerStatus struct {
 	// IsDraining is set while the server takes no new shards, and IsDrained once it also holds none.
 	IsDraining bool `json:"draining"`
 	IsDrained  bool `json:"drained"`
+	// CutPeers lists the live servers that this live server cannot call, and CutReason is the last failure.
+	CutPeers  []clustermap.ServerID `json:"cut_peers,omitempty"`
+	CutReason string                `json:"cut_reason,omitempty"`
 	// HasNoNeededLog is set if the server is not live, and is no replica of a volume that may lack photos. Earlier releases never set it.
 	HasNoNeededLog bool `cbor:"no_needed_log,omitempty" json:"-"`
 	RawSpace
@@ -173,6 +180,10 @@ type VolumeStatus struct {
 	// tombstones that their encoder applied, and the volume has later ones, or until a server has matched the canceled uploads.
 	GarbageCount            int64 `json:"garbage_count"`
 	IsGarbageCountEstimated bool  `json:"garbage_count_estimated,omitempty"`
+	// IsSizeUnknown is set if no live server has a shard or a complete log, so that the counts of needles and garbage are not those of the volume.
+	IsSizeUnknown bool `json:"size_unknown,omitempty"`
+	// DependsOnRack is set if the loss of one rack can make the volume unreadable.
+	DependsOnRack bool `json:"depends_on_rack,omitempty"`
 	// IsIncomplete is set if the sealed index may lack acknowledged photos.
 	IsIncomplete bool `json:"incomplete,omitempty"`
 	// MayLackPhotos is set, whatever the Health, while a loss of photos is possible and has not been acknowledged.
