@@ -38,18 +38,21 @@ import (
 
 type server struct {
 	*node.Node
-	registry *prometheus.Registry
-	masters  *leaderclient.Client
-	reporter *masterlink.Reporter
-	gossip   *gossip.Service
-	members  *journalsync.Table
-	replicas *replica.Store
-	shards   *shardstore.Store
-	jobs     *shardjob.Runner
-	drops    *filedrop.Service
-	files    *filecheck.Checker
-	counter  *photocount.Counter
-	photos   *photoservice.Service
+	registry       *prometheus.Registry
+	masters        *leaderclient.Client
+	reporter       *masterlink.Reporter
+	gossip         *gossip.Service
+	members        *journalsync.Table
+	replicas       *replica.Store
+	shards         *shardstore.Store
+	jobs           *shardjob.Runner
+	drops          *filedrop.Service
+	files          *filecheck.Checker
+	counter        *photocount.Counter
+	photos         *photoservice.Service
+	removedServers clustermap.RemovedServers
+	// renewalRequests is notified by each response with MustRenewID.
+	renewalRequests wait.Signal
 	// hasOutdatedFiles is set if the next boot replaces a successor that ran on other disks.
 	hasOutdatedFiles bool
 	// closers run in reverse order.
@@ -68,13 +71,13 @@ func Run(ctx context.Context, config Config) error {
 			}
 			continue
 		}
-		if !errors.Is(err, errSuccessorStopped) {
+		if !errors.Is(err, errSuccessorStopped) && !errors.Is(err, errIDRenewed) {
 			return err
 		}
 		if wait.IsClosed(ctx.Done()) {
 			return nil
 		}
-		config.ReclaimsID = true
+		config.ReclaimsID = errors.Is(err, errSuccessorStopped)
 	}
 }
 
@@ -90,7 +93,7 @@ func runBoot(ctx context.Context, config Config) (err error) {
 	if config.Advertise, err = transport.GetAdvertisedAddress(listener, config.Listen, config.Advertise); err != nil {
 		return err
 	}
-	s := &server{registry: prometheus.NewRegistry()}
+	s := &server{registry: prometheus.NewRegistry(), renewalRequests: wait.NewSignal()}
 	defer func() { err = errors.Join(err, s.close()) }()
 	if err := s.openNode(&config); err != nil {
 		if errors.Is(err, datadir.ErrNoUsableDirectory) {
@@ -126,7 +129,7 @@ func (s *server) openNode(config *Config) error {
 	pacer := ioscheduler.NewServerPacer()
 	controller := admission.New(admission.Config{MemoryLimit: admission.GetMemoryLimit(config.MaxPhotoSize), RecordForeground: pacer.RecordForeground})
 	s.Node = &node.Node{
-		ID:          directories.ServerID(),
+		ID:          directories.GetCurrentID(),
 		BootID:      clustermap.NewRandomID[clustermap.BootID](),
 		Directories: directories,
 		Map:         clusterMap,
@@ -134,7 +137,7 @@ func (s *server) openNode(config *Config) error {
 		Server: transport.NewServer(transport.ServerConfig{
 			Security:         config.Security,
 			Address:          config.Advertise,
-			ID:               directories.ServerID(),
+			ID:               directories.GetCurrentID(),
 			GetCluster:       directories.Cluster,
 			GetBoot:          func() (uint64, bool) { return s.Boot.GetVersion() },
 			RequireReadToken: config.RequireReadToken,
@@ -149,8 +152,9 @@ func (s *server) openNode(config *Config) error {
 		MarkChanged: s.reporter.MarkChanged,
 		QueueReport: s.reporter.QueueReport,
 	}
-	s.reporter.ListServers = s.Map.ListServers
+	s.reporter.ListServers, s.reporter.ListRemovedServers = s.Map.ListServers, s.removedServers.ListIDs
 	s.reporter.OnResponse = func(response *protocol.HeartbeatResponse) {
+		s.recordRemovals(response)
 		s.Map.IsOutOfSpace.Store(response.IsOutOfSpace)
 		s.Map.SetDeferredRetirements(response.DeferredRetirements)
 	}
@@ -219,7 +223,8 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 		loops.Go(func() { run(loopCtx) })
 	}
 	reportCtx, stopReports := context.WithCancel(loopCtx)
-	failures := make(chan error, 3)
+	failures := make(chan error, 4)
+	loops.Go(func() { failures <- s.renewIDOnRequest(loopCtx) })
 	loops.Go(func() { failures <- s.watchBoot(loopCtx, stopReports) })
 	// Full logs take seconds to scan, and shards, leases and deletes do not need them.
 	loops.Go(func() {

@@ -23,19 +23,20 @@ type OperationKind string
 
 // Each operation kind is the command of the same name.
 const (
-	OperationSeal        OperationKind = "seal"
-	OperationMove        OperationKind = "move"
-	OperationRebalance   OperationKind = "rebalance"
-	OperationDrain       OperationKind = "drain"
-	OperationScrub       OperationKind = "scrub"
-	OperationCompact     OperationKind = "compact"
-	OperationSalvage     OperationKind = "salvage"
-	OperationRetire      OperationKind = "retire"
-	OperationAcknowledge OperationKind = "acknowledge"
+	OperationSeal           OperationKind = "seal"
+	OperationMove           OperationKind = "move"
+	OperationRebalance      OperationKind = "rebalance"
+	OperationDrain          OperationKind = "drain"
+	OperationScrub          OperationKind = "scrub"
+	OperationCompact        OperationKind = "compact"
+	OperationSalvage        OperationKind = "salvage"
+	OperationRetire         OperationKind = "retire"
+	OperationAcknowledge    OperationKind = "acknowledge"
+	OperationConfirmServers OperationKind = "confirm-servers"
 )
 
 const (
-	// OperationCancelDrain ends the drains of a server, and lets it take slots again.
+	// OperationCancelDrain ends the drains of a server, and lets it take slots again, under a new ID if a drain has finished.
 	OperationCancelDrain OperationKind = "cancel-drain"
 	// OperationFinishSalvage records that the surviving photos are saved, which allows OperationRetire.
 	OperationFinishSalvage OperationKind = "finish-salvage"

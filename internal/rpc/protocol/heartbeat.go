@@ -38,6 +38,9 @@ type HeartbeatRequest struct {
 	Info    NodeInfo                  `cbor:"20,keyasint,omitzero"`
 	// AddressBook is sent with the whole inventory.
 	AddressBook []clustermap.Server `cbor:"30,keyasint,omitempty"`
+	// RemovedServers holds the removed IDs that the server knows. Only their count is sent without the whole inventory.
+	RemovedServers     []clustermap.ServerID `cbor:"40,keyasint,omitempty"`
+	RemovedServerCount int                   `cbor:"41,keyasint,omitempty"`
 	// MasterSet is the newest one of any response. It tells a master that it is replaced.
 	MasterSet MasterSet `cbor:"21,keyasint,omitzero"`
 }
@@ -58,6 +61,10 @@ type HeartbeatResponse struct {
 	Probes []Probe `cbor:"6,keyasint,omitempty"`
 	// Calls holds the orders for a server that the leader cannot connect to.
 	Calls []transport.EmbeddedCall `cbor:"7,keyasint,omitempty"`
+	// RemovedServers holds every committed removed ID, if they are more than the request's RemovedServerCount.
+	RemovedServers []clustermap.ServerID `cbor:"40,keyasint,omitempty"`
+	// MustRenewID is set if the server's ID is removed, no volume needs it, and the server must return to service.
+	MustRenewID bool `cbor:"41,keyasint,omitempty"`
 	// IsOutOfSpace is set if no volume accepts uploads, and none can be created for lack of space.
 	IsOutOfSpace bool `cbor:"10,keyasint,omitempty"`
 	// DeferredRetirements is that of the leader's map.

@@ -43,6 +43,8 @@ type Reporter struct {
 	OnResponse func(*protocol.HeartbeatResponse)
 	// ListServers, if set before Run, returns the server's address book.
 	ListServers func() []clustermap.Server
+	// ListRemovedServers, if set before Run, returns the removed IDs that the server knows.
+	ListRemovedServers func() []clustermap.ServerID
 
 	masters        *leaderclient.Client
 	logger         *slog.Logger
@@ -171,6 +173,12 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 	request.Sequence, request.BaseSequence, request.Volumes = r.sequence, r.acknowledgedSequence, reports
 	if request.BaseSequence == 0 && r.ListServers != nil {
 		request.AddressBook = r.ListServers()
+	}
+	if r.ListRemovedServers != nil {
+		removed := r.ListRemovedServers()
+		if request.RemovedServerCount = len(removed); request.BaseSequence == 0 {
+			request.RemovedServers = removed
+		}
 	}
 	if r.executor != nil {
 		r.executor.moveResults(request)

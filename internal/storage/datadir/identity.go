@@ -30,12 +30,14 @@ type identity struct {
 	Cluster clustermap.ClusterID `cbor:"2,keyasint"`
 	// Fence is the lowest master incarnation whose orders the server accepts. It never decreases.
 	Fence uint64 `cbor:"3,keyasint"`
+	// RenewalCount is the number of IDs that the server has given up since Server. It never decreases.
+	RenewalCount uint64 `cbor:"10,keyasint,omitempty"`
 }
 
-// ReadServerID returns the ID stored in a data directory, which a running server may own.
+// ReadServerID returns the current ID stored in a data directory, which a running server may own.
 func ReadServerID(path string) (clustermap.ServerID, error) {
 	stored, err := decodeIdentity(func(file StateFile) stateCopy { return file.readCopy(vfs.OS, path) })
-	return stored.Server, err
+	return stored.getCurrentID(), err
 }
 
 // decodeIdentity returns the identity of the directory whose files getCopy returns.
@@ -50,7 +52,7 @@ func decodeIdentity(getCopy func(StateFile) stateCopy) (decoded identity, err er
 	return decoded, err
 }
 
-// ServerID returns the ID of the server that the directories belong to.
+// ServerID returns the first ID of the server that the directories belong to. It names their files on the host.
 func (s *Set) ServerID() clustermap.ServerID { return s.identity.Load().Server }
 
 // Cluster returns the cluster that the server has joined, or zero.
@@ -163,7 +165,7 @@ func (s *Set) loadIdentity() error {
 			merged.Cluster = stored.Cluster
 		}
 		copies = append(copies, stored)
-		merged = identity{cmp.Or(merged.Server, stored.Server), cmp.Or(merged.Cluster, stored.Cluster), max(merged.Fence, stored.Fence)}
+		merged = identity{cmp.Or(merged.Server, stored.Server), cmp.Or(merged.Cluster, stored.Cluster), max(merged.Fence, stored.Fence), max(merged.RenewalCount, stored.RenewalCount)}
 	}
 	if len(ownedPaths) > 1 {
 		return newForeignDirectoryError(ownedPaths)

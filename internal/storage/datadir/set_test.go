@@ -38,7 +38,7 @@ func TestIdentitySurvivesPowerLossAndSpreadsToNewDirectories(t *testing.T) {
 	fs = fs.Crash()
 	openSet(t, fs, "/b", "/a")
 	reopened := openSet(t, fs.Crash(), "/b")
-	require.Equal(t, identity{original.ServerID(), 5, 9}, *reopened.identity.Load())
+	require.Equal(t, identity{Server: original.ServerID(), Cluster: 5, Fence: 9}, *reopened.identity.Load())
 	require.ErrorContains(t, reopened.JoinCluster(6), "belong to cluster")
 }
 
