@@ -27,9 +27,6 @@ const (
 	// defaultAdminTimeout covers a leader election, and defaultPhotoTimeout the transfer of a large photo.
 	defaultAdminTimeout = 10 * time.Second
 	defaultPhotoTimeout = time.Minute
-	// commandTokenLifetime outlasts most operations, even if the key file becomes unreadable.
-	commandTokenLifetime = 7 * 24 * time.Hour
-	keyFileCheckInterval = 500 * time.Millisecond
 )
 
 // connectionFlags are the flags of every client command.
@@ -66,7 +63,7 @@ func (f *connectionFlags) buildConfig(ctx context.Context, scope auth.Scope) (co
 		return config, errcode.InvalidArgument.Errorf("--timeout must be positive")
 	}
 	if config.Token == "" && f.keyFile != "" {
-		config.GetToken, config.MaxTokenRenewalInterval = newKeyFileTokenSource(f.keyFile, scope), keyFileCheckInterval
+		config.GetToken, config.MaxTokenRenewalInterval = transport.NewKeyFileTokenSource(f.keyFile, scope), transport.KeyFileCheckInterval
 		if config.Token, err = config.GetToken(ctx); err != nil {
 			return config, err
 		}
@@ -81,19 +78,6 @@ func (f *connectionFlags) buildConfig(ctx context.Context, scope auth.Scope) (co
 		}
 	}
 	return config, checkReachable(ctx, f.endpoints)
-}
-
-// newKeyFileTokenSource repeats its token until the signing key changes or half of the lifetime has passed.
-func newKeyFileTokenSource(keyFile string, scope auth.Scope) transport.TokenSource {
-	var token, keyID string
-	return func(context.Context) (string, error) {
-		keyring, err := auth.LoadKeyring(keyFile)
-		if err == nil && (keyring.SigningKeyID() != keyID || time.Until(auth.ReadExpiry(token)) < commandTokenLifetime/2) {
-			keyID = keyring.SigningKeyID()
-			token, err = keyring.IssueToken(scope, commandTokenLifetime)
-		}
-		return token, err
-	}
 }
 
 func getSecurity(config client.Config) transport.Security {

@@ -6,6 +6,8 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/flagenv"
 )
 
 func TestSizeValue(t *testing.T) {
@@ -40,7 +42,7 @@ func TestApplyEnvironment(t *testing.T) {
 	addSizeFlag(&flags, new(int64), "max-photo-size", 1, "")
 	t.Setenv("BELLSTORE_DIR", "/a,b:/c\r")
 	t.Setenv("BELLSTORE_MAX_PHOTO_SIZE", "large")
-	assert.ErrorContains(t, applyEnvironment(&flags), "BELLSTORE_MAX_PHOTO_SIZE")
+	assert.ErrorContains(t, flagenv.Apply(&flags), "BELLSTORE_MAX_PHOTO_SIZE")
 	assert.Equal(t, []string{"/a,b", "/c"}, *directories)
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/buildinfo"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/flagenv"
 )
 
 // nodeGroup is the title of the commands that start nodes.
@@ -42,9 +43,9 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	root := newRootCommand(output)
 	isParsed := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		err := errors.Join(applyEnvironment(command.Flags()), command.ValidateRequiredFlags())
+		err := errors.Join(flagenv.Apply(command.Flags()), command.ValidateRequiredFlags())
 		if getCommandGroup(command) == nodeGroup {
-			err = errors.Join(checkEnvironment(root), err)
+			err = errors.Join(flagenv.CheckNames(root), err)
 		}
 		isParsed = err == nil
 		return err

@@ -25,8 +25,8 @@ type progressReader struct {
 	remainingBytes int
 }
 
-// startUpload returns the body of request, whose read fails if reservation is evicted.
-func startUpload(writer http.ResponseWriter, request *http.Request, reservation *admission.Reservation) io.ReadCloser {
+// StartUpload returns the body of request, whose read fails if reservation is evicted.
+func StartUpload(writer http.ResponseWriter, request *http.Request, reservation *admission.Reservation) io.ReadCloser {
 	controller := http.NewResponseController(writer)
 	reservation.StartTransfer(func() { _ = controller.SetReadDeadline(time.Now()) })
 	return &progressReader{ReadCloser: request.Body, controller: controller, reservation: reservation}
@@ -57,8 +57,8 @@ type progressWriter struct {
 	deadline    time.Time
 }
 
-// startDownload returns a writer that fails if reservation is evicted.
-func startDownload(writer http.ResponseWriter, reservation *admission.Reservation) http.ResponseWriter {
+// StartDownload returns a writer that fails if reservation is evicted.
+func StartDownload(writer http.ResponseWriter, reservation *admission.Reservation) http.ResponseWriter {
 	controller := http.NewResponseController(writer)
 	reservation.StartTransfer(func() { _ = controller.SetWriteDeadline(time.Now()) })
 	return &progressWriter{ResponseWriter: writer, controller: controller, reservation: reservation}

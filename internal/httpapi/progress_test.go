@@ -30,7 +30,7 @@ func downloadInBursts(t *testing.T, rateFactor float64) (err error) {
 			defer server.Close()
 			reservation := admission.New(admission.Config{}).NewReservation(admission.DownloadPool)
 			defer reservation.Release()
-			_, err := startDownload(pipeResponse{server}, reservation).Write(make([]byte, 20*progressSize))
+			_, err := StartDownload(pipeResponse{server}, reservation).Write(make([]byte, 20*progressSize))
 			result <- err
 		}()
 		for readErr := error(nil); readErr == nil; {

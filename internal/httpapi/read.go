@@ -88,7 +88,7 @@ func (a *photoAPI) servePhoto(writer http.ResponseWriter, request *http.Request,
 	if err := reservation.GrowTo(request.Context(), int64(len(photo.Content))); err != nil {
 		return err
 	}
-	a.writePhoto(startDownload(writer, reservation), request, needle.Header{ID: id, ContentSize: uint32(len(photo.Content)), ContentType: photo.ContentType}, photo.Content)
+	a.writePhoto(StartDownload(writer, reservation), request, needle.Header{ID: id, ContentSize: uint32(len(photo.Content)), ContentType: photo.ContentType}, photo.Content)
 	return nil
 }
 

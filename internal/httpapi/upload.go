@@ -95,7 +95,7 @@ func (u *upload) readRequest(writer http.ResponseWriter, request *http.Request) 
 	if request.ContentLength >= 0 {
 		bufferLimit = min(bufferLimit, request.ContentLength)
 	}
-	body := io.TeeReader(http.MaxBytesReader(writer, startUpload(writer, request, u.reservation), maxBodySize), digests)
+	body := io.TeeReader(http.MaxBytesReader(writer, StartUpload(writer, request, u.reservation), maxBodySize), digests)
 	if isMultipart {
 		err = u.readMultipart(request.Context(), newFormReader(body, parameters["boundary"]), bufferLimit)
 	} else {

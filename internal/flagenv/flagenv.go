@@ -1,4 +1,5 @@
-package cli
+// Package flagenv gives each command-line flag an environment variable.
+package flagenv
 
 import (
 	"errors"
@@ -19,8 +20,8 @@ func getVariableName(flag *pflag.Flag) string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 }
 
-// applyEnvironment sets each flag that the command line omits from its BELLSTORE_ variable.
-func applyEnvironment(flags *pflag.FlagSet) (err error) {
+// Apply sets each flag that the command line omits from its BELLSTORE_ variable.
+func Apply(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := getVariableName(flag)
 		text := strings.TrimSpace(os.Getenv(name))
@@ -40,9 +41,9 @@ func applyEnvironment(flags *pflag.FlagSet) (err error) {
 	return err
 }
 
-// checkEnvironment fails for a BELLSTORE_ variable, in any letter case, that is no flag of any command of root.
+// CheckNames fails for a BELLSTORE_ variable, in any letter case, that is no flag of any command of root.
 // A node that ignored a mistyped variable could start without the protection that it was meant to enable.
-func checkEnvironment(root *cobra.Command) (err error) {
+func CheckNames(root *cobra.Command) (err error) {
 	knownNames := listVariableNames(root)
 	for _, assignment := range os.Environ() {
 		name, _, _ := strings.Cut(assignment, "=")

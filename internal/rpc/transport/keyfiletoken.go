@@ -1,0 +1,28 @@
+package transport
+
+import (
+	"context"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+)
+
+const (
+	// keyFileTokenLifetime outlasts most operations, even if the key file becomes unreadable.
+	keyFileTokenLifetime = 7 * 24 * time.Hour
+	// KeyFileCheckInterval is the renewal interval with which a NewKeyFileTokenSource follows a key rotation.
+	KeyFileCheckInterval = 500 * time.Millisecond
+)
+
+// NewKeyFileTokenSource repeats its token until the signing key changes or half of the lifetime has passed.
+func NewKeyFileTokenSource(keyFile string, scope auth.Scope) TokenSource {
+	var token, keyID string
+	return func(context.Context) (string, error) {
+		keyring, err := auth.LoadKeyring(keyFile)
+		if err == nil && (keyring.SigningKeyID() != keyID || time.Until(auth.ReadExpiry(token)) < keyFileTokenLifetime/2) {
+			keyID = keyring.SigningKeyID()
+			token, err = keyring.IssueToken(scope, keyFileTokenLifetime)
+		}
+		return token, err
+	}
+}
