@@ -149,6 +149,8 @@ type Server struct {
 	Rack    string   `cbor:"3,keyasint,omitempty" json:"rack"`
 	// Version orders the entries, and the boots, of one ID. Only the server itself raises it, with each start.
 	Version uint64 `cbor:"4,keyasint,omitempty" json:"-"`
+	// Location is a digest of the host name and the data directory paths of that boot. Zero means unknown.
+	Location uint32 `cbor:"5,keyasint,omitempty" json:"-"`
 }
 
 // Route is a placement with the known address book entries of its members and replicas.

@@ -1,6 +1,7 @@
 package wholecluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -76,6 +77,8 @@ type cluster struct {
 // node is the host of a master or a server.
 type node struct {
 	name, address, rack string
+	// hostName defaults to name.
+	hostName string
 	// fs is nil on a master, whose state is in directory on the real file system.
 	fs        *memfs.FS
 	directory string
@@ -83,7 +86,7 @@ type node struct {
 	original *node
 	// lastID is the latest ID that the disks of a clone or of its original have shown.
 	lastID clustermap.ServerID
-	// hasRemovedClone is set from removeClones until the recovery. reclaimsID applies to the next start only.
+	// reclaimsID applies to the next start only.
 	hasRemovedClone, reclaimsID bool
 	// unmountedPaths lists the data directories whose contents are at getDetachedPath.
 	unmountedPaths []string
@@ -208,6 +211,7 @@ func (c *cluster) prepareProcess(started *node) (run func(context.Context) error
 		}
 		return func(ctx context.Context) error { return master.Run(ctx, config) }
 	}
+	started.fs.SetHostName(cmp.Or(started.hostName, started.name))
 	started.fs.SetHook(func(operation memfs.Operation, path string) error { return c.interceptCall(started, operation, path) })
 	config := server.Config{
 		FS: started.fs, Directories: dataDirectories, Listen: started.address, Rack: started.rack, Masters: listAddresses(c.masters),

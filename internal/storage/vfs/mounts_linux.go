@@ -56,6 +56,8 @@ func (osFS) RecordMountPoint(mountPoint string) error {
 	return err
 }
 
+func (osFS) GetHostName() (string, error) { return os.Hostname() }
+
 func (osFS) ReadHostFile(name string) ([]byte, error) {
 	return callHost(hostReads, func() ([]byte, error) { return os.ReadFile(filepath.Join(getStateDirectory(), name)) })
 }

@@ -47,6 +47,7 @@ type FS interface {
 	ListExpectedMountPoints() ([]string, error)
 	// RecordMountPoint durably adds mountPoint to that list. The record is kept by the host, not under mountPoint.
 	RecordMountPoint(mountPoint string) error
+	GetHostName() (string, error)
 	// ReadHostFile and ReplaceHostFile are ReadFile and ReplaceFile in the state directory of the host.
 	ReadHostFile(name string) ([]byte, error)
 	ReplaceHostFile(name string, contents []byte) error

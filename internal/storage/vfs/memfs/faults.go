@@ -78,7 +78,7 @@ func (f *FS) copyDurableState(isKept func() bool) *FS {
 	crashed := New()
 	crashed.capacity, crashed.directories = f.capacity, maps.Clone(f.directories)
 	crashed.mountPoints, crashed.recordedMountPoints = maps.Clone(f.mountPoints), maps.Clone(f.recordedMountPoints)
-	crashed.hostFiles = maps.Clone(f.hostFiles)
+	crashed.hostName, crashed.hostFiles = f.hostName, maps.Clone(f.hostFiles)
 	entries := maps.Clone(f.syncedFiles)
 	maps.Copy(entries, f.files)
 	for _, path := range slices.Sorted(maps.Keys(entries)) {

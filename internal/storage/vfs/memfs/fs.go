@@ -32,6 +32,7 @@ type FS struct {
 	// syncedFiles holds the directory entries that survive a crash.
 	syncedFiles map[string]*inode
 	// The fields below survive a crash.
+	hostName                         string
 	hostFiles                        map[string][]byte
 	mountPoints, recordedMountPoints map[string]bool
 }

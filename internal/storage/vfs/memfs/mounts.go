@@ -40,6 +40,20 @@ func (f *FS) RecordMountPoint(mountPoint string) error {
 	return nil
 }
 
+// SetHostName sets the result of GetHostName, which survives a crash.
+func (f *FS) SetHostName(name string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.hostName = name
+}
+
+// GetHostName implements vfs.FS. It does not call the hook.
+func (f *FS) GetHostName() (string, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.hostName, nil
+}
+
 // ReadHostFile implements vfs.FS. It does not call the hook.
 func (f *FS) ReadHostFile(name string) ([]byte, error) {
 	f.mutex.Lock()
