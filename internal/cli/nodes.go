@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/permit"
 	"github.com/bellhaven-photos/bellstore/internal/server"
 )
 
@@ -89,6 +90,7 @@ func addMasterTuningFlags(flags *pflag.FlagSet, config *master.Config, defaultVo
 	addDurationFlag(flags, &config.RepairDelay, "repair-delay", master.DefaultRepairDelay, "grace period before the shards of an unreachable server are rebuilt")
 	flags.Float64Var(&config.GarbageThreshold, "garbage-threshold", master.DefaultGarbageThreshold, "deleted fraction of a sealed volume that starts its compaction")
 	addDurationFlag(flags, &config.MaxGarbageAge, "max-garbage-age", master.DefaultMaxGarbageAge, "age of a deleted photo at which its volume is compacted")
+	addDurationFlag(flags, &config.UploadPermitDuration, "upload-permit-duration", permit.MaxDuration, "time for which a new volume accepts uploads without a master, and which its salvage may wait")
 	addDurationFlag(flags, &config.ScrubInterval, "scrub-interval", master.DefaultScrubInterval, "time between background scrubs of a volume")
 }
 
@@ -122,8 +124,8 @@ func newMasterCommand(output *printer) *cobra.Command {
 		if config.Security, err = node.loadSecurity(); err != nil {
 			return err
 		}
-		if min(config.VolumeSize, int64(config.MaxGarbageAge), int64(config.ScrubInterval)) == 0 || config.GarbageThreshold == 0 {
-			return errcode.InvalidArgument.Errorf("--volume-size, --garbage-threshold, --max-garbage-age and --scrub-interval must not be 0")
+		if min(config.VolumeSize, int64(config.MaxGarbageAge), int64(config.ScrubInterval), int64(config.UploadPermitDuration)) == 0 || config.GarbageThreshold == 0 {
+			return errcode.InvalidArgument.Errorf("--volume-size, --garbage-threshold, --max-garbage-age, --scrub-interval and --upload-permit-duration must not be 0")
 		}
 		config.RepairDelay = max(config.RepairDelay, time.Nanosecond) // Zero would select the default.
 		config.RequireReadToken, config.Logger = node.requireReadToken, node.newLogger(output)

@@ -12,7 +12,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/salvage"
 )
 
 // operationParser fills request from the positional arguments and flags of its command.
@@ -134,18 +133,13 @@ func attachOperation(command *cobra.Command, output *printer, parse operationPar
 			return err
 		}
 		defer closeLeader()
-		isDiscard := request.Kind == protocol.OperationRetire && request.IsForced
-		salvager := &salvage.Salvager{Client: leader.GetTransport(), Leader: leader, Timeout: connection.timeout}
-		if isDiscard {
-			if err := salvager.CheckLiveServers(command.Context()); err != nil {
-				return err
-			}
-		}
-		status, err := runRequest(command.Context(), connection, func(ctx context.Context) (*protocol.OperationStatus, error) {
-			return leaderclient.StartOperation(ctx, leader, request)
-		})
-		if err == nil && isDiscard {
-			err = salvager.DiscardVolumes(command.Context(), request.Volumes)
+		var status *protocol.OperationStatus
+		if request.Kind == protocol.OperationRetire && request.IsForced {
+			status, err = newSalvager(output, leader, connection).DiscardVolumes(command.Context(), request)
+		} else {
+			status, err = runRequest(command.Context(), connection, func(ctx context.Context) (*protocol.OperationStatus, error) {
+				return leaderclient.StartOperation(ctx, leader, request)
+			})
 		}
 		if err == nil && *shouldWait && !status.IsDone {
 			progress := output.startProgress(command.Name())

@@ -49,11 +49,18 @@ In a cluster with a key, the command needs --key-file, and accepts no token.`,
 			return err
 		}
 		defer client.Close()
-		salvager := &salvage.Salvager{Client: client, Leader: leaderclient.New(client, connection.endpoints), OutputDirectory: *directory, Timeout: connection.timeout}
-		salvager.TrustsRestartedMembers = *trustsRestarted
+		salvager := newSalvager(output, leaderclient.New(client, connection.endpoints), connection)
+		salvager.OutputDirectory, salvager.TrustsRestartedMembers = *directory, *trustsRestarted
 		return salvageVolumes(command.Context(), output, salvager, volumes)
 	}
 	return command
+}
+
+func newSalvager(output *printer, leader *leaderclient.Client, connection *connectionFlags) *salvage.Salvager {
+	return &salvage.Salvager{
+		Client: leader.GetTransport(), Leader: leader, Timeout: connection.timeout,
+		OnPermitWait: func(reason error) { output.printError(fmt.Errorf("waiting: %w", reason)) },
+	}
 }
 
 // salvageVolumes reports a volume that fails, and continues with the next.

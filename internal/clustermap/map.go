@@ -19,8 +19,6 @@ type Map struct {
 	writable   map[VolumeID]*Placement
 	servers    map[ServerID]Server
 	changes    changeLog
-	// deferredRetirements is immutable, and no delta carries it.
-	deferredRetirements []VolumeID
 }
 
 // NewMap returns an empty map.
@@ -63,27 +61,14 @@ func (m *Map) ListServers() []Server {
 	return slices.AppendSeq(make([]Server, 0, len(m.servers)), maps.Values(m.servers))
 }
 
-// SetDeferredRetirements names the volumes that count as retired although their placements are not fenced. It keeps volumes.
-func (m *Map) SetDeferredRetirements(volumes []VolumeID) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.deferredRetirements = volumes
-}
+// ListDeferredRetirements returns nil.
+func (m *Map) ListDeferredRetirements() []VolumeID { return nil }
 
-// ListDeferredRetirements returns the last argument of SetDeferredRetirements, which the caller must not change.
-func (m *Map) ListDeferredRetirements() []VolumeID {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return m.deferredRetirements
-}
-
-// ListWritable returns the placements in state Writable, except the deferred retirements, in no particular order.
+// ListWritable returns the placements in state Writable, in no particular order.
 func (m *Map) ListWritable() []*Placement {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Collect(maps.Values(m.writable)), func(placement *Placement) bool {
-		return slices.Contains(m.deferredRetirements, placement.Volume)
-	})
+	return slices.Collect(maps.Values(m.writable))
 }
 
 // GetRoute returns the route of volume, or nil.

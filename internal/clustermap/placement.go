@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 )
 
 const (
@@ -98,6 +99,9 @@ type Placement struct {
 	// AcknowledgedGeneration is an incomplete generation whose loss an operator has acknowledged, or zero.
 	// Earlier versions discard it, so a copy of the placement may lack it.
 	AcknowledgedGeneration Generation `cbor:"10,keyasint,omitempty"`
+	// PermitDuration is the lifetime of the upload permits, or zero for the longest. It is fixed at the creation, so that
+	// a changed flag cannot shorten the wait for issued permits. Earlier versions discard it too.
+	PermitDuration time.Duration `cbor:"12,keyasint,omitempty"`
 }
 
 // IsInitial reports whether p is the placement with which the volume was created.

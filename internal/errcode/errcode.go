@@ -81,6 +81,8 @@ const (
 	NoQuorum Reason = "no_quorum"
 	// VolumeFull means that the volume takes no further upload.
 	VolumeFull Reason = "volume_full"
+	// UnexpiredPermits means that a volume cannot be fenced until an upload permit expires, which may take minutes.
+	UnexpiredPermits Reason = "unexpired_permits"
 )
 
 func (r Reason) Error() string { return string(r) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rules/permit"
 )
 
 // The recommended values of the Config fields of the same names.
@@ -27,6 +28,8 @@ type Config struct {
 	Peers []string
 	// VolumeSize is the log size in bytes at which a new volume is sealed.
 	VolumeSize int64
+	// UploadPermitDuration is how long a new volume accepts uploads without a leader. Zero selects permit.MaxDuration.
+	UploadPermitDuration time.Duration
 	// RepairDelay, GarbageThreshold, MaxGarbageAge and ScrubInterval are those of lifecycle.Config.
 	RepairDelay      time.Duration
 	GarbageThreshold float64
@@ -45,6 +48,8 @@ func (c *Config) validate() error {
 		return errcode.InvalidArgument.Errorf("volume size is %d, expected a positive number of bytes", c.VolumeSize)
 	case !isThresholdValid:
 		return errcode.InvalidArgument.Errorf("garbage threshold is %v, expected more than 0 and at most 1", c.GarbageThreshold)
+	case c.UploadPermitDuration != 0 && (c.UploadPermitDuration < permit.MinDuration || c.UploadPermitDuration > permit.MaxDuration):
+		return errcode.InvalidArgument.Errorf("upload permit duration is %s, expected %s to %s", c.UploadPermitDuration, permit.MinDuration, permit.MaxDuration)
 	case c.RepairDelay < 0:
 		return errcode.InvalidArgument.Errorf("repair delay is %s, expected 0 or more", c.RepairDelay)
 	case c.MaxGarbageAge <= 0:

@@ -91,7 +91,11 @@ func (m *master) handleHeartbeat(current *scheduler.Scheduler, ctx context.Conte
 		m.monitor.recordServer(request.Server.ID, request.Info)
 		response.Masters, response.MasterSet = m.consensus.ListMasters(), m.consensus.GetMasterSet()
 		response.MayHaveVolumes = !current.IsSettled() || m.state.Map.CountVolumes() > 0
-		response.IsOutOfSpace, response.DeferredRetirements = current.IsOutOfSpace(), m.state.Map.ListDeferredRetirements()
+		response.IsOutOfSpace = current.IsOutOfSpace()
+		// The permits of a deposed leader would outlast the wait of its successor.
+		if permits := response.UploadPermits; permits != nil && len(permits.Durations) > 0 && m.consensus.PollFollowers(ctx) != nil {
+			response.UploadPermits = nil
+		}
 	}
 	return response, err
 }

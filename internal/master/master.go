@@ -135,7 +135,7 @@ func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 			LeaseDuration: lease.Duration, RepairDelay: m.config.RepairDelay, ScrubInterval: m.config.ScrubInterval,
 			GarbageThreshold: m.config.GarbageThreshold, MaxGarbageAge: m.config.MaxGarbageAge,
 		},
-		VolumeSize: m.config.VolumeSize, Samples: &m.samples, IsRecovery: isRecovery,
+		VolumeSize: m.config.VolumeSize, UploadPermitDuration: m.config.UploadPermitDuration, Samples: &m.samples, IsRecovery: isRecovery,
 		CheckRecovery: m.checkRecovery, HasOtherClusterSenders: m.rendezvous.HasOtherClusterSenders,
 		State: m.state, Log: m.consensus, Servers: scheduler.NewServerClient(m.client), Logger: m.config.Logger,
 	}

@@ -39,8 +39,6 @@ type volumeListing struct {
 	acknowledgedGeneration clustermap.Generation
 	// mayLackPhotos is set once a retry window has passed without a complete page.
 	mayLackPhotos bool
-	// isRetirementDeferred is set once the replicas have failed, and the leader counts the volume as retired.
-	isRetirementDeferred bool
 }
 
 // ListPhotos yields the photos of volume in the order of photoid.Compare. That order holds in every log and
@@ -82,7 +80,7 @@ func (l *volumeListing) visitPhotos(ctx context.Context, visit func(protocol.Lis
 func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*protocol.ListPhotosResponse, error) {
 	for deadline := time.Now().Add(listRetryWindow); ; {
 		view := l.Routes().GetView(l.volume)
-		if l.isRetirementDeferred || view.Placement != nil && view.Placement.State == clustermap.Retired {
+		if view.Placement != nil && view.Placement.State == clustermap.Retired {
 			return &protocol.ListPhotosResponse{}, nil
 		}
 		isLate := time.Now().After(deadline)
@@ -93,7 +91,7 @@ func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*proto
 		case page != nil && (isLate || l.mayLackPhotos):
 			l.mayLackPhotos = true
 			return page, nil
-		case l.isRetirementDeferred, page != nil && l.refreshAcknowledgement(ctx):
+		case page != nil && l.refreshAcknowledgement(ctx):
 			continue
 		case isFinal(failure):
 			return nil, failure
@@ -127,15 +125,6 @@ func (l *volumeListing) refreshAcknowledgement(ctx context.Context) bool {
 	return true
 }
 
-// refreshDeferral asks the leader only about an unsealed volume, and returns the new value of isRetirementDeferred.
-func (l *volumeListing) refreshDeferral(ctx context.Context, placement *clustermap.Placement) bool {
-	if placement != nil && placement.State < clustermap.Sealed {
-		status, err := l.fetchStatus(ctx)
-		l.isRetirementDeferred = err == nil && slices.Contains(status.DeferredRetirements, l.volume)
-	}
-	return l.isRetirementDeferred
-}
-
 func (l *volumeListing) fetchStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, listCallTimeout)
 	defer cancel()
@@ -158,11 +147,7 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 	peers := view.AppendCoordinators(view.AppendSources(nil, start.Key), start.Key)
 	isSilent := func(peer transport.Peer) bool { return l.planner.Peers.IsSilent(peer.Address) }
 	var refusals credentialRefusals
-	for index, peer := range append(slices.DeleteFunc(slices.Clone(peers), isSilent), slices.DeleteFunc(peers, func(peer transport.Peer) bool { return !isSilent(peer) })...) {
-		// A deferred retirement has at most ParityShardCount live members, and each other one may cost a timeout.
-		if longest == nil && index == min(clustermap.ParityShardCount+1, len(peers)-1) && l.refreshDeferral(ctx, view.Placement) {
-			return nil, failure
-		}
+	for _, peer := range append(slices.DeleteFunc(slices.Clone(peers), isSilent), slices.DeleteFunc(peers, func(peer transport.Peer) bool { return !isSilent(peer) })...) {
 		if longest != nil && isVolumeEmpty(longest) && isSilent(peer) {
 			continue
 		}

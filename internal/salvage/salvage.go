@@ -29,6 +29,8 @@ type Salvager struct {
 	// Timeout bounds each request to the leader, and each request for a journal.
 	Timeout    time.Duration
 	OnProgress func(doneCount, totalCount int64)
+	// OnPermitWait, if set, receives the leader's reason once per fence that waits for upload permits to expire.
+	OnPermitWait func(reason error)
 	// TrustsRestartedMembers is the operator's statement that no live member's disk has returned to an earlier state.
 	TrustsRestartedMembers bool
 }
@@ -53,13 +55,15 @@ type Result struct {
 // SalvageVolume fences a volume for good and saves its photos. Repeating it also saves what the servers
 // that have returned since hold.
 func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID) (*Result, error) {
-	if err := s.CheckLiveServers(ctx); err != nil {
+	if _, _, err := s.commitFence(ctx, &protocol.Operation{Kind: protocol.OperationSalvage, Volumes: []clustermap.VolumeID{volume}}); err != nil {
 		return nil, err
 	}
-	if err := s.commitOperation(ctx, protocol.OperationSalvage, volume); err != nil {
+	placement, err := s.fetchPlacement(ctx, volume, clustermap.Salvaging)
+	if err != nil {
 		return nil, err
 	}
-	placement, servers, err := s.fetchFencedPlacement(ctx, volume)
+	// A former member may still hold files.
+	servers, err := s.fetchLiveServers(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -90,30 +94,7 @@ func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID
 // finishSalvage waits for the heartbeats that carry the records, without which the leader replies errcode.Conflict.
 func (s *Salvager) finishSalvage(ctx context.Context, volume clustermap.VolumeID) error {
 	return wait.Retry(ctx, s.Timeout, protocol.HeartbeatInterval/10, func() (bool, error) {
-		err := s.commitOperation(ctx, protocol.OperationFinishSalvage, volume)
+		_, err := s.startOperation(ctx, &protocol.Operation{Kind: protocol.OperationFinishSalvage, Volumes: []clustermap.VolumeID{volume}})
 		return errors.Is(err, errcode.Conflict), err
 	})
-}
-
-func (s *Salvager) commitOperation(ctx context.Context, kind protocol.OperationKind, volume clustermap.VolumeID) error {
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
-	_, err := leaderclient.StartOperation(ctx, s.Leader, &protocol.Operation{Kind: kind, Volumes: []clustermap.VolumeID{volume}})
-	return err
-}
-
-// fetchFencedPlacement also returns every live server, because a former member may still hold files.
-func (s *Salvager) fetchFencedPlacement(ctx context.Context, volume clustermap.VolumeID) (*clustermap.Placement, []clustermap.Server, error) {
-	status, err := s.fetchStatus(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	placement, err := s.fetchPlacement(ctx, volume)
-	if err != nil {
-		return nil, nil, err
-	}
-	if placement == nil || !placement.IsFenced() {
-		return nil, nil, errcode.Unavailable.Errorf("the leader has changed; repeat the command")
-	}
-	return placement, listLiveServers(status), nil
 }

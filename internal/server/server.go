@@ -151,13 +151,11 @@ func (s *server) openNode(config *Config) error {
 		Metrics:     s.registry,
 		MarkChanged: s.reporter.MarkChanged,
 		QueueReport: s.reporter.QueueReport,
+
+		HasUploadPermit: s.reporter.HasUploadPermit,
 	}
 	s.reporter.ListServers, s.reporter.ListRemovedServers = s.Map.ListServers, s.removedServers.ListIDs
-	s.reporter.OnResponse = func(response *protocol.HeartbeatResponse) {
-		s.recordRemovals(response)
-		s.Map.IsOutOfSpace.Store(response.IsOutOfSpace)
-		s.Map.SetDeferredRetirements(response.DeferredRetirements)
-	}
+	s.reporter.OnResponse = func(response *protocol.HeartbeatResponse) { s.Map.IsOutOfSpace.Store(response.IsOutOfSpace) }
 	return nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
@@ -35,8 +34,6 @@ func (l *leader) sendOrder(order *lifecycle.Order) {
 		case lifecycle.OrderDrop:
 			target.startDrop(new(order.BuildDropOrder(common)))
 			reply(nil, nil)
-		case lifecycle.OrderSealMark:
-			reply(nil, errcode.InvalidArgument.Errorf("the simulation has no seal marks"))
 		}
 	}, func(response *protocol.FenceResponse, _ error) {
 		if response != nil {

@@ -33,7 +33,7 @@ type salvageFixture struct {
 func startSalvageFixture(t *testing.T) *salvageFixture {
 	t.Parallel()
 	f := &salvageFixture{keyFile: generateKeyFile(t), outputDirectory: filepath.Join(t.TempDir(), "saved photos")}
-	f.Cluster = harness.Start(t, localcluster.Config{MasterCount: 1, ServerCount: 14, KeyFile: f.keyFile})
+	f.Cluster = harness.Start(t, localcluster.Config{MasterCount: 1, ServerCount: 14, KeyFile: f.keyFile, MasterArguments: []string{"--upload-permit-duration=5s"}})
 	large, err := f.TryUpload(3 << 20)
 	require.NoError(t, err)
 	f.volume, f.members = f.Locate(large).Volume, f.ListMembers(large)

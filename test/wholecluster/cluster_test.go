@@ -207,7 +207,7 @@ func (c *cluster) prepareProcess(started *node) (run func(context.Context) error
 		config := master.Config{
 			Directory: started.directory, Listen: started.address, Peers: listAddresses(c.masters), Network: network, Logger: logger,
 			VolumeSize: master.DefaultVolumeSize, RepairDelay: c.repairDelay, ScrubInterval: master.DefaultScrubInterval,
-			GarbageThreshold: master.DefaultGarbageThreshold, MaxGarbageAge: master.DefaultMaxGarbageAge,
+			GarbageThreshold: master.DefaultGarbageThreshold, MaxGarbageAge: master.DefaultMaxGarbageAge, UploadPermitDuration: permitDuration,
 		}
 		return func(ctx context.Context) error { return master.Run(ctx, config) }
 	}

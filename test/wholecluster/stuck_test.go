@@ -15,7 +15,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/salvage"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
@@ -140,11 +139,7 @@ func (c *cluster) drainStoppedSalvageSources(_, sealed roles) {
 	time.Sleep(20 * time.Second)
 	require.ErrorContains(c.t, drainServer(lost[0]), "the next salvage may need a file")
 	// The retirement ends only after the discard, because running servers hold unsalvaged shards.
-	request := protocol.Operation{Kind: protocol.OperationRetire, Volumes: []clustermap.VolumeID{sealed.volume}, IsForced: true}
-	_, err := leaderclient.StartOperation(c.ctx, c.leader, &request)
-	require.NoError(c.t, err)
-	salvager := salvage.Salvager{Client: c.connections, Leader: c.leader, Timeout: requestTimeout}
-	require.NoError(c.t, salvager.DiscardVolumes(c.ctx, request.Volumes))
+	require.NoError(c.t, c.discardVolume(sealed.volume))
 	time.Sleep(10 * time.Second)
 	require.NoError(c.t, drainServer(lost[0]))
 }

@@ -20,7 +20,6 @@ func (s *State) Apply(entry *raft.Log) any {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.Map.ApplyDelta(s.applyCommand(command, entry.Index))
-	s.Map.SetDeferredRetirements(s.deferredRetirements)
 	return nil
 }
 
@@ -53,7 +52,6 @@ func (s *State) Restore(source io.ReadCloser) error {
 	delta := s.applyCommand(command, command.Revision)
 	delta.IsSnapshot = true
 	s.Map.ApplyDelta(delta)
-	s.Map.SetDeferredRetirements(s.deferredRetirements)
 	return nil
 }
 

@@ -49,8 +49,6 @@ type contents struct {
 	// confirmedIncarnation is the highest Command.ConfirmedIncarnation.
 	confirmedIncarnation uint64
 	recovery             *Recovery
-	// deferredRetirements lists the volumes with Record.IsRetirementDeferred. It is shared with the map, so changes replace it.
-	deferredRetirements []clustermap.VolumeID
 }
 
 func newContents() contents {
@@ -106,22 +104,13 @@ func (c *contents) replaceRecord(record *lifecycle.Record) {
 	current := c.volumes[record.Volume]
 	c.volumes[record.Volume] = record
 	if record.Placement == nil {
-		if record.Placement = current.Placement; record.IsRetirementDeferred == current.IsRetirementDeferred {
-			return
-		}
+		record.Placement = current.Placement
+		return
 	}
-	switch {
-	case current == nil:
-	case current.IsRetirementDeferred:
-		c.deferredRetirements = slices.DeleteFunc(slices.Clone(c.deferredRetirements), func(id clustermap.VolumeID) bool { return id == record.Volume })
-	default:
+	if current != nil {
 		c.addLoad(current.Placement, -1)
 	}
-	if record.IsRetirementDeferred {
-		c.deferredRetirements = append(slices.Clip(c.deferredRetirements), record.Volume)
-	} else {
-		c.addLoad(record.Placement, 1)
-	}
+	c.addLoad(record.Placement, 1)
 }
 
 func (c *contents) addLoad(placement *clustermap.Placement, increment int) {

@@ -167,18 +167,6 @@ func (c *fakeCluster) ApplyPlacements(ctx context.Context, peer transport.Peer, 
 	return err
 }
 
-func (c *fakeCluster) StoreSealMarks(ctx context.Context, peer transport.Peer, routes []*clustermap.Route) (marked []clustermap.VolumeID, err error) {
-	err = c.callServer(ctx, peer, nil, time.Millisecond, func(server *fakeServer) error {
-		for _, route := range routes {
-			c.persistPlacement(server, route.Placement)
-			server.editVolume(route.Placement.Volume).HasSealMark = true
-			marked = append(marked, route.Placement.Volume)
-		}
-		return nil
-	})
-	return marked, err
-}
-
 func (c *fakeCluster) Drop(ctx context.Context, peer transport.Peer, orders []protocol.DropOrder) (err error) {
 	for index := range orders {
 		if dropErr := c.dropFiles(ctx, peer, &orders[index]); dropErr != nil {

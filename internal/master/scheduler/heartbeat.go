@@ -66,7 +66,7 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest, cluster c
 			s.jobs.updatePriority(entry.task)
 		}
 	}
-	response := &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: needsInventory}
+	response := &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: needsInventory, UploadPermits: s.issuePermits(request)}
 	// A new leader waits for the inventories.
 	if !needsInventory {
 		response.MinGap = time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer

@@ -27,7 +27,7 @@ func (s *Scheduler) StartOperation(ctx context.Context, request *protocol.Operat
 	if err := s.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
-	emptyVolumes, marks := s.findEmptyVolumes(ctx, request), s.stopUploads(ctx, request)
+	emptyVolumes := s.findEmptyVolumes(ctx, request)
 	var operation masterstate.Operation
 	_, err := s.commitBatch(func(current *batch) error {
 		var found bool
@@ -38,7 +38,7 @@ func (s *Scheduler) StartOperation(ctx context.Context, request *protocol.Operat
 			return errcode.Overloaded.Errorf("%d operations are running, which is the limit", count)
 		}
 		operation = masterstate.Operation{ID: request.ID, Kind: request.Kind}
-		if err := s.prepareOperation(current, &operation, request, emptyVolumes, marks); err != nil {
+		if err := s.prepareOperation(current, &operation, request, emptyVolumes); err != nil {
 			return err
 		}
 		current.operations[operation.ID] = &operation
@@ -75,7 +75,7 @@ func (s *Scheduler) listRunningOperations() []masterstate.Operation {
 }
 
 // prepareOperation validates request, and adds the intents of an operation that has only one round.
-func (s *Scheduler) prepareOperation(current *batch, operation *masterstate.Operation, request *protocol.Operation, skipped []clustermap.VolumeID, marks sealMarks) error {
+func (s *Scheduler) prepareOperation(current *batch, operation *masterstate.Operation, request *protocol.Operation, skipped []clustermap.VolumeID) error {
 	switch request.Kind {
 	case protocol.OperationSeal, protocol.OperationScrub, protocol.OperationCompact:
 		return s.addVolumeIntents(current, operation, request, skipped)
@@ -88,7 +88,7 @@ func (s *Scheduler) prepareOperation(current *batch, operation *masterstate.Oper
 	case protocol.OperationRebalance:
 		return s.prepareRebalance(operation, request)
 	case protocol.OperationSalvage, protocol.OperationFinishSalvage, protocol.OperationRetire:
-		return s.fenceVolumes(current, operation, request, marks)
+		return s.fenceVolumes(current, operation, request)
 	case protocol.OperationAcknowledge:
 		return s.acknowledgeVolumes(current, operation, request)
 	}

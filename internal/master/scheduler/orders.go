@@ -123,14 +123,7 @@ func (s *Scheduler) sendOrders(ctx context.Context, orders []*lifecycle.Order) e
 			drops[index] = order.BuildDropOrder(buildOrder(order))
 		}
 		return s.config.Servers.Drop(ctx, s.getPeer(first.Server), drops)
-	case lifecycle.OrderSealMark:
-		routes := make([]*clustermap.Route, len(orders))
-		for index, order := range orders {
-			routes[index] = s.state.Map.BuildRoute(order.Placement)
-		}
-		_, err := s.config.Servers.StoreSealMarks(ctx, s.getPeer(first.Server), routes)
-		return err
 	case lifecycle.OrderFence:
 	}
-	return fmt.Errorf("order has kind %d, expected a push, a drop or a seal mark", first.Kind)
+	return fmt.Errorf("order has kind %d, expected a push or a drop", first.Kind)
 }

@@ -133,9 +133,6 @@ func (s *Scheduler) startRound(current *batch, operation *masterstate.Operation)
 
 func (s *Scheduler) addDrainIntents(current *batch, operation *masterstate.Operation) {
 	for _, record := range s.state.ListRecords() {
-		if record.IsRetirementDeferred {
-			continue
-		}
 		// A former member may still hold files. Its intent has nothing to commit, and waits for their drop.
 		slot, isMember := record.Placement.FindSlot(operation.Server)
 		server := s.registry.GetServer(operation.Server)

@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/permit"
 )
 
 func TestRecoveryCreatesNoVolumeUntilMostMembersHaveReported(t *testing.T) {
@@ -59,6 +60,7 @@ func TestRetiringTheVolumesOfLostServersResumesUploads(t *testing.T) {
 		for _, placement := range placements {
 			retire.Volumes = append(retire.Volumes, placement.Volume)
 		}
+		time.Sleep(permit.MaxDuration)
 		c.requireOperation(retire)
 		c.waitUntil(5*time.Second, "new volume", func() bool { return c.getStatus().VolumeCounts.AcceptingUploads > 0 })
 	})

@@ -11,7 +11,7 @@ import (
 // drainRetryInterval is the time from the failure of a resumed drain to the next one.
 const drainRetryInterval = 30 * time.Second
 
-// resumeDrains drains a drained server again if it has a slot in a readable volume, as after a canceled retirement.
+// resumeDrains drains a drained server again if it has a slot in a readable volume, as after the adoption of one that the masters lacked.
 func (s *Scheduler) resumeDrains(current *batch) {
 	for _, server := range s.registry.ListServers() {
 		id := server.Entry.ID

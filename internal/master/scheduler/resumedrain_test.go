@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,7 +25,7 @@ func (c *fakeCluster) markDrained(servers ...clustermap.ServerID) {
 	require.NoError(c.t, err)
 }
 
-// The end of a deferred retirement leaves a drained server with slots and without a drain operation.
+// The adoption of a volume can leave a drained server with slots and without a drain operation.
 func TestDrainedServerWithSlotsIsDrainedAgain(t *testing.T) {
 	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
 		placement := c.listPlacements(clustermap.Sealed)[0]
@@ -67,27 +66,6 @@ func TestFailedResumedDrainIsRepeatedAfterAnInterval(t *testing.T) {
 		})
 		require.Greater(t, len(operations), len(drained))
 		require.LessOrEqual(t, len(operations), 4*len(drained))
-	})
-}
-
-// A freeze needs a quorum, which may return while no master leads.
-func TestVolumeWithADrainedReplicaAndNoQuorumGetsSealMarks(t *testing.T) {
-	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
-		placement := c.listPlacements(clustermap.Writable)[0]
-		others := slices.DeleteFunc(slices.Clone(placement.Members[:]), placement.HasReplica)
-		c.killServers(others[:clustermap.ParityShardCount+1]...)
-		c.waitUntil(time.Minute, "the volume has no quorum", func() bool { return c.getStatus().Health == protocol.Unreadable })
-		requireSealMarks := func(isExpected bool) {
-			time.Sleep(3 * time.Second)
-			for _, member := range slices.Concat(placement.Replicas, others[clustermap.ParityShardCount+1:]) {
-				var hasSealMark bool
-				c.editVolume(member, placement.Volume, func(volume *fakeVolume) { hasSealMark = volume.HasSealMark })
-				require.Equal(t, isExpected, hasSealMark, "server %s", member)
-			}
-		}
-		requireSealMarks(false)
-		c.markDrained(placement.Replicas[0])
-		requireSealMarks(true)
 	})
 }
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -11,11 +12,13 @@ import (
 )
 
 // fenceVolumes commits the state of request's kind.
-func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operation, request *protocol.Operation, marks sealMarks) error {
+func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operation, request *protocol.Operation) error {
 	records, err := s.selectRecords(request)
 	if err != nil {
 		return err
 	}
+	// The caller retries after permitErr, so any other refusal comes first.
+	var permitErr error
 	for _, record := range records {
 		placement, err := s.planFence(record, request)
 		if err != nil {
@@ -31,17 +34,9 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 			current.records[record.Volume] = &next
 		}
 		if placement != record.Placement {
-			next.IsRetirementDeferred = lifecycle.MustDeferRetirement(record.Placement, request, s.registry.GetReports(record.Volume), s.registry.GetServerState)
-			message := "the volume is " + placement.State.String()
-			if next.IsRetirementDeferred {
-				message += ", unless a replica or a fifth member returns"
-			} else if err := lifecycle.CheckSealMarks(record.Placement, marks[record.Volume], s.registry.GetReports(record.Volume), s.registry.GetServerState); err != nil {
-				return err
-			} else {
-				next.Placement = placement
-			}
-			current.records[record.Volume] = &next
-			current.addEvent(string(request.Kind), record.Volume, message, "operator request")
+			permitErr = cmp.Or(permitErr, s.checkPermitsExpired(record, current.now))
+			next.Placement, current.records[record.Volume] = placement, &next
+			current.addEvent(string(request.Kind), record.Volume, "the volume is "+placement.State.String(), "operator request")
 		}
 		if request.Kind == protocol.OperationRetire {
 			current.addIntent(operation, record.Volume, lifecycle.Intent{})
@@ -49,7 +44,7 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 			operation.DoneCount++
 		}
 	}
-	return nil
+	return permitErr
 }
 
 // planFence returns the result of lifecycle.FencePlacement, unless request must be refused.
@@ -72,7 +67,6 @@ func (s *Scheduler) planFence(record *lifecycle.Record, request *protocol.Operat
 	return placement, nil
 }
 
-// listUnfencedRecords also omits the volumes whose retirement is deferred.
 func (s *Scheduler) listUnfencedRecords() []*lifecycle.Record {
-	return slices.DeleteFunc(s.state.ListRecords(), func(record *lifecycle.Record) bool { return record.Placement.IsFenced() || record.IsRetirementDeferred })
+	return slices.DeleteFunc(s.state.ListRecords(), func(record *lifecycle.Record) bool { return record.Placement.IsFenced() })
 }

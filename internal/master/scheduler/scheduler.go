@@ -19,6 +19,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/rules/permit"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -43,6 +44,8 @@ type Log interface {
 type Config struct {
 	lifecycle.Config
 	VolumeSize int64
+	// UploadPermitDuration is the clustermap.Placement.PermitDuration of new volumes.
+	UploadPermitDuration time.Duration
 	// IsRecovery is set if the log may have lost committed entries.
 	IsRecovery bool
 	State      *masterstate.State
@@ -79,6 +82,7 @@ type Scheduler struct {
 	mutex    sync.Mutex
 	registry *registry.Registry
 	volumes  map[clustermap.VolumeID]*volume
+	permits  *permit.Issuer
 	epochs   epochQueue
 	// dirtyVolumes is the queue of volumes to plan.
 	dirtyVolumes []*volume
@@ -108,7 +112,7 @@ func New(config Config) *Scheduler {
 	now := time.Now()
 	config.Samples = cmp.Or(config.Samples, &registry.SampleHistory{})
 	s := &Scheduler{
-		config: config, state: config.State, inventories: newInventoryLimiter(),
+		config: config, state: config.State, inventories: newInventoryLimiter(), permits: permit.NewIssuer(now),
 		wake: wait.NewSignal(), committed: make(chan struct{}), settled: make(chan struct{}), stopped: make(chan struct{}),
 		volumes: map[clustermap.VolumeID]*volume{}, epochs: epochQueue{backlogs: map[clustermap.ServerID]int{}},
 		jobs: newJobQueue(), peers: peerSet{}, operationBaselines: map[uint64]operationBaseline{},

@@ -9,15 +9,12 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
 // ServerClient calls the methods of package protocol on servers.
 type ServerClient interface {
 	Fence(ctx context.Context, peer transport.Peer, request *protocol.FenceRequest) (*protocol.FenceResponse, error)
 	ApplyPlacements(ctx context.Context, peer transport.Peer, orders []protocol.Order) error
-	// StoreSealMarks returns the volumes of routes whose mark is durable, also with an error.
-	StoreSealMarks(ctx context.Context, peer transport.Peer, routes []*clustermap.Route) ([]clustermap.VolumeID, error)
 	RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error)
 	Drop(ctx context.Context, peer transport.Peer, orders []protocol.DropOrder) error
 	ListNeedles(ctx context.Context, peer transport.Peer, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error)
@@ -60,25 +57,6 @@ func (c networkClient) Fence(ctx context.Context, peer transport.Peer, request *
 func (c networkClient) ApplyPlacements(ctx context.Context, peer transport.Peer, orders []protocol.Order) error {
 	_, err := callServer(ctx, c, protocol.ApplyPlacements, peer, &orders)
 	return err
-}
-
-func (c networkClient) StoreSealMarks(ctx context.Context, peer transport.Peer, routes []*clustermap.Route) (marked []clustermap.VolumeID, err error) {
-	requests := make([]protocol.TombstoneRequest, len(routes))
-	for index, route := range routes {
-		requests[index] = protocol.TombstoneRequest{Route: route, Tombstones: tombstone.EncodeList([]tombstone.Tombstone{tombstone.NewSealMark()})}
-	}
-	results, err := callServer(ctx, c, protocol.StoreTombstones, peer, &requests)
-	if err != nil {
-		return nil, err
-	}
-	for index, result := range (*results)[:min(len(*results), len(routes))] {
-		if result.Error != nil {
-			err = errors.Join(err, result.Error)
-		} else {
-			marked = append(marked, routes[index].Placement.Volume)
-		}
-	}
-	return marked, err
 }
 
 func (c networkClient) RunJob(ctx context.Context, peer transport.Peer, job *protocol.Job) (*protocol.JobStatus, error) {

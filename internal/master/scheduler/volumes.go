@@ -123,6 +123,7 @@ func (s *Scheduler) planVolume(current *batch, environment *lifecycle.Environmen
 	}
 	s.pool.updateVolume(entry, decision.AcceptsUploads)
 	s.pool.setUnpreparedServers(entry, decision.UnpreparedServers)
+	s.updatePermits(record, &decision)
 	s.setWakeTime(entry, decision.WakeTime)
 	s.epochs.updateVolume(entry, &decision)
 	s.updateTask(entry, &decision)

@@ -36,6 +36,8 @@ type HeartbeatRequest struct {
 	// Replies answers HeartbeatResponse.Calls.
 	Replies []transport.EmbeddedReply `cbor:"12,keyasint,omitempty"`
 	Info    NodeInfo                  `cbor:"20,keyasint,omitzero"`
+	// PermitToken is the UploadPermits.Token of the permits that the server holds, or zero.
+	PermitToken uint64 `cbor:"36,keyasint,omitempty"`
 	// AddressBook is sent with the whole inventory.
 	AddressBook []clustermap.Server `cbor:"30,keyasint,omitempty"`
 	// RemovedServers holds the removed IDs that the server knows. Only their count is sent without the whole inventory.
@@ -67,8 +69,8 @@ type HeartbeatResponse struct {
 	MustRenewID bool `cbor:"41,keyasint,omitempty"`
 	// IsOutOfSpace is set if no volume accepts uploads, and none can be created for lack of space.
 	IsOutOfSpace bool `cbor:"10,keyasint,omitempty"`
-	// DeferredRetirements is that of the leader's map.
-	DeferredRetirements []clustermap.VolumeID `cbor:"35,keyasint,omitempty"`
+	// UploadPermits is nil if the server keeps its permits.
+	UploadPermits *UploadPermits `cbor:"36,keyasint,omitempty"`
 	// MasterSet is that of the leader.
 	MasterSet MasterSet `cbor:"21,keyasint,omitzero"`
 }
@@ -97,8 +99,6 @@ type VolumeReport struct {
 	IsGarbageUnchecked bool `cbor:"41,keyasint,omitempty"`
 	// HasUploadMark is set if the volume is known to have acknowledged an upload.
 	HasUploadMark bool `cbor:"7,keyasint,omitempty"`
-	// HasSealMark is set if the journal forbids uploads although its placement is writable.
-	HasSealMark bool `cbor:"50,keyasint,omitempty"`
 	// HasUnreadableLog is set if the server keeps a log file that it could not open or merge.
 	HasUnreadableLog bool `cbor:"8,keyasint,omitempty"`
 	// HasDamagedJournal is set if the journal may lack tombstones that it once confirmed, and has not caught up.

@@ -36,11 +36,11 @@ func NewVerification(self clustermap.ServerID, order *protocol.DropOrder, report
 }
 
 // IsSamePlacement compares every field, because a wrong master can issue two placements with one epoch.
-// The exception is AcknowledgedGeneration, which a copy may lack, and on which no drop depends.
+// The exceptions are AcknowledgedGeneration and PermitDuration, which a copy may lack, and on which no drop depends.
 func IsSamePlacement(a, b *clustermap.Placement) bool {
-	if a != nil && b != nil && a.AcknowledgedGeneration != b.AcknowledgedGeneration {
+	if a != nil && b != nil && (a.AcknowledgedGeneration != b.AcknowledgedGeneration || a.PermitDuration != b.PermitDuration) {
 		a = new(*a)
-		a.AcknowledgedGeneration = b.AcknowledgedGeneration
+		a.AcknowledgedGeneration, a.PermitDuration = b.AcknowledgedGeneration, b.PermitDuration
 	}
 	return reflect.DeepEqual(a, b)
 }

@@ -114,8 +114,6 @@ const (
 	// OrderDrop is protocol.Drop. The caller must verify its leadership between Plan and sending it:
 	// otherwise the reports may describe files that a newer leader is installing.
 	OrderDrop
-	// OrderSealMark stores a seal mark.
-	OrderSealMark
 )
 
 // Order is a short request to one server.

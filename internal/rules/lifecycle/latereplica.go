@@ -58,7 +58,7 @@ func listNeededReplicas(record *Record, status *protocol.VolumeStatus) []cluster
 	lacksLog := record.Placement.State < clustermap.Sealed && status.ReplicaCount == 0
 	// Only a shard shows whether the index is complete.
 	isIndexUnknown := record.Placement.State == clustermap.Sealed && status.ShardCount == 0 && record.AcknowledgedGeneration == 0
-	if record.Placement.IsFenced() || record.IsRetirementDeferred || !status.MayLackPhotos && !lacksLog && !isIndexUnknown {
+	if record.Placement.IsFenced() || !status.MayLackPhotos && !lacksLog && !isIndexUnknown {
 		return nil
 	}
 	return slices.Concat(record.Placement.Replicas, record.AbsentReplicas)

@@ -45,12 +45,9 @@ func (p *pass) planVolume() {
 		p.decision.CancelsJob = p.shouldCancelJob() || p.preemptJob()
 		return
 	}
-	switch {
-	case p.record.IsRetirementDeferred:
-		p.planDeferredRetirement()
-	case p.placement.IsFenced():
+	if p.placement.IsFenced() {
 		p.planFencedVolume()
-	default:
+	} else {
 		p.runSteps()
 	}
 	p.failStalledIntents()

@@ -135,7 +135,6 @@ func (p *Planner) Plan(environment *Environment, record *Record, reports []Repor
 	current.isNew = isNewVolume(environment, record)
 	current.trackCatchUps()
 	if current.planVolume(); record.Placement != nil {
-		current.requestSealMarks()
 		current.reportStall()
 		current.reportFailedScrubs()
 		current.explainUncountedCopies()

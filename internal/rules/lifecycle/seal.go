@@ -244,7 +244,7 @@ func (p *pass) commitGeneration() bool {
 	if next == nil {
 		return true
 	}
-	next.State, next.Generation, next.SizeLimit = clustermap.Sealed, job.Generation, 0
+	next.State, next.Generation, next.SizeLimit, next.PermitDuration = clustermap.Sealed, job.Generation, 0, 0
 	record := p.changeRecord()
 	record.GarbageTime = time.Time{}
 	for index, intent := range record.Intents {

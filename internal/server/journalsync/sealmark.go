@@ -7,6 +7,7 @@ import (
 )
 
 // HasSealMark reports whether the journal forbids uploads to the volume, whatever its placement is.
+// Only journals from earlier releases have that mark.
 func (t *Table) HasSealMark(volume clustermap.VolumeID) bool {
 	mark := tombstone.NewSealMark()
 	return t.IsDeleted(photoid.ID{Volume: volume, Key: mark.Key, Cookie: mark.Cookie})

@@ -211,6 +211,5 @@ func (t *Table) FillReport(report *protocol.VolumeReport) {
 	if status := t.getStatus(report.Volume); status.Placement != nil {
 		report.Epoch, report.LeaseEpoch, report.DeletedBytes = status.Placement.Epoch, status.LeaseEpoch, status.DeletedBytes
 		report.DeletedCount, report.HasUploadMark, report.HasDamagedJournal = status.DeletedCount, t.HasUploadMark(report.Volume), status.IsDamaged
-		report.HasSealMark = status.Placement.State == clustermap.Writable && t.HasSealMark(report.Volume)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/permit"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -52,6 +53,7 @@ type Reporter struct {
 	isClusterEmpty atomic.Bool
 	// responseTime is that of the last response, or nil.
 	responseTime atomic.Pointer[time.Time]
+	permits      permit.Holder
 	// executor is nil unless ServePeers was called.
 	executor *executor
 
@@ -111,6 +113,11 @@ func (r *Reporter) FlushReports(ctx context.Context) error {
 
 // IsClusterEmpty reports whether the last response of the leader showed that no volume exists.
 func (r *Reporter) IsClusterEmpty() bool { return r.isClusterEmpty.Load() }
+
+// HasUploadPermit implements node.Node.HasUploadPermit.
+func (r *Reporter) HasUploadPermit(volume clustermap.VolumeID) bool {
+	return r.permits.HasPermit(volume, time.Now())
+}
 
 // Run sends heartbeats until ctx ends.
 func (r *Reporter) Run(ctx context.Context, inventory Inventory) {
@@ -189,6 +196,8 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request *protocol.HeartbeatRequest) error {
 	callCtx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
+	sendTime := time.Now()
+	request.PermitToken = r.permits.GetToken(sendTime)
 	response, err := r.masters.SendHeartbeat(callCtx, request)
 	if err != nil {
 		for _, report := range request.Volumes {
@@ -198,6 +207,9 @@ func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request
 	}
 	if r.executor != nil {
 		r.executor.startTasks(ctx, response)
+	}
+	if response.UploadPermits != nil {
+		r.permits.ReplacePermits(*response.UploadPermits, sendTime)
 	}
 	r.responseTime.Store(new(time.Now()))
 	r.masters.AddAddresses(response.Masters)

@@ -37,6 +37,8 @@ type Node struct {
 	MarkChanged func(clustermap.VolumeID)
 	// QueueReport is MarkChanged for a report that can wait for the next heartbeat.
 	QueueReport func(clustermap.VolumeID)
+	// HasUploadPermit reports whether the leader lets the server acknowledge an upload to the volume now.
+	HasUploadPermit func(clustermap.VolumeID) bool
 	// StalledDirectories maps a *datadir.Directory to the result of IsStalled.
 	StalledDirectories sync.Map
 }

@@ -29,6 +29,9 @@ const (
 	// catchUpGracePeriod is the age of a replica up to which an upload waits for its recovery. An
 	// older one probably lacks a peer, so the upload fails at once.
 	catchUpGracePeriod = time.Second
+	// permitTimeout covers the gap between two heartbeats in a cluster of 500 servers. The caller then tries another volume.
+	permitTimeout      = 250 * time.Millisecond
+	permitPollInterval = 5 * time.Millisecond
 )
 
 func getTransferTimeout(byteCount int64) time.Duration {
@@ -74,6 +77,9 @@ func (s *Store) storeUpload(ctx context.Context, request *protocol.UploadRequest
 	}
 	if err == nil {
 		err = s.requireUploadMark(ctx, r)
+	}
+	if err == nil {
+		err = s.checkPermit(r.volume)
 	}
 	if err == nil {
 		return header.ID, nil
@@ -181,7 +187,7 @@ func (s *Store) getWritablePlacement(id clustermap.VolumeID) (*clustermap.Placem
 	return placement, nil
 }
 
-// appendIfWritable calls appendNeedle inside the barrier, if the replica is caught up, and neither stalled nor frozen.
+// appendIfWritable calls appendNeedle inside the barrier, if the replica is caught up, has a permit, and is neither stalled nor frozen.
 func (s *Store) appendIfWritable(ctx context.Context, slot appendSlot, id clustermap.VolumeID, appendNeedle func(r *replica, sizeLimit int64) error) error {
 	r, err := s.getOrCreateReplica(id)
 	if err != nil {
@@ -189,6 +195,9 @@ func (s *Store) appendIfWritable(ctx context.Context, slot appendSlot, id cluste
 	}
 	if !r.waitUntilCaughtUp(ctx) {
 		return s.newRecoveringError(id)
+	}
+	if err := s.waitForPermit(ctx, id); err != nil {
+		return err
 	}
 	if r.stalledAppendCount.Load() > 0 {
 		return errcode.Unavailable.Errorf("log of volume %s on server %s has a stalled append", id, s.node.ID)
@@ -202,6 +211,28 @@ func (s *Store) appendIfWritable(ctx context.Context, slot appendSlot, id cluste
 		return err
 	}
 	return s.reportAppend(r, appendNeedle(r, placement.SizeLimit))
+}
+
+// checkPermit runs on every replica after its sync, so the expiry of any one permit ends the acknowledgements.
+func (s *Store) checkPermit(id clustermap.VolumeID) error {
+	if s.node.HasUploadPermit(id) {
+		return nil
+	}
+	// A freeze also revokes the permit, and its error corrects the caller's route.
+	return cmp.Or(replication.CheckFreezeMark(s.members.GetPlacement(id)),
+		errcode.Unavailable.Errorf("server %s has no upload permit from the leader for volume %s", s.node.ID, id))
+}
+
+// waitForPermit asks for a heartbeat, whose response brings the first permit of a new volume or after a start.
+func (s *Store) waitForPermit(ctx context.Context, id clustermap.VolumeID) error {
+	if s.node.HasUploadPermit(id) {
+		return nil
+	}
+	s.node.MarkChanged(id)
+	return wait.Retry(ctx, permitTimeout, permitPollInterval, func() (bool, error) {
+		err := s.checkPermit(id)
+		return errors.Is(err, errcode.Unavailable), err
+	})
 }
 
 func (r *replica) waitUntilCaughtUp(ctx context.Context) bool {
@@ -258,7 +289,7 @@ func (s *Store) appendAsSecondary(ctx context.Context, request *protocol.Replica
 	if err != nil {
 		return err
 	}
-	return s.appendIfWritable(ctx, slot, request.ID.Volume, func(r *replica, _ int64) error {
+	err = s.appendIfWritable(ctx, slot, request.ID.Volume, func(r *replica, _ int64) error {
 		// A later boot of the primary names itself before it lists this log, which takes the barrier.
 		if err := s.node.Map.CheckBoot(request.Primary, request.PrimaryVersion); err != nil {
 			return errcode.Unavailable.Errorf("%v", err)
@@ -268,6 +299,10 @@ func (s *Store) appendAsSecondary(ctx context.Context, request *protocol.Replica
 		}
 		return r.log.Append(header, content)
 	})
+	if err != nil {
+		return err
+	}
+	return s.checkPermit(request.ID.Volume)
 }
 
 // buildHeader validates a photo. It makes the server's only pass over content.

@@ -63,6 +63,8 @@ func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.
 		Metrics:     prometheus.NewRegistry(),
 		MarkChanged: func(clustermap.VolumeID) {},
 		QueueReport: func(clustermap.VolumeID) {},
+
+		HasUploadPermit: func(clustermap.VolumeID) bool { return true },
 	}
 	started.StartBoot(listener.Addr().String(), "")
 	protocol.ConfirmBoots.Handle(started.Server, func(_ context.Context, _ *transport.Call, request *protocol.BootRequest) (*protocol.BootResponse, error) {

@@ -8,14 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
-func TestForcedRetirementWithoutAFenceEndsWhenTheMembersReturn(t *testing.T) {
+func TestMembersThatReturnAfterAForcedRetirementTakeNoUploadAndKeepTheirLogs(t *testing.T) {
 	f := startSalvageFixture(t)
 	f.DeletePhotos(f.deleted...)
 	replicas := f.Locate(f.undeleted[0]).Replicas
@@ -45,16 +44,11 @@ func TestForcedRetirementWithoutAFenceEndsWhenTheMembersReturn(t *testing.T) {
 	f.KillNodes(slices.Concat(survivors, f.Masters())...)
 	f.RestartNodes(lost...)
 	f.WaitUntil(func() error {
-		// A new client has no failures that would make it prefer another volume.
-		content := harness.GenerateContent(1000)
-		id, err := f.NewClient(f.Endpoints()...).Put(t.Context(), content, "image/jpeg")
-		if err != nil {
+		_, err := f.NewClient(f.Endpoints()...).Put(t.Context(), harness.GenerateContent(1000), "image/jpeg")
+		require.Error(t, err)
+		if !strings.Contains(err.Error(), "has no upload permit") {
 			return err
 		}
-		if !strings.HasPrefix(id.Redacted(), f.volume) {
-			return errors.New("the upload went to another volume")
-		}
-		f.undeleted[0] = f.RecordPhoto(id, content)
 		return nil
 	})
 	f.RestartNodes(slices.Concat(survivors, f.Masters())...)
@@ -64,13 +58,5 @@ func TestForcedRetirementWithoutAFenceEndsWhenTheMembersReturn(t *testing.T) {
 		}
 		return nil
 	})
-	listing := f.RunCommand("list", f.volume)
-	for _, photo := range f.undeleted {
-		require.Contains(t, listing, photo.ID.String())
-		require.Equal(t, string(photo.Content), f.RunCommand("get", photo.ID.String()))
-	}
-	for _, photo := range f.deleted {
-		_, err := f.Client.Get(t.Context(), photo.ID)
-		require.ErrorIs(t, err, client.ErrNotFound)
-	}
+	require.Empty(t, f.salvageVolume("--trust-restarted-members").Lost)
 }
