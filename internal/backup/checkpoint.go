@@ -1,0 +1,168 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
+)
+
+var (
+	checkpointFormat = fileheader.Format{Magic: "BELLBCKP", Version: 1}
+	volumeListFormat = fileheader.Format{Magic: "BELLBLST", Version: 1}
+)
+
+// VolumeRecord is the entry of a volume in a checkpoint.
+type VolumeRecord struct {
+	Volume clustermap.VolumeID `cbor:"1,keyasint"`
+	// Origin is the cluster that has created the volume.
+	Origin clustermap.ClusterID `cbor:"2,keyasint"`
+	// CatalogNumber is a lower bound of the number of the newest catalog. If it is zero, none need exist.
+	CatalogNumber  uint64 `cbor:"3,keyasint,omitempty"`
+	NeedleBytes    int64  `cbor:"4,keyasint,omitempty"`
+	TombstoneCount int    `cbor:"5,keyasint,omitempty"`
+	// Version is zero until a job has copied everything that the volume had at its start.
+	Version Version `cbor:"6,keyasint,omitzero"`
+	// GarbageTime, in Unix seconds, precedes each delete whose bytes may remain. It is zero without one.
+	GarbageTime int64 `cbor:"7,keyasint,omitempty"`
+	// IsRetired is set once the cluster has given the volume up. A restore of all volumes skips it.
+	IsRetired bool `cbor:"8,keyasint,omitempty"`
+}
+
+// Version describes the files that a job has copied from, in the terms of the servers' reports.
+type Version struct {
+	// JournalDigest is a result of GetJournalDigest.
+	JournalDigest uint64 `cbor:"1,keyasint,omitempty"`
+	// Generation is zero before the seal. The log on LogServer then had every acknowledged upload, and LogNeedleCount needles.
+	Generation     clustermap.Generation `cbor:"2,keyasint,omitempty"`
+	LogServer      clustermap.ServerID   `cbor:"3,keyasint,omitempty"`
+	LogNeedleCount int64                 `cbor:"4,keyasint,omitempty"`
+}
+
+// Checkpoint lists the volumes of a backup. It is not safe for concurrent use.
+type Checkpoint struct {
+	// Number is that of the commit that was last read or written.
+	Number uint64
+	// Owner is the only cluster that may write to the backup.
+	Owner clustermap.ClusterID
+	// CoveredTime is a time before which every acknowledged upload and delete is in the backup. It is zero until the first
+	// copy of every volume is complete.
+	CoveredTime time.Time
+
+	volumes map[clustermap.VolumeID]VolumeRecord
+	// changes holds the records that differ from the object listName. writtenCount totals their number over the commits since.
+	changes      map[clustermap.VolumeID]VolumeRecord
+	listName     string
+	writtenCount int
+}
+
+type checkpointBody struct {
+	Owner clustermap.ClusterID `cbor:"1,keyasint"`
+	// CoveredTime is in Unix milliseconds.
+	CoveredTime int64          `cbor:"2,keyasint,omitempty"`
+	ListName    string         `cbor:"3,keyasint,omitempty"`
+	Changes     []VolumeRecord `cbor:"4,keyasint,omitempty"`
+}
+
+// GetVolume returns the record of volume, which is zero if there is none.
+func (c *Checkpoint) GetVolume(volume clustermap.VolumeID) VolumeRecord { return c.volumes[volume] }
+
+// ListVolumes returns the records in the order of their IDs.
+func (c *Checkpoint) ListVolumes() []VolumeRecord { return sortRecords(c.volumes) }
+
+func sortRecords(records map[clustermap.VolumeID]VolumeRecord) []VolumeRecord {
+	return slices.SortedFunc(maps.Values(records), func(a, b VolumeRecord) int { return cmp.Compare(a.Volume, b.Volume) })
+}
+
+// SetVolume adds or replaces a record. No record is ever removed.
+func (c *Checkpoint) SetVolume(record VolumeRecord) {
+	if c.volumes == nil {
+		c.volumes, c.changes = map[clustermap.VolumeID]VolumeRecord{}, map[clustermap.VolumeID]VolumeRecord{}
+	}
+	if c.volumes[record.Volume] != record {
+		c.volumes[record.Volume], c.changes[record.Volume] = record, record
+	}
+}
+
+func (b *Backup) getCheckpoints() sequence {
+	return sequence{Backup: b, format: checkpointFormat, commitDirectory: "checkpoints", dataDirectory: "lists"}
+}
+
+// ReadCheckpoint returns the newest checkpoint.
+func (b *Backup) ReadCheckpoint(ctx context.Context) (checkpoint *Checkpoint, err error) {
+	checkpoints := b.getCheckpoints()
+	err = checkpoints.readNewest(ctx, 1, func(number uint64) error {
+		var body checkpointBody
+		var list []VolumeRecord
+		err := b.readObject(ctx, checkpointFormat, checkpoints.getCommitName(number), &body)
+		if err == nil && body.ListName != "" {
+			err = b.readObject(ctx, volumeListFormat, checkpoints.getDataName(body.ListName), &list)
+		}
+		checkpoint = &Checkpoint{Number: number, Owner: body.Owner, listName: body.ListName}
+		if body.CoveredTime != 0 {
+			checkpoint.CoveredTime = time.UnixMilli(body.CoveredTime)
+		}
+		for _, record := range list {
+			checkpoint.SetVolume(record)
+		}
+		clear(checkpoint.changes)
+		for _, record := range body.Changes {
+			checkpoint.SetVolume(record)
+		}
+		return err
+	})
+	return checkpoint, err
+}
+
+// CommitCheckpoint stores checkpoint under the next number. It returns errcode.Conflict if the newest one in the
+// store is another than that from which checkpoint descends. After an error, the caller must read it again.
+func (b *Backup) CommitCheckpoint(ctx context.Context, checkpoint *Checkpoint) error {
+	checkpoints, number := b.getCheckpoints(), checkpoint.Number+1
+	if newest, _, err := checkpoints.findNewest(ctx); err != nil {
+		return err
+	} else if newest != checkpoint.Number {
+		return errcode.Conflict.Errorf("the newest checkpoint at %s has number %d, expected %d", b.url, newest, checkpoint.Number)
+	}
+	// The list is rewritten once the changes have cost as much, so that the cost of a commit follows the changes.
+	checkpoint.writtenCount += len(checkpoint.changes)
+	replacesList := len(checkpoint.changes) > 0 && checkpoint.writtenCount >= len(checkpoint.volumes)
+	if replacesList {
+		checkpoint.listName, checkpoint.writtenCount = newDataName(number, ".list"), 0
+		clear(checkpoint.changes)
+		if err := b.createObject(ctx, volumeListFormat, checkpoints.getDataName(checkpoint.listName), checkpoint.ListVolumes()); err != nil {
+			return err
+		}
+	}
+	body := checkpointBody{Owner: checkpoint.Owner, ListName: checkpoint.listName, Changes: sortRecords(checkpoint.changes)}
+	if !checkpoint.CoveredTime.IsZero() {
+		body.CoveredTime = checkpoint.CoveredTime.UnixMilli()
+	}
+	if err := checkpoints.commit(ctx, number, body); err != nil {
+		return err
+	}
+	if checkpoint.Number = number; !replacesList {
+		return nil
+	}
+	return checkpoints.removeUnreferenced(ctx, number, map[string]bool{checkpoint.listName: true})
+}
+
+// CheckOwner fails unless cluster may write to the backup.
+func (b *Backup) CheckOwner(checkpoint *Checkpoint, cluster clustermap.ClusterID) error {
+	if checkpoint.Owner != cluster {
+		return errcode.Conflict.Errorf("the backup at %s belongs to cluster %s, and this is cluster %s, which writes nothing to it", b.url, checkpoint.Owner, cluster)
+	}
+	return nil
+}
+
+// CheckComplete fails if the backup may lack whole volumes.
+func (b *Backup) CheckComplete(checkpoint *Checkpoint) error {
+	if checkpoint.CoveredTime.IsZero() {
+		return errcode.Conflict.Errorf("the backup at %s is incomplete: its first copy of every volume has not finished", b.url)
+	}
+	return nil
+}

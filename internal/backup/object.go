@@ -1,0 +1,76 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
+)
+
+// envelope is the header of every object but the marker and the segments. A CBOR body follows it.
+type envelope struct {
+	// Backup and Name expose an intact object that was copied from another backup, or to another name.
+	Backup       ID     `cbor:"1,keyasint"`
+	Name         string `cbor:"2,keyasint"`
+	BodyChecksum uint32 `cbor:"3,keyasint"`
+}
+
+func (b *Backup) newDamageError(name, format string, arguments ...any) error {
+	return errcode.Corrupt.Errorf("the backup at %s is damaged: %s %s", b.url, name, fmt.Sprintf(format, arguments...))
+}
+
+func (b *Backup) createObject(ctx context.Context, format fileheader.Format, name string, value any) error {
+	body, err := cbor.Marshal(value)
+	if err != nil {
+		return err
+	}
+	header, err := format.Encode(envelope{Backup: b.ID, Name: name, BodyChecksum: checksum.Compute(body)})
+	if err != nil {
+		return err
+	}
+	return b.store.Create(ctx, name, append(header, body...))
+}
+
+// decodeHeader returns the bytes after the header.
+func (b *Backup) decodeHeader(format fileheader.Format, name string, contents []byte, fields any) ([]byte, error) {
+	size, err := format.Decode(bytes.NewReader(contents), fields)
+	if errors.Is(err, errcode.Corrupt) {
+		return nil, b.newDamageError(name, "is unreadable: %v", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s in the backup at %s: %w", name, b.url, err)
+	}
+	return contents[size:], nil
+}
+
+// readObject returns the error of the store for a missing object, which a later commit may have removed.
+func (b *Backup) readObject(ctx context.Context, format fileheader.Format, name string, value any) error {
+	contents, err := b.store.Read(ctx, name)
+	if err != nil {
+		return err
+	}
+	var header envelope
+	body, err := b.decodeHeader(format, name, contents, &header)
+	switch {
+	case err != nil:
+		return err
+	case header.Backup != b.ID || header.Name != name:
+		return b.newDamageError(name, "is a copy of %q of backup %016x", header.Name, header.Backup)
+	case header.BodyChecksum != checksum.Compute(body):
+		return b.newDamageError(name, "fails its checksum")
+	}
+	mode, err := cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
+	if err != nil {
+		return err
+	}
+	if err := mode.Unmarshal(body, value); err != nil {
+		return b.newDamageError(name, "has an invalid body: %v", err)
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package objectstore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+)
+
+const (
+	fileMode      = 0o640
+	directoryMode = 0o750
+)
+
+// Directory is the absolute path of a Location in a file system that has hard links.
+type Directory string
+
+func (d Directory) String() string { return (&url.URL{Scheme: "file", Path: string(d)}).String() }
+
+// Prepare creates no parent, because a missing one may be a file system that is not mounted.
+func (d Directory) Prepare(context.Context) error {
+	if err := os.Mkdir(string(d), directoryMode); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// Open resolves the path once. After an unmount, the store therefore writes nothing under the mount point.
+func (d Directory) Open(context.Context) (Store, error) {
+	root, err := os.OpenRoot(string(d))
+	if err != nil {
+		return nil, err
+	}
+	return directoryStore{root}, nil
+}
+
+type directoryStore struct{ root *os.Root }
+
+func (s directoryStore) Close() error { return s.root.Close() }
+
+func (s directoryStore) Create(ctx context.Context, name string, contents []byte) error {
+	if err := errors.Join(ctx.Err(), s.createDirectory(path.Dir(name))); err != nil {
+		return err
+	}
+	temporaryName := name + "." + rand.Text() + ".tmp"
+	file, err := s.root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(contents)
+	if err = errors.Join(err, file.Sync(), file.Close(), ctx.Err()); err == nil {
+		// Unlike a rename, a link fails if the name is in use, on NFS too.
+		err = s.root.Link(temporaryName, name)
+	}
+	return errors.Join(err, s.Remove(ctx, temporaryName))
+}
+
+func (s directoryStore) createDirectory(name string) error {
+	if _, err := s.root.Stat(name); name == "." || !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := s.createDirectory(path.Dir(name)); err != nil {
+		return err
+	}
+	if err := s.root.Mkdir(name, directoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return s.syncParent(name)
+}
+
+func (s directoryStore) syncParent(name string) error {
+	parent, err := s.root.Open(path.Dir(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+func (s directoryStore) Read(_ context.Context, name string) ([]byte, error) {
+	return s.root.ReadFile(name)
+}
+
+func (s directoryStore) ReadRange(_ context.Context, name string, offset int64, destination []byte) error {
+	file, err := s.root.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err = file.ReadAt(destination, offset); errors.Is(err, io.EOF) {
+		return fmt.Errorf("read %s: %w", name, io.ErrUnexpectedEOF)
+	}
+	return err
+}
+
+func (s directoryStore) List(_ context.Context, directory string) ([]string, error) {
+	file, err := s.root.Open(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return file.Readdirnames(0)
+}
+
+// Remove syncs the directory, so that deleted photos do not return after a power loss.
+func (s directoryStore) Remove(_ context.Context, name string) error {
+	if err := s.root.Remove(name); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return s.syncParent(name)
+}
