@@ -11,18 +11,22 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/contenttype"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 // Config configures a Client.
 type Config struct {
-	// Endpoints lists the host:port addresses of masters or servers. One that answers is enough. If they belong to
-	// different clusters, the client uses the cluster with the most, and an upload fails on a tie.
+	// Endpoints lists the host:port addresses of masters or servers. One that answers is enough.
 	Endpoints []string
+	// ClusterID is the output of "bellstore master init". The client treats the nodes of other clusters as unreachable.
+	// It defaults to the ID in Token. Without either, uploads and listings fail while answering endpoints disagree.
+	ClusterID string
 	// Token is a bearer token from "bellstore token". A cluster without a key needs none. It names the
 	// cluster's CA, so a client with a token uses TLS and sends it only to nodes of that cluster.
 	Token string
@@ -72,8 +76,17 @@ func New(config Config) (*Client, error) {
 			return nil, convertError(err)
 		}
 	}
+	var cluster clustermap.ClusterID
+	if strings.TrimSpace(config.ClusterID) != "" {
+		if err := cluster.UnmarshalText([]byte(config.ClusterID)); err != nil {
+			return nil, convertError(errcode.InvalidArgument.Errorf("%v", err))
+		}
+	}
+	if err := auth.CheckTokenCluster(config.Token, cluster); err != nil {
+		return nil, convertError(err)
+	}
 	security := transport.Security{TLS: config.TLS, InsecureCleartext: config.InsecureCleartext}
-	connections := transport.NewClient(transport.ClientConfig{Security: security, Token: config.Token})
+	connections := transport.NewClient(transport.ClientConfig{Security: security, Token: config.Token, Cluster: cluster})
 	if config.GetToken != nil {
 		go transport.TokenSource(config.GetToken).RunRenewals(connections, config.Token, config.MaxTokenRenewalInterval)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
@@ -35,6 +36,8 @@ func newTokenCommand(output *printer) *cobra.Command {
 	}
 	keyFile := command.Flags().String("key-file", "", "cluster key `file`")
 	scopeName := command.Flags().String("scope", "", "read, upload, write, shards or admin")
+	var cluster clustermap.ClusterID
+	addClusterIDFlag(command.Flags(), &cluster, "restrict the token, and the clients that use it, to the cluster with this `ID`")
 	var lifetime time.Duration
 	addDurationFlag(command.Flags(), &lifetime, "lifetime", defaultTokenLifetime, "time until the token expires")
 	requireFlags(command, "key-file", "scope")
@@ -47,7 +50,7 @@ func newTokenCommand(output *printer) *cobra.Command {
 			return err
 		}
 		expiryTime := time.Now().Add(lifetime).UTC().Truncate(time.Second)
-		token, err := issueToken(*keyFile, scope, lifetime)
+		token, err := issueToken(*keyFile, cluster, scope, lifetime)
 		if err != nil {
 			return err
 		}
@@ -80,10 +83,10 @@ The output holds no secret. Export it again after each change of the key file.`,
 	return command
 }
 
-func issueToken(keyFile string, scope auth.Scope, lifetime time.Duration) (string, error) {
+func issueToken(keyFile string, cluster clustermap.ClusterID, scope auth.Scope, lifetime time.Duration) (string, error) {
 	keyring, err := auth.LoadKeyring(keyFile)
 	if err != nil {
 		return "", err
 	}
-	return keyring.IssueToken(scope, lifetime)
+	return keyring.IssueToken(cluster, scope, lifetime)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -33,6 +34,7 @@ const (
 type connectionFlags struct {
 	endpoints         []string
 	endpointsFlag     addressListValue
+	cluster           clustermap.ClusterID
 	token             string
 	keyFile           string
 	tlsCA             string
@@ -48,6 +50,7 @@ func addConnectionFlags(flags *pflag.FlagSet, defaultTimeout time.Duration) *con
 	}
 	f.endpointsFlag.addresses = &f.endpoints
 	flags.Var(&f.endpointsFlag, "endpoints", "addresses of masters or servers")
+	addClusterIDFlag(flags, &f.cluster, "`ID` of the cluster; defaults to that of --token, or else of the endpoints")
 	flags.StringVar(&f.token, "token", "", "bearer token; prefer BELLSTORE_TOKEN, which other users cannot see")
 	flags.StringVar(&f.keyFile, "key-file", "", "cluster key `file` from which to issue a token, if --token is not set")
 	flags.StringVar(&f.tlsCA, "tls-ca", "", "verify the nodes with the CA certificates in this PEM `file`, not with the token's CA")
@@ -61,6 +64,12 @@ func (f *connectionFlags) buildConfig(ctx context.Context, scope auth.Scope) (co
 	config = client.Config{Endpoints: f.endpoints, Token: strings.TrimSpace(f.token), InsecureCleartext: f.insecureCleartext}
 	if f.timeout == 0 {
 		return config, errcode.InvalidArgument.Errorf("--timeout must be positive")
+	}
+	if f.cluster != 0 {
+		config.ClusterID = f.cluster.String()
+	}
+	if err := auth.CheckTokenCluster(config.Token, f.cluster); err != nil {
+		return config, err
 	}
 	if config.Token == "" && f.keyFile != "" {
 		config.GetToken, config.MaxTokenRenewalInterval = transport.NewKeyFileTokenSource(f.keyFile, scope), transport.KeyFileCheckInterval
@@ -158,6 +167,7 @@ func (f *connectionFlags) openLeaderClient(ctx context.Context) (leader *leaderc
 
 // pinCluster keeps a command from acting on another cluster that has taken an endpoint. It closes connections if it fails.
 func (f *connectionFlags) pinCluster(ctx context.Context, connections *transport.Client) error {
+	connections.PinCluster(cmp.Or(f.cluster, auth.ReadCluster(f.token)))
 	cluster, err := runRequest(ctx, f, func(ctx context.Context) (clustermap.ClusterID, error) {
 		return connections.IdentifyCluster(ctx, f.endpoints)
 	})

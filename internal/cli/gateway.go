@@ -20,6 +20,7 @@ func newGatewayCommand(output *printer) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Listen, "listen", "", "`address` for HTTP and HTTPS; an empty host means loopback")
 	addAddressListFlag(flags, &config.Endpoints, "endpoints", "addresses of masters or servers")
+	addClusterIDFlag(flags, &config.Cluster, "`ID` of the cluster; defaults to that of --token, or else of the endpoints")
 	flags.StringVar(&config.Token, "token", "", "bearer token with which a gateway without --key-file reads; prefer BELLSTORE_TOKEN")
 	addSizeFlag(flags, &config.MaxPhotoSize, "max-photo-size", server.DefaultMaxPhotoSize, "that of the servers; sizes the memory for photos")
 	addHTTPReadFlags(flags, &config.CacheMaxAge, &config.CORSOrigins)

@@ -84,7 +84,7 @@ func TestKeygenAndToken(t *testing.T) {
 	require.Zero(t, code, stderr)
 	keyring, err := auth.LoadKeyring(keyFile)
 	require.NoError(t, err)
-	credential, err := keyring.VerifyToken(strings.TrimSpace(token))
+	credential, err := keyring.VerifyToken(strings.TrimSpace(token), 0)
 	require.NoError(t, err)
 	assert.NoError(t, keyring.Authorize(credential, auth.ScopeWrite))
 	assert.Error(t, keyring.Authorize(credential, auth.ScopeAdmin), "the flag must override the variable")

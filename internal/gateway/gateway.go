@@ -11,23 +11,31 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
 	"github.com/bellhaven-photos/bellstore/internal/router"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-const bootstrapRetryDelay = time.Second
+const (
+	readinessCheckInterval = time.Second
+	unreadyWarningInterval = 30 * time.Second
+)
 
 // Config configures a gateway.
 type Config struct {
 	Listen string
 	// Endpoints lists the addresses of masters or servers.
 	Endpoints []string
+	// Cluster defaults to that of Token, or else to that of Endpoints.
+	Cluster clustermap.ClusterID
 	// Security applies to the listener and to the calls to the nodes. Its TLS may lack a certificate.
 	Security transport.Security
 	// Token authorizes the reads of a gateway without Security.Keys.
@@ -49,6 +57,9 @@ func Run(ctx context.Context, config Config) error {
 	if config.Token != "" && config.Security.Keys != nil {
 		return errcode.InvalidArgument.Errorf("a gateway takes a token or a cluster key, not both: unset --token or BELLSTORE_TOKEN")
 	}
+	if err := auth.CheckTokenCluster(config.Token, config.Cluster); err != nil {
+		return err
+	}
 	listenerSecurity := config.Security
 	if listenerSecurity.TLS != nil && len(listenerSecurity.TLS.Certificates) == 0 {
 		listenerSecurity.TLS = nil
@@ -63,14 +74,14 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	// A gateway that checks no tokens must not lend its key to its callers, because the nodes may require tokens.
-	client := transport.NewClient(transport.ClientConfig{Security: config.Security, Token: config.Token, WithholdsKey: !config.RequireReadToken})
+	client := transport.NewClient(transport.ClientConfig{Security: config.Security, Token: config.Token, Cluster: config.Cluster, WithholdsKey: !config.RequireReadToken})
 	defer client.Close()
 	controller := admission.New(admission.Config{MemoryLimit: admission.GetMemoryLimit(config.MaxPhotoSize)})
 	g := &gateway{
 		config: config, controller: controller,
 		reader: router.New(router.Config{Transport: client, Admission: controller, Bootstrap: func() []string { return config.Endpoints }}),
 		server: transport.NewServer(transport.ServerConfig{
-			Security: listenerSecurity, Address: address, RequireReadToken: config.RequireReadToken, Admission: controller, Logger: config.Logger,
+			Security: listenerSecurity, Address: address, GetCluster: client.GetCluster, RequireReadToken: config.RequireReadToken, Admission: controller, Logger: config.Logger,
 		}),
 	}
 	leaderclient.RedirectCommands(g.server, address+" is a gateway", func() []string { return config.Endpoints })
@@ -78,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	defer loops.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	loops.Go(func() { g.waitForCluster(ctx) })
+	loops.Go(func() { g.monitorCluster(ctx) })
 	loops.Go(func() {
 		<-ctx.Done()
 		g.server.Drain()
@@ -95,15 +106,23 @@ type gateway struct {
 	isReady    atomic.Bool
 }
 
-// waitForCluster sets g.isReady once the reader knows the servers, from when on it needs no master.
-func (g *gateway) waitForCluster(ctx context.Context) {
+// monitorCluster keeps g.isReady set while a server of the cluster answers.
+func (g *gateway) monitorCluster(ctx context.Context) {
+	warnings := rate.Sometimes{Interval: unreadyWarningInterval}
 	for {
-		err := g.reader.FetchServers(ctx)
-		if g.isReady.Store(err == nil); err == nil || errors.Is(err, context.Canceled) {
+		err := g.reader.CheckReachability(ctx)
+		switch wasReady := g.isReady.Swap(err == nil); {
+		case ctx.Err() != nil:
 			return
+		case err != nil:
+			warnings.Do(func() {
+				g.config.Logger.Warn("no server of the cluster answers", "endpoints", g.config.Endpoints, "error", err)
+			})
+		case !wasReady:
+			g.config.Logger.Info("gateway is ready")
+			warnings = rate.Sometimes{Interval: unreadyWarningInterval}
 		}
-		g.config.Logger.Warn("cannot list the servers", "endpoints", g.config.Endpoints, "error", err)
-		if !wait.Sleep(ctx, bootstrapRetryDelay) {
+		if !wait.Sleep(ctx, readinessCheckInterval) {
 			return
 		}
 	}

@@ -124,5 +124,7 @@ func applyDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Co
 	return context.WithTimeout(ctx, timeout)
 }
 
-// FetchServers returns nil once r knows the cluster's servers, so that its reads no longer depend on Config.Bootstrap.
-func (r *Reader) FetchServers(ctx context.Context) error { return r.resolver.FetchServers(ctx) }
+// CheckReachability returns nil if r knows the cluster's servers, and one of them answers.
+func (r *Reader) CheckReachability(ctx context.Context) error {
+	return r.resolver.CheckReachability(ctx)
+}

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -65,40 +64,6 @@ func waitForVolumeList(cluster *harness.Cluster, isExpected func(*protocol.ListV
 }
 
 func isConfirmed(response *protocol.ListVolumesResponse) bool { return response.IsComplete }
-
-func TestListUsesTheClusterOfMostEndpoints(t *testing.T) {
-	t.Parallel()
-	cluster, other := harness.Start(t, smallestCluster), harness.Start(t, smallestCluster)
-	photo, slowEndpoints := cluster.UploadPhotos(1)[0], cluster.Servers()[:2]
-	store := cluster.NewClient(append(listAddresses(slowEndpoints...), other.Masters()[0].Address)...)
-	waitForVolumeList(other, isConfirmed, other.Masters()...)
-	cluster.Apply(cluster.Pause, slowEndpoints...)
-	time.AfterFunc(200*time.Millisecond, func() {
-		assert.NoError(t, errors.Join(cluster.Resume(slowEndpoints[0]), cluster.Resume(slowEndpoints[1])))
-	})
-	volumes, err := store.ListVolumes(t.Context())
-	require.NoError(t, err)
-	require.Contains(t, volumes, decodeID(photo).Volume.String())
-	id, err := store.Put(t.Context(), photo.Content, "image/jpeg")
-	require.NoError(t, err)
-	require.NoError(t, cluster.CheckClientRead(cluster.Client, cluster.RecordPhoto(id, photo.Content)))
-}
-
-func TestUploadAvoidsAnotherClusterThatHasMostEndpoints(t *testing.T) {
-	t.Parallel()
-	cluster, other := harness.Start(t, smallestCluster), harness.Start(t, smallestCluster)
-	store, content := cluster.NewClient(append(listAddresses(other.Servers()[:2]...), cluster.Masters()[0].Address)...), harness.GenerateContent(100)
-	knownbug.ExpectFailure(t, "K7", func() error {
-		id, err := store.Put(t.Context(), content, "image/jpeg")
-		if err != nil {
-			return nil
-		}
-		if _, err := other.Client.Get(t.Context(), id); err == nil {
-			return errors.New("the other cluster has acknowledged the upload")
-		}
-		return nil
-	})
-}
 
 func TestListOfAUsedClientReportsARefusedToken(t *testing.T) {
 	t.Parallel()

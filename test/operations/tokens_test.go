@@ -71,7 +71,7 @@ func TestClientRenewsItsTokenAcrossExpiryAndKeyRotation(t *testing.T) {
 		if count := callCount.Add(1); err != nil || count == 1 || count == 3 {
 			return "", errors.Join(err, errIssuer)
 		}
-		return keyring.IssueToken(auth.ScopeUpload, lifetime)
+		return keyring.IssueToken(0, auth.ScopeUpload, lifetime)
 	}
 	config := client.Config{Endpoints: cluster.Endpoints(), GetToken: getToken}
 	_, err := client.New(config)

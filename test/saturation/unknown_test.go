@@ -87,7 +87,7 @@ func (c *lookupCluster) newReader(clusterMap *clustermap.Map) *router.Reader {
 	client := transport.NewClient(transport.ClientConfig{DialContext: c.network.AddMachine("reader", serverBytesPerSecond).Dial})
 	c.t.Cleanup(client.Close)
 	reader := router.New(router.Config{Transport: client, Map: clusterMap, Bootstrap: func() []string { return []string{leaderAddress} }})
-	require.NoError(c.t, reader.FetchServers(c.t.Context()))
+	require.NoError(c.t, reader.CheckReachability(c.t.Context()))
 	// The search must not depend on the hedge budget, which a bad day drains.
 	reader.Planner().Budget.Spend(1 << 40)
 	return reader

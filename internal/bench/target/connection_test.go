@@ -19,7 +19,7 @@ func TestHTTPRequestsCarryTheTokenToAnUnauthenticatedListenerOnlyWithTheOption(t
 	require.NoError(t, auth.GenerateKeyFile(keyFile))
 	keys, err := auth.LoadKeyring(keyFile)
 	require.NoError(t, err)
-	token, err := keys.IssueToken(auth.ScopeAdmin, time.Hour)
+	token, err := keys.IssueToken(0, auth.ScopeAdmin, time.Hour)
 	require.NoError(t, err)
 	var hasReceivedToken atomic.Bool
 	listener := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {

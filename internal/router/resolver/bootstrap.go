@@ -2,11 +2,13 @@ package resolver
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
 // seedList is the immutable result of a bootstrap.
@@ -46,6 +48,9 @@ func (s *sharedState) fetchSeeds(volume clustermap.VolumeID) error {
 		return len(longest.Servers) >= clustermap.ShardCount && !needsRoute
 	}
 	s.askPeers(context.Background(), bootstrap, slices.Values(listPeers(nil, servers)), bootstrapTimeout, &s.counters.bootstrapCount)
+	if err := s.identified.Load().err; errors.Is(err, transport.ErrMixedClusters) && s.getExpectedCluster() == 0 {
+		return err
+	}
 	if len(longest.Servers) == 0 {
 		return bootstrap.describeFailure("no endpoint returned a server list")
 	}
@@ -64,6 +69,3 @@ func (s *sharedState) getSeeds() []clustermap.Server {
 	}
 	return nil
 }
-
-// FetchServers gets the list of servers from the bootstrap addresses before a search needs it.
-func (r *Resolver) FetchServers(ctx context.Context) error { return r.startBootstrap(0).Wait(ctx) }

@@ -11,7 +11,7 @@ import (
 )
 
 // identification is the result of transport.Client.IdentifyCluster. It binds a client only once a node has
-// listed a volume, because a cluster without volumes may still change its ID.
+// listed a volume, so that a client whose own endpoints were silent at its first request can still find them.
 type identification struct {
 	cluster clustermap.ClusterID
 	err     error
@@ -50,6 +50,11 @@ func (s *sharedState) requireCluster(ctx context.Context) error {
 		return (&search{err: err}).describeFailure("cannot identify the cluster")
 	}
 	return nil
+}
+
+// CheckReachability fails unless a server of the cluster answers a lookup. It asks the bootstrap addresses only if no known server does.
+func (r *Resolver) CheckReachability(ctx context.Context) error {
+	return r.runSearch(ctx, &search{request: protocol.LookupRequest{OmitsAddressBook: true}, handleAnswer: func(*protocol.LookupResponse) bool { return true }}, r.Routes)
 }
 
 // SelectCluster identifies the cluster of the endpoints, for a caller that then passes its answers to AcceptCluster.

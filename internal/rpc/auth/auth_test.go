@@ -24,9 +24,9 @@ func loadKeys(t *testing.T, contents string) (*Keyring, error) {
 }
 
 func issueCredential(t *testing.T, keys *Keyring) (string, Credential) {
-	token, err := keys.IssueToken(ScopeWrite, time.Hour)
+	token, err := keys.IssueToken(0, ScopeWrite, time.Hour)
 	require.NoError(t, err)
-	credential, err := keys.VerifyToken(token)
+	credential, err := keys.VerifyToken(token, 0)
 	require.NoError(t, err)
 	return token, credential
 }
@@ -79,7 +79,7 @@ func TestInvalidTokensAreRejected(t *testing.T) {
 		token.Header[keyIDHeader] = key.id
 		text, err := token.SignedString(secret)
 		require.NoError(t, err)
-		_, err = keys.VerifyToken(text)
+		_, err = keys.VerifyToken(text, 0)
 		return err
 	}
 	validClaims := jwt.MapClaims{"scope": "admin", "exp": expiry}
@@ -92,7 +92,7 @@ func TestInvalidTokensAreRejected(t *testing.T) {
 	} {
 		require.ErrorIs(t, err, errcode.Unauthorized, name)
 	}
-	_, err = keys.IssueToken(ScopeNode, time.Hour)
+	_, err = keys.IssueToken(0, ScopeNode, time.Hour)
 	require.ErrorIs(t, err, errcode.InvalidArgument)
 }
 
@@ -104,7 +104,7 @@ func TestExpiryAppliesToVerifiedCredentials(t *testing.T) {
 		require.NoError(t, keys.Authorize(credential, ScopeWrite))
 		time.Sleep(time.Hour)
 		require.ErrorIs(t, keys.Authorize(credential, ScopeWrite), errExpiredToken)
-		_, err = keys.VerifyToken(token)
+		_, err = keys.VerifyToken(token, 0)
 		require.ErrorIs(t, err, errExpiredToken)
 	})
 }

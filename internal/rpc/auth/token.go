@@ -7,6 +7,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
@@ -22,6 +23,8 @@ type tokenClaims struct {
 	Scope string `json:"scope"`
 	// Authority is the Fingerprint of the signing key's CA.
 	Authority []byte `json:"ca"`
+	// Cluster is zero in a token for every cluster that has the signing key.
+	Cluster clustermap.ClusterID `json:"cluster,omitzero"`
 }
 
 // Credential is a verified token or node proof.
@@ -32,8 +35,8 @@ type Credential struct {
 	expiry time.Time
 }
 
-// IssueToken returns a bearer token that grants scope until lifetime has passed.
-func (k *Keyring) IssueToken(scope Scope, lifetime time.Duration) (string, error) {
+// IssueToken returns a bearer token that grants scope until lifetime has passed. A nonzero cluster restricts it to that cluster.
+func (k *Keyring) IssueToken(cluster clustermap.ClusterID, scope Scope, lifetime time.Duration) (string, error) {
 	if _, err := ParseScope(string(scope)); err != nil {
 		return "", err
 	}
@@ -41,7 +44,7 @@ func (k *Keyring) IssueToken(scope Scope, lifetime time.Duration) (string, error
 		return "", errcode.InvalidArgument.Errorf("token lifetime %s is not positive", lifetime)
 	}
 	key := k.getKeys()[0]
-	claims := tokenClaims{Scope: string(scope), Authority: key.authority.fingerprint[:]}
+	claims := tokenClaims{Scope: string(scope), Authority: key.authority.fingerprint[:], Cluster: cluster}
 	claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(lifetime))
 	token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims)
 	token.Header[keyIDHeader] = key.id
@@ -64,6 +67,21 @@ func ReadFingerprint(token string) (_ Fingerprint, found bool) {
 	return Fingerprint{}, false
 }
 
+// ReadCluster returns the cluster that token names, or zero.
+func ReadCluster(token string) clustermap.ClusterID { return readClaims(token).Cluster }
+
+// CheckTokenCluster fails if token names another cluster than a nonzero cluster. It does not verify token.
+func CheckTokenCluster(token string, cluster clustermap.ClusterID) error {
+	return readClaims(token).checkCluster(cluster)
+}
+
+func (c tokenClaims) checkCluster(cluster clustermap.ClusterID) error {
+	if c.Cluster != 0 && cluster != 0 && c.Cluster != cluster {
+		return errcode.Unauthorized.Errorf("the token is for cluster %s, not for cluster %s", c.Cluster, cluster)
+	}
+	return nil
+}
+
 // ReadExpiry returns the time at which token claims to expire, or the zero time if it is malformed.
 func ReadExpiry(token string) time.Time {
 	if expiry := readClaims(token).ExpiresAt; expiry != nil {
@@ -72,8 +90,8 @@ func ReadExpiry(token string) time.Time {
 	return time.Time{}
 }
 
-// VerifyToken checks the signature and the expiry of token. Its error never quotes the token.
-func (k *Keyring) VerifyToken(token string) (Credential, error) {
+// VerifyToken checks the signature and the expiry of token, and that it is valid in cluster. Its error never quotes the token.
+func (k *Keyring) VerifyToken(token string, cluster clustermap.ClusterID) (Credential, error) {
 	var claims tokenClaims
 	var keyID string
 	_, err := jwt.ParseWithClaims(token, &claims, func(parsed *jwt.Token) (any, error) {
@@ -89,6 +107,9 @@ func (k *Keyring) VerifyToken(token string) (Credential, error) {
 	scope, scopeErr := ParseScope(claims.Scope)
 	if err != nil || scopeErr != nil {
 		return Credential{}, errInvalidToken
+	}
+	if err := claims.checkCluster(cluster); err != nil {
+		return Credential{}, err
 	}
 	return Credential{scope: scope, keyID: keyID, expiry: claims.ExpiresAt.Time}, nil
 }

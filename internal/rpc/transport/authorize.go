@@ -14,7 +14,7 @@ var crossOriginProtection http.CrossOriginProtection
 
 func (s *Server) verifyToken(token string) (caller identity) {
 	if s.config.Keys != nil && token != "" {
-		caller.credential, caller.err = s.config.Keys.VerifyToken(token)
+		caller.credential, caller.err = s.config.Keys.VerifyToken(token, s.config.GetCluster.getCluster())
 	}
 	return caller
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -28,8 +30,9 @@ type ClientConfig struct {
 	Token string
 	// WithholdsKey makes a client with Keys anonymous. It uses them only to authenticate the nodes in TLS.
 	WithholdsKey bool
-	// GetCluster is set in a node. A client without it has no cluster until PinCluster.
+	// GetCluster is set in a node. A client without it has Cluster, or that of Token, or else none until PinCluster.
 	GetCluster ClusterFunc
+	Cluster    clustermap.ClusterID
 	// CheckBoot, if set, refuses the reply of a server whose process has been superseded.
 	CheckBoot func(server clustermap.ServerID, version uint64) error
 	// DialContext defaults to TCP, with a cache of host names.
@@ -60,6 +63,7 @@ func NewClient(config ClientConfig) *Client {
 	dialer := NewDialer(config)
 	client := &Client{config: dialer.config}
 	client.dialer.Store(dialer)
+	client.PinCluster(cmp.Or(config.Cluster, auth.ReadCluster(config.Token)))
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.Peers = peertable.New(client.ctx, client.sendProbe)
 	go func() {

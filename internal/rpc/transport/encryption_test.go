@@ -43,7 +43,7 @@ func createRotatingKeyring(t *testing.T, contents string) (keys *auth.Keyring, s
 }
 
 func issueWriteToken(t *testing.T, keys *auth.Keyring) string {
-	token, err := keys.IssueToken(auth.ScopeWrite, time.Hour)
+	token, err := keys.IssueToken(0, auth.ScopeWrite, time.Hour)
 	require.NoError(t, err)
 	return token
 }

@@ -12,7 +12,7 @@ import (
 
 func TestFirstRequestOverTLSDoesNotWaitForTheTokenReply(t *testing.T) {
 	security := Security{Keys: createKeyring(t), TLS: createTLSConfig(t)}
-	token, err := security.Keys.IssueToken(auth.ScopeWrite, time.Hour)
+	token, err := security.Keys.IssueToken(0, auth.ScopeWrite, time.Hour)
 	require.NoError(t, err)
 	server := newEchoServer(ServerConfig{Security: security})
 	presentTokenMethod.Handle(server, func(ctx context.Context, call *Call, token *string) (*struct{}, error) {

@@ -11,81 +11,64 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 )
 
-// lateVoteTimeout is the time for which silent endpoints are awaited after the first has answered.
-const lateVoteTimeout = time.Second
+// lateAnswerTimeout is the time for which silent endpoints are awaited after the first has answered.
+const lateAnswerTimeout = time.Second
 
-type clusterVote struct {
-	address string
-	cluster clustermap.ClusterID
-	err     error
-}
+// ErrMixedClusters means that a client without a cluster ID has endpoints of several clusters.
+var ErrMixedClusters = errcode.Unavailable.Errorf("the endpoints belong to different clusters")
 
-// clusterTally lists the endpoints that have named each cluster.
-type clusterTally map[clustermap.ClusterID][]string
-
-// IdentifyCluster returns the cluster to which most of the answering endpoints belong, or zero if none has
-// joined one. It fails on a tie, if no endpoint answers, or if ctx ends first.
+// IdentifyCluster returns the cluster of c if it has one, and otherwise the one that all answering endpoints name,
+// or zero if none names one. It fails if they disagree, or if none answers.
 func (c *Client) IdentifyCluster(ctx context.Context, endpoints []string) (clustermap.ClusterID, error) {
 	endpoints = slices.Compact(slices.Sorted(slices.Values(endpoints)))
 	if cluster := c.GetCluster(); cluster != 0 || len(endpoints) < 2 {
 		return cluster, nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	probeCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	votes := make(chan clusterVote, len(endpoints))
-	for _, address := range endpoints {
-		go func() { votes <- c.requestVote(ctx, address) }()
+	type answer struct {
+		address string
+		cluster clustermap.ClusterID
 	}
-	tally := clusterTally{}
-	var timeout <-chan time.Time
+	addressesByCluster := map[clustermap.ClusterID][]string{}
 	var failure error
-	for range endpoints {
-		select {
-		case vote := <-votes:
-			if vote.err != nil {
-				// A refusal of the credentials says more than a closed port.
-				if failure == nil || errcode.Classify(vote.err) == errcode.Unauthorized {
-					failure = vote.err
-				}
-				continue
+	for result := range parallel.Stream(endpoints, func(address string) (answer, error) {
+		call := outgoingCall{methodID: probeMethod.ID, methodName: probeMethod.Name, peer: Peer{Address: address}, response: new(struct{})}
+		err := c.executeCall(probeCtx, &call)
+		call.replyBody.Release()
+		return answer{address, call.replyCluster}, err
+	}) {
+		if result.Err != nil {
+			// A refusal of the credentials says more than a closed port.
+			if failure == nil || errcode.Classify(result.Err) == errcode.Unauthorized {
+				failure = result.Err
 			}
-			if tally[vote.cluster] = append(tally[vote.cluster], vote.address); vote.cluster != 0 && 2*len(tally[vote.cluster]) > len(endpoints) {
-				return vote.cluster, nil
-			}
-			if timeout == nil {
-				timeout = time.After(lateVoteTimeout)
-			}
-		case <-timeout:
-			return tally.selectCluster()
+			continue
 		}
+		if len(addressesByCluster) == 0 {
+			defer time.AfterFunc(lateAnswerTimeout, cancel).Stop()
+		}
+		addressesByCluster[result.Value.cluster] = append(addressesByCluster[result.Value.cluster], result.Value.address)
 	}
-	if len(tally) == 0 || ctx.Err() != nil {
+	cluster, err := requireOneCluster(addressesByCluster)
+	if err == nil && (len(addressesByCluster) == 0 || ctx.Err() != nil) {
 		return 0, cmp.Or(failure, ctx.Err())
 	}
-	return tally.selectCluster()
+	return cluster, err
 }
 
-func (c *Client) requestVote(ctx context.Context, address string) clusterVote {
-	call := outgoingCall{methodID: probeMethod.ID, methodName: probeMethod.Name, peer: Peer{Address: address}, response: new(struct{})}
-	err := c.executeCall(ctx, &call)
-	call.replyBody.Release()
-	return clusterVote{address, call.replyCluster, err}
-}
-
-func (t clusterTally) selectCluster() (clustermap.ClusterID, error) {
-	delete(t, 0)
-	ranked := slices.SortedFunc(maps.Keys(t), func(a, b clustermap.ClusterID) int { return cmp.Or(len(t[b])-len(t[a]), cmp.Compare(a, b)) })
-	switch {
-	case len(ranked) == 0:
-		return 0, nil
-	case len(ranked) == 1 || len(t[ranked[0]]) > len(t[ranked[1]]):
-		return ranked[0], nil
-	}
+func requireOneCluster(addressesByCluster map[clustermap.ClusterID][]string) (cluster clustermap.ClusterID, _ error) {
 	var groups []string
-	for _, cluster := range ranked {
-		groups = append(groups, fmt.Sprintf("%s to %s", strings.Join(t[cluster], " and "), cluster))
+	for _, cluster = range slices.Sorted(maps.Keys(addressesByCluster)) {
+		if cluster != 0 {
+			groups = append(groups, fmt.Sprintf("%s to %s", strings.Join(slices.Sorted(slices.Values(addressesByCluster[cluster])), " and "), cluster))
+		}
 	}
-	return 0, errcode.Unavailable.Errorf("the endpoints belong to different clusters (%s); list the nodes of one cluster only", strings.Join(groups, ", "))
+	if len(groups) > 1 {
+		return 0, fmt.Errorf("%w (%s); set the cluster ID, or list the nodes of one cluster only", ErrMixedClusters, strings.Join(groups, ", "))
+	}
+	return cluster, nil
 }

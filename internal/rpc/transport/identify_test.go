@@ -16,7 +16,8 @@ func TestIdentifyCluster(t *testing.T) {
 		expectedCluster clustermap.ClusterID
 		expectedError   string
 	}{
-		"majority":           {[]clustermap.ClusterID{2, 1, 1}, 1, ""},
+		"majority":           {[]clustermap.ClusterID{2, 1, 1}, 0, "belong to different clusters"},
+		"agreement":          {[]clustermap.ClusterID{1, 1, 1}, 1, ""},
 		"one answer":         {[]clustermap.ClusterID{silent, 1, silent}, 1, ""},
 		"empty nodes":        {[]clustermap.ClusterID{0, 0, 1}, 1, ""},
 		"no cluster":         {[]clustermap.ClusterID{0, 0}, 0, ""},

@@ -21,7 +21,7 @@ func NewKeyFileTokenSource(keyFile string, scope auth.Scope) TokenSource {
 		keyring, err := auth.LoadKeyring(keyFile)
 		if err == nil && (keyring.SigningKeyID() != keyID || time.Until(auth.ReadExpiry(token)) < keyFileTokenLifetime/2) {
 			keyID = keyring.SigningKeyID()
-			token, err = keyring.IssueToken(scope, keyFileTokenLifetime)
+			token, err = keyring.IssueToken(0, scope, keyFileTokenLifetime)
 		}
 		return token, err
 	}

@@ -42,7 +42,7 @@ func TestListenNeedsAKeyBeyondLoopback(t *testing.T) {
 func TestScopesApplyToRPCAndHTTP(t *testing.T) {
 	keys, tlsConfig := createKeyring(t), createTLSConfig(t)
 	issueToken := func(scope auth.Scope) string {
-		token, err := keys.IssueToken(scope, time.Hour)
+		token, err := keys.IssueToken(0, scope, time.Hour)
 		require.NoError(t, err)
 		return token
 	}
