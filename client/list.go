@@ -18,6 +18,7 @@ type ListEntry struct {
 }
 
 // ListVolumes returns the hexadecimal IDs of all volumes, in order. It needs the admin scope.
+// If no leading master confirms them, it returns an error, with the volumes that the answering servers know.
 func (c *Client) ListVolumes(ctx context.Context) ([]string, error) {
 	if c.original.isClosed.Load() {
 		return nil, ErrClosed
@@ -37,21 +38,25 @@ func (c *Client) ListVolumes(ctx context.Context) ([]string, error) {
 // may or may not show.
 //
 // A volume that cannot be listed completely yields an error after its known photos, and the iteration continues with
-// the next volume. The listing is complete only if it has yielded no error. Close ends it with ErrClosed.
+// the next volume. An error of ListVolumes comes first, and the known volumes follow.
+// The listing is complete only if it has yielded no error. Close ends it with ErrClosed.
 func (c *Client) List(ctx context.Context, volumes ...string) iter.Seq2[ListEntry, error] {
 	return func(yield func(ListEntry, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(c.original.transport.GetContext(), cancel)()
+		// continuesAfter yields entry and err, and reports whether the iteration continues.
+		continuesAfter := func(entry ListEntry, err error) bool {
+			err = c.convertListError(err)
+			return yield(entry, err) && !errors.Is(err, ErrClosed) && (err == nil || ctx.Err() == nil)
+		}
 		selected, err := c.selectVolumes(ctx, volumes)
-		if err != nil {
-			yield(ListEntry{}, c.convertListError(err))
+		if err != nil && !continuesAfter(ListEntry{}, err) {
 			return
 		}
 		for _, volume := range selected {
 			for photo, err := range c.reader.ListPhotos(ctx, volume) {
-				err = c.convertListError(err)
-				if !yield(ListEntry{ID{photo.ID}, int(photo.ContentSize)}, err) || errors.Is(err, ErrClosed) || err != nil && ctx.Err() != nil {
+				if !continuesAfter(ListEntry{ID{photo.ID}, int(photo.ContentSize)}, err) {
 					return
 				}
 			}

@@ -28,6 +28,8 @@ func newListCommand(output *printer) *cobra.Command {
 		Long: `Print one "ID<TAB>size" line per live photo, of all volumes or of the given ones.
 
 A volume that cannot be listed completely is reported on standard error, and the command fails.
+Without VOLUME, it also fails unless a leading master confirms that no volume is missing.
+Either way, it prints the photos that it finds.
 With --output, the file appears only once it is complete, and repeating an interrupted command resumes it.`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
@@ -50,9 +52,10 @@ With --output, the file appears only once it is complete, and repeating an inter
 			return err
 		}
 		defer file.closeFiles()
+		var volumeSetErr error
 		if len(volumes) == 0 {
-			if volumes, err = runRequest(command.Context(), connection, store.ListVolumes); err != nil {
-				return err
+			if volumes, volumeSetErr = runRequest(command.Context(), connection, store.ListVolumes); volumeSetErr != nil && len(volumes) == 0 {
+				return volumeSetErr
 			}
 		}
 		if volumes, err = file.selectRemaining(volumes); err != nil {
@@ -70,7 +73,7 @@ With --output, the file appears only once it is complete, and repeating an inter
 				return listVolume(batch, volume, store.List(batch.stopContext, volume), file)
 			})
 		}
-		if err := batch.waitForItems(); err != nil {
+		if err := errors.Join(batch.waitForItems(), volumeSetErr); err != nil {
 			return fmt.Errorf("%w; the listing is incomplete", err)
 		}
 		return file.commit()
