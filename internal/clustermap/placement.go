@@ -99,6 +99,12 @@ type Placement struct {
 	// AcknowledgedGeneration is an incomplete generation whose loss an operator has acknowledged, or zero.
 	// Earlier versions discard it, so a copy of the placement may lack it.
 	AcknowledgedGeneration Generation `cbor:"10,keyasint,omitempty"`
+	// MarksBeforeUpload is set if the volume acknowledges no upload before a quorum has its upload mark. Only then does a
+	// missing mark prove that it is empty. Earlier versions discard it too.
+	MarksBeforeUpload bool `cbor:"11,keyasint,omitempty"`
+	// MayShareID is set if the masters may not have known every volume at the creation, so that servers may hold the
+	// shards of an older volume with the same ID. Earlier versions discard it too.
+	MayShareID bool `cbor:"30,keyasint,omitempty"`
 	// PermitDuration is the lifetime of the upload permits, or zero for the longest. It is fixed at the creation, so that
 	// a changed flag cannot shorten the wait for issued permits. Earlier versions discard it too.
 	PermitDuration time.Duration `cbor:"12,keyasint,omitempty"`

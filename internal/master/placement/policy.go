@@ -162,7 +162,7 @@ func (p *Policy) chooseMembers(size int64, slowServers []clustermap.ServerID) (c
 }
 
 func (p *Policy) assignSlots(chosen []*Candidate) *clustermap.Placement {
-	placement := &clustermap.Placement{State: clustermap.Writable, Replicas: p.assignReplicas(chosen[:clustermap.ReplicaCount])}
+	placement := &clustermap.Placement{State: clustermap.Writable, MarksBeforeUpload: true, Replicas: p.assignReplicas(chosen[:clustermap.ReplicaCount])}
 	// The members with the fewest data slots get this volume's. The order of choice must not break ties.
 	p.random.Shuffle(len(chosen), func(i, j int) { chosen[i], chosen[j] = chosen[j], chosen[i] })
 	slices.SortStableFunc(chosen, func(a, b *Candidate) int { return cmp.Compare(a.getKindLoad(0, 1), b.getKindLoad(0, 1)) })

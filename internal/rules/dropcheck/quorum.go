@@ -36,11 +36,12 @@ func NewVerification(self clustermap.ServerID, order *protocol.DropOrder, report
 }
 
 // IsSamePlacement compares every field, because a wrong master can issue two placements with one epoch.
-// The exceptions are AcknowledgedGeneration and PermitDuration, which a copy may lack, and on which no drop depends.
+// The exceptions are the fields that a copy may lack, on which no drop depends.
 func IsSamePlacement(a, b *clustermap.Placement) bool {
-	if a != nil && b != nil && (a.AcknowledgedGeneration != b.AcknowledgedGeneration || a.PermitDuration != b.PermitDuration) {
+	if a != nil && b != nil {
 		a = new(*a)
 		a.AcknowledgedGeneration, a.PermitDuration = b.AcknowledgedGeneration, b.PermitDuration
+		a.MarksBeforeUpload, a.MayShareID = b.MarksBeforeUpload, b.MayShareID
 	}
 	return reflect.DeepEqual(a, b)
 }

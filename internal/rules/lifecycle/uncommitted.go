@@ -7,10 +7,10 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// listUncommittedGenerations returns Job.UncommittedGenerations. They may be of an older volume with the same ID, so only
-// an operator's acknowledgement reads them, and only those on members, because the members lack the tombstones of other servers.
+// listUncommittedGenerations returns Job.UncommittedGenerations. Those of an older volume with the same ID would bring
+// its deleted photos back. So only an operator's acknowledgement reads any, only on members, and only if the ID is unique.
 func (p *pass) listUncommittedGenerations() (generations []clustermap.Generation) {
-	if p.record.getRequestedAcknowledgement() == 0 || p.isSealed() && !p.isDiscardingOmitted() {
+	if p.placement.MayShareID || p.record.getRequestedAcknowledgement() == 0 || p.isSealed() && !p.isDiscardingOmitted() {
 		return nil
 	}
 	retained := p.describeGeneration().RetainedGenerations

@@ -56,3 +56,12 @@ func TestUncommittedShardsAreDiscardedOnlyAfterAnEncode(t *testing.T) {
 	requireDiscardingOrders(t, decision, true)
 	require.Nil(t, decision.Job)
 }
+
+func TestVolumeThatMayShareItsIDReadsNoOtherGeneration(t *testing.T) {
+	f := newFixtureWithUncommittedShards(t, clustermap.ShardCount, clustermap.DataShardCount)
+	require.NotNil(t, f.planAfter(0).Job, "one member holds a shard")
+	f.record.Placement.MayShareID = true
+	decision := f.planAfter(0)
+	require.Nil(t, decision.Job)
+	requireDiscardingOrders(t, decision, false)
+}
