@@ -58,8 +58,9 @@ func TestUncommittedShardsAreDiscardedOnlyAfterAnEncode(t *testing.T) {
 }
 
 func TestVolumeThatMayShareItsIDReadsNoOtherGeneration(t *testing.T) {
+	// Only the first of the shards is on a member.
+	require.NotNil(t, newFixtureWithUncommittedShards(t, clustermap.ShardCount, clustermap.DataShardCount).planAfter(0).Job)
 	f := newFixtureWithUncommittedShards(t, clustermap.ShardCount, clustermap.DataShardCount)
-	require.NotNil(t, f.planAfter(0).Job, "one member holds a shard")
 	f.record.Placement.MayShareID = true
 	decision := f.planAfter(0)
 	require.Nil(t, decision.Job)
