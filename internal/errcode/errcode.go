@@ -81,11 +81,23 @@ const (
 	NoQuorum Reason = "no_quorum"
 	// VolumeFull means that the volume takes no further upload.
 	VolumeFull Reason = "volume_full"
+	// IncompleteIndex means that a member has answered, but its index can neither locate the photo nor prove its absence.
+	IncompleteIndex Reason = "incomplete_index"
 	// UnexpiredPermits means that a volume cannot be fenced until an upload permit expires, which may take minutes.
 	UnexpiredPermits Reason = "unexpired_permits"
 )
 
 func (r Reason) Error() string { return string(r) }
+
+// Propagate gives the reason r to err, which replaces cause, if cause has it.
+func (r Reason) Propagate(err, cause error) error {
+	if !errors.Is(cause, r) {
+		return err
+	}
+	converted := Convert(err)
+	converted.Reason = r
+	return converted
+}
 
 func (e *Error) Error() string { return e.Message }
 

@@ -52,11 +52,12 @@ func describeFailure(ctx context.Context, operation string, cause error) error {
 	if errors.Is(cause, errcode.Overloaded) || errors.Is(cause, errcode.OutOfSpace) || isFinal(cause) {
 		code = errcode.Classify(cause)
 	}
+	failure := errcode.IncompleteIndex.Propagate(code.Errorf("%s: %v", operation, cause), cause)
 	switch {
 	case ctx.Err() == nil:
-		return code.Errorf("%s: %v", operation, cause)
+		return failure
 	case cause == nil || errors.Is(cause, ctx.Err()):
 		return fmt.Errorf("%w: %w", code.Errorf("%s", operation), ctx.Err())
 	}
-	return fmt.Errorf("%w: %w", code.Errorf("%s: %v", operation, cause), ctx.Err())
+	return fmt.Errorf("%w: %w", failure, ctx.Err())
 }

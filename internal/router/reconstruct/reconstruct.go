@@ -120,5 +120,6 @@ func (r *Reconstructor) FindNeedle(ctx context.Context, id photoid.ID, view reso
 			return *location, nil
 		}
 	}
-	return protocol.NeedleLocation{}, errcode.Unavailable.Errorf("no member can look up needle %s: %v", id.Redacted(), cmp.Or(firstErr, errNoSource))
+	failure := errcode.Unavailable.Errorf("no member can look up needle %s: %v", id.Redacted(), cmp.Or(firstErr, errNoSource))
+	return protocol.NeedleLocation{}, errcode.IncompleteIndex.Propagate(failure, firstErr)
 }

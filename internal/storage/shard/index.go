@@ -25,7 +25,7 @@ const (
 )
 
 // ErrIncompleteIndex is the result of a lookup that an incomplete index cannot answer.
-var ErrIncompleteIndex = errcode.Unavailable.Errorf("absent from an incomplete index")
+var ErrIncompleteIndex error = &errcode.Error{Code: errcode.Unavailable, Reason: errcode.IncompleteIndex, Message: "absent from an incomplete index"}
 
 // IndexEntry locates a needle record in the data shard that its key names.
 type IndexEntry struct {
