@@ -88,6 +88,22 @@ groups:
           summary: "{{ $value }} servers are down, unreachable, isolated or unwritable."
           description: "'bellstore status' gives the reason. Their shards are rebuilt automatically. Fix or drain them."
 
+      - alert: BellstoreRackToleranceLost
+        expr: max(bellstore_master_rack_dependent_volumes) > 0 and max(bellstore_master_rack_tolerance_attainable) == 1
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of one rack can make {{ $value }} volumes unreadable."
+          description: "The Racks line of 'bellstore status' gives the reason."
+
+      - alert: BellstoreLinksCut
+        expr: max(bellstore_master_cut_links) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} links between live servers are cut."
+          description: "'bellstore status' lists them with their errors. Check firewalls, routes and the MTU."
+
       - alert: BellstoreMastersDown
         expr: max(bellstore_master_masters{state="down"}) > 0
         for: 5m

@@ -9,6 +9,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/tolerance"
 )
 
 // maxListedVolumeCount bounds the volume IDs in a line of text. The JSON form lists all.
@@ -56,7 +57,7 @@ SERVER is an ID or an address. The exit status is 0 if the stop is safe, and 4 i
 func judgeStop(response *protocol.CheckStopResponse) (verdict string, exitError error) {
 	servers, volumes := formatCount(response.ServerCount, "server"), response.UnreadableVolumes
 	if len(volumes) == 0 {
-		return fmt.Sprintf("SAFE: all data stays readable without %s. %s", servers, formatTolerance(response.FailureTolerance)), nil
+		return fmt.Sprintf("SAFE: all data stays readable without %s. %s", servers, tolerance.DescribeTolerance(response.FailureTolerance)), nil
 	}
 	return fmt.Sprintf("UNSAFE: stopping %s may leave %s unreadable, including %v.",
 		servers, formatCount(len(volumes), "volume"), volumes[:min(len(volumes), maxListedVolumeCount)]), exitUnreadable

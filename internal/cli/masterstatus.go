@@ -6,15 +6,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-func countDownMasters(masters []protocol.MasterStatus) (downCount int) {
-	for _, master := range masters {
-		if master.Role == protocol.RoleDown {
-			downCount++
-		}
-	}
-	return downCount
-}
-
 func formatMasters(masters []protocol.MasterStatus) string {
 	rows := [][]any{{"MASTER", "STATE", "VERSION", "KEY"}}
 	for _, master := range masters {

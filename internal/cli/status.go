@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/tolerance"
 )
 
 const serverStateUp = "up"
@@ -23,8 +24,8 @@ func newStatusCommand(output *printer) *cobra.Command {
 		Long: `Tell whether the data is safe, and summarize the cluster.
 
 The exit status is 0 with full redundancy, 3 if a volume is degraded, incomplete or stalled,
-a master is down, or a server that is not drained is unusable, 4 if a volume is unreadable,
-and 1 if no leading master answers.`,
+or depends on one rack although the racks allow otherwise, or a master, a disk, a link or a
+server that is not drained has a fault, 4 if a volume is unreadable, and 1 if no leading master answers.`,
 		Args: cobra.NoArgs,
 	}
 	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
@@ -41,50 +42,43 @@ and 1 if no leading master answers.`,
 		}
 		verdict, exitError := judgeSafety(status)
 		sections := []string{verdict + "\n", formatRecoverySteps(status, *maxRowCount), formatSummary(status), formatMasters(status.MasterStatuses), formatServers(status.Servers, *maxRowCount),
-			formatFaults(status.Servers, *maxRowCount), formatVolumesAtRisk(status.Volumes), formatOperations(status), formatTasks(status.Tasks)}
+			formatFaults(status.ListUnusableServers(), *maxRowCount), formatFailedDirectories(status.ListFailedDirectories(), *maxRowCount),
+			formatCutLinks(status.Servers, *maxRowCount), formatVolumesAtRisk(status.Volumes), formatOperations(status), formatTasks(status.Tasks)}
 		sections = slices.DeleteFunc(sections, func(section string) bool { return section == "" })
 		return cmp.Or(output.printResult(status, strings.Join(sections, "\n")), exitError)
 	}
 	return command
 }
 
-// judgeSafety returns the first line of the status, and the exitCode that goes with it or nil.
-func judgeSafety(status *protocol.ClusterStatus) (verdict string, exitError error) {
-	counts, unusableCount := status.VolumeCounts, len(listUnusableServers(status.Servers))
-	downMasterCount := countDownMasters(status.MasterStatuses)
-	switch {
-	case status.Health == protocol.Unreadable:
-		return fmt.Sprintf("UNREADABLE: photos in %s cannot be read until servers return.", formatCount(counts.Unreadable, "volume")), exitUnreadable
-	case status.Health == protocol.Degraded && counts.MayLackPhotos > 0:
-		return fmt.Sprintf("DEGRADED: %s may lack photos, and redundancy is reduced in %s. %s",
-			formatCount(counts.MayLackPhotos, "volume"), formatCount(counts.Degraded, "volume"), formatTolerance(status.FailureTolerance)), exitDegraded
-	case status.Health == protocol.Degraded:
-		return fmt.Sprintf("DEGRADED: all data is readable, with reduced redundancy in %s. %s",
-			formatCount(counts.Degraded, "volume"), formatTolerance(status.FailureTolerance)), exitDegraded
-	case status.Health == protocol.Incomplete:
-		return fmt.Sprintf("INCOMPLETE: %s may lack photos. Bring lost servers back, or accept the loss with 'bellstore acknowledge'. %s",
-			formatCount(counts.Incomplete, "volume"), formatTolerance(status.FailureTolerance)), exitDegraded
-	case unusableCount > 0:
-		return fmt.Sprintf("DEGRADED: all data has full redundancy, but the cluster has %s. %s",
-			formatCount(unusableCount, "unusable server"), formatTolerance(status.FailureTolerance)), exitDegraded
-	case downMasterCount > 0:
-		return fmt.Sprintf("DEGRADED: all data has full redundancy, but the leader cannot reach %s. %s",
-			formatCount(downMasterCount, "master"), formatTolerance(status.FailureTolerance)), exitDegraded
-	case counts.Stalled > 0:
-		return fmt.Sprintf("DEGRADED: all data has full redundancy, but work on %s makes no progress. %s",
-			formatCount(counts.Stalled, "volume"), formatTolerance(status.FailureTolerance)), exitDegraded
-	case counts.Writable+counts.Sealing+counts.Sealed == 0:
-		return "HEALTHY: the cluster has no volumes yet.", nil
+// judgeSafety returns the first lines of the status, and the exitCode that goes with them or nil.
+func judgeSafety(status *protocol.ClusterStatus) (text string, exitError error) {
+	verdict := tolerance.JudgeCluster(status)
+	text = strings.Join(append([]string{strings.ToUpper(string(verdict.Health)) + ": " + verdict.Summary}, verdict.Notes...), "\n")
+	switch verdict.Health {
+	case protocol.Healthy:
+		return text, nil
+	case protocol.Unreadable:
+		return text, exitUnreadable
 	default:
-		return "HEALTHY: all data is safe, with full redundancy. " + formatTolerance(status.FailureTolerance), nil
+		return text, exitDegraded
 	}
 }
 
-func formatTolerance(failureCount int) string {
-	if failureCount <= 0 {
-		return "One more server failure can make a volume unreadable."
+func describePhotos(status *protocol.ClusterStatus) string {
+	text := fmt.Sprintf("%s in %s, and %s of deleted ones that await compaction",
+		markEstimate(formatCount(status.PhotoCount, "live photo"), status.IsPhotoCountEstimated),
+		formatBytes(status.NeedleBytes-status.GarbageBytes), formatBytes(status.GarbageBytes))
+	if count := status.VolumeCounts.UnknownSize; count > 0 {
+		text += "; an unknown number more in " + formatCount(count, "volume")
 	}
-	return fmt.Sprintf("Every volume survives %s.", formatCount(failureCount, "more server failure"))
+	return text
+}
+
+func describeRacks(racks protocol.RackStatus) string {
+	if racks.DependentVolumeCount == 0 {
+		return "every volume survives the loss of any one"
+	}
+	return fmt.Sprintf("the loss of one can make %s unreadable: %s", formatCount(racks.DependentVolumeCount, "volume"), racks.Reason)
 }
 
 func formatSummary(status *protocol.ClusterStatus) string {
@@ -102,13 +96,12 @@ func formatSummary(status *protocol.ClusterStatus) string {
 		uploads += "; cannot create more: " + status.PoolFailure
 	}
 	return formatTable([][]any{
-		{"Masters", fmt.Sprintf("%d of %d up (leader %s)", len(status.Masters)-countDownMasters(status.MasterStatuses), len(status.Masters), status.Leader)},
+		{"Masters", fmt.Sprintf("%d of %d up (leader %s)", len(status.Masters)-status.CountDownMasters(), len(status.Masters), status.Leader)},
 		{"Servers", fmt.Sprintf("%d of %d live", liveCount, len(status.Servers))},
+		{"Racks", describeRacks(status.Racks)},
 		{"Volumes", fmt.Sprintf("%d writable, %d sealing, %d sealed", counts.Writable, counts.Sealing, counts.Sealed)},
 		{"Uploads", uploads},
-		{"Photos", fmt.Sprintf("%s in %s, and %s of deleted ones that await compaction",
-			markEstimate(formatCount(status.PhotoCount, "live photo"), status.IsPhotoCountEstimated),
-			formatBytes(status.NeedleBytes-status.GarbageBytes), formatBytes(status.GarbageBytes))},
+		{"Photos", describePhotos(status)},
 		{"Disks", fmt.Sprintf("%s stored, %s of raw space free", formatBytes(storedBytes), formatBytes(status.FreeBytes))},
 		{"Tasks", fmt.Sprintf("%d running or queued", status.TaskCount)},
 	})
@@ -151,28 +144,17 @@ func formatServers(servers []protocol.ServerStatus, maxRowCount int) string {
 			abnormalRows = append(abnormalRows, row)
 		}
 	}
-	header := [][]any{{"SERVER", "ADDRESS", "RACK", "STATE", "SHARDS", "REPLICAS", "STORED", "FREE", "VERSION", "KEY"}}
-	rows := slices.Concat(header, abnormalRows, normalRows)
-	if omittedCount := len(servers) - maxRowCount; omittedCount > 0 {
-		return formatTable(rows[:1+maxRowCount]) + fmt.Sprintf("(%s; raise --limit to list them)\n", formatCount(omittedCount, "more server"))
-	}
-	return formatTable(rows)
+	header := []any{"SERVER", "ADDRESS", "RACK", "STATE", "SHARDS", "REPLICAS", "STORED", "FREE", "VERSION", "KEY"}
+	return formatLimitedTable(header, slices.Concat(abnormalRows, normalRows), maxRowCount, "more server")
 }
 
-func listUnusableServers(servers []protocol.ServerStatus) []protocol.ServerStatus {
-	return slices.DeleteFunc(slices.Clone(servers), func(server protocol.ServerStatus) bool { return server.Fault == "" })
-}
-
-func formatFaults(servers []protocol.ServerStatus, maxRowCount int) string {
-	servers = listUnusableServers(servers)
-	if len(servers) == 0 {
-		return ""
+// formatLimitedTable counts the rows beyond maxRowCount as omittedNoun.
+func formatLimitedTable(header []any, rows [][]any, maxRowCount int, omittedNoun string) string {
+	text := formatTable(append([][]any{header}, rows[:min(len(rows), maxRowCount)]...))
+	if omittedCount := len(rows) - maxRowCount; omittedCount > 0 {
+		text += fmt.Sprintf("(%s; raise --limit to list them)\n", formatCount(omittedCount, omittedNoun))
 	}
-	rows := [][]any{{"UNUSABLE", "ADDRESS", "SINCE", "REPAIR", "REASON"}}
-	for _, server := range servers[:min(len(servers), maxRowCount)] {
-		rows = append(rows, []any{server.ID, server.Address, server.FaultTime.UTC().Format(time.RFC3339), formatRepairTime(server.RepairTime), server.FaultReason})
-	}
-	return formatTable(rows)
+	return text
 }
 
 func formatVolumesAtRisk(volumes []protocol.VolumeStatus) string {

@@ -23,5 +23,5 @@ func TestStatusShowsOperationsRepairTimesAndDrainedServers(t *testing.T) {
 	}
 	assert.Regexp(t, `drain b:1 +3 of 9 +about 1m30s\nrebalance \(automatic\) +0 of about 40 +unknown`, formatOperations(status))
 	assert.Regexp(t, `a:1 +drained `, formatServers(status.Servers, 5))
-	assert.Regexp(t, `b:1 .* starts within 1h`, formatFaults(status.Servers, 5))
+	assert.Regexp(t, `b:1 .* starts within 1h`, formatFaults(status.ListUnusableServers(), 5))
 }

@@ -32,18 +32,14 @@ func (statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	current, gauges := c.master.scheduler.Load(), gaugeWriter(output)
-	var isLeader int64
-	if current != nil {
-		isLeader = 1
-	}
-	gauges.writeGauge("is_leader", "1 on the leading master, and 0 on the others.", isLeader)
+	gauges.writeGauge("is_leader", "1 on the leading master, and 0 on the others.", convertFlag(current != nil))
 	if current == nil || !current.IsSettled() {
 		return
 	}
 	if status, err := c.master.getLeaderStatus(current, context.Background(), &protocol.StatusRequest{}); err == nil {
 		gauges.writeMasterGauges(status.MasterStatuses)
 		gauges.writeVolumeGauges(status)
-		gauges.writeServerGauges(status.Servers)
+		gauges.writeServerGauges(status)
 		gauges.writeGauge("capacity_bytes", "Raw capacity of the file systems in service on live servers, each counted once.", status.CapacityBytes)
 		gauges.writeGauge("free_bytes", "Raw free space of the file systems in service on live servers, each counted once.", status.FreeBytes)
 	}
@@ -87,32 +83,36 @@ func (w gaugeWriter) writeVolumeGauges(status *protocol.ClusterStatus) {
 	w.writeGauge("stalled_volumes", "Volumes whose jobs or drops keep failing or cannot start.", int64(counts.Stalled))
 	w.writeGauge("volumes_accepting_uploads", "Writable volumes with a quorum, three live replicas and space.", int64(counts.AcceptingUploads))
 	w.writeGauge("failure_tolerance", "Further server failures that every volume survives.", int64(status.FailureTolerance))
+	w.writeGauge("rack_dependent_volumes", "Volumes that the loss of one rack can make unreadable.", int64(status.Racks.DependentVolumeCount))
+	w.writeGauge("rack_tolerance_attainable", "1 if the servers are in enough racks for every volume to survive the loss of one.", convertFlag(status.Racks.IsToleranceAttainable))
+	w.writeGauge("volumes_of_unknown_size", "Volumes without a live shard or complete log, which the totals of needles and garbage omit.", int64(counts.UnknownSize))
 	w.writeGauge("tasks", "Queued and running jobs.", int64(status.TaskCount))
 	w.writeGauge("needles", "Stored photos, including deleted ones until compaction.", status.NeedleCount)
 	w.writeGauge("needle_bytes", "Bytes of the stored photos, without redundancy.", status.NeedleBytes)
 	w.writeGauge("garbage_bytes", "Bytes of deleted photos that compaction has not removed.", status.GarbageBytes)
 }
 
-func (w gaugeWriter) writeServerGauges(servers []protocol.ServerStatus) {
+func (w gaugeWriter) writeServerGauges(status *protocol.ClusterStatus) {
 	counts := map[string]int{"live": 0}
 	for _, fault := range protocol.ServerFaults {
 		counts[string(fault)] = 0
 	}
-	var unusableCount, failedDirectoryCount int64
-	for _, server := range servers {
+	for _, server := range status.Servers {
 		if server.IsLive {
 			counts["live"]++
 		} else if server.Fault != "" {
 			counts[string(server.Fault)]++
-			unusableCount++
-		}
-		for _, directory := range server.Directories {
-			if directory.Failure != "" && server.Fault != protocol.FaultDown {
-				failedDirectoryCount++
-			}
 		}
 	}
 	w.writeCounts("servers", "Servers that are live, or unusable by their fault.", "state", counts)
-	w.writeGauge("unusable_servers", "Servers with any fault that are not drained.", unusableCount)
-	w.writeGauge("failed_directories", "Data directories of running servers that are out of service.", failedDirectoryCount)
+	w.writeGauge("unusable_servers", "Servers with any fault that are not drained.", int64(len(status.ListUnusableServers())))
+	w.writeGauge("failed_directories", "Data directories of running servers that are out of service.", int64(len(status.ListFailedDirectories())))
+	w.writeGauge("cut_links", "Ordered pairs of live servers of which the first cannot call the second.", int64(status.CountCutLinks()))
+}
+
+func convertFlag(isSet bool) int64 {
+	if isSet {
+		return 1
+	}
+	return 0
 }

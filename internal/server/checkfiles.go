@@ -3,16 +3,23 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/masterlink"
 )
 
 func (s *server) handleCheckFiles(ctx context.Context, _ *transport.Call, request *protocol.CheckFilesRequest) (*protocol.CheckFilesResponse, error) {
 	checkCtx, cancel := context.WithTimeout(ctx, protocol.FileCheckTimeout)
 	defer cancel()
+	cutPeers := make(chan []clustermap.ServerID, 1)
+	peers := slices.DeleteFunc(request.Peers, func(peer transport.Peer) bool { return peer.ID == s.ID })
+	go func() { cutPeers <- masterlink.ListCutPeers(checkCtx, s.Client, peers) }()
 	if err := errors.Join(s.replicas.CheckLoaded(), s.files.CheckDirectories(checkCtx)); err != nil {
 		return nil, err
 	}
-	return &protocol.CheckFilesResponse{UnleasedVolumes: s.members.ListUnleasedVolumes(checkCtx, request.StoppedServers)}, s.reporter.FlushReports(ctx)
+	unleasedVolumes := s.members.ListUnleasedVolumes(checkCtx, request.StoppedServers)
+	return &protocol.CheckFilesResponse{UnleasedVolumes: unleasedVolumes, CutPeers: <-cutPeers}, s.reporter.FlushReports(ctx)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/tolerance"
 )
 
 const (
@@ -48,5 +49,12 @@ func (c *Config) fetchStatus(request *http.Request) (any, error) {
 			return nil, errcode.InvalidArgument.Errorf("parse parameter volumes: %v", err)
 		}
 	}
-	return c.GetStatus(ctx, &statusRequest)
+	status, err := c.GetStatus(ctx, &statusRequest)
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		*protocol.ClusterStatus
+		Verdict tolerance.Verdict `json:"verdict"`
+	}{status, tolerance.JudgeCluster(status)}, nil
 }

@@ -20,7 +20,7 @@ func TestPageInBrowser(t *testing.T) {
 	page.typeText("#token", "wrong\r")
 	page.waitForText("#login-error", "invalid token")
 	page.typeText("#token", " Bearer "+adminToken+" \r")
-	page.waitForText("#verdict", "Redundancy is reduced in 24,000 volumes")
+	page.waitForText("#verdict", "reduced redundancy in 24,000 volumes")
 	master.hasNoLeader.Store(true) // The first rendering of the charts stays on the page.
 	page.waitUntil(`document.querySelector(".chart").viewBox.baseVal.width > 200`)
 	master.hasNoLeader.Store(false)
@@ -46,7 +46,7 @@ func TestPageInBrowser(t *testing.T) {
 	master.hasNoLeader.Store(true)
 	page.waitForText("#verdict", "Status unknown")
 	master.hasNoLeader.Store(false)
-	page.waitForText("#verdict", "Degraded, but all data is readable")
+	page.waitForText("#verdict", "Degraded: all data is readable")
 	master.editStatus(func(status *protocol.ClusterStatus) { status.VolumeCounts.MayLackPhotos = 2 })
 	page.waitForText("#verdict", "2 volumes may lack photos")
 }

@@ -33,11 +33,14 @@ var storedPhotoID = photoid.ID{Volume: 0xabc, Key: photoid.NewKey(7, 1), Cookie:
 // fakeMaster serves the dashboard of a cluster that stores one photo on its first 14 servers.
 type fakeMaster struct {
 	http.ServeMux
+	clusterMap             *clustermap.Map
 	status                 atomic.Pointer[protocol.ClusterStatus]
 	hasNoLeader, isDeleted atomic.Bool
 	// silentMemberCount is the number of members that answer no call.
 	silentMemberCount atomic.Int64
 	isUnreadable      atomic.Bool
+	// isHung makes each status request last until its timeout.
+	isHung atomic.Bool
 }
 
 func newFakeMaster(status *protocol.ClusterStatus) *fakeMaster {
@@ -49,7 +52,7 @@ func newFakeMaster(status *protocol.ClusterStatus) *fakeMaster {
 	clusterMap := clustermap.NewMap()
 	clusterMap.MergeRoute(route)
 
-	master := &fakeMaster{}
+	master := &fakeMaster{clusterMap: clusterMap}
 	master.status.Store(status)
 	dashboard.Register(&master.ServeMux, dashboard.Config{
 		Map: clusterMap, GetStatus: master.getStatus, ReadHeader: master.readHeader, HasTombstone: master.hasTombstone,
@@ -71,7 +74,11 @@ func (m *fakeMaster) editStatus(edit func(*protocol.ClusterStatus)) {
 	m.status.Store(&status)
 }
 
-func (m *fakeMaster) getStatus(_ context.Context, request *protocol.StatusRequest) (*protocol.ClusterStatus, error) {
+func (m *fakeMaster) getStatus(ctx context.Context, request *protocol.StatusRequest) (*protocol.ClusterStatus, error) {
+	if m.isHung.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	if m.hasNoLeader.Load() {
 		return nil, errcode.Unavailable.Errorf("no leader")
 	}

@@ -34,14 +34,20 @@ type Candidate struct {
 	DataSlotCount int
 	ReplicaCount  int
 	IsLive        bool
+	// CutPeers lists the live servers that the server cannot call.
+	CutPeers []clustermap.ServerID
 
 	// rackIndex numbers the racks of one Policy from 0.
 	rackIndex int
-	// headroom is set by Policy.PlanSpace.
-	headroom int64
+	// Policy.PlanSpace sets headroom, and the repairReserve that it excludes.
+	headroom, repairReserve int64
 }
 
 func (c *Candidate) canStore() bool { return c.IsLive && c.FreeBytes >= MinFreeBytes }
+
+func (c *Candidate) isCutFrom(other *Candidate) bool {
+	return slices.Contains(c.CutPeers, other.ID) || slices.Contains(other.CutPeers, c.ID)
+}
 
 // getLoad returns the slots per byte of capacity that c would have with addedCount more slots.
 func (c *Candidate) getLoad(addedCount int) float64 {
@@ -103,7 +109,8 @@ func NewPolicy(candidates []Candidate, random *rand.Rand) *Policy {
 
 // ChooseVolume returns the members, the replicas (primary first) and the size limit of a new volume. The limit
 // is maxSize, or less if the headroom is short. Dead servers fill the slots beyond a quorum, so that a small
-// cluster takes uploads with a rack down. One of slowServers becomes a replica only if no other server can.
+// cluster takes uploads with a rack down. One of slowServers, or a server with a cut link to another replica, becomes
+// a replica only if no other server can.
 func (p *Policy) ChooseVolume(maxSize int64, slowServers ...clustermap.ServerID) (*clustermap.Placement, error) {
 	liveCount := 0
 	for _, candidate := range p.candidates {
@@ -115,15 +122,29 @@ func (p *Policy) ChooseVolume(maxSize int64, slowServers ...clustermap.ServerID)
 		return nil, errcode.Unavailable.Errorf("a volume needs %d servers, %d of them live; the cluster has %d and %d",
 			clustermap.ShardCount, clustermap.QuorumSize, len(p.candidates), liveCount)
 	}
+	members, size := p.chooseMembersAndSize(maxSize, slowServers)
+	if members == nil {
+		return nil, errcode.OutOfSpace.Errorf("the free space is reserved for seals, compactions and a repair: add servers, or delete photos")
+	}
+	placement := p.assignSlots(members)
+	placement.SizeLimit = size
+	p.reserveSpace(VolumeUsage{Placement: placement})
+	return placement, nil
+}
+
+// chooseMembersAndSize prefers a smaller volume to one that depends on the racks with the most room.
+func (p *Policy) chooseMembersAndSize(maxSize int64, slowServers []clustermap.ServerID) (largestMembers []*Candidate, largestSize int64) {
+	canSpread := p.canSpread()
 	for size := maxSize; size >= p.getMinVolumeSize(maxSize); size /= 2 {
-		if members := p.chooseMembers(size, slowServers); members != nil {
-			placement := p.assignSlots(members)
-			placement.SizeLimit = size
-			p.reserveSpace(VolumeUsage{Placement: placement})
-			return placement, nil
+		switch members := p.chooseMembers(size, slowServers); {
+		case members == nil:
+		case !canSpread || isSpread(members):
+			return members, size
+		case largestMembers == nil:
+			largestMembers, largestSize = members, size
 		}
 	}
-	return nil, errcode.OutOfSpace.Errorf("the free space is reserved for seals, compactions and a repair: add servers, or delete photos")
+	return largestMembers, largestSize
 }
 
 // chooseMembers returns the members of a volume of size bytes, the replicas first, or nil if too few have room.
@@ -134,7 +155,7 @@ func (p *Policy) chooseMembers(size int64, slowServers []clustermap.ServerID) (c
 			isOption := func(c *Candidate) bool { return isEligible(c) && !slices.Contains(chosen, c) }
 			options := p.listOptions(isOption, func(c *Candidate) int {
 				if total == clustermap.ReplicaCount {
-					if slices.Contains(slowServers, c.ID) {
+					if slices.Contains(slowServers, c.ID) || slices.ContainsFunc(chosen, c.isCutFrom) {
 						return math.MaxInt
 					}
 					// Replicas need distinct racks, and then the fewest replicas, because they carry all upload traffic.

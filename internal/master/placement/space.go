@@ -57,7 +57,8 @@ func (p *Policy) PlanSpace(volumes []VolumeUsage) {
 	for _, candidate := range p.candidates {
 		// Each directory may end with less than a shard free, and a compaction needs a whole one.
 		compactionBytes := int64(candidate.DirectoryCount+1) * estimateShardSize(largestSize)
-		candidate.headroom = candidate.FreeBytes - MinFreeBytes - compactionBytes - int64(repairFraction*float64(candidate.CapacityBytes))
+		candidate.repairReserve = int64(repairFraction * float64(candidate.CapacityBytes))
+		candidate.headroom = candidate.FreeBytes - MinFreeBytes - compactionBytes - candidate.repairReserve
 	}
 	for _, volume := range volumes {
 		p.reserveSpace(volume)

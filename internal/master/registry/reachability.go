@@ -120,7 +120,7 @@ func (r *Registry) TakeProbes(witness clustermap.ServerID, now time.Time) (probe
 	if len(probes) > 0 {
 		state.assignmentTime = now
 	}
-	return probes
+	return append(probes, r.takeLinkProbes(r.servers[witness], now)...)
 }
 
 // getMaxIdleTime returns the time after which a witness gets a probe that no target needs, to test the witness itself.
@@ -134,6 +134,9 @@ func (s *reachability) getMaxIdleTime() time.Duration {
 func (r *Registry) applyProbeResult(witness *Server, result *protocol.ProbeResult, now time.Time) {
 	target, requestTime := r.servers[result.Target.ID], r.startTime.Add(result.RequestTime)
 	if target == nil || !target.isReporting || requestTime.Before(target.reachability.resetTime) || requestTime.After(now) {
+		return
+	}
+	if r.recordLinkResult(witness, target, result.Failure, requestTime); result.IsPooled {
 		return
 	}
 	if result.Failure != "" {

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,9 +26,9 @@ type probedCluster struct {
 	tick     int
 	requests []protocol.HeartbeatRequest
 	// isBlocked and isSilent select the probes that fail, and the servers whose heartbeats are lost.
-	isBlocked  func(witness, target clustermap.ServerID) bool
-	isSilent   func(clustermap.ServerID) bool
-	probeCount int
+	isBlocked                  func(witness, target clustermap.ServerID) bool
+	isSilent                   func(clustermap.ServerID) bool
+	probeCount, linkProbeCount int
 	// faults holds the last fault of each server that has had one.
 	faults map[clustermap.ServerID]protocol.ServerFault
 }
@@ -46,13 +47,15 @@ func (c *probedCluster) removeFaults() {
 	c.isBlocked, c.isSilent = func(_, _ clustermap.ServerID) bool { return false }, func(clustermap.ServerID) bool { return false }
 }
 
+func isVote(result protocol.ProbeResult) bool { return !result.IsPooled }
+
 func (c *probedCluster) runFor(duration time.Duration) {
 	for range duration / testTickInterval {
 		c.now, c.tick = c.now.Add(testTickInterval), c.tick+1
 		c.ExpireServers(c.now)
 		for index := range c.requests {
-			// A result makes the server send its heartbeat early.
-			if request := &c.requests[index]; (index%ticksPerSecond == c.tick%ticksPerSecond || len(request.ProbeResults) > 0) && !c.isSilent(request.Server.ID) {
+			// A vote makes the server send its heartbeat early.
+			if request := &c.requests[index]; (index%ticksPerSecond == c.tick%ticksPerSecond || slices.ContainsFunc(request.ProbeResults, isVote)) && !c.isSilent(request.Server.ID) {
 				c.sendHeartbeat(request)
 			}
 		}
@@ -73,7 +76,11 @@ func (c *probedCluster) sendHeartbeat(request *protocol.HeartbeatRequest) {
 		if c.isBlocked(request.Server.ID, probe.Target.ID) {
 			result = protocol.ProbeResult{Probe: probe, Failure: "connection refused"}
 		}
-		request.ProbeResults, c.probeCount = append(request.ProbeResults, result), c.probeCount+1
+		if request.ProbeResults = append(request.ProbeResults, result); probe.IsPooled {
+			c.linkProbeCount++
+		} else {
+			c.probeCount++
+		}
 	}
 }
 
@@ -132,9 +139,10 @@ func TestPeersBehindAPartitionCannotDelayAVerdict(t *testing.T) {
 func TestProbeRateOfAServerIsIndependentOfTheClusterSize(t *testing.T) {
 	for _, serverCount := range []int{16, 1000} {
 		c := newProbedCluster(serverCount)
-		c.probeCount = 0
+		c.probeCount, c.linkProbeCount = 0, 0
 		c.runFor(100 * probeInterval)
 		assert.InDelta(t, 110, c.probeCount/serverCount, 20)
+		assert.InDelta(t, 1000, c.linkProbeCount/serverCount, 100)
 	}
 }
 

@@ -38,6 +38,7 @@ type Server struct {
 	// isInventoryRequested is set from the first heartbeat that the registry cannot apply until one that it can.
 	isInventoryRequested bool
 	reachability         reachability
+	links                links
 	bootID               clustermap.BootID
 	sequence             uint64
 	volumes              map[clustermap.VolumeID]struct{}
@@ -75,6 +76,8 @@ type Registry struct {
 	startTime, expiryTime time.Time
 	// probeQueue holds the servers whose next probe waits for a witness.
 	probeQueue []*Server
+	// rotation orders the targets of the routine link probes.
+	rotation []clustermap.ServerID
 	// witnessCount is the number of peers that can probe a server, as of the last call of ExpireServers.
 	witnessCount   int
 	onReportChange func(clustermap.VolumeID)
@@ -126,7 +129,7 @@ func (r *Registry) GetServerState(id clustermap.ServerID) lifecycle.ServerState 
 	}
 	state := lifecycle.ServerState{IsLive: server.IsLive, IsDraining: server.IsDraining, IsReplaced: server.IsReplaced, DownTime: server.DownTime, FreeBytes: server.maxFileBytes}
 	state.Rack, state.Fault, state.ReportTime = server.Entry.Rack, server.Fault, server.reportTime
-	state.HasUnknownFiles = !server.HasReported()
+	state.HasUnknownFiles, state.CutPeers = !server.HasReported(), server.links.cutPeers
 	state.HasFailedDirectory = slices.ContainsFunc(server.Directories, func(directory clustermap.DirectoryReport) bool { return directory.Failure != "" })
 	if state.DownTime.IsZero() {
 		state.DownTime = server.heartbeatTime

@@ -52,6 +52,7 @@ func (r *Registry) markLive(server *Server, now time.Time) {
 // markUnusable keeps the DownTime of a server that has another fault already.
 func (r *Registry) markUnusable(server *Server, now time.Time, fault protocol.ServerFault, reason string) {
 	server.IsLive, server.DownTime, server.Fault, server.FaultReason = false, cmp.Or(server.DownTime, now), fault, reason
+	r.forgetLinks(server)
 	r.recordEvent(server, now, "is "+string(fault), reason)
 }
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -43,7 +44,7 @@ func (b *batch) addIntent(operation *masterstate.Operation, volume clustermap.Vo
 		record = new(*b.state.GetRecord(volume))
 		b.records[volume] = record
 	}
-	intent.Operation, intent.Kind = operation.ID, operation.Kind
+	intent.Operation, intent.Kind = operation.ID, cmp.Or(intent.Kind, operation.Kind)
 	intent.WaitsForTarget = hasRounds(operation) && !operation.IsAutomatic
 	record.Intents = append(slices.Clip(record.Intents), intent)
 	operation.PendingCount++

@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -37,7 +38,8 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 	var isReached map[clustermap.ServerID]bool
 	var probes sync.WaitGroup
 	probes.Go(func() { isReached = s.listReachedServers(ctx) })
-	unleasedVolumes := s.checkFiles(ctx, &protocol.CheckFilesRequest{StoppedServers: slices.Collect(maps.Keys(isStopped))})
+	probes.Go(func() { s.renewLogChecks(ctx, isStopped) })
+	checks := s.checkServers(ctx, isStopped)
 	probes.Wait()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -48,16 +50,18 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 		state.HasUnknownFiles = isStopped[id] && !s.registry.GetServer(id).HasReported()
 		return state
 	}
+	checkedServers := slices.Sorted(maps.Keys(checks))
 	beforeStop := &lifecycle.Environment{GetServer: getServer, FindFailedDirectory: s.registry.FindFailedDirectory}
 	for _, record := range s.state.ListRecords() {
-		if record.IsRetirementDeferred {
-			continue
-		}
 		environment.GetServer = func(id clustermap.ServerID) lifecycle.ServerState {
-			isUnleased, isChecked := unleasedVolumes[id]
-			isServing := isReached[id] && isChecked && !isUnleased[record.Volume]
+			check, isChecked := checks[id]
 			state := getServer(id)
-			return lifecycle.ServerState{IsLive: !isStopped[id] && isServing && state.IsLive, HasUnknownFiles: state.HasUnknownFiles}
+			isLive := state.IsLive && !isStopped[id] && isReached[id] && isChecked
+			if check.isUnleased[record.Volume] {
+				// It serves no read, but its peers may owe their leases to its grants.
+				check.cutPeers = checkedServers
+			}
+			return lifecycle.ServerState{IsLive: isLive, HasUnknownFiles: state.HasUnknownFiles, CutPeers: check.cutPeers}
 		}
 		reports, tolerance := s.registry.GetReports(record.Volume), -1
 		if !record.Placement.IsFenced() {
@@ -97,20 +101,29 @@ func (s *Scheduler) selectServers(request *protocol.CheckStopRequest) (map[clust
 	return selected, nil
 }
 
-// checkFiles makes the live servers renew their reports. It returns the set of volumes without a lease for each
-// server that has done so.
-func (s *Scheduler) checkFiles(ctx context.Context, request *protocol.CheckFilesRequest) map[clustermap.ServerID]map[clustermap.VolumeID]bool {
+// serverCheck is a protocol.CheckFilesResponse, prepared for lookups.
+type serverCheck struct {
+	isUnleased map[clustermap.VolumeID]bool
+	cutPeers   []clustermap.ServerID
+}
+
+// checkServers makes the live servers renew their reports, and returns the result of each that has done so.
+func (s *Scheduler) checkServers(ctx context.Context, isStopped map[clustermap.ServerID]bool) map[clustermap.ServerID]serverCheck {
 	ctx, cancel := context.WithTimeout(ctx, fileCheckWaitTimeout)
 	defer cancel()
+	request := &protocol.CheckFilesRequest{StoppedServers: slices.Collect(maps.Keys(isStopped))}
 	var servers []clustermap.ServerID
 	s.mutex.Lock()
 	for _, server := range s.registry.ListServers() {
-		if server.IsLive {
-			servers = append(servers, server.Entry.ID)
+		if !server.IsLive {
+			continue
+		}
+		if servers = append(servers, server.Entry.ID); !isStopped[server.Entry.ID] {
+			request.Peers = append(request.Peers, transport.NewPeer(server.Entry))
 		}
 	}
 	s.mutex.Unlock()
-	unleasedVolumes := map[clustermap.ServerID]map[clustermap.VolumeID]bool{}
+	checks := map[clustermap.ServerID]serverCheck{}
 	for reply := range parallel.Stream(servers, func(server clustermap.ServerID) (*protocol.CheckFilesResponse, error) {
 		return s.config.Servers.CheckFiles(ctx, s.getPeer(server), request)
 	}) {
@@ -118,12 +131,33 @@ func (s *Scheduler) checkFiles(ctx context.Context, request *protocol.CheckFiles
 			s.config.Logger.Warn("check-stop counts a server as stopped, because it has not confirmed its files", "server", reply.Item, "error", reply.Err)
 			continue
 		}
-		unleasedVolumes[reply.Item] = map[clustermap.VolumeID]bool{}
+		check := serverCheck{isUnleased: map[clustermap.VolumeID]bool{}, cutPeers: slices.Sorted(slices.Values(reply.Value.CutPeers))}
 		for _, volume := range reply.Value.UnleasedVolumes {
-			unleasedVolumes[reply.Item][volume] = true
+			check.isUnleased[volume] = true
+		}
+		checks[reply.Item] = check
+	}
+	return checks
+}
+
+// renewLogChecks has the logs on stopped servers searched again for photos that were unreadable, and waits briefly for the results.
+func (s *Scheduler) renewLogChecks(ctx context.Context, isStopped map[clustermap.ServerID]bool) {
+	ctx, cancel := context.WithTimeout(ctx, fileCheckWaitTimeout)
+	defer cancel()
+	var awaited []*volume
+	s.mutex.Lock()
+	for _, entry := range s.volumes {
+		if entry.planner.RenewLogCheck(isStopped, time.Now()) {
+			s.markDirty(entry)
+			awaited = append(awaited, entry)
 		}
 	}
-	return unleasedVolumes
+	s.mutex.Unlock()
+	for len(awaited) > 0 && wait.Sleep(ctx, tickInterval) {
+		s.mutex.Lock()
+		awaited = slices.DeleteFunc(awaited, func(entry *volume) bool { return !entry.planner.IsLogCheckPending() })
+		s.mutex.Unlock()
+	}
 }
 
 // listReachedServers has the live servers probed, and returns those that a peer reaches. Liveness alone lags a

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/master/placement"
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
@@ -121,10 +123,8 @@ func (s *Scheduler) startRound(current *batch, operation *masterstate.Operation)
 		s.addDrainIntents(current, operation)
 	case operation.MoveCount > 0:
 		s.addRandomIntents(current, operation)
-	case !operation.IsAutomatic:
-		s.addBalancingIntents(current, operation, s.pool.liveServerCount*movesPerServerAndRound)
-	case !s.isRebalanceOnHold(current.now):
-		s.addBalancingIntents(current, operation, s.pool.liveServerCount/serversPerAutomaticMove)
+	default:
+		s.addBalancingIntents(current, operation)
 	}
 	if operation.PendingCount > 0 {
 		operation.FailedCount, operation.Failure = 0, ""
@@ -182,19 +182,44 @@ func (s *Scheduler) addRandomIntents(current *batch, operation *masterstate.Oper
 	}
 }
 
-// addBalancingIntents leaves unsealed volumes alone, because moving a replica would seal its volume.
-func (s *Scheduler) addBalancingIntents(current *batch, operation *masterstate.Operation, maxMoveCount int) {
+// addBalancingIntents restores the tolerance of a rack's loss first. The load is evened out with sealed volumes only.
+func (s *Scheduler) addBalancingIntents(current *batch, operation *masterstate.Operation) {
 	s.policy = nil
-	for _, move := range s.getPolicy(current.now).PlanRebalance(s.listSealedPlacements(protocol.Incomplete), maxMoveCount) {
+	maxMoveCount := s.pool.liveServerCount * movesPerServerAndRound
+	if operation.IsAutomatic {
+		maxMoveCount = s.pool.liveServerCount / serversPerAutomaticMove
+	}
+	var spreadObstacle string
+	if !operation.IsAutomatic || !s.hasRecentMove(current.now) {
+		spreadObstacle = s.addSpreadIntents(current, operation, maxMoveCount)
+	}
+	if operation.PendingCount == 0 && (!operation.IsAutomatic || !s.isBalancingOnHold(current.now)) {
+		s.addMoveIntents(current, operation, s.getPolicy(current.now).PlanRebalance(s.listSealedPlacements(protocol.Incomplete), maxMoveCount))
+	}
+	if operation.PendingCount == 0 && !operation.IsAutomatic {
+		operation.Failure = cmp.Or(operation.Failure, spreadObstacle)
+	}
+}
+
+func (s *Scheduler) addMoveIntents(current *batch, operation *masterstate.Operation, moves []placement.Move) {
+	for _, move := range moves {
 		source := s.volumes[move.Volume].placement.Members[move.Slot]
 		current.addIntent(operation, move.Volume, lifecycle.Intent{Slot: move.Slot, Source: source, Target: move.Target})
 	}
 }
 
-func (s *Scheduler) isRebalanceOnHold(now time.Time) bool {
+func isWithinOperatorHold(operation *masterstate.Operation, now time.Time) bool {
+	return operation.EndTime.IsZero() || now.Sub(operation.EndTime).Abs() < operatorHoldDuration
+}
+
+// isBalancingOnHold reports whether automatic moves for the load must wait for another operation.
+func (s *Scheduler) isBalancingOnHold(now time.Time) bool {
 	return len(s.state.ListOperations(func(operation *masterstate.Operation) bool {
+		if operation.IsAutomatic {
+			return operation.Kind != protocol.OperationRebalance && operation.EndTime.IsZero()
+		}
 		isDeliberateMove := operation.Kind == protocol.OperationMove || operation.MoveCount > 0
-		return !operation.IsAutomatic && (operation.EndTime.IsZero() || isDeliberateMove && now.Sub(operation.EndTime).Abs() < operatorHoldDuration)
+		return operation.EndTime.IsZero() || isDeliberateMove && isWithinOperatorHold(operation, now)
 	})) > 0
 }
 
@@ -203,7 +228,7 @@ func (s *Scheduler) startAutomaticRebalance(current *batch) {
 		return
 	}
 	s.rebalanceTime = current.now.Add(rebalanceInterval)
-	if len(s.listRunningOperations()) > 0 || len(current.operations) > 0 {
+	if s.isRebalanceRunning() || len(current.operations) > 0 {
 		return
 	}
 	operation := &masterstate.Operation{ID: clustermap.NewRandomID[uint64](), Kind: protocol.OperationRebalance, IsAutomatic: true}

@@ -32,7 +32,7 @@ func (s *Scheduler) buildStatus(request *protocol.StatusRequest) (status *protoc
 	status.Servers = s.listServerStatuses(status.Operations)
 	status.RawSpace = sumLiveSpace(status.Servers)
 	status.Volumes, status.MatchingVolumeCount = s.listVolumePage(request.Volumes, request.MaxVolumeCount)
-	status.VolumeCounts.AcceptingUploads, status.DeferredRetirements = s.pool.volumeCount, s.state.Map.ListDeferredRetirements()
+	status.VolumeCounts.AcceptingUploads = s.pool.volumeCount
 	for _, entry := range s.volumes {
 		if entry.placement == nil {
 			continue
@@ -42,6 +42,7 @@ func (s *Scheduler) buildStatus(request *protocol.StatusRequest) (status *protoc
 			outages = append(outages, s.describeOutage(entry))
 		}
 	}
+	s.explainRackTolerance(status, time.Now())
 	return status, outages
 }
 
@@ -77,6 +78,12 @@ func addVolumeTotals(status *protocol.ClusterStatus, volume *protocol.VolumeStat
 	}
 	if volume.IsStalled {
 		counts.Stalled++
+	}
+	if volume.IsSizeUnknown {
+		counts.UnknownSize++
+	}
+	if volume.DependsOnRack {
+		status.Racks.DependentVolumeCount++
 	}
 	if volume.MayLackPhotos {
 		counts.MayLackPhotos++
@@ -129,6 +136,7 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 		}
 		status.RawSpace = protocol.SumRawSpace(server.Directories)
 		status.IsDrained = isDrained
+		status.CutPeers, status.CutReason = server.GetCutPeers()
 		if status.Fault != "" && load.SlotCount > 0 {
 			status.RepairTime = s.getRepairTime(server)
 		}

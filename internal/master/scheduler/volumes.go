@@ -20,6 +20,8 @@ type volume struct {
 	task *task
 	// reconstructionCount counts degraded reads since the volume was last healthy.
 	reconstructionCount uint64
+	// spreadObstacle is why the last rebalance left the volume dependent on one rack, or nil.
+	spreadObstacle error
 	// wakeDeadline is wakeTime on the monotonic clock, and heapIndex the position in Scheduler.sleepingVolumes.
 	wakeTime, wakeDeadline time.Time
 	heapIndex              int

@@ -11,7 +11,7 @@ import (
 // FileCheckTimeout bounds the time for which CheckFiles waits for disks and leases.
 const FileCheckTimeout = 3 * time.Second
 
-// CheckFiles makes a server check its disks, files and leases. It replies once the leader has acknowledged the
+// CheckFiles makes a server check its disks, files, leases and links. It replies once the leader has acknowledged the
 // resulting reports, and fails if a data directory has completed no check.
 var CheckFiles = transport.Method[CheckFilesRequest, CheckFilesResponse]{ID: 64, Name: "CheckFiles", Scope: auth.ScopeNode}
 
@@ -19,10 +19,14 @@ var CheckFiles = transport.Method[CheckFilesRequest, CheckFilesResponse]{ID: 64,
 type CheckFilesRequest struct {
 	// StoppedServers lists the servers whose grants count toward no lease of the check.
 	StoppedServers []clustermap.ServerID `cbor:"1,keyasint,omitempty"`
+	// Peers lists the servers that remain. The receiver probes its link to each.
+	Peers []transport.Peer `cbor:"2,keyasint,omitempty"`
 }
 
 // CheckFilesResponse holds what no VolumeReport shows.
 type CheckFilesResponse struct {
 	// UnleasedVolumes lists the volumes of which the server is a member that gets no lease without StoppedServers.
 	UnleasedVolumes []clustermap.VolumeID `cbor:"1,keyasint,omitempty"`
+	// CutPeers lists those of the request's Peers that the server cannot call.
+	CutPeers []clustermap.ServerID `cbor:"2,keyasint,omitempty"`
 }

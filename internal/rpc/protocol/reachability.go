@@ -11,11 +11,19 @@ import (
 // GetBootID is the call with which a server executes a Probe.
 var GetBootID = transport.Method[Empty, clustermap.BootID]{ID: 58, Name: "GetBootID", Scope: auth.ScopeNode}
 
-// Probe asks the receiver of a heartbeat response, the witness, to open a new connection to Target.
+// Echo returns its request. It tests whether a link carries large packets in both directions.
+var Echo = transport.Method[[]byte, []byte]{ID: 59, Name: "Echo", Scope: auth.ScopeNode, SkipsFailureMark: true}
+
+// MaxLinkProbeCount bounds the pooled probes in one heartbeat response, and those that a witness runs at a time.
+const MaxLinkProbeCount = 64
+
+// Probe asks the receiver of a heartbeat response, the witness, to call Target.
 type Probe struct {
 	Target transport.Peer `cbor:"1,keyasint"`
 	// RequestTime is on the leader's clock, relative to the start of its term.
 	RequestTime time.Duration `cbor:"2,keyasint"`
+	// IsPooled selects a probe of the link alone, which needs no new connection and is no vote on Target.
+	IsPooled bool `cbor:"5,keyasint,omitempty"`
 }
 
 // ProbeResult is sent once, in the witness's next heartbeat.

@@ -19,10 +19,10 @@ func TestMissingLogsMatterOnlyAfterAnUpload(t *testing.T) {
 	for _, member := range placement.Members {
 		reports = append(reports, Report{member, protocol.VolumeReport{LeaseEpoch: clustermap.Epoch{Counter: 1}}})
 	}
-	require.Equal(t, protocol.Healthy, AssessVolume(placement, reports, getLiveServer).Health)
+	require.Equal(t, protocol.Healthy, assessVolume(placement, reports, getLiveServer).Health)
 
 	reports[3].HasUploadMark = true
-	require.Equal(t, protocol.Unreadable, AssessVolume(placement, reports, getLiveServer).Health)
+	require.Equal(t, protocol.Unreadable, assessVolume(placement, reports, getLiveServer).Health)
 }
 
 func TestMarkedLogDegradesItsVolume(t *testing.T) {
@@ -132,8 +132,13 @@ func TestGarbageCountIsEstimatedOnlyWithoutExcludedCount(t *testing.T) {
 		report := Report{Server: 1}
 		report.DeletedBytes, report.DeletedCount = 200_050, 3
 		report.Shards = []protocol.ShardReport{{ExcludedBytes: 50, ExcludedCount: int64(excludedCount)}}
-		status := AssessVolume(placement, []Report{report}, getLiveServer)
+		status := assessVolume(placement, []Report{report}, getLiveServer)
 		require.Equal(t, expectedCount, status.GarbageCount)
 		require.Equal(t, excludedCount == 0, status.IsGarbageCountEstimated)
 	}
+}
+
+func assessVolume(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) protocol.VolumeStatus {
+	view := newInventory(placement, reports, getServer)
+	return view.getStatus()
 }

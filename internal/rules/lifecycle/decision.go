@@ -40,6 +40,8 @@ type ServerState struct {
 	// FreeBytes is the size of the largest file that the server can store.
 	FreeBytes int64
 	Rack      string
+	// CutPeers is the sorted list of the live servers that the server cannot call.
+	CutPeers []clustermap.ServerID
 }
 
 // canBeRead reports whether the server's reported files can be the sources of a job. An unwritable server

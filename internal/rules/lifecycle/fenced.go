@@ -40,7 +40,7 @@ func FencePlacement(current *clustermap.Placement, request *protocol.Operation, 
 func (v *inventory) lacksShardsForRepair() bool {
 	copies := v.listCopies(v.listReadableReports(), func(*protocol.ShardReport) bool { return true })
 	return v.isSealed() && countDistinctSlots(copies) < clustermap.DataShardCount && len(v.listLogs()) == 0 &&
-		v.countCopies().memberCount >= clustermap.QuorumSize
+		v.countSlots(func(holder Holder) bool { return v.getReport(holder.Server).isServing() }) >= clustermap.QuorumSize
 }
 
 func checkFenceRequest(placement *clustermap.Placement, request *protocol.Operation, liveCount, journalCount int, lacksShards bool) error {

@@ -6,11 +6,13 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/tolerance"
 )
 
 // inventory answers queries about what the live servers store of a volume.
 type inventory struct {
 	placement *clustermap.Placement
+	getServer func(clustermap.ServerID) ServerState
 	// reports holds only the reports of live servers.
 	reports []*Report
 	// sourceReports holds those of the other servers that can be read. They add nothing to a volume's health.
@@ -23,10 +25,12 @@ type inventory struct {
 	liveReplicaCount int
 	// isNew is the result of isNewVolume.
 	isNew bool
+	// copies is set by getStatus.
+	copies tolerance.Volume
 }
 
 func newInventory(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) inventory {
-	view := inventory{placement: placement, allReports: reports, reports: make([]*Report, 0, len(reports))}
+	view := inventory{placement: placement, getServer: getServer, allReports: reports, reports: make([]*Report, 0, len(reports))}
 	for index := range reports {
 		switch state := getServer(reports[index].Server); {
 		case state.IsLive:
@@ -46,12 +50,6 @@ func newInventory(placement *clustermap.Placement, reports []Report, getServer f
 		}
 	}
 	return view
-}
-
-// AssessVolume returns the health of a volume, given the liveness that getServer reports.
-func AssessVolume(placement *clustermap.Placement, reports []Report, getServer func(clustermap.ServerID) ServerState) protocol.VolumeStatus {
-	view := newInventory(placement, reports, getServer)
-	return view.getStatus()
 }
 
 var emptyReport Report

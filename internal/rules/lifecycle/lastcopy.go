@@ -2,45 +2,72 @@ package lifecycle
 
 import (
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// GetToleranceAfterStop is GetProvenFailureTolerance, extended to the photos that an incomplete index lacks. It is
-// negative if a server in isStopped may hold their last copy. environment shows those servers as not live.
+// renewedCheckLifetime is the time for which a check that RenewLogCheck has started serves further calls. A caller
+// that repeats its question thus gets the result of a check that is slower than one call.
+const renewedCheckLifetime = 30 * time.Second
+
+// RenewLogCheck makes the check of the logs due if one of them, on a server in isStopped, has needles that were unreadable.
+// A read error may have ended since. It returns IsLogCheckPending. The caller must then call Plan.
+func (p *Planner) RenewLogCheck(isStopped map[clustermap.ServerID]bool, now time.Time) bool {
+	if p.progress == nil || !slices.ContainsFunc(p.progress.logs.checked, func(log logVersion) bool { return isStopped[log.server] }) {
+		return false
+	}
+	if logs := &p.progress.logs; logs.hasMissingNeedles && !p.IsLogCheckPending() && !logs.hasRenewedCheck(now) {
+		logs.checkTime, logs.renewalTime = time.Time{}, now
+	}
+	return p.IsLogCheckPending()
+}
+
+// hasRenewedCheck reports whether the last check is recent, and is no periodic one.
+func (l *logProgress) hasRenewedCheck(now time.Time) bool {
+	return now.Sub(l.checkTime) < renewedCheckLifetime && l.checkTime.Sub(l.renewalTime) < logCheckInterval
+}
+
+// IsLogCheckPending reports whether the last result on the unreadable needles of the logs is outdated.
+func (p *Planner) IsLogCheckPending() bool {
+	return p.progress != nil && p.progress.logs.hasMissingNeedles && p.progress.logs.checkTime.IsZero()
+}
+
+// GetToleranceAfterStop returns the failure tolerance without the servers in isStopped, which environment shows as not live.
+// Unlike that of the status, it is negative unless the live servers are known to serve every photo, or if a stopped server
+// may hold the last copy of a photo that an incomplete index lacks. It uses only Now, Incarnation and GetServer of environment.
 func (p *Planner) GetToleranceAfterStop(environment *Environment, record *Record, reports []Report, isStopped map[clustermap.ServerID]bool) int {
-	tolerance := GetProvenFailureTolerance(environment, record, reports)
 	view := newInventory(record.Placement, reports, environment.GetServer)
-	generation := view.describeGeneration()
-	// A volume without an acknowledged upload has no photo to lack. Without the quorum that proves it, tolerance is negative already.
+	view.isNew = isNewVolume(environment, record)
+	copies, generation := view.describeCopies(), view.describeGeneration()
+	// A volume without an acknowledged upload has no photo to lack. Without the quorum that proves it, the result is negative anyway.
 	hasUpload := generation.NeedleCount > 0 || slices.ContainsFunc(reports, func(report Report) bool { return report.HasUploadMark })
 	if !view.isSealed() || !generation.IsIncomplete || !hasUpload {
-		return tolerance
+		return copies.Assess().FailureTolerance
 	}
-	logTolerance := view.countReports((*Report).hasCompleteLog) - 1
 	for server := range isStopped {
-		if environment.GetServer(server).HasUnknownFiles && !record.acknowledgesLossOf(generation) {
-			tolerance = min(tolerance, logTolerance)
-		}
+		copies.NeedsLog = copies.NeedsLog || environment.GetServer(server).HasUnknownFiles && !record.acknowledgesLossOf(generation)
 	}
+	hasLiveHolder := false
 	for index := range reports {
-		switch report := &reports[index]; {
-		case !p.mayHoldOmittedPhotos(report, record, generation):
-		case isStopped[report.Server]:
-			tolerance = min(tolerance, logTolerance)
-		case environment.GetServer(report.Server).IsLive:
-			tolerance = min(tolerance, max(logTolerance, 0))
+		if report := &reports[index]; p.mayHoldOmittedPhotos(report, record, generation) {
+			copies.NeedsLog = copies.NeedsLog || isStopped[report.Server]
+			hasLiveHolder = hasLiveHolder || environment.GetServer(report.Server).IsLive
 		}
 	}
-	return tolerance
+	if hasLiveHolder && countCompleteLogs(&copies) == 0 {
+		return min(copies.Assess().FailureTolerance, 0)
+	}
+	copies.NeedsLog = copies.NeedsLog || hasLiveHolder
+	return copies.Assess().FailureTolerance
 }
 
 // mayHoldOmittedPhotos reports whether the server has a file that may supply photos which the incomplete generation
-// lacks. Once their loss is acknowledged, only a log that awaits its encode counts, because the other files may stay for good.
+// lacks. Once their loss is acknowledged, only a log that awaits its check or encode counts, because the other files may stay for good.
 func (p *Planner) mayHoldOmittedPhotos(report *Report, record *Record, generation protocol.ShardReport) bool {
 	if record.acknowledgesLossOf(generation) {
-		return p.progress.hasUnencodedLog(report, generation.Generation)
+		return p.progress.hasUnencodedLog(report, generation.Generation) || report.hasNeedles() && p.IsLogCheckPending()
 	}
 	hasNeededLog := report.hasNeedles()
 	if p.progress != nil && p.progress.logs.awaitsLateReplica {
@@ -61,15 +88,6 @@ func (p *progress) hasUnencodedLog(report *Report, generation clustermap.Generat
 	version := report.getLogVersion()
 	isIndexed := !p.logs.hasMissingNeedles && slices.Contains(p.logs.checked, version)
 	return !isIndexed && !slices.Contains(p.logs.encoded, version)
-}
-
-// limitToleranceToLogs extends the FailureTolerance of the status to the photos that only logs hold. It follows
-// the steps, whose priorities use the tolerance of the shards, because their repair protects no log.
-func (p *pass) limitToleranceToLogs() {
-	status := &p.decision.Status
-	if status.IsIncomplete && p.countReports(func(report *Report) bool { return p.hasUnencodedLog(report, p.placement.Generation) }) > 0 {
-		status.FailureTolerance = min(status.FailureTolerance, max(status.ReplicaCount-1, 0))
-	}
 }
 
 // IsNeededForSalvage reports whether a server in isStopped may have a file that a salvage of the fenced volume has

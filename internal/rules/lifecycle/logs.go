@@ -29,6 +29,8 @@ type logProgress struct {
 	checked           []logVersion
 	checkTime         time.Time
 	hasMissingNeedles bool
+	// renewalTime is when Planner.RenewLogCheck last made a check due, or zero.
+	renewalTime time.Time
 	// isCheckedForDiscard is set once a check has run during the current acknowledge operation.
 	isCheckedForDiscard bool
 	// missingLogTime is when a live replica was first seen without a log, or zero.

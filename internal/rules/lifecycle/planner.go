@@ -138,7 +138,7 @@ func (p *Planner) Plan(environment *Environment, record *Record, reports []Repor
 		current.reportStall()
 		current.reportFailedScrubs()
 		current.explainUncountedCopies()
-		current.limitToleranceToLogs()
+		current.reportTolerance()
 	}
 	current.decision.LaggingServers = current.listLaggingServers()
 	if current.isIdle() {

@@ -1,8 +1,11 @@
 package lifecycle
 
 import (
+	"slices"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/tolerance"
 )
 
 // isServing reports whether the server has caught up with the volume since its start, and can read its files.
@@ -12,10 +15,6 @@ func (r *Report) isServing() bool { return r.LeaseEpoch != (clustermap.Epoch{}) 
 func (r *Report) hasCompleteLog() bool {
 	return r.hasLog() && r.Replica.IsCaughtUp && !r.Replica.IsMarked && !r.Replica.IsDamaged && !r.HasStalledFile
 }
-
-// redundancy counts the copies that would serve now. The status, the metrics, the priorities of the repairs and
-// protocol.CheckStop all derive from it.
-type redundancy struct{ memberCount, shardCount, completeLogCount int }
 
 func (v *inventory) countReports(matches func(*Report) bool) (count int) {
 	for _, report := range v.reports {
@@ -36,50 +35,89 @@ func (v *inventory) isEmpty() bool {
 	}) == 0
 }
 
-func (v *inventory) countCopies() redundancy {
-	isServing := func(holder Holder) bool { return v.getReport(holder.Server).isServing() }
-	counts := redundancy{
-		memberCount:      v.countSlots(isServing),
-		shardCount:       v.countSlots(func(holder Holder) bool { return isServing(holder) && v.hasIntactShard(holder) }),
-		completeLogCount: v.countReports((*Report).hasCompleteLog),
+// describeCopies returns the copies that would serve now. The status, the metrics, the priorities of the repairs and
+// protocol.CheckStop all derive from it.
+func (v *inventory) describeCopies() tolerance.Volume {
+	copies := tolerance.Volume{Servers: make([]tolerance.Server, 0, clustermap.ShardCount), NeedsShards: v.isSealed(), NeedsLog: !v.isSealed()}
+	// The servers report a new volume a moment after its creation, and have no photo to lack.
+	isEmpty := !v.isSealed() && v.isEmpty()
+	addServer := func(holder Holder) {
+		state, report := v.getServer(holder.Server), v.getReport(holder.Server)
+		if !state.IsLive {
+			return
+		}
+		server := tolerance.Server{ID: holder.Server, Rack: state.Rack, Slot: holder.Slot, CutPeers: state.CutPeers, HasCompleteLog: report.hasCompleteLog()}
+		if isEmpty {
+			server.HasCompleteLog = v.placement.HasReplica(holder.Server)
+		}
+		if holder.Slot != tolerance.NoSlot {
+			server.IsServing, server.HasShard, server.HasIntactJournal = report.isServing() || isEmpty && v.isNew, v.hasIntactShard(holder), !report.HasDamagedJournal
+		}
+		copies.Servers = append(copies.Servers, server)
 	}
-	if !v.isSealed() && v.isEmpty() {
-		// The servers report a new volume a moment after its creation, and have no photo to lack.
-		if counts.completeLogCount = v.liveReplicaCount; v.isNew {
-			counts.memberCount = v.liveSlotCount
+	for slot, server := range v.placement.Holders() {
+		addServer(Holder{server, slot})
+	}
+	logHolders := slices.Clone(v.placement.Replicas)
+	for _, report := range v.reports {
+		if report.hasLog() && !v.placement.HasReplica(report.Server) {
+			logHolders = append(logHolders, report.Server)
 		}
 	}
-	return counts
-}
-
-// getFailureTolerance returns the number of further failures after which every photo is certain to be readable.
-func (v *inventory) getFailureTolerance(counts redundancy) int {
-	tolerance := counts.shardCount - clustermap.DataShardCount
-	if !v.isSealed() {
-		tolerance = min(counts.memberCount-clustermap.QuorumSize, counts.completeLogCount-1)
+	for _, server := range logHolders {
+		if !v.placement.HasMember(server) {
+			addServer(Holder{server, tolerance.NoSlot})
+		}
 	}
-	return min(tolerance, v.countIntactJournals()-clustermap.MinIntactJournalCount)
+	return copies
 }
 
-// mayServeFromPartialLogs reports whether the live logs may together hold every photo that any server still has.
-func (v *inventory) mayServeFromPartialLogs() bool {
-	return v.countReports(func(report *Report) bool {
-		return report.hasLog() && !report.HasStalledFile && (!report.Replica.IsMarked || v.liveReplicaCount == len(v.placement.Replicas))
-	}) > 0
+func countCompleteLogs(copies *tolerance.Volume) (count int) {
+	for _, server := range copies.Servers {
+		if server.HasCompleteLog {
+			count++
+		}
+	}
+	return count
 }
 
-// assessRedundancy sets the Health and the FailureTolerance of status, whose other fields are set.
+// relyOnPartialLog makes the volume depend on the log of one matching server, unless it has a complete log.
+func (v *inventory) relyOnPartialLog(matches func(*Report) bool) {
+	index := slices.IndexFunc(v.copies.Servers, func(server tolerance.Server) bool { return matches(v.getReport(server.ID)) })
+	if index < 0 {
+		return
+	}
+	if v.copies.NeedsLog = true; countCompleteLogs(&v.copies) == 0 {
+		v.copies.Servers[index].HasCompleteLog = true
+	}
+}
+
+// mayServeFromLog reports whether the live logs, with that of report, may hold every photo that any server still has.
+func (v *inventory) mayServeFromLog(report *Report) bool {
+	return report.hasLog() && !report.HasStalledFile && (!report.Replica.IsMarked || v.liveReplicaCount == len(v.placement.Replicas))
+}
+
+// assessRedundancy sets the fields of status that depend on the number of copies. Its other fields are set.
 func (v *inventory) assessRedundancy(status *protocol.VolumeStatus) {
-	counts := v.countCopies()
-	// With an incomplete index, some photos may exist only in the logs.
-	isFullyRedundant := counts.shardCount == clustermap.ShardCount && (!status.IsIncomplete || len(v.placement.Replicas) == 0)
-	if !v.isSealed() {
-		isFullyRedundant = counts.memberCount == clustermap.ShardCount && counts.completeLogCount >= clustermap.ReplicaCount && !v.hasMarkedLog()
-		if counts.completeLogCount == 0 && v.mayServeFromPartialLogs() {
-			counts.completeLogCount = 1
+	v.copies = v.describeCopies()
+	var servingSlots clustermap.SlotSet
+	for _, server := range v.copies.Servers {
+		if server.IsServing && (server.HasShard || !v.isSealed()) {
+			servingSlots.AddSlot(server.Slot)
 		}
 	}
-	switch status.FailureTolerance = v.getFailureTolerance(counts); {
+	isFullyRedundant := servingSlots.CountSlots() == clustermap.ShardCount
+	if v.isSealed() {
+		// With an incomplete index, some photos may exist only in the logs.
+		isFullyRedundant = isFullyRedundant && (!status.IsIncomplete || len(v.placement.Replicas) == 0)
+		status.IsSizeUnknown = status.ShardCount == 0
+	} else {
+		isFullyRedundant = isFullyRedundant && countCompleteLogs(&v.copies) >= clustermap.ReplicaCount && !v.hasMarkedLog()
+		isProvenEmpty := v.isEmpty() && servingSlots.CountSlots() >= clustermap.ReadQuorumSize
+		status.IsSizeUnknown = status.ReplicaCount == 0 && !isProvenEmpty
+		v.relyOnPartialLog(v.mayServeFromLog)
+	}
+	switch status.FailureTolerance = v.copies.GetCopyMargin(); {
 	case status.FailureTolerance < 0:
 		status.Health = protocol.Unreadable
 	case !isFullyRedundant:
@@ -91,12 +129,22 @@ func (v *inventory) assessRedundancy(status *protocol.VolumeStatus) {
 	}
 }
 
-// GetProvenFailureTolerance is the FailureTolerance of AssessVolume without its benefit of the doubt: it is
-// negative unless the live servers are known to serve every photo. It uses only Now, Incarnation and GetServer of environment.
-func GetProvenFailureTolerance(environment *Environment, record *Record, reports []Report) int {
-	view := newInventory(record.Placement, reports, environment.GetServer)
-	view.isNew = isNewVolume(environment, record)
-	return view.getFailureTolerance(view.countCopies())
+// reportTolerance extends the status to racks, cut links, and the photos of a sealed volume that only logs hold.
+// It follows the steps, which use the number of copies, because their repairs restore no link and protect no log.
+func (p *pass) reportTolerance() {
+	status := &p.decision.Status
+	if status.IsIncomplete {
+		p.relyOnPartialLog(func(report *Report) bool { return p.hasUnencodedLog(report, p.placement.Generation) })
+	}
+	assessment := p.copies.Assess()
+	status.FailureTolerance, status.DependsOnRack = assessment.FailureTolerance, assessment.DependsOnRack
+	if !assessment.IsLimitedByLinks {
+		return
+	}
+	p.waitFor("links between its members are cut")
+	if status.Health = protocol.Unreadable; assessment.IsReadable {
+		status.Health, status.FailureTolerance = protocol.Degraded, max(status.FailureTolerance, 0)
+	}
 }
 
 // isNewVolume reports whether the members may not have reported the volume yet. The record of an earlier

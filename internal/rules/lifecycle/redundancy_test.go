@@ -20,7 +20,7 @@ func newFixtureWithPhotos(t *testing.T) *fixture {
 }
 
 func (f *fixture) getProvenTolerance() int {
-	return GetProvenFailureTolerance(&f.environment, f.record, f.reports)
+	return f.planner.GetToleranceAfterStop(&f.environment, f.record, f.reports, nil)
 }
 
 func TestOnlyCompleteLogsCount(t *testing.T) {

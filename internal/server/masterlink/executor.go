@@ -20,6 +20,8 @@ const maxRunningTaskCount = 128
 type executor struct {
 	node  *node.Node
 	tasks errgroup.Group
+	// linkProbes is separate, so that many cut links delay no order.
+	linkProbes errgroup.Group
 	// onResult must not block.
 	onResult  func()
 	callCount prometheus.Counter
@@ -35,6 +37,8 @@ func newExecutor(n *node.Node, onResult func()) *executor {
 		Name: "bellstore_embedded_calls_total", Help: "Calls that the leader sent in heartbeat responses, because it could not connect to this server.",
 	})
 	e.tasks.SetLimit(maxRunningTaskCount)
+	e.linkProbes.SetLimit(protocol.MaxLinkProbeCount)
+	protocol.Echo.Handle(n.Server, func(_ context.Context, _ *transport.Call, request *[]byte) (*[]byte, error) { return request, nil })
 	return e
 }
 
@@ -48,8 +52,23 @@ func (e *executor) startTasks(ctx context.Context, response *protocol.HeartbeatR
 		startTask(e, &e.replies, func() transport.EmbeddedReply { return e.node.Server.AnswerEmbedded(ctx, call) })
 	}
 	for _, probe := range response.Probes {
-		startTask(e, &e.probeResults, func() protocol.ProbeResult { return executeProbe(ctx, e.node.Client, probe) })
+		if probe.IsPooled {
+			e.startLinkProbe(ctx, probe)
+		} else {
+			startTask(e, &e.probeResults, func() protocol.ProbeResult { return executeUsabilityProbe(ctx, e.node.Client, probe) })
+		}
 	}
+}
+
+// startLinkProbe leaves the result to the next regular heartbeat.
+func (e *executor) startLinkProbe(ctx context.Context, probe protocol.Probe) {
+	e.linkProbes.TryGo(func() error {
+		result := executeLinkProbe(ctx, e.node.Client, probe)
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.probeResults = append(e.probeResults, result)
+		return nil
+	})
 }
 
 func startTask[Result any](e *executor, results *[]Result, run func() Result) {

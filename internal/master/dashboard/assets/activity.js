@@ -6,17 +6,23 @@ import { createVolumeLink } from "./volumes.js";
 
 const createProgress = (done, total) => createElement("progress", { value: done, max: total || 1 });
 
+function describeTimeLeft(operation) {
+  if (operation.failure) return createBadge("failed", "critical");
+  return operation.remaining_seconds ? `about ${formatDuration(operation.remaining_seconds)}` : "unknown";
+}
+
 export function renderOperations(status) {
-  const rows = status.operations.map((operation, index) => ({
+  const rows = [...status.operations, ...status.failed_operations].map((operation, index) => ({
     key: index,
     cells: [
       [createBadge(operation.kind, "secondary"), " ", operation.server ? createServerLink(status, operation.server) : operation.automatic ? "automatic" : ""],
       [createProgress(operation.done_count, operation.total_count),
         `${formatInteger(operation.done_count)} of ${markEstimate(formatInteger(operation.total_count), operation.total_estimated)}`],
-      operation.remaining_seconds ? `about ${formatDuration(operation.remaining_seconds)}` : "unknown",
+      describeTimeLeft(operation),
+      createElement("p", { class: "muted" }, ...linkServers(status, operation.failure ?? operation.wait_reason ?? "")),
     ],
   }));
-  updateContent(getElement("operations"), ...(rows.length > 0 ? [createTable(["Operation", "Progress", "Time left"], rows)] : []));
+  updateContent(getElement("operations"), ...(rows.length > 0 ? [createTable(["Operation", "Progress", "Time left", "Reason"], rows)] : []));
 }
 
 export function renderTasks(status) {

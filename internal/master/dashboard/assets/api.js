@@ -24,7 +24,7 @@ async function fetchJSON(path, options = {}) {
 export async function fetchStatus(volumeQuery) {
   const status = await fetchJSON(`api/status?${new URLSearchParams({ volumes: JSON.stringify(volumeQuery) })}`);
   // Go encodes an empty list as null, or omits it.
-  for (const key of ["master_statuses", "servers", "volumes", "recovery_steps", "operations", "tasks", "events", "samples"]) status[key] ??= [];
+  for (const key of ["master_statuses", "servers", "volumes", "recovery_steps", "operations", "failed_operations", "tasks", "events", "samples"]) status[key] ??= [];
   for (const server of status.servers) server.directories ??= [];
   status.serversByID = new Map(status.servers.map((server) => [server.id, server]));
   return status;

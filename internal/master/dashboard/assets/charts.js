@@ -5,6 +5,9 @@ const HEIGHT = 140;
 const PLOT = { left: 42, top: 8, bottom: HEIGHT - 20 };
 // A longer interval between two samples had no leader, and is left blank.
 const MAX_SAMPLE_GAP_MS = 15000;
+const LOG_AXIS_MINIMUM = 0.1;
+// The position of the pointer in the chart that it is over, as {chart, x}, or null. It outlasts the plot, which each refresh replaces.
+let pointer = null;
 
 const CHARTS = [
   {
@@ -30,7 +33,8 @@ const CHARTS = [
   {
     id: "latency-chart",
     title: "Read latency (ms)",
-    caption: "Measured in the servers. The time until a failure is a mean.",
+    caption: "Measured in the servers, on a logarithmic scale. The time until a failure is a mean.",
+    isLogarithmic: true,
     series: [
       { label: "served p50", tone: "accent", getValue: (sample) => sample.read_p50_ms },
       { label: "served p99", tone: "secondary", getValue: (sample) => sample.read_p99_ms },
@@ -53,6 +57,19 @@ function chooseAxisMaximum(value) {
   return magnitude * [1, 2, 3, 4, 6, 8, 10].find((step) => step * magnitude >= value);
 }
 
+// Returns the ticks, the highest last, and a function that maps a value to its fraction of the height.
+function chooseAxis(chart, maxValue) {
+  if (!chart.isLogarithmic) {
+    const maximum = chooseAxisMaximum(maxValue);
+    return { ticks: [0, maximum / 2, maximum], getFraction: (value) => value / maximum };
+  }
+  const decadeCount = Math.ceil(Math.log10(Math.max(maxValue, 1) / LOG_AXIS_MINIMUM));
+  return {
+    ticks: Array.from({ length: decadeCount + 1 }, (_, decade) => LOG_AXIS_MINIMUM * 10 ** decade),
+    getFraction: (value) => Math.log10(Math.max(value / LOG_AXIS_MINIMUM, 1)) / decadeCount,
+  };
+}
+
 function createLabel(x, y, anchor, text) {
   return createSVGElement("text", { x, y, "text-anchor": anchor }, text);
 }
@@ -71,11 +88,11 @@ function splitAtGaps(times) {
 function createPlot(chart, samples, width, showSample) {
   const times = samples.map((sample) => Date.parse(sample.time));
   const xValues = times.map((time) => PLOT.left + ((width - PLOT.left) * (time - times[0])) / (times.at(-1) - times[0] || 1));
-  const maximum = chooseAxisMaximum(Math.max(...samples.flatMap((sample) => chart.series.map(({ getValue }) => getValue(sample)))));
-  const scaleY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / maximum;
+  const { ticks, getFraction } = chooseAxis(chart, Math.max(...samples.flatMap((sample) => chart.series.map(({ getValue }) => getValue(sample)))));
+  const scaleY = (value) => PLOT.bottom - (PLOT.bottom - PLOT.top) * getFraction(value);
 
   const plot = createSVGElement("svg", { class: "chart", viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": chart.title });
-  for (const tick of [0, maximum / 2, maximum]) {
+  for (const tick of ticks) {
     const y = scaleY(tick);
     plot.append(createSVGElement("line", { x1: PLOT.left, x2: width, y1: y, y2: y }), createLabel(PLOT.left - 8, y + 4, "end", formatCompact(tick)));
   }
@@ -91,15 +108,19 @@ function createPlot(chart, samples, width, showSample) {
   const cursorTime = createLabel(width, HEIGHT - 3, "end", "");
   plot.append(cursor, cursorTime, createLabel(PLOT.left, HEIGHT - 3, "start", formatTime(times[0])));
 
-  const selectSample = (index) => {
+  const selectSample = () => {
+    const index = pointer?.chart === chart ? xValues.findIndex((x) => x >= pointer.x) : -1;
     cursor.setAttribute("transform", `translate(${xValues.at(index)})`);
     cursor.setAttribute("visibility", index < 0 ? "hidden" : "visible");
     cursorTime.textContent = formatTime(times.at(index));
     showSample(samples.at(index));
   };
-  plot.onpointermove = (event) => selectSample(xValues.findIndex((x) => x >= event.offsetX));
-  plot.onpointerleave = () => selectSample(-1);
-  selectSample(-1);
+  const panel = getElement(chart.id);
+  panel.onpointermove = panel.onpointerleave = (event) => {
+    pointer = plot.contains(event.target) ? { chart, x: event.clientX - plot.getBoundingClientRect().left } : null;
+    selectSample();
+  };
+  selectSample();
   return plot;
 }
 

@@ -5,11 +5,13 @@ import { getElement, updateContent } from "./dom.js";
 import { formatTime } from "./format.js";
 import { renderMasters, suggestOtherMasters } from "./masters.js";
 import { renderOverview, renderVerdict } from "./overview.js";
-import { endSearchIfCleared, refreshSearch, renderPlacement, startSearch } from "./placement.js";
+import { endSearchIfChanged, refreshSearch, renderPlacement, startSearch } from "./placement.js";
 import { renderServers, serverActions } from "./servers.js";
-import { getVolumeQuery, renderVolumes, volumeActions } from "./volumes.js";
+import { fetchSelectedVolume, getVolumeQuery, renderVolumes, volumeActions } from "./volumes.js";
 
 const REFRESH_INTERVAL_MS = 2000;
+// A master that hangs fails no request before its timeout, so the page is stale once its data has this age.
+const MAX_STATUS_AGE_MS = 5000;
 // An action changes the view, and may return the ID of an element to scroll to.
 const ACTIONS = { ...serverActions, ...volumeActions };
 const mainElement = document.querySelector("main");
@@ -17,6 +19,7 @@ const volumeQueryChanges = new EventTarget();
 
 let latestStatus = null;
 let requestedVolumeQuery = null;
+let staleTimer = null;
 
 const hasVolumeQueryChanged = () => JSON.stringify(getVolumeQuery()) !== JSON.stringify(requestedVolumeQuery);
 
@@ -29,15 +32,18 @@ function renderPanels() {
 
 function renderStatus(status) {
   latestStatus = status;
+  clearTimeout(staleTimer);
+  staleTimer = setTimeout(renderStale, MAX_STATUS_AGE_MS, `No status has arrived since ${formatTime(Date.now())}.`);
   mainElement.hidden = false;
   document.body.classList.remove("stale");
   updateContent(getElement("connection"), `updated ${formatTime(Date.now())}`);
   for (const render of [renderMasters, renderOverview, renderCharts, renderOperations, renderTasks, renderPanels]) render(status);
 }
 
-function renderFailure(error) {
+function renderStale(reason) {
+  clearTimeout(staleTimer);
   document.body.classList.add("stale");
-  renderVerdict("critical", "Status unknown", `The status request failed: ${error.message}`, latestStatus ? [suggestOtherMasters(latestStatus)] : []);
+  renderVerdict("critical", "Status unknown", reason, latestStatus ? [suggestOtherMasters(latestStatus)] : []);
 }
 
 async function updateSearch() {
@@ -59,6 +65,7 @@ async function promptForToken(error) {
   getElement("login-error").textContent = hasToken() ? error.message : "";
   getElement("connection").textContent = "Not signed in";
   clearToken();
+  clearTimeout(staleTimer);
   mainElement.hidden = getElement("verdict").hidden = true;
   form.hidden = false;
   getElement("token").focus();
@@ -72,13 +79,15 @@ async function pollStatus() {
   for (;;) {
     try {
       requestedVolumeQuery = getVolumeQuery();
-      renderStatus(await fetchStatus(requestedVolumeQuery));
+      const status = await fetchStatus(requestedVolumeQuery);
+      await fetchSelectedVolume(status);
+      renderStatus(status);
     } catch (error) {
       if (error instanceof UnauthorizedError) {
         await promptForToken(error);
         continue;
       }
-      renderFailure(error);
+      renderStale(`The status request failed: ${error.message}`);
     }
     // The read of an unreadable photo takes seconds, and must not delay the next status.
     updateSearch();
@@ -96,7 +105,7 @@ mainElement.addEventListener("click", (event) => {
   if (targetID) getElement(targetID).scrollIntoView({ block: "nearest" });
 });
 getElement("volume-filter").addEventListener("input", () => volumeActions.pageVolumes(0));
-getElement("photo-id").addEventListener("input", endSearchIfCleared);
+getElement("photo-id").addEventListener("input", endSearchIfChanged);
 mainElement.addEventListener("input", renderPanels);
 getElement("locate").addEventListener("submit", () => {
   startSearch();

@@ -2,6 +2,7 @@ import { createElement, createTable, getElement, updateContent } from "./dom.js"
 import { formatBytes, formatCompact, formatCount, formatInteger, formatPercent, markEstimate } from "./format.js";
 import { sumStoredBytes } from "./servers.js";
 import { createServerLink, createStateBadge, describeFault } from "./serverstate.js";
+import { HEALTH_TONES } from "./volumes.js";
 
 // Each note is a text, or a list of texts and nodes.
 export function renderVerdict(tone, title, explanation, notes = []) {
@@ -13,45 +14,17 @@ export function renderVerdict(tone, title, explanation, notes = []) {
     ...notes.map((note) => createElement("p", {}, ...[note].flat())));
 }
 
-// Returns the faults that the health of the volumes does not show.
-function listFaults(status) {
-  const unusableCount = status.servers.filter((server) => server.fault).length;
-  const failureRate = status.samples.at(-1)?.failed_http_reads_per_second;
-  return [
-    failureRate > 0 && `${formatCompact(failureRate)} HTTP reads fail per second.`,
-    unusableCount > 0 && `${formatCount(unusableCount, "server")} ${unusableCount === 1 ? "is" : "are"} unusable.`,
-    status.volume_counts.stalled > 0 && `Work on ${formatCount(status.volume_counts.stalled, "volume")} makes no progress.`,
-    ...status.master_statuses.filter((master) => master.state === "down").map((master) => `Master ${master.address} is down.`),
-  ].filter(Boolean);
-}
-
-function judgeHealth({ health, failure_tolerance: failureTolerance, volume_counts: counts }, hasFaults) {
-  const tolerance = failureTolerance > 0
-    ? `Every volume survives ${formatCount(failureTolerance, "more server failure")}.`
-    : "One more server failure can make a volume unreadable.";
-  if (health === "unreadable") {
-    return ["critical", "Some data is unreadable", `Photos in ${formatCount(counts.unreadable, "volume")} cannot be read until servers return.`];
-  }
-  if (health === "degraded" && counts.may_lack_photos > 0) {
-    return ["warning", "Degraded, and photos may be missing",
-      `${formatCount(counts.may_lack_photos, "volume")} may lack photos. Redundancy is reduced in ${formatCount(counts.degraded, "volume")}. ${tolerance}`];
-  }
-  if (health === "degraded") {
-    return ["warning", "Degraded, but all data is readable", `Redundancy is reduced in ${formatCount(counts.degraded, "volume")}. ${tolerance}`];
-  }
-  if (health === "incomplete") {
-    return ["warning", "Photos may be missing", `${formatCount(counts.incomplete, "volume")} lost logs or shard blocks. ${tolerance}`];
-  }
-  if (hasFaults) return ["warning", "Degraded, but all data has full redundancy", tolerance];
-  if (counts.writable + counts.sealing + counts.sealed === 0) return ["accent", "No volumes yet", "A volume needs 14 servers."];
-  return ["ok", "All data is safe", tolerance];
-}
-
 function renderHealth(status) {
-  const faults = listFaults(status);
+  const { health, summary, notes } = status.verdict;
+  const failureRate = status.samples.at(-1)?.failed_http_reads_per_second;
+  const faults = [failureRate > 0 && `${formatCompact(failureRate)} HTTP reads fail per second.`, ...notes,
+    ...status.master_statuses.filter((master) => master.state === "down").map((master) => `Master ${master.address} is down.`)];
+  const { dependent_volumes: dependentCount, reason } = status.racks;
+  const rackFailure = dependentCount > 0 && `The loss of one rack is not tolerated in ${formatCount(dependentCount, "volume")}: ${reason}.`;
   const poolFailure = status.pool_failure &&
     `Uploads are accepted by ${formatCount(status.volume_counts.accepting_uploads, "volume")}, and no more can be created: ${status.pool_failure}`;
-  renderVerdict(...judgeHealth(status, faults.length > 0), [faults.join(" "), poolFailure].filter(Boolean));
+  renderVerdict(health === "healthy" && failureRate > 0 ? "warning" : HEALTH_TONES[health], `${health[0].toUpperCase()}${health.slice(1)}:`, summary,
+    [faults.filter(Boolean).join(" "), rackFailure, poolFailure].filter(Boolean));
 }
 
 function renderRecovery(status) {
@@ -77,14 +50,16 @@ function createTotal(label, value, detail) {
 
 function renderTotals(status) {
   const liveServers = status.servers.filter((server) => server.live);
-  const { writable, sealing, sealed } = status.volume_counts;
+  const { writable, sealing, sealed, unknown_size: unknownSizeCount } = status.volume_counts;
   const { capacity_bytes: capacityBytes, free_bytes: freeBytes, garbage_bytes: garbageBytes } = status;
+  const photoCount = markEstimate(formatInteger(status.photo_count), status.photo_count_estimated);
+  const sizes = `${formatBytes(Math.max(status.needle_bytes - garbageBytes, 0))}, plus ${formatBytes(garbageBytes)} deleted`;
   updateContent(getElement("totals"),
     createTotal("Live servers", `${formatInteger(liveServers.length)} of ${formatInteger(status.servers.length)}`,
       `in ${formatCount(new Set(status.servers.map((server) => server.rack)).size, "rack")}`),
     createTotal("Volumes", formatInteger(writable + sealing + sealed), `${formatInteger(writable)} writable, ${formatInteger(sealing)} sealing`),
-    createTotal("Live photos", markEstimate(formatInteger(status.photo_count), status.photo_count_estimated),
-      `${formatBytes(Math.max(status.needle_bytes - garbageBytes, 0))}, plus ${formatBytes(garbageBytes)} deleted`),
+    createTotal("Live photos", unknownSizeCount > 0 ? "unknown" : photoCount,
+      unknownSizeCount > 0 ? `${photoCount} in ${sizes}, without ${formatCount(unknownSizeCount, "volume")} of unknown size` : sizes),
     createTotal("Stored", formatBytes(sumStoredBytes(liveServers)), "with parity and replicas"),
     createTotal("Raw free space", formatBytes(freeBytes), `${formatPercent(freeBytes, capacityBytes)} of ${formatBytes(capacityBytes)}, before parity`));
 }

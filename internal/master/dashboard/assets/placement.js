@@ -16,9 +16,9 @@ const VERDICTS = {
 // The latest search, as {photoID, isPending, result}. Its result is {time, location} or {error}.
 let search = null;
 
-// Accepts an ID, or a photo's URL with any query string, fragment or file extension.
+// Accepts an ID, a line of the output of put, or a photo's URL with any query string, fragment or file extension.
 function extractPhotoID(text) {
-  const path = text.trim().split(/[?#]/)[0].replace(/(\/placement)?\/*$/, "");
+  const path = text.trim().split(/[?#\s]/)[0].replace(/(\/placement)?\/*$/, "");
   return path.split("/").at(-1).replace(/\.\w+$/, "");
 }
 
@@ -26,9 +26,9 @@ export function startSearch() {
   search = { photoID: extractPhotoID(getElement("photo-id").value) };
 }
 
-// An empty input ends the search, and with it the periodic reads.
-export function endSearchIfCleared() {
-  if (getElement("photo-id").value === "") search = null;
+// Another input ends the search and its periodic reads, so that no result stands under an ID that it does not describe.
+export function endSearchIfChanged() {
+  if (extractPhotoID(getElement("photo-id").value) !== search?.photoID) search = null;
 }
 
 // Repeats the search, unless its last request is pending.
@@ -43,9 +43,11 @@ export async function refreshSearch() {
 function createPlacement(status, placement) {
   const replicas = placement.replicas.map((address) =>
     placement.members.find((member) => member.address === address)?.server ?? status.servers.find((server) => server.address === address)?.id);
+  const isSealed = placement.state === "sealed";
+  const location = isSealed ? `The ID names shard ${placement.shard_index}.` : "Its replicas hold its photos.";
   return [
-    createElement("p", {}, "Volume ", createVolumeLink(placement.volume), ` is ${placement.state}. The ID names shard ${placement.shard_index}.`),
-    createMemberTable(status, placement.members.map((member) => member.server), replicas.filter(Boolean), placement.shard_index),
+    createElement("p", {}, "Volume ", createVolumeLink(placement.volume), ` is ${placement.state}. ${location}`),
+    createMemberTable(status, placement.members.map((member) => member.server), replicas.filter(Boolean), isSealed ? placement.shard_index : undefined),
   ];
 }
 

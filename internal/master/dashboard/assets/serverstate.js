@@ -1,6 +1,6 @@
 // How every panel names a server and describes its state.
 import { createAction, createBadge, createCode, createTable } from "./dom.js";
-import { formatDuration, formatTime } from "./format.js";
+import { formatCount, formatDuration, formatTime } from "./format.js";
 
 const findFailedDirectory = (server) => server.directories.find((directory) => directory.failure);
 
@@ -9,6 +9,7 @@ export const STATES = [
   ...["down", "unreachable", "isolated", "unwritable"].map((name) => ({ name, tone: "critical", matches: (server) => server.fault === name })),
   { name: "registering", tone: "accent", matches: (server) => !server.live },
   { name: "failed disk", tone: "warning", matches: findFailedDirectory },
+  { name: "cut links", tone: "warning", matches: (server) => server.cut_peers },
   { name: "draining", tone: "secondary", matches: (server) => server.draining && !server.drained },
   { name: "drained", tone: "neutral", matches: (server) => server.drained },
   { name: "catching up", tone: "accent", matches: (server) => !server.ready },
@@ -22,7 +23,8 @@ export function createStateBadge(server) {
   return server ? createBadge(getState(server).name, getState(server).tone) : createBadge("removed");
 }
 
-function describeRepair({ repair_time: repairTime }) {
+function describeRepair({ repair_time: repairTime, lacks_repair_target: lacksTarget }) {
+  if (lacksTarget) return "No repair can start until a server joins or returns.";
   if (!repairTime) return "It holds nothing to repair.";
   const seconds = (Date.parse(repairTime) - Date.now()) / 1000;
   return seconds > 0 ? `Repair starts by ${formatTime(repairTime)}, in ${formatDuration(seconds)}.` : `Repair is due since ${formatTime(repairTime)}.`;
@@ -36,7 +38,10 @@ export function describeFault(server) {
 // Returns the reason for the state of server, and what follows from it.
 export function describeState(server) {
   if (server.fault) return `${describeFault(server)} ${describeRepair(server)}`;
-  return findFailedDirectory(server)?.failure ?? (server.drained ? "It holds no data, and can be stopped." : "");
+  const directory = findFailedDirectory(server);
+  if (directory) return `${directory.path}: ${directory.failure}`;
+  if (server.cut_peers) return `It cannot call ${formatCount(server.cut_peers.length, "live server")}: ${server.cut_reason}.`;
+  return server.drained ? "It holds no data, and can be stopped." : "";
 }
 
 export function createServerLink(status, id) {

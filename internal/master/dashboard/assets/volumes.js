@@ -1,3 +1,4 @@
+import { fetchStatus } from "./api.js";
 import { createAction, createBadge, createCode, createElement, createSortHeading, createTable, getElement, updateContent } from "./dom.js";
 import { formatBytes, formatInteger, formatPercent } from "./format.js";
 import { createMemberTable, createServerLink, linkServers } from "./serverstate.js";
@@ -7,13 +8,19 @@ const PAGE_SIZE = 100;
 const DATA_SHARD_COUNT = 10;
 const SHARD_COUNT = 14;
 const REPLICA_COUNT = 3;
-const HEALTH_TONES = { healthy: "ok", incomplete: "warning", degraded: "warning", unreadable: "critical" };
+export const HEALTH_TONES = { healthy: "ok", incomplete: "warning", degraded: "warning", unreadable: "critical" };
 
 // The leader filters, sorts and pages the volumes. query is a protocol.VolumeQuery without its id_part.
 const query = { server: undefined, order: "", offset: 0 };
 let selectedID = null;
 
 export const getVolumeQuery = () => ({ ...query, id_part: getElement("volume-filter").value.trim().toLowerCase() });
+
+// Adds the open volume to status if it is not on the page, which a change of its health can cause.
+export async function fetchSelectedVolume(status) {
+  if (selectedID === null || status.volumes.some((volume) => volume.volume === selectedID)) return;
+  status.volumesOffPage = (await fetchStatus({ id_part: selectedID })).volumes;
+}
 
 function setFilters(server, idPart) {
   Object.assign(query, { server, offset: 0 });
@@ -71,8 +78,8 @@ function createVolumeTable(status) {
       volume.state,
       volume.state === "sealed" ? `${volume.shard_count}/${SHARD_COUNT} shards` : `${volume.replica_count}/${REPLICA_COUNT} replicas`,
       `${volume.member_count}/${SHARD_COUNT}`,
-      formatBytes(volume.needle_bytes),
-      formatPercent(volume.garbage_bytes, volume.needle_bytes),
+      volume.size_unknown ? "unknown" : formatBytes(volume.needle_bytes),
+      volume.size_unknown ? "unknown" : formatPercent(volume.garbage_bytes, volume.needle_bytes),
       volume.wait_reason ? createElement("p", { class: "muted" }, ...linkServers(status, volume.wait_reason)) : "",
     ],
   }));
@@ -106,6 +113,6 @@ export function renderVolumes(status) {
   updateContent(getElement("volume-pager"), ...createPager(status));
   updateContent(getElement("shard-histogram"), ...createHistogram(status.volume_counts.by_surviving_shards));
   updateContent(getElement("volumes"), createVolumeTable(status));
-  const selectedVolume = status.volumes.find((volume) => volume.volume === selectedID);
+  const selectedVolume = [...status.volumes, ...(status.volumesOffPage ?? [])].find((volume) => volume.volume === selectedID);
   updateContent(getElement("volume-details"), ...(selectedVolume ? createVolumeDetails(status, selectedVolume) : []));
 }

@@ -1,0 +1,134 @@
+package registry
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+const (
+	// rotationProbeCount is the number of peers that a server probes in turn per protocol.HeartbeatInterval.
+	rotationProbeCount = 2
+	// linkRetryInterval is the least time between the probes of a suspect link.
+	linkRetryInterval = protocol.HeartbeatInterval * 3 / 2
+	// minCutDuration keeps a stopped target from causing cut links in the time that it stays live.
+	minCutDuration = HeartbeatTimeout
+)
+
+// links describes the links from one live server to the others. A majority of cut links is a fault of a server instead.
+type links struct {
+	// suspects holds the targets that the server has found silent, or whose last probe has failed.
+	suspects map[clustermap.ServerID]*suspectLink
+	// cutPeers is sorted, and is replaced on a change. failure is that of the last probe of any of them.
+	cutPeers []clustermap.ServerID
+	failure  string
+	// rotationCount is the number of probes in turn so far, and rotationTime when the next ones are due.
+	rotationCount uint64
+	rotationTime  time.Time
+}
+
+// suspectLink holds the request times of the last probe, and of the first failed one or zero.
+type suspectLink struct{ requestTime, failureTime time.Time }
+
+// GetCutPeers returns the sorted list of the live servers that the server cannot call, and the last failure.
+func (s *Server) GetCutPeers() (peers []clustermap.ServerID, failure string) {
+	if len(s.links.cutPeers) == 0 {
+		return nil, ""
+	}
+	return s.links.cutPeers, s.links.failure
+}
+
+// suspectLink returns nil unless both servers are live.
+func (r *Registry) suspectLink(source *Server, targetID clustermap.ServerID) *suspectLink {
+	if target := r.servers[targetID]; target == nil || target == source || !target.IsLive || !source.IsLive {
+		return nil
+	}
+	if source.links.suspects == nil {
+		source.links.suspects = map[clustermap.ServerID]*suspectLink{}
+	}
+	if source.links.suspects[targetID] == nil {
+		source.links.suspects[targetID] = &suspectLink{}
+	}
+	return source.links.suspects[targetID]
+}
+
+// takeLinkProbes returns the due probes of the suspect links of source, and of its next links in turn.
+func (r *Registry) takeLinkProbes(source *Server, now time.Time) (probes []protocol.Probe) {
+	addProbe := func(target *Server) {
+		probes = append(probes, protocol.Probe{Target: transport.NewPeer(target.Entry), RequestTime: now.Sub(r.startTime), IsPooled: true})
+	}
+	state := &source.links
+	// Half of the interval allows for a heartbeat that is slightly early.
+	if source.IsLive && now.Add(protocol.HeartbeatInterval/2).After(state.rotationTime) {
+		if len(r.rotation) != len(r.servers) {
+			r.rotation = slices.Sorted(maps.Keys(r.servers))
+		}
+		state.rotationTime = slices.MaxFunc([]time.Time{now, state.rotationTime}, time.Time.Compare).Add(protocol.HeartbeatInterval)
+		for range rotationProbeCount {
+			state.rotationCount++
+			target := r.servers[r.rotation[(uint64(source.Entry.ID)+state.rotationCount)%uint64(len(r.rotation))]]
+			if target != source && target.IsLive && state.suspects[target.Entry.ID] == nil {
+				addProbe(target)
+			}
+		}
+	}
+	for id, suspect := range state.suspects {
+		if len(probes) < protocol.MaxLinkProbeCount && now.Sub(suspect.requestTime) >= linkRetryInterval {
+			suspect.requestTime = now
+			addProbe(r.servers[id])
+		}
+	}
+	return probes
+}
+
+// recordLinkResult cuts a link whose probes have failed for minCutDuration, and restores it at the first success.
+func (r *Registry) recordLinkResult(source, target *Server, failure string, requestTime time.Time) {
+	if failure == "" {
+		r.restoreLink(source, target)
+		return
+	}
+	suspect := r.suspectLink(source, target.Entry.ID)
+	switch {
+	case suspect == nil:
+	case suspect.failureTime.Before(target.reachability.resetTime):
+		suspect.failureTime = requestTime
+	case requestTime.Sub(suspect.failureTime) >= minCutDuration:
+		source.links.failure = failure
+		if index, found := slices.BinarySearch(source.links.cutPeers, target.Entry.ID); !found {
+			r.setCutPeers(source, target, slices.Insert(slices.Clone(source.links.cutPeers), index, target.Entry.ID))
+		}
+	}
+}
+
+func (r *Registry) restoreLink(source, target *Server) {
+	delete(source.links.suspects, target.Entry.ID)
+	if index, found := slices.BinarySearch(source.links.cutPeers, target.Entry.ID); found {
+		r.setCutPeers(source, target, slices.Delete(slices.Clone(source.links.cutPeers), index, index+1))
+	}
+}
+
+// setCutPeers records a change of the link from source to target.
+func (r *Registry) setCutPeers(source, target *Server, cutPeers []clustermap.ServerID) {
+	source.links.cutPeers = cutPeers
+	// The change of a server's own state already covers its volumes.
+	if !target.IsLive {
+		return
+	}
+	for volume := range source.volumes {
+		if target.HasReportOf(volume) {
+			r.onReportChange(volume)
+		}
+	}
+}
+
+// forgetLinks removes the links from and to a server that is no longer live.
+func (r *Registry) forgetLinks(server *Server) {
+	server.links = links{}
+	for _, source := range r.servers {
+		r.restoreLink(source, server)
+	}
+}

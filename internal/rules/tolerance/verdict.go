@@ -1,0 +1,81 @@
+package tolerance
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// Verdict answers whether the data is safe. The status command and the dashboard show it.
+type Verdict struct {
+	// Health is that of the worst volume, or protocol.Degraded if only another fault needs attention.
+	Health protocol.Health `json:"health"`
+	// Summary continues a sentence that starts with Health.
+	Summary string `json:"summary"`
+	// Notes holds whole sentences on the faults that Summary omits.
+	Notes []string `json:"notes"`
+}
+
+// JudgeCluster returns the verdict on status.
+func JudgeCluster(status *protocol.ClusterStatus) Verdict {
+	counts, faults := &status.VolumeCounts, listFaults(status)
+	verdict := Verdict{Health: status.Health, Notes: []string{}}
+	tolerance := DescribeTolerance(status.FailureTolerance)
+	switch {
+	case status.Health == protocol.Unreadable:
+		verdict.Summary = fmt.Sprintf("%s cannot be read until servers return.", formatCount(counts.Unreadable, "volume"))
+	case status.Health == protocol.Degraded && counts.MayLackPhotos > 0:
+		verdict.Summary = fmt.Sprintf("%s may lack photos, and redundancy is reduced in %s. %s",
+			formatCount(counts.MayLackPhotos, "volume"), formatCount(counts.Degraded, "volume"), tolerance)
+	case status.Health == protocol.Degraded:
+		verdict.Summary = fmt.Sprintf("all data is readable, with reduced redundancy in %s. %s", formatCount(counts.Degraded, "volume"), tolerance)
+	case status.Health == protocol.Incomplete:
+		verdict.Summary = fmt.Sprintf("%s may lack photos. Bring lost servers back, or accept the loss with 'bellstore acknowledge'. %s",
+			formatCount(counts.Incomplete, "volume"), tolerance)
+	case len(faults) > 0:
+		verdict.Health, verdict.Summary = protocol.Degraded, fmt.Sprintf("all data has full redundancy, but %s. %s", faults[0], tolerance)
+		faults = faults[1:]
+	case counts.Writable+counts.Sealing+counts.Sealed == 0:
+		verdict.Summary = "the cluster has no volumes yet."
+	default:
+		verdict.Summary = "all data is safe, with full redundancy. " + tolerance
+	}
+	for _, fault := range faults {
+		verdict.Notes = append(verdict.Notes, strings.ToUpper(fault[:1])+fault[1:]+".")
+	}
+	return verdict
+}
+
+// listFaults returns a clause for each kind of fault that the health of the volumes does not show.
+func listFaults(status *protocol.ClusterStatus) (faults []string) {
+	addFault := func(format string, count int, noun string) {
+		if count > 0 {
+			faults = append(faults, fmt.Sprintf(format, formatCount(count, noun)))
+		}
+	}
+	addFault("the cluster has %s", len(status.ListUnusableServers()), "unusable server")
+	addFault("the leader cannot reach %s", status.CountDownMasters(), "master")
+	addFault("work on %s makes no progress", status.VolumeCounts.Stalled, "volume")
+	addFault("the cluster has %s", len(status.ListFailedDirectories()), "failed disk")
+	addFault("the cluster has %s between live servers", status.CountCutLinks(), "cut link")
+	if status.Racks.IsToleranceAttainable {
+		addFault("the loss of one rack can make %s unreadable", status.Racks.DependentVolumeCount, "volume")
+	}
+	return faults
+}
+
+// DescribeTolerance returns a sentence on the lowest failure tolerance of any volume.
+func DescribeTolerance(failureCount int) string {
+	if failureCount <= 0 {
+		return "One more server failure can make a volume unreadable."
+	}
+	return fmt.Sprintf("Every volume survives %s.", formatCount(failureCount, "more server failure"))
+}
+
+func formatCount(count int, noun string) string {
+	return humanize.Comma(int64(count)) + " " + english.PluralWord(count, noun, "")
+}
