@@ -30,7 +30,7 @@ type Config struct {
 	Advertise string
 	Rack      string
 	Masters   []string
-	// ReclaimsID starts a new boot even if the directories record that their last one was superseded.
+	// ReclaimsID starts a new boot even if a later one has run on other disks. The logs and journals then count as damaged.
 	ReclaimsID bool
 	// MaxPhotoSize is the upload limit in bytes.
 	MaxPhotoSize int64

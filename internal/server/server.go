@@ -53,8 +53,6 @@ type server struct {
 	removedServers clustermap.RemovedServers
 	// renewalRequests is notified by each response with MustRenewID.
 	renewalRequests wait.Signal
-	// hasOutdatedFiles is set if the next boot replaces a successor that ran on other disks.
-	hasOutdatedFiles bool
 	// closers run in reverse order.
 	closers []func() error
 }
@@ -71,13 +69,12 @@ func Run(ctx context.Context, config Config) error {
 			}
 			continue
 		}
-		if !errors.Is(err, errSuccessorStopped) && !errors.Is(err, errIDRenewed) {
+		if !errors.Is(err, errReclaimNeedsRestart) {
 			return err
 		}
 		if wait.IsClosed(ctx.Done()) {
 			return nil
 		}
-		config.ReclaimsID = errors.Is(err, errSuccessorStopped)
 	}
 }
 
@@ -111,7 +108,7 @@ func runBoot(ctx context.Context, config Config) (err error) {
 	s.registerRouting()
 	s.registerOrders()
 	s.reporter.ServePeers(s.Node)
-	return s.serve(ctx, listener, s.newHTTPHandler(&config))
+	return s.serve(ctx, listener, s.newHTTPHandler(&config), config.ReclaimsID)
 }
 
 func (s *server) openNode(config *Config) error {
@@ -163,11 +160,7 @@ func (s *server) openServices(config *Config) (err error) {
 	if s.members, err = journalsync.Open(s.Node); err != nil {
 		return err
 	}
-	s.closers = append(s.closers, adaptCloser(func() {
-		if s.hasOutdatedFiles {
-			markFilesOutdated(s.Directories, s.members.ListVolumes())
-		}
-	}), s.members.Close)
+	s.closers = append(s.closers, s.members.Close)
 	s.replicas = replica.Open(s.Node, s.members, config.MaxPhotoSize)
 	s.closers = append(s.closers, s.replicas.Close)
 	if s.shards, err = shardstore.Open(s.Node); err != nil {
@@ -211,7 +204,7 @@ func (s *server) isReady() bool {
 	return canRoute && s.Boot.CheckCurrent() == nil && s.Directories.Cluster() != 0 && s.members.IsReady() && s.replicas.CheckLoaded() == nil
 }
 
-func (s *server) serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+func (s *server) serve(ctx context.Context, listener net.Listener, handler http.Handler, reclaimsID bool) error {
 	// Draining requests need leases, so the loops outlive ctx.
 	loopCtx, stopLoops := context.WithCancel(context.WithoutCancel(ctx))
 	var loops sync.WaitGroup
@@ -223,7 +216,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 	reportCtx, stopReports := context.WithCancel(loopCtx)
 	failures := make(chan error, 4)
 	loops.Go(func() { failures <- s.renewIDOnRequest(loopCtx) })
-	loops.Go(func() { failures <- s.watchBoot(loopCtx, stopReports) })
+	loops.Go(func() { failures <- s.watchBoot(loopCtx, stopReports, reclaimsID) })
 	// Full logs take seconds to scan, and shards, leases and deletes do not need them.
 	loops.Go(func() {
 		if err := s.replicas.LoadLogs(); err != nil {

@@ -27,6 +27,13 @@ func (s *server) startBoot() {
 	s.disk.addresses = s.addressBook.ListServers()
 }
 
+// resolveMissedBoot stands for a check of the missed boot's address that gets no answer.
+func (s *server) resolveMissedBoot() {
+	if missed, found := s.boot.FindMissedBoot(); found {
+		s.boot.ResolveMissedBoot(missed, false)
+	}
+}
+
 func (s *server) getVersion() uint64 {
 	version, _ := s.boot.GetVersion()
 	return version

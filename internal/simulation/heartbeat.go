@@ -30,6 +30,7 @@ func (s *server) sendHeartbeats() {
 	var acknowledgedSequence uint64
 	target := s.findLeader()
 	for sequence := uint64(1); s.boot.CheckCurrent() == nil; sequence++ {
+		s.resolveMissedBoot()
 		request := s.buildHeartbeat(sequence, acknowledgedSequence)
 		s.isReportChanged = false
 		needsInventory, err := s.sendHeartbeat(target, request)

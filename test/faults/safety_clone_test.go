@@ -42,7 +42,7 @@ func TestSafetyClonedServerGivesNoWrongAnswer(t *testing.T) {
 	original := v.listReplicas()[0]
 	c.Apply(c.Kill, original)
 	clone, _ := c.startClone(t, original)
-	c.RestartNodes(original)
+	c.Apply(c.Restart, original)
 	time.Sleep(5 * time.Second)
 
 	var photos []*harness.Photo
@@ -80,7 +80,7 @@ func TestSafetyClonedServerGivesNoWrongAnswer(t *testing.T) {
 	assert.Zero(t, returnedCount, "reads that returned one of 10 deleted photos")
 }
 
-func TestPausedServerIsSupersededWithoutAMasterAndReturnsAfterARestart(t *testing.T) {
+func TestPausedServerIsSupersededWithoutAMasterAndReturnsWithReclaimID(t *testing.T) {
 	t.Parallel()
 	c := startDefaultCluster(t, localcluster.Config{})
 	v := c.fillVolume()
@@ -102,7 +102,8 @@ func TestPausedServerIsSupersededWithoutAMasterAndReturnsAfterARestart(t *testin
 
 	require.NoError(t, cloneProcess.Kill())
 	c.Apply(c.Terminate, original)
-	c.RestartNodes(append(c.Masters(), original)...)
+	c.RestartNodes(c.Masters()...)
+	c.reclaimID(t, original)
 	c.VerifyPhotos(c.Servers()...)
 }
 
@@ -114,8 +115,6 @@ func TestRestartedServerStaysSupersededUntilItReclaimsItsID(t *testing.T) {
 		contents, _ := os.ReadFile(c.LogPath(original))
 		return strings.Count(string(contents), "this process only routes requests")
 	}
-	// Without a master, the original cannot resume by itself.
-	c.KillNodes(c.Masters()...)
 	c.Apply(c.Pause, original)
 	_, cloneProcess := c.startClone(t, original)
 	c.Apply(c.Resume, original)
@@ -126,6 +125,12 @@ func TestRestartedServerStaysSupersededUntilItReclaimsItsID(t *testing.T) {
 	c.Apply(c.Restart, original)
 	c.waitForCondition("the restarted original is superseded", func() bool { return countWarnings() == 2 })
 	c.Apply(c.Terminate, original)
+	c.reclaimID(t, original)
+	require.Equal(t, 2, countWarnings())
+}
+
+// reclaimID starts a stopped server with --reclaim-id, and waits until it is ready.
+func (c *cluster) reclaimID(t *testing.T, original *localcluster.Node) {
 	process, err := localcluster.StartProcess(append(slices.Clone(original.Argv), "--reclaim-id"), nil, c.LogPath(original))
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, process.Kill()) })
@@ -133,5 +138,4 @@ func TestRestartedServerStaysSupersededUntilItReclaimsItsID(t *testing.T) {
 		status, _, _ := c.SendRequest(original, http.MethodGet, "/readyz", nil)
 		return status == http.StatusOK
 	})
-	require.Equal(t, 2, countWarnings())
 }

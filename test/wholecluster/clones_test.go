@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -40,7 +39,8 @@ func (c *cluster) recordCloneIDs() {
 	}
 }
 
-// removeClones destroys the clones. One whose original has taken another ID is a further lost member of each
+// removeClones destroys the clones, and gives the next start of each original --reclaim-id, as an operator would.
+// A clone whose original has taken another ID is a further lost member of each
 // volume that has a journal on both, and may leave that volume fewer than 10 members without a permanent fault.
 func (c *cluster) removeClones() {
 	c.stopNodes(kill, c.clones...)
@@ -48,7 +48,7 @@ func (c *cluster) removeClones() {
 	c.runLocked(func() {
 		c.recordCloneIDs()
 		for _, cloned := range c.clones {
-			cloned.original.hasRemovedClone = true
+			cloned.original.reclaimsID = true
 			for _, volume := range listJournals(cloned) {
 				isMember := func(server *node) bool { return slices.Contains(listJournals(server), volume) }
 				isNoIntactMember := func(server *node) bool { return server.faults&permanentFaults != 0 || !isMember(server) }
@@ -61,31 +61,6 @@ func (c *cluster) removeClones() {
 		c.clones = nil
 	})
 	c.recordCopies()
-}
-
-// reclaimIDsOfRemovedClones stands for an operator who knows that the disks of a clone are lost. The store cannot
-// tell that clone from a paused one, so its original stays superseded while a volume may depend on those disks.
-// In any other state, the original must resume by itself.
-func (c *cluster) reclaimIDsOfRemovedClones() {
-	status, err := c.fetchStatus()
-	if err != nil {
-		return
-	}
-	// An acknowledgment does not give up a log that awaits its encode.
-	mayLackPhotos := func(volume protocol.VolumeStatus) bool {
-		return volume.MayLackPhotos || volume.AcknowledgedGeneration != 0
-	}
-	if (!slices.ContainsFunc(status.Volumes, mayLackPhotos) || !c.mayBeIncomplete()) && len(c.volumesWithoutQuorum) == 0 {
-		return
-	}
-	for _, original := range c.servers {
-		isLive := slices.ContainsFunc(status.Servers, func(listed protocol.ServerStatus) bool { return listed.IsLive && listed.Address == original.address })
-		if original.hasRemovedClone && !isLive {
-			c.logger.Info("simulation: operation starts", "kind", "reclaim-id", "node", original.name)
-			c.runLocked(func() { original.hasRemovedClone, original.reclaimsID = false, true })
-			c.restartNodes(kill, original)
-		}
-	}
 }
 
 // listJournals needs c.mutex.

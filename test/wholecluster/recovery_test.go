@@ -22,8 +22,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// observationDuration is the time for which a cluster that need not recover is watched for wrong answers and drops.
 	observationDuration = 6 * time.Second
-	// reclaimDelay is the time for which a superseded server may resume without reclaimIDsOfRemovedClones.
-	reclaimDelay = time.Minute
+	// logReleaseDelay is the time for which the cluster may recover without releaseLogsOfLostReplicas.
+	logReleaseDelay = time.Minute
 )
 
 // The default exceeds the longest interval at which the leader repeats a step.
@@ -137,9 +137,8 @@ func (c *cluster) waitForRecovery() (placements []*clustermap.Placement) {
 	c.waitUntil("the cluster has full redundancy", func() (err error) {
 		if placements, err = c.checkRedundancy(); err != nil {
 			// By then every replica that can return has done so, and has had time to complete the index.
-			if time.Since(startTime) > reclaimDelay {
+			if time.Since(startTime) > logReleaseDelay {
 				c.releaseLogsOfLostReplicas()
-				c.reclaimIDsOfRemovedClones()
 			}
 		}
 		return err
@@ -148,7 +147,7 @@ func (c *cluster) waitForRecovery() (placements []*clustermap.Placement) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, server := range c.servers {
-		server.faults, server.hasRemovedClone = 0, false
+		server.faults = 0
 	}
 	for _, updated := range c.photos {
 		updated.replicas, updated.hasCopy = c.findReplicas(updated.id.Volume), false

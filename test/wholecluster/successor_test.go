@@ -21,12 +21,13 @@ func init() {
 	scenarios["successors-with-deletes-are-isolated"] = (*cluster).isolateSuccessorsWithDeletes
 	scenarios["successor-stops-and-peers-roll-back"] = (*cluster).rollBackPeersAfterTakeover
 	scenarios["successors-are-down-and-originals-restart"] = (*cluster).restartSupersededOriginals
-	scenarios["successor-is-down-and-original-restarts"] = (*cluster).restartOriginalWithoutSuccessor
 	scenarios["successors-replace-read-only-originals"] = (*cluster).restartReadOnlyOriginals
-	scenarios["successor-has-the-last-intact-needle"] = (*cluster).isolateSuccessorWithLastIntactNeedle
-	scenarios["successor-has-a-needed-log"] = (*cluster).removeSuccessorWithNeededLog
-	scenarios["successor-is-no-replica-of-an-incomplete-volume"] = (*cluster).removeSuccessorBesideIncompleteVolume
-	scenarios["successor-is-a-replica-of-an-empty-volume"] = (*cluster).removeSuccessorOfEmptyVolume
+	scenarios["successors-run-and-stopped-originals-return"] = (*cluster).startOriginalsBesideCopies
+	scenarios["successors-are-down-and-stopped-originals-return"] = (*cluster).startOriginalsAfterCopies
+	scenarios["successors-run-and-isolated-originals-return"] = (*cluster).startOriginalsInAPartition
+	scenarios["successors-have-the-host-names-of-their-originals"] = (*cluster).startOriginalsBesideClonedHosts
+	scenarios["successors-are-lost-and-originals-reclaim"] = (*cluster).reclaimIDsAtTheFirstStart
+	scenarios["successor-is-rolled-back-on-a-new-address"] = (*cluster).rollBackOnANewAddress
 	scenarios["successor-is-an-earlier-boot"] = (*cluster).announceEarlierBoot
 }
 
@@ -40,22 +41,23 @@ func (c *cluster) fetchEntry(address string) (entry clustermap.Server, found boo
 	return response.Servers[index], true
 }
 
-// stopSuccessor requires that the original stays superseded while only it cannot reach its copy.
+// requireSuperseded lets servers run for longer than every timeout, and fails if one is then the current boot.
+func (c *cluster) requireSuperseded(servers ...*node) {
+	time.Sleep(masterFaultDuration)
+	for _, server := range servers {
+		_, found := c.fetchEntry(server.address)
+		require.False(c.t, found, "%s has replaced its successor", server.name)
+	}
+}
+
+// stopSuccessor requires that the original stays superseded after the loss of its copy, until it reclaims its ID.
 func (c *cluster) stopSuccessor(writable, _ roles) {
 	original := writable.members[0]
-	cloned := &node{name: "clone", address: "clone:1", rack: original.rack, fs: original.fs.Crash(), original: original}
-	c.markFaults(rolledBack|unavailable, original)
-	c.runLocked(func() { c.clones = append(c.clones, cloned) })
-	c.blockLinks([]*node{original}, []*node{cloned})
-	c.startNodes(cloned)
-	time.Sleep(3 * time.Second)
-	c.sendWrites()
-	expected, found := c.fetchEntry(cloned.address)
-	require.True(c.t, found)
-	time.Sleep(masterFaultDuration)
-	actual, _ := c.fetchEntry(cloned.address)
-	require.Equal(c.t, expected, actual)
+	c.startCopies([]*node{original})
+	c.markFaults(rolledBack, original)
 	c.removeClones()
+	c.requireSuperseded(original)
+	c.restartNodes(kill, original)
 	c.waitForRecovery()
 }
 
@@ -69,16 +71,18 @@ func (c *cluster) announceEarlierBoot(writable, _ roles) {
 	require.NoError(c.t, err)
 	time.Sleep(10 * time.Second)
 	c.sendWrites()
+	c.runLocked(func() { writable.members[0].reclaimsID = true })
+	c.restartNodes(kill, writable.members[0])
 	c.waitForRecovery()
 	current, _ := c.fetchEntry(entry.Address)
 	require.Greater(c.t, current.Version, entry.Version)
 }
 
-// startCopies supersedes originals, which keep running, and returns a photo that their disks lack.
+// startCopies supersedes originals, which may keep running, and returns a photo that their disks lack.
 func (c *cluster) startCopies(originals []*node) (copies []*node, uploaded *photo) {
 	for _, original := range originals {
 		name := "copy-of-" + original.name
-		cloned := &node{name: name, address: name + ":1", rack: original.rack, fs: original.fs.Crash(), original: original}
+		cloned := &node{name: name, hostName: original.hostName, address: name + ":1", rack: original.rack, fs: original.fs.Crash(), original: original}
 		copies = append(copies, cloned)
 	}
 	c.markFaults(unavailable, originals...)
@@ -130,7 +134,7 @@ func (c *cluster) replaceOriginalDisks(copies []*node) {
 	}
 }
 
-// rollBackPeersAfterTakeover requires that the log of a resumed server proves no absence before its catch-up,
+// rollBackPeersAfterTakeover requires that the log of a server that has reclaimed its ID proves no absence before its catch-up,
 // also after a restart.
 func (c *cluster) rollBackPeersAfterTakeover(writable, _ roles) {
 	replicas, backups := writable.members[:clustermap.ReplicaCount], c.backUpServers()
@@ -139,7 +143,9 @@ func (c *cluster) rollBackPeersAfterTakeover(writable, _ roles) {
 	copies, uploaded := c.startCopies(replicas[:1])
 	c.blockLinks(replicas[:1], peers)
 	c.stopNodes(kill, copies...)
-	c.waitUntil("the original has resumed", func() error {
+	c.runLocked(func() { original.reclaimsID = true })
+	c.restartNodes(kill, original)
+	c.waitUntil("the original has reclaimed its ID", func() error {
 		if _, found := c.fetchEntry(original.address); !found {
 			return errors.New("the copy is the current boot")
 		}
@@ -169,71 +175,7 @@ func (c *cluster) restartSupersededOriginals(writable, _ roles) {
 	c.replaceOriginalDisks(copies)
 }
 
-// restartOriginalWithoutSuccessor requires that a restarted original still resumes once no volume needs its copy.
-func (c *cluster) restartOriginalWithoutSuccessor(writable, _ roles) {
-	original := writable.members[0]
-	c.startCopies([]*node{original})
-	c.markFaults(rolledBack, original)
-	c.stopNodes(kill, original)
-	c.removeClones()
-	c.startNodes(original)
-	c.waitForServer(original)
-	c.waitForRecovery()
-}
-
-// removeSuccessorWithNeededLog requires that the original stays superseded, also once the other logs are dropped.
-// finishFaults then reclaims its ID.
-func (c *cluster) removeSuccessorWithNeededLog(writable, _ roles) {
-	original := writable.members[0]
-	requireSuperseded := func() {
-		time.Sleep(masterFaultDuration)
-		_, found := c.fetchEntry(original.address)
-		require.False(c.t, found, "%s has replaced a copy whose log may be needed", original.name)
-	}
-	c.startCopies([]*node{original})
-	c.markFaults(rolledBack, original)
-	c.removeClones()
-	c.restartNodes(kill, writable.members[:clustermap.ReplicaCount]...)
-	c.waitForVolume(writable.volume, func(status protocol.VolumeStatus) bool { return status.IsIncomplete })
-	requireSuperseded()
-	require.NoError(c.t, c.runUntilEnd(protocol.Operation{Kind: protocol.OperationSeal, Volumes: []clustermap.VolumeID{writable.volume}}))
-	requireSuperseded()
-}
-
-// removeSuccessorBesideIncompleteVolume requires that a volume that lacks the log of another server keeps no original superseded.
-func (c *cluster) removeSuccessorBesideIncompleteVolume(writable, _ roles) {
-	original := writable.members[clustermap.ReplicaCount]
-	c.startCopies([]*node{original})
-	c.markFaults(rolledBack, original)
-	c.stopNodes(kill, writable.members[:clustermap.ReplicaCount]...)
-	c.startNodes(writable.members[1:clustermap.ReplicaCount]...)
-	c.waitForVolume(writable.volume, func(status protocol.VolumeStatus) bool { return status.IsIncomplete && status.MayLackPhotos })
-	c.removeClones()
-	c.waitForServer(original)
-}
-
-// removeSuccessorOfEmptyVolume requires that an incomplete volume without an upload keeps no original superseded,
-// although the leader has had no inventory of the copy.
-func (c *cluster) removeSuccessorOfEmptyVolume(writable, _ roles) {
-	status, err := c.fetchStatus()
-	require.NoError(c.t, err)
-	index := slices.IndexFunc(status.Volumes, func(listed protocol.VolumeStatus) bool {
-		return listed.State == clustermap.Writable && listed.NeedleCount == 0
-	})
-	require.GreaterOrEqual(c.t, index, 0, "no writable volume is empty")
-	empty := c.fetchRoles(status.Volumes[index].Volume)
-	original := empty.members[0]
-	c.startCopies([]*node{original})
-	c.markFaults(rolledBack, original)
-	require.NoError(c.t, c.runOnVolume(protocol.OperationSeal, writable.volume))
-	c.removeClones()
-	c.restartNodes(kill, slices.Concat(c.masters, empty.members[:clustermap.ReplicaCount])...)
-	c.waitForServer(empty.members[1])
-	c.waitForVolume(empty.volume, func(status protocol.VolumeStatus) bool { return status.IsIncomplete })
-	c.waitForServer(original)
-}
-
-// restartReadOnlyOriginals requires that a supersession outlasts a restart, although no data directory could record it.
+// restartReadOnlyOriginals requires that the peers refuse originals whose directories could not record the supersession.
 func (c *cluster) restartReadOnlyOriginals(writable, _ roles) {
 	originals := writable.members[:clustermap.ReplicaCount]
 	c.setDiskHook(func(server *node, operation memfs.Operation, path string) error {
@@ -253,19 +195,86 @@ func (c *cluster) restartReadOnlyOriginals(writable, _ roles) {
 	c.replaceOriginalDisks(copies)
 }
 
-// isolateSuccessorWithLastIntactNeedle requires that the original does not rely on one log that no read has verified.
-func (c *cluster) isolateSuccessorWithLastIntactNeedle(writable, _ roles) {
-	c.preventNewShards() // The seal of a large volume takes minutes.
-	copies, uploaded := c.startCopies(writable.members[:1])
-	lost, corrupt := writable.members[1], writable.members[2]
-	c.runLocked(func() { c.photos = c.photos[:len(c.photos)-1] }) // A read would reveal the damage.
-	c.applyDamage(damage{flipBit, logKind.name, "last-content", true}, writable.volume, []*node{corrupt}, nil)
-	c.markFaults(unavailable, lost)
-	c.stopNodes(kill, lost)
-	c.requireNoTakeover(copies)
-	c.waitUntil("the copy serves the photo", func() error {
-		_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
-		return err
-	})
+// replaceStoppedReplicas returns replicas whose disks have no record of their copies.
+func (c *cluster) replaceStoppedReplicas(writable roles) (originals, copies []*node, uploaded *photo) {
+	originals = writable.members[:clustermap.ReplicaCount]
+	c.stopNodes(kill, originals...)
+	copies, uploaded = c.startCopies(originals)
+	return originals, copies, uploaded
+}
+
+// requireCopiesAreCurrent also ends the copies.
+func (c *cluster) requireCopiesAreCurrent(originals, copies []*node, uploaded *photo) {
+	c.requireSuperseded(originals...)
+	_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
+	require.NoError(c.t, err)
 	c.replaceOriginalDisks(copies)
+}
+
+func (c *cluster) startOriginalsBesideCopies(writable, _ roles) {
+	originals, copies, uploaded := c.replaceStoppedReplicas(writable)
+	c.startNodes(originals...)
+	c.requireCopiesAreCurrent(originals, copies, uploaded)
+}
+
+func (c *cluster) startOriginalsAfterCopies(writable, _ roles) {
+	originals, copies, uploaded := c.replaceStoppedReplicas(writable)
+	c.stopNodes(kill, copies...)
+	c.startNodes(originals...)
+	c.requireSuperseded(originals...)
+	c.startNodes(copies...)
+	c.requireCopiesAreCurrent(originals, copies, uploaded)
+}
+
+// startOriginalsInAPartition restarts them several times while no node can tell them of their copies.
+func (c *cluster) startOriginalsInAPartition(writable, _ roles) {
+	originals, copies, uploaded := c.replaceStoppedReplicas(writable)
+	isolated := listAddresses(originals)
+	c.network.SetPartition(func(sender, receiver string) bool {
+		return slices.Contains(isolated, sender) != slices.Contains(isolated, receiver)
+	})
+	for range 3 {
+		c.restartNodes(kill, originals...)
+		time.Sleep(time.Second)
+	}
+	c.network.SetPartition(nil)
+	c.requireCopiesAreCurrent(originals, copies, uploaded)
+}
+
+// startOriginalsBesideClonedHosts gives each copy the location of its original, so only its answer shows that it is no rollback.
+func (c *cluster) startOriginalsBesideClonedHosts(writable, sealed roles) {
+	c.runLocked(func() {
+		for _, original := range writable.members[:clustermap.ReplicaCount] {
+			original.hostName = original.name
+		}
+	})
+	c.startOriginalsBesideCopies(writable, sealed)
+}
+
+// reclaimIDsAtTheFirstStart requires that the photos of the lost copies are unavailable, not absent.
+func (c *cluster) reclaimIDsAtTheFirstStart(writable, _ roles) {
+	originals, _, uploaded := c.replaceStoppedReplicas(writable)
+	c.markFaults(damaged, originals...)
+	c.removeClones()
+	c.startNodes(originals...)
+	for _, original := range originals {
+		c.waitForServer(original)
+	}
+	time.Sleep(10 * time.Second)
+	_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
+	require.ErrorIs(c.t, err, errcode.Unavailable)
+}
+
+// rollBackOnANewAddress requires that directories which have missed a boot in the same location need no operator.
+func (c *cluster) rollBackOnANewAddress(writable, _ roles) {
+	server, backups := writable.members[0], c.backUpServers()
+	for _, address := range []string{"second-address:1", "third-address:1"} {
+		c.markFaults(rolledBack, server)
+		c.stopNodes(kill, server)
+		c.runLocked(func() { server.address, server.fs = address, backups[server].Clone() })
+		c.startNodes(server)
+		c.waitForServer(server)
+		time.Sleep(3 * time.Second)
+		c.sendWrites()
+	}
 }

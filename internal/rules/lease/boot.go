@@ -10,9 +10,14 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// The remainder of a version modulo versionSpread is that of the random boot ID. Neither of two boots with equal
-// versions would supersede the other.
-const versionSpread = 1 << 20
+const (
+	// A version is a sequence number times versionSpread, plus the remainder of the random boot ID. Neither of two
+	// boots with equal versions would supersede the other.
+	versionSpread = 1 << 20
+	// minEstablishmentIncrement is the least rise of the sequence number at the first catch-up. A start adds only 1,
+	// so the disks of an earlier boot stay below an established one for at least that many starts.
+	minEstablishmentIncrement = 1000
+)
 
 // Boot is the claim of one process to its server ID. Of two boots of one ID, the one whose address book
 // entry has the higher version is current. It is safe for concurrent use.
@@ -20,6 +25,8 @@ type Boot struct {
 	id            clustermap.BootID
 	addressBook   *clustermap.Map
 	readWallClock func() int64
+	// previousVersion is that of the last boot that the disks record, or zero.
+	previousVersion uint64
 	// version and isSuperseded are written with mutex held. isSuperseded never reverts.
 	version      atomic.Uint64
 	isSuperseded atomic.Bool
@@ -31,11 +38,13 @@ type Boot struct {
 	isEstablished bool
 }
 
-// NewBoot enters self into addressBook with a new version. readWallClock returns Unix nanoseconds.
+// NewBoot enters self into addressBook, which must hold only what the disks of the server record. Its version is the
+// least that exceeds the recorded one, so any peer that knows a boot which those disks have missed refuses it.
+// readWallClock returns Unix nanoseconds.
 func NewBoot(addressBook *clustermap.Map, self clustermap.Server, id clustermap.BootID, readWallClock func() int64) *Boot {
-	b := &Boot{id: id, addressBook: addressBook, readWallClock: readWallClock, entry: self}
-	known, _ := addressBook.GetServer(self.ID)
-	b.raiseVersion(known.Version)
+	previous, _ := addressBook.GetServer(self.ID)
+	b := &Boot{id: id, addressBook: addressBook, readWallClock: readWallClock, previousVersion: previous.Version, entry: self}
+	b.setSequenceNumber(previous.Version/versionSpread + 1)
 	return b
 }
 
@@ -47,34 +56,78 @@ func NewSupersededBoot(addressBook *clustermap.Map, self clustermap.Server) *Boo
 	return b
 }
 
-// raiseVersion prefers the wall clock, so that a boot on an old disk seldom needs a second attempt.
-func (b *Boot) raiseVersion(knownVersion uint64) {
-	milliseconds := uint64(max(time.Duration(b.readWallClock()).Milliseconds(), 0))
-	b.entry.Version = max(milliseconds, knownVersion/versionSpread+1)*versionSpread + uint64(b.id)%versionSpread
+func (b *Boot) setSequenceNumber(sequenceNumber uint64) {
+	b.entry.Version = sequenceNumber*versionSpread + uint64(b.id)%versionSpread
 	b.version.Store(b.entry.Version)
 	b.addressBook.MergeServers(b.entry)
 }
 
-// RefreshEntry returns the boot's own entry. If the address book has a later one, the boot first raises
-// its version or, if it is established, becomes superseded.
+// RefreshEntry returns the boot's own entry, after it has compared that with the address book's.
 func (b *Boot) RefreshEntry() clustermap.Server {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if known, _ := b.addressBook.GetServer(b.entry.ID); known.Version > b.entry.Version {
-		if b.isEstablished {
-			b.isSuperseded.Store(true)
-		} else {
-			b.raiseVersion(known.Version)
-		}
-	}
+	b.compareWithAddressBook()
 	return b.entry
 }
 
-func (b *Boot) establish() {
-	b.RefreshEntry()
+// compareWithAddressBook returns the address book's entry. If that stays later than the own one and the boot is not
+// superseded, the disks were rolled back, or are a clone whose host has the same name.
+func (b *Boot) compareWithAddressBook() (known clustermap.Server) {
+	known, _ = b.addressBook.GetServer(b.entry.ID)
+	if known.Version <= b.entry.Version || b.isSuperseded.Load() {
+		return known
+	}
+	// The previous boot may have ended before it stored the version of its establishment.
+	isPreviousBoot := b.previousVersion != 0 && known.Version%versionSpread == b.previousVersion%versionSpread
+	hasOtherDisks := !isPreviousBoot && known.Location != 0 && known.Location != b.entry.Location
+	switch {
+	case b.isEstablished || hasOtherDisks:
+		b.isSuperseded.Store(true)
+	case isPreviousBoot || known.Address == b.entry.Address:
+		b.setSequenceNumber(known.Version/versionSpread + 1)
+	}
+	return known
+}
+
+// FindMissedBoot returns a later boot that ran in the same directories, but on another address. The caller passes it to
+// ResolveMissedBoot.
+func (b *Boot) FindMissedBoot() (missed clustermap.Server, found bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.isEstablished = true
+	missed = b.compareWithAddressBook()
+	return missed, missed.Version > b.entry.Version && !b.isSuperseded.Load()
+}
+
+// ResolveMissedBoot makes b superseded if the process of missed isRunning. Otherwise it raises the version of b above it.
+func (b *Boot) ResolveMissedBoot(missed clustermap.Server, isRunning bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case missed.Version <= b.entry.Version || b.isSuperseded.Load():
+	case isRunning:
+		b.isSuperseded.Store(true)
+	default:
+		b.setSequenceNumber(missed.Version/versionSpread + 1)
+	}
+}
+
+// establish follows the polls of a quorum, none of which has refused the boot. The wall clock puts it above a stopped
+// boot that this quorum has forgotten, as after a restore of all servers.
+func (b *Boot) establish() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if known := b.compareWithAddressBook(); !b.isEstablished && !b.isSuperseded.Load() {
+		milliseconds := uint64(max(time.Duration(b.readWallClock()).Milliseconds(), 0))
+		b.setSequenceNumber(max(milliseconds, known.Version/versionSpread+minEstablishmentIncrement))
+		b.isEstablished = true
+	}
+}
+
+// IsEstablished reports whether the boot has caught up in a volume, or was superseded before its start.
+func (b *Boot) IsEstablished() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.isEstablished
 }
 
 // GetVersion returns the state after the last RefreshEntry, and takes no lock.

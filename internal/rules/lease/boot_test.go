@@ -16,7 +16,7 @@ func TestBootWithASlowClockOvertakesItsPredecessor(t *testing.T) {
 		server.boot.addressBook.MergeServers(predecessor)
 	}
 	c.restartServers(restarted)
-	c.advanceTime(2 * activeRetryInterval)
+	c.deliverPolls()
 	require.NoError(t, restarted.boot.CheckCurrent())
 	require.Greater(t, restarted.boot.RefreshEntry().Version, predecessor.Version)
 	require.True(t, restarted.IsCaughtUp())
@@ -46,5 +46,30 @@ func TestBootsThatStartAtOneInstantAreOrdered(t *testing.T) {
 		}
 		require.NotEqual(t, versions[0], versions[1])
 		require.Greater(t, min(versions[0], versions[1]), knownVersion)
+	}
+}
+
+func TestBootReplacesOnlyALaterBootOfItsOwnDirectories(t *testing.T) {
+	const previousVersion, laterVersion = 5*versionSpread + 1, 9000*versionSpread + 2
+	for name, testCase := range map[string]struct {
+		later                   clustermap.Server
+		isRunning, isSuperseded bool
+	}{
+		"copy":                     {later: clustermap.Server{Address: "other", Location: 2, Version: laterVersion}, isSuperseded: true},
+		"copy on the same address": {later: clustermap.Server{Address: "own", Location: 2, Version: laterVersion}, isSuperseded: true},
+		"rollback":                 {later: clustermap.Server{Address: "own", Location: 1, Version: laterVersion}},
+		"rollback and new address": {later: clustermap.Server{Address: "other", Location: 1, Version: laterVersion}},
+		"running clone of a host":  {later: clustermap.Server{Address: "other", Location: 1, Version: laterVersion}, isRunning: true, isSuperseded: true},
+		"unstored establishment":   {later: clustermap.Server{Address: "other", Location: 2, Version: previousVersion + 9000*versionSpread}},
+	} {
+		addressBook := clustermap.NewMap()
+		addressBook.MergeServers(clustermap.Server{Version: previousVersion})
+		boot := NewBoot(addressBook, clustermap.Server{Address: "own", Location: 1}, 3, func() int64 { return 1_800_000_000_000_000_000 })
+		addressBook.MergeServers(testCase.later)
+		if missed, found := boot.FindMissedBoot(); found {
+			boot.ResolveMissedBoot(missed, testCase.isRunning)
+		}
+		require.Equal(t, testCase.isSuperseded, boot.CheckCurrent() != nil, name)
+		require.Equal(t, testCase.isSuperseded, boot.RefreshEntry().Version < testCase.later.Version, name)
 	}
 }

@@ -48,7 +48,7 @@ func buildRoute(placement *clustermap.Placement) *clustermap.Route {
 func newCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t, placement: &clustermap.Placement{Volume: testVolume}}
 	for index := range spareIndex + 1 {
-		member := c.newMember(clustermap.ServerID(index+1), 1)
+		member := c.newMember(clustermap.Server{ID: clustermap.ServerID(index + 1)}, 1)
 		c.servers = append(c.servers, &testServer{Member: member, now: &c.now, journals: map[clustermap.VolumeID]*tombstone.Contents{}})
 	}
 	c.lastBootID = 1
@@ -61,8 +61,10 @@ func newCluster(t *testing.T) *testCluster {
 	return c
 }
 
-func (c *testCluster) newMember(id clustermap.ServerID, bootID clustermap.BootID) *Member {
-	return NewMember(NewBoot(clustermap.NewMap(), clustermap.Server{ID: id}, bootID, c.getWallTime), buildRoute)
+func (c *testCluster) newMember(storedEntry clustermap.Server, bootID clustermap.BootID) *Member {
+	addressBook := clustermap.NewMap()
+	addressBook.MergeServers(storedEntry)
+	return NewMember(NewBoot(addressBook, clustermap.Server{ID: storedEntry.ID}, bootID, c.getWallTime), buildRoute)
 }
 
 // commitEpoch tells the first server alone of a new placement.
@@ -96,7 +98,7 @@ func stallDisks(servers []*testServer) {
 func (c *testCluster) restartServers(servers ...*testServer) {
 	for _, server := range servers {
 		c.lastBootID++
-		server.Member = c.newMember(server.id, c.lastBootID)
+		server.Member = c.newMember(server.boot.RefreshEntry(), c.lastBootID)
 		for _, journal := range server.journals {
 			server.LoadJournal(journal.State)
 		}

@@ -188,7 +188,13 @@ func (m *Member) FinishPoll(poll *Poll, response *protocol.SyncResponse, now Ins
 	if response.Successor != nil {
 		m.boot.addressBook.MergeServers(*response.Successor)
 		m.FailPoll(poll, now)
-		m.refreshBoot()
+		if m.refreshBoot().Version >= response.Successor.Version {
+			// The boot has raised its version since the poll started, so the peer accepts the next one.
+			m.markAnswering(poll.peer)
+			for _, l := range poll.queried {
+				m.requestQuery(l)
+			}
+		}
 		return
 	}
 	p := poll.peer

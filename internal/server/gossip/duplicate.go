@@ -12,18 +12,40 @@ import (
 // duplicateTimeout is short, because a silent previous address delays the start by that much.
 const duplicateTimeout = 250 * time.Millisecond
 
+// isRunningOn reports whether another process with this server's ID answers on address. The own version must not
+// exceed its version yet, or the client refuses its replies. The error is that of ctx.
+func (s *Service) isRunningOn(ctx context.Context, address string) (bool, error) {
+	peer := transport.Peer{Address: address, ID: s.node.ID}
+	bootID, err := protocol.GetBootID.CallWithTimeout(ctx, duplicateTimeout, s.node.Client, peer, &protocol.Empty{})
+	if err != nil && ctx.Err() != nil {
+		return false, fmt.Errorf("the start was canceled during the check for server %s on %s: %w", peer.ID, address, ctx.Err())
+	}
+	return err == nil && *bootID != s.node.BootID, nil // Two addresses may name one socket.
+}
+
 // checkDuplicate fails if a server with this ID answers on its previous address, as after a copy of its disks.
-// The start would supersede that server. It must precede the new boot, after which the client refuses its replies.
+// The start would supersede that server.
 func (s *Service) checkDuplicate(ctx context.Context) error {
 	if s.previousAddress == "" {
 		return nil
 	}
-	peer, request := transport.Peer{Address: s.previousAddress, ID: s.node.ID}, &protocol.AddressExchange{}
-	if _, err := protocol.ExchangeAddresses.CallWithTimeout(ctx, duplicateTimeout, s.node.Client, peer, request); err == nil {
-		return fmt.Errorf("server %s is already running on %s: stop it, or start this server on empty directories", peer.ID, peer.Address)
+	isRunning, err := s.isRunningOn(ctx, s.previousAddress)
+	if isRunning {
+		return fmt.Errorf("server %s is already running on %s: stop it, or start this server on empty directories", s.node.ID, s.previousAddress)
 	}
-	if err := ctx.Err(); err != nil {
-		return fmt.Errorf("the start was canceled during the check for server %s on %s: %w", peer.ID, peer.Address, err)
+	return err
+}
+
+// resolveMissedBoot tells a rollback of the directories from a clone of the host, by whether the later boot answers.
+func (s *Service) resolveMissedBoot(ctx context.Context) (isResolved bool) {
+	missed, found := s.node.Boot.FindMissedBoot()
+	if !found {
+		return false
 	}
-	return nil
+	isRunning, err := s.isRunningOn(ctx, missed.Address)
+	if err == nil {
+		s.previousAddress = missed.Address
+		s.node.Boot.ResolveMissedBoot(missed, isRunning)
+	}
+	return err == nil
 }

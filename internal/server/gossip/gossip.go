@@ -60,6 +60,12 @@ func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, addre
 	if err := service.checkDuplicate(ctx); err != nil {
 		return nil, err
 	}
+	if supersededVersion != 0 && reclaimsID {
+		n.Logger.Warn("reclaiming the server ID: logs and journals count as damaged until they have caught up")
+		if err := n.Directories.MarkFilesOutdated(); err != nil {
+			return nil, err
+		}
+	}
 	if supersededVersion == 0 || reclaimsID {
 		n.StartBoot(address, rack)
 	} else {
@@ -79,8 +85,11 @@ func (s *Service) Run(ctx context.Context) {
 		if s.wasCorrected.Swap(false) {
 			round = 0
 		}
+		if s.resolveMissedBoot(ctx) {
+			round = 0
+			clear(announced) // The peers have ignored the earlier announcements.
+		}
 		isFast := round < fastRoundCount
-		s.node.Boot.RefreshEntry()
 		servers := s.node.Map.ListServers()
 		digest := computeDigest(servers)
 		for _, address := range s.chooseAddresses(servers, isFast, announced) {

@@ -25,6 +25,9 @@ func TestCanceledDuplicateCheckFailsTheStart(t *testing.T) {
 	disk := memfs.New()
 	original := nodetest.Start(t, disk, clustermap.NewMap())
 	require.NoError(t, openService(t, original).persistPeers(t.Context()))
+	protocol.GetBootID.Handle(original.Server, func(context.Context, *transport.Call, *protocol.Empty) (*clustermap.BootID, error) {
+		return &original.BootID, nil
+	})
 	copied := nodetest.Start(t, disk.Crash(), clustermap.NewMap())
 	startCopy := func(ctx context.Context) error {
 		copied.Map = clustermap.NewMap()
@@ -34,7 +37,7 @@ func TestCanceledDuplicateCheckFailsTheStart(t *testing.T) {
 	require.ErrorContains(t, startCopy(t.Context()), "is already running")
 
 	ctx, cancel := context.WithCancel(t.Context())
-	protocol.ExchangeAddresses.Handle(original.Server, func(callCtx context.Context, _ *transport.Call, _ *protocol.AddressExchange) (*protocol.AddressExchange, error) {
+	protocol.GetBootID.Handle(original.Server, func(callCtx context.Context, _ *transport.Call, _ *protocol.Empty) (*clustermap.BootID, error) {
 		cancel()
 		<-callCtx.Done()
 		return nil, callCtx.Err()

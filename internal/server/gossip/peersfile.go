@@ -2,8 +2,6 @@ package gossip
 
 import (
 	"context"
-	"errors"
-	"os"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -43,33 +41,7 @@ func (s *Service) loadPeers() (supersededVersion uint64) {
 			supersededVersion = max(supersededVersion, stored.SupersededVersion)
 		}
 	}
-	if supersededVersion == 0 && latest.Version != 0 {
-		return s.loadSupersession(latest.Version)
-	}
 	return supersededVersion
-}
-
-// loadSupersession returns version if PersistSupersession has recorded it, or zero. The successor may share the host's file.
-func (s *Service) loadSupersession(version uint64) (supersededVersion uint64) {
-	var stored storedPeers
-	err := s.node.Directories.ReadHostState(datadir.PeersFile, &stored)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		s.node.Logger.Warn("cannot read from the state directory of the host whether the last start was superseded", "error", err)
-	}
-	if err != nil || stored.SupersededVersion != version {
-		return 0
-	}
-	s.node.Map.MergeServers(stored.Servers...)
-	return version
-}
-
-// PersistSupersession records on the host that the boot is superseded. The peers file cannot on a hung or read-only disk.
-func (s *Service) PersistSupersession() {
-	version, _ := s.node.Boot.GetVersion()
-	successor, _ := s.node.Map.GetServer(s.node.ID)
-	if err := s.node.Directories.WriteHostState(datadir.PeersFile, &storedPeers{Servers: []clustermap.Server{successor}, SupersededVersion: version}); err != nil {
-		s.node.Logger.Warn("cannot record the supersession on the host: set STATE_DIRECTORY to a writable directory", "error", err)
-	}
 }
 
 // persistPeers returns nil once the entries that the address book had at the call are durable.
@@ -78,11 +50,15 @@ func (s *Service) persistPeers(ctx context.Context) error {
 		return err
 	}
 	defer s.writeSlot.Release(1)
-	version, isSuperseded := s.node.Boot.GetVersion() // This precedes the listing, which then has the successor.
+	self := s.node.Self()
+	_, isSuperseded := s.node.Boot.GetVersion() // This precedes the listing, which then has the successor.
 	stored, current := s.stored.Load(), &storedPeers{Servers: s.node.Map.ListServers(), Masters: slices.Sorted(slices.Values(s.masters.Addresses()))}
 	current.MasterSet = s.masters.GetMasterSet()
 	if isSuperseded {
-		current.SupersededVersion = version
+		current.SupersededVersion = self.Version
+	} else {
+		// The next start takes the own entry for a boot that has run on these disks.
+		current.Servers = append(slices.DeleteFunc(current.Servers, func(server clustermap.Server) bool { return server.ID == self.ID }), self)
 	}
 	if computeDigest(current.Servers) == computeDigest(stored.Servers) && slices.Equal(current.Masters, stored.Masters) &&
 		current.MasterSet.Version == stored.MasterSet.Version && current.SupersededVersion == stored.SupersededVersion {

@@ -38,9 +38,6 @@ func (r *Reporter) ServePeers(n *node.Node) {
 		}
 		return r.masters.ForwardHeartbeat(ctx, n.Self().Address, request)
 	})
-	protocol.RunProbe.Handle(n.Server, func(ctx context.Context, _ *transport.Call, probe *protocol.Probe) (*protocol.ProbeResult, error) {
-		return new(executeProbe(ctx, n.Client, *probe)), nil
-	})
 	promauto.With(n.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "bellstore_uses_heartbeat_proxy", Help: "1 while a peer forwards this server's heartbeats to the leader.",
 	}, func() float64 {

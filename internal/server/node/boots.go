@@ -17,7 +17,7 @@ const bootQueryTimeout = 5 * time.Second
 
 // StartBoot enters the node into Map with address, rack and a version above that of its known entry.
 func (n *Node) StartBoot(address, rack string) {
-	self := clustermap.Server{ID: n.ID, Address: address, Rack: rack}
+	self := clustermap.Server{ID: n.ID, Address: address, Rack: rack, Location: n.Directories.GetLocation()}
 	n.Boot = lease.NewBoot(n.Map, self, n.BootID, func() int64 { return time.Now().UnixNano() })
 }
 

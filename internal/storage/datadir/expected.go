@@ -137,6 +137,32 @@ func (s *Set) RecordFiles(subdirectory Subdirectory, revisions Revisions) {
 	s.writeExpectations(s.expected.addEntries(expectations{Files: map[Subdirectory]Revisions{subdirectory: revisions}}))
 }
 
+// MarkFilesOutdated raises the expected revisions of the logs and journals of every volume that has a journal or a
+// log, none of which may be open. Until its catch-up, each then counts as damaged, and proves no absence of an upload or a delete.
+func (s *Set) MarkFilesOutdated() error {
+	volumes := Revisions{}
+	for _, subdirectory := range []Subdirectory{Journals, Replicas} {
+		maps.Copy(volumes, s.ListExpectedFiles(subdirectory))
+		if err := s.WalkFiles(subdirectory, func(_ *Directory, name string) {
+			var volume clustermap.VolumeID
+			if match := volumeFilePattern.FindStringSubmatch(name); match != nil && volume.UnmarshalText([]byte(match[1])) == nil {
+				volumes[volume] = 0
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	raised := expectations{Files: map[Subdirectory]Revisions{Journals: {}, Replicas: {}}}
+	for subdirectory, revisions := range raised.Files {
+		expected := s.ListExpectedFiles(subdirectory)
+		for volume := range volumes {
+			revisions[volume] = expected[volume] + 1
+		}
+	}
+	s.writeExpectations(s.expected.addEntries(raised))
+	return nil
+}
+
 func (s *Set) writeExpectations(version uint64) {
 	s.startHostWrite(version)
 	defer s.writeHostCopy(version)

@@ -51,23 +51,6 @@ func (s *Set) readHostFile(file StateFile, timeout time.Duration) stateCopy {
 	return stored
 }
 
-// ReadHostState decodes the result of the last WriteHostState into fields. Without one, the error is os.ErrNotExist.
-func (s *Set) ReadHostState(file StateFile, fields any) error {
-	return s.readHostFile(file, hostWriteTimeout).decodeFields(fields)
-}
-
-// WriteHostState durably replaces the copy of file in the state directory of the host, which needs no data directory.
-func (s *Set) WriteHostState(file StateFile, fields any) error {
-	contents, err := file.Format.Encode(fields)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), hostWriteTimeout)
-	defer cancel()
-	_, err = wait.CallBlocking(ctx, StallTimeout, func() (*struct{}, error) { return nil, s.FS.ReplaceHostFile(s.getHostFileName(file), contents) })
-	return err
-}
-
 // checkUnidentified keeps a directory without an identity out of service while the host's list of mount points hangs.
 // Only that list may tell an unmounted disk from a wiped one.
 func (d *Directory) checkUnidentified() error {

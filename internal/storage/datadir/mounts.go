@@ -12,8 +12,8 @@ import (
 // overrideFileName marks a directory that is meant to be used although its mount point has no disk any more.
 const overrideFileName = "allow-unmounted"
 
-// volumeFilePattern matches the name of a journal, a log or a shard.
-var volumeFilePattern = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]+)*\.(journal|log|shard)$`)
+// volumeFilePattern matches the name of a journal, a log or a shard. Its first group is the volume ID.
+var volumeFilePattern = regexp.MustCompile(`^([0-9a-f]{8})(-[0-9a-f]+)*\.(journal|log|shard)$`)
 
 // readMountPoints returns, for each directory, the mount points that its copy of expectedFile lists.
 // It writes nothing, because a directory may be the empty mount point of its disk.

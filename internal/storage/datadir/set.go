@@ -35,6 +35,8 @@ type Set struct {
 	// hostMountPoints and hostMountsErr are the result of ListExpectedMountPoints at the start.
 	hostMountPoints []string
 	hostMountsErr   error
+	// location is constant after Open.
+	location uint32
 	// states maps a StateFile other than expectedFile to its latest contents.
 	states sync.Map
 	// initialCopies holds the input of DecodeInitialCopies. It does not change after Open.
@@ -61,7 +63,7 @@ func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 	for _, path := range paths {
 		set.directories = append(set.directories, &Directory{Path: path, set: set, failed: make(chan struct{})})
 	}
-	for _, runStep := range []func() error{set.openDirectories, set.installMountChecks, set.loadIdentity, set.checkAliases, set.loadHostCopy, set.loadExpectations} {
+	for _, runStep := range []func() error{set.computeLocation, set.openDirectories, set.installMountChecks, set.loadIdentity, set.checkAliases, set.loadHostCopy, set.loadExpectations} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, set.Close())
 		}
