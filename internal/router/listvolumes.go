@@ -30,7 +30,7 @@ type volumeSearch struct {
 	volumes map[clustermap.VolumeID]bool
 	masters []string
 	servers map[clustermap.ServerID]clustermap.Server
-	// hasAnswered has an entry for each peer that was asked. Only an answer to a peer with an ID counts for a server.
+	// hasAnswered has an entry for each peer that was asked.
 	hasAnswered map[transport.Peer]bool
 	isComplete  bool
 	failure     error
@@ -38,30 +38,45 @@ type volumeSearch struct {
 	incompleteReason string
 }
 
-// ListVolumes returns, in order, a set of volumes that holds every upload acknowledged before the call.
+// ListVolumes returns, in order, a set of volumes that holds every upload acknowledged before the call. Only a leader
+// can prove that, because servers may not have heard of other servers. Without that proof, it returns an error and
+// the volumes that the answering servers know.
 func (r *Reader) ListVolumes(ctx context.Context) ([]clustermap.VolumeID, error) {
-	var search *volumeSearch
+	search := &volumeSearch{
+		transport: r.config.Transport, resolver: r.resolver, masters: slices.Clone(r.config.Bootstrap()),
+		volumes: map[clustermap.VolumeID]bool{}, servers: map[clustermap.ServerID]clustermap.Server{}, hasAnswered: map[transport.Peer]bool{},
+	}
 	err := wait.Retry(ctx, listRetryWindow, maxRetryInterval, func() (bool, error) {
 		if err := r.resolver.SelectCluster(ctx); err != nil {
 			return !isFinal(err), err
 		}
-		search = &volumeSearch{
-			transport: r.config.Transport, resolver: r.resolver, masters: slices.Clone(r.config.Bootstrap()),
-			volumes: map[clustermap.VolumeID]bool{}, servers: map[clustermap.ServerID]clustermap.Server{}, hasAnswered: map[transport.Peer]bool{},
-		}
-		for _, server := range r.Routes().ListServers() {
-			search.servers[server.ID] = server
-		}
+		search.startAttempt(r.Routes().ListServers())
 		for peers := search.selectPeers(); len(peers) > 0 && !search.isComplete; peers = search.selectPeers() {
 			search.askPeers(ctx, peers)
 		}
 		err := search.checkCompleteness()
 		return err != nil && !isFinal(err), err
 	})
+	volumes := slices.Sorted(maps.Keys(search.volumes))
 	if err != nil {
-		return nil, describeFailure(ctx, "list volumes", err)
+		return volumes, describeFailure(ctx, "list volumes", err)
 	}
-	return slices.Sorted(maps.Keys(search.volumes)), nil
+	return volumes, nil
+}
+
+// startAttempt keeps the servers' answers, each of which names every volume, so that a retry repeats none of them.
+func (s *volumeSearch) startAttempt(servers []clustermap.Server) {
+	maps.DeleteFunc(s.hasAnswered, func(peer transport.Peer, hasAnswered bool) bool { return peer.ID == 0 || !hasAnswered })
+	s.failure, s.incompleteReason = nil, ""
+	s.mergeServers(servers)
+}
+
+func (s *volumeSearch) mergeServers(servers []clustermap.Server) {
+	for _, server := range servers {
+		if known, found := s.servers[server.ID]; !found || server.Version > known.Version {
+			s.servers[server.ID] = server
+		}
+	}
 }
 
 // selectPeers returns the masters and bootstrap addresses that were not asked, or else such servers.
@@ -111,17 +126,15 @@ func (s *volumeSearch) recordResult(peer transport.Peer, response *protocol.List
 		}
 		return s.isComplete
 	}
-	// A leader without volumes may be a new cluster's, or may have lost its disk while the servers are down.
-	s.hasAnswered[peer], s.isComplete = true, s.isComplete || response.IsComplete && len(response.Volumes) > 0
+	s.hasAnswered[peer], s.isComplete = true, s.isComplete || response.IsComplete
 	s.incompleteReason = cmp.Or(response.IncompleteReason, s.incompleteReason)
-	for _, volume := range response.Volumes {
-		s.volumes[volume] = true
-	}
-	for _, server := range response.Servers {
-		if known, found := s.servers[server.ID]; !found || known.Address == "" || server.Version > known.Version {
-			s.servers[server.ID] = server
+	// A listing needs running servers, so the unconfirmed volumes of a master alone would only add timeouts.
+	if peer.ID != 0 || response.IsComplete {
+		for _, volume := range response.Volumes {
+			s.volumes[volume] = true
 		}
 	}
+	s.mergeServers(response.Servers)
 	for _, address := range response.Masters {
 		if !slices.Contains(s.masters, address) {
 			s.masters = append(s.masters, address)
@@ -130,22 +143,12 @@ func (s *volumeSearch) recordResult(peer transport.Peer, response *protocol.List
 	return s.isComplete
 }
 
-// checkCompleteness relies on the lease that an upload needs: a quorum of members has persisted its volume.
 func (s *volumeSearch) checkCompleteness() error {
-	answerCount := 0
-	for _, server := range s.servers {
-		if s.hasAnswered[transport.NewPeer(server)] {
-			answerCount++
-		}
-	}
 	switch {
-	case s.isComplete, len(s.volumes) > 0 && answerCount >= clustermap.QuorumSize && len(s.servers)-answerCount < clustermap.QuorumSize:
+	case s.isComplete:
 		return nil
 	case s.failure != nil && !slices.Contains(slices.Collect(maps.Values(s.hasAnswered)), true):
 		return s.failure
-	case s.incompleteReason != "":
-		return errcode.Unavailable.Errorf("%s", s.incompleteReason)
 	}
-	return errcode.Unavailable.Errorf("no leading master has confirmed the volumes, and only %d of %d known servers have answered: %v",
-		answerCount, len(s.servers), cmp.Or(s.failure, errors.New("the cluster may have no volume yet")))
+	return errcode.Unavailable.Errorf("%s", cmp.Or(s.incompleteReason, "no leading master has answered, and only a leader can confirm that no volume is missing"))
 }

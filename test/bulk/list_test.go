@@ -31,6 +31,23 @@ func requireListing(cluster *harness.Cluster, expected []*harness.Photo, argumen
 	require.Equal(cluster.T, buildListing(expected), parseTable(cluster.T, cluster.RunCommand(append([]string{"list"}, arguments...)...)))
 }
 
+// requireUnconfirmedListing requires that "list" prints expected, and then fails only for lack of a leader.
+func requireUnconfirmedListing(cluster *harness.Cluster, expected []*harness.Photo) {
+	cluster.T.Helper()
+	output, err := cluster.TryCommand("list")
+	require.ErrorContains(cluster.T, err, "exit status 1")
+	require.ErrorContains(cluster.T, err, "only a leader can confirm that no volume is missing")
+	require.NotContains(cluster.T, err.Error(), "list volume ")
+	require.Equal(cluster.T, buildListing(expected), parseTable(cluster.T, output))
+}
+
+func listVolumeNames(photos []*harness.Photo) (volumes []string) {
+	for _, photo := range photos {
+		volumes = append(volumes, decodeID(photo).Volume.String())
+	}
+	return volumes
+}
+
 func decodeID(photo *harness.Photo) photoid.ID {
 	id, _ := photoid.Parse(photo.ID.String())
 	return id
@@ -105,19 +122,14 @@ func TestListWithFourServersDownAndNoMaster(t *testing.T) {
 	cluster.KillNodes(append(cluster.Masters(), failed[1:]...)...)
 	cluster.Apply(cluster.Pause, failed[0])
 	cluster.DeletePhotos(photos[:20]...)
-	requireListing(cluster, slices.Concat(photos[20:], unsealed))
+	expected := slices.Concat(photos[20:], unsealed)
+	requireUnconfirmedListing(cluster, expected)
 
 	// The members that missed the deletes return, and others fail.
 	cluster.Apply(cluster.Resume, failed[0])
 	cluster.RestartNodes(failed[1:]...)
 	cluster.KillNodes(cluster.ListServersExcept(append(failed, listReplicas(cluster, unsealed[0])...)...)[:4]...)
-	requireListing(cluster, slices.Concat(photos[20:], unsealed))
-
-	running := slices.DeleteFunc(slices.Clone(cluster.Servers()), func(node *localcluster.Node) bool { return !cluster.IsRunning(node) })
-	cluster.KillNodes(running[:6]...)
-	output, err := cluster.TryCommand("list")
-	require.ErrorContains(t, err, "only 6 of 16 known servers")
-	require.Empty(t, output)
+	requireListing(cluster, expected, listVolumeNames(expected)...)
 }
 
 func TestListNeedsALease(t *testing.T) {

@@ -9,9 +9,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -21,7 +23,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/test/harness"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 var smallestCluster = localcluster.Config{MasterCount: 1, ServerCount: clustermap.ShardCount}
@@ -183,18 +184,35 @@ func TestListWithoutAMasterOmitsNoVolumeOfUnknownServers(t *testing.T) {
 	cluster, first, second, secondVolume := startDisjointGroups(t, 1)
 	cluster.KillNodes(append(second, cluster.Masters()...)...)
 	cluster.RestartNodes(first...)
-	knownbug.ExpectFailure(t, "K5", func() error {
-		if volumes, err := cluster.NewClient(cluster.Endpoints()...).ListVolumes(t.Context()); err == nil && !slices.Contains(volumes, secondVolume) {
-			return fmt.Errorf("the listing omits volume %s", secondVolume)
-		}
-		return nil
-	})
+	volumes, err := cluster.NewClient(cluster.Endpoints()...).ListVolumes(t.Context())
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.NotEmpty(t, volumes)
+	require.NotContains(t, volumes, secondVolume, "the first group has heard of the second")
 }
 
-func TestListWithoutAMasterSucceedsAfterTenServersWereDrained(t *testing.T) {
+func TestListAfterTenDrainsPrintsEveryPhotoWithoutAMasterAndSucceedsWithOne(t *testing.T) {
 	cluster, _ := startWithTenDrainedServers(t)
-	knownbug.ExpectFailure(t, "K25", func() error {
-		_, err := cluster.Client.ListVolumes(t.Context())
-		return err
+	photos, path := cluster.UploadPhotos(10), filepath.Join(t.TempDir(), "live.tsv")
+	var listings sync.WaitGroup
+	listings.Go(func() {
+		_, err := cluster.TryCommand("list", "--output", path)
+		assert.Error(t, err)
+		assert.NoFileExists(t, path)
 	})
+	listings.Go(func() {
+		var errs []error
+		for _, err := range cluster.Client.List(t.Context()) {
+			errs = append(errs, err)
+		}
+		if assert.Len(t, errs, 1+len(photos)) {
+			assert.ErrorIs(t, errs[0], client.ErrUnavailable)
+			assert.NoError(t, errors.Join(errs[1:]...))
+		}
+	})
+	defer listings.Wait()
+	requireUnconfirmedListing(cluster, photos)
+	listings.Wait()
+	cluster.RestartNodes(cluster.Masters()...)
+	cluster.RunCommand("list", "--output", path)
+	require.Equal(t, buildListing(photos), parseTable(t, readFile(t, path)))
 }

@@ -47,10 +47,9 @@ type ListVolumesResponse struct {
 	// Volumes includes the retired ones.
 	Volumes []clustermap.VolumeID `cbor:"2,keyasint,omitempty"`
 	// IsComplete is set by a master that was the leader after the request arrived, and whose map has every volume.
-	IsComplete bool `cbor:"3,keyasint,omitempty"`
-	// Servers has the address book, and an entry without an address for each other member of a volume.
-	Servers []clustermap.Server `cbor:"4,keyasint,omitempty"`
-	Masters []string            `cbor:"5,keyasint,omitempty"`
+	IsComplete bool                `cbor:"3,keyasint,omitempty"`
+	Servers    []clustermap.Server `cbor:"4,keyasint,omitempty"`
+	Masters    []string            `cbor:"5,keyasint,omitempty"`
 	// IncompleteReason says why a leader has not set IsComplete.
 	IncompleteReason string `cbor:"6,keyasint,omitempty"`
 }
@@ -59,18 +58,8 @@ type ListVolumesResponse struct {
 func NewListVolumesResponse(cluster clustermap.ClusterID, clusterMap *clustermap.Map, masters []string) *ListVolumesResponse {
 	snapshot := clusterMap.GetSnapshot()
 	response := &ListVolumesResponse{Cluster: cluster, Servers: snapshot.Servers, Masters: masters}
-	isListed := map[clustermap.ServerID]bool{}
-	for _, server := range snapshot.Servers {
-		isListed[server.ID] = true
-	}
 	for _, placement := range snapshot.Placements {
 		response.Volumes = append(response.Volumes, placement.Volume)
-		for _, member := range placement.Holders() {
-			if !isListed[member] {
-				isListed[member] = true
-				response.Servers = append(response.Servers, clustermap.Server{ID: member})
-			}
-		}
 	}
 	return response
 }
