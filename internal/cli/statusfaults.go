@@ -18,7 +18,7 @@ func formatFaultTable(header []any, rows [][]any, maxRowCount int) string {
 func formatFaults(unusableServers []protocol.ServerStatus, maxRowCount int) string {
 	var rows [][]any
 	for _, server := range unusableServers {
-		rows = append(rows, []any{server.ID, server.Address, server.FaultTime.UTC().Format(time.RFC3339), formatRepairTime(server.RepairTime), server.FaultReason})
+		rows = append(rows, []any{server.ID, server.Address, server.FaultTime.UTC().Format(time.RFC3339), formatRepairTime(server), server.FaultReason})
 	}
 	return formatFaultTable([]any{"UNUSABLE", "ADDRESS", "SINCE", "REPAIR", "REASON"}, rows, maxRowCount)
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -32,10 +33,12 @@ func formatRecoverySteps(status *protocol.ClusterStatus, maxRowCount int) string
 	return warning + formatTable(rows)
 }
 
-func formatRepairTime(repairTime time.Time) string {
-	switch delay := time.Until(repairTime).Round(time.Second); {
-	case repairTime.IsZero():
+func formatRepairTime(server protocol.ServerStatus) string {
+	switch delay := time.Until(server.RepairTime).Round(time.Second); {
+	case server.RepairTime.IsZero():
 		return "not needed"
+	case server.LacksRepairTarget:
+		return "needs another server"
 	case delay > 0:
 		return "starts within " + delay.String()
 	default:
@@ -44,22 +47,25 @@ func formatRepairTime(repairTime time.Time) string {
 }
 
 func formatOperations(status *protocol.ClusterStatus) string {
-	if len(status.Operations) == 0 {
+	operations := slices.Concat(status.Operations, status.FailedOperations)
+	if len(operations) == 0 {
 		return ""
 	}
-	rows := [][]any{{"OPERATION", "PROGRESS", "TIME LEFT"}}
-	for _, operation := range status.Operations {
+	rows := [][]any{{"OPERATION", "PROGRESS", "TIME LEFT", "REASON"}}
+	for _, operation := range operations {
 		name, timeLeft := string(operation.Kind), "unknown"
 		if operation.Server != 0 {
 			name += " " + findServerAddress(status.Servers, operation.Server)
 		} else if operation.IsAutomatic {
 			name += " (automatic)"
 		}
-		if operation.RemainingSeconds > 0 {
+		if operation.Failure != "" {
+			timeLeft = "failed"
+		} else if operation.RemainingSeconds > 0 {
 			timeLeft = "about " + (time.Duration(operation.RemainingSeconds) * time.Second).String()
 		}
 		total := markEstimate(fmt.Sprint(operation.TotalCount), operation.IsTotalEstimated)
-		rows = append(rows, []any{name, fmt.Sprintf("%d of %s", operation.DoneCount, total), timeLeft})
+		rows = append(rows, []any{name, fmt.Sprintf("%d of %s", operation.DoneCount, total), timeLeft, cmp.Or(operation.Failure, operation.WaitReason)})
 	}
 	return formatTable(rows)
 }

@@ -21,7 +21,7 @@ func TestStatusShowsOperationsRepairTimesAndDrainedServers(t *testing.T) {
 			{Kind: protocol.OperationRebalance, IsAutomatic: true, TotalCount: 40, IsTotalEstimated: true},
 		},
 	}
-	assert.Regexp(t, `drain b:1 +3 of 9 +about 1m30s\nrebalance \(automatic\) +0 of about 40 +unknown`, formatOperations(status))
+	assert.Regexp(t, `drain b:1 +3 of 9 +about 1m30s *\nrebalance \(automatic\) +0 of about 40 +unknown`, formatOperations(status))
 	assert.Regexp(t, `a:1 +drained `, formatServers(status.Servers, 5))
 	assert.Regexp(t, `b:1 .* starts within 1h`, formatFaults(status.ListUnusableServers(), 5))
 }

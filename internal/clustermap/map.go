@@ -61,9 +61,6 @@ func (m *Map) ListServers() []Server {
 	return slices.AppendSeq(make([]Server, 0, len(m.servers)), maps.Values(m.servers))
 }
 
-// ListDeferredRetirements returns nil.
-func (m *Map) ListDeferredRetirements() []VolumeID { return nil }
-
 // ListWritable returns the placements in state Writable, in no particular order.
 func (m *Map) ListWritable() []*Placement {
 	m.mutex.RLock()

@@ -47,6 +47,7 @@ var diskBugs = []diskBug{
 	{
 		"a volume without a lease counts as healthy", "^upload$/^lose-file-journal$/stopped/all",
 		slices.Concat(assumeFalse("rules/lifecycle/inventory.go", "return «v.getReport(holder.Server).HasDamagedJournal» })"),
+			assumeFalse("rules/lifecycle/redundancy.go", "report.HasDamagedJournal"),
 			assumeTrue("rules/lifecycle/redundancy.go", "r.LeaseEpoch != (clustermap.Epoch{})"), assumeTrue("rules/lifecycle/redundancy.go", "r.Replica.IsCaughtUp")),
 	},
 	{

@@ -86,18 +86,18 @@ func (r *Registry) takeLinkProbes(source *Server, now time.Time) (probes []proto
 }
 
 // recordLinkResult cuts a link whose probes have failed for minCutDuration, and restores it at the first success.
-func (r *Registry) recordLinkResult(source, target *Server, failure string, requestTime time.Time) {
-	if failure == "" {
+func (r *Registry) recordLinkResult(source, target *Server, result *protocol.ProbeResult, requestTime time.Time) {
+	if result.Failure == "" && !result.IsInconclusive {
 		r.restoreLink(source, target)
 		return
 	}
 	suspect := r.suspectLink(source, target.Entry.ID)
 	switch {
-	case suspect == nil:
+	case suspect == nil || result.IsInconclusive:
 	case suspect.failureTime.Before(target.reachability.resetTime):
 		suspect.failureTime = requestTime
 	case requestTime.Sub(suspect.failureTime) >= minCutDuration:
-		source.links.failure = failure
+		source.links.failure = result.Failure
 		if index, found := slices.BinarySearch(source.links.cutPeers, target.Entry.ID); !found {
 			r.setCutPeers(source, target, slices.Insert(slices.Clone(source.links.cutPeers), index, target.Entry.ID))
 		}

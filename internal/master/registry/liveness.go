@@ -62,6 +62,9 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 		r.applyProbeResult(server, &request.ProbeResults[index], now)
 	}
 	r.updateUsability(server, now)
+	for _, peer := range request.SilentPeers {
+		r.suspectLink(server, peer)
+	}
 	return false
 }
 

@@ -136,7 +136,8 @@ func (r *Registry) applyProbeResult(witness *Server, result *protocol.ProbeResul
 	if target == nil || !target.isReporting || requestTime.Before(target.reachability.resetTime) || requestTime.After(now) {
 		return
 	}
-	if r.recordLinkResult(witness, target, result.Failure, requestTime); result.IsPooled {
+	if result.IsPooled {
+		r.recordLinkResult(witness, target, result, requestTime)
 		return
 	}
 	if result.Failure != "" {

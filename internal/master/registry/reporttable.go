@@ -30,7 +30,8 @@ func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packe
 		return packedReport{server: server, isOverflow: true}
 	}
 	shard := &report.Shards[0]
-	if report.GarbageGeneration != 0 || report.AcknowledgedGeneration != nil || len(shard.RetainedGenerations) > 0 || shard.IsIrreplaceable || uint(shard.ShardIndex) >= clustermap.ShardCount {
+	if report.GarbageGeneration != 0 || report.AcknowledgedGeneration != nil || len(shard.RetainedGenerations) > 0 || shard.IsIrreplaceable || shard.AwaitsReadBack ||
+		uint(shard.ShardIndex) >= clustermap.ShardCount {
 		return packedReport{server: server, isOverflow: true}
 	}
 	return packedReport{

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -24,6 +25,8 @@ type fakeServer struct {
 	// refusesConnections leaves the server's heartbeats intact.
 	refusesConnections bool
 	probeResults       []protocol.ProbeResult
+	// freeBytes is half of the capacity if it is zero.
+	freeBytes int64
 	// jobErr fails every job that installs a shard on this server.
 	jobErr                         error
 	volumes                        map[clustermap.VolumeID]*fakeVolume
@@ -52,7 +55,7 @@ func (s *fakeServer) buildHeartbeat() *protocol.HeartbeatRequest {
 	s.sequence++
 	request := &protocol.HeartbeatRequest{
 		Server: s.entry, Cluster: s.cluster, BootID: s.bootID, Sequence: s.sequence, BaseSequence: s.acknowledgedSequence,
-		Incarnation: s.incarnation, IsReady: true, Directories: []clustermap.DirectoryReport{{CapacityBytes: 1 << 40, FreeBytes: 1 << 39}},
+		Incarnation: s.incarnation, IsReady: true, Directories: []clustermap.DirectoryReport{{CapacityBytes: 1 << 40, FreeBytes: cmp.Or(s.freeBytes, 1<<39)}},
 	}
 	request.ProbeResults, s.probeResults = s.probeResults, nil
 	if s.acknowledgedSequence == 0 {

@@ -42,7 +42,7 @@ func (s *Scheduler) StartOperation(ctx context.Context, request *protocol.Operat
 			return err
 		}
 		current.operations[operation.ID] = &operation
-		current.addEvent(string(operation.Kind), 0, fmt.Sprintf("started a %s operation", operation.Kind), "operator request")
+		current.addEvent(string(operation.Kind), 0, "started a "+nameOperation(&operation), "operator request")
 		s.advanceOperation(current, &operation)
 		s.applyServerChanges(current)
 		return nil
@@ -217,5 +217,5 @@ func (s *Scheduler) advanceOperation(current *batch, operation *masterstate.Oper
 		}
 	}
 	progress := fmt.Sprintf("%d of %d done", operation.DoneCount, operation.GetStatus().TotalCount)
-	current.addEvent(string(operation.Kind), 0, fmt.Sprintf("the %s operation has %s", operation.Kind, result), cmp.Or(operation.Failure, progress))
+	current.addEvent(string(operation.Kind), 0, fmt.Sprintf("the %s has %s", nameOperation(operation), result), cmp.Or(operation.Failure, progress))
 }

@@ -98,10 +98,11 @@ func (s *Scheduler) getPolicy(now time.Time) *placement.Policy {
 		}
 		load := s.state.GetLoad(server.Entry.ID)
 		freeBytes, capacityBytes := server.GetCapacity()
+		cutPeers, _ := server.GetCutPeers()
 		candidates = append(candidates, placement.Candidate{
 			ID: server.Entry.ID, Rack: server.Entry.Rack, FreeBytes: freeBytes, CapacityBytes: capacityBytes,
 			StoredBytes: server.Inventory.StoredBytes, DirectoryCount: len(server.Directories),
-			SlotCount: load.SlotCount, DataSlotCount: load.DataSlotCount, ReplicaCount: load.ReplicaCount, IsLive: server.IsLive,
+			SlotCount: load.SlotCount, DataSlotCount: load.DataSlotCount, ReplicaCount: load.ReplicaCount, IsLive: server.IsLive, CutPeers: cutPeers,
 		})
 	}
 	s.policy, s.policyExpiryTime = placement.NewPolicy(candidates, s.random), now.Add(policyLifetime)

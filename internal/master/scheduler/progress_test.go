@@ -3,6 +3,7 @@ package scheduler
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -59,5 +60,35 @@ func TestVolumePagesCoverTheMatchingVolumesInOrder(t *testing.T) {
 		}
 		assert.Equal(t, expected, actual)
 		assert.Equal(t, 1, getPage(protocol.VolumeQuery{IDPart: expected[0].String()}).MatchingVolumeCount)
+	})
+}
+
+func TestEstimateEndsOnceItsTimeHasPassedWithoutProgress(t *testing.T) {
+	startTime := time.Unix(1e9, 0)
+	baseline := operationBaseline{firstTime: startTime, latestTime: startTime.Add(10 * time.Second), latestDoneCount: 10}
+	assert.EqualValues(t, 5, baseline.estimateRemainingSeconds(5, baseline.latestTime))
+	assert.Zero(t, baseline.estimateRemainingSeconds(5, baseline.latestTime.Add(6*time.Second)))
+}
+
+func TestBlockedDrainShowsItsReasonAndThenItsFailure(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c, outsiders := newClusterWithASealedVolume(t, clustermap.ShardCount+1)
+		member := c.listPlacements(clustermap.Sealed)[0].Members[0]
+		c.killServers(outsiders...)
+		id := c.startOperation(protocol.Operation{Kind: protocol.OperationDrain, Server: member.String()})
+		time.Sleep(25 * time.Second)
+		status := c.getStatus()
+		assert.Zero(t, status.Operations[0].RemainingSeconds)
+		assert.NotEmpty(t, status.Operations[0].WaitReason)
+		assert.True(t, slices.ContainsFunc(status.Servers, func(server protocol.ServerStatus) bool { return server.LacksRepairTarget }))
+
+		failure := c.waitForOperation(id).Failure
+		status, err := c.leader.Load().GetStatus(t.Context(), &protocol.StatusRequest{MaxEventCount: 10})
+		require.NoError(t, err)
+		assert.Equal(t, failure, status.FailedOperations[0].Failure)
+		assert.True(t, slices.ContainsFunc(status.Events, func(event protocol.Event) bool {
+			return event.Message == "the drain operation of server "+member.String()+" has failed"
+		}))
 	})
 }

@@ -29,7 +29,7 @@ func (s *Scheduler) buildStatus(request *protocol.StatusRequest) (status *protoc
 		TaskCount: s.jobs.taskCount, Tasks: s.listTaskStatuses(max(request.MaxTaskCount, 0)), PoolFailure: s.pool.describeFailure(),
 		Events: s.state.ListEvents(request.MaxEventCount), Samples: s.config.Samples.ListSamples(request.MaxSampleCount),
 	}
-	status.Servers = s.listServerStatuses(status.Operations)
+	status.Servers, status.FailedOperations = s.listServerStatuses(status.Operations), s.listFailedOperations(time.Now())
 	status.RawSpace = sumLiveSpace(status.Servers)
 	status.Volumes, status.MatchingVolumeCount = s.listVolumePage(request.Volumes, request.MaxVolumeCount)
 	status.VolumeCounts.AcceptingUploads = s.pool.volumeCount
@@ -116,6 +116,7 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 			hasUnsalvagedPhotos[server] = true
 		}
 	}
+	targets := slices.DeleteFunc(s.registry.ListServers(), func(server *registry.Server) bool { return !server.IsLive || server.IsDraining })
 	statuses := []protocol.ServerStatus{}
 	for _, server := range slices.Concat(s.registry.ListServers(), s.registry.ListUnregistered(s.state.ListHolders())) {
 		load := s.state.GetLoad(server.Entry.ID)
@@ -138,7 +139,7 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 		status.IsDrained = isDrained
 		status.CutPeers, status.CutReason = server.GetCutPeers()
 		if status.Fault != "" && load.SlotCount > 0 {
-			status.RepairTime = s.getRepairTime(server)
+			status.RepairTime, status.LacksRepairTarget = s.getRepairTime(server), !s.hasRepairTarget(server.Entry.ID, targets)
 		}
 		if !server.IsLive {
 			status.ShardCount, status.ReplicaCount = load.ShardCount, load.LogCount
@@ -147,6 +148,20 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+// hasRepairTarget reports whether one of targets is outside any volume of the unusable server.
+func (s *Scheduler) hasRepairTarget(server clustermap.ServerID, targets []*registry.Server) bool {
+	if len(targets) >= clustermap.ShardCount {
+		return true
+	}
+	for _, entry := range s.volumes {
+		isOutside := func(target *registry.Server) bool { return !entry.placement.HasMember(target.Entry.ID) }
+		if entry.placement != nil && entry.placement.HasMember(server) && slices.ContainsFunc(targets, isOutside) {
+			return true
+		}
+	}
+	return false
 }
 
 // getRepairTime returns when the planner counts an unusable server as lost in every volume.

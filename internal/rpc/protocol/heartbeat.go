@@ -33,6 +33,8 @@ type HeartbeatRequest struct {
 	IsReady bool `cbor:"10,keyasint,omitempty"`
 	// ProbeResults holds the results since the previous heartbeat.
 	ProbeResults []ProbeResult `cbor:"11,keyasint,omitempty"`
+	// SilentPeers lists the servers that have failed a call and have not replied since. The leader has those links probed.
+	SilentPeers []clustermap.ServerID `cbor:"13,keyasint,omitempty"`
 	// Replies answers HeartbeatResponse.Calls.
 	Replies []transport.EmbeddedReply `cbor:"12,keyasint,omitempty"`
 	Info    NodeInfo                  `cbor:"20,keyasint,omitzero"`
@@ -144,6 +146,8 @@ type ShardReport struct {
 	IsVerified bool `cbor:"10,keyasint,omitempty"`
 	// RetainedGenerations is that of the shard's manifest. Their files must be kept.
 	RetainedGenerations []clustermap.Generation `cbor:"11,keyasint,omitempty"`
+	// AwaitsReadBack is set with IsCorrupt while the only evidence is an I/O error from before the start of the server.
+	AwaitsReadBack bool `cbor:"14,keyasint,omitempty"`
 	// IsIrreplaceable is set once the server has refused to drop the file, because it may hold photos that the members lack.
 	IsIrreplaceable bool `cbor:"12,keyasint,omitempty"`
 }

@@ -33,6 +33,8 @@ type ProbeResult struct {
 	Failure string `cbor:"3,keyasint,omitempty"`
 	// BootID is zero if Target is too slow for a new connection, but answers on existing ones.
 	BootID clustermap.BootID `cbor:"4,keyasint,omitempty"`
+	// IsInconclusive is set if a pooled probe has timed out on a Target that is slow.
+	IsInconclusive bool `cbor:"6,keyasint,omitempty"`
 }
 
 // ServerFault is why a server is unusable. A usable server, also called live, has none.

@@ -65,8 +65,6 @@ type ClusterStatus struct {
 	Racks            RackStatus     `json:"racks"`
 	// PoolFailure is the reason why no further writable volume can be created, or empty.
 	PoolFailure string `json:"pool_failure,omitempty"`
-	// DeferredRetirements lists the volumes that count as retired until their servers return. No other field covers them.
-	DeferredRetirements []clustermap.VolumeID `json:"deferred_retirements,omitempty"`
 	// NeedleCount and NeedleBytes include deleted photos until compaction. GarbageBytes is their part.
 	// These totals and PhotoCount omit the volumes that VolumeCounts.UnknownSize counts.
 	NeedleCount  int64 `json:"needle_count"`
@@ -84,6 +82,8 @@ type ClusterStatus struct {
 	RecoverySteps []RecoveryStep `json:"recovery_steps,omitempty"`
 	// Operations lists the running operations.
 	Operations []OperationProgress `json:"operations"`
+	// FailedOperations lists the recent failures, unless the same kind of operation has been started again for the same server.
+	FailedOperations []OperationProgress `json:"failed_operations,omitempty"`
 	// TaskCount counts running and queued tasks. Tasks lists running ones.
 	TaskCount int          `json:"task_count"`
 	Tasks     []TaskStatus `json:"tasks"`
@@ -111,6 +111,10 @@ type OperationProgress struct {
 	IsTotalEstimated bool `json:"total_estimated"`
 	// RemainingSeconds extrapolates the rate under the current leader. It is zero while that is unknown.
 	RemainingSeconds int64 `json:"remaining_seconds,omitempty"`
+	// WaitReason is that of one of its volumes, if RemainingSeconds is zero.
+	WaitReason string `json:"wait_reason,omitempty"`
+	// Failure is set only in ClusterStatus.FailedOperations.
+	Failure string `json:"failure,omitempty"`
 }
 
 // VolumeCounts counts volumes by state and by health.
@@ -144,7 +148,9 @@ type ServerStatus struct {
 	FaultTime   time.Time   `json:"unusable_since,omitzero"`
 	// RepairTime is when the repair of an unusable server's volumes is due. Those with few shards left are repaired earlier.
 	RepairTime time.Time `json:"repair_time,omitzero"`
-	IsReady    bool      `json:"ready"`
+	// LacksRepairTarget is set with RepairTime if every server that could take a slot is a member of its volumes already.
+	LacksRepairTarget bool `json:"lacks_repair_target,omitempty"`
+	IsReady           bool `json:"ready"`
 	// IsDraining is set while the server takes no new shards, and IsDrained once it also holds none.
 	IsDraining bool `json:"draining"`
 	IsDrained  bool `json:"drained"`

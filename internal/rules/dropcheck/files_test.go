@@ -28,10 +28,12 @@ var (
 
 // fixture is a former member of a sealed volume, whose members have indexed indexedNeedle.
 type fixture struct {
-	order        protocol.DropOrder
-	report       protocol.VolumeReport
-	memberShard  protocol.ShardReport
-	memberCount  int
+	order       protocol.DropOrder
+	report      protocol.VolumeReport
+	memberShard protocol.ShardReport
+	memberCount int
+	// otherShards holds the members' further shards, by slot.
+	otherShards  map[int][]protocol.ShardReport
 	needles      []photoid.ID
 	indexErr     error
 	needleErrors map[photoid.ID]error
@@ -67,7 +69,7 @@ func selectFiles(changes ...func(*fixture)) (*fixture, Verdict) {
 	verification := NewVerification(formerMember, &f.order, f.report)
 	for slot, member := range placement.Members[:f.memberCount] {
 		f.memberShard.ShardIndex = slot
-		verification.AddEvidence(member, &protocol.DropEvidence{Placement: placement, Report: protocol.VolumeReport{Shards: []protocol.ShardReport{f.memberShard}}})
+		verification.AddEvidence(member, &protocol.DropEvidence{Placement: placement, Report: protocol.VolumeReport{Shards: append(f.otherShards[slot], f.memberShard)}})
 	}
 	return f, verification.SelectFiles(context.Background(), f)
 }
@@ -100,6 +102,18 @@ func stopMember(f *fixture)    { f.memberCount-- }
 func mergeOnQuorum(f *fixture) { f.mergeCount = clustermap.QuorumSize }
 func failOneMerge(f *fixture)  { f.mergeCount-- }
 
+// addOldShards gives the members 9 intact shards of the generation of oldShard, and a tenth that counts as corrupt.
+func addOldShards(awaitsReadBack bool) func(*fixture) {
+	return func(f *fixture) {
+		f.otherShards = map[int][]protocol.ShardReport{}
+		for slot := range clustermap.DataShardCount {
+			shard := protocol.ShardReport{ShardCopy: protocol.ShardCopy{Generation: oldShard.Generation, ShardIndex: slot}, IsCorrupt: slot == 1}
+			shard.AwaitsReadBack = shard.IsCorrupt && awaitsReadBack
+			f.otherShards[slot] = []protocol.ShardReport{shard}
+		}
+	}
+}
+
 func TestFileIsErasedOnlyWithItsEvidence(t *testing.T) {
 	type changes = []func(*fixture)
 	for name, testCase := range map[string]struct {
@@ -112,6 +126,8 @@ func TestFileIsErasedOnlyWithItsEvidence(t *testing.T) {
 		"shard with an omitted needle":           {changes{dropShard, addUnindexedNeedle, markIncomplete}, false},
 		"discarded shard":                        {changes{dropShard, addUnindexedNeedle, markIncomplete, discardOmitted}, true},
 		"discarded shard that is retained":       {changes{dropShard, markIncomplete, discardOmitted, retainShard}, false},
+		"discarded shard beside a corrupt one":   {changes{dropShard, addUnindexedNeedle, markIncomplete, discardOmitted, addOldShards(false)}, true},
+		"discarded shard beside a read-back":     {changes{dropShard, addUnindexedNeedle, markIncomplete, discardOmitted, addOldShards(true)}, false},
 		"corrupt index":                          {changes{dropShard, corruptIndex}, true},
 		"corrupt index of an incomplete volume":  {changes{dropShard, corruptIndex, markIncomplete}, false},
 		"index that fails temporarily":           {changes{dropShard, failIndexRead}, false},

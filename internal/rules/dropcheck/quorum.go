@@ -124,12 +124,12 @@ func (v *Verification) hasVerifiedCopy(witnesses []witness, dropped protocol.Sha
 	})
 }
 
-// isDecodable reports whether the servers that have replied hold enough intact shards of generation.
+// isDecodable reports whether the servers that have replied may hold enough intact shards of generation.
 func (v *Verification) isDecodable(generation clustermap.Generation) bool {
 	shardIndexes := map[int]bool{}
 	for _, evidence := range v.evidence {
 		for _, shard := range evidence.Report.Shards {
-			if shard.Generation == generation && !shard.IsCorrupt {
+			if shard.Generation == generation && (!shard.IsCorrupt || shard.AwaitsReadBack) {
 				shardIndexes[shard.ShardIndex] = true
 			}
 		}

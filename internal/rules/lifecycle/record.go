@@ -21,8 +21,6 @@ type Record struct {
 	// AcknowledgedGeneration is the incomplete generation that an operator last acknowledged, or zero.
 	// It is 1, the lowest generation, if the volume had lost all replicas before its first encode.
 	AcknowledgedGeneration clustermap.Generation `cbor:"6,keyasint,omitempty"`
-	// IsRetirementDeferred is always false.
-	IsRetirementDeferred bool `cbor:"-"`
 	// AbsentReplicas keeps Placement.Replicas if the volume might lack photos when that was cleared.
 	AbsentReplicas []clustermap.ServerID `cbor:"8,keyasint,omitempty"`
 	// AwaitsRetirement is set from a salvage of a retired volume until the next retirement. Its files stay meanwhile.

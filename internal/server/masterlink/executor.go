@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
@@ -84,7 +85,21 @@ func startTask[Result any](e *executor, results *[]Result, run func() Result) {
 
 // moveResults puts each result into one request only.
 func (e *executor) moveResults(request *protocol.HeartbeatRequest) {
+	request.SilentPeers = e.listSilentPeers()
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	request.ProbeResults, request.Replies, e.probeResults, e.replies = e.probeResults, e.replies, nil, nil
+}
+
+func (e *executor) listSilentPeers() (peers []clustermap.ServerID) {
+	isSilent := e.node.Client.Peers.GetSilentAddresses()
+	if len(isSilent) == 0 {
+		return nil
+	}
+	for _, peer := range listPeers(e.node) {
+		if isSilent[peer.Address] {
+			peers = append(peers, peer.ID)
+		}
+	}
+	return peers
 }

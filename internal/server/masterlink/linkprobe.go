@@ -25,37 +25,40 @@ const (
 
 var (
 	padding             = make([]byte, paddingSize)
+	errSlowTarget       = errors.New("the probe has timed out, and the target answers other calls")
 	errLargePacketsLost = fmt.Errorf("a small request is answered, and one of %d bytes times out; check the MTU", paddingSize)
 )
 
-// probeLink sends a small and a large request on pooled connections. It returns nil for a target that is only slow.
+// probeLink sends a small and a large request on pooled connections. It returns errSlowTarget if load may explain a timeout.
 func probeLink(ctx context.Context, client *transport.Client, target transport.Peer, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	startTime := time.Now()
-	err := client.Probe(ctx, target.Address, timeout)
-	if err != nil && client.Peers.GetQuietDuration(target.Address) >= time.Since(startTime) {
+	if err := client.Probe(ctx, target.Address, timeout); err != nil {
+		if client.Peers.GetQuietDuration(target.Address) < time.Since(startTime) {
+			return errSlowTarget
+		}
 		return err
 	}
-	if err != nil || time.Since(startTime) > maxPromptDelay {
-		return nil
-	}
+	isPrompt := time.Since(startTime) <= maxPromptDelay
 	switch _, err := protocol.Echo.Call(ctx, client, target, &padding); {
 	case errors.Is(err, errcode.WrongServer):
 		return err
-	// The transport gives up early on a connection whose packets are not acknowledged, so the timeout may be a second attempt's.
-	case err != nil && time.Since(startTime) >= timeout-maxPromptDelay:
+	case err == nil || ctx.Err() == nil && !errors.Is(err, errcode.Unreachable):
+		// An error reply also shows that the request has arrived.
+		return nil
+	case isPrompt && time.Since(startTime) > 2*maxPromptDelay:
 		return errLargePacketsLost
 	}
-	return nil
+	return errSlowTarget
 }
 
 func executeLinkProbe(ctx context.Context, client *transport.Client, probe protocol.Probe) protocol.ProbeResult {
-	result := protocol.ProbeResult{Probe: probe}
-	if err := probeLink(ctx, client, probe.Target, linkProbeTimeout); err != nil {
-		result.Failure = err.Error()
+	err := probeLink(ctx, client, probe.Target, linkProbeTimeout)
+	if err == nil || errors.Is(err, errSlowTarget) {
+		return protocol.ProbeResult{Probe: probe, IsInconclusive: err != nil}
 	}
-	return result
+	return protocol.ProbeResult{Probe: probe, Failure: err.Error()}
 }
 
 // executeUsabilityProbe is executeProbe, which also fails if the path to the target loses large packets.
@@ -74,7 +77,7 @@ func ListCutPeers(ctx context.Context, client *transport.Client, peers []transpo
 	failed := make(chan clustermap.ServerID, len(peers))
 	// failed holds each result.
 	_ = parallel.RunAll(peers, maxConcurrentLinkChecks, func(peer transport.Peer) error {
-		if ctx.Err() != nil || probeLink(ctx, client, peer, linkProbeTimeout) != nil {
+		if ctx.Err() != nil || executeLinkProbe(ctx, client, protocol.Probe{Target: peer}).Failure != "" {
 			failed <- peer.ID
 		}
 		return nil

@@ -22,7 +22,7 @@ type storedCopy struct {
 	file    *shard.File
 	openErr error
 	// hasIOErrorMark is set with isCorrupt at the load, and then belongs to verifyMarkedCopies, which clears it with its verdict.
-	hasIOErrorMark bool
+	hasIOErrorMark atomic.Bool
 
 	// isCorrupt is cleared only by verifyMarkedCopy. A repair installs another copy.
 	isCorrupt  atomic.Bool
@@ -50,6 +50,7 @@ func (c *storedCopy) buildReport() protocol.ShardReport {
 		return report
 	}
 	header := c.file.Header
+	report.AwaitsReadBack = report.IsCorrupt && c.hasIOErrorMark.Load()
 	report.IsVerified = c.isVerified.Load() && !report.IsCorrupt
 	report.FileBytes, report.NeedleCount = c.file.Size(), int64(header.Index.EntryCount)
 	report.ExcludedBytes, report.ExcludedCount, report.IsIncomplete = header.ExcludedBytes, header.ExcludedCount, header.IsIncomplete

@@ -80,7 +80,9 @@ func TestShardWithAnIOErrorCountsAfterARestartOnlyIfItReadsBack(t *testing.T) {
 		}
 		f := startFixture(t, fs)
 		require.True(t, f.getOnlyReport().IsCorrupt)
+		require.True(t, f.getOnlyReport().AwaitsReadBack)
 		f.verifyMarkedCopies(t.Context(), f.node.Directories.List()[0])
+		require.False(t, f.getOnlyReport().AwaitsReadBack)
 		require.Equal(t, isPermanent, f.getOnlyReport().IsCorrupt)
 		require.Equal(t, isPermanent, startFixture(t, fs.Crash()).getOnlyReport().IsCorrupt)
 	}

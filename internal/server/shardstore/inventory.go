@@ -69,7 +69,7 @@ func (s *Store) loadFile(stored *storedCopy) (err error) {
 	}
 	if stored.openErr = err; err == nil {
 		err = stored.file.VerifySize()
-		stored.hasIOErrorMark = err != nil && stored.file.HasIOErrorMark()
+		stored.hasIOErrorMark.Store(err != nil && stored.file.HasIOErrorMark())
 	}
 	err = s.recordError(stored, err)
 	if errors.Is(err, errcode.Corrupt) || stored.file != nil {

@@ -86,10 +86,10 @@ func (s *Store) verifyMarkedCopies(ctx context.Context, directory *datadir.Direc
 	for hasPendingCopy := true; hasPendingCopy; hasPendingCopy = hasPendingCopy && wait.Sleep(ctx, maintenanceInterval) {
 		hasPendingCopy = false
 		for _, stored := range s.listDirectoryCopies(directory) {
-			if stored.hasIOErrorMark {
+			if stored.hasIOErrorMark.Load() {
 				err := s.recordError(stored, s.verifyMarkedCopy(ctx, stored))
-				stored.hasIOErrorMark = err != nil && !errors.Is(err, errcode.Corrupt)
-				hasPendingCopy = hasPendingCopy || stored.hasIOErrorMark
+				stored.hasIOErrorMark.Store(err != nil && !errors.Is(err, errcode.Corrupt))
+				hasPendingCopy = hasPendingCopy || stored.hasIOErrorMark.Load()
 			}
 		}
 	}

@@ -1,0 +1,44 @@
+package registry
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
+
+func (c *probedCluster) listCutLinks() map[clustermap.ServerID][]clustermap.ServerID {
+	links := map[clustermap.ServerID][]clustermap.ServerID{}
+	for id := range c.servers {
+		if peers := c.GetServerState(id).CutPeers; len(peers) > 0 {
+			links[id] = peers
+		}
+	}
+	return links
+}
+
+func TestCutLinkIsFoundInTurnOrAsSoonAsItsTargetIsSilent(t *testing.T) {
+	for serverCount, silentPeers := range map[int][]clustermap.ServerID{16: nil, 300: {2, 9}} {
+		c := newProbedCluster(serverCount)
+		c.isBlocked = func(witness, target clustermap.ServerID) bool { return witness == 1 && target == 2 }
+		c.requests[0].SilentPeers = silentPeers
+		c.runFor(15 * time.Second)
+		require.Equal(t, map[clustermap.ServerID][]clustermap.ServerID{1: {2}}, c.listCutLinks())
+		c.removeFaults()
+		c.runFor(3 * time.Second)
+		require.Empty(t, c.listCutLinks())
+	}
+}
+
+func TestStoppedServerCausesNoCutLink(t *testing.T) {
+	c := newProbedCluster(16)
+	c.isSilent = func(id clustermap.ServerID) bool { return id == 2 }
+	c.isBlocked = func(_, target clustermap.ServerID) bool { return target == 2 }
+	c.requests[0].SilentPeers = []clustermap.ServerID{2}
+	for range 20 * ticksPerSecond {
+		c.runFor(testTickInterval)
+		require.Empty(t, c.listCutLinks())
+	}
+}

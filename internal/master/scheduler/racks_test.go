@@ -1,0 +1,100 @@
+package scheduler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/tolerance"
+)
+
+func (c *fakeCluster) editAllServers(edit func(*fakeServer)) {
+	for _, server := range c.getStatus().Servers {
+		c.editServer(server.ID, edit)
+	}
+	time.Sleep(2 * protocol.HeartbeatInterval)
+}
+
+// relabelRacks divides 20 servers into 4 other racks.
+func (c *fakeCluster) relabelRacks(freeBytes int64) {
+	c.editAllServers(func(server *fakeServer) {
+		server.entry.Rack, server.freeBytes = fmt.Sprint("row", uint64(server.entry.ID-1)/5), freeBytes
+		server.entry.Version++
+	})
+	require.Equal(c.t, protocol.Degraded, tolerance.JudgeCluster(c.getStatus()).Health)
+}
+
+// requireRackTolerance counts the slots and logs of each placement, and compares that with the status.
+func (c *fakeCluster) requireRackTolerance() {
+	c.t.Helper()
+	c.waitUntil(3*time.Minute, "healthy verdict", func() bool { return tolerance.JudgeCluster(c.getStatus()).Health == protocol.Healthy })
+	racks := map[clustermap.ServerID]string{}
+	for _, server := range c.getStatus().Servers {
+		racks[server.ID] = server.Rack
+	}
+	requireAtMost := func(maxCount int, servers []clustermap.ServerID) {
+		counts := map[string]int{}
+		for _, server := range servers {
+			counts[racks[server]]++
+			require.LessOrEqual(c.t, counts[racks[server]], maxCount)
+		}
+	}
+	for _, placement := range append(c.listPlacements(clustermap.Sealed), c.listPlacements(clustermap.Writable)...) {
+		requireAtMost(clustermap.ParityShardCount, placement.Members[:])
+		if placement.State == clustermap.Writable {
+			requireAtMost(clustermap.ReplicaCount-1, placement.Replicas)
+		}
+	}
+}
+
+func TestVolumesFromTheOutageOfARackAreSpreadAfterItsReturn(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		rack := []clustermap.ServerID{4, 8, 12, 16, 20}
+		c.killServers(rack...)
+		time.Sleep(10 * time.Second)
+		c.restartServers(rack...)
+		time.Sleep(5 * time.Second)
+		status := c.getStatus()
+		require.Positive(t, status.Racks.DependentVolumeCount)
+		require.Equal(t, protocol.Degraded, tolerance.JudgeCluster(status).Health)
+		c.requireRackTolerance()
+	})
+}
+
+func TestNewRackLabelsAreFollowedOnNearlyFullDisks(t *testing.T) {
+	runWithSealedVolumes(t, func(_ *testing.T, c *fakeCluster) {
+		c.relabelRacks(1 << 40 / 10)
+		c.requireRackTolerance()
+	})
+}
+
+func TestRebalanceWithoutSpaceFailsWithTheReasonOfTheStatus(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		c.relabelRacks(1)
+		failure := c.waitForOperation(c.startOperation(protocol.Operation{Kind: protocol.OperationRebalance})).Failure
+		require.Contains(t, failure, "with space")
+		require.Equal(t, failure, c.getStatus().Racks.Reason)
+		require.Equal(t, failure, c.getStatus().FailedOperations[0].Failure)
+
+		c.editAllServers(func(server *fakeServer) { server.freeBytes = 0 })
+		c.requireRackTolerance()
+		require.Empty(t, c.getStatus().FailedOperations)
+	})
+}
+
+func TestTooFewRacksAreReportedAndAreNoFault(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		c.editAllServers(func(server *fakeServer) {
+			server.entry.Rack = fmt.Sprint(uint64(server.entry.ID) % 3)
+			server.entry.Version++
+		})
+		status := c.getStatus()
+		require.Equal(t, protocol.Healthy, tolerance.JudgeCluster(status).Health)
+		require.Equal(t, 20, status.Racks.DependentVolumeCount)
+		require.Contains(t, status.Racks.Reason, "only 12 of a volume's 14 slots")
+	})
+}
