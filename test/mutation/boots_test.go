@@ -6,7 +6,7 @@ var bootRules = []rule{
 	{"a restarted member does not know its pollers", "delete-beside-a-twin-after-restarts", assumeFalse("rules/lease/pollers.go", "now < Duration")},
 	{"the pollers are the boots that confirmed", "delete-confirmed-by-a-twin", assumeTrue("rules/lease/pollers.go", "r.replies.agreesWith(pollers.BootIDs)")},
 	{"a superseded boot gets no grant", "twin-after-a-full-restart", assumeFalse("rules/lease/answer.go", "known.Version > request.Sender.Version")},
-	{"an established boot keeps its version", "twin-after-a-full-restart", assumeFalse("rules/lease/boot.go", "if «b.isEstablished» {")},
+	{"an established boot keeps its version", "twin-after-a-full-restart", assumeFalse("rules/lease/boot.go", "case «b.isEstablished» || hasOtherDisks:")},
 	{"the members persist the boot of a replica", "twin-after-a-full-restart", assumeFalse("rules/lease/boot.go", "placement.HasReplica(self.ID)")},
 	{"a recovery confirms the boots", "uploads-through-a-twin", assumeFalse("rules/replication/recovery.go", "!r.hasConfirmedBoots")},
 	{"a boot query needs a quorum", "uploads-through-a-twin", assumeTrue("rules/lease/boot.go", "q.slots.IsQuorum()")},
