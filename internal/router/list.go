@@ -86,7 +86,7 @@ func (l *volumeListing) fetchPage(ctx context.Context, start photoid.ID) (*proto
 		isLate := time.Now().After(deadline)
 		page, failure := l.askCurrentMembers(ctx, view, start)
 		switch {
-		case page != nil && (l.isComplete(page) || isVolumeEmpty(page)):
+		case page != nil && (l.isComplete(page) || isVolumeEmpty(view.Placement, page)):
 			return page, nil
 		case page != nil && (isLate || l.mayLackPhotos):
 			l.mayLackPhotos = true
@@ -110,9 +110,8 @@ func (l *volumeListing) isComplete(page *protocol.ListPhotosResponse) bool {
 }
 
 // isVolumeEmpty holds whatever has happened to the logs, because a quorum has the upload mark before any acknowledgement.
-// It needs the longest page of all members: earlier versions stored the mark after their first reply.
-func isVolumeEmpty(longest *protocol.ListPhotosResponse) bool {
-	return !longest.HasUploadMark && len(longest.Photos) == 0
+func isVolumeEmpty(placement *clustermap.Placement, page *protocol.ListPhotosResponse) bool {
+	return placement != nil && placement.MarksBeforeUpload && !page.HasUploadMark && len(page.Photos) == 0
 }
 
 // refreshAcknowledgement reports whether the leader has named another acknowledgedGeneration.
@@ -148,7 +147,7 @@ func (l *volumeListing) askMembers(ctx context.Context, view resolver.View, star
 	isSilent := func(peer transport.Peer) bool { return l.planner.Peers.IsSilent(peer.Address) }
 	var refusals credentialRefusals
 	for _, peer := range append(slices.DeleteFunc(slices.Clone(peers), isSilent), slices.DeleteFunc(peers, func(peer transport.Peer) bool { return !isSilent(peer) })...) {
-		if longest != nil && isVolumeEmpty(longest) && isSilent(peer) {
+		if longest != nil && isVolumeEmpty(view.Placement, longest) && isSilent(peer) {
 			continue
 		}
 		page, err := callForListing(ctx, l.config.Transport, protocol.ListPhotos, peer, &protocol.ListPhotosRequest{Start: start})

@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
 
@@ -36,4 +37,26 @@ func TestListingDoesNotWaitForEachSilentFormerMember(t *testing.T) {
 		require.Equal(t, clustermap.DataShardCount, listedCount)
 		require.Less(t, time.Since(startTime), 10*time.Second)
 	})
+}
+
+func TestMissingUploadMarkProvesEmptinessOnlyIfItPrecedesUploads(t *testing.T) {
+	for _, marksBeforeUpload := range []bool{false, true} {
+		t.Run(strconv.FormatBool(marksBeforeUpload), func(t *testing.T) {
+			runWithFixture(t, clustermap.ShardCount, 100, func(t *testing.T, f *fixture) {
+				placement := f.NewPlacement(1000, 0, 1, 2)
+				placement.MarksBeforeUpload = marksBeforeUpload
+				for _, member := range f.Servers {
+					protocol.ListPhotos.Handle(member.Node.Server, func(context.Context, *transport.Call, *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
+						return &protocol.ListPhotosResponse{}, nil
+					})
+				}
+				f.PublishPlacement(placement, f.Servers)
+				var listErr error
+				for _, listErr = range f.reader.ListPhotos(t.Context(), placement.Volume) {
+					require.ErrorContains(t, listErr, "photos may be missing")
+				}
+				require.Equal(t, marksBeforeUpload, listErr == nil)
+			})
+		})
+	}
 }

@@ -39,7 +39,7 @@ func (g *masterGroup) getPlacement() *clustermap.Placement { return g.getState()
 // startMasters commits a volume on the first hosts. Host i holds slot i, and host 0 is the primary.
 func (s *simulation) startMasters() {
 	incarnation := new(lifecycle.IncarnationTracker).ChooseIncarnation(0, startWallTime, s.random)
-	placement := &clustermap.Placement{Volume: volumeID, Epoch: clustermap.Epoch{Incarnation: incarnation, Counter: 1}}
+	placement := &clustermap.Placement{Volume: volumeID, Epoch: clustermap.Epoch{Incarnation: incarnation, Counter: 1}, MarksBeforeUpload: true}
 	for slot := range placement.Members {
 		placement.Members[slot] = s.hosts[slot].id
 	}

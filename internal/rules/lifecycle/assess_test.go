@@ -142,3 +142,14 @@ func assessVolume(placement *clustermap.Placement, reports []Report, getServer f
 	view := newInventory(placement, reports, getServer)
 	return view.getStatus()
 }
+
+func TestVolumeThatMayHaveStoredItsMarkLateMayLackPhotos(t *testing.T) {
+	for marksBeforeUpload, expected := range map[bool]protocol.Health{true: protocol.Healthy, false: protocol.Incomplete} {
+		f := newFixture(t, clustermap.Sealed)
+		f.markIncomplete()
+		f.record.Placement.MarksBeforeUpload = marksBeforeUpload
+		require.Equal(t, expected, f.planAfter(0).Status.Health)
+		f.record.AcknowledgedGeneration = f.record.Placement.Generation
+		require.Equal(t, protocol.Healthy, f.planAfter(0).Status.Health)
+	}
+}

@@ -50,7 +50,7 @@ func newFixture(t *testing.T, state clustermap.State) *fixture {
 			return spareServer + clustermap.ServerID(slot), nil
 		},
 	}
-	placement := &clustermap.Placement{Volume: 1, Epoch: clustermap.Epoch{Incarnation: 1, Counter: 5}, State: state}
+	placement := &clustermap.Placement{Volume: 1, Epoch: clustermap.Epoch{Incarnation: 1, Counter: 5}, State: state, MarksBeforeUpload: true}
 	f.record = &Record{Volume: 1, Placement: placement, ScrubTime: f.environment.Now}
 	for slot := range placement.Members {
 		member := clustermap.ServerID(slot + 1)

@@ -130,9 +130,10 @@ func (v *inventory) getMember(slot int) Holder { return Holder{v.placement.Membe
 
 func (v *inventory) isSealed() bool { return v.placement.State == clustermap.Sealed }
 
-// hasUpload agrees with a listing, which takes a volume for empty only without a needle and without the upload mark.
-func (v *inventory) hasUpload() bool {
-	return v.describeGeneration().NeedleCount > 0 || slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasUploadMark })
+// mayHaveUpload agrees with a listing, which takes a volume for empty only without a needle and without the upload mark.
+func (v *inventory) mayHaveUpload() bool {
+	return !v.placement.MarksBeforeUpload || v.describeGeneration().NeedleCount > 0 ||
+		slices.ContainsFunc(v.reports, func(report *Report) bool { return report.HasUploadMark })
 }
 
 // hasMarkedLog reports whether a server has detected a loss in its log.
@@ -205,7 +206,7 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 	}
 	v.correctGarbageCount(&status, generation.ExcludedCount)
 	// A volume whose replica died at its creation has an incomplete index too, but no photo to lack.
-	status.MayLackPhotos = status.IsIncomplete && v.hasUpload()
+	status.MayLackPhotos = status.IsIncomplete && v.mayHaveUpload()
 	if !v.isSealed() {
 		status.MayLackPhotos = v.hasMarkedLog() && status.ReplicaCount == 0
 	}

@@ -42,7 +42,7 @@ func (p *Planner) GetToleranceAfterStop(environment *Environment, record *Record
 	view.isNew = isNewVolume(environment, record)
 	copies, generation := view.describeCopies(), view.describeGeneration()
 	// A volume without an acknowledged upload has no photo to lack. Without the quorum that proves it, the result is negative anyway.
-	hasUpload := generation.NeedleCount > 0 || slices.ContainsFunc(reports, func(report Report) bool { return report.HasUploadMark })
+	hasUpload := view.mayHaveUpload() || slices.ContainsFunc(reports, func(report Report) bool { return report.HasUploadMark })
 	if !view.isSealed() || !generation.IsIncomplete || !hasUpload {
 		return copies.Assess().FailureTolerance
 	}
