@@ -10,7 +10,8 @@ Every phase takes --build DIRECTORY (with bellstore and bellbench), --data DIREC
 --key FILE, --masters ADDR,... and --security tls|cleartext. Each build has its own subdirectory of --data.
 
 On a node, with --address HOST:PORT:
-  master, server   [--listen HOST:PORT] start the node with the extra arguments
+  init             on one master, before its first start: print the cluster ID
+  master, server   --cluster-id ID [--listen HOST:PORT] start the node with the extra arguments
   page-cache       --mib N leaves N MiB of the machine's available memory; --mib all lifts that and reads the shards
   fault            --run NAME --start-at UNIX_SECONDS --signal KILL|STOP|none [--fault-offset 20]
   restore          resume or restart the server
@@ -35,7 +36,7 @@ fail() {
 }
 
 declare -A options=([security]=tls [duration]=60 [popularity]=uniform [concurrency]=64 [fault-offset]=20)
-option_pattern='^--(build|data|output|key|masters|security|address|listen|mib|run|start-at|signal|fault-offset|index|count|photos|duration|popularity|concurrency|rate)$'
+option_pattern='^--(build|data|output|key|masters|cluster-id|security|address|listen|mib|run|start-at|signal|fault-offset|index|count|photos|duration|popularity|concurrency|rate)$'
 (($# > 0)) || print_usage
 phase=$1
 shift
@@ -90,7 +91,7 @@ start_process() {
 start_node() {
 	! is_running || fail "$node_name is already running"
 	printf '%s\0' "$build/bellstore" "$phase" --dir "$node_path" --listen "${options[listen]:-${options[address]}}" --advertise "${options[address]}" \
-		--key-file "$key" "$1" "${options[masters]}" "${security_arguments[@]}" "${extra_arguments[@]}" >"$node_path.argv"
+		--key-file "$key" "$1" "${options[masters]}" ${options[cluster-id]:+"--cluster-id=${options[cluster-id]}"} "${security_arguments[@]}" "${extra_arguments[@]}" >"$node_path.argv"
 	start_process
 }
 
@@ -169,6 +170,7 @@ check_run() {
 
 only_reads='"read_weight": 1, "closed_loop_concurrency"'
 case $phase in
+init) prepare_node; "$build/bellstore" master init --dir "$node_path" ;;
 master) prepare_node; start_node --peers ;;
 server) prepare_node; start_node --masters ;;
 page-cache) prepare_node; require_options mib; limit_page_cache ;;

@@ -52,6 +52,8 @@ run_workload() {
 }
 
 "$bellstore" keygen "$directory/key" >/dev/null
+BELLSTORE_CLUSTER_ID=$("$bellstore" master init --dir "$directory/$hub")
+export BELLSTORE_CLUSTER_ID
 BELLSTORE_TOKEN=$("$bellstore" token --key-file "$directory/key" --scope admin)
 export BELLSTORE_TOKEN
 add_namespace "$hub"

@@ -109,6 +109,7 @@ func runCluster(ctx context.Context, output *printer, layout *clusterLayout, con
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Close()) }()
+	layout.Cluster = cluster.ID()
 	if err := layout.save(config.Directory); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/pflag"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 )
@@ -24,6 +25,8 @@ type clusterLayout struct {
 	MasterCount int `json:"masters"`
 	RackCount   int `json:"racks"`
 	BasePort    int `json:"base_port"`
+	// Cluster is for scripts. The nodes' directories are its source.
+	Cluster clustermap.ClusterID `json:"cluster_id,omitzero"`
 }
 
 func addLayoutFlags(flags *pflag.FlagSet) *clusterLayout {

@@ -23,6 +23,8 @@ import (
 // masterGCPercent limits the peak memory of a leader, whose heap is mostly long-lived reports.
 const masterGCPercent = 50
 
+const nodeClusterIDUsage = "`ID` that \"bellstore master init\" has printed; required on an empty directory"
+
 // nodeFlags are the flags that masters, servers and "cluster up" share.
 type nodeFlags struct {
 	keyFile           string
@@ -111,9 +113,11 @@ func newMasterCommand(output *printer) *cobra.Command {
 		Short: "Run a master",
 		Args:  cobra.NoArgs,
 	}
+	command.AddCommand(newMasterInitCommand(output), newMasterRecoverCommand(output))
 	var config master.Config
 	flags := command.Flags()
 	flags.StringVar(&config.Directory, "dir", "", "`directory` of the Raft log and snapshots")
+	addClusterIDFlag(flags, &config.Cluster, nodeClusterIDUsage)
 	addListenFlags(flags, &config.Listen, &config.Advertise)
 	addAddressListFlag(flags, &config.Peers, "peers", "addresses of all masters; omit for a single master")
 	addMasterTuningFlags(flags, &config, master.DefaultVolumeSize)
@@ -144,6 +148,7 @@ func newServerCommand(output *printer) *cobra.Command {
 	var config server.Config
 	flags := command.Flags()
 	flags.StringArrayVar(&config.Directories, "dir", nil, "data `directory`; repeat for each disk")
+	addClusterIDFlag(flags, &config.Cluster, nodeClusterIDUsage)
 	addListenFlags(flags, &config.Listen, &config.Advertise)
 	addAddressListFlag(flags, &config.Masters, "masters", "addresses of the masters")
 	flags.StringVar(&config.Rack, "rack", "", "`name` of this server's failure domain")

@@ -14,6 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 )
 
@@ -53,6 +54,8 @@ type Cluster struct {
 	config        Config
 	ports         *portAllocator
 	directoryLock *os.File
+	// id is set before the first node starts.
+	id clustermap.ClusterID
 
 	mutex   sync.Mutex
 	masters []*Node
@@ -111,6 +114,9 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 		if _, err := c.addNode(role, ""); err != nil {
 			return err
 		}
+	}
+	if err := c.prepareMasters(ctx); err != nil {
+		return err
 	}
 	nodes := c.listNodes()
 	if err := parallel.RunUntilError(ctx, nodes, maxConcurrentStartCount, func(_ context.Context, node *Node) error { return c.Restart(node) }); err != nil {
@@ -218,7 +224,7 @@ func (c *Cluster) writeDescriptionLocked() error {
 	if !c.isDescribed {
 		return nil
 	}
-	encoded, err := json.MarshalIndent(map[string][]*Node{"nodes": slices.Concat(c.masters, c.servers)}, "", "  ")
+	encoded, err := json.MarshalIndent(map[string]any{"cluster_id": c.id, "nodes": slices.Concat(c.masters, c.servers)}, "", "  ")
 	if err != nil {
 		return err
 	}

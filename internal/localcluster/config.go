@@ -90,8 +90,8 @@ func (c *Config) normalize() (err error) {
 
 // buildArgv returns the command line of node. The address is an argument of its own, so a reader of
 // cluster.json can replace it.
-func (c *Config) buildArgv(node *Node, masterAddresses []string) []string {
-	argv := slices.Concat(c.CommandPrefix, []string{c.Binary, node.Role, "--dir", node.Directory, "--listen", node.Address})
+func (c *Config) buildArgv(node *Node, cluster clustermap.ClusterID, masterAddresses []string) []string {
+	argv := slices.Concat(c.CommandPrefix, []string{c.Binary, node.Role, "--dir", node.Directory, "--listen", node.Address, "--cluster-id", cluster.String()})
 	if c.KeyFile != "" {
 		argv = append(argv, "--key-file", c.KeyFile)
 	}

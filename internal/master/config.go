@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/permit"
@@ -21,7 +22,9 @@ const (
 // Config configures a master.
 type Config struct {
 	Directory string
-	Listen    string
+	// Cluster may be zero if Directory holds the ID.
+	Cluster clustermap.ClusterID
+	Listen  string
 	// Advertise is the address that other nodes use. It defaults to that of the listener.
 	Advertise string
 	// Peers lists the addresses of the masters.

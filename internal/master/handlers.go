@@ -1,7 +1,6 @@
 package master
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -18,6 +17,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/gossip"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -36,7 +36,9 @@ func (m *master) registerMethods(processCtx context.Context) {
 		}
 		return mapSender.HandleRequest(ctx, call, cursor)
 	})
-	protocol.ExchangeAddresses.Handle(m.server, m.rendezvous.HandleExchange)
+	protocol.ExchangeAddresses.Handle(m.server, func(_ context.Context, _ *transport.Call, request *protocol.AddressExchange) (*protocol.AddressExchange, error) {
+		return gossip.BuildResponse(request, m.completeServers(request.Servers)), nil
+	})
 	protocol.Heartbeat.Handle(m.server, func(ctx context.Context, _ *transport.Call, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
 		return m.receiveHeartbeat(ctx, m.address, request)
 	})
@@ -75,13 +77,14 @@ func (m *master) newRedirect(message string) error {
 
 // receiveHeartbeat answers a heartbeat that its server has sent to the node on firstHop.
 func (m *master) receiveHeartbeat(ctx context.Context, firstHop string, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
-	m.rendezvous.RecordServer(request.Cluster, request.Server)
-	if request.Cluster != 0 && request.Cluster == m.identity.getCluster() {
-		if m.consensus.RecordServerReport(request.MasterSet) {
-			return nil, &errcode.Error{Code: errcode.NotLeader, Message: "this master is replaced", Masters: request.MasterSet.Addresses}
-		}
-		m.paths.recordPath(heartbeatPath{request.Server.ID, firstHop})
+	if err := transport.CheckCluster(m.config.Cluster, request.Cluster); err != nil {
+		return nil, errcode.Conflict.Errorf("heartbeat of server %s: %v", request.Server.ID, err)
 	}
+	m.addressBook.MergeServers(request.Server)
+	if m.consensus.RecordServerReport(request.MasterSet) {
+		return nil, &errcode.Error{Code: errcode.NotLeader, Message: "this master is behind the newest master set", Masters: request.MasterSet.Addresses}
+	}
+	m.paths.recordPath(heartbeatPath{request.Server.ID, firstHop})
 	return runOnLeader(ctx, m, request, m.handleHeartbeat)
 }
 
@@ -103,7 +106,7 @@ func (m *master) handleHeartbeat(current *scheduler.Scheduler, ctx context.Conte
 func (m *master) getLeaderStatus(current *scheduler.Scheduler, ctx context.Context, request *protocol.StatusRequest) (*protocol.ClusterStatus, error) {
 	status, err := current.GetStatus(ctx, request)
 	if err == nil {
-		status.Leader, status.Masters = m.address, m.consensus.ListMasters()
+		status.Cluster, status.Leader, status.Masters = m.config.Cluster, m.address, m.consensus.ListMasters()
 		m.monitor.completeStatus(ctx, status)
 	}
 	return status, err
@@ -118,30 +121,21 @@ func (m *master) getStatus(ctx context.Context, request *protocol.StatusRequest)
 }
 
 // handleLookup needs no leader: the answer is a hint, and an old address book still leads to the servers.
-func (m *master) handleLookup(ctx context.Context, call *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+func (m *master) handleLookup(ctx context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	m.metrics.lookupCount.Inc()
 	// The leadership is confirmed before the map is read, because a deposed leader lacks the newest volumes.
 	current := m.scheduler.Load()
 	isMapComplete := request.OmitsAddressBook && current != nil && current.HasKnownAllVolumes() && m.consensus.PollFollowers(ctx) == nil
 	response := request.Select(m.state.Map)
-	response.Cluster, response.IsMapComplete = m.state.Cluster(), isMapComplete && !m.mayChangeCluster()
+	response.Cluster, response.IsMapComplete = m.config.Cluster, isMapComplete
 	if !request.OmitsAddressBook {
-		response.Servers = m.rendezvous.CompleteServers(cmp.Or(response.Cluster, call.GetCluster()), response.Servers)
-		switch {
-		case call.GetCluster() != 0 || !m.mayChangeCluster():
-		case request.Volume != 0:
-			// The volume's ID tells the clusters apart.
-			response.Cluster, response.Servers = 0, m.rendezvous.AddCallingClusters(response.Servers)
-		case response.Cluster != 0:
-			// The client would search only the provisional cluster's servers. With the others, an upload could reach a foreign cluster.
-			response.Servers = nil
-		}
+		response.Servers = m.completeServers(response.Servers)
 	}
 	return response, nil
 }
 
 // handleListVolumes confirms the leadership before it reads the map, because a deposed leader lacks the newest volumes.
-func (m *master) handleListVolumes(ctx context.Context, call *transport.Call, _ *protocol.Empty) (*protocol.ListVolumesResponse, error) {
+func (m *master) handleListVolumes(ctx context.Context, _ *transport.Call, _ *protocol.Empty) (*protocol.ListVolumesResponse, error) {
 	var isComplete bool
 	var incompleteReason string
 	if current := m.scheduler.Load(); current != nil {
@@ -151,9 +145,9 @@ func (m *master) handleListVolumes(ctx context.Context, call *transport.Call, _ 
 			isComplete = m.consensus.VerifyLeader(ctx) == nil
 		}
 	}
-	response := protocol.NewListVolumesResponse(m.state.Cluster(), m.state.Map, m.consensus.ListMasters())
+	response := protocol.NewListVolumesResponse(m.config.Cluster, m.state.Map, m.consensus.ListMasters())
 	response.IsComplete, response.IncompleteReason = isComplete, incompleteReason
-	response.Servers = m.rendezvous.CompleteServers(cmp.Or(response.Cluster, call.GetCluster()), response.Servers)
+	response.Servers = m.completeServers(response.Servers)
 	return response, nil
 }
 

@@ -1,47 +1,85 @@
 package master
 
 import (
-	"fmt"
-	"sync/atomic"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/master/consensus"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// identity decides which cluster the master belongs to. The ID is provisional until a volume exists,
-// because until then a leader replaces it with that of a server that has volumes.
-type identity struct {
-	state *masterstate.State
-	// finalCluster is zero until a state with a volume has been seen. It outlasts a recovery from an empty state.
-	finalCluster atomic.Uint64
+// newStorageConfig returns the fields of a consensus.Config that concern directory, and the state that receives its log.
+func newStorageConfig(directory string, cluster clustermap.ClusterID, logger *slog.Logger) (consensus.Config, *masterstate.State) {
+	replayed := masterstate.New()
+	return consensus.Config{Directory: directory, Cluster: cluster, ReplayFSM: replayed, GetReplayedCluster: replayed.Cluster, Logger: logger}, replayed
 }
 
-// learnFinalCluster returns zero while the ID is provisional.
-func (i *identity) learnFinalCluster(state *masterstate.State) clustermap.ClusterID {
-	if i.finalCluster.Load() == 0 {
-		i.finalCluster.CompareAndSwap(0, uint64(state.GetFinalCluster()))
+// isDirectoryEmpty accepts a missing directory, and the root of a new file system.
+func isDirectoryEmpty(directory string) (bool, error) {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
 	}
-	return clustermap.ClusterID(i.finalCluster.Load())
+	return err == nil && !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != "lost+found" }), err
 }
 
-func (i *identity) getCluster() clustermap.ClusterID {
-	if cluster := i.learnFinalCluster(i.state); cluster != 0 {
-		return cluster
+// InitializeCluster generates a cluster ID, and makes the next master on the empty directory the first of that cluster.
+func InitializeCluster(directory string, logger *slog.Logger) (clustermap.ClusterID, error) {
+	if isEmpty, err := isDirectoryEmpty(directory); err != nil {
+		return 0, err
+	} else if !isEmpty {
+		return 0, errcode.Conflict.Errorf("directory %s is not empty: a cluster is initialized once, on an empty directory", directory)
 	}
-	return i.state.Cluster()
+	command := masterstate.Command{Cluster: clustermap.NewRandomID[clustermap.ClusterID]()}
+	storageConfig, _ := newStorageConfig(directory, command.Cluster, logger)
+	return command.Cluster, consensus.Declare(storageConfig, protocol.MasterSet{}, func(uint64) ([]byte, error) { return command.Encode() })
 }
 
-// mayChangeCluster reports whether the master has seen no volume while servers of another cluster call it, as in a recovery.
-func (m *master) mayChangeCluster() bool {
-	return m.identity.learnFinalCluster(m.state) == 0 && m.rendezvous.HasOtherClusterSenders(m.state.Cluster())
+// DirectorySummary describes the directory of a stopped master.
+type DirectorySummary struct {
+	consensus.Summary
+	// Servers is the address book in the log.
+	Servers []clustermap.Server
 }
 
-// checkMasterCluster fails unless a master of cluster remote may lead this one or ask for its vote. Only a follower
-// without volumes may learn another ID. A master without an ID is refused too: it would replace the state by an empty one.
-func (m *master) checkMasterCluster(remote clustermap.ClusterID) error {
-	mayLearn := m.identity.learnFinalCluster(m.state) == 0 && m.scheduler.Load() == nil
-	if local := m.identity.getCluster(); remote != local && !mayLearn {
-		return fmt.Errorf("the other master belongs to cluster %s, expected %s", remote, local)
+// InspectDirectory fails if directory belongs to another cluster than a nonzero cluster. It writes nothing to an empty directory.
+func InspectDirectory(directory string, cluster clustermap.ClusterID, logger *slog.Logger) (DirectorySummary, error) {
+	if isEmpty, err := isDirectoryEmpty(directory); isEmpty || err != nil {
+		return DirectorySummary{}, err
 	}
-	return nil
+	for {
+		storageConfig, replayed := newStorageConfig(directory, cluster, logger)
+		summary, err := consensus.Inspect(storageConfig)
+		if !errors.Is(err, consensus.ErrLogDiscarded) {
+			return DirectorySummary{summary, listKnownServers(replayed)}, err
+		}
+		logger.Warn("continuing with an empty log", "reason", err)
+	}
+}
+
+// listKnownServers includes the servers that only the last recovery names.
+func listKnownServers(state *masterstate.State) []clustermap.Server {
+	servers := state.Map.ListServers()
+	if recovery := state.GetRecovery(); recovery != nil {
+		servers = append(servers, recovery.Servers...)
+	}
+	return servers
+}
+
+// loadCluster sets c.Cluster to the stored ID, if it is zero.
+func (c *Config) loadCluster() error {
+	if c.Cluster != 0 {
+		return nil
+	}
+	summary, err := InspectDirectory(c.Directory, 0, c.Logger)
+	if c.Cluster = summary.Cluster; err == nil && c.Cluster == 0 {
+		return errcode.InvalidArgument.Errorf(`directory %s has no cluster ID: set --cluster-id, or create a new cluster with "bellstore master init"`, c.Directory)
+	}
+	return err
 }

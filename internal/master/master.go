@@ -19,7 +19,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
-	"github.com/bellhaven-photos/bellstore/internal/server/gossip"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -30,22 +29,20 @@ const (
 )
 
 type master struct {
-	config     Config
-	address    string
-	state      *masterstate.State
-	identity   identity
-	consensus  *consensus.Node
-	client     *transport.Client
-	server     *transport.Server
-	rendezvous *gossip.Rendezvous
+	config    Config
+	address   string
+	state     *masterstate.State
+	consensus *consensus.Node
+	client    *transport.Client
+	server    *transport.Server
+	// addressBook also has the servers that only a call has named. Through it, servers and readers find each other without a leader.
+	addressBook *clustermap.Map
 	// scheduler is nil unless this master is the leader.
 	scheduler atomic.Pointer[scheduler.Scheduler]
 	monitor   *nodeMonitor
 	metrics   *metrics
 	samples   registry.SampleHistory
 	paths     heartbeatPaths
-
-	recoveryPolls recoveryPolls
 }
 
 // Run serves until ctx ends.
@@ -53,10 +50,11 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
-	// The rendezvous outlasts ErrRestart. Servers that pass hanging addresses call later than empty ones, which would seem a new cluster.
-	rendezvous := gossip.NewRendezvous()
+	if err := config.loadCluster(); err != nil {
+		return err
+	}
 	for {
-		err := runMaster(ctx, config, rendezvous)
+		err := runMaster(ctx, config)
 		if !errors.Is(err, consensus.ErrRestart) {
 			return err
 		}
@@ -67,7 +65,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-func runMaster(ctx context.Context, config Config, rendezvous *gossip.Rendezvous) error {
+func runMaster(ctx context.Context, config Config) error {
 	listener, err := config.Network.Listen(config.Listen, config.Security)
 	if err != nil {
 		return err
@@ -77,37 +75,16 @@ func runMaster(ctx context.Context, config Config, rendezvous *gossip.Rendezvous
 	if err != nil {
 		return err
 	}
-	m := &master{config: config, address: address, state: masterstate.New(), rendezvous: rendezvous}
-	m.identity.state = m.state
-	m.client = transport.NewClient(transport.ClientConfig{CheckBoot: m.state.Map.CheckBoot, Security: config.Security, GetCluster: m.identity.getCluster, DialContext: config.Network.DialContext})
+	m := &master{config: config, address: address, state: masterstate.New(), addressBook: clustermap.NewMap()}
+	getCluster := func() clustermap.ClusterID { return config.Cluster }
+	m.client = transport.NewClient(transport.ClientConfig{CheckBoot: m.state.Map.CheckBoot, Security: config.Security, GetCluster: getCluster, DialContext: config.Network.DialContext})
 	m.server = transport.NewServer(transport.ServerConfig{
-		Security: config.Security, Address: address, GetCluster: m.identity.getCluster, CheckStreamCaller: m.checkMasterCluster,
-		MayChangeCluster: m.mayChangeCluster, RequireReadToken: config.RequireReadToken, Logger: config.Logger,
+		Security: config.Security, Address: address, GetCluster: getCluster, RequireReadToken: config.RequireReadToken, Logger: config.Logger,
 	})
 	defer m.client.Close()
-	// m.state lacks the entries after the snapshot until a leader commits them, and the cluster ID may be among them.
-	replayed := masterstate.New()
-	m.consensus, err = consensus.Open(consensus.Config{
-		Directory: config.Directory, Address: address, Peers: config.Peers, FSM: m.state, ReplayFSM: replayed,
-		Client: m.client, Server: m.server, CheckCluster: m.checkMasterCluster, Logger: config.Logger,
-		ListServers: func() []clustermap.Server {
-			return m.rendezvous.CompleteServers(m.identity.getCluster(), m.state.Map.ListServers())
-		},
-		IsClusterProvisional: func() bool { return m.identity.learnFinalCluster(m.state) == 0 },
-		GetHeartbeatAges:     m.rendezvous.GetHeartbeatAges,
-		MergeHeartbeatAges:   m.rendezvous.MergeHeartbeatAges,
-		GetPluralityCluster:  m.rendezvous.GetPluralityCluster,
-		HasNewClusterServers: m.rendezvous.HasNewClusterServers,
-		HasServerMajority: func() bool {
-			current := m.scheduler.Load()
-			return current != nil && current.HasServerMajority()
-		},
-	})
-	if err != nil {
+	if err := m.openConsensus(); err != nil {
 		return err
 	}
-	// The servers of the stored log can tell the master that it is replaced, before it votes.
-	m.rendezvous.CompleteServers(m.identity.learnFinalCluster(replayed), replayed.Map.ListServers())
 	ctx, endLongPolls := context.WithCancel(ctx)
 	defer endLongPolls()
 	group, ctx := errgroup.WithContext(ctx)
@@ -128,6 +105,26 @@ func runMaster(ctx context.Context, config Config, rendezvous *gossip.Rendezvous
 	return group.Wait()
 }
 
+func (m *master) openConsensus() (err error) {
+	config, replayed := newStorageConfig(m.config.Directory, m.config.Cluster, m.config.Logger)
+	config.Address, config.Peers, config.FSM, config.Client, config.Server = m.address, m.config.Peers, m.state, m.client, m.server
+	config.ListServers = func() []clustermap.Server { return m.completeServers(listKnownServers(m.state)) }
+	config.HasServerMajority = func() bool {
+		current := m.scheduler.Load()
+		return current != nil && current.HasServerMajority()
+	}
+	m.consensus, err = consensus.Open(config)
+	// m.state lacks the entries after the snapshot until a leader commits them. Their servers can tell the master that it is replaced.
+	m.addressBook.MergeServers(listKnownServers(replayed)...)
+	return err
+}
+
+// completeServers merges servers into the address book, and returns all of its entries.
+func (m *master) completeServers(servers []clustermap.Server) []clustermap.Server {
+	m.addressBook.MergeServers(servers...)
+	return m.addressBook.ListServers()
+}
+
 // runSchedulers leads until ctx ends.
 func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 	config := scheduler.Config{
@@ -136,8 +133,7 @@ func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 			GarbageThreshold: m.config.GarbageThreshold, MaxGarbageAge: m.config.MaxGarbageAge,
 		},
 		VolumeSize: m.config.VolumeSize, UploadPermitDuration: m.config.UploadPermitDuration, Samples: &m.samples, IsRecovery: isRecovery,
-		CheckRecovery: m.checkRecovery, HasOtherClusterSenders: m.rendezvous.HasOtherClusterSenders,
-		State: m.state, Log: m.consensus, Servers: scheduler.NewServerClient(m.client), Logger: m.config.Logger,
+		Cluster: m.config.Cluster, State: m.state, Log: m.consensus, Servers: scheduler.NewServerClient(m.client), Logger: m.config.Logger,
 	}
 	for {
 		incarnation, current := m.state.Incarnation(), scheduler.New(config)

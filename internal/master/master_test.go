@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -34,6 +35,21 @@ func newTestConfig(t *testing.T) Config {
 	}
 }
 
+// newClusterConfigs returns the masters of a new cluster.
+func newClusterConfigs(t *testing.T, masterCount int) (configs []Config) {
+	var peers []string
+	for range masterCount {
+		configs = append(configs, newTestConfig(t))
+		peers = append(peers, configs[len(configs)-1].Listen)
+	}
+	cluster, err := InitializeCluster(configs[0].Directory, configs[0].Logger)
+	require.NoError(t, err)
+	for index := range configs {
+		configs[index].Cluster, configs[index].Peers = cluster, peers
+	}
+	return configs
+}
+
 func startMaster(t *testing.T, config Config) (stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var process sync.WaitGroup
@@ -47,7 +63,7 @@ func startMaster(t *testing.T, config Config) (stop func()) {
 }
 
 func TestRegistrationSurvivesARestart(t *testing.T) {
-	config := newTestConfig(t)
+	config := newClusterConfigs(t, 1)[0]
 	address := config.Listen
 	client := transport.NewClient(transport.ClientConfig{})
 	defer client.Close()
@@ -102,8 +118,7 @@ func TestOnlyALeaderReportsACompleteMap(t *testing.T) {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	leader, follower := newTestConfig(t), newTestConfig(t)
-	follower.Peers = []string{follower.Listen, newTestConfig(t).Listen, newTestConfig(t).Listen}
+	leader, follower := newClusterConfigs(t, 1)[0], newClusterConfigs(t, 3)[1]
 	startMaster(t, leader)
 	startMaster(t, follower)
 	isMapComplete := func(address string) bool {
@@ -120,10 +135,9 @@ func TestOnlyALeaderReportsACompleteMap(t *testing.T) {
 }
 
 func TestMasterRestartsAfterDiscardingItsLog(t *testing.T) {
-	configs := []Config{newTestConfig(t), newTestConfig(t), newTestConfig(t)}
+	configs := newClusterConfigs(t, 3)
 	var stop func()
 	for index := range configs {
-		configs[index].Peers = []string{configs[0].Listen, configs[1].Listen, configs[2].Listen}
 		stop = startMaster(t, configs[index])
 	}
 	client := transport.NewClient(transport.ClientConfig{})
@@ -140,7 +154,7 @@ func TestMasterRestartsAfterDiscardingItsLog(t *testing.T) {
 	stop()
 
 	// Format version 1 is the only one that a test outside package consensus can write.
-	require.NoError(t, os.RemoveAll(configs[2].Directory))
+	require.NoError(t, os.Remove(filepath.Join(configs[2].Directory, "raft.db")))
 	snapshots, err := raft.NewFileSnapshotStore(configs[2].Directory, 1, io.Discard)
 	require.NoError(t, err)
 	var configuration raft.Configuration

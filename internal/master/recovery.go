@@ -2,6 +2,9 @@ package master
 
 import (
 	"context"
+	"errors"
+	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -9,164 +12,153 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/consensus"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
-	// recoveryPollInterval is the time for which the result of pollCluster applies.
-	recoveryPollInterval = protocol.HeartbeatInterval
-	recoveryPollTimeout  = time.Second
+	surveyCallTimeout  = 3 * time.Second
+	maxSurveyCallCount = 256
 )
 
-// recoveryPolls caches the results of pollCluster. It is safe for concurrent use.
-type recoveryPolls struct {
-	mutex   sync.Mutex
-	results map[clustermap.ClusterID]recoveryPollResult
+// RecoveryConfig configures DeclareRecovery.
+type RecoveryConfig struct {
+	Directory string
+	Cluster   clustermap.ClusterID
+	// Endpoints lists servers of the cluster, which name the others. If it is empty, no node is asked.
+	Endpoints []string
+	// IsForced allows the recovery although most known servers do not answer.
+	IsForced bool
+	// AreServersConfirmed is set by a caller that starts every server itself. It replaces "confirm-servers".
+	AreServersConfirmed bool
+	Network             transport.Network
+	Security            transport.Security
+	Logger              *slog.Logger
 }
 
-type recoveryPollResult struct {
-	err        error
-	expiryTime time.Time
+// RecoveryResult describes a declared recovery. A server counts once for each address.
+type RecoveryResult struct {
+	HasLog               bool `json:"has_log"`
+	KnownServerCount     int  `json:"known_server_count"`
+	AnsweringServerCount int  `json:"answering_server_count"`
 }
 
-// startPoll returns the last result for cluster, and whether the caller must replace it through finishPoll.
-func (p *recoveryPolls) startPoll(cluster clustermap.ClusterID) (last recoveryPollResult, isDue bool) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.results == nil {
-		p.results = map[clustermap.ClusterID]recoveryPollResult{}
+// DeclareRecovery makes the next master on config.Directory replace all masters of the cluster. It keeps the log there.
+func DeclareRecovery(ctx context.Context, config RecoveryConfig) (RecoveryResult, error) {
+	summary, err := InspectDirectory(config.Directory, config.Cluster, config.Logger)
+	if err != nil {
+		return RecoveryResult{}, err
 	}
-	last, found := p.results[cluster]
-	if !found {
-		last.err = errcode.Unavailable.Errorf("the leader is polling the servers of cluster %s before it takes that ID", cluster)
-	}
-	if isDue = time.Now().After(last.expiryTime); isDue {
-		p.results[cluster] = recoveryPollResult{last.err, time.Now().Add(4*recoveryPollTimeout + recoveryPollInterval)}
-	}
-	return last, isDue
-}
-
-func (p *recoveryPolls) finishPoll(cluster clustermap.ClusterID, err error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.results[cluster] = recoveryPollResult{err, time.Now().Add(recoveryPollInterval)}
-}
-
-// checkRecovery implements scheduler.Config.CheckRecovery. The masters may belong to a new cluster, which neither
-// a wrong --masters nor a reused address must merge with the server's.
-func (m *master) checkRecovery(ctx context.Context, request *protocol.HeartbeatRequest) error {
-	last, isDue := m.recoveryPolls.startPoll(request.Cluster)
-	if !isDue {
-		return last.err
-	}
-	// A canceled call would count its node as down.
-	err := m.pollCluster(context.WithoutCancel(ctx), request)
-	m.recoveryPolls.finishPoll(request.Cluster, err)
-	if err != nil && (last.err == nil || last.err.Error() != err.Error()) {
-		m.config.Logger.Warn("refusing the cluster ID of a server", "server", request.Server.Address, "error", err)
-	}
-	return err
-}
-
-// clusterEvidence is what the nodes of a cluster answer to a leader that may take its ID.
-type clusterEvidence struct {
-	cluster        clustermap.ClusterID
-	runningServers []clustermap.ServerID
-	// newest is the set with the highest version. hasLeader is set if a server or a master reports a leader of it.
-	newest    protocol.MasterSet
-	hasLeader bool
-	// otherMasters holds the addresses of newest outside the leader's group, and runningMasters those that answer with the cluster's ID.
-	otherMasters, runningMasters []string
-}
-
-// pollCluster fails unless the answers of request.Cluster's nodes show a recovery.
-func (m *master) pollCluster(ctx context.Context, request *protocol.HeartbeatRequest) error {
-	// m.client cannot call that cluster once the master has a provisional ID.
-	client := transport.NewClient(transport.ClientConfig{Security: m.config.Security, GetCluster: func() clustermap.ClusterID { return request.Cluster }, DialContext: m.config.Network.DialContext})
+	client := transport.NewClient(transport.ClientConfig{
+		Security: config.Security, GetCluster: func() clustermap.ClusterID { return config.Cluster }, DialContext: config.Network.DialContext,
+	})
 	defer client.Close()
-	var addressBook []clustermap.Server
-	if response, err := protocol.Lookup.CallWithTimeout(ctx, recoveryPollTimeout, client, transport.NewPeer(request.Server), &protocol.LookupRequest{AllServers: true}); err == nil {
-		addressBook = response.Servers
+	survey := surveyCluster(ctx, client, config.Endpoints, summary)
+	// The servers still report a leader that has just stopped.
+	if survey.leaderWitness != "" && wait.Sleep(ctx, protocol.LeaderReportDuration) {
+		survey = surveyCluster(ctx, client, config.Endpoints, summary)
 	}
-	evidence, group := clusterEvidence{cluster: request.Cluster, newest: request.MasterSet}, m.consensus.ListMasters()
-	evidence.pollServers(ctx, client, m.rendezvous.CompleteServers(request.Cluster, addressBook))
-	evidence.pollMasters(ctx, client, group)
-	if err := m.checkMastersAreLost(evidence, group); err != nil || slices.ContainsFunc(group, evidence.newest.Contains) {
+	result := survey.countServers()
+	result.HasLog = summary.LastIndex != 0
+	switch {
+	case ctx.Err() != nil:
+		return result, ctx.Err()
+	case survey.leaderWitness != "":
+		return result, errcode.Conflict.Errorf("%s reports a leader of cluster %s: a master joins that leader without a recovery; to replace all masters, stop them first",
+			survey.leaderWitness, config.Cluster)
+	case 2*result.AnsweringServerCount <= result.KnownServerCount && !config.IsForced:
+		return result, errors.Join(errcode.Unavailable.Errorf("%d of %d known servers of cluster %s answer, expected more than half: "+
+			"correct --cluster-id and --endpoints, or start the servers; set --force only if no master runs anywhere",
+			result.AnsweringServerCount, result.KnownServerCount, config.Cluster), survey.endpointErr)
+	}
+	storageConfig, _ := newStorageConfig(config.Directory, config.Cluster, config.Logger)
+	return result, consensus.Declare(storageConfig, survey.newest, func(version uint64) ([]byte, error) {
+		recovery := &masterstate.Recovery{Version: version, Servers: survey.addressBook.ListServers(), IsConfirmed: config.AreServersConfirmed}
+		return (&masterstate.Command{Cluster: config.Cluster, Recovery: recovery}).Encode()
+	})
+}
+
+// clusterSurvey holds the answers of the nodes of a cluster.
+type clusterSurvey struct {
+	client      *transport.Client
+	addressBook *clustermap.Map
+
+	mutex sync.Mutex
+	// hasAnswered has an entry for each address that was asked, which is true if it has answered.
+	hasAnswered map[string]bool
+	newest      protocol.MasterSet
+	// leaderWitness is the address of a node that has a leader, or empty.
+	leaderWitness string
+	// endpointErr is the failure of the first endpoint, or nil.
+	endpointErr error
+}
+
+// surveyCluster asks endpoints, and every server and master that an answer or the local log names.
+func surveyCluster(ctx context.Context, client *transport.Client, endpoints []string, local DirectorySummary) *clusterSurvey {
+	s := &clusterSurvey{client: client, addressBook: clustermap.NewMap(), hasAnswered: map[string]bool{}, newest: local.MasterSet}
+	s.addressBook.MergeServers(local.Servers...)
+	for len(endpoints) > 0 {
+		pending := slices.DeleteFunc(slices.Concat(endpoints, s.newest.Addresses, s.listServerAddresses()), func(address string) bool {
+			isAnswered, wasAsked := s.hasAnswered[address]
+			s.hasAnswered[address] = isAnswered
+			return wasAsked
+		})
+		if len(pending) == 0 {
+			break
+		}
+		_ = parallel.RunAll(pending, maxSurveyCallCount, func(address string) error { // A node that fails counts as silent.
+			err := s.askNode(ctx, address)
+			if address == endpoints[0] {
+				s.endpointErr = err
+			}
+			return err
+		})
+	}
+	return s
+}
+
+func (s *clusterSurvey) askNode(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, surveyCallTimeout)
+	defer cancel()
+	peer := transport.Peer{Address: address}
+	lookup, err := protocol.Lookup.Call(ctx, s.client, peer, &protocol.LookupRequest{AllServers: true})
+	if err != nil {
 		return err
 	}
-	return m.checkServerMajority(evidence)
-}
-
-func (e *clusterEvidence) pollServers(ctx context.Context, client *transport.Client, servers []clustermap.Server) {
-	for reply := range parallel.Stream(servers, func(server clustermap.Server) (*protocol.MasterSetReport, error) {
-		response, err := protocol.Lookup.CallWithTimeout(ctx, recoveryPollTimeout, client, transport.NewPeer(server), &protocol.LookupRequest{OmitsAddressBook: true})
-		if err != nil || response.Cluster != e.cluster {
-			return nil, err
-		}
-		report, err := protocol.GetMasterSet.CallWithTimeout(ctx, recoveryPollTimeout, client, transport.NewPeer(server), &protocol.Empty{})
-		if err != nil || report.MasterSet.Cluster != e.cluster {
-			// A server of a release without master sets runs all the same.
-			report = &protocol.MasterSetReport{}
-		}
-		return report, nil
-	}) {
-		if reply.Value == nil {
-			continue
-		}
-		e.runningServers = append(e.runningServers, reply.Item.ID)
-		if set := reply.Value.MasterSet; set.Version > e.newest.Version {
-			e.newest, e.hasLeader = set, reply.Value.HasLeader
-		} else if set.Version == e.newest.Version {
-			e.hasLeader = e.hasLeader || reply.Value.HasLeader
-		}
+	s.addressBook.MergeServers(lookup.Servers...)
+	report, err := protocol.ExchangeMasterSet.Call(ctx, s.client, peer, &protocol.MasterSet{})
+	if err != nil {
+		return err
 	}
-}
-
-func (e *clusterEvidence) pollMasters(ctx context.Context, client *transport.Client, group []string) {
-	e.otherMasters = slices.DeleteFunc(slices.Clone(e.newest.Addresses), protocol.MasterSet{Addresses: group}.Contains)
-	for reply := range parallel.Stream(e.otherMasters, func(address string) (*protocol.MasterState, error) {
-		return protocol.GetMasterState.CallWithTimeout(ctx, recoveryPollTimeout, client, transport.Peer{Address: address}, &protocol.Empty{})
-	}) {
-		if reply.Err == nil && reply.Value.Cluster == e.cluster {
-			e.runningMasters, e.hasLeader = append(e.runningMasters, reply.Item), e.hasLeader || reply.Value.HasLeader
-		}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hasAnswered[address] = true
+	if report.MasterSet.IsNewerThan(s.newest) {
+		s.newest = report.MasterSet
 	}
-	slices.Sort(e.runningMasters)
-}
-
-// checkMastersAreLost applies the conditions of a takeover before group takes the cluster ID. The takeover itself comes too late
-// for a new cluster, whose servers would by then have that ID.
-func (m *master) checkMastersAreLost(evidence clusterEvidence, group []string) error {
-	hasOwnServers := m.state.Cluster() != 0 || m.rendezvous.CountUnjoinedServers() > 0
-	mayHaveOtherMasters := len(evidence.otherMasters) > 0 || evidence.newest.Version == 0 && hasOwnServers
-	switch {
-	case !mayHaveOtherMasters:
-	case evidence.hasLeader:
-		m.rendezvous.ResetHeartbeatDuration(evidence.cluster)
-		return errcode.Conflict.Errorf("cluster %s has a leader among the masters %v: correct the server's --masters, or give these masters unused addresses",
-			evidence.cluster, evidence.newest.Addresses)
-	case len(evidence.runningMasters) > 0 && (hasOwnServers || !evidence.newest.MayBeAbandonedFor(group)):
-		return errcode.Conflict.Errorf("the masters %v of cluster %s are running: restore their quorum, or for a recovery stop them", evidence.runningMasters, evidence.cluster)
-	case m.rendezvous.GetHeartbeatDuration(evidence.cluster) < consensus.TakeoverDelay:
-		return errcode.Unavailable.Errorf("the servers of cluster %s have called these masters for less than %s, and its own may return", evidence.cluster, consensus.TakeoverDelay)
+	if report.HasLeader {
+		s.leaderWitness = address
 	}
 	return nil
 }
 
-// checkServerMajority fails unless most running servers of the cluster have sent a heartbeat to this master.
-func (m *master) checkServerMajority(evidence clusterEvidence) error {
-	senders := m.rendezvous.ListSenders(evidence.cluster)
-	otherCount := len(slices.DeleteFunc(evidence.runningServers, func(id clustermap.ServerID) bool { return slices.Contains(senders, id) }))
-	requiredCount := otherCount + 1
-	if evidence.newest.Version != 0 {
-		// The cluster is known to have had other masters, and the rest of its servers may be down or unreachable.
-		requiredCount = max(requiredCount, 2)
+// listServerAddresses has each address once, although each wiped disk has left another ID on it.
+func (s *clusterSurvey) listServerAddresses() []string {
+	addresses := map[string]bool{}
+	for _, server := range s.addressBook.ListServers() {
+		addresses[server.Address] = true
 	}
-	if len(senders) >= requiredCount {
-		return nil
+	return slices.Collect(maps.Keys(addresses))
+}
+
+func (s *clusterSurvey) countServers() (result RecoveryResult) {
+	for _, address := range s.listServerAddresses() {
+		if result.KnownServerCount++; s.hasAnswered[address] {
+			result.AnsweringServerCount++
+		}
 	}
-	return errcode.Conflict.Errorf("%d servers of cluster %s call these masters and %d other running ones do not, expected at least 2 and a majority: "+
-		"correct their --masters, or for a recovery give these masters to more of its servers", len(senders), evidence.cluster, otherCount)
+	return result
 }

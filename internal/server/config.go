@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
@@ -23,6 +24,8 @@ const (
 type Config struct {
 	// Directories are the data directories, one per disk.
 	Directories []string
+	// Cluster may be zero if Directories hold the ID.
+	Cluster clustermap.ClusterID
 	// FS holds the directories. It defaults to vfs.OS.
 	FS     vfs.FS
 	Listen string

@@ -20,6 +20,7 @@ func (s *server) DescribeServer() *protocol.HeartbeatRequest {
 		Directories: s.Directories.Inspect(),
 		Traffic:     traffic,
 		Incarnation: s.getHighestIncarnation(),
+		IsEmpty:     s.isEmpty(),
 		IsReady:     s.isReady(),
 		Info:        protocol.GetNodeInfo(s.Client),
 	}
@@ -39,12 +40,7 @@ func (s *server) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport {
 	return report
 }
 
-func (s *server) JoinCluster(cluster clustermap.ClusterID) error {
-	if cluster != s.Directories.Cluster() && s.getHighestIncarnation() == 0 && len(s.ListVolumes()) == 0 {
-		return s.Directories.ReplaceCluster(cluster)
-	}
-	return s.Directories.JoinCluster(cluster)
-}
+func (s *server) isEmpty() bool { return s.getHighestIncarnation() == 0 && len(s.ListVolumes()) == 0 }
 
 func (s *server) getHighestIncarnation() uint64 {
 	return max(s.Directories.Fence(), s.members.HighestIncarnation())

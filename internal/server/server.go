@@ -13,6 +13,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
@@ -116,6 +117,9 @@ func (s *server) openNode(config *Config) error {
 	if err != nil {
 		return err
 	}
+	if err := joinCluster(directories, config); err != nil {
+		return errors.Join(err, directories.Close())
+	}
 	clusterMap := clustermap.NewMap()
 	client := transport.NewClient(transport.ClientConfig{
 		Security: config.Security, GetCluster: directories.Cluster, CheckBoot: clusterMap.CheckBoot, DialContext: config.Network.DialContext,
@@ -153,6 +157,18 @@ func (s *server) openNode(config *Config) error {
 	}
 	s.reporter.ListServers, s.reporter.ListRemovedServers = s.Map.ListServers, s.removedServers.ListIDs
 	s.reporter.OnResponse = func(response *protocol.HeartbeatResponse) { s.Map.IsOutOfSpace.Store(response.IsOutOfSpace) }
+	return nil
+}
+
+func joinCluster(directories *datadir.Set, config *Config) error {
+	switch stored := directories.Cluster(); {
+	case stored == 0 && config.Cluster == 0:
+		return errcode.InvalidArgument.Errorf(`the data directories have no cluster ID: set --cluster-id to the "cluster_id" of "bellstore status --json"`)
+	case stored == 0:
+		return directories.JoinCluster(config.Cluster)
+	case config.Cluster != 0 && config.Cluster != stored:
+		return errcode.InvalidArgument.Errorf("the data directories belong to cluster %s, but --cluster-id is %s", stored, config.Cluster)
+	}
 	return nil
 }
 
@@ -201,7 +217,7 @@ func (s *server) newHTTPHandler(config *Config) http.Handler {
 // isReady needs no complete map: one that has a volume also names servers, which a search asks for the others.
 func (s *server) isReady() bool {
 	canRoute := s.Map.CountVolumes() > 0 || s.reporter.IsClusterEmpty()
-	return canRoute && s.Boot.CheckCurrent() == nil && s.Directories.Cluster() != 0 && s.members.IsReady() && s.replicas.CheckLoaded() == nil
+	return canRoute && s.Boot.CheckCurrent() == nil && (s.reporter.HasResponse() || !s.isEmpty()) && s.members.IsReady() && s.replicas.CheckLoaded() == nil
 }
 
 func (s *server) serve(ctx context.Context, listener net.Listener, handler http.Handler, reclaimsID bool) error {

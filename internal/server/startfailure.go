@@ -25,6 +25,7 @@ func reportStartFailure(ctx context.Context, config *Config) {
 	defer cancel()
 	client := transport.NewClient(transport.ClientConfig{Security: config.Security, DialContext: config.Network.DialContext})
 	defer client.Close()
+	client.PinCluster(config.Cluster)
 	request := &protocol.StartFailure{Address: config.Advertise, Directory: config.Directories[0]}
 	if _, err := leaderclient.Call(ctx, leaderclient.New(client, config.Masters), protocol.ReportStartFailure, request); err != nil {
 		config.Logger.Warn("cannot tell the leader that no data directory is usable", "error", err)

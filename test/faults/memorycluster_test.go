@@ -61,6 +61,8 @@ func startCustomMemoryCluster(t *testing.T, directoryCount int, configure func(*
 		VolumeSize: master.DefaultVolumeSize, RepairDelay: master.DefaultRepairDelay, ScrubInterval: master.DefaultScrubInterval,
 		GarbageThreshold: master.DefaultGarbageThreshold, MaxGarbageAge: master.DefaultMaxGarbageAge,
 	}}
+	m.masterConfig.Cluster, err = master.InitializeCluster(m.masterConfig.Directory, m.masterConfig.Logger)
+	require.NoError(t, err)
 	for index, address := range endpoints[1:] {
 		added := &machine{fs: memfs.New(), node: &localcluster.Node{
 			Address: address, Rack: strconv.Itoa(index % localcluster.DefaultRackCount), Directory: fmt.Sprintf("/server-%02d", index),
@@ -132,7 +134,7 @@ func (m *memoryCluster) launchServers(machines ...*machine) {
 	for _, started := range machines {
 		config := server.Config{
 			FS: started.fs, Directories: started.paths, Listen: started.node.Address, Rack: started.node.Rack, Network: started.network,
-			Masters: []string{m.masterConfig.Listen}, Logger: m.masterConfig.Logger.With("node", started.node.Name()),
+			Cluster: m.masterConfig.Cluster, Masters: []string{m.masterConfig.Listen}, Logger: m.masterConfig.Logger.With("node", started.node.Name()),
 		}
 		started.stopServer = m.startNode(config.Listen, func(ctx context.Context) error { return server.Run(ctx, config) })
 	}

@@ -100,6 +100,7 @@ func TestWipedServerRoutesReadsWhileWipedMastersRecover(t *testing.T) {
 	wiped, nodes := c.Servers()[0], slices.Concat(c.Servers(), c.Masters())
 	c.KillNodes(nodes...)
 	c.Apply(removeDirectory, append(c.Masters(), wiped)...)
+	require.NoError(t, c.DeclareRecovery(c.Masters()[0], "--force"))
 	c.Apply(c.Restart, nodes...)
 	c.waitUntilListening(nodes...)
 	c.VerifyPhotos(wiped)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
@@ -26,7 +25,8 @@ func TestSafetyMasterOfAnotherClusterKeepsItsState(t *testing.T) {
 	}
 	ownID, otherID := getCluster(c.Masters()[0]), getCluster(other.Masters()[0])
 	c.Apply(c.Kill, c.Masters()[2])
-	require.NoError(t, other.RestartAt(other.Masters()[0], c.Masters()[2].Address))
+	other.Masters()[0].Address = c.Masters()[2].Address
+	other.RecoverMasters()
 	other.RestartNodes(other.Servers()...)
 	time.Sleep(20 * time.Second)
 	t.Logf("cluster IDs %s and %s; the masters now report %s, %s and %s", ownID, otherID, getCluster(c.Masters()[0]), getCluster(c.Masters()[1]), getCluster(other.Masters()[0]))

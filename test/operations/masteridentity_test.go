@@ -2,6 +2,7 @@ package operations
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -31,7 +32,6 @@ func waitForMasterState(cluster *harness.Cluster, master *localcluster.Node) (st
 	return state
 }
 
-// Without a quorum the master applies nothing after its first snapshot, which has no cluster ID.
 func TestRestartedMasterAcceptsRaftStreamsOnlyFromItsCluster(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, localcluster.Config{})
@@ -55,7 +55,7 @@ func TestRestartedMasterAcceptsRaftStreamsOnlyFromItsCluster(t *testing.T) {
 func TestNewSingleMasterOnAReusedAddressIsNeitherFollowedNorAbsorbed(t *testing.T) {
 	cluster, _ := startFilledCluster(t, localcluster.Config{})
 	events, masters, directory := getStatus(cluster).Events, cluster.Masters(), t.TempDir()
-	// A server would give the new master its cluster ID.
+	foreignID := strings.TrimSpace(cluster.RunCommand("master", "init", "--dir", filepath.Join(directory, "master")))
 	cluster.KillNodes(append(cluster.Servers(), masters...)...)
 	foreignMaster, err := localcluster.StartProcess([]string{harness.Binary, "master", "--dir", filepath.Join(directory, "master"), "--listen", masters[0].Address},
 		nil, filepath.Join(directory, "log"))
@@ -66,7 +66,7 @@ func TestNewSingleMasterOnAReusedAddressIsNeitherFollowedNorAbsorbed(t *testing.
 
 	state := waitForMasterState(cluster, masters[0])
 	assert.Equal(t, []string{masters[0].Address}, state.Masters)
-	assert.Zero(t, state.Cluster)
+	assert.Equal(t, foreignID, state.Cluster.String())
 	leader := leaderclient.New(newClusterClient(t, 0), []string{masters[1].Address, masters[2].Address})
 	status, err := leaderclient.Call(t.Context(), leader, protocol.GetStatus, &protocol.StatusRequest{MaxEventCount: 1000})
 	require.NoError(t, err)

@@ -104,7 +104,7 @@ func TestTwoMastersAreLostWithTheirAddresses(t *testing.T) {
 			require.NoError(t, err)
 			lost.Address = address
 		}
-		cluster.RestartNodes(masters...)
+		cluster.RecoverMasters()
 		assert.Equal(t, sealedCount, getStatus(cluster).VolumeCounts.Sealed)
 		moveOwnShard(cluster, photos[0])
 	})
@@ -119,7 +119,7 @@ func TestAllMastersAreRebuiltFromTheServers(t *testing.T) {
 	sealedCount := getStatus(cluster).VolumeCounts.Sealed
 	runUnderLoad(cluster, func() {
 		wipeNodes(cluster, cluster.Masters()...)
-		cluster.RestartNodes(cluster.Masters()...)
+		cluster.RecoverMasters()
 		assert.Equal(t, sealedCount, getStatus(cluster).VolumeCounts.Sealed)
 		moveOwnShard(cluster, photos[0])
 	})
@@ -131,7 +131,8 @@ func TestNewServerReportsFirstToRebuiltMasters(t *testing.T) {
 	oldServers := cluster.Servers()
 	cluster.KillNodes(oldServers...)
 	wipeNodes(cluster, cluster.Masters()...)
-	cluster.Apply(cluster.Restart, cluster.Masters()...)
+	require.ErrorContains(t, cluster.DeclareRecovery(cluster.Masters()[0]), "0 of 0 known servers")
+	cluster.RecoverMasters("--force")
 	added, err := cluster.AddServer(t.Context(), "")
 	require.NoError(t, err)
 

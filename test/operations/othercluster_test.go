@@ -51,8 +51,8 @@ func TestServersIgnoreAnotherClusterOnTheAddressOfAReplacedMaster(t *testing.T) 
 	require.NoError(t, err)
 	require.NoError(t, cluster.RestartAt(replaced, address))
 	cluster.WaitForNodes(replaced)
-	require.NoError(t, other.RestartAt(other.Masters()[0], oldAddress))
-	other.WaitForNodes(other.Masters()...)
+	other.Masters()[0].Address = oldAddress
+	other.RecoverMasters()
 
 	cluster.KillNodes(cluster.Masters()...)
 	cluster.RestartNodes(cluster.Masters()...)

@@ -197,7 +197,7 @@ func TestWritableVolumeIsSalvagedFromOneReplica(t *testing.T) {
 
 	// New masters learn of the fence from the servers.
 	wipeNodes(f.Cluster, f.Masters()...)
-	f.RestartNodes(f.Masters()...)
+	f.RecoverMasters()
 	f.RunCommand("retire", f.volume, "--wait")
 	for _, volume := range getStatus(f.Cluster).Volumes {
 		f.RunCommand("retire", volume.Volume.String(), "--discard-unsalvaged", "--wait")

@@ -24,7 +24,9 @@ func TestNodeOutlivesTheReaderOfItsLog(t *testing.T) {
 	reader, writer, err := os.Pipe()
 	require.NoError(t, err)
 	address := fmt.Sprintf("127.0.0.1:%d", port)
-	master := exec.CommandContext(t.Context(), harness.Binary, "master", "--listen", address, "--dir", t.TempDir())
+	directory := t.TempDir()
+	require.NoError(t, exec.CommandContext(t.Context(), harness.Binary, "master", "init", "--dir", directory).Run())
+	master := exec.CommandContext(t.Context(), harness.Binary, "master", "--listen", address, "--dir", directory)
 	master.Stderr = writer
 	require.NoError(t, errors.Join(reader.Close(), master.Start(), writer.Close()))
 

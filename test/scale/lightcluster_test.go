@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/master"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -116,7 +118,7 @@ func (c *lightCluster) addSealedVolume(volume clustermap.VolumeID, random *rand.
 
 func (c *lightCluster) startProcess(role, address string, arguments ...string) *localcluster.Process {
 	directory := filepath.Join(c.directory, address)
-	argv := append([]string{harness.Binary, role, "--dir", directory, "--listen", address}, arguments...)
+	argv := append([]string{harness.Binary, role, "--dir", directory, "--listen", address, "--cluster-id", nodetest.Cluster.String()}, arguments...)
 	process, err := localcluster.StartProcess(argv, nil, directory+".log")
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { assert.NoError(c.t, process.Kill()) })
@@ -124,7 +126,12 @@ func (c *lightCluster) startProcess(role, address string, arguments ...string) *
 }
 
 func (c *lightCluster) startNodes(servers []*lightServer, repairDelay time.Duration) {
-	peers := strings.Join(c.masterAddresses, ",")
+	peers, directory := strings.Join(c.masterAddresses, ","), filepath.Join(c.directory, c.masterAddresses[0])
+	// The servers have their volumes before the masters first start.
+	if _, err := os.Stat(directory); err != nil {
+		_, err = master.DeclareRecovery(c.t.Context(), master.RecoveryConfig{Directory: directory, Cluster: nodetest.Cluster, IsForced: true, AreServersConfirmed: true, Logger: discardLogger})
+		require.NoError(c.t, err)
+	}
 	for _, address := range c.masterAddresses {
 		c.masters[address] = c.startProcess(localcluster.RoleMaster, address, "--peers", peers, "--repair-delay", repairDelay.String())
 	}

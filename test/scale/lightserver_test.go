@@ -209,5 +209,3 @@ func (s *lightServer) BuildReport(id clustermap.VolumeID) protocol.VolumeReport 
 	}
 	return report
 }
-
-func (*lightServer) JoinCluster(clustermap.ClusterID) error { return nil }

@@ -48,6 +48,7 @@ type cluster struct {
 	tasks       sync.WaitGroup
 	random      *rand.Rand
 	repairDelay time.Duration
+	id          clustermap.ClusterID
 	// writableVolume and sealedVolume are named after their states in the image.
 	writableVolume, sealedVolume clustermap.VolumeID
 
@@ -77,6 +78,8 @@ type cluster struct {
 // node is the host of a master or a server.
 type node struct {
 	name, address, rack string
+	// foreignCluster is zero unless the node belongs to a second cluster.
+	foreignCluster clustermap.ClusterID
 	// hostName defaults to name.
 	hostName string
 	// fs is nil on a master, whose state is in directory on the real file system.
@@ -202,10 +205,10 @@ func (c *cluster) startNodes(nodes ...*node) {
 
 func (c *cluster) prepareProcess(started *node) (run func(context.Context) error) {
 	network := transport.Network{OpenListener: started.machine.Listen, DialContext: started.machine.Dial}
-	logger := c.logger.With("node", started.name)
+	logger, clusterID := c.logger.With("node", started.name), cmp.Or(started.foreignCluster, c.id)
 	if started.fs == nil {
 		config := master.Config{
-			Directory: started.directory, Listen: started.address, Peers: listAddresses(c.masters), Network: network, Logger: logger,
+			Cluster: clusterID, Directory: started.directory, Listen: started.address, Peers: listAddresses(c.masters), Network: network, Logger: logger,
 			VolumeSize: master.DefaultVolumeSize, RepairDelay: c.repairDelay, ScrubInterval: master.DefaultScrubInterval,
 			GarbageThreshold: master.DefaultGarbageThreshold, MaxGarbageAge: master.DefaultMaxGarbageAge, UploadPermitDuration: permitDuration,
 		}
@@ -214,7 +217,7 @@ func (c *cluster) prepareProcess(started *node) (run func(context.Context) error
 	started.fs.SetHostName(cmp.Or(started.hostName, started.name))
 	started.fs.SetHook(func(operation memfs.Operation, path string) error { return c.interceptCall(started, operation, path) })
 	config := server.Config{
-		FS: started.fs, Directories: dataDirectories, Listen: started.address, Rack: started.rack, Masters: listAddresses(c.masters),
+		Cluster: clusterID, FS: started.fs, Directories: dataDirectories, Listen: started.address, Rack: started.rack, Masters: listAddresses(c.masters),
 		ReconstructionCacheSize: server.DefaultReconstructionCacheSize, Network: network, Logger: logger, ReclaimsID: started.reclaimsID,
 	}
 	started.reclaimsID = false

@@ -11,7 +11,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func init() {
@@ -21,31 +20,35 @@ func init() {
 		"masters-foreign-server-after-new-servers":    (*cluster).sendForeignServerToEmptyCluster,
 		"masters-foreign-server-without-its-peers":    (*cluster).startSecondClusterWithOnlyRunningServer,
 		"masters-foreign-servers-without-their-peers": (*cluster).startSecondMastersWithOnlyRunningServers,
-		"masters-new-addresses-with-two-old-servers":  (*cluster).recoverMastersFromTwoServers,
 	})
 }
 
 // secondCluster holds nodes that must not join c.
 type secondCluster struct{ masters, servers []*node }
 
-func (c *cluster) newSecondCluster(serverCount int) (second secondCluster) {
-	for index := range 3 {
-		name := fmt.Sprint("second-master", index)
-		second.masters = append(second.masters, &node{name: name, address: name + ":1", directory: c.t.TempDir()})
+func (c *cluster) newSecondCluster(serverCount int) secondCluster {
+	second := secondCluster{servers: c.newEmptyServers(serverCount)}
+	for index := range masterCount {
+		second.masters = append(second.masters, c.newMaster(fmt.Sprint("second-master", index)))
 	}
-	for index := range serverCount {
-		name := fmt.Sprint("second-server", index)
-		second.servers = append(second.servers, &node{name: name, address: name + ":1", rack: name, fs: c.newServerDisks()})
+	id := c.initializeCluster(second.masters[0])
+	for _, member := range slices.Concat(second.masters, second.servers) {
+		member.foreignCluster = id
 	}
 	return second
 }
 
-// fetchAddressBook returns the cluster ID and the servers that asked knows.
-func (c *cluster) fetchAddressBook(asked *node) *protocol.LookupResponse {
-	var client *transport.Client
+// newObserver returns a client without a cluster ID.
+func (c *cluster) newObserver() (client *transport.Client) {
 	c.runLocked(func() {
 		client = transport.NewClient(transport.ClientConfig{DialContext: c.addMachine(fmt.Sprintf("observer%d:1", len(c.machines))).Dial})
 	})
+	return client
+}
+
+// fetchAddressBook returns the cluster ID and the servers that asked knows.
+func (c *cluster) fetchAddressBook(asked *node) *protocol.LookupResponse {
+	client := c.newObserver()
 	defer client.Close()
 	response, err := protocol.Lookup.CallWithTimeout(c.ctx, time.Second, client, transport.Peer{Address: asked.address}, &protocol.LookupRequest{AllServers: true})
 	require.NoError(c.t, err)
@@ -70,9 +73,23 @@ func (c *cluster) requireSeparateClusters(second secondCluster, runFaults func()
 		c.startNodes(c.listNodes()...)
 	})
 	require.Len(c.t, c.fetchAddressBook(c.masters[0]).Servers, len(before.Servers))
-	for _, member := range secondNodes {
-		require.NotContains(c.t, []clustermap.ClusterID{0, before.Cluster}, c.fetchAddressBook(member).Cluster, member.name)
+	c.requireOwnServers(second)
+}
+
+// requireOwnServers requires that second has a leader, and that each of its nodes knows exactly its servers.
+func (c *cluster) requireOwnServers(second secondCluster) {
+	leaderCount := 0
+	for _, member := range slices.Concat(second.masters, second.servers) {
+		client := c.newObserver()
+		addressBook := c.fetchAddressBook(member)
+		require.Equal(c.t, member.foreignCluster, addressBook.Cluster, member.name)
+		require.Len(c.t, addressBook.Servers, len(second.servers), member.name)
+		if _, err := protocol.GetStatus.CallWithTimeout(c.ctx, time.Second, client, transport.Peer{Address: member.address}, &protocol.StatusRequest{}); err == nil {
+			leaderCount++
+		}
+		client.Close()
 	}
+	require.Equal(c.t, 1, leaderCount)
 }
 
 func (c *cluster) startSecondClusterWithForeignServer(_, _ roles) {
@@ -93,7 +110,7 @@ func (c *cluster) startSecondMastersWithForeignServers(_, _ roles) {
 	})
 }
 
-// sendForeignServerToEmptyCluster calls masters whose ID is provisional, because they have too few servers for a volume.
+// sendForeignServerToEmptyCluster calls masters that have too few servers for a volume.
 func (c *cluster) sendForeignServerToEmptyCluster(_, _ roles) {
 	second := c.newSecondCluster(1)
 	c.requireSeparateClusters(second, func() {
@@ -114,49 +131,13 @@ func (c *cluster) startSecondClusterWithOnlyRunningServer(_, _ roles) {
 	})
 }
 
-// expectTakenClusterID starts the masters of second, and expects bugID to give them clusterID.
-func (c *cluster) expectTakenClusterID(bugID string, second secondCluster, clusterID clustermap.ClusterID) {
-	c.startWithPeers(second.masters, second.masters...)
-	time.Sleep(2 * masterFaultDuration)
-	var secondIDs []clustermap.ClusterID
-	for _, master := range second.masters {
-		secondIDs = append(secondIDs, c.fetchAddressBook(master).Cluster)
-	}
-	knownbug.ExpectFailure(c.t, bugID, func() error {
-		if slices.Contains(secondIDs, clusterID) {
-			return fmt.Errorf("a master of a new cluster has taken the ID %v of a running one", clusterID)
-		}
-		return nil
-	})
-	c.stopNodes(shutDown, second.masters...)
-}
-
+// startSecondMastersWithOnlyRunningServers gives new masters the heartbeats that those of a recovery would get (K294).
 func (c *cluster) startSecondMastersWithOnlyRunningServers(_, _ roles) {
-	c.waitForMasters()
-	second, clusterID := c.newSecondCluster(0), c.fetchAddressBook(c.masters[0]).Cluster
-	c.stopNodes(shutDown, c.servers[2:]...)
-	c.misconfigureServers(second, c.servers[:2]...)
-	c.expectTakenClusterID("K294", second, clusterID)
-	// Every photo must survive the correction of --masters.
-	c.stopNodes(shutDown, c.servers[:2]...)
-	c.startNodes(c.listNodes()...)
-	c.waitForMasters()
-}
-
-// recoverMastersFromTwoServers requires that 2 old servers outvote 14 empty ones, and that these form no cluster beside the first old one.
-func (c *cluster) recoverMastersFromTwoServers(_, _ roles) {
-	c.waitForMasters()
-	expected, emptyServers := c.fetchAddressBook(c.masters[0]).Cluster, c.newSecondCluster(clustermap.ShardCount).servers
-	c.replaceMasterHosts(0, 1, 2)
-	c.stopNodes(shutDown, c.servers...)
-	c.startNodes(slices.Concat(c.masters, c.servers[:1], emptyServers)...)
-	time.Sleep(masterFaultDuration)
-	c.startNodes(c.servers[1])
-	time.Sleep(masterFaultDuration)
-	for _, member := range slices.Concat(c.masters, emptyServers) {
-		require.Equal(c.t, expected, c.fetchAddressBook(member).Cluster, member.name)
-	}
-	c.runLocked(func() { c.servers = append(c.servers, emptyServers...) })
-	c.startNodes(c.servers...)
-	c.waitForMasters()
+	second := c.newSecondCluster(0)
+	c.requireSeparateClusters(second, func() {
+		c.stopNodes(shutDown, c.servers[2:]...)
+		c.misconfigureServers(second, c.servers[:2]...)
+		c.startWithPeers(second.masters, second.masters...)
+		time.Sleep(2 * masterFaultDuration)
+	})
 }

@@ -26,6 +26,7 @@ const (
 // image is the disks of a stopped cluster, from which every case starts. One volume is sealed, and another
 // is writable. Both have live and deleted photos.
 type image struct {
+	Cluster                      clustermap.ClusterID
 	Masters, Servers             []map[string][]byte
 	WritableVolume, SealedVolume clustermap.VolumeID
 	Photos                       []imagePhoto
@@ -39,7 +40,9 @@ type imagePhoto struct {
 
 // buildImage starts c on empty disks, fills it, and stores its image at path.
 func (c *cluster) buildImage(path string) {
+	c.id = c.initializeCluster(c.masters[0])
 	c.startNodes(c.listNodes()...)
+	c.waitForMasters()
 	placements := c.waitForRecovery()
 	c.sealedVolume, c.writableVolume = placements[0].Volume, placements[1].Volume
 	for volume, count := range map[clustermap.VolumeID]int{c.sealedVolume: sealedPhotoCount, c.writableVolume: writablePhotoCount} {
@@ -60,7 +63,7 @@ func (c *cluster) buildImage(path string) {
 	c.readAllPhotos()
 	c.stopNodes(shutDown, c.listNodes()...)
 
-	built := image{WritableVolume: c.writableVolume, SealedVolume: c.sealedVolume}
+	built := image{Cluster: c.id, WritableVolume: c.writableVolume, SealedVolume: c.sealedVolume}
 	for _, stopped := range c.masters {
 		built.Masters = append(built.Masters, c.readMasterFiles(stopped))
 	}
@@ -86,7 +89,7 @@ func readImage(path string) (loaded *image, err error) {
 
 // startFromImage returns once the cluster is healthy and under load.
 func (c *cluster) startFromImage(loaded *image) {
-	c.writableVolume, c.sealedVolume = loaded.WritableVolume, loaded.SealedVolume
+	c.id, c.writableVolume, c.sealedVolume = loaded.Cluster, loaded.WritableVolume, loaded.SealedVolume
 	for index, files := range loaded.Masters {
 		c.writeMasterFiles(c.masters[index], files)
 	}

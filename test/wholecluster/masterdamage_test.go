@@ -57,6 +57,9 @@ func (c *cluster) applyMasterDamage(applied *masterDamage, old *image) (hasChang
 		}
 		c.writeMasterFiles(victim, files)
 	}
+	if applied.Kind == loseDirectory && applied.VictimCount > masterCount/2 {
+		c.recoverMaster(c.masters[0])
+	}
 	c.startNodes(c.masters...)
 	return hasChanged
 }

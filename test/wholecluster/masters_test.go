@@ -1,6 +1,7 @@
 package wholecluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -38,13 +39,21 @@ func init() {
 	})
 }
 
+func (c *cluster) newMaster(name string) *node {
+	return &node{name: name, address: name + ":1", directory: c.t.TempDir()}
+}
+
+// fetchMasterState returns the zero value if asked does not answer.
+func (c *cluster) fetchMasterState(asked *node) *protocol.MasterState {
+	state, _ := protocol.GetMasterState.CallWithTimeout(c.ctx, time.Second, c.connections, transport.Peer{Address: asked.address}, &protocol.Empty{})
+	return cmp.Or(state, &protocol.MasterState{})
+}
+
 // listLeaders returns those of masters that claim to lead.
 func (c *cluster) listLeaders(masters []*node) (leaders []*node) {
-	for reply := range parallel.Stream(masters, func(asked *node) (*protocol.MasterState, error) {
-		return protocol.GetMasterState.CallWithTimeout(c.ctx, time.Second, c.connections, transport.Peer{Address: asked.address}, &protocol.Empty{})
-	}) {
-		if reply.Err == nil && reply.Value.IsLeader {
-			leaders = append(leaders, reply.Item)
+	for index, state := range parallel.Map(masters, c.fetchMasterState) {
+		if state.IsLeader {
+			leaders = append(leaders, masters[index])
 		}
 	}
 	return leaders
@@ -83,9 +92,7 @@ func (c *cluster) replaceMasterHosts(indexes ...int) (replaced []*node) {
 		old := c.masters[index]
 		c.stopNodes(shutDown, old)
 		replaced = append(replaced, old)
-		c.runLocked(func() {
-			c.masters[index] = &node{name: "new-" + old.name, address: "new-" + old.address, directory: c.t.TempDir()}
-		})
+		c.runLocked(func() { c.masters[index] = c.newMaster("new-" + old.name) })
 	}
 	return replaced
 }
@@ -105,6 +112,7 @@ func (c *cluster) replaceTwoMasters() (oldPeers, lost []*node) {
 	c.stopNodes(shutDown, c.masters...)
 	c.writeMasterFiles(c.masters[2], nil)
 	lost = c.replaceMasterHosts(0, 1)
+	c.recoverMaster(c.masters[2])
 	c.startNodes(c.masters...)
 	c.waitForMasters()
 	return oldPeers, lost
@@ -245,15 +253,21 @@ func (c *cluster) backUpMasters() (backups []map[string][]byte) {
 	return backups
 }
 
+// restoreMasters follows the procedure for backups.
 func (c *cluster) restoreMasters(backups []map[string][]byte) {
 	c.stopNodes(shutDown, c.masters...)
-	c.startOnBackups(backups)
+	c.recoverOnBackups(backups)
 }
 
-func (c *cluster) startOnBackups(backups []map[string][]byte) {
+func (c *cluster) recoverOnBackups(backups []map[string][]byte) {
 	for index, files := range backups {
 		c.writeMasterFiles(c.masters[index], files)
 	}
+	c.recoverMaster(c.masters[0])
+	c.startMasters()
+}
+
+func (c *cluster) startMasters() {
 	c.startNodes(c.masters...)
 	c.waitForMasters()
 }
@@ -261,8 +275,7 @@ func (c *cluster) startOnBackups(backups []map[string][]byte) {
 func (c *cluster) restartWholeReplacedSet(_, _ roles) {
 	backups := c.backUpMasters()
 	old := c.replaceMasterHosts(0, 1, 2)
-	c.restartNodes(shutDown, c.servers...)
-	c.startOnBackups(backups)
+	c.recoverOnBackups(backups)
 	c.startWithPeers(old, old...)
 	c.requireNoLeaderAmong(old)
 	c.stopNodes(shutDown, c.masters...)
@@ -302,11 +315,7 @@ func (c *cluster) recoverMastersWithUnwrittenFences(_, _ roles) {
 		}
 		return nil
 	})
-	c.stopNodes(shutDown, c.masters...)
-	for _, wiped := range c.masters {
-		c.writeMasterFiles(wiped, nil)
-	}
-	c.startNodes(c.masters...)
+	c.loseMasters()
 	c.waitUntil("the leader has adopted the placements", func() error {
 		_, statusErr := c.fetchStatus()
 		_, err := c.fetchPlacement(c.sealedVolume)

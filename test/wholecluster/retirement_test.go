@@ -79,11 +79,7 @@ func (c *cluster) retireAndStartFiveMembers(sealed roles) (returned []*node) {
 func (c *cluster) loseMastersAfterRepeatedSalvage(_, sealed roles) {
 	returned := c.retireAndStartFiveMembers(sealed)
 	require.NoError(c.t, c.savePhotos(sealed.volume))
-	c.stopNodes(shutDown, c.masters...)
-	for _, stopped := range c.masters {
-		c.writeMasterFiles(stopped, nil)
-	}
-	c.startNodes(c.masters...)
+	c.loseMasters()
 	time.Sleep(2 * time.Minute) // The leader repeats the orders for kept files every minute.
 	for _, server := range returned {
 		require.True(c.t, c.hasFile(server, shardKind, sealed.volume))

@@ -9,7 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 )
 
-// shortOutageDuration is below the delay of a takeover.
+// shortOutageDuration exceeds an election.
 const shortOutageDuration = 5 * time.Second
 
 // addressReuse describes a new cluster whose last master has the address of a stopped master of the simulated one.
@@ -38,6 +38,7 @@ func init() {
 		"masters-of-a-new-cluster-on-a-reused-address": {masterCount: 1, startsInOutage: true, runFaults: loseQuorum},
 		"masters-reused-address-in-a-long-outage":      {masterCount: 3, earlyServerCount: 6, startsInOutage: true, runFaults: loseQuorum},
 		"masters-reused-address-before-a-long-outage":  {masterCount: 3, earlyServerCount: 6, runFaults: loseQuorum},
+		"masters-reused-address-like-a-recovery":       {masterCount: 3, startsInOutage: true, runFaults: loseQuorum}, // K296
 		"masters-reused-address-without-servers":       {masterCount: 3, runFaults: loseQuorumBriefly},
 		"masters-reused-address-without-old-masters":   {masterCount: 1, earlyServerCount: 6, runFaults: stopMastersBriefly},
 		"masters-reused-address-and-a-server-restart":  {masterCount: 1, earlyServerCount: 6, runFaults: restartServer},
@@ -46,7 +47,6 @@ func init() {
 	} {
 		scenarios[name] = func(c *cluster, _, _ roles) { c.startSecondClusterOnReusedAddress(reuse) }
 	}
-	scenarios["masters-reused-address-like-a-recovery"] = (*cluster).startSecondMastersLikeRecovery
 }
 
 // startSecondClusterOnReusedAddress requires that the second cluster forms on its own ID, and that c keeps its state and its servers.
@@ -75,27 +75,9 @@ func (c *cluster) startSecondClusterOnReusedAddress(reuse addressReuse) {
 		reuse.runFaults(c, reused)
 		c.startWithPeers(second.masters, secondNodes...)
 		time.Sleep(masterFaultDuration)
-		secondID := c.fetchAddressBook(second.masters[0]).Cluster
-		require.NotContains(c.t, []clustermap.ClusterID{0, before.Cluster}, secondID)
-		for _, member := range secondNodes {
-			require.Equal(c.t, secondID, c.fetchAddressBook(member).Cluster, member.name)
-		}
+		c.requireOwnServers(second)
 		c.stopNodes(shutDown, secondNodes...)
 		c.startNodes(c.listNodes()...)
 	})
 	require.Len(c.t, c.fetchAddressBook(c.masters[0]).Servers, len(before.Servers))
-}
-
-// startSecondMastersLikeRecovery takes the steps of restartLostMasterDuringRecovery, which must succeed, with another intent.
-func (c *cluster) startSecondMastersLikeRecovery(_, _ roles) {
-	c.waitForMasters()
-	second, clusterID := c.newSecondCluster(0), c.fetchAddressBook(c.masters[0]).Cluster
-	second.masters[2].address = c.masters[2].address
-	c.stopNodes(kill, c.masters[1:]...)
-	c.expectTakenClusterID("K296", second, clusterID)
-	// The new masters have displaced the others. Every photo must survive their recovery.
-	c.replaceMasterHosts(0, 1, 2)
-	c.stopNodes(shutDown, c.servers...)
-	c.startNodes(c.listNodes()...)
-	c.waitForMasters()
 }

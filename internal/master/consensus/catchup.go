@@ -13,8 +13,6 @@ const (
 	catchUpInterval = 100 * time.Millisecond
 	// leaderlessDelay gives the masters that have caught up time to elect a leader among themselves.
 	leaderlessDelay = 4 * electionTimeout
-	// readdressDelay gives the stored configuration time to elect a leader.
-	readdressDelay = 3 * leaderlessDelay
 )
 
 // catchUp is the state of the loop that decides when the master may vote.
@@ -93,7 +91,7 @@ func hasConflict(snapshot snapshotMetadata, leader *protocol.MasterState) bool {
 }
 
 func (c *catchUp) pollMasters(ctx context.Context) error {
-	voters, addresses := c.listVoters(), c.listRelatedMasters()
+	addresses := c.listRelatedMasters()
 	states := c.getMasterStates(ctx, addresses)
 	isColdStart, hasAnyLog, term := true, false, uint64(0)
 	for index, state := range states {
@@ -102,23 +100,17 @@ func (c *catchUp) pollMasters(ctx context.Context) error {
 		case state == nil:
 		case state.Address != addresses[index]:
 			return fmt.Errorf("the master at %s advertises %s: list each master in --peers by its advertised address", addresses[index], state.Address)
-		// A master that the leader has added passes through old configurations while it catches up.
-		case state.IsLeader && !slices.Contains(state.Masters, c.config.Address) && isDisjoint(voters, state.Masters):
-			return fmt.Errorf("the log in %s belongs to masters %v, but leader %s has masters %v: correct --peers or use an empty directory",
-				c.config.Directory, voters, state.Address, state.Masters)
+		case state.MasterSet.Version != 0 && c.membership.getIdentity().Newest.StartsAfter(state.MasterSet):
+			// That master precedes a recovery.
 		case state.IsLeader:
-			c.learnMinLeaderTerm(ctx, state)
-			c.followLeader(ctx, state)
-			return nil
+			return c.followLeader(ctx, state)
 		case state.LastIndex > 0:
 			// Raft's leader steps down for a follower's higher term, but does not adopt it, and nor would its successors.
 			hasAnyLog, term = true, max(term, state.Term)
 		}
 	}
-	if time.Since(c.lastLeaderTime) > readdressDelay && c.isConfigurationOutdated(states) {
-		return errOutdatedConfiguration
-	}
-	isLeaderless := c.sets.isMember.Load() && (isColdStart || time.Since(c.lastLeaderTime) > leaderlessDelay)
+	mayVote := c.membership.isChecked.Load() && c.membership.getIdentity().isAdmitted()
+	isLeaderless := mayVote && (isColdStart || time.Since(c.lastLeaderTime) > leaderlessDelay)
 	if isLeaderless && !hasAnyLog {
 		c.bootstrap()
 	}
@@ -153,27 +145,33 @@ func (c *catchUp) learnMinLeaderTerm(ctx context.Context, leader *protocol.Maste
 	}
 }
 
-func (c *catchUp) followLeader(ctx context.Context, leader *protocol.MasterState) {
+func (c *catchUp) followLeader(ctx context.Context, leader *protocol.MasterState) error {
 	c.lastLeaderTime = time.Now()
 	c.gate.isLeaderless.Store(false)
+	c.mergeReportedSet(leader.MasterSet)
+	if c.membership.getIdentity().precedesRecovery() {
+		// The operator of the recovery has named this master, which may then join like an empty one.
+		if leader.IsCaughtUp && slices.Contains(slices.Concat(leader.Peers, leader.Masters), c.config.Address) {
+			return fmt.Errorf("%w, whose leader is %s", errIdentityDiscarded, leader.Address)
+		}
+		return nil
+	}
+	c.learnMinLeaderTerm(ctx, leader)
 	switch {
 	case !leader.IsCaughtUp:
 		// The leader has not committed its recovery yet.
 	case !slices.Contains(leader.Masters, c.config.Address):
-		c.mergeReportedSet(leader.MasterSet)
-		sets := c.sets.getSets()
-		if slices.Equal(sets.RefusedPeers, c.config.Peers) || sets.wasRemovedBy(leader.MasterSet, c.config.Address) {
-			return
-		}
-		if isRefused := c.requestJoin(ctx, leader.Address); isRefused {
-			c.sets.setRefusedPeers(c.config.Peers)
-		}
+		return c.requestJoin(ctx, leader)
 	default:
 		// The target trails the leader by one poll, so that a busy log can be caught.
-		isFollowing := c.sets.isMember.Load() && c.getLeader() == leader.Address && c.checkedTerm.Load() == leader.Term
+		isFollowing := c.membership.isChecked.Load() && c.getLeader() == leader.Address && c.checkedTerm.Load() == leader.Term
 		if isFollowing && c.targetIndex != 0 && c.raft.AppliedIndex() >= c.targetIndex {
+			if err := c.recordAdmission(leader.MasterSet); err != nil {
+				return err
+			}
 			c.gate.isCaughtUp.Store(true)
 		}
 		c.targetIndex = leader.LastIndex
 	}
+	return nil
 }

@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/hashicorp/raft"
@@ -13,16 +12,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
-var errOutdatedConfiguration = fmt.Errorf("%w: the stored masters elect no leader, and --peers replaces them", ErrRestart)
-
 // mergeAddresses returns the sorted union of lists.
 func mergeAddresses(lists ...[]string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
-}
-
-// isDisjoint reports whether two configurations have masters, but none in common.
-func isDisjoint(first, second []string) bool {
-	return len(first) > 0 && len(second) > 0 && len(mergeAddresses(first, second)) == len(first)+len(second)
 }
 
 func listAddresses(configuration raft.Configuration) []string {
@@ -35,91 +27,67 @@ func listAddresses(configuration raft.Configuration) []string {
 
 func (n *Node) listVoters() []string { return listAddresses(n.raft.GetConfiguration().Configuration()) }
 
-func (n *Node) buildConfiguration() raft.Configuration {
+func buildConfiguration(addresses []string) raft.Configuration {
 	var configuration raft.Configuration
-	for _, address := range n.config.Peers {
+	for _, address := range addresses {
 		configuration.Servers = append(configuration.Servers, raft.Server{ID: raft.ServerID(address), Address: raft.ServerAddress(address)})
 	}
 	return configuration
 }
 
-// bootstrap writes the first log entry. Masters that do so at the same time write the same one.
+// bootstrap replaces a lost log by one with the masters of the newest set. Masters that do so at the same time write the same entry.
 func (n *Node) bootstrap() {
-	if err := n.raft.BootstrapCluster(n.buildConfiguration()).Error(); err != nil {
+	current := n.membership.getIdentity()
+	if !current.Own.Contains(n.config.Address) || current.Newest.IsNewerThan(current.Own) {
+		return
+	}
+	if err := n.raft.BootstrapCluster(buildConfiguration(current.Own.Addresses)).Error(); err != nil {
 		n.config.Logger.Debug("log was not bootstrapped", "error", err)
 	}
 }
 
-// loadConfiguration replaces a stored configuration of which every address has changed. No master
-// would otherwise find itself in it, so none could be elected.
-func (n *Node) loadConfiguration(raftConfig raft.Config) error {
-	raftConfig.NoSnapshotRestoreOnStart = true
-	_, unconnected := raft.NewInmemTransport("")
-	stored, err := raft.GetConfiguration(&raftConfig, n.config.FSM, n.storage, n.storage, n.storage, unconnected)
-	if err != nil {
+// requestJoin asks leader to add the master, unless it has removed or refused it. A repeated request would replace a
+// running master at its next restart.
+func (n *Node) requestJoin(ctx context.Context, leader *protocol.MasterState) error {
+	current := n.membership.getIdentity()
+	if slices.Equal(current.RefusedPeers, n.config.Peers) || current.wasRemovedBy(leader.MasterSet, n.config.Address) {
+		return nil
+	}
+	// The quorum may need this master's vote as soon as the leader has added it.
+	if err := n.recordAdmission(protocol.MasterSet{Version: leader.MasterSet.Version}); err != nil {
 		return err
 	}
-	addresses := listAddresses(stored)
-	if err := n.loadSets(addresses); err != nil || len(addresses) != len(n.config.Peers) || !isDisjoint(addresses, n.config.Peers) {
-		return err
-	}
-	n.config.Logger.Info("every master has a new address", "previous", addresses, "current", n.config.Peers)
-	return n.readdressMasters()
-}
-
-// readdressMasters makes Config.Peers the stored configuration. Raft must not be running.
-func (n *Node) readdressMasters() error {
-	n.sets.replaceOwnSet(protocol.MasterSet{})
-	if err := n.storeSets(); err != nil {
-		return err
-	}
-	_, unconnected := raft.NewInmemTransport("")
-	return raft.RecoverCluster(newRaftConfig(n.config), n.config.FSM, n.storage, n.storage, n.storage, unconnected, n.buildConfiguration())
-}
-
-// isConfigurationOutdated reports whether a master without a leader may replace its configuration by Config.Peers.
-// Every peer must agree, and no other voter may run. Too few have caught up to elect a leader without a recovery, which
-// replaces the snapshot of readdressMasters. A shorter list may be a forgotten flag, and would allow two quorums.
-func (n *Node) isConfigurationOutdated(states []*protocol.MasterState) bool {
-	peers, voters := n.config.Peers, mergeAddresses(n.listVoters())
-	if len(voters) == 0 || len(peers) < len(voters) || slices.Equal(peers, voters) || n.gate.isCaughtUp.Load() {
-		return false
-	}
-	agreeingCount, caughtUpCount := 0, 0
-	for _, state := range states {
-		switch {
-		case state == nil || state.IsExcluded:
-			continue
-		case state.HasLeader || !slices.Equal(state.Peers, peers):
-			return false
-		case state.IsCaughtUp:
-			caughtUpCount++
-		}
-		agreeingCount++
-	}
-	return agreeingCount == len(peers) && caughtUpCount <= len(peers)/2
-}
-
-// requestJoin reports whether the request must not be repeated. It would replace a running master at its next restart.
-func (n *Node) requestJoin(ctx context.Context, leader string) (isRefused bool) {
 	request := &protocol.JoinMastersRequest{Address: n.config.Address, Peers: n.config.Peers}
-	_, err := protocol.JoinMasters.CallWithTimeout(ctx, enqueueTimeout, n.config.Client, transport.Peer{Address: leader}, request)
+	_, err := protocol.JoinMasters.CallWithTimeout(ctx, enqueueTimeout, n.config.Client, transport.Peer{Address: leader.Address}, request)
 	if err != nil {
-		n.config.Logger.Warn("cannot join the masters", "leader", leader, "error", err)
+		n.config.Logger.Warn("cannot join the masters", "leader", leader.Address, "error", err)
 	}
-	return errors.Is(err, errcode.Conflict)
+	if errors.Is(err, errcode.Conflict) {
+		n.membership.updateIdentity(func(updated *identity) { updated.RefusedPeers = n.config.Peers })
+	}
+	return nil
 }
 
-// checkRemovable fails unless each of voters is down or replaced. A replaced master is a voter in a log from a backup.
-// Any other excluded master has just started or joined. That error is temporary, so the master on requester asks again.
+// recordAdmission durably makes set the own one, unless the master has been caught up in another.
+func (n *Node) recordAdmission(set protocol.MasterSet) error {
+	n.membership.updateIdentity(func(updated *identity) {
+		if len(updated.Own.Addresses) == 0 && !updated.precedesRecovery() {
+			updated.replaceOwnSet(set)
+		}
+	})
+	return n.storeIdentity()
+}
+
+// checkRemovable fails unless each of voters is down or superseded. Any other excluded master has just started.
+// That error is temporary, so the master on requester asks again.
 func (n *Node) checkRemovable(ctx context.Context, voters []string, requester string) (err error) {
-	sets := n.sets.getSets()
+	newest := n.membership.getIdentity().Newest
 	for index, state := range n.getMasterStates(ctx, voters) {
 		switch address := voters[index]; {
 		case state == nil:
 		case !state.IsExcluded:
 			return errcode.Conflict.Errorf("the --peers of %s omit the running master %s: to replace that one, stop it and restart the new one on an empty directory", requester, address)
-		case !sets.isReplaced(address) && !(storedSets{Own: state.MasterSet, Newest: sets.Newest}).isReplaced(address):
+		case !(identity{Own: state.MasterSet, Newest: newest}).isSuperseded(address):
 			err = errcode.Unavailable.Errorf("the --peers of %s omit the starting master %s: to replace that one, stop it", requester, address)
 		}
 	}

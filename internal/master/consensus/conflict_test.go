@@ -52,7 +52,7 @@ func startScriptedLeader(t *testing.T, editState func(*protocol.MasterState)) *s
 
 	stored, err := openTestStorage(leader.follower.directory, &listFSM{})
 	require.NoError(t, err)
-	configuration := raft.EncodeConfiguration((&Node{config: Config{Peers: addresses}}).buildConfiguration())
+	configuration := raft.EncodeConfiguration(buildConfiguration(addresses))
 	require.NoError(t, stored.storeSnapshot(snapshotMetadata{lostRecoveryTerm << termIndexBits, lostRecoveryTerm, configuration, 1}, []byte("[]")))
 	require.NoError(t, stored.close())
 	leader.follower.start(t, []*testMaster{{address: leader.address}})

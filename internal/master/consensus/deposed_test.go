@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -60,7 +59,7 @@ func TestDeposedLeaderCannotCommitThroughAnEmptyMaster(t *testing.T) {
 	group[2].stop()
 	require.Eventually(t, func() bool { return !group[1].isLeading.Load() }, testTimeout, pollInterval)
 	group[1].stop()
-	require.NoError(t, os.RemoveAll(group[2].directory))
+	group[2].loseLog(t)
 	group[2].start(t, group)
 	isolatedMasters.Delete(group[0].address)
 	time.Sleep(2 * electionTimeout)

@@ -39,11 +39,16 @@ func (n *Node) runLeadership(ctx context.Context, lead func(ctx context.Context,
 func (n *Node) leadTerm(ctx context.Context, lead func(ctx context.Context, isRecovery bool)) {
 	n.gate.isLeadRunning.Store(true)
 	defer n.gate.isLeadRunning.Store(false)
-	for !n.sets.isMember.Load() {
+	for !n.mayLead() {
 		if !wait.Sleep(ctx, catchUpInterval) {
 			return
 		}
+		if n.isBehindNewestSet() {
+			n.transferLeadership()
+		}
 	}
+	n.isLeading.Store(true)
+	defer n.isLeading.Store(false)
 	term := n.raft.CurrentTerm()
 	if n.gate.recoveryTerm.Load() == term {
 		n.gate.isCaughtUp.Store(false)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -68,14 +67,14 @@ func TestVoterOfALostRecoveryFollowsALowerTerm(t *testing.T) {
 	voter.stop()
 	lost.stop()
 	require.Eventually(t, func() bool { return uint64(time.Now().Unix()) > survivor.node.raft.CurrentTerm()+5 }, testTimeout, pollInterval)
-	require.NoError(t, os.RemoveAll(voter.directory))
+	voter.loseLog(t)
 	voter.start(t, group)
 	lost.start(t, group)
 	require.Eventually(t, func() bool { return voter.node.getLeader() == lost.address }, testTimeout, time.Millisecond)
 	disconnectedMasters.Store(voter.address, true)
 	require.False(t, voter.node.IsCaughtUp())
 	lost.stop()
-	require.NoError(t, os.RemoveAll(lost.directory))
+	lost.loseLog(t)
 	disconnectedMasters.Delete(survivor.address)
 	lost.start(t, group)
 	applyCommand(t, []*testMaster{survivor, lost}, "second")
@@ -99,9 +98,7 @@ func checkHigherTermIsAdopted(t *testing.T) {
 		address := fmt.Sprintf("master%d:1", index)
 		group[index] = &testMaster{directory: t.TempDir(), address: address, machine: network.AddMachine(address, 1e9)}
 	}
-	for _, master := range group {
-		master.start(t, group)
-	}
+	initializeGroup(t, group)
 	applyCommand(t, group, "first")
 	waitForCommands(t, group, recoveryCommand, "first")
 	returning, term := group[2], group[0].node.raft.CurrentTerm()

@@ -35,48 +35,46 @@ var (
 	ErrRestart = errors.New("the Raft node must restart")
 	// ErrLogDiscarded is the ErrRestart after the directory was emptied. The new node catches up from the leader.
 	ErrLogDiscarded = fmt.Errorf("%w: discarded the Raft log", ErrRestart)
+
+	errIdentityDiscarded = fmt.Errorf("%w, which precedes a recovery", ErrLogDiscarded)
 )
 
 // Config configures one master's Raft node.
 type Config struct {
 	Directory string
-	// Address is the master's advertised address, which is also its Raft ID.
-	Address string
-	// Peers lists the addresses of the masters. It may omit Address.
-	Peers []string
-	FSM   raft.FSM
+	// Cluster must be the ID that Directory holds, if it holds one.
+	Cluster clustermap.ClusterID
 	// ReplayFSM is a second, empty FSM. Open applies the stored snapshot and log to it, committed or not.
 	// If it panics, the files count as damaged.
 	ReplayFSM raft.FSM
-	Client    *transport.Client
-	Server    *transport.Server
-	// CheckCluster fails unless a master of the given cluster may lead this one. Server must apply it to streams.
-	CheckCluster func(clustermap.ClusterID) error
-	// IsClusterProvisional, if set, reports whether the master has seen no volume, so that a leader of any cluster passes CheckCluster.
-	IsClusterProvisional func() bool
-	// GetHeartbeatAges, if set, returns protocol.MasterState.HeartbeatAges. MergeHeartbeatAges, if set, receives those of Peers.
-	GetHeartbeatAges   func() map[clustermap.ClusterID]time.Duration
-	MergeHeartbeatAges func(map[clustermap.ClusterID]time.Duration)
-	// ListServers, if set, returns the servers that the master has heard of.
+	// GetReplayedCluster returns the cluster ID in ReplayFSM, or zero.
+	GetReplayedCluster func() clustermap.ClusterID
+
+	// Address is the master's advertised address, which is also its Raft ID.
+	Address string
+	// Peers lists the addresses of the masters. It may omit Address.
+	Peers  []string
+	FSM    raft.FSM
+	Client *transport.Client
+	Server *transport.Server
+	// ListServers returns the servers that the master has heard of.
 	ListServers func() []clustermap.Server
-	// GetPluralityCluster, if set, returns the cluster of which the most servers have sent a heartbeat, or zero.
-	GetPluralityCluster func() clustermap.ClusterID
-	// HasNewClusterServers, if set, reports whether the heartbeats come from the servers of a cluster that has yet to be formed.
-	HasNewClusterServers func() bool
-	// HasServerMajority, if set, reports whether the master leads, and most servers that hold slots send their heartbeats to it.
+	// HasServerMajority reports whether the master leads, and most servers that hold slots send their heartbeats to it.
 	HasServerMajority func() bool
 	Logger            *slog.Logger
 }
 
 // Node is one master's member of the Raft group.
 type Node struct {
-	config  Config
-	raft    *raft.Raft
-	storage *storage
-	gate    *voteGate
-	sets    masterSets
+	config     Config
+	raft       *raft.Raft
+	storage    *storage
+	gate       *voteGate
+	membership membership
 	// relay is the string of GetRelay.
 	relay atomic.Value
+	// isLeading is set from the moment that an elected master passes mayLead until its leadership ends.
+	isLeading atomic.Bool
 	// isJoinRunning is set while the leader changes the configuration.
 	isJoinRunning atomic.Bool
 	// stopped is closed once Raft has shut down, after which it may never complete a future.
@@ -97,16 +95,29 @@ func Open(config Config) (*Node, error) {
 		return nil, err
 	}
 	node := &Node{config: config, storage: storage, gate: newVoteGate(config, raftConfig.Logger), stopped: make(chan struct{})}
-	node.gate.isOutsider, node.gate.isUnrelated = node.isOutsider, node.isUnrelated
-	if err = node.loadConfiguration(*raftConfig); err == nil {
+	node.gate.isOutsider, node.gate.mayLead = node.isOutsider, node.mayLead
+	if err = node.prepareIdentity(); err == nil {
 		node.raft, err = raft.NewRaft(raftConfig, config.FSM, storage, storage, storage, node.gate)
 	}
 	if err != nil {
 		return nil, errors.Join(err, node.gate.Close(), storage.close())
 	}
 	protocol.GetMasterState.Handle(config.Server, node.handleGetMasterState)
+	protocol.ExchangeMasterSet.Handle(config.Server, node.handleExchangeMasterSet)
 	protocol.JoinMasters.Handle(config.Server, node.handleJoinMasters)
 	return node, nil
+}
+
+func (n *Node) prepareIdentity() error {
+	loaded, err := n.storage.loadIdentity(n.config)
+	if err == nil && loaded.Declaration != nil {
+		loaded, err = n.storage.applyDeclaration(loaded, n.config.Address)
+	}
+	if err != nil {
+		return err
+	}
+	n.membership.current = loaded
+	return n.storeIdentity()
 }
 
 func newRaftConfig(config Config) *raft.Config {
@@ -147,10 +158,11 @@ func (n *Node) Run(ctx context.Context, lead func(ctx context.Context, isRecover
 		n.config.Logger.Error("this master neither votes nor leads until its directory takes writes again", "error", failure)
 		n.storage.waitUntilWritable(ctx)
 		err = fmt.Errorf("%w: %w", ErrRestart, failure)
-	case errors.Is(err, errOutdatedConfiguration):
-		err = cmp.Or(n.readdressMasters(), err)
+	case errors.Is(err, errIdentityDiscarded):
+		// A crash between the two leaves the identity, so the next start discards it.
+		err = cmp.Or(removeDurably(n.storage.database.path), removeDurably(n.storage.getIdentityPath()), err)
 	case errors.Is(err, ErrLogDiscarded):
-		err = cmp.Or(n.storage.removeDatabase(), err)
+		err = cmp.Or(removeDurably(n.storage.database.path), err)
 	}
 	return errors.Join(err, shutdownErr, n.storage.close())
 }
@@ -221,7 +233,7 @@ func (n *Node) ListMasters() []string {
 
 // GetLiveLeader returns the address of the leader, or "" unless it has sent a request within an election timeout.
 func (n *Node) GetLiveLeader() string {
-	if n.raft.State() != raft.Leader && time.Since(n.raft.LastContact()) > electionTimeout || !n.sets.isMember.Load() {
+	if n.raft.State() != raft.Leader && time.Since(n.raft.LastContact()) > electionTimeout || !n.membership.isChecked.Load() {
 		return ""
 	}
 	return n.getLeader()

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 	"github.com/bellhaven-photos/bellstore/test/memnet"
@@ -85,7 +87,8 @@ func (m *testMaster) start(t *testing.T, group []*testMaster) {
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil)).With("master", m.address)
 	m.fsm = &listFSM{}
 	config := Config{
-		Directory: m.directory, Address: m.address, FSM: m.fsm, ReplayFSM: &listFSM{}, Logger: logger, CheckCluster: func(clustermap.ClusterID) error { return nil },
+		Directory: m.directory, Address: m.address, FSM: m.fsm, ReplayFSM: &listFSM{}, Logger: logger,
+		GetReplayedCluster: getNoCluster, ListServers: func() []clustermap.Server { return nil }, HasServerMajority: m.isLeading.Load,
 		Client: transport.NewClient(transport.ClientConfig{DialContext: m.dialWithDamage}), Server: transport.NewServer(transport.ServerConfig{Logger: logger}),
 	}
 	for _, peer := range group {
@@ -109,6 +112,19 @@ func (m *testMaster) start(t *testing.T, group []*testMaster) {
 		assert.NoError(t, <-m.runErr)
 	})
 	t.Cleanup(m.stop)
+}
+
+func getNoCluster() clustermap.ClusterID { return 0 }
+
+// declare stands for "master init" and "master recover".
+func (m *testMaster) declare(t *testing.T) {
+	config := Config{Directory: m.directory, ReplayFSM: &listFSM{}, GetReplayedCluster: getNoCluster, Logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, Declare(config, protocol.MasterSet{}, func(uint64) ([]byte, error) { return []byte(recoveryCommand), nil }))
+}
+
+// loseLog leaves the identity file, as damage to the database does.
+func (m *testMaster) loseLog(t *testing.T) {
+	require.NoError(t, os.Remove(filepath.Join(m.directory, databaseFileName)))
 }
 
 // waitForExit returns the error with which Run ends.
@@ -141,11 +157,23 @@ func startGroup(t *testing.T, size int) []*testMaster {
 		address := group[index].address
 		t.Cleanup(func() { disconnectedMasters.Delete(address) })
 	}
+	initializeGroup(t, group)
+	return group
+}
+
+// initializeGroup returns once each master has stored a set with all of them.
+func initializeGroup(t *testing.T, group []*testMaster) {
+	group[0].declare(t)
 	for _, master := range group {
 		master.start(t, group)
 	}
 	waitForCommands(t, group, recoveryCommand)
-	return group
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(group, func(master *testMaster) bool {
+			stored, _ := readIdentityFile(master.directory)
+			return len(stored.Own.Addresses) != len(group)
+		})
+	}, testTimeout, pollInterval)
 }
 
 // applyCommand commits command, and moves the leader to the front of group.
@@ -189,7 +217,7 @@ func TestLostCommandCausesARecoveryAndAllStateMachinesAgree(t *testing.T) {
 	require.NoError(t, group[0].node.raft.Snapshot().Error())
 	group[0].stop()
 	group[1].stop()
-	require.NoError(t, os.RemoveAll(group[1].directory))
+	group[1].loseLog(t)
 	group[1].start(t, group)
 	group[2].start(t, group)
 	applyCommand(t, group[1:], "second")
@@ -210,16 +238,17 @@ func TestNewMasterReplacesAnUnreachableOne(t *testing.T) {
 	waitForCommands(t, group[1:], recoveryCommand, "first", "second")
 }
 
-func TestSingleMasterRestartsOnANewAddress(t *testing.T) {
+func TestSingleMasterRecoversOnANewAddress(t *testing.T) {
 	group := startGroup(t, 1)
 	applyCommand(t, group, "first")
 	group[0].stop()
 	group[0].address = sockettest.ReserveAddress(t)
+	group[0].declare(t)
 	group[0].start(t, group)
 	waitForCommands(t, group, recoveryCommand, "first", recoveryCommand)
 }
 
-func TestMasterThatOutlivedTwoEmptyOnesAdoptsTheirState(t *testing.T) {
+func TestMasterThatOutlivedTwoLostLogsAdoptsTheirState(t *testing.T) {
 	group := startGroup(t, 3)
 	applyCommand(t, group, "lost")
 	waitForCommands(t, group, recoveryCommand, "lost")
@@ -229,7 +258,7 @@ func TestMasterThatOutlivedTwoEmptyOnesAdoptsTheirState(t *testing.T) {
 	lastTerm := group[2].node.raft.CurrentTerm()
 	require.Eventually(t, func() bool { return uint64(time.Now().Unix()) >= lastTerm }, testTimeout, pollInterval)
 	for _, master := range group[:2] {
-		require.NoError(t, os.RemoveAll(master.directory))
+		master.loseLog(t)
 		master.start(t, group)
 	}
 	applyCommand(t, group[:2], "first")
@@ -242,20 +271,6 @@ func TestReplicationIsNotPipelined(t *testing.T) {
 	master := startGroup(t, 1)[0]
 	_, err := master.node.gate.AppendEntriesPipeline(raft.ServerID(master.address), raft.ServerAddress(master.address))
 	require.ErrorIs(t, err, raft.ErrPipelineReplicationNotSupported)
-}
-
-func TestMasterWithTheLogOfAnotherGroupDoesNotJoin(t *testing.T) {
-	group := startGroup(t, 1)
-	foreign, stopped := &testMaster{directory: t.TempDir(), address: sockettest.ReserveAddress(t)}, &testMaster{directory: t.TempDir(), address: sockettest.ReserveAddress(t)}
-	otherGroup := []*testMaster{foreign, stopped}
-	foreign.start(t, otherGroup)
-	stopped.start(t, otherGroup)
-	waitForCommands(t, otherGroup, recoveryCommand)
-	foreign.stop()
-	stopped.stop()
-	foreign.start(t, group)
-	require.ErrorContains(t, foreign.waitForExit(t), "correct --peers")
-	require.Len(t, group[0].node.ListMasters(), 1)
 }
 
 // The leader's snapshot has the first configuration, which stays in effect until the new master has read the log.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -36,7 +35,7 @@ func (n *Node) updateRelay(states []*protocol.MasterState) {
 	reachesLeader := slices.ContainsFunc(states, func(state *protocol.MasterState) bool { return state.Address == leader })
 	for _, state := range states {
 		isCandidate := state.HasLeader && state.IsCaughtUp && state.Address != n.config.Address && slices.Contains(voters, state.Address)
-		if isCandidate && !reachesLeader && n.sets.isMember.Load() && (relay == "" || state.IsLeader) {
+		if isCandidate && !reachesLeader && n.membership.isChecked.Load() && (relay == "" || state.IsLeader) {
 			relay = state.Address
 		}
 	}
@@ -66,19 +65,25 @@ func (n *Node) confirmTerm(ctx context.Context, term uint64) error {
 	return errcode.Unavailable.Errorf("only %d of %d masters have confirmed term %d", confirmationCount, len(voters), term)
 }
 
-// GetMasterState fails for a master of another cluster or with a failed disk. One without a cluster ID is an empty peer, unless it leads.
+// GetMasterState fails for a master of another cluster or with a failed disk.
 func (n *Node) GetMasterState(ctx context.Context, address string) (*protocol.MasterState, error) {
 	if address == n.config.Address {
 		return n.handleGetMasterState(ctx, nil, nil)
 	}
 	state, err := protocol.GetMasterState.CallWithTimeout(ctx, stateTimeout, n.config.Client, transport.Peer{Address: address}, &protocol.Empty{})
-	if err == nil && (state.Cluster != 0 || state.IsLeader) {
-		err = n.config.CheckCluster(state.Cluster)
+	if err == nil && state.Cluster != n.config.Cluster {
+		return nil, errcode.Conflict.Errorf("the master on %s belongs to cluster %s, expected %s", address, state.Cluster, n.config.Cluster)
 	}
+	return state, err
+}
+
+// handleExchangeMasterSet tells "master recover" of a leader also while no server runs.
+func (n *Node) handleExchangeMasterSet(ctx context.Context, _ *transport.Call, _ *protocol.MasterSet) (*protocol.MasterSetReport, error) {
+	state, err := n.handleGetMasterState(ctx, nil, nil)
 	if err != nil {
 		return nil, err
 	}
-	return state, nil
+	return &protocol.MasterSetReport{MasterSet: state.MasterSet, HasLeader: state.HasLeader}, nil
 }
 
 func (n *Node) handleGetMasterState(context.Context, *transport.Call, *protocol.Empty) (*protocol.MasterState, error) {
@@ -89,14 +94,13 @@ func (n *Node) handleGetMasterState(context.Context, *transport.Call, *protocol.
 	if err != nil {
 		return nil, err
 	}
-	// The only voter of a configuration elects itself even if it is replaced.
-	isMember := n.sets.isMember.Load()
-	isLeader := isMember && n.raft.State() == raft.Leader
+	isChecked, isLeader := n.membership.isChecked.Load(), n.raft.State() == raft.Leader && n.mayLead()
+	leader := n.getLeader()
 	return &protocol.MasterState{
 		Address:       n.config.Address,
-		Cluster:       n.config.Client.GetCluster(),
+		Cluster:       n.config.Cluster,
 		IsLeader:      isLeader,
-		HasLeader:     isMember && n.getLeader() != "",
+		HasLeader:     isLeader || isChecked && leader != "" && leader != n.config.Address,
 		IsCaughtUp:    n.IsCaughtUp() || !isLeader && n.gate.isCaughtUp.Load(),
 		LastIndex:     n.raft.LastIndex(),
 		Term:          n.raft.CurrentTerm(),
@@ -104,16 +108,8 @@ func (n *Node) handleGetMasterState(context.Context, *transport.Call, *protocol.
 		Info:          protocol.GetNodeInfo(n.config.Client),
 		Peers:         n.config.Peers,
 		MasterSet:     n.GetMasterSet(),
-		IsExcluded:    !isMember,
+		IsExcluded:    !isChecked,
 		SnapshotIndex: snapshot.Index,
 		SnapshotTerm:  snapshot.Term,
-		HeartbeatAges: n.getHeartbeatAges(),
 	}, nil
-}
-
-func (n *Node) getHeartbeatAges() map[clustermap.ClusterID]time.Duration {
-	if n.config.GetHeartbeatAges == nil || !n.isClusterProvisional() {
-		return nil
-	}
-	return n.config.GetHeartbeatAges()
 }

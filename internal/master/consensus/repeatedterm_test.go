@@ -18,7 +18,7 @@ func startInTerm(t *testing.T, started, group []*testMaster) {
 	for _, master := range group {
 		addresses = append(addresses, master.address)
 	}
-	configuration := raft.EncodeConfiguration((&Node{config: Config{Peers: addresses}}).buildConfiguration())
+	configuration := raft.EncodeConfiguration(buildConfiguration(addresses))
 	for _, master := range started {
 		require.NoError(t, os.RemoveAll(master.directory))
 		stored, err := openTestStorage(master.directory, &listFSM{})

@@ -3,7 +3,6 @@ package consensus
 import (
 	"bytes"
 	"io"
-	"os"
 	"testing"
 	"time"
 
@@ -18,7 +17,7 @@ func (m *testMaster) sendSnapshot(target *testMaster, size int64, body io.Reader
 	request := &raft.InstallSnapshotRequest{
 		RPCHeader:       raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax},
 		SnapshotVersion: raft.SnapshotVersionMax, Term: m.node.raft.CurrentTerm(), Size: size,
-		Configuration: raft.EncodeConfiguration(m.node.buildConfiguration()),
+		Configuration: raft.EncodeConfiguration(buildConfiguration(m.node.config.Peers)),
 	}
 	return m.node.gate.InstallSnapshot(raft.ServerID(target.address), raft.ServerAddress(target.address), request, &raft.InstallSnapshotResponse{}, body)
 }
@@ -90,7 +89,7 @@ func TestMasterWithASnapshotFromAfterTheRecoveryTermCatchesUp(t *testing.T) {
 	require.NoError(t, group[0].node.raft.Snapshot().Error())
 	group[0].stop()
 	group[1].stop()
-	require.NoError(t, os.RemoveAll(group[1].directory))
+	group[1].loseLog(t)
 	group[1].start(t, group)
 	disconnectedMasters.Delete(survivor.address)
 	applyCommand(t, group[1:], "second")

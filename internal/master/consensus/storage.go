@@ -27,6 +27,8 @@ const (
 type storage struct {
 	*store
 	lock io.Closer
+	// encodedIdentity is what storeIdentity last wrote.
+	encodedIdentity []byte
 }
 
 // openStorage verifies and rewrites the files in config.Directory. If they are damaged, it moves them
@@ -129,8 +131,8 @@ func quarantineFiles(directory string, damage error) error {
 	return fmt.Errorf("%w: moved damaged files to %s: %w", ErrLogDiscarded, destination, damage)
 }
 
-func (s *storage) removeDatabase() error {
-	return errors.Join(os.Remove(s.database.path), vfs.OS.SyncDirectory(filepath.Dir(s.database.path)))
+func removeDurably(path string) error {
+	return errors.Join(os.RemoveAll(path), vfs.OS.SyncDirectory(filepath.Dir(path)))
 }
 
 func (s *storage) close() error {

@@ -34,8 +34,8 @@ type voteGate struct {
 	cancel   context.CancelFunc
 	// isOutsider reports whether a leader belongs to another group, whose higher term would replace this master's log.
 	isOutsider func(address string) bool
-	// isUnrelated reports whether a leader or a candidate may belong to another cluster.
-	isUnrelated func(address string) bool
+	// mayLead reports whether the master may be a candidate.
+	mayLead func() bool
 
 	// isCaughtUp is set once the log holds everything that a leader had after this process started.
 	isCaughtUp atomic.Bool
@@ -81,7 +81,7 @@ func (g *voteGate) isLeaderRefused(command any) bool {
 		return false
 	}
 	minTerm := g.minLeaderTerm.Load()
-	return !g.isCaughtUp.Load() && (minTerm == unknownTerm || term < minTerm) || g.isOutsider(string(leader)) || g.isUnrelated(string(leader))
+	return !g.isCaughtUp.Load() && (minTerm == unknownTerm || term < minTerm) || g.isOutsider(string(leader))
 }
 
 // SetHeartbeatHandler filters the heartbeats, which bypass Consumer and confirm a leadership.
@@ -118,7 +118,7 @@ func (g *voteGate) forwardRequest(request raft.RPC) {
 	voteRequest, isVote := request.Command.(*raft.RequestVoteRequest)
 	_, isPreVote := request.Command.(*raft.RequestPreVoteRequest)
 	switch {
-	case (isVote || isPreVote) && !g.canVote(), isVote && g.isUnrelated(string(voteRequest.ID)), g.isLeaderRefused(request.Command):
+	case (isVote || isPreVote) && !g.canVote(), g.isLeaderRefused(request.Command):
 		go refuseRequest(request)
 	case isVote:
 		request.Respond(g.castVote(voteRequest))
@@ -175,14 +175,14 @@ func (g *voteGate) raiseTerm(term uint64) error {
 }
 
 func (g *voteGate) RequestPreVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
-	if !g.canVote() || g.isLeadRunning.Load() {
+	if !g.canVote() || !g.mayLead() || g.isLeadRunning.Load() {
 		return nil // The zero response is a refusal.
 	}
 	return g.NetworkTransport.RequestPreVote(id, target, request, response)
 }
 
 func (g *voteGate) RequestVote(id raft.ServerID, target raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
-	if !g.canVote() {
+	if !g.canVote() || !g.mayLead() {
 		return errNotCaughtUp
 	}
 	if g.isLeadRunning.Load() {

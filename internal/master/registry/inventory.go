@@ -47,9 +47,6 @@ func (s *Server) ListVolumes() iter.Seq[clustermap.VolumeID] { return maps.Keys(
 // ListVolumes yields the volumes that have a report.
 func (r *Registry) ListVolumes() iter.Seq[clustermap.VolumeID] { return maps.Keys(r.reports.packed) }
 
-// HasReports reports whether any volume has a report.
-func (r *Registry) HasReports() bool { return len(r.reports.packed) > 0 }
-
 // GetReports returns the latest reports of volume, including those of servers that are down. The
 // slice is valid until the next call of GetReports.
 func (r *Registry) GetReports(volume clustermap.VolumeID) []lifecycle.Report {

@@ -73,8 +73,7 @@ func (s *Server) Supersedes(entry clustermap.Server) bool { return s.Entry.Versi
 
 func (r *Registry) registerServer(request *protocol.HeartbeatRequest, now time.Time) *Server {
 	server := &Server{Server: masterstate.Server{Entry: request.Server}}
-	// Only a server that has never joined a cluster is known to be empty.
-	if request.Cluster == 0 {
+	if request.IsEmpty || request.Cluster == 0 {
 		for _, other := range r.servers {
 			if other.Entry.Address == request.Server.Address && !other.IsReplaced {
 				other.IsReplaced, other.MayHoldUnknownVolumes = true, other.MayHoldUnknownVolumes || !other.IsDraining

@@ -37,6 +37,8 @@ func (l *fakeLog) Apply(command []byte) (any, error) {
 
 func (*fakeLog) VerifyLeader(context.Context) error { return nil }
 
+const testClusterID = 1
+
 // fakeCluster runs a real scheduler against fake servers.
 type fakeCluster struct {
 	t           testing.TB
@@ -87,10 +89,13 @@ func runWithSealedVolumes(t *testing.T, test func(t *testing.T, c *fakeCluster))
 
 func (c *fakeCluster) startLeader(entries [][]byte, isRecovery bool) {
 	log := &fakeLog{state: masterstate.New()}
+	if c.leader.Load() == nil {
+		require.NoError(c.t, CommitCommand(log, &masterstate.Command{Cluster: testClusterID}))
+	}
 	for _, entry := range entries {
 		_, _ = log.Apply(entry)
 	}
-	leader := New(Config{Config: c.config, VolumeSize: 1000, IsRecovery: isRecovery, State: log.state, Log: log, Servers: c, Logger: slog.New(slog.DiscardHandler)})
+	leader := New(Config{Cluster: testClusterID, Config: c.config, VolumeSize: 1000, IsRecovery: isRecovery, State: log.state, Log: log, Servers: c, Logger: slog.New(slog.DiscardHandler)})
 	c.leader.Store(leader)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	stopped := make(chan struct{})

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -149,15 +148,6 @@ func TestHigherIncarnationOnAServerRaisesTheLeaders(t *testing.T) {
 		c.editServer(1, func(server *fakeServer) { server.incarnation = serverIncarnation })
 		c.requireOperation(protocol.Operation{Kind: protocol.OperationDrain, Server: "server1:1"})
 		assert.Greater(t, c.leader.Load().state.Incarnation(), serverIncarnation)
-	})
-}
-
-func TestServerOfAnotherClusterIsRefused(t *testing.T) {
-	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
-		leader := c.leader.Load()
-		_, err := leader.HandleHeartbeat(t.Context(), &protocol.HeartbeatRequest{Server: clustermap.Server{ID: 99, Address: "other:1"}, Cluster: ^leader.state.Cluster(), Incarnation: 1})
-		require.ErrorIs(t, err, errcode.Conflict)
-		assert.Len(t, c.getStatus().Servers, 20)
 	})
 }
 

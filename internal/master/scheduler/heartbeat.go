@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
@@ -17,27 +16,7 @@ func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.Heart
 	if request.Server.ID == 0 || request.Server.Address == "" {
 		return nil, errcode.InvalidArgument.Errorf("heartbeat has server ID %s and address %q, expected both", request.Server.ID, request.Server.Address)
 	}
-	if s.state.Cluster() == 0 {
-		if err := s.checkRecovery(ctx, request); err != nil {
-			return nil, err
-		}
-		s.recordClusterVote(request)
-		if err := s.waitForCommit(ctx, func() bool { return s.state.Cluster() != 0 }); err != nil {
-			return nil, err
-		}
-		if request.MasterSet.Version != 0 && s.state.Cluster() != 0 {
-			return nil, errcode.NotLeader.Errorf("the heartbeat must be repeated, because its master set arrived before the cluster ID")
-		}
-	}
-	cluster := s.state.Cluster()
-	if cluster == 0 {
-		// The sender of a delta is asked for its inventory later, when the registry can apply it.
-		return &protocol.HeartbeatResponse{NeedsInventory: request.BaseSequence == 0}, nil
-	}
-	if request.Cluster != 0 && request.Cluster != cluster {
-		return s.resolveClusterConflict(ctx, request, cluster)
-	}
-	response := s.applyHeartbeat(request, cluster)
+	response := s.applyHeartbeat(request)
 	s.inventories.releaseSlot(request.Server.ID)
 	if response.NeedsInventory && request.BaseSequence != 0 {
 		if err := s.inventories.acquireSlot(ctx, request.Server.ID); err != nil {
@@ -47,14 +26,14 @@ func (s *Scheduler) HandleHeartbeat(ctx context.Context, request *protocol.Heart
 	return response, nil
 }
 
-func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest, cluster clustermap.ClusterID) *protocol.HeartbeatResponse {
+func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest) *protocol.HeartbeatResponse {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.observeIncarnation(request.Incarnation)
 	s.peers.mergeEntries(request.AddressBook)
 	server := s.registry.GetServer(request.Server.ID)
 	if server != nil && server.Supersedes(request.Server) {
-		return &protocol.HeartbeatResponse{Cluster: cluster} // The probes and orders are for the later boot.
+		return &protocol.HeartbeatResponse{Cluster: s.config.Cluster} // The probes and orders are for the later boot.
 	}
 	if server == nil || !server.IsLive || server.Entry != request.Server {
 		s.wake.Notify()
@@ -66,7 +45,7 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest, cluster c
 			s.jobs.updatePriority(entry.task)
 		}
 	}
-	response := &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: needsInventory, UploadPermits: s.issuePermits(request)}
+	response := &protocol.HeartbeatResponse{Cluster: s.config.Cluster, NeedsInventory: needsInventory, UploadPermits: s.issuePermits(request)}
 	// A new leader waits for the inventories.
 	if !needsInventory {
 		response.MinGap = time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
@@ -92,30 +71,4 @@ func (s *Scheduler) RecordStartFailure(_ context.Context, failure *protocol.Star
 	s.registry.RecordStartFailure(failure, time.Now())
 	s.wake.Notify()
 	return &protocol.Empty{}, nil
-}
-
-// resolveClusterConflict lets a side that has never had a volume take the cluster ID of the other. Masters
-// on empty disks choose a new ID if only new servers have reported, and must then yield to the old servers.
-func (s *Scheduler) resolveClusterConflict(ctx context.Context, request *protocol.HeartbeatRequest, cluster clustermap.ClusterID) (*protocol.HeartbeatResponse, error) {
-	if request.Incarnation == 0 && len(request.Volumes) == 0 {
-		return &protocol.HeartbeatResponse{Cluster: cluster, NeedsInventory: true}, nil
-	}
-	if s.state.GetFinalCluster() == 0 {
-		if err := s.checkRecovery(ctx, request); err != nil {
-			return nil, err
-		}
-	}
-	_, err := s.commitBatch(func(current *batch) error {
-		if len(s.volumes) > 0 || s.registry.HasReports() || s.startup.usedClusters[cluster] {
-			return errcode.Conflict.Errorf("server %s belongs to cluster %s, and these masters to cluster %s", request.Server.ID, request.Cluster, cluster)
-		}
-		s.startup.isClusterReplaced = true
-		current.command.Cluster = request.Cluster
-		current.addEvent("recover", 0, "adopted cluster ID "+request.Cluster.String(), "the masters have no volumes, and a server has")
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &protocol.HeartbeatResponse{NeedsInventory: true}, nil
 }

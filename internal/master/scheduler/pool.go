@@ -157,9 +157,6 @@ func (s *Scheduler) createVolume(current *batch, reason string, slowServers []cl
 	if err := s.checkVolumesAreKnown(s.config.IsRecovery); err != nil {
 		return err
 	}
-	if len(s.volumes) == 0 && s.hasRefusedServer() {
-		return errcode.Unavailable.Errorf("a server of another cluster calls these masters, and they create no first volume until it stops")
-	}
 	created, err := s.getPolicy(current.now).ChooseVolume(s.config.VolumeSize, slowServers...)
 	if err != nil {
 		return err

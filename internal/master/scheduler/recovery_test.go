@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/permit"
 )
@@ -63,25 +62,5 @@ func TestRetiringTheVolumesOfLostServersResumesUploads(t *testing.T) {
 		time.Sleep(permit.MaxDuration)
 		c.requireOperation(retire)
 		c.waitUntil(5*time.Second, "new volume", func() bool { return c.getStatus().VolumeCounts.AcceptingUploads > 0 })
-	})
-}
-
-func TestServerOfAnotherClusterCannotOverturnTheVote(t *testing.T) {
-	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
-		cluster := c.leader.Load().state.Cluster()
-		c.stopLeader()
-		for id := range clustermap.ServerID(20) {
-			c.killServers(id + 1)
-		}
-		c.startLeader(nil, true)
-		sendEmptyDelta := func(id clustermap.ServerID, cluster clustermap.ClusterID) error {
-			_, err := c.leader.Load().HandleHeartbeat(t.Context(), &protocol.HeartbeatRequest{
-				Server: clustermap.Server{ID: id, Address: id.String()}, Cluster: cluster, BootID: 1, Sequence: 2, BaseSequence: 1, Incarnation: 1,
-			})
-			return err
-		}
-		require.NoError(t, sendEmptyDelta(1, cluster))
-		c.waitUntil(5*time.Second, "the choice of the cluster ID", func() bool { return c.leader.Load().state.Cluster() == cluster })
-		require.ErrorIs(t, sendEmptyDelta(99, ^cluster), errcode.Conflict)
 	})
 }

@@ -5,7 +5,6 @@ package scheduler
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -17,7 +16,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/master/placement"
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
-	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/rules/permit"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -43,6 +41,7 @@ type Log interface {
 // Config configures a Scheduler.
 type Config struct {
 	lifecycle.Config
+	Cluster    clustermap.ClusterID
 	VolumeSize int64
 	// UploadPermitDuration is the clustermap.Placement.PermitDuration of new volumes.
 	UploadPermitDuration time.Duration
@@ -54,10 +53,6 @@ type Config struct {
 	Logger     *slog.Logger
 	// Samples receives the traffic samples. If it is nil, they last only as long as the scheduler.
 	Samples *registry.SampleHistory
-	// CheckRecovery, if set, fails unless the masters may take the cluster ID of a heartbeat. It may block on the network.
-	CheckRecovery func(context.Context, *protocol.HeartbeatRequest) error
-	// HasOtherClusterSenders, if set, reports whether a server with another cluster ID than the given one has lately called this master.
-	HasOtherClusterSenders func(clustermap.ClusterID) bool
 }
 
 // Scheduler lives for one term of leadership. It is safe for concurrent use.
@@ -122,7 +117,9 @@ func New(config Config) *Scheduler {
 	}
 	servers := s.state.ListServers()
 	var repairHoldTime time.Time
-	if config.IsRecovery {
+	s.startup.hasNoServers = len(servers) == 0
+	// A new cluster has no servers that are still to return.
+	if isNewCluster := len(servers) == 0 && s.state.Cluster() != 0 && s.state.GetRecovery() == nil; config.IsRecovery && !isNewCluster {
 		// The servers that stopped before the masters are probably starting again with them.
 		for index := range servers {
 			if !servers[index].IsReplaced {
@@ -181,9 +178,6 @@ var errStopped = errcode.NotLeader.Errorf("this master is no longer the leader")
 // that arrive during the commit form the next batch.
 func (s *Scheduler) runCycle(ctx context.Context, isTick bool) error {
 	current, err := s.commitBatch(func(current *batch) error {
-		if s.startup.isClusterReplaced {
-			return errors.New("the cluster ID has changed")
-		}
 		s.fillBatch(current, isTick)
 		return nil
 	})
@@ -210,7 +204,7 @@ func (s *Scheduler) expireServers(now time.Time) {
 }
 
 func (s *Scheduler) fillBatch(current *batch, isTick bool) {
-	if s.raiseIncarnation(current) || s.chooseCluster(current) {
+	if s.raiseIncarnation(current) || s.recordLostLog(current) {
 		return
 	}
 	if isTick {

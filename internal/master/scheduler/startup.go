@@ -8,6 +8,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
@@ -21,13 +22,8 @@ const registrationQuietPeriod = protocol.HeartbeatInterval
 type startup struct {
 	startTime    time.Time
 	incarnations lifecycle.IncarnationTracker
-	// clusterVotes holds the cluster ID of each server, while the masters have none.
-	clusterVotes map[clustermap.ServerID]clustermap.ClusterID
-	lastVoteTime time.Time
-	// usedClusters holds the votes of the servers that have had a volume.
-	usedClusters map[clustermap.ClusterID]bool
-	// isClusterReplaced ends the scheduler, so that the next one waits for the servers' inventories again.
-	isClusterReplaced bool
+	// hasNoServers is set if the log had no server at startTime, so that only time shows when all have registered.
+	hasNoServers bool
 	// hasInventories is set once every server has reported or timed out.
 	hasInventories bool
 	// hasKnownAllVolumes needs no mutex.
@@ -53,64 +49,14 @@ func (s *Scheduler) raiseIncarnation(current *batch) bool {
 	return true
 }
 
-// checkRecovery fails if request names a cluster whose ID the masters must not take.
-func (s *Scheduler) checkRecovery(ctx context.Context, request *protocol.HeartbeatRequest) error {
-	if request.Cluster == 0 || s.config.CheckRecovery == nil {
-		return nil
-	}
-	return s.config.CheckRecovery(ctx, request)
-}
-
-// hasRefusedServer reports whether a server may be waiting for checkRecovery to pass. It may be the first of a recovery, which
-// a new cluster ID or a first volume would make impossible.
-func (s *Scheduler) hasRefusedServer() bool {
-	return s.config.HasOtherClusterSenders != nil && s.config.HasOtherClusterSenders(s.state.Cluster())
-}
-
-func (s *Scheduler) recordClusterVote(request *protocol.HeartbeatRequest) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.startup.clusterVotes == nil {
-		s.startup.clusterVotes, s.startup.usedClusters = map[clustermap.ServerID]clustermap.ClusterID{}, map[clustermap.ClusterID]bool{}
-	}
-	if request.Incarnation != 0 {
-		s.startup.usedClusters[request.Cluster] = true
-	}
-	if _, hasVoted := s.startup.clusterVotes[request.Server.ID]; !hasVoted {
-		s.startup.lastVoteTime = time.Now()
-	}
-	s.startup.clusterVotes[request.Server.ID] = request.Cluster
-}
-
-// chooseCluster reports whether the cluster ID is still missing. Once the servers have reported, it
-// fills current with the ID that most of them hold, or with a new one if none holds any.
-func (s *Scheduler) chooseCluster(current *batch) bool {
+// recordLostLog fills current if the state lacks the command of "master init" or "master recover". The masters have then
+// replaced damaged logs, and know as little of the servers as after a declared recovery.
+func (s *Scheduler) recordLostLog(current *batch) bool {
 	if s.state.Cluster() != 0 {
 		return false
 	}
-	hasRefusedServer := s.hasRefusedServer()
-	if len(s.startup.clusterVotes) == 0 && !hasRefusedServer && current.now.Sub(s.startup.startTime) > registry.HeartbeatTimeout {
-		s.markSettled()
-	}
-	if len(s.startup.clusterVotes) == 0 || current.now.Sub(s.startup.lastVoteTime) < registrationQuietPeriod {
-		return true
-	}
-	voteCounts := map[clustermap.ClusterID]int{}
-	cluster, reason := clustermap.NewRandomID[clustermap.ClusterID](), "no server has joined a cluster"
-	for _, vote := range s.startup.clusterVotes {
-		if voteCounts[vote]++; vote != 0 && voteCounts[vote] > voteCounts[cluster] {
-			cluster, reason = vote, "the masters have no state, and most servers belong to this cluster"
-		}
-	}
-	if voteCounts[cluster] == 0 {
-		if hasRefusedServer {
-			return true
-		}
-		// A new cluster has no servers that are still to return.
-		s.registry.RepairHoldTime = time.Time{}
-	}
-	current.command.Cluster = cluster
-	current.addEvent("recover", 0, fmt.Sprintf("chose cluster ID %s", cluster), reason)
+	current.command.Cluster, current.command.Recovery = s.config.Cluster, &masterstate.Recovery{}
+	current.addEvent("recover", 0, "started an empty log", "no running master had an intact one")
 	return true
 }
 
@@ -122,11 +68,11 @@ func (s *Scheduler) hasInventories() bool {
 	if _, awaitedCount := s.registry.CountServers(); awaitedCount > 0 {
 		return false
 	}
-	for id, vote := range s.startup.clusterVotes {
-		isAwaited := (vote == 0 || vote == s.state.Cluster()) && s.registry.GetServer(id) == nil
-		if isAwaited && time.Since(s.startup.lastVoteTime) < registrationQuietPeriod+registry.HeartbeatTimeout {
-			return false
+	if registrationTime := s.registry.RegistrationTime; s.startup.hasNoServers && (registrationTime.IsZero() || time.Since(registrationTime) < registrationQuietPeriod) {
+		if registrationTime.IsZero() && time.Since(s.startup.startTime) > registry.HeartbeatTimeout {
+			s.markSettled()
 		}
+		return false
 	}
 	s.startup.hasInventories = true
 	for id := range s.registry.ListVolumes() {
@@ -193,7 +139,7 @@ func (s *Scheduler) HasKnownAllVolumes() bool {
 	return s.startup.hasKnownAllVolumes.Load()
 }
 
-// HasServerMajority reports whether more than half of the servers that hold slots send their heartbeats to this leader.
+// HasServerMajority reports whether more than half of the servers that hold slots, if any do, send their heartbeats to this leader.
 // The placements that they report are adopted first, because an old log names too few servers.
 func (s *Scheduler) HasServerMajority() bool {
 	s.mutex.Lock()
@@ -204,7 +150,7 @@ func (s *Scheduler) HasServerMajority() bool {
 			reportingCount++
 		}
 	}
-	return 2*reportingCount > len(holders) && s.startup.hasInventories && !s.hasPendingAdoption()
+	return (len(holders) == 0 || 2*reportingCount > len(holders)) && s.startup.hasInventories && !s.hasPendingAdoption()
 }
 
 func (s *Scheduler) markSettled() {

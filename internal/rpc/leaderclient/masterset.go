@@ -13,27 +13,30 @@ func (c *Client) GetMasterSet() protocol.MasterSet {
 	return c.masterSet
 }
 
-// MergeMasterSet keeps set, which must be of the node's current cluster, unless c has a newer one of that cluster.
+// MergeMasterSet keeps set and calls its masters, unless it is of another cluster or c has a newer one.
 func (c *Client) MergeMasterSet(set protocol.MasterSet) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if set.Cluster != c.masterSet.Cluster || set.Version > c.masterSet.Version {
+	isNewer := set.Cluster == c.transport.GetCluster() && set.IsNewerThan(c.masterSet)
+	if isNewer {
 		c.masterSet = set
+	}
+	c.mutex.Unlock()
+	if isNewer {
+		c.applyHints(set.Addresses)
 	}
 }
 
 func (c *Client) recordLeaderSet(set protocol.MasterSet) {
-	c.MergeMasterSet(set)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if set.Version == c.masterSet.Version {
-		c.masterSetTime = time.Now()
+	if !c.masterSet.IsNewerThan(set) {
+		c.masterSet, c.masterSetTime = set, time.Now()
 	}
 }
 
-// BuildMasterSetReport returns the response to protocol.GetMasterSet.
+// BuildMasterSetReport returns the response to protocol.ExchangeMasterSet.
 func (c *Client) BuildMasterSetReport() *protocol.MasterSetReport {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return &protocol.MasterSetReport{MasterSet: c.masterSet, HasLeader: time.Since(c.masterSetTime) < 2*protocol.HeartbeatInterval}
+	return &protocol.MasterSetReport{MasterSet: c.masterSet, HasLeader: time.Since(c.masterSetTime) < protocol.LeaderReportDuration}
 }

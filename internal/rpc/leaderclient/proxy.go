@@ -45,7 +45,7 @@ func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatR
 	if forwarded == nil {
 		c.setProxy(transport.Peer{})
 	}
-	if err == nil && response.MasterSet.Cluster == c.transport.GetCluster() {
+	if err == nil {
 		c.recordLeaderSet(response.MasterSet)
 	}
 	return response, err

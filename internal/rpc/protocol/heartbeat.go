@@ -12,12 +12,12 @@ import (
 const HeartbeatInterval = time.Second
 
 // Heartbeat registers a server with the leader and reports its inventory. Other masters reply errcode.NotLeader.
-var Heartbeat = transport.Method[HeartbeatRequest, HeartbeatResponse]{ID: 50, Name: "Heartbeat", Scope: auth.ScopeNode, NegotiatesCluster: true}
+var Heartbeat = transport.Method[HeartbeatRequest, HeartbeatResponse]{ID: 50, Name: "Heartbeat", Scope: auth.ScopeNode}
 
 // HeartbeatRequest carries the reports that changed since the last acknowledged heartbeat.
 type HeartbeatRequest struct {
 	Server clustermap.Server `cbor:"1,keyasint"`
-	// Cluster is zero until the server has persisted the cluster ID of a response. Such a server gets no volumes.
+	// Cluster is zero only from a server of f728bdf that has yet to persist the ID of a response. Such a server gets no volumes.
 	Cluster clustermap.ClusterID `cbor:"2,keyasint,omitempty"`
 	BootID  clustermap.BootID    `cbor:"3,keyasint"`
 	// Sequence rises with every attempt under BootID, so the leader can discard a delayed heartbeat.
@@ -40,6 +40,8 @@ type HeartbeatRequest struct {
 	Info    NodeInfo                  `cbor:"20,keyasint,omitzero"`
 	// PermitToken is the UploadPermits.Token of the permits that the server holds, or zero.
 	PermitToken uint64 `cbor:"36,keyasint,omitempty"`
+	// IsEmpty is set if the server has never had a volume.
+	IsEmpty bool `cbor:"22,keyasint,omitempty"`
 	// AddressBook is sent with the whole inventory.
 	AddressBook []clustermap.Server `cbor:"30,keyasint,omitempty"`
 	// RemovedServers holds the removed IDs that the server knows. Only their count is sent without the whole inventory.
@@ -51,7 +53,7 @@ type HeartbeatRequest struct {
 
 // HeartbeatResponse acknowledges a heartbeat.
 type HeartbeatResponse struct {
-	// Cluster is zero while the leader has not chosen or recovered the cluster ID.
+	// Cluster is read only by servers of f728bdf.
 	Cluster clustermap.ClusterID `cbor:"1,keyasint,omitempty"`
 	// NeedsInventory is set if the leader lacks the reports up to BaseSequence.
 	NeedsInventory bool `cbor:"2,keyasint,omitempty"`

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"time"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -10,9 +8,8 @@ import (
 
 // The methods between masters, beside Raft's own.
 var (
-	// GetMasterState tells a starting master whether a leader exists to catch up from. The caller compares
-	// the cluster IDs, because a master without volumes may learn another.
-	GetMasterState = transport.Method[Empty, MasterState]{ID: 70, Name: "GetMasterState", Scope: auth.ScopeNode, NegotiatesCluster: true}
+	// GetMasterState tells a starting master whether a leader exists to catch up from.
+	GetMasterState = transport.Method[Empty, MasterState]{ID: 70, Name: "GetMasterState", Scope: auth.ScopeNode}
 	// JoinMasters asks the leader to add the sender to the Raft configuration.
 	JoinMasters = transport.Method[JoinMastersRequest, Empty]{ID: 71, Name: "JoinMasters", Scope: auth.ScopeNode}
 )
@@ -41,8 +38,6 @@ type MasterState struct {
 	IsExcluded bool
 	// SnapshotIndex and SnapshotTerm describe the last entry of the stored snapshot.
 	SnapshotIndex, SnapshotTerm uint64
-	// HeartbeatAges holds, by cluster, the time since a server last called the master. It is empty once the master has seen a volume.
-	HeartbeatAges map[clustermap.ClusterID]time.Duration `cbor:",omitempty"`
 }
 
 // MasterRole is the state of a master as the leader sees it.

@@ -8,8 +8,15 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
-// GetMasterSet asks a server for the newest MasterSet that it has received.
-var GetMasterSet = transport.Method[Empty, MasterSetReport]{ID: 72, Name: "GetMasterSet", Scope: auth.ScopeNode, SkipsFailureMark: true}
+// ExchangeMasterSet offers a set to a server, and returns the newest one that the node knows.
+var ExchangeMasterSet = transport.Method[MasterSet, MasterSetReport]{ID: 72, Name: "ExchangeMasterSet", Scope: auth.ScopeNode, SkipsFailureMark: true}
+
+// LeaderReportDuration is the time after a response of a leader for which a server sets MasterSetReport.HasLeader.
+const LeaderReportDuration = 2 * HeartbeatInterval
+
+// lineageBits is the number of low bits of a version that count the changes of a configuration through Raft. The
+// other bits are the lineage, which only "master init" and "master recover" start.
+const lineageBits = 20
 
 // MasterSet is a Raft configuration with a version. A term cannot order two configurations, because
 // replaced masters that elect a leader among themselves get the highest one.
@@ -20,23 +27,27 @@ type MasterSet struct {
 	Version uint64 `cbor:"2,keyasint,omitempty"`
 	// Addresses is sorted.
 	Addresses []string `cbor:"3,keyasint,omitempty"`
-	// FormerAddresses holds the masters of earlier sets that Addresses omits, the most recently replaced one last.
-	FormerAddresses []string `cbor:"4,keyasint,omitempty"`
 }
 
 // Contains reports whether s has the master on address.
 func (s MasterSet) Contains(address string) bool { return slices.Contains(s.Addresses, address) }
 
-// MayBeAbandonedFor reports whether an operator may have given s up for group, although one of its masters answers. A shorter list
-// may be a forgotten flag, and a group with a former address and no current one may be replaced masters that have returned.
-func (s MasterSet) MayBeAbandonedFor(group []string) bool {
-	mayHaveReturned := !slices.ContainsFunc(group, s.Contains) && slices.ContainsFunc(s.FormerAddresses, MasterSet{Addresses: group}.Contains)
-	return !mayHaveReturned && len(group) >= len(s.Addresses)
+// IsNewerThan is a total order, so that all nodes prefer the same one of two groups that started from copies of one directory.
+func (s MasterSet) IsNewerThan(other MasterSet) bool {
+	return s.Version > other.Version || s.Version == other.Version && s.Version != 0 && slices.Compare(s.Addresses, other.Addresses) > 0
 }
 
-// MasterSetReport is what a server knows of the masters.
+// StartsAfter reports whether s descends from a recovery that was declared after other.
+func (s MasterSet) StartsAfter(other MasterSet) bool {
+	return s.Version>>lineageBits > other.Version>>lineageBits
+}
+
+// GetNextLineageVersion returns the first version of the lineage after that of version.
+func GetNextLineageVersion(version uint64) uint64 { return (version>>lineageBits + 1) << lineageBits }
+
+// MasterSetReport is what a node knows of the masters.
 type MasterSetReport struct {
 	MasterSet MasterSet `cbor:"1,keyasint"`
-	// HasLeader is set while a leader of MasterSet answers the server's heartbeats.
+	// HasLeader is set while a leader of MasterSet answers the server's heartbeats, or leads the master.
 	HasLeader bool `cbor:"2,keyasint,omitempty"`
 }

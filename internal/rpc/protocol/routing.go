@@ -86,6 +86,6 @@ func (r *LookupRequest) Select(clusterMap *clustermap.Map) *LookupResponse {
 type AddressExchange struct {
 	Digest  uint64              `cbor:"2,keyasint,omitempty"`
 	Servers []clustermap.Server `cbor:"3,keyasint,omitempty"`
-	// Masters, in a request, identifies the cluster to a receiver that has no cluster ID.
-	Masters []string `cbor:"4,keyasint,omitempty"`
+	// MasterSet, in a message of a server, is the newest that it knows.
+	MasterSet MasterSet `cbor:"5,keyasint,omitzero"`
 }

@@ -53,6 +53,7 @@ const (
 
 // ClusterStatus is the leader's view of the cluster.
 type ClusterStatus struct {
+	Cluster clustermap.ClusterID `json:"cluster_id,omitzero"`
 	// Health is that of the worst volume.
 	Health Health `json:"health"`
 	// FailureTolerance is the lowest of any volume.

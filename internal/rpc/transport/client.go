@@ -146,10 +146,7 @@ func (c *Client) DialStream(ctx context.Context, address string) (net.Conn, erro
 	if err != nil {
 		return nil, classifyFailure(ctx, openStreamMethod.Name, address, err)
 	}
-	return &checkedStream{
-		Conn: stream, localCluster: stream.sentCluster, remoteCluster: stream.receivedCluster, getCluster: c.GetCluster,
-		security: c.config.Security, credential: stream.credential,
-	}, nil
+	return &checkedStream{Conn: stream, security: c.config.Security, credential: stream.credential}, nil
 }
 
 func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {

@@ -40,10 +40,3 @@ func (c *Client) PinCluster(cluster clustermap.ClusterID) {
 
 // GetCluster returns the cluster of the caller, or zero if it has none.
 func (c *Call) GetCluster() clustermap.ClusterID { return c.cluster }
-
-func (s *Server) checkStreamCaller(caller clustermap.ClusterID) error {
-	if s.config.CheckStreamCaller != nil {
-		return s.config.CheckStreamCaller(caller)
-	}
-	return CheckCluster(s.config.GetCluster.getCluster(), caller)
-}

@@ -70,20 +70,3 @@ func TestStreamOfAnotherClusterIsRefused(t *testing.T) {
 	_, err := pair.client.DialStream(t.Context(), pair.server.peer.Address)
 	require.ErrorIs(t, err, errcode.Conflict)
 }
-
-func TestStreamClosesWhenEitherSideJoinsAClusterThatThePeerDidNotName(t *testing.T) {
-	for _, side := range []string{"dialer", "acceptor"} {
-		for joinedCluster, isUsable := range map[uint64]bool{1: true, 2: false} {
-			pair := startClusterPair(t)
-			joining, other := &pair.clientCluster, &pair.serverCluster
-			if side == "acceptor" {
-				joining, other = other, joining
-			}
-			other.Store(1)
-			dialed, accepted := openStream(t, pair.client, pair.server, pair.server.peer.Address)
-			require.NoError(t, transferByte(dialed, accepted))
-			joining.Store(joinedCluster)
-			require.Equal(t, isUsable, transferByte(dialed, accepted) == nil, "the %s joined cluster %d", side, joinedCluster)
-		}
-	}
-}

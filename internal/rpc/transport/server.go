@@ -40,13 +40,9 @@ type ServerConfig struct {
 	// ID is zero on a master.
 	ID clustermap.ServerID
 	// GetBoot is nil on a master. A superseded server answers only the requests that name no server.
-	GetBoot    func() (version uint64, isSuperseded bool)
-	GetCluster ClusterFunc
-	// MayChangeCluster, if set, reports whether probes are answered without the cluster ID, so that no client selects that cluster.
-	MayChangeCluster func() bool
-	// CheckStreamCaller, if set, replaces CheckCluster for streams. It runs before each transfer.
-	CheckStreamCaller func(caller clustermap.ClusterID) error
-	RequireReadToken  bool
+	GetBoot          func() (version uint64, isSuperseded bool)
+	GetCluster       ClusterFunc
+	RequireReadToken bool
 	// MaxBodySize bounds a request body. It defaults to 65 MiB, and is never lower for auth.ScopeNode methods.
 	MaxBodySize int64
 	// Admission is the controller of the process. It defaults to a new one.
@@ -115,15 +111,10 @@ func (s *Server) handleOpenStream(_ context.Context, call *Call, request *openSt
 	if request.Address != "" && s.config.Address != "" && request.Address != s.config.Address {
 		return nil, errcode.Conflict.Errorf("the stream for %s reached %s", request.Address, s.config.Address)
 	}
-	stream := &checkedStream{
-		Conn: call.connection, localCluster: s.config.GetCluster.getCluster(), remoteCluster: call.cluster,
-		getCluster: s.config.GetCluster, checkCaller: s.checkStreamCaller,
-		security: s.config.Security, credential: call.connection.identity.credential,
+	if cluster := s.config.GetCluster.getCluster(); call.cluster != cluster {
+		return nil, errcode.Conflict.Errorf("the node on %s refuses a stream of cluster %s, expected %s", call.connection.LocalAddr(), call.cluster, cluster)
 	}
-	if err := s.checkStreamCaller(call.cluster); err != nil {
-		return nil, errcode.Conflict.Errorf("the node on %s refuses the stream: %v", call.connection.LocalAddr(), err)
-	}
-	call.connection.stream = stream
+	call.connection.stream = &checkedStream{Conn: call.connection, security: s.config.Security, credential: call.connection.identity.credential}
 	return &struct{}{}, nil
 }
 

@@ -165,9 +165,6 @@ func (s *Server) convertError(request frameHeader, cause error) *errcode.Error {
 
 func (c *serverConnection) newReplyHeader(kind frameKind, request frameHeader) frameHeader {
 	reply := frameHeader{kind: kind, methodID: request.methodID, cluster: c.server.config.GetCluster.getCluster()}
-	if mayChange := c.server.config.MayChangeCluster; request.methodID == probeMethod.ID && request.cluster == 0 && mayChange != nil && mayChange() {
-		reply.cluster = 0
-	}
 	if request.target != 0 && request.target == c.server.config.ID {
 		reply.bootVersion, _ = c.server.getBoot()
 	}

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -111,9 +110,6 @@ func (s *Service) Run(ctx context.Context) {
 
 // chooseAddresses returns the peers of one round, and adds the announcements among them to announced.
 func (s *Service) chooseAddresses(servers []clustermap.Server, isFast bool, announced map[clustermap.Server]bool) (addresses []string) {
-	if s.node.Directories.Cluster() == 0 {
-		return nil
-	}
 	for rank, index := range rand.Perm(len(servers)) {
 		server := servers[index]
 		// A server that has moved tells everyone, at each address under which it learns of them.
@@ -152,27 +148,27 @@ func (s *Service) exchangeWith(ctx context.Context, address string, digest uint6
 }
 
 func (s *Service) sendEntries(ctx context.Context, address string, digest uint64, servers ...clustermap.Server) (received []clustermap.Server, err error) {
-	request := &protocol.AddressExchange{Digest: digest, Servers: servers, Masters: s.masters.Addresses()}
+	request := &protocol.AddressExchange{Digest: digest, Servers: servers, MasterSet: s.masters.GetMasterSet()}
 	// Any node of the cluster will do, so that servers that swapped addresses still find each other.
 	response, err := protocol.ExchangeAddresses.Call(ctx, s.node.Client, transport.Peer{Address: address}, request)
 	if err != nil {
 		return nil, err
 	}
+	s.masters.MergeMasterSet(response.MasterSet)
 	s.mergeReceived(response.Servers)
 	return response.Servers, nil
 }
 
 func (s *Service) handleExchange(_ context.Context, _ *transport.Call, request *protocol.AddressExchange) (*protocol.AddressExchange, error) {
-	// A server on an empty disk has no cluster ID for the transport to compare, and routes reads before any master answers.
-	isCommon := func(address string) bool { return slices.Contains(request.Masters, address) }
-	if s.node.Directories.Cluster() == 0 && !slices.ContainsFunc(s.masters.Addresses(), isCommon) {
-		return nil, errcode.Conflict.Errorf("server %s has joined no cluster, and knows none of the masters %v", s.node.ID, request.Masters)
-	}
+	s.masters.MergeMasterSet(request.MasterSet)
 	s.mergeReceived(request.Servers)
-	return buildResponse(request, s.node.Map.ListServers()), nil
+	response := BuildResponse(request, s.node.Map.ListServers())
+	response.MasterSet = s.masters.GetMasterSet()
+	return response, nil
 }
 
-func buildResponse(request *protocol.AddressExchange, servers []clustermap.Server) *protocol.AddressExchange {
+// BuildResponse answers request for a node whose address book is servers.
+func BuildResponse(request *protocol.AddressExchange, servers []clustermap.Server) *protocol.AddressExchange {
 	response := &protocol.AddressExchange{}
 	if request.Digest != computeDigest(servers) {
 		response.Servers = servers

@@ -25,10 +25,7 @@ func (s *Service) loadPeers() (supersededVersion uint64) {
 	for _, stored := range copies {
 		s.node.Map.MergeServers(stored.Servers...)
 		s.masters.AddAddresses(stored.Masters)
-		// A copy without a set has no cluster ID, so it would replace the set of another copy.
-		if stored.MasterSet.Version > 0 {
-			s.masters.MergeMasterSet(stored.MasterSet)
-		}
+		s.masters.MergeMasterSet(stored.MasterSet)
 	}
 	s.stored.Store(new(storedPeers))
 	if len(copies) == 1 {
@@ -61,7 +58,7 @@ func (s *Service) persistPeers(ctx context.Context) error {
 		current.Servers = append(slices.DeleteFunc(current.Servers, func(server clustermap.Server) bool { return server.ID == self.ID }), self)
 	}
 	if computeDigest(current.Servers) == computeDigest(stored.Servers) && slices.Equal(current.Masters, stored.Masters) &&
-		current.MasterSet.Version == stored.MasterSet.Version && current.SupersededVersion == stored.SupersededVersion {
+		!current.MasterSet.IsNewerThan(stored.MasterSet) && current.SupersededVersion == stored.SupersededVersion {
 		return nil
 	}
 	if err := s.node.Directories.WriteState(datadir.PeersFile, current); err != nil {

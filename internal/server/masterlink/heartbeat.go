@@ -20,7 +20,7 @@ const (
 	// minHeartbeatGap merges a burst of changes into few heartbeats. A single change is sent at once.
 	minHeartbeatGap  = 20 * time.Millisecond
 	heartbeatTimeout = 10 * time.Second
-	// joinInterval is the heartbeat interval until the server has joined a cluster and is ready.
+	// joinInterval is the heartbeat interval until the server is ready.
 	joinInterval = 100 * time.Millisecond
 	// initialSequence is never sent, so the first heartbeats are empty deltas that no leader can apply. The
 	// inventory then goes once to a leader that asks for it, and not to every master during an election.
@@ -34,8 +34,6 @@ type Inventory interface {
 	// ListVolumes returns every volume of which the server stores anything. It may repeat a volume.
 	ListVolumes() []clustermap.VolumeID
 	BuildReport(clustermap.VolumeID) protocol.VolumeReport
-	// JoinCluster persists the leader's cluster ID, or fails if the server belongs to another cluster.
-	JoinCluster(clustermap.ClusterID) error
 }
 
 // Reporter sends the heartbeats of one server.
@@ -111,6 +109,9 @@ func (r *Reporter) FlushReports(ctx context.Context) error {
 	}
 }
 
+// HasResponse reports whether a leader has answered a heartbeat.
+func (r *Reporter) HasResponse() bool { return r.responseTime.Load() != nil }
+
 // IsClusterEmpty reports whether the last response of the leader showed that no volume exists.
 func (r *Reporter) IsClusterEmpty() bool { return r.isClusterEmpty.Load() }
 
@@ -127,7 +128,7 @@ func (r *Reporter) Run(ctx context.Context, inventory Inventory) {
 	for wasFailing := false; ctx.Err() == nil; {
 		request := r.buildRequest(inventory)
 		startTime := time.Now()
-		err := r.sendRequest(ctx, inventory, request)
+		err := r.sendRequest(ctx, request)
 		if isFailing := err != nil && ctx.Err() == nil; isFailing != wasFailing {
 			r.logTransition(err)
 			wasFailing = isFailing
@@ -135,7 +136,7 @@ func (r *Reporter) Run(ctx context.Context, inventory Inventory) {
 		if isInventoryRequested := request.BaseSequence != 0 && r.acknowledgedSequence == 0; isInventoryRequested {
 			continue
 		}
-		if err != nil || request.Cluster == 0 || !request.IsReady {
+		if err != nil || !request.IsReady {
 			wait.Sleep(ctx, joinInterval)
 			continue
 		}
@@ -193,7 +194,7 @@ func (r *Reporter) buildRequest(inventory Inventory) *protocol.HeartbeatRequest 
 	return request
 }
 
-func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request *protocol.HeartbeatRequest) error {
+func (r *Reporter) sendRequest(ctx context.Context, request *protocol.HeartbeatRequest) error {
 	callCtx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	sendTime := time.Now()
@@ -214,7 +215,7 @@ func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request
 	r.responseTime.Store(new(time.Now()))
 	r.masters.AddAddresses(response.Masters)
 	r.acknowledgedSequence, r.requestedGap = request.Sequence, response.MinGap
-	r.isClusterEmpty.Store(response.Cluster != 0 && !response.MayHaveVolumes)
+	r.isClusterEmpty.Store(!response.MayHaveVolumes)
 	if r.OnResponse != nil {
 		r.OnResponse(response)
 	}
@@ -227,8 +228,5 @@ func (r *Reporter) sendRequest(ctx context.Context, inventory Inventory, request
 		}
 		r.startedFlushes = nil
 	}
-	if response.Cluster == 0 {
-		return nil
-	}
-	return inventory.JoinCluster(response.Cluster)
+	return nil
 }

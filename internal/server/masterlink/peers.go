@@ -26,7 +26,8 @@ func (r *Reporter) ServePeers(n *node.Node) {
 	protocol.GetBootID.Handle(n.Server, func(context.Context, *transport.Call, *protocol.Empty) (*clustermap.BootID, error) {
 		return new(n.BootID), nil
 	})
-	protocol.GetMasterSet.Handle(n.Server, func(context.Context, *transport.Call, *protocol.Empty) (*protocol.MasterSetReport, error) {
+	protocol.ExchangeMasterSet.Handle(n.Server, func(_ context.Context, _ *transport.Call, offered *protocol.MasterSet) (*protocol.MasterSetReport, error) {
+		r.masters.MergeMasterSet(*offered)
 		return r.masters.BuildMasterSetReport(), nil
 	})
 	protocol.FindProxy.Handle(n.Server, func(context.Context, *transport.Call, *protocol.Empty) (*transport.Peer, error) {

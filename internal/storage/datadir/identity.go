@@ -40,6 +40,12 @@ func ReadServerID(path string) (clustermap.ServerID, error) {
 	return stored.getCurrentID(), err
 }
 
+// ReadClusterID is ReadServerID for the cluster ID.
+func ReadClusterID(path string) (clustermap.ClusterID, error) {
+	stored, err := decodeIdentity(func(file StateFile) stateCopy { return file.readCopy(vfs.OS, path) })
+	return stored.Cluster, err
+}
+
 // decodeIdentity returns the identity of the directory whose files getCopy returns.
 func decodeIdentity(getCopy func(StateFile) stateCopy) (decoded identity, err error) {
 	stored := getCopy(identityFile)
@@ -70,11 +76,6 @@ func (s *Set) JoinCluster(cluster clustermap.ClusterID) error {
 		return fmt.Errorf("data directories belong to cluster %s, not %s", s.Cluster(), cluster)
 	}
 	return nil
-}
-
-// ReplaceCluster is JoinCluster for directories that have never held a file of a volume.
-func (s *Set) ReplaceCluster(cluster clustermap.ClusterID) error {
-	return s.updateIdentity(func(next *identity) { next.Cluster = cluster })
 }
 
 // RaiseFence durably raises the fence to at least incarnation. No action under a lower one runs after it returns.
@@ -160,7 +161,7 @@ func (s *Set) loadIdentity() error {
 		case err == nil:
 			ownedPaths[stored.Server] = append(ownedPaths[stored.Server], directory.Path)
 		}
-		// ReplaceCluster skips a directory that is out of service, and precedes the first file of a volume.
+		// Up to f728bdf, a server without volumes could take another cluster ID, and skipped a directory that was out of service.
 		if merged.Cluster != 0 && stored.Cluster != 0 && stored.Cluster != merged.Cluster && directory.mayHaveVolumeFiles() {
 			merged.Cluster = stored.Cluster
 		}

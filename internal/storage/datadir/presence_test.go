@@ -67,7 +67,7 @@ func TestReturningDirectoryDoesNotRestoreAReplacedCluster(t *testing.T) {
 	fs := memfs.New()
 	require.NoError(t, openSet(t, fs, "/returning", "/used").JoinCluster(5))
 	fs = fs.Crash()
-	require.NoError(t, openSet(t, fs, "/used").ReplaceCluster(6))
+	require.NoError(t, openSet(t, fs, "/used").updateIdentity(func(next *identity) { next.Cluster = 6 }))
 	require.NoError(t, vfs.ReplaceFile(fs, "/used/journals/00000007.journal", nil))
 	for _, paths := range [][]string{{"/returning", "/used"}, {"/used", "/returning"}} {
 		require.EqualValues(t, 6, openSet(t, fs.Crash(), paths...).Cluster(), "paths %v", paths)

@@ -29,6 +29,9 @@ start_nodes() {
 stop_nodes() { jobs -rp | xargs -r kill; wait; }
 trap 'stop_nodes; rm -rf "$working_directory"' EXIT
 
+BELLSTORE_CLUSTER_ID=$("$program" master init --dir master-00)
+export BELLSTORE_CLUSTER_ID
+
 # Every tenth photo spans several checksum blocks, and is repetitive to keep the archive small.
 upload_photos() {
 	mkdir "$1"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -11,38 +12,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func init() {
 	maps.Copy(scenarios, map[string]func(c *cluster, writable, sealed roles){
-		"masters-two-replaced-return-empty":       (*cluster).restartTwoReplacedMastersEmpty,
-		"masters-lost-return-during-recovery":     (*cluster).restartLostMasterDuringRecovery,
-		"masters-all-replaced-return-empty":       (*cluster).restartWholeReplacedSetEmpty,
-		"masters-all-replaced-in-a-minority":      (*cluster).restartReplacedSetWithOneServer,
-		"masters-mixed-backups-on-old-addresses":  (*cluster).restoreMixedBackupsOnOldAddresses,
-		"masters-recovery-with-foreign-server":    (*cluster).recoverMastersWithForeignServer,
-		"masters-all-replaced-return-in-outage":   (*cluster).restartReplacedSetDuringOutage,
-		"masters-refused-restarts-first":          (*cluster).restartRefusedMasterBeforeReplacement,
-		"masters-one-replaced-empty-at-once":      (*cluster).restartReplacedMasterEmptyAtOnce,
-		"masters-replacement-crashes-at-once":     (*cluster).restartReplacedMasterAfterReplacementCrash,
-		"masters-backups-beside-replaced":         (*cluster).restoreBackupsBesideReplacedMaster,
-		"masters-lost-return-before-the-set":      (*cluster).restartLostMasterBeforeNewSet,
-		"masters-replaced-empty-without-quorum":   (*cluster).restartReplacedSetEmptyWithoutQuorum,
-		"masters-new-cluster-with-foreign-server": (*cluster).startNewClusterWithForeignServer,
+		"masters-two-replaced-return-empty":      (*cluster).restartTwoReplacedMastersEmpty,
+		"masters-lost-return-during-recovery":    (*cluster).restartLostMasterDuringRecovery,
+		"masters-all-replaced-return-empty":      (*cluster).restartWholeReplacedSetEmpty,
+		"masters-all-replaced-in-a-minority":     (*cluster).restartReplacedSetWithOneServer,
+		"masters-mixed-backups-on-old-addresses": (*cluster).restoreMixedBackupsOnOldAddresses,
+		"masters-recovery-with-foreign-server":   (*cluster).recoverMastersWithForeignServer,
+		"masters-all-replaced-return-in-outage":  (*cluster).restartReplacedSetDuringOutage,
+		"masters-refused-restarts-first":         (*cluster).restartRefusedMasterBeforeReplacement,
+		"masters-one-replaced-empty-at-once":     (*cluster).restartReplacedMasterEmptyAtOnce,
+		"masters-replacement-crashes-at-once":    (*cluster).restartReplacedMasterAfterReplacementCrash,
+		"masters-backups-beside-replaced":        (*cluster).restoreBackupsBesideReplacedMaster,
+		"masters-lost-return-before-the-set":     (*cluster).restartLostMasterBeforeNewSet,
+		"masters-replaced-empty-without-quorum":  (*cluster).restartReplacedSetEmptyWithoutQuorum,
 	})
 }
 
-// replaceAllMasters recovers on empty directories and new addresses.
+// replaceAllMasters recovers on empty directories and new addresses, which the servers do not know.
 func (c *cluster) replaceAllMasters() (replaced []*node) {
 	c.waitForMasters()
 	replaced = c.replaceMasterHosts(0, 1, 2)
-	c.restartNodes(shutDown, c.servers...)
-	c.startOnBackups(nil)
+	c.recoverOnBackups(nil)
 	return replaced
 }
 
@@ -91,6 +88,7 @@ func (c *cluster) restartLostMasterDuringRecovery(_, _ roles) {
 	c.stopNodes(shutDown, c.masters...)
 	lost := c.replaceMasterHosts(0, 1)
 	c.writeMasterFiles(c.masters[2], nil)
+	c.recoverMaster(c.masters[2])
 	c.startNodes(c.masters...)
 	time.Sleep(5 * time.Second)
 	c.startWithPeers(oldPeers, lost[0])
@@ -140,20 +138,20 @@ func (c *cluster) restoreMixedBackupsOnOldAddresses(_, _ roles) {
 			restored[1], restored[2] = backups[1], c.readMasterFiles(c.masters[2])
 		}
 		c.runLocked(func() { c.masters = oldPeers })
-		c.startOnBackups(restored)
+		c.recoverOnBackups(restored)
 	}
 }
 
 // startForeignServer simulates a server of another cluster, which has a leader. It sends heartbeats to masters until the test ends.
 func (c *cluster) startForeignServer(masters []*node) {
-	set := protocol.MasterSet{Cluster: 1, Version: 1, Addresses: []string{"foreign-master:1"}}
+	set := protocol.MasterSet{Cluster: ^c.id, Version: math.MaxInt64, Addresses: []string{"foreign-master:1"}}
 	entry := clustermap.Server{ID: 1, Version: 1, Address: "foreign-server:1"}
 	getCluster := func() clustermap.ClusterID { return set.Cluster }
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	machine := c.addMachine(entry.Address)
 	server := transport.NewServer(transport.ServerConfig{Address: entry.Address, GetCluster: getCluster, Logger: c.logger})
-	protocol.GetMasterSet.Handle(server, func(context.Context, *transport.Call, *protocol.Empty) (*protocol.MasterSetReport, error) {
+	protocol.ExchangeMasterSet.Handle(server, func(context.Context, *transport.Call, *protocol.MasterSet) (*protocol.MasterSetReport, error) {
 		return &protocol.MasterSetReport{MasterSet: set, HasLeader: true}, nil
 	})
 	c.tasks.Go(func() { _ = server.Serve(machine.Listen(), http.NotFoundHandler()) })
@@ -174,42 +172,32 @@ func (c *cluster) recoverMastersWithForeignServer(_, _ roles) {
 	c.waitForMasters()
 	c.stopNodes(shutDown, c.listNodes()...)
 	c.eraseMasters(c.masters)
+	require.NoError(c.t, c.declareRecovery(c.masters[0], true))
 	c.startForeignServer(c.masters)
 	c.startNodes(c.masters[:2]...)
 	time.Sleep(10 * time.Second)
-	// One master has the foreign set in memory, and one loads it from its directory.
 	c.restartNodes(shutDown, c.masters[0])
 	c.startNodes(c.listNodes()...)
 	c.waitForMasters()
 }
 
-// restartReplacedSetDuringOutage starts masters that have never seen their successors while all of those are down.
+// restartReplacedSetDuringOutage starts masters that have never seen their successors while all of those are down (K131).
 func (c *cluster) restartReplacedSetDuringOutage(_, _ roles) {
 	replaced := c.replaceAllMasters()
-	c.stopNodes(kill, c.masters...)
-	c.startWithPeers(replaced, replaced...)
-	time.Sleep(2 * masterFaultDuration)
-	c.startNodes(c.masters...)
-	time.Sleep(masterFaultDuration)
-	leaders := c.listLeaders(slices.Concat(replaced, c.masters))
-	require.Len(c.t, leaders, 1)
-	knownbug.ExpectFailure(c.t, "K131", func() error {
-		if slices.Contains(replaced, leaders[0]) {
-			return fmt.Errorf("the replaced master %s leads, expected one of %v", leaders[0].address, listAddresses(c.masters))
-		}
-		return nil
+	c.requireStateSurvives(replaced, func() {
+		c.stopNodes(kill, c.masters...)
+		c.startWithPeers(replaced, replaced...)
+		c.requireNoLeaderAmong(replaced)
+		c.requireNoLeaderAmong(replaced)
+		c.startNodes(c.masters...)
 	})
-	// Every photo must survive the takeover.
-	c.stopNodes(shutDown, c.masters...)
-	c.runLocked(func() { c.masters = replaced })
-	c.waitForMasters()
 }
 
 func (c *cluster) restartRefusedMasterBeforeReplacement(_, _ roles) {
 	c.waitForMasters()
 	oldPeers := slices.Clone(c.masters)
 	replaced := c.replaceMasterHosts(0)
-	c.startOnBackups(nil)
+	c.startMasters()
 	c.eraseMasters(replaced)
 	c.startWithPeers(oldPeers, replaced...)
 	time.Sleep(5 * time.Second)
@@ -220,7 +208,7 @@ func (c *cluster) restartRefusedMasterBeforeReplacement(_, _ roles) {
 	status, err := c.fetchStatus()
 	require.NoError(c.t, err)
 	require.ElementsMatch(c.t, listAddresses(c.masters), status.Masters)
-	c.startOnBackups(nil)
+	c.startMasters()
 }
 
 // replaceFollower returns as soon as the status lists the replacement, which is before the leader issues a set.
@@ -274,14 +262,14 @@ func (c *cluster) restartReplacedMasterAfterReplacementCrash(_, _ roles) {
 	c.startWithPeers(oldPeers, old)
 	c.requireNoLeaderAmong([]*node{old})
 	require.NoError(c.t, c.checkVoters())
-	c.startOnBackups(nil)
+	c.startMasters()
 }
 
 // restoreBackupsBesideReplacedMaster gives the leader a configuration in which the running, replaced master is a voter.
 func (c *cluster) restoreBackupsBesideReplacedMaster(_, _ roles) {
 	backups, oldPeers := c.backUpMasters(), slices.Clone(c.masters)
 	old := c.replaceMasterHosts(2)[0]
-	c.startOnBackups(nil)
+	c.startMasters()
 	c.startWithPeers(oldPeers, old)
 	time.Sleep(5 * time.Second)
 	c.restoreMasters(backups[:2])
@@ -291,7 +279,7 @@ func (c *cluster) restoreBackupsBesideReplacedMaster(_, _ roles) {
 func (c *cluster) restartLostMasterBeforeNewSet(_, _ roles) {
 	c.waitForMasters()
 	lost := c.replaceMasterHosts(0, 1, 2)
-	c.restartNodes(shutDown, c.servers...)
+	c.recoverMaster(c.masters[0])
 	c.startNodes(c.masters...)
 	time.Sleep(5 * time.Second)
 	c.startWithPeers(lost, lost[0])
@@ -299,7 +287,6 @@ func (c *cluster) restartLostMasterBeforeNewSet(_, _ roles) {
 	c.requireStateSurvives(lost, func() { c.startWithPeers(lost, lost[1]) })
 }
 
-// restartReplacedSetEmptyWithoutQuorum differs from restartLostMasterBeforeNewSet only in that the addresses were masters before.
 func (c *cluster) restartReplacedSetEmptyWithoutQuorum(_, _ roles) {
 	replaced := c.replaceAllMasters()
 	c.eraseMasters(replaced)
@@ -311,46 +298,4 @@ func (c *cluster) restartReplacedSetEmptyWithoutQuorum(_, _ roles) {
 		c.startNodes(c.masters...)
 		time.Sleep(masterFaultDuration)
 	})
-}
-
-// startNewClusterWithForeignServer gives the masters of a second cluster one heartbeat of a server of c, and then simulates their own servers.
-func (c *cluster) startNewClusterWithForeignServer(writable, _ roles) {
-	c.waitForMasters()
-	entry, found := c.fetchEntry(writable.members[0].address)
-	require.True(c.t, found)
-	report, err := protocol.GetMasterSet.Call(c.ctx, c.connections, transport.Peer{Address: entry.Address}, &protocol.Empty{})
-	require.NoError(c.t, err)
-	var masters []*node
-	for _, name := range []string{"second0", "second1", "second2"} {
-		masters = append(masters, &node{name: name, address: name + ":1", directory: c.t.TempDir()})
-	}
-	c.startWithPeers(masters, masters...)
-	defer c.stopNodes(shutDown, masters...)
-	time.Sleep(pollInterval)
-	var client *transport.Client
-	c.runLocked(func() {
-		client = transport.NewClient(transport.ClientConfig{DialContext: c.addMachine("second-servers:1").Dial})
-	})
-	defer client.Close()
-	sendHeartbeat := func(request *protocol.HeartbeatRequest) (cluster clustermap.ClusterID) {
-		for _, address := range listAddresses(masters) {
-			if response, err := protocol.Heartbeat.CallWithTimeout(c.ctx, time.Second, client, transport.Peer{Address: address}, request); err == nil {
-				cluster = response.Cluster
-			}
-		}
-		return cluster
-	}
-	sendHeartbeat(&protocol.HeartbeatRequest{Cluster: report.MasterSet.Cluster, Server: entry, MasterSet: report.MasterSet})
-	time.Sleep(10 * time.Second)
-	var cluster clustermap.ClusterID
-	for deadline := time.Now().Add(masterFaultDuration); cluster == 0; time.Sleep(pollInterval) {
-		require.True(c.t, time.Now().Before(deadline), "the second cluster has no leader")
-		cluster = slices.Max(parallel.Map(c.servers, func(server *node) clustermap.ClusterID {
-			id := clustermap.ServerID(slices.Index(c.servers, server) + 1)
-			return sendHeartbeat(&protocol.HeartbeatRequest{Server: clustermap.Server{ID: id, Version: 1, Address: "second-" + server.address}})
-		}))
-	}
-	require.NotEqual(c.t, report.MasterSet.Cluster, cluster)
-	time.Sleep(masterFaultDuration)
-	require.Len(c.t, c.listLeaders(masters), 1)
 }
