@@ -5,19 +5,18 @@ import (
 	"strconv"
 
 	"github.com/spf13/pflag"
+
+	"github.com/bellhaven-photos/bellstore/internal/bulk"
 )
 
-const (
-	// defaultConcurrency is less than the servers of the smallest cluster, so a read seldom queues behind a request of the command.
-	defaultConcurrency = 8
-	maxConcurrency     = 1024
-)
+// defaultConcurrency is less than the servers of the smallest cluster, so a read seldom queues behind a request of the command.
+const defaultConcurrency = 8
 
 // boundedCount is a flag value from 1 to maximum.
 type boundedCount struct{ value, maximum int }
 
 func addConcurrencyFlag(flags *pflag.FlagSet, concurrency int, itemName string) *int {
-	count := &boundedCount{value: concurrency, maximum: maxConcurrency}
+	count := &boundedCount{value: concurrency, maximum: bulk.MaxConcurrency}
 	flags.Var(count, "concurrency", "number of parallel "+itemName)
 	return &count.value
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/bulk/diskmap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
@@ -63,17 +64,17 @@ With --output, the file appears only once it is complete, and repeating an inter
 		}
 		batch := startBatch(command.Context(), output, "list", *concurrency, 0)
 		// The volumes have a fixed order, so a stop at unreadable ones would hide the later ones from every run.
-		batch.probeCluster = func(ctx context.Context) error {
+		batch.ProbeCluster = func(ctx context.Context) error {
 			_, err := runRequest(ctx, connection, store.ListVolumes)
 			return err
 		}
-		batch.totalCount.Store(int64(len(volumes)))
+		batch.TotalCount.Store(int64(len(volumes)))
 		for _, volume := range volumes {
-			batch.runItem("volume "+volume, func(context.Context) error {
-				return listVolume(batch, volume, store.List(batch.stopContext, volume), file)
+			batch.RunItem("volume "+volume, func(context.Context) error {
+				return listVolume(batch, volume, store.List(batch.StopContext, volume), file)
 			})
 		}
-		if err := errors.Join(batch.waitForItems(), volumeSetErr); err != nil {
+		if err := errors.Join(batch.WaitForItems(), volumeSetErr); err != nil {
 			return fmt.Errorf("%w; the listing is incomplete", err)
 		}
 		return file.commit()
@@ -97,9 +98,9 @@ func listVolume(batch *batch, volume string, entries iter.Seq2[client.ListEntry,
 	if file == nil {
 		return writeEntries(batch, entries, batch.output.printLines)
 	}
-	spool, err := createUnnamedFile(filepath.Dir(file.path))
+	spool, err := diskmap.CreateUnnamedFile(filepath.Dir(file.path))
 	if err != nil {
-		return batch.stopOnError(err)
+		return batch.StopOnError(err)
 	}
 	defer spool.Close()
 	if err := writeEntries(batch, entries, func(lines []byte) error {
@@ -108,7 +109,7 @@ func listVolume(batch *batch, volume string, entries iter.Seq2[client.ListEntry,
 	}); err != nil {
 		return err
 	}
-	return batch.stopOnError(file.appendVolume(volume, spool))
+	return batch.StopOnError(file.appendVolume(volume, spool))
 }
 
 // writeEntries passes only whole lines to write, because concurrent volumes share standard output.
@@ -121,9 +122,9 @@ func writeEntries(batch *batch, entries iter.Seq2[client.ListEntry, error], writ
 		listErr = errors.Join(listErr, err)
 		if lines.Len() >= listBufferSize {
 			if err := write(lines.Next(lines.Len())); err != nil {
-				return batch.stopOnError(err)
+				return batch.StopOnError(err)
 			}
 		}
 	}
-	return errors.Join(listErr, batch.stopOnError(write(lines.Bytes())))
+	return errors.Join(listErr, batch.StopOnError(write(lines.Bytes())))
 }

@@ -11,12 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/bulk"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
 // photoAction is the body of a command whose arguments are photo IDs.
-type photoAction func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error
+type photoAction func(ctx context.Context, connection *connectionFlags, store *client.Client, input bulk.IDInput) error
 
 // attachPhotoAction makes command parse all of its arguments, connect with scope, and run action.
 func attachPhotoAction(command *cobra.Command, scope auth.Scope, action photoAction) *cobra.Command {
@@ -37,11 +38,11 @@ func attachPhotoAction(command *cobra.Command, scope auth.Scope, action photoAct
 	return command
 }
 
-func (i idInput) getSingleID() (client.ID, error) {
-	if len(i.ids) != 1 {
+func getSingleID(input bulk.IDInput) (client.ID, error) {
+	if len(input.IDs) != 1 {
 		return client.ID{}, errcode.InvalidArgument.Errorf("expected exactly one photo ID as an argument")
 	}
-	return i.ids[0], nil
+	return input.IDs[0], nil
 }
 
 // getResult is the JSON form of a photo. It has either Path or Content.
@@ -64,29 +65,28 @@ Each file in the directory is named by its ID. One that has the right checksum a
 		Args:    cobra.MinimumNArgs(1),
 	}
 	path := command.Flags().StringP("output", "o", "", "write the photo to this `file` instead of standard output")
-	export := &exporter{output: output}
-	command.Flags().StringVar(&export.directoryPath, "output-directory", "", "write each photo to a file in this `directory`")
-	command.Flags().BoolVar(&export.ignoresMissing, "ignore-missing", false, "with --output-directory, skip the photos that are deleted or were never stored")
+	directoryPath := command.Flags().String("output-directory", "", "write each photo to a file in this `directory`")
+	ignoresMissing := command.Flags().Bool("ignore-missing", false, "with --output-directory, skip the photos that are deleted or were never stored")
 	printsMissing := command.Flags().Bool("print-missing", false, "download nothing, and print the IDs that are deleted or were never stored")
 	concurrency := addConcurrencyFlag(command.Flags(), defaultConcurrency, "downloads")
-	return attachPhotoAction(command, auth.ScopeShards, func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error {
-		export.getPhoto = bindRequest(connection, store.Get)
-		id, err := input.getSingleID()
+	return attachPhotoAction(command, auth.ScopeShards, func(ctx context.Context, connection *connectionFlags, store *client.Client, input bulk.IDInput) error {
+		config := buildBulkConfig(output, connection, store, *concurrency)
+		id, err := getSingleID(input)
 		switch {
-		case *printsMissing && (export.directoryPath != "" || *path != ""):
+		case *printsMissing && (*directoryPath != "" || *path != ""):
 			return errcode.InvalidArgument.Errorf("--print-missing excludes --output and --output-directory")
 		case *printsMissing:
-			return startBatch(ctx, output, "get", *concurrency, connection.timeout).printMissingIDs(input, bindRequest(connection, store.GetMetadata))
-		case export.directoryPath != "" && *path != "":
+			return bulk.PrintMissingIDs(ctx, config, input)
+		case *directoryPath != "" && *path != "":
 			return errcode.InvalidArgument.Errorf("--output and --output-directory exclude each other")
-		case export.directoryPath != "":
-			return export.exportPhotos(ctx, input, *concurrency, connection.timeout)
+		case *directoryPath != "":
+			return bulk.ExportPhotos(ctx, config, input, *directoryPath, *ignoresMissing)
 		case err != nil:
 			return fmt.Errorf("%w, or --output-directory", err)
 		case *path == "" && !output.isJSON && isTerminal(output.stdout):
 			return errcode.InvalidArgument.Errorf("standard output is a terminal: use -o FILE, or -o - to print the photo anyway")
 		}
-		photo, err := export.getPhoto(ctx, id)
+		photo, err := config.Store.Get(ctx, id)
 		if err != nil {
 			return err
 		}
@@ -123,15 +123,15 @@ func writeOutputFile(path string, content []byte) error {
 		}
 	}
 	if err := renameio.WriteFile(path, content, 0o666, renameio.WithTempDir(filepath.Dir(path))); err != nil {
-		return fmt.Errorf("write %s: %w", quoteIfNeeded(path), stripPath(err))
+		return fmt.Errorf("write %s: %w", quoteIfNeeded(path), bulk.StripPath(err))
 	}
 	return nil
 }
 
 func newLocateCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{Use: "locate ID", Short: "Show the volume and the servers that hold a photo", Args: cobra.ExactArgs(1)}
-	return attachPhotoAction(command, auth.ScopeRead, func(ctx context.Context, connection *connectionFlags, store *client.Client, input idInput) error {
-		id, err := input.getSingleID()
+	return attachPhotoAction(command, auth.ScopeRead, func(ctx context.Context, connection *connectionFlags, store *client.Client, input bulk.IDInput) error {
+		id, err := getSingleID(input)
 		if err != nil {
 			return err
 		}

@@ -5,17 +5,15 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
 	"strings"
 	"sync"
 	"text/tabwriter"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/term"
 
+	"github.com/bellhaven-photos/bellstore/internal/bulk/tsv"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
@@ -75,17 +73,7 @@ func isTerminal(writer io.Writer) bool {
 	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
-// quoteIfNeeded returns text unchanged unless it could break a line-based format or control a terminal.
-// Such text becomes a Go string literal. A result is quoted exactly if it starts with a double quote.
-func quoteIfNeeded(text string) string {
-	hasControlCharacter := strings.ContainsFunc(text, func(r rune) bool {
-		return unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp, unicode.Bidi_Control)
-	})
-	if hasControlCharacter || !utf8.ValidString(text) || strings.HasPrefix(text, `"`) {
-		return strconv.Quote(text)
-	}
-	return text
-}
+func quoteIfNeeded(text string) string { return tsv.QuoteIfNeeded(text) }
 
 // formatCount returns count with the matching form of noun, such as "1,200 volumes".
 func formatCount[T int | int64](count T, noun string) string {

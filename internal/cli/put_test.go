@@ -1,261 +1,33 @@
 package cli
 
 import (
-	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"os"
-	"path/filepath"
-	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
-
-	"github.com/bellhaven-photos/bellstore/client"
-	"github.com/bellhaven-photos/bellstore/internal/checksum"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
-const (
-	testManifestPath = "photos/manifest.tsv"
-	testConcurrency  = 4
-)
-
-// storedPhotos holds the content of each ID that runPut has uploaded.
-var storedPhotos sync.Map
-
-type putOutcome struct {
-	lines       []string
-	stderr      string
-	uploadCount int
-	err         error
-}
-
-// runPut uploads root to a fake store. beforeUpload, if not nil, decides the result of each upload.
-func runPut(ctx context.Context, root string, beforeUpload func(uploadNumber uint64) error) putOutcome {
-	return runUploader(pathManifest, beforeUpload, func(u *uploader) error { return u.uploadPaths(ctx, []string{root}, testConcurrency) }, root)
-}
-
-func runUploader(kind manifestKind, beforeUpload func(uploadNumber uint64) error, upload func(*uploader) error, roots ...string) putOutcome {
-	return runUploaderWithManifest(testManifestPath, kind, beforeUpload, upload, roots...)
-}
-
-func runUploaderWithManifest(manifestPath string, kind manifestKind, beforeUpload func(uploadNumber uint64) error, upload func(*uploader) error, roots ...string) putOutcome {
-	var stdout, stderr strings.Builder
-	var uploadCount atomic.Uint64
-	u := &uploader{output: &printer{stdout: &stdout, stderr: &stderr}}
-	u.putPhoto = func(ctx context.Context, content []byte, _ string) (client.ID, error) {
-		uploadNumber := uploadCount.Add(1)
-		id, err := client.ParseID(photoid.ID{Volume: 1, Cookie: rand.Uint64(), Checksum: checksum.Compute(content)}.String())
-		storedPhotos.Store(id, content)
-		if beforeUpload != nil {
-			err = beforeUpload(uploadNumber)
-		}
-		return id, errors.Join(err, ctx.Err())
-	}
-	u.getMetadata = func(_ context.Context, id client.ID) (client.Metadata, error) {
-		if _, found := storedPhotos.Load(id); !found {
-			return client.Metadata{}, errcode.NotFound
-		}
-		return client.Metadata{}, nil
-	}
-	u.getPhoto = func(_ context.Context, id client.ID) (*client.Photo, error) {
-		content, found := storedPhotos.Load(id)
-		if !found {
-			return nil, client.ErrNotFound
-		}
-		return &client.Photo{Content: content.([]byte)}, nil
-	}
-	var err error
-	if u.manifest, err = openManifest(manifestPath, kind, roots...); err == nil {
-		err = errors.Join(upload(u), u.manifest.Close())
-	}
-	return putOutcome{slices.Sorted(strings.Lines(stdout.String())), stderr.String(), int(uploadCount.Load()), err}
-}
-
-// createPhotos enters a new working directory and fills photos/ with files that contain their names.
-func createPhotos(t *testing.T, numberedCount int, names ...string) {
-	t.Chdir(t.TempDir())
-	for index := range numberedCount {
-		names = append(names, fmt.Sprint(index))
-	}
-	for _, name := range names {
-		path := filepath.Join("photos", name)
-		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
-		require.NoError(t, os.WriteFile(path, []byte(name), 0o644))
-	}
-}
-
-func TestPutResumesWithUnusualNames(t *testing.T) {
-	names := []string{"a b.jpg", "tab\t", "line\nbreak", "return\r", "\x1b[31m", "\xff\xfe", `"quoted"`, `back\slash`, "日本/語.png", "space "}
-	createPhotos(t, 0, names...)
-	first := runPut(t.Context(), "photos", nil)
-	require.NoError(t, first.err)
-	assert.Len(t, first.lines, len(names))
-	for _, line := range first.lines {
-		assert.Regexp(t, `^[a-z2-7]{32}\t\P{Cc}+\n$`, line)
-	}
-	second := runPut(t.Context(), "photos/", nil)
-	assert.Equal(t, putOutcome{lines: first.lines}, second)
-
-	require.NoError(t, os.WriteFile("photos/a b.jpg", []byte("changed"), 0o644))
-	assert.Equal(t, 1, runPut(t.Context(), "./photos", nil).uploadCount)
-}
-
-func TestPutResumesFromEveryTruncationOfCRLFManifest(t *testing.T) {
-	createPhotos(t, 0, "1", "10")
-	lines := runPut(t.Context(), "photos", nil).lines
-	manifestText := strings.ReplaceAll(strings.Join(lines, "\n"), "\n", "\r\n")
-	for length := range len(manifestText) + 1 {
-		require.NoError(t, os.WriteFile(testManifestPath, []byte(manifestText[:length]), 0o600))
-		missingLines := slices.DeleteFunc(slices.Clone(lines), func(line string) bool {
-			return strings.Contains(manifestText[:length], line[:photoid.TextSize])
-		})
-		resumed := runPut(t.Context(), "photos", nil)
-		require.NoError(t, resumed.err)
-		require.Equal(t, len(missingLines), resumed.uploadCount, "length %d", length)
-		require.Equal(t, putOutcome{lines: resumed.lines}, runPut(t.Context(), "photos", nil), "length %d", length)
-	}
-}
-
-func TestPutResumesFromAnEditedManifest(t *testing.T) {
-	for name, replacer := range map[string]*strings.Replacer{
-		"third column":  strings.NewReplacer("\n", "\tnote\n"),
-		"CR line ends":  strings.NewReplacer("\n", "\r"),
-		"trailing tabs": strings.NewReplacer("\n", "\t\t\n"),
-		"padded cells":  strings.NewReplacer("\t", " \t\t ", "\n", "  \n \t\n\t "),
-	} {
-		t.Run(name, func(t *testing.T) {
-			createPhotos(t, 3, "a b", "tab\t")
-			lines := runPut(t.Context(), "photos", nil).lines
-			edited := "\ufeff" + replacer.Replace(strings.Join(lines, ""))
-			require.NoError(t, os.WriteFile(testManifestPath, []byte(edited), 0o600))
-			assert.Equal(t, putOutcome{lines: lines}, runPut(t.Context(), "photos", nil))
-			resumed, err := os.ReadFile(testManifestPath)
-			require.NoError(t, err)
-			assert.Equal(t, strings.TrimSpace(edited), strings.TrimSpace(string(resumed)), "every line must match by its path")
-		})
-	}
-}
-
-func TestPutResumesAfterARename(t *testing.T) {
-	createPhotos(t, 0, "old/a", "old/b")
-	// These two differ, and have the same CRC-32C.
-	colliding := []string{"content 1371838", "content 2000402"}
-	require.Equal(t, checksum.Compute([]byte(colliding[0])), checksum.Compute([]byte(colliding[1])))
-	for name, content := range map[string]string{"twin1": "twin", "twin2": "twin", "collision": colliding[0]} {
-		require.NoError(t, os.WriteFile("photos/old/"+name, []byte(content), 0o644))
-	}
-	require.Equal(t, 5, runPut(t.Context(), "photos", nil).uploadCount)
-	require.NoError(t, errors.Join(os.Rename("photos/old", "photos/new"), os.WriteFile("photos/another", []byte(colliding[1]), 0o644)))
-
-	renamed := runPut(t.Context(), "photos", nil)
-	require.NoError(t, renamed.err)
-	assert.Equal(t, 1, renamed.uploadCount)
-	ids := map[client.ID]bool{}
-	for _, text := range renamed.lines {
-		line, err := parseManifestLine(text)
+func TestImportRefusesAListThatIsAFileOfItsManifest(t *testing.T) {
+	useClosedEndpoint(t)
+	const input = "1\thttp://127.0.0.1:1/1"
+	for _, listPath := range []string{"m", "m.sources", "m.state", "m.url-digests"} {
+		t.Chdir(t.TempDir())
+		require.NoError(t, os.WriteFile(listPath, []byte(input), 0o600))
+		_, _, stderr := runCommand("put", "--timeout", "100ms", "--manifest", "m", "--from-urls", "./"+listPath)
+		assert.Contains(t, stderr, "is a file of the manifest", listPath)
+		content, err := os.ReadFile(listPath)
 		require.NoError(t, err)
-		expected, err := os.ReadFile(line.name)
-		require.NoError(t, err)
-		stored, _ := storedPhotos.Load(line.id)
-		assert.Equal(t, expected, stored, line.name)
-		ids[line.id] = true
-	}
-	assert.Len(t, ids, 6, "each file has its own ID")
-	assert.Equal(t, putOutcome{lines: renamed.lines}, runPut(t.Context(), "photos", nil))
-
-	require.NoError(t, os.WriteFile("photos/new/twin3", []byte("twin"), 0o644))
-	assert.Equal(t, 1, runPut(t.Context(), "photos", nil).uploadCount, "a copy is a new file")
-}
-
-func TestFileOfSeveralArgumentsIsStoredOnce(t *testing.T) {
-	createPhotos(t, 2)
-	roots := []string{"photos/0", "photos/0", "photos", "./photos/../photos/1"}
-	for _, expectedUploadCount := range []int{2, 0} {
-		outcome := runUploader(pathManifest, nil, func(u *uploader) error { return u.uploadPaths(t.Context(), roots, testConcurrency) }, roots...)
-		require.NoError(t, outcome.err)
-		assert.Equal(t, expectedUploadCount, outcome.uploadCount)
-		assert.Len(t, outcome.lines, 5)
-		assert.Len(t, slices.CompactFunc(outcome.lines, func(a, b string) bool { return a[:photoid.TextSize] == b[:photoid.TextSize] }), 2)
-		assert.Len(t, readManifestLines(t), 2)
-	}
-}
-
-func TestPutLeavesForeignManifestUnchanged(t *testing.T) {
-	createPhotos(t, 1, "manifest.tsv")
-	outcome := runPut(t.Context(), "photos", nil)
-	assert.ErrorContains(t, outcome.err, "line 1")
-	content, err := os.ReadFile(testManifestPath)
-	require.NoError(t, err)
-	assert.Equal(t, "manifest.tsv", string(content))
-}
-
-func TestPutReportsFailuresAndContinues(t *testing.T) {
-	createPhotos(t, 5, "huge")
-	require.NoError(t, errors.Join(os.Truncate("photos/huge", 1<<36), unix.Mkfifo("photos/fifo", 0o600),
-		os.Symlink("missing", "photos/dangling"), os.Symlink(".", "photos/cycle")))
-	outcome := runPut(t.Context(), "photos", nil)
-	assert.ErrorContains(t, outcome.err, "4 of 9 failed")
-	assert.Len(t, outcome.lines, 5)
-	for _, name := range []string{"huge", "fifo", "dangling", "cycle"} {
-		assert.Contains(t, outcome.stderr, "photos/"+name+": ")
-	}
-}
-
-func TestInterruptedPutRecordsEveryUpload(t *testing.T) {
-	createPhotos(t, 100)
-	ctx, interrupt := context.WithCancel(t.Context())
-	defer interrupt()
-	first := runPut(ctx, "photos", func(uploadNumber uint64) error {
-		if uploadNumber >= 30 {
-			interrupt()
-		}
-		return nil
-	})
-	assert.ErrorIs(t, first.err, context.Canceled)
-	assert.Less(t, first.uploadCount, 30+testConcurrency)
-	assert.Equal(t, 100, first.uploadCount+runPut(t.Context(), "photos", nil).uploadCount)
-}
-
-func TestPutStopsWhenEveryUploadWouldFail(t *testing.T) {
-	createPhotos(t, 200)
-	for code, failureLimit := range map[errcode.Code]int{errcode.Unauthorized: 1, errcode.Unavailable: maxConsecutiveOutageCount} {
-		outcome := runPut(t.Context(), "photos", func(uint64) error { return code })
-		assert.ErrorIs(t, outcome.err, code)
-		assert.Less(t, outcome.uploadCount, failureLimit+testConcurrency)
+		assert.Equal(t, input, string(content), listPath)
 	}
 }
 
 func TestWriteOutputFileKeepsSymbolicLink(t *testing.T) {
-	createPhotos(t, 1)
-	require.NoError(t, os.Symlink("photos/0", "link"))
+	t.Chdir(t.TempDir())
+	require.NoError(t, errors.Join(os.WriteFile("photo", []byte("old"), 0o600), os.Symlink("photo", "link")))
 	require.NoError(t, writeOutputFile("link", []byte("new")))
-	content, err := os.ReadFile("photos/0")
+	content, err := os.ReadFile("photo")
 	require.NoError(t, err)
 	assert.Equal(t, "new", string(content))
-}
-
-func FuzzManifestLine(f *testing.F) {
-	f.Add("photos/a.jpg")
-	f.Add("\"line\nbreak\xff")
-	id, err := client.ParseID(photoid.ID{Volume: 1, Checksum: checksum.Compute(nil)}.String())
-	require.NoError(f, err)
-	f.Fuzz(func(t *testing.T, path string) {
-		text := formatManifestLine(id, path)
-		require.False(t, strings.ContainsAny(text, "\r\n\x00"))
-		line, err := parseManifestLine(text)
-		require.NoError(t, err)
-		require.Equal(t, id, line.id)
-		require.Equal(t, strings.TrimSpace(path), strings.TrimSpace(line.name))
-		_, err = parseManifestLine(id.String() + "\t" + path)
-		require.NoError(t, err)
-	})
 }

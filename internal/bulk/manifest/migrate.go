@@ -1,0 +1,112 @@
+package manifest
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/bellhaven-photos/bellstore/internal/bulk/tsv"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+)
+
+// migrate brings the manifest to currentVersion. If isReplaced is set, m.file is no longer the manifest.
+//
+// The write of the state file commits the migration. Before it, the manifest is unchanged, and a repeat starts again.
+// After it, a repeat only installs MANIFEST.migrated.
+func (m *Manifest) migrate() (isReplaced bool, err error) {
+	info, err := m.file.Stat()
+	if err != nil {
+		return false, err
+	}
+	if kind := m.getRecordedKind(); kind != "" && kind != m.options.Kind && info.Size() > 0 {
+		return false, errcode.InvalidArgument.Errorf("its lines have %s, and this command needs %s; use another manifest", kind, m.options.Kind)
+	}
+	if m.state.Version != currentVersion || m.state.Kind != m.options.Kind {
+		if err := m.writeMigratedFile(); err != nil {
+			return false, err
+		}
+		if err := removeIfPresent(m.path + legacySourcesSuffix); err != nil {
+			return false, err
+		}
+		m.state = state{Version: currentVersion, Kind: m.options.Kind, Truncated: m.state.Truncated}
+		if err := m.saveState(); err != nil {
+			return false, err
+		}
+	}
+	if err := os.Rename(m.path+migratedSuffix, m.path); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, vfs.OS.SyncDirectory(m.directory)
+}
+
+func removeIfPresent(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// getRecordedKind returns "" if the state file does not show it.
+func (m *Manifest) getRecordedKind() Kind {
+	switch {
+	case m.state.HasExactKeys:
+		return Keys
+	case m.state.BaseDirectory != "":
+		return Paths
+	}
+	return m.state.Kind
+}
+
+// writeMigratedFile leaves no MANIFEST.migrated if no line changes.
+func (m *Manifest) writeMigratedFile() error {
+	if err := removeIfPresent(m.path + migratedSuffix); err != nil {
+		return err
+	}
+	if m.options.Kind == Keys { // The scan rejects a file that is no manifest, before it gets a state file.
+		return m.scanLines(func(Line, string) error { return nil })
+	}
+	base, err := m.selectBaseDirectory()
+	if err != nil {
+		return err
+	}
+	_, err = m.rewritePaths(m.path+migratedSuffix, func(line Line) (string, error) {
+		if base == "" && !filepath.IsAbs(line.Name) {
+			return "", errcode.InvalidArgument.Errorf("no %s file says where the path of line %d starts; pass --base DIR: "+
+				"the directory in which an earlier release ran, or else the manifest's", stateSuffix, line.Number)
+		}
+		// 9004693 did not quote the outer spaces of a path.
+		if path := joinPath(base, line.paddedName); line.paddedName != line.Name && strings.TrimSpace(line.paddedName) == line.Name && HasChecksum(path, GetChecksum(line.ID)) {
+			line.Name = line.paddedName
+		}
+		path := m.resolver.resolveFile(joinPath(base, line.Name))
+		// The absolute paths below the recorded base directory move with it.
+		if relativePath, isBelow := cutDirectory(path, string(m.state.BaseDirectory)); isBelow && filepath.IsAbs(line.Name) && base != "" {
+			if movedPath := filepath.Join(base, relativePath); movedPath != path && HasChecksum(movedPath, GetChecksum(line.ID)) {
+				path = movedPath
+			}
+		}
+		return path, nil
+	})
+	return err
+}
+
+// selectBaseDirectory returns "" if the directory is unknown.
+func (m *Manifest) selectBaseDirectory() (string, error) {
+	switch base := m.options.BaseDirectory; {
+	case base != "":
+		if !isDirectory(base) {
+			return "", errcode.InvalidArgument.Errorf("--base %s is not a directory", tsv.QuoteIfNeeded(base))
+		}
+		return m.resolver.resolveDirectory(base), nil
+	case m.state.BaseDirectory != "" && string(m.state.ManifestDirectory) == m.directory:
+		return string(m.state.BaseDirectory), nil
+	case m.options.GetFileKey != nil: // No match depends on the directory.
+		return m.directory, nil
+	}
+	return "", nil
+}
