@@ -14,7 +14,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/test/harness"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // removeTombstone overwrites the record of photo with the upload mark, which leaves the journal at path intact.
@@ -57,8 +56,9 @@ func TestDeleteOfTheSizeOfALostTombstoneIsErased(t *testing.T) {
 	v.waitForCondition("the second photo is erased", func() bool { return v.countStoredPhotos([]*harness.Photo{second}) == 0 })
 }
 
-// The edited journals are those that remain if an encoder of 9004693 had the only tombstone, and is lost.
-func TestPhotoOfATombstoneThatAnEarlierEncoderLostStaysNotFound(t *testing.T) {
+// returnLateLog runs beforeEncode on a volume whose only copy of photo is a log from before the seal, and then lets the
+// leader find that log. The edited journals are those that remain if an encoder of 9004693 had the only tombstone, and is lost.
+func returnLateLog(t *testing.T, beforeEncode func(*volume, *harness.Photo)) (*volume, *harness.Photo) {
 	t.Parallel()
 	v := startCluster(t, localcluster.Config{MasterCount: 1}).fillVolume()
 	photo, logPath := v.photos[0], v.listFiles(v.listReplicas()[0], datadir.Replicas)[0]
@@ -79,15 +79,32 @@ func TestPhotoOfATombstoneThatAnEarlierEncoderLostStaysNotFound(t *testing.T) {
 	}
 	require.NoError(t, os.WriteFile(logPath, lateLog, 0o600))
 	v.RestartNodes(members...)
-	v.waitForCondition("a repeated delete is answered", func() bool {
-		status, _, _ := v.SendRequest(members[0], http.MethodDelete, photo.Path(), nil)
-		return status == http.StatusNotFound || status == http.StatusNoContent
-	})
+	beforeEncode(v, photo)
 	v.RestartNodes(v.Masters()...)
 	v.waitForCondition("the late log is dropped", func() bool {
 		_, err := os.Stat(logPath)
 		return err != nil
 	})
 	v.WaitUntil(v.checkRedundancy)
-	knownbug.ExpectFailure(t, "K336", func() error { return v.CheckHTTPRead(members[0], photo) })
+	return v, photo
+}
+
+func TestLateLogDoesNotRestoreAPhotoWhoseDeleteGotNotFound(t *testing.T) {
+	v, photo := returnLateLog(t, func(v *volume, photo *harness.Photo) {
+		v.waitForCondition("a repeated delete is answered", func() bool {
+			status, _, _ := v.SendRequest(v.Servers()[0], http.MethodDelete, photo.Path(), nil)
+			return status == http.StatusNotFound || status == http.StatusNoContent
+		})
+	})
+	require.NoError(t, v.CheckHTTPRead(v.Servers()[0], photo))
+	require.Zero(t, v.countStoredPhotos([]*harness.Photo{photo}))
+}
+
+// An earlier release stored nothing when it answered a delete with 404, so the files equal those of an acknowledged photo.
+func TestLateLogRestoresAPhotoWithoutAnyTombstone(t *testing.T) {
+	v, photo := returnLateLog(t, func(*volume, *harness.Photo) {})
+	status, content, err := v.SendRequest(v.Servers()[0], http.MethodGet, photo.Path(), nil)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, status)
+	require.Equal(t, photo.Content, content)
 }

@@ -36,8 +36,17 @@ const Never Instant = math.MaxInt64
 type DeleteTarget struct {
 	ID         photoid.ID
 	RecordSize uint32
+	// IsAbsent selects tombstone.NewAbsent, which ignores RecordSize.
+	IsAbsent bool
 	// IsUrgent starts the batch even if the window is full, because an upload waits for it.
 	IsUrgent bool
+}
+
+func (t DeleteTarget) buildTombstone() tombstone.Tombstone {
+	if t.IsAbsent {
+		return tombstone.NewAbsent(t.ID)
+	}
+	return tombstone.New(t.ID, t.RecordSize)
 }
 
 // Batch holds the deletes of one volume that share their rounds and their wait for the leases.
@@ -128,7 +137,7 @@ func (q *DeleteQueue) AddDelete(placement *clustermap.Placement, target DeleteTa
 	}
 	batch.placement, batch.ids = placement, append(batch.ids, target.ID)
 	batch.isUrgent = batch.isUrgent || target.IsUrgent
-	batch.Tombstones = append(batch.Tombstones, tombstone.New(target.ID, target.RecordSize))
+	batch.Tombstones = append(batch.Tombstones, target.buildTombstone())
 	q.batchesByID[target.ID] = batch
 	return batch
 }

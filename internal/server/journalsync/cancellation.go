@@ -32,8 +32,13 @@ func (t *Table) handleCancelUpload(_ context.Context, _ *transport.Call, request
 // CheckJournalCapacity precedes a tombstone for a needle that may not exist. It keeps invented IDs from
 // growing a journal beyond the length that the deletes of a full volume reach.
 func (t *Table) CheckJournalCapacity(id clustermap.VolumeID) error {
-	if count := len(t.GetJournalState(id).Log.Entries); count >= needlelog.MaxNeedleCount {
-		return errcode.OutOfSpace.Errorf("journal of volume %s has %d tombstones, limit is %d", id, count, needlelog.MaxNeedleCount)
+	log := t.GetJournalState(id).Log
+	return checkTombstoneCount(id, int64(len(log.Entries))-log.AbsentCount, "tombstones")
+}
+
+func checkTombstoneCount(id clustermap.VolumeID, count int64, description string) error {
+	if count >= needlelog.MaxNeedleCount {
+		return errcode.OutOfSpace.Errorf("journal of volume %s has %d %s, limit is %d", id, count, description, needlelog.MaxNeedleCount)
 	}
 	return nil
 }

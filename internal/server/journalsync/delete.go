@@ -60,7 +60,7 @@ func newDeleteCoordinator() *deleteCoordinator {
 }
 
 // Delete returns nil once no read can return any of targets, which are photos of volume. The caller has checked
-// that each exists or has a local tombstone, in which case its RecordSize is ignored. The deletes continue after
+// whether each exists. A local tombstone overrides its RecordSize and IsAbsent. The deletes continue after
 // ctx ends, so that a retry can join them.
 func (t *Table) Delete(ctx context.Context, volume clustermap.VolumeID, targets ...lease.DeleteTarget) error {
 	return t.deleteUntil(ctx, volume, targets, func(pending *pendingBatch) chan struct{} { return pending.done })
@@ -156,7 +156,7 @@ func (t *Table) startOrJoinDeletes(volume clustermap.VolumeID, targets []lease.D
 	joined := map[*pendingBatch]bool{}
 	for _, target := range targets {
 		if existing, found := t.findTombstone(target.ID); found {
-			target.RecordSize = existing.RecordSize
+			target.RecordSize, target.IsAbsent = existing.RecordSize, existing.IsAbsent()
 		}
 		joined[d.addDelete(placement, target)] = true
 	}

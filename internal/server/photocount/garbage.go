@@ -17,13 +17,15 @@ type garbageResult struct {
 
 // fillGarbageFields covers a journal with exactly the deleted bytes that the encoder applied. That is no proof of
 // equal tombstones: an unacknowledged one may be lost with the encoder, and a later one may have its size.
+// The tombstone of an absent ID has no size, and a concurrent encode may have taken its needle from a late log.
 func (c *Counter) fillGarbageFields(report *protocol.VolumeReport, journal tombstone.State) {
 	volume := report.Volume
 	var source needleSource
 	if journal.Placement != nil {
 		source, _ = findSource(journal.Placement, report)
 	}
-	if source.excludedBytes == 0 || source.excludedBytes != report.DeletedBytes {
+	mayHideGarbage := source.excludedBytes > 0 || source.generation != 0 && journal.Log.AbsentCount > 0
+	if !mayHideGarbage || source.excludedBytes != report.DeletedBytes {
 		c.garbageResults.Delete(volume)
 		return
 	}

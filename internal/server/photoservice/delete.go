@@ -37,6 +37,7 @@ func (s *Service) handleDeleteBatch(ctx context.Context, _ *transport.Call, requ
 
 // deletePhotos coordinates the deletes of ids, which have one volume. It returns a result for each, or one error
 // for all. A local tombstone alone never answers a delete: the one that wrote it may not have reached a quorum.
+// errcode.NotFound needs a tombstone too, because a log that returns later may hold the photo.
 func (s *Service) deletePhotos(ctx context.Context, ids []photoid.ID) ([]error, error) {
 	volume := ids[0].Volume
 	view, err := s.getMemberView(volume)
@@ -55,17 +56,27 @@ func (s *Service) deletePhotos(ctx context.Context, ids []photoid.ID) ([]error, 
 	}
 	errs := make([]error, len(ids))
 	var targets []lease.DeleteTarget
+	var deleteCount uint64
 	for index, check := range checks {
+		target := lease.DeleteTarget{ID: ids[index], RecordSize: check.recordSize}
 		switch {
 		case !errors.Is(check.err, errcode.NotFound):
-		case leaseErr != nil || s.members.IsDeleted(ids[index]):
-			check.recordSize, check.err = tombstone.UnknownRecordSize, leaseErr
+		case leaseErr != nil || s.members.IsDeleted(target.ID):
+			target.RecordSize, check.err = tombstone.UnknownRecordSize, leaseErr
 		case s.members.CountJournalDrops(volume) != dropCount:
 			check.err = errcode.NoLease.Errorf("server %s dropped its journal of volume %s during the delete", s.node.ID, volume)
+		default:
+			target.IsAbsent, check.err = true, s.members.CheckAbsentCapacity(volume)
 		}
-		if errs[index] = check.err; check.err == nil {
-			targets = append(targets, lease.DeleteTarget{ID: ids[index], RecordSize: check.recordSize})
+		if errs[index] = check.err; check.err != nil {
+			continue
 		}
+		if target.IsAbsent = target.IsAbsent || s.members.IsDeletedAsAbsent(target.ID); target.IsAbsent {
+			errs[index] = errcode.NotFound.Errorf("photo %s does not exist", target.ID.Redacted())
+		} else {
+			deleteCount++
+		}
+		targets = append(targets, target)
 	}
 	if len(targets) == 0 {
 		return errs, nil
@@ -73,6 +84,6 @@ func (s *Service) deletePhotos(ctx context.Context, ids []photoid.ID) ([]error, 
 	if err := s.members.Delete(ctx, volume, targets...); err != nil {
 		return nil, err
 	}
-	s.traffic.deleteCount.Add(uint64(len(targets)))
+	s.traffic.deleteCount.Add(deleteCount)
 	return errs, nil
 }

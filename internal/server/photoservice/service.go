@@ -29,6 +29,8 @@ type Membership interface {
 	CheckQuorumIsReachable(ctx context.Context, volume clustermap.VolumeID) error
 	Delete(ctx context.Context, volume clustermap.VolumeID, targets ...lease.DeleteTarget) error
 	CheckJournalCapacity(volume clustermap.VolumeID) error
+	CheckAbsentCapacity(volume clustermap.VolumeID) error
+	IsDeletedAsAbsent(id photoid.ID) bool
 	ListLatePeers() []clustermap.ServerID
 }
 

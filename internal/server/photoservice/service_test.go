@@ -113,7 +113,7 @@ func (f *fixture) requestDeletes(ctx context.Context, ids ...photoid.ID) (*proto
 	return protocol.DeleteBatch.Call(ctx, f.Master.Client, f.Master.GetPeer(f.coordinator.Node.ID), &protocol.DeleteBatchRequest{IDs: ids})
 }
 
-func TestBatchStoresTombstonesOnlyForPhotosThatExist(t *testing.T) {
+func TestBatchDeletesOnlyThePhotosThatExist(t *testing.T) {
 	runWithFixture(t, photoSize, func(t *testing.T, f *fixture) {
 		ids := slices.Repeat([]photoid.ID{f.id}, protocol.MaxDeleteBatchSize)
 		for _, invalid := range [][]photoid.ID{nil, append(ids, f.id), {f.id, {Volume: f.id.Volume + 1}}} {

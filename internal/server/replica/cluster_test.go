@@ -44,9 +44,10 @@ type testCluster struct {
 type testServer struct {
 	*Store
 	// disk is nil on the operating system's file system.
-	disk        *memfs.FS
-	changeCount atomic.Int64
-	stop        func()
+	disk            *memfs.FS
+	changeCount     atomic.Int64
+	isPermitExpired atomic.Bool
+	stop            func()
 }
 
 func startCluster(t testing.TB, sizeLimit int64) *testCluster {
@@ -74,6 +75,7 @@ func (c *testCluster) startServer(index int, fs vfs.FS, paths ...string) {
 	server.disk, _ = fs.(*memfs.FS)
 	n := nodetest.Start(c.t, fs, c.clusterMap, paths...)
 	n.MarkChanged = func(clustermap.VolumeID) { server.changeCount.Add(1) }
+	n.HasUploadPermit = func(clustermap.VolumeID) bool { return !server.isPermitExpired.Load() }
 	members, err := journalsync.Open(n)
 	require.NoError(c.t, err)
 	server.Store = Open(n, members, testMaxPhotoSize)

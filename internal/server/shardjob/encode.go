@@ -28,7 +28,7 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 		return err
 	}
 	// The new index omits deleted needles for good, so their tombstones must outlive this server.
-	if needles.tombstones.DeletedBytes > 0 {
+	if needles.tombstones.DeletedBytes > 0 || needles.tombstones.AbsentCount > 0 {
 		if err := e.members.ReplicateTombstones(ctx, e.placement.Volume, needles.tombstones.Entries); err != nil {
 			return err
 		}

@@ -77,12 +77,15 @@ func (c *Contents) Apply(update Update) {
 	}
 }
 
-// Find returns the tombstone with the key and cookie of id, or the one that was stored for id while it was unverified.
+// Find returns the tombstone with the key and cookie of id, or the one that was stored for id while it was unverified or absent.
 func (c *Contents) Find(id photoid.ID) (tombstone Tombstone, found bool) {
 	if tombstone, found = c.findEntry(New(id, 0)); found {
 		return tombstone, true
 	}
-	return c.findEntry(New(id, UnknownRecordSize))
+	if tombstone, found = c.findEntry(New(id, UnknownRecordSize)); found || c.Log.AbsentCount == 0 {
+		return tombstone, found
+	}
+	return c.findEntry(NewAbsent(id))
 }
 
 // findEntry ignores the record size of probe.

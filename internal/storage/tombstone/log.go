@@ -21,6 +21,8 @@ type Log struct {
 	DeletedCount int64
 	// CancellationCount is the number of Entries that cancel an upload.
 	CancellationCount int64
+	// AbsentCount is the number of Entries that are results of NewAbsent.
+	AbsentCount int64
 
 	// checkpoints[i] is the digest of the first (i+1)*checkpointInterval entries.
 	checkpoints []uint64
@@ -93,5 +95,8 @@ func (l *Log) appendEntry(tombstone Tombstone) {
 	}
 	if tombstone.IsCancellation() {
 		l.CancellationCount++
+	}
+	if tombstone.IsAbsent() {
+		l.AbsentCount++
 	}
 }

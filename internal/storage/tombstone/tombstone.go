@@ -20,6 +20,8 @@ const (
 	cancellationShardIndex = 15
 	// unverifiedShardIndex is in the key of the tombstone of an unverified ID, and of no needle.
 	unverifiedShardIndex = 14
+	// absentShardIndex is in the key of the tombstone of an absent ID, and of no needle.
+	absentShardIndex = 13
 
 	// UnknownRecordSize is the record size of an ID that no index or log has confirmed. No needle is that small.
 	// It is not zero, so that the tombstone starts a compaction if a concurrent encode recovers its needle.
@@ -37,10 +39,19 @@ type Tombstone struct {
 // a real needle may have the same key and cookie, and another checksum.
 func New(id photoid.ID, recordSize uint32) Tombstone {
 	if recordSize == UnknownRecordSize {
-		var encoded [photoid.BinarySize]byte
-		id.Key, id.Cookie = photoid.NewKey(unverifiedShardIndex, id.Key.Sequence()), xxhash.Sum64(id.Append(encoded[:0]))
+		return newForWholeID(id, unverifiedShardIndex, recordSize)
 	}
 	return Tombstone{Key: id.Key, Cookie: id.Cookie, RecordSize: recordSize}
+}
+
+// NewAbsent returns the tombstone of an ID that a complete index or log lacks. It keeps a late log from restoring that
+// photo. Its size is zero, so it is no garbage. It has its own shard index because earlier versions, which ignore it,
+// would repeat an unverified tombstone of size zero as one that matches any checksum.
+func NewAbsent(id photoid.ID) Tombstone { return newForWholeID(id, absentShardIndex, 0) }
+
+func newForWholeID(id photoid.ID, shardIndex int, recordSize uint32) Tombstone {
+	var encoded [photoid.BinarySize]byte
+	return Tombstone{Key: photoid.NewKey(shardIndex, id.Key.Sequence()), Cookie: xxhash.Sum64(id.Append(encoded[:0])), RecordSize: recordSize}
 }
 
 // NewCancellation returns the tombstone of an abandoned upload attempt. It ignores id.Key, which the
@@ -54,6 +65,9 @@ func NewSealMark() Tombstone { return Tombstone{Key: photoid.NewKey(unverifiedSh
 
 // IsCancellation reports whether t is a result of NewCancellation.
 func (t Tombstone) IsCancellation() bool { return t.Key.ShardIndex() == cancellationShardIndex }
+
+// IsAbsent reports whether t is a result of NewAbsent.
+func (t Tombstone) IsAbsent() bool { return t.Key.ShardIndex() == absentShardIndex }
 
 func (t Tombstone) appendEncoding(destination []byte) []byte {
 	destination = binary.BigEndian.AppendUint32(destination, uint32(t.Key))

@@ -82,7 +82,7 @@ func (c *Cluster) startNode() *node.Node {
 func (c *Cluster) StartServer() *Server {
 	started := c.startNode()
 	server := &Server{Node: started, Proxy: c.StartProxy(), DirectAddress: started.Self().Address, cluster: c}
-	server.state.Tombstones = map[photoid.ID]bool{}
+	server.state.Tombstones, server.state.AbsentIDs = map[photoid.ID]bool{}, map[photoid.ID]bool{}
 	var err error
 	server.Service, err = photoservice.New(started, fakeMembership{server}, fakeReplicas{server}, fakeShards{server},
 		photoservice.Config{ReconstructionCacheSize: cacheSize, GetMasters: c.ListMasters})

@@ -17,7 +17,10 @@ import (
 
 // State is what the fake stores of one server hold, and the faults that they inject.
 type State struct {
-	Tombstones map[photoid.ID]bool
+	// Tombstones holds the deleted photos, and AbsentIDs the deleted IDs that had no photo.
+	Tombstones, AbsentIDs map[photoid.ID]bool
+	// AbsentCapacityErr is the result of CheckAbsentCapacity.
+	AbsentCapacityErr error
 	// DropsJournalAfterLease discards Tombstones at the end of every lease check.
 	DropsJournalAfterLease bool
 	// LeaseErr is returned by every lease check, after LeaseDelay.
@@ -117,8 +120,17 @@ func (m fakeMembership) CheckQuorumIsReachable(ctx context.Context, volume clust
 }
 
 func (m fakeMembership) IsDeleted(id photoid.ID) (isDeleted bool) {
-	m.UpdateState(func(state *State) { isDeleted = state.Tombstones[id] })
+	m.UpdateState(func(state *State) { isDeleted = state.Tombstones[id] || state.AbsentIDs[id] })
 	return isDeleted
+}
+
+func (m fakeMembership) IsDeletedAsAbsent(id photoid.ID) (isAbsent bool) {
+	m.UpdateState(func(state *State) { isAbsent = !state.Tombstones[id] && state.AbsentIDs[id] })
+	return isAbsent
+}
+
+func (m fakeMembership) CheckAbsentCapacity(clustermap.VolumeID) error {
+	return m.GetState().AbsentCapacityErr
 }
 
 func (m fakeMembership) CountJournalDrops(clustermap.VolumeID) int {
@@ -142,7 +154,11 @@ func (m fakeMembership) Delete(ctx context.Context, _ clustermap.VolumeID, targe
 	for _, server := range m.cluster.Servers {
 		server.UpdateState(func(state *State) {
 			for _, target := range targets {
-				state.Tombstones[target.ID] = true
+				if target.IsAbsent {
+					state.AbsentIDs[target.ID] = true
+				} else {
+					state.Tombstones[target.ID] = true
+				}
 			}
 		})
 	}
