@@ -70,7 +70,7 @@ func TestWriterStoresNoMarks(t *testing.T) {
 	f, photo := newFixture(t), newPhotos(1)[0]
 	expected := []tombstone.Tombstone{tombstone.New(photo.ID, photo.RecordSize), tombstone.NewCancellation(photo.ID, photo.RecordSize)}
 	writer := f.openWriter()
-	assert.Equal(t, expected, writer.AddTombstones(append([]tombstone.Tombstone{{}, {Key: 0xE0000000}}, expected...)))
+	writer.AddTombstones(append([]tombstone.Tombstone{{}, {Key: 0xE0000000}}, expected...))
 	f.commit(writer)
 	assert.Equal(t, expected, f.openSource().ListTombstones())
 }

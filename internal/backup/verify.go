@@ -6,8 +6,12 @@ import (
 	"io/fs"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
+
+// maxConcurrentVerificationCount bounds the volumes that are read at once, each with one segment in memory.
+const maxConcurrentVerificationCount = 16
 
 // Verification is the result of VerifyVolume.
 type Verification struct {
@@ -15,6 +19,17 @@ type Verification struct {
 	PhotoCount, NeedleBytes int64
 	// Damage has an errcode.Corrupt for each damaged object.
 	Damage []error
+}
+
+// VerifyVolumes reads every object of checkpoint's volumes, and calls onVolume, concurrently, with the result of each.
+func (b *Backup) VerifyVolumes(ctx context.Context, checkpoint *Checkpoint, onVolume func(Verification)) error {
+	return parallel.RunUntilError(ctx, checkpoint.ListVolumes(), maxConcurrentVerificationCount, func(ctx context.Context, record VolumeRecord) error {
+		result, err := b.VerifyVolume(ctx, record)
+		if err == nil {
+			onVolume(result)
+		}
+		return err
+	})
 }
 
 // segmentCheck is the result of the read of one segment.
@@ -71,6 +86,9 @@ func (v *Verification) addSegment(current *snapshot, stored segment, damage erro
 }
 
 func (s *snapshot) checkSegment(ctx context.Context, stored segment) (segmentCheck, error) {
+	if err := context.Cause(ctx); err != nil {
+		return segmentCheck{}, err
+	}
 	name := s.sequence.getDataName(stored.Name)
 	records, err := s.readSegment(ctx, stored)
 	switch {

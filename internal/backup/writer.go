@@ -46,20 +46,26 @@ func (b *Backup) OpenWriter(ctx context.Context, record VolumeRecord, needsIndex
 	})
 }
 
-// HasIndex returns the result of the needsIndex of OpenWriter.
-func (w *Writer) HasIndex() bool { return w.hasIndex }
+// GetCopiedGeneration returns the argument of the last MarkCopied of any writer, or zero.
+func (w *Writer) GetCopiedGeneration() clustermap.Generation { return w.Generation }
 
 // ListNeedles returns the stored needles, deleted ones included.
 func (w *Writer) ListNeedles() []volumesource.Needle { return w.listNeedles() }
 
-// AddTombstones returns those that were missing. It ignores the upload mark and the seal mark.
-func (w *Writer) AddTombstones(tombstones []tombstone.Tombstone) (added []tombstone.Tombstone) {
-	previousCount := len(w.tombstones.Log.Entries)
+// SelectMissingTombstones returns those that AddTombstones would add. The upload mark and the seal mark are never stored.
+func (w *Writer) SelectMissingTombstones(tombstones []tombstone.Tombstone) []tombstone.Tombstone {
 	isMark := func(entry tombstone.Tombstone) bool { return entry.Cookie == 0 && entry.RecordSize == 0 }
-	w.tombstones.Apply(tombstone.Update{Tombstones: slices.DeleteFunc(slices.Clone(tombstones), isMark)})
-	added = w.tombstones.Log.Entries[previousCount:]
-	w.isChanged = w.isChanged || len(added) > 0
-	return added
+	var merged tombstone.Contents
+	merged.Apply(tombstone.Update{Tombstones: slices.DeleteFunc(slices.Concat(w.tombstones.Log.Entries, tombstones), isMark)})
+	return merged.Log.Entries[len(w.tombstones.Log.Entries):]
+}
+
+// AddTombstones merges tombstones into the catalog.
+func (w *Writer) AddTombstones(tombstones []tombstone.Tombstone) {
+	if missing := w.SelectMissingTombstones(tombstones); len(missing) > 0 {
+		w.tombstones.Apply(tombstone.Update{Tombstones: missing})
+		w.isChanged = true
+	}
 }
 
 // IsDeleted reports whether a stored or added tombstone matches needle.

@@ -108,10 +108,19 @@ type Placement struct {
 	// PermitDuration is the lifetime of the upload permits, or zero for the longest. It is fixed at the creation, so that
 	// a changed flag cannot shorten the wait for issued permits. Earlier versions discard it too.
 	PermitDuration time.Duration `cbor:"12,keyasint,omitempty"`
+	// Origin is the cluster that has created a volume that this one imports, and otherwise zero. Such a volume starts
+	// as Sealing, without replicas, and with the size of its source as SizeLimit.
+	Origin ClusterID `cbor:"13,keyasint,omitempty"`
 }
 
 // IsInitial reports whether p is the placement with which the volume was created.
 func (p *Placement) IsInitial() bool { return p.Epoch.Counter == 1 }
+
+// GetOrigin returns the cluster that has created the volume, of which p is the placement in cluster.
+func (p *Placement) GetOrigin(cluster ClusterID) ClusterID { return cmp.Or(p.Origin, cluster) }
+
+// IsAwaitingImport reports whether the photos of the volume are only in its source.
+func (p *Placement) IsAwaitingImport() bool { return p.Origin != 0 && p.State == Sealing }
 
 // IsFenced reports whether the volume has no members any more. Members then lists the last ones.
 func (p *Placement) IsFenced() bool { return p.State >= Salvaging }

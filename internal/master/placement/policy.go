@@ -112,6 +112,20 @@ func NewPolicy(candidates []Candidate, random *rand.Rand) *Policy {
 // cluster takes uploads with a rack down. One of slowServers, or a server with a cut link to another replica, becomes
 // a replica only if no other server can.
 func (p *Policy) ChooseVolume(maxSize int64, slowServers ...clustermap.ServerID) (*clustermap.Placement, error) {
+	if err := p.checkServerCount(); err != nil {
+		return nil, err
+	}
+	members, size := p.chooseMembersAndSize(maxSize, slowServers)
+	if members == nil {
+		return nil, errcode.OutOfSpace.Errorf("the free space is reserved for seals, compactions and a repair: add servers, or delete photos")
+	}
+	placement := &clustermap.Placement{State: clustermap.Writable, MarksBeforeUpload: true, SizeLimit: size, Replicas: p.assignReplicas(members[:clustermap.ReplicaCount])}
+	p.assignSlots(placement, members)
+	p.reserveSpace(VolumeUsage{Placement: placement})
+	return placement, nil
+}
+
+func (p *Policy) checkServerCount() error {
 	liveCount := 0
 	for _, candidate := range p.candidates {
 		if candidate.IsLive {
@@ -119,24 +133,17 @@ func (p *Policy) ChooseVolume(maxSize int64, slowServers ...clustermap.ServerID)
 		}
 	}
 	if liveCount < clustermap.QuorumSize || len(p.candidates) < clustermap.ShardCount {
-		return nil, errcode.Unavailable.Errorf("a volume needs %d servers, %d of them live; the cluster has %d and %d",
+		return errcode.Unavailable.Errorf("a volume needs %d servers, %d of them live; the cluster has %d and %d",
 			clustermap.ShardCount, clustermap.QuorumSize, len(p.candidates), liveCount)
 	}
-	members, size := p.chooseMembersAndSize(maxSize, slowServers)
-	if members == nil {
-		return nil, errcode.OutOfSpace.Errorf("the free space is reserved for seals, compactions and a repair: add servers, or delete photos")
-	}
-	placement := p.assignSlots(members)
-	placement.SizeLimit = size
-	p.reserveSpace(VolumeUsage{Placement: placement})
-	return placement, nil
+	return nil
 }
 
 // chooseMembersAndSize prefers a smaller volume to one that depends on the racks with the most room.
 func (p *Policy) chooseMembersAndSize(maxSize int64, slowServers []clustermap.ServerID) (largestMembers []*Candidate, largestSize int64) {
 	canSpread := p.canSpread()
 	for size := maxSize; size >= p.getMinVolumeSize(maxSize); size /= 2 {
-		switch members := p.chooseMembers(size, slowServers); {
+		switch members := p.chooseMembers(size, clustermap.ReplicaCount, slowServers); {
 		case members == nil:
 		case !canSpread || isSpread(members):
 			return members, size
@@ -148,13 +155,13 @@ func (p *Policy) chooseMembersAndSize(maxSize int64, slowServers []clustermap.Se
 }
 
 // chooseMembers returns the members of a volume of size bytes, the replicas first, or nil if too few have room.
-func (p *Policy) chooseMembers(size int64, slowServers []clustermap.ServerID) (chosen []*Candidate) {
+func (p *Policy) chooseMembers(size int64, replicaCount int, slowServers []clustermap.ServerID) (chosen []*Candidate) {
 	rackCounts := make([]int, len(p.rackShares))
 	addMembers := func(total int, isEligible func(*Candidate) bool) bool {
 		for len(chosen) < total {
 			isOption := func(c *Candidate) bool { return isEligible(c) && !slices.Contains(chosen, c) }
 			options := p.listOptions(isOption, func(c *Candidate) int {
-				if total == clustermap.ReplicaCount {
+				if total == replicaCount {
 					if slices.Contains(slowServers, c.ID) || slices.ContainsFunc(chosen, c.isCutFrom) {
 						return math.MaxInt
 					}
@@ -173,7 +180,7 @@ func (p *Policy) chooseMembers(size int64, slowServers []clustermap.ServerID) (c
 		return true
 	}
 	hasRoomForShard := func(c *Candidate) bool { return c.hasRoomForShard(size) }
-	if !addMembers(clustermap.ReplicaCount, func(c *Candidate) bool { return c.hasRoomForLog(size) }) || !addMembers(clustermap.QuorumSize, hasRoomForShard) {
+	if !addMembers(replicaCount, func(c *Candidate) bool { return c.hasRoomForLog(size) }) || !addMembers(clustermap.QuorumSize, hasRoomForShard) {
 		return nil
 	}
 	if addMembers(clustermap.ShardCount, hasRoomForShard) || addMembers(clustermap.ShardCount, func(c *Candidate) bool { return !c.IsLive }) {
@@ -182,8 +189,7 @@ func (p *Policy) chooseMembers(size int64, slowServers []clustermap.ServerID) (c
 	return nil
 }
 
-func (p *Policy) assignSlots(chosen []*Candidate) *clustermap.Placement {
-	placement := &clustermap.Placement{State: clustermap.Writable, MarksBeforeUpload: true, Replicas: p.assignReplicas(chosen[:clustermap.ReplicaCount])}
+func (p *Policy) assignSlots(placement *clustermap.Placement, chosen []*Candidate) {
 	// The members with the fewest data slots get this volume's. The order of choice must not break ties.
 	p.random.Shuffle(len(chosen), func(i, j int) { chosen[i], chosen[j] = chosen[j], chosen[i] })
 	slices.SortStableFunc(chosen, func(a, b *Candidate) int { return cmp.Compare(a.getKindLoad(0, 1), b.getKindLoad(0, 1)) })
@@ -191,7 +197,6 @@ func (p *Policy) assignSlots(chosen []*Candidate) *clustermap.Placement {
 		placement.Members[slot] = member.ID
 		member.countSlot(slot, 1)
 	}
-	return placement
 }
 
 // ChooseTarget returns a live non-member to take over a slot.

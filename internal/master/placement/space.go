@@ -22,7 +22,7 @@ type VolumeUsage struct {
 
 // getFinalSize returns the size that the volume may grow to.
 func (v VolumeUsage) getFinalSize() int64 {
-	if v.Placement.State == clustermap.Writable {
+	if v.Placement.State == clustermap.Writable || v.Placement.IsAwaitingImport() {
 		return max(v.NeedleBytes, v.Placement.SizeLimit)
 	}
 	return v.NeedleBytes

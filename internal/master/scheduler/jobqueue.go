@@ -52,7 +52,11 @@ func newTask(entry *volume, job *lifecycle.Job) *task {
 			}
 		}
 	}
-	return &task{volume: entry, job: job, servers: servers, shardSize: entry.status.NeedleBytes / clustermap.DataShardCount}
+	size := entry.status.NeedleBytes
+	if job.Imports {
+		size = max(size, job.Placement.SizeLimit)
+	}
+	return &task{volume: entry, job: job, servers: servers, shardSize: size / clustermap.DataShardCount}
 }
 
 // isBefore puts the most endangered volume first, and then the hottest. Background jobs recur, so any fixed order

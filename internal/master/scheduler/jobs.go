@@ -57,7 +57,11 @@ func (s *Scheduler) startJobs(ctx context.Context) {
 
 func (s *Scheduler) runTask(ctx context.Context, running *task) {
 	defer running.cancel(nil)
-	status, err := s.pollJob(ctx, running)
+	status, err := s.pollJob(ctx, running.job.Executor, s.buildJobRequest(running.job), func(status *protocol.JobStatus) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		running.status.DoneBytes, running.status.TotalBytes = status.DoneBytes, status.TotalBytes
+	})
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -72,20 +76,23 @@ func (s *Scheduler) runTask(ctx context.Context, running *task) {
 	s.markDirty(running.volume)
 }
 
-// pollJob repeats the request until the job ends. A server cancels a job that is no longer polled.
-func (s *Scheduler) pollJob(ctx context.Context, running *task) (*protocol.JobStatus, error) {
-	job := running.job
-	request := &protocol.Job{
+func (s *Scheduler) buildJobRequest(job *lifecycle.Job) *protocol.Job {
+	return &protocol.Job{
 		Order: protocol.Order{Incarnation: job.Incarnation, Route: s.state.Map.BuildRoute(job.Placement)},
 		ID:    clustermap.NewRandomID[uint64](), Kind: job.Kind, Generation: job.Generation, DiscardsOmitted: job.DiscardsOmitted,
 		Sources: s.resolveHolders(job.Sources), Targets: s.resolveHolders(job.Targets), ShardHolders: s.resolveHolders(job.ShardHolders),
 		MaxGenerationOffset: maxGenerationOffset, SkippableTargetCount: job.SkippableTargetCount, IsUrgent: job.Priority == lifecycle.PriorityUrgent,
-		IsOverdue: job.IsOverdue, UncommittedGenerations: job.UncommittedGenerations,
+		IsOverdue: job.IsOverdue, UncommittedGenerations: job.UncommittedGenerations, Imports: job.Imports,
 	}
+}
+
+// pollJob repeats the request until the job ends. A server cancels a job that is no longer polled.
+func (s *Scheduler) pollJob(ctx context.Context, executor clustermap.ServerID, request *protocol.Job, onProgress func(*protocol.JobStatus)) (*protocol.JobStatus, error) {
 	var lastStatus *protocol.JobStatus
+	var doneBytes int64
 	for progressTime := time.Now(); time.Since(progressTime) < jobStallTimeout; {
 		pollCtx, cancel := context.WithTimeout(ctx, protocol.JobExpiry)
-		status, err := s.config.Servers.RunJob(pollCtx, s.getPeer(job.Executor), request)
+		status, err := s.config.Servers.RunJob(pollCtx, s.getPeer(executor), request)
 		cancel()
 		if err != nil {
 			return lastStatus, err
@@ -93,12 +100,10 @@ func (s *Scheduler) pollJob(ctx context.Context, running *task) (*protocol.JobSt
 		if lastStatus = status; status.IsDone {
 			return status, nil
 		}
-		s.mutex.Lock()
-		if status.DoneBytes != running.status.DoneBytes {
-			progressTime = time.Now()
+		if status.DoneBytes != doneBytes {
+			doneBytes, progressTime = status.DoneBytes, time.Now()
 		}
-		running.status.DoneBytes, running.status.TotalBytes = status.DoneBytes, status.TotalBytes
-		s.mutex.Unlock()
+		onProgress(status)
 	}
 	return lastStatus, fmt.Errorf("no progress for %s", jobStallTimeout)
 }

@@ -32,6 +32,7 @@ const (
 	OperationSalvage        OperationKind = "salvage"
 	OperationRetire         OperationKind = "retire"
 	OperationAcknowledge    OperationKind = "acknowledge"
+	OperationRestore        OperationKind = "restore"
 	OperationConfirmServers OperationKind = "confirm-servers"
 )
 

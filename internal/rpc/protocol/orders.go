@@ -93,6 +93,9 @@ const (
 	// JobCheckRetained runs on a member. It tests whether JobEncode would recover a needle from the retained
 	// generations, or make them obsolete.
 	JobCheckRetained JobKind = "check_retained"
+	// JobBackup runs on a member. It adds the tombstones, and the needles of the placement's generation or of the logs on
+	// Sources, to the backup.
+	JobBackup JobKind = "backup"
 )
 
 // Job is a long-running order.
@@ -119,8 +122,11 @@ type Job struct {
 	SkippableTargetCount int
 	// IsUrgent gives JobRebuild a larger share of the time beside foreground work.
 	IsUrgent bool
-	// IsOverdue does the same for a JobEncode or a JobScrub that has fallen behind.
+	// IsOverdue does the same for a JobEncode or a JobScrub that has fallen behind, and for a JobBackup of new changes.
 	IsOverdue bool
+	// Imports makes JobEncode add the tombstones and the needles of the volume in the backup.
+	Imports bool       `cbor:",omitempty"`
+	Backup  *BackupJob `cbor:",omitempty"`
 }
 
 // ShardHolder pairs a server with a shard. ShardIndex is unused where the source is a log.
@@ -138,10 +144,11 @@ type JobStatus struct {
 	FailedTargets []clustermap.ServerID
 	// GenerationOffset is the result of JobEncode, whose shards have Job.Generation plus this number.
 	GenerationOffset uint64
-	// MissingNeedleCount is the result of JobCheckReplica.
+	// MissingNeedleCount is the result of JobCheckReplica. For JobEncode it counts the lost needles that the index omits.
 	MissingNeedleCount int
 	// CorruptFileCount is the result of JobScrub.
 	CorruptFileCount int
 	// IsRecoverable is the result of JobCheckRetained. JobCheckReplica sets it if it could read a missing needle.
 	IsRecoverable bool
+	Backup        *BackupResult `cbor:",omitempty"`
 }

@@ -177,6 +177,8 @@ type Job struct {
 	UncommittedGenerations []clustermap.Generation
 	// DiscardsOmitted is set for the encode and the log check of an acknowledge operation.
 	DiscardsOmitted bool
+	// Imports is set for an encode that adds the contents of the volume's source.
+	Imports bool
 	// SkippableTargetCount is nonzero only for a rebuild, and for the retry of an encode whose result may be degraded.
 	SkippableTargetCount int
 	Priority             Priority
@@ -187,6 +189,8 @@ type Job struct {
 	// FailureTolerance is that of the volume when the job was planned.
 	FailureTolerance int
 	Reason           string
+	// omittedCount is the number of lost needles that a finished encode has omitted.
+	omittedCount int
 	// intents are those that were committed before the job started.
 	intents []Intent
 	// logVersions describes the logs among Sources.

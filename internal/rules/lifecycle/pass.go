@@ -78,7 +78,7 @@ func (p *pass) runSteps() {
 			return
 		}
 	}
-	if p.finishIntents() || p.startMove() || p.compactVolume() || p.recoverOmittedNeedles() {
+	if p.finishIntents() || p.startMove() || p.repeatImport() || p.compactVolume() || p.recoverOmittedNeedles() {
 		return
 	}
 	p.scrubVolume()

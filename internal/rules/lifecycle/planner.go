@@ -186,7 +186,7 @@ func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time
 	switch job.Kind {
 	case protocol.JobEncode:
 		job.Generation += clustermap.Generation(status.GenerationOffset)
-		state.encodeJob = job
+		state.encodeJob, job.omittedCount = job, status.MissingNeedleCount
 	case protocol.JobCopy, protocol.JobRebuild:
 		state.prepared = append(state.prepared, job.Targets...)
 	case protocol.JobCheckReplica:

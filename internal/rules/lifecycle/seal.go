@@ -56,6 +56,9 @@ func (p *pass) hasLaggingLog(duration time.Duration) bool {
 
 // sealVolume freezes a writable volume that needs it, and encodes a frozen one.
 func (p *pass) sealVolume() bool {
+	if p.needsFirstImport() {
+		return p.importVolume()
+	}
 	if p.placement.State != clustermap.Writable {
 		return !p.isSealed() && p.encodeFrozenLogs()
 	}
@@ -191,9 +194,9 @@ func (p *pass) proposeEncode(logs []Holder, priority Priority, reason string) {
 }
 
 // getRequiredShardCount returns the number of shards that a new generation needs. It replaces the old
-// one, so it may be degraded only while the listed replicas still hold every photo.
+// one, so it may be degraded only while the listed replicas, or the source of a first import, still hold every photo.
 func (p *pass) getRequiredShardCount(logs []Holder) int {
-	if len(logs) == 0 && p.isSealed() || len(p.placement.Replicas) == 0 {
+	if len(logs) == 0 && p.isSealed() || len(p.placement.Replicas) == 0 && !p.placement.IsAwaitingImport() {
 		return clustermap.ShardCount
 	}
 	return clustermap.DataShardCount
@@ -253,10 +256,13 @@ func (p *pass) commitGeneration() bool {
 		}
 	}
 	kind := protocol.OperationSeal
-	if len(job.Sources) == 0 && p.isSealed() {
+	if job.Imports {
+		kind = protocol.OperationRestore
+	} else if len(job.Sources) == 0 && p.isSealed() {
 		kind = protocol.OperationCompact
 	}
 	p.describeChange(string(kind), fmt.Sprintf("encoded generation %s on %d members", job.Generation, shardCount), job.Reason)
+	p.commitImport(job)
 	p.encodeJob, p.prepared, p.failures = nil, nil, failureHistory{}
 	for _, target := range job.Targets {
 		// The repair prefers another server to one that the job has skipped.

@@ -11,6 +11,9 @@ const maxSizeDoublingCount = 4
 
 // estimateShardSize omits the index, and assumes data shards of equal size.
 func (p *pass) estimateShardSize() int64 {
+	if p.placement.IsAwaitingImport() {
+		return p.placement.SizeLimit / clustermap.DataShardCount
+	}
 	return p.decision.Status.NeedleBytes / clustermap.DataShardCount
 }
 

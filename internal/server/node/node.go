@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -39,6 +40,8 @@ type Node struct {
 	QueueReport func(clustermap.VolumeID)
 	// HasUploadPermit reports whether the leader lets the server acknowledge an upload to the volume now.
 	HasUploadPermit func(clustermap.VolumeID) bool
+	// Backup is nil unless the server has a backup URL.
+	Backup objectstore.Location
 	// StalledDirectories maps a *datadir.Directory to the result of IsStalled.
 	StalledDirectories sync.Map
 }

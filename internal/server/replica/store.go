@@ -203,6 +203,10 @@ func (s *Store) getStatus(r *replica) (status needlelog.Status, needsSeal bool) 
 
 // scheduleReport reports the need for a seal at once, and a new size after sizeReportInterval.
 func (s *Store) scheduleReport(r *replica, hasGrown bool) {
+	if hasGrown && s.node.Backup != nil {
+		// The time that the backup covers relies on each heartbeat having every earlier upload.
+		s.node.QueueReport(r.volume)
+	}
 	if _, needsSeal := s.getStatus(r); needsSeal && r.isSealRequested.CompareAndSwap(false, true) {
 		s.node.MarkChanged(r.volume)
 	} else if hasGrown && r.isSizeReportPending.CompareAndSwap(false, true) {

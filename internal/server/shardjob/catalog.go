@@ -18,6 +18,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/replication"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+	"github.com/bellhaven-photos/bellstore/internal/volumesource"
 )
 
 // catalogEntry lists the copies of one needle.
@@ -28,6 +29,8 @@ type catalogEntry struct {
 	generation *generationReader
 	// logServers hold the needle in their logs. The local server is first.
 	logServers []clustermap.ServerID
+	// source is set if only the source of an import has the needle.
+	source volumesource.Volume
 	// unverifiedShards are used as they are in a block that has too few intact shards. The record's checksum then decides.
 	unverifiedShards clustermap.SlotSet
 	// isLost is set once every copy has failed verification.
@@ -41,7 +44,9 @@ type catalog struct {
 	// generation is nil before the first seal, or if indexErr is set.
 	generation *generationReader
 	// indexErr is set if the generation is unreadable, and a caught-up log replaces it.
-	indexErr   error
+	indexErr error
+	// logs has the listing of each source of the job.
+	logs       []*protocol.ListNeedlesResponse
 	tombstones tombstone.Log
 	isDeleted  func(photoid.ID) bool
 	// retainedGenerations may hold undeleted needles that entries lacks.
@@ -60,7 +65,7 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 	if err != nil {
 		return nil, err
 	}
-	result := &catalog{isComplete: replication.IsUnionComplete(e.job, logs)}
+	result := &catalog{logs: logs, isComplete: replication.IsUnionComplete(e.job, logs)}
 	var indexed []shard.IndexEntry
 	if e.placement.Generation != 0 {
 		result.generation, indexed, result.indexErr = e.listGeneration(ctx, e.placement.Generation, shardHolders)
@@ -70,18 +75,25 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 			return nil, result.indexErr
 		}
 	}
-	// After the sync, the snapshot has every delete acknowledged before the job.
-	if err := e.members.AcquireLease(ctx, e.placement.Volume); err != nil {
+	if result.isDeleted, result.tombstones, err = e.syncTombstones(ctx); err != nil {
 		return nil, err
 	}
-	result.isDeleted, result.tombstones = e.members.SnapshotTombstones(e.placement.Volume)
 	result.entries = slices.DeleteFunc(e.mergeListings(result.generation, indexed, logs), func(entry *catalogEntry) bool { return result.isDeleted(entry.ID) })
 	return result, nil
 }
 
+// syncTombstones returns a snapshot with every delete that was acknowledged before the call.
+func (e *execution) syncTombstones(ctx context.Context) (isDeleted func(photoid.ID) bool, log tombstone.Log, err error) {
+	if err := e.members.AcquireLease(ctx, e.placement.Volume); err != nil {
+		return nil, log, err
+	}
+	isDeleted, log = e.members.SnapshotTombstones(e.placement.Volume)
+	return isDeleted, log, nil
+}
+
 // listLogs returns one listing for each source of the job, and fails unless all reply.
 func (e *execution) listLogs(ctx context.Context) ([]*protocol.ListNeedlesResponse, error) {
-	if e.placement.State == clustermap.Writable {
+	if e.placement.State == clustermap.Writable && e.job.Kind != protocol.JobBackup {
 		return nil, errcode.InvalidArgument.Errorf("job %d needs frozen logs, but volume %s is writable", e.job.ID, e.placement.Volume)
 	}
 	probes, err := e.callLogs(ctx, protocol.ProbeLog)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
+	"github.com/bellhaven-photos/bellstore/internal/volumesource"
 )
 
 // dataStream produces one new data shard: its verified needle records in order, and then zeros.
@@ -17,6 +18,9 @@ type dataStream struct {
 	// record reads entries[0], of which readLength bytes are read. It is unused for a lost needle.
 	record     *recordStream
 	readLength int
+
+	// sourceReader is nil before the first imported needle.
+	sourceReader volumesource.Reader
 
 	// remainder is the unconsumed end of spanningSegment, which crosses a chunk boundary.
 	remainder       []byte
@@ -60,7 +64,9 @@ func (s *dataStream) consumeRemainder(chunk []byte) []byte {
 
 func (s *dataStream) readSegment(ctx context.Context, segment []byte) (err error) {
 	entry := s.entries[0]
-	if s.readLength == 0 {
+	if entry.source != nil {
+		err = s.readImportedSegment(ctx, entry, segment)
+	} else if s.readLength == 0 {
 		s.record, err = s.openRecord(ctx, entry, segment)
 	} else if !entry.isLost {
 		err = entry.markIfUndecodable(s.record.readSegment(ctx, segment))

@@ -3,6 +3,7 @@ package shardjob
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,14 +69,11 @@ func (e *execution) installShards(ctx context.Context, out *output) (err error) 
 	if len(e.job.Targets) == 0 {
 		return errcode.InvalidArgument.Errorf("job %d has no targets", e.job.ID)
 	}
-	reservation := e.node.Admission.NewReservation(admission.JobPool)
-	defer reservation.Release()
-	// A job has no deadline, so it repeats a wait that has timed out.
-	for reservation.GrowTo(ctx, maxStripesInFlight*clustermap.ShardCount*shard.ChunkSize) != nil {
-		if !wait.Sleep(ctx, admission.TargetDelay) {
-			return ctx.Err()
-		}
+	release, err := e.reserveMemory(ctx, maxStripesInFlight*clustermap.ShardCount*shard.ChunkSize)
+	if err != nil {
+		return err
 	}
+	defer release()
 	e.progress.DoneBytes.Store(0)
 	e.progress.TotalBytes.Store(0)
 	var transfers []*shardstore.Transfer
@@ -99,6 +97,18 @@ func (e *execution) installShards(ctx context.Context, out *output) (err error) 
 		return err
 	}
 	return e.callTargets(ctx, transfers, commitTimeout, (*shardstore.Transfer).Commit)
+}
+
+// reserveMemory repeats a wait that has timed out, until ctx ends.
+func (e *execution) reserveMemory(ctx context.Context, size int64) (release func(), err error) {
+	reservation := e.node.Admission.NewReservation(admission.JobPool)
+	for reservation.GrowTo(ctx, size) != nil {
+		if !wait.Sleep(ctx, admission.TargetDelay) {
+			reservation.Release()
+			return nil, fmt.Errorf("wait for the memory of other jobs: %w", ctx.Err())
+		}
+	}
+	return reservation.Release, nil
 }
 
 func (e *execution) sendIndex(ctx context.Context, transfers []*shardstore.Transfer, out *output) error {

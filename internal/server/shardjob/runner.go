@@ -1,5 +1,5 @@
-// Package shardjob runs the master's long-running orders on a server: encode, copy, rebuild, scrub
-// and replica check.
+// Package shardjob runs the master's long-running orders on a server: encode, copy, rebuild, scrub,
+// replica check and backup.
 package shardjob
 
 import (
@@ -67,6 +67,9 @@ type execution struct {
 	placement *clustermap.Placement
 	cancel    context.CancelFunc
 	expiry    *time.Timer
+
+	// imported is nil unless the job imports.
+	imported *volumeImport
 
 	progress      progress.Counter
 	failedTargets targetFailures
@@ -176,13 +179,15 @@ func (e *execution) runAndLog(ctx context.Context) {
 	})
 	logger := e.node.Logger.With("kind", e.job.Kind, "volume", e.placement.Volume, "bytes", e.progress.DoneBytes.Load(), "duration", time.Since(startTime))
 	if err != nil {
-		// The master shows the error on one status line, and errors.Join separates causes with newlines.
-		e.err = errcode.Classify(err).Errorf("%s", strings.ReplaceAll(err.Error(), "\n", "; "))
+		e.err = errcode.Classify(err).Errorf("%s", formatOnOneLine(err))
 		logger.Warn("job failed", "error", e.err)
-	} else {
+	} else if e.job.Kind != protocol.JobBackup {
 		logger.Info("job finished")
 	}
 }
+
+// formatOnOneLine is for a status line of the master. errors.Join separates causes with newlines.
+func formatOnOneLine(err error) string { return strings.ReplaceAll(err.Error(), "\n", "; ") }
 
 func getJobClass(job *protocol.Job) ioscheduler.Class {
 	switch {
@@ -190,7 +195,7 @@ func getJobClass(job *protocol.Job) ioscheduler.Class {
 		return ioscheduler.UrgentRepair
 	case job.Kind == protocol.JobRebuild:
 		return ioscheduler.Repair
-	case job.IsOverdue:
+	case job.IsOverdue, job.Imports:
 		return ioscheduler.Overdue
 	case job.Kind == protocol.JobCopy:
 		return ioscheduler.Move
@@ -214,6 +219,8 @@ func (e *execution) dispatchKind(ctx context.Context) error {
 		return e.checkReplicas(ctx)
 	case protocol.JobCheckRetained:
 		return e.checkRetainedGenerations(ctx)
+	case protocol.JobBackup:
+		return e.backUpVolume(ctx)
 	}
 	return errcode.InvalidArgument.Errorf("job %d has unknown kind %q", e.job.ID, e.job.Kind)
 }

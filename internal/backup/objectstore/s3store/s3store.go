@@ -60,7 +60,9 @@ func New(name, prefix string) (*Bucket, error) {
 	return &Bucket{core: core, name: name, prefix: strings.Trim(prefix, "/")}, nil
 }
 
-func (b *Bucket) String() string { return "s3://" + path.Join(b.name, b.prefix) }
+func (b *Bucket) String() string {
+	return (&url.URL{Scheme: "s3", Host: b.name, Path: b.prefix}).String()
+}
 
 // Prepare does nothing: the operator creates the bucket.
 func (b *Bucket) Prepare(context.Context) error { return nil }

@@ -1,0 +1,22 @@
+package placement
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+)
+
+// ChooseImportedVolume returns the members of a volume that is encoded from size bytes of another cluster's needles.
+// It has no replicas, and so takes no uploads.
+func (p *Policy) ChooseImportedVolume(size int64) (*clustermap.Placement, error) {
+	if err := p.checkServerCount(); err != nil {
+		return nil, err
+	}
+	members := p.chooseMembers(size, 0, nil)
+	if members == nil {
+		return nil, errcode.OutOfSpace.Errorf("too few servers have space for its %d bytes: add servers", size)
+	}
+	placement := &clustermap.Placement{State: clustermap.Sealing, SizeLimit: size}
+	p.assignSlots(placement, members)
+	p.reserveSpace(VolumeUsage{Placement: placement})
+	return placement, nil
+}

@@ -1,0 +1,72 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+)
+
+// The backup methods of the leader.
+var (
+	// InitializeBackup creates the backup at the leader's URL. It succeeds if the cluster owns it already.
+	InitializeBackup = transport.Method[InitializeBackupRequest, Empty]{ID: 100, Name: "InitializeBackup", Scope: auth.ScopeAdmin}
+	// FlushBackup makes the backup cover the time of a first call without delay, and waits up to JobPollTimeout for that.
+	FlushBackup = transport.Method[FlushPoint, FlushBackupResponse]{ID: 101, Name: "FlushBackup", Scope: auth.ScopeAdmin}
+)
+
+// InitializeBackupRequest holds what only an operator can know.
+type InitializeBackupRequest struct {
+	// IsPreviousLost allows a new backup at a URL whose earlier one is missing, and so may only be unmounted.
+	IsPreviousLost bool `cbor:"1,keyasint,omitempty"`
+}
+
+// FlushPoint is a time on the monotonic clock of one term of leadership. Any other term replaces it with the present.
+type FlushPoint struct {
+	Term   uint64        `cbor:"1,keyasint,omitempty"`
+	Offset time.Duration `cbor:"2,keyasint,omitempty"`
+}
+
+// FlushBackupResponse answers FlushBackup.
+type FlushBackupResponse struct {
+	// Point is the request of the next call.
+	Point  FlushPoint   `cbor:"1,keyasint"`
+	Status BackupStatus `cbor:"2,keyasint"`
+	// IsCovered is set once the backup has everything that was acknowledged before Point.
+	IsCovered bool `cbor:"3,keyasint,omitempty"`
+	// Failure is the reason why a further wait is useless, or empty.
+	Failure string `cbor:"4,keyasint,omitempty"`
+}
+
+// BackupStatus is the leader's view of the backup.
+type BackupStatus struct {
+	URL string `json:"url"`
+	// CoveredTime is that of the last checkpoint that the leader has read or written. It and AgeSeconds are zero without one.
+	CoveredTime time.Time `json:"covered_time,omitzero"`
+	AgeSeconds  float64   `json:"age_seconds,omitempty"`
+	// PendingVolumeCount counts the volumes with changes that are not copied yet.
+	PendingVolumeCount int `json:"pending_volume_count"`
+	// Failure is the reason why the backup does not advance, or keeps deleted bytes.
+	Failure string `json:"failure,omitempty"`
+}
+
+// BackupJob holds the arguments of JobBackup.
+type BackupJob struct {
+	Backup backup.ID           `cbor:"1,keyasint"`
+	Record backup.VolumeRecord `cbor:"2,keyasint"`
+	// RemovesGarbage also erases the bytes of deleted photos.
+	RemovesGarbage bool `cbor:"3,keyasint,omitempty"`
+}
+
+// BackupResult is the result of JobBackup, which ends after a bounded time even if work is left.
+type BackupResult struct {
+	// Record is that of the job, with the fields that describe the catalog and the version.
+	Record backup.VolumeRecord `cbor:"1,keyasint"`
+	// IsCopied is set if the backup has everything that the volume had acknowledged at the start of the job.
+	IsCopied bool `cbor:"2,keyasint,omitempty"`
+	// IsGarbageRemoved is set if no object holds a needle that the catalog deletes.
+	IsGarbageRemoved bool `cbor:"3,keyasint,omitempty"`
+	// Failure is the reason why work is left, or empty if it is only the time limit.
+	Failure string `cbor:"4,keyasint,omitempty"`
+}
