@@ -131,13 +131,17 @@ func (c *Client) Close() error {
 // Put stores content and returns its ID once 3 servers have synced it. An empty contentType is detected
 // from content. If ctx has no deadline, the timeout is 2 minutes.
 func (c *Client) Put(ctx context.Context, content []byte, contentType string) (ID, error) {
+	return c.put(ctx, content, contentType, nil)
+}
+
+func (c *Client) put(ctx context.Context, content []byte, contentType string, record func(router.Attempt) error) (ID, error) {
 	if c.original.isClosed.Load() {
 		return ID{}, ErrClosed
 	}
 	if contentType = strings.TrimSpace(contentType); contentType == "" {
 		contentType = contenttype.Detect(content, "")
 	}
-	id, err := c.reader.Upload(ctx, content, contentType)
+	id, err := c.reader.UploadRecorded(ctx, content, contentType, record)
 	return ID{id}, convertError(err)
 }
 
@@ -201,6 +205,18 @@ func (c *Client) Locate(ctx context.Context, id ID) (*Placement, error) {
 	}
 	placement, err := c.reader.Locate(ctx, id.value)
 	return placement, convertError(err)
+}
+
+// FetchClusterID returns the ID of the cluster, which the client uses from then on. It fails unless a server answers.
+func (c *Client) FetchClusterID(ctx context.Context) (string, error) {
+	if c.original.isClosed.Load() {
+		return "", ErrClosed
+	}
+	cluster, err := c.reader.FetchCluster(ctx)
+	if err != nil {
+		return "", convertError(err)
+	}
+	return cluster.String(), nil
 }
 
 // GetCounters returns the totals of the original client and all its clones.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -35,12 +36,29 @@ func mayHaveWritten(err error) bool {
 	return hasNoReply || errcode.Convert(err).MayHaveWritten
 }
 
-// startCancellation cancels, in the background, the attempt that sent cookie to the volume of view.
-func (u *upload) startCancellation(view resolver.View, cookie uint64) {
-	request := &protocol.CancelUploadRequest{
-		ID:         photoid.ID{Volume: view.Placement.Volume, Cookie: cookie, Checksum: u.checksum},
+// Attempt identifies one transmission of an upload, before the primary has assigned its key.
+type Attempt = protocol.CancelUploadRequest
+
+func (u *upload) describeAttempt(volume clustermap.VolumeID, cookie uint64) Attempt {
+	return Attempt{
+		ID:         photoid.ID{Volume: volume, Cookie: cookie, Checksum: u.checksum},
 		RecordSize: uint32(needle.Header{ContentSize: uint32(len(u.content)), ContentType: u.contentType}.RecordSize()),
 	}
+}
+
+// CancelAttempt returns nil once the photo of attempt is certain to be erased, even if it is written later.
+func (r *Reader) CancelAttempt(ctx context.Context, attempt Attempt) error {
+	ctx, cancel := applyDefaultTimeout(ctx, maxCancellationWait)
+	defer cancel()
+	if err := r.persistCancellation(ctx, r.Routes().GetView(attempt.ID.Volume), &attempt); err != nil {
+		return describeFailure(ctx, "cancel an upload to volume "+attempt.ID.Volume.String(), err)
+	}
+	return nil
+}
+
+// startCancellation cancels, in the background, the attempt that sent cookie to the volume of view.
+func (u *upload) startCancellation(view resolver.View, cookie uint64) {
+	request := new(u.describeAttempt(view.Placement.Volume, cookie))
 	done := make(chan struct{})
 	u.cancellations = append(u.cancellations, done)
 	go u.runCancellation(view, request, done)
@@ -65,21 +83,35 @@ func (r *Reader) runCancellation(view resolver.View, request *protocol.CancelUpl
 	}
 	ctx, cancel := context.WithTimeout(r.config.Transport.GetContext(), timeout)
 	defer cancel()
-	for startTime := time.Now(); !r.sendCancellation(ctx, view, request); {
-		err := r.resolver.StartRefresh(request.ID.Volume, view.Placement).Wait(ctx)
-		if refreshed := r.Routes().GetView(request.ID.Volume); refreshed.Placement != nil {
-			view = refreshed
-		}
-		interval := min(max(time.Since(startTime)/4, maxRetryInterval), maxCancellationRetryInterval)
-		if errors.Is(err, resolver.ErrFencedVolume) || !wait.Sleep(ctx, interval) {
-			return
-		}
-	}
+	_ = r.persistCancellation(ctx, view, request) // Nobody waits for the result.
 }
 
-// sendCancellation calls every member of view, and reports whether cancellationCopyCount have confirmed, or have
+// persistCancellation retries until ctx ends or the token is refused. A fenced volume serves no photo, and needs no cancellation.
+func (r *Reader) persistCancellation(ctx context.Context, view resolver.View, request *protocol.CancelUploadRequest) error {
+	for startTime := time.Now(); ctx.Err() == nil; {
+		if isFinished, err := r.sendCancellation(ctx, view, request); isFinished {
+			return err
+		}
+		err := r.resolver.StartRefresh(request.ID.Volume, view.Placement).Wait(ctx)
+		if errors.Is(err, resolver.ErrFencedVolume) {
+			return nil
+		}
+		hadRoute := view.Placement != nil
+		if refreshed := r.Routes().GetView(request.ID.Volume); refreshed.Placement != nil {
+			if view = refreshed; !hadRoute {
+				continue
+			}
+		}
+		if !wait.Sleep(ctx, min(max(time.Since(startTime)/4, maxRetryInterval), maxCancellationRetryInterval)) {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
+	return ctx.Err()
+}
+
+// sendCancellation calls every member of view, and is finished once cancellationCopyCount have confirmed, or have
 // refused the token, as they do with the upload scope. The other calls continue after it has returned.
-func (r *Reader) sendCancellation(ctx context.Context, view resolver.View, request *protocol.CancelUploadRequest) bool {
+func (r *Reader) sendCancellation(ctx context.Context, view resolver.View, request *protocol.CancelUploadRequest) (isFinished bool, refusal error) {
 	var copyCount, refusalCount int
 	for reply := range parallel.Stream(view.ListMembers(), func(member transport.Peer) (*protocol.Empty, error) {
 		return protocol.CancelUpload.CallWithTimeout(context.WithoutCancel(ctx), maxCancellationWait, r.config.Transport, member, request)
@@ -90,8 +122,8 @@ func (r *Reader) sendCancellation(ctx context.Context, view resolver.View, reque
 			refusalCount++
 		}
 		if max(copyCount, refusalCount) == cancellationCopyCount {
-			return true
+			return true, reply.Err
 		}
 	}
-	return false
+	return false, nil
 }

@@ -128,3 +128,8 @@ func applyDefaultTimeout(ctx context.Context, timeout time.Duration) (context.Co
 func (r *Reader) CheckReachability(ctx context.Context) error {
 	return r.resolver.CheckReachability(ctx)
 }
+
+// FetchCluster returns the cluster of the servers, and binds r to it.
+func (r *Reader) FetchCluster(ctx context.Context) (clustermap.ClusterID, error) {
+	return r.resolver.FetchCluster(ctx)
+}

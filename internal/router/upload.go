@@ -54,16 +54,24 @@ type upload struct {
 	failedReplicaSets [][]clustermap.ServerID
 	// cancellations holds a channel for each abandoned attempt, which is closed when its cancellation ends.
 	cancellations []chan struct{}
+	// record is nil, or precedes each transmission. recordErr is its error, which ends the upload.
+	record    func(Attempt) error
+	recordErr error
 }
 
 // Upload stores content and returns its ID. It cancels each other attempt that may have left a copy.
 func (r *Reader) Upload(ctx context.Context, content []byte, contentType string) (photoid.ID, error) {
+	return r.UploadRecorded(ctx, content, contentType, nil)
+}
+
+// UploadRecorded is Upload with a call of record before each transmission. The last one is that of the returned ID.
+func (r *Reader) UploadRecorded(ctx context.Context, content []byte, contentType string, record func(Attempt) error) (photoid.ID, error) {
 	if err := validateUpload(content, contentType); err != nil {
 		return photoid.ID{}, err
 	}
 	ctx, cancel := applyDefaultTimeout(ctx, defaultUploadTimeout)
 	defer cancel()
-	current := &upload{Reader: r, content: content, contentType: contentType, checksum: checksum.Compute(content)}
+	current := &upload{Reader: r, content: content, contentType: contentType, checksum: checksum.Compute(content), record: record}
 	current.startTime, current.failedAttemptCounts = time.Now(), map[clustermap.VolumeID]int{}
 	defer current.waitForCancellations(ctx)
 	failureCounts := map[errcode.Code]int{}
@@ -81,7 +89,7 @@ func (r *Reader) Upload(ctx context.Context, content []byte, contentType string)
 		id, err := current.uploadToVolume(ctx, view, failureCounts[errcode.Unreachable])
 		slot.Release()
 		// Few servers may be primaries, so the refusals of credentials are counted by attempt, and not by server.
-		if err == nil || isFinal(err) && !errors.Is(err, errcode.Unauthorized) || errors.Is(err, errcode.TooLarge) {
+		if err == nil || current.recordErr != nil || isFinal(err) && !errors.Is(err, errcode.Unauthorized) || errors.Is(err, errcode.TooLarge) {
 			return id, err
 		}
 		failure = err
@@ -114,9 +122,12 @@ func (u *upload) uploadToVolume(ctx context.Context, view resolver.View, retryCo
 	}
 	// The transport repeats a request whose connection breaks. No two transmissions share a cookie, so a
 	// cancellation never matches the acknowledged one.
-	renewCookie := func() {
+	renewCookie := func() error {
 		cancelIfSent()
-		request.Cookie = photoid.NewCookie()
+		if request.Cookie = photoid.NewCookie(); u.record != nil {
+			u.recordErr = u.record(u.describeAttempt(request.Volume, request.Cookie))
+		}
+		return u.recordErr
 	}
 	replicas := view.ListReplicas()
 	var id photoid.ID
@@ -128,6 +139,9 @@ func (u *upload) uploadToVolume(ctx context.Context, view resolver.View, retryCo
 		}
 		return err
 	})
+	if u.recordErr != nil {
+		return photoid.ID{}, u.recordErr
+	}
 	u.recordAttempt(view.Placement, err)
 	u.resolver.ApplyCorrection(view.Placement, replicas[0], err)
 	if err != nil && mayHaveWritten(err) {

@@ -74,3 +74,17 @@ func (s *sharedState) acceptAnswer(address string, response *protocol.LookupResp
 	}
 	return nil
 }
+
+// FetchCluster is CheckReachability that also binds the client to the cluster that answers.
+func (r *Resolver) FetchCluster(ctx context.Context) (clustermap.ClusterID, error) {
+	if err := r.requireCluster(ctx); err != nil {
+		return 0, err
+	}
+	err := r.runSearch(ctx, &search{request: protocol.LookupRequest{OmitsAddressBook: true}, handleAnswer: func(response *protocol.LookupResponse) bool {
+		return response.Cluster != 0 && r.AcceptCluster(response.Cluster, true) == nil
+	}}, r.Routes)
+	if cluster := r.config.Transport.GetCluster(); err != nil || cluster != 0 {
+		return cluster, err
+	}
+	return 0, errcode.Unavailable.Errorf("no server that answered belongs to a cluster")
+}

@@ -128,7 +128,9 @@ func (c *clientConnection) exchangeFrames(ctx context.Context, call *outgoingCal
 		header.timeout = max(time.Until(deadline), time.Nanosecond)
 	}
 	if call.body.BeforeSend != nil {
-		call.body.BeforeSend()
+		if err := call.body.BeforeSend(); err != nil {
+			return &sendError{error: err}
+		}
 	}
 	err := c.writeFrame(header, call.request, call.body)
 	if _, isLocal := errors.AsType[*sendError](err); isLocal {

@@ -46,7 +46,8 @@ type Body struct {
 	// Section is sent with sendfile on a plain TCP connection.
 	Section vfs.Section
 	// BeforeSend, if set, is called each time a request is about to be written, and may change the request.
-	BeforeSend func()
+	// Its error ends the call, and nothing is written.
+	BeforeSend func() error
 	// ReplyTransfer, if set, follows the body of a request's reply, which is then a sample of the peer's rate.
 	ReplyTransfer *peertable.Transfer
 	// Release, if set, is called once when the transport no longer needs the body, sent or not.
