@@ -51,6 +51,7 @@ A node that exits is not restarted: DIR/cluster.json holds its command line.`,
 	var nodeFlagSet, masterFlagSet, serverFlagSet pflag.FlagSet
 	node := addNodeFlags(&nodeFlagSet)
 	var masterConfig master.Config
+	addBackupFlag(&nodeFlagSet, &masterConfig.Backup)
 	addMasterTuningFlags(&masterFlagSet, &masterConfig, defaultLocalVolumeSize)
 	addServerTuningFlags(&serverFlagSet, new(server.Config))
 	for _, roleFlagSet := range []*pflag.FlagSet{&masterFlagSet, &serverFlagSet} {

@@ -121,6 +121,7 @@ func newMasterCommand(output *printer) *cobra.Command {
 	addListenFlags(flags, &config.Listen, &config.Advertise)
 	addAddressListFlag(flags, &config.Peers, "peers", "addresses of all masters; omit for a single master")
 	addMasterTuningFlags(flags, &config, master.DefaultVolumeSize)
+	addBackupFlag(flags, &config.Backup)
 	node := addNodeFlags(flags)
 	requireFlags(command, "dir", "listen")
 
@@ -154,6 +155,7 @@ func newServerCommand(output *printer) *cobra.Command {
 	flags.StringVar(&config.Rack, "rack", "", "`name` of this server's failure domain")
 	flags.BoolVar(&config.ReclaimsID, "reclaim-id", false, "make a superseded server current although its disks may be outdated; set it for one start only")
 	addServerTuningFlags(flags, &config)
+	addBackupFlag(flags, &config.Backup)
 	node := addNodeFlags(flags)
 	requireFlags(command, "dir", "listen", "masters")
 

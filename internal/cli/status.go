@@ -95,7 +95,7 @@ func formatSummary(status *protocol.ClusterStatus) string {
 	if status.PoolFailure != "" {
 		uploads += "; cannot create more: " + status.PoolFailure
 	}
-	return formatTable([][]any{
+	return formatTable(append([][]any{
 		{"Masters", fmt.Sprintf("%d of %d up (leader %s)", len(status.Masters)-status.CountDownMasters(), len(status.Masters), status.Leader)},
 		{"Servers", fmt.Sprintf("%d of %d live", liveCount, len(status.Servers))},
 		{"Racks", describeRacks(status.Racks)},
@@ -104,7 +104,7 @@ func formatSummary(status *protocol.ClusterStatus) string {
 		{"Photos", describePhotos(status)},
 		{"Disks", fmt.Sprintf("%s stored, %s of raw space free", formatBytes(storedBytes), formatBytes(status.FreeBytes))},
 		{"Tasks", fmt.Sprintf("%d running or queued", status.TaskCount)},
-	})
+	}, listBackupRows(status.Backup)...))
 }
 
 func describeServerState(server protocol.ServerStatus) string {

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -38,6 +39,8 @@ type Config struct {
 	GarbageThreshold float64
 	MaxGarbageAge    time.Duration
 	ScrubInterval    time.Duration
+	// Backup is nil without a backup.
+	Backup           objectstore.Location
 	Network          transport.Network
 	Security         transport.Security
 	RequireReadToken bool

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -42,7 +43,9 @@ type Config struct {
 	// CacheMaxAge is how long an HTTP cache may serve a photo without revalidating it.
 	CacheMaxAge time.Duration
 	// CORSOrigins is a result of httpapi.ParseOrigins.
-	CORSOrigins      []string
+	CORSOrigins []string
+	// Backup is nil without a backup.
+	Backup           objectstore.Location
 	Network          transport.Network
 	Security         transport.Security
 	RequireReadToken bool

@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/server/masterlink"
@@ -33,6 +34,9 @@ func (s *server) ListVolumes() []clustermap.VolumeID {
 func (s *server) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport {
 	report := s.drops.BuildReport(volume)
 	s.counter.FillReport(&report)
+	if s.Backup != nil {
+		report.JournalDigest = backup.GetJournalDigest(s.members.GetJournalState(volume).Log)
+	}
 	isIncomplete := slices.ContainsFunc(report.Shards, func(shard protocol.ShardReport) bool { return shard.IsIncomplete })
 	if stored := s.members.GetPlacement(volume); isIncomplete && stored != nil && stored.Epoch == report.Epoch {
 		report.AcknowledgedGeneration = new(stored.AcknowledgedGeneration)

@@ -18,6 +18,7 @@ type packedReport struct {
 	generation                                         clustermap.Generation
 	installID                                          clustermap.InstallID
 	fileBytes, needleCount, needleBytes, excludedBytes int64
+	journalDigest                                      uint64
 	shardIndex                                         uint8
 	hasUploadMark, isCorrupt, isIncomplete, isVerified bool
 	isSurplusUnknown, isGarbageUnchecked               bool
@@ -40,6 +41,7 @@ func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packe
 		fileBytes: shard.FileBytes, needleCount: shard.NeedleCount, needleBytes: shard.NeedleBytes, excludedBytes: shard.ExcludedBytes,
 		isCorrupt: shard.IsCorrupt, isIncomplete: shard.IsIncomplete, isVerified: shard.IsVerified, excludedCount: shard.ExcludedCount,
 		surplusDeletedCount: report.SurplusDeletedCount, isSurplusUnknown: report.IsSurplusUnknown, isGarbageUnchecked: report.IsGarbageUnchecked,
+		journalDigest: report.JournalDigest,
 	}
 }
 
@@ -52,7 +54,7 @@ func (p *packedReport) unpackReport(volume clustermap.VolumeID, shards []protoco
 	}
 	return protocol.VolumeReport{
 		Volume: volume, Epoch: p.epoch, LeaseEpoch: p.leaseEpoch, DeletedBytes: p.deletedBytes, DeletedCount: p.deletedCount, HasUploadMark: p.hasUploadMark, Shards: shards,
-		SurplusDeletedCount: p.surplusDeletedCount, IsSurplusUnknown: p.isSurplusUnknown, IsGarbageUnchecked: p.isGarbageUnchecked,
+		SurplusDeletedCount: p.surplusDeletedCount, IsSurplusUnknown: p.isSurplusUnknown, IsGarbageUnchecked: p.isGarbageUnchecked, JournalDigest: p.journalDigest,
 	}
 }
 

@@ -21,13 +21,20 @@ const maxRunningOperationCount = 256
 
 // StartOperation implements protocol.StartOperation.
 func (s *Scheduler) StartOperation(ctx context.Context, request *protocol.Operation) (*protocol.OperationStatus, error) {
-	if request.ID == 0 {
-		return nil, errcode.InvalidArgument.Errorf("operation ID is 0, expected a random nonzero number")
-	}
 	if err := s.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
 	emptyVolumes := s.findEmptyVolumes(ctx, request)
+	return s.commitOperation(request, func(current *batch, operation *masterstate.Operation) error {
+		return s.prepareOperation(current, operation, request, emptyVolumes)
+	})
+}
+
+// commitOperation calls prepare unless the operation of request exists.
+func (s *Scheduler) commitOperation(request *protocol.Operation, prepare func(*batch, *masterstate.Operation) error) (*protocol.OperationStatus, error) {
+	if request.ID == 0 {
+		return nil, errcode.InvalidArgument.Errorf("operation ID is 0, expected a random nonzero number")
+	}
 	var operation masterstate.Operation
 	_, err := s.commitBatch(func(current *batch) error {
 		var found bool
@@ -38,7 +45,7 @@ func (s *Scheduler) StartOperation(ctx context.Context, request *protocol.Operat
 			return errcode.Overloaded.Errorf("%d operations are running, which is the limit", count)
 		}
 		operation = masterstate.Operation{ID: request.ID, Kind: request.Kind}
-		if err := s.prepareOperation(current, &operation, request, emptyVolumes); err != nil {
+		if err := prepare(current, &operation); err != nil {
 			return err
 		}
 		current.operations[operation.ID] = &operation

@@ -112,6 +112,8 @@ type VolumeReport struct {
 	// AcknowledgedGeneration is that of the placement of Epoch in the server's journal. It is nil if no shard
 	// is incomplete, or if the server's version discards that field.
 	AcknowledgedGeneration *clustermap.Generation `cbor:"60,keyasint,omitempty"`
+	// JournalDigest is the result of backup.GetJournalDigest on a server with a backup, and otherwise zero.
+	JournalDigest uint64 `cbor:"17,keyasint,omitempty"`
 	// Salvage is nil unless an operator's command has stored a record on the server.
 	Salvage *SalvageRecord `cbor:"20,keyasint,omitempty"`
 }

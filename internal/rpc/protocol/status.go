@@ -81,6 +81,8 @@ type ClusterStatus struct {
 	MatchingVolumeCount int            `json:"matching_volume_count"`
 	// RecoverySteps orders the servers whose return makes volumes readable. It is set only if volumes are requested.
 	RecoverySteps []RecoveryStep `json:"recovery_steps,omitempty"`
+	// Backup is nil unless the leader has a backup URL.
+	Backup *BackupStatus `json:"backup,omitempty"`
 	// Operations lists the running operations.
 	Operations []OperationProgress `json:"operations"`
 	// FailedOperations lists the recent failures, unless the same kind of operation has been started again for the same server.

@@ -14,7 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
-// encodeVolume is both the seal and the compaction.
+// encodeVolume is the seal, the compaction and the import.
 func (e *execution) encodeVolume(ctx context.Context) error {
 	if e.job.Generation == 0 || e.job.Generation == e.placement.Generation {
 		return errcode.InvalidArgument.Errorf("encode job %d has generation %s, expected a new one", e.job.ID, e.job.Generation)
@@ -23,10 +23,17 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 		return errcode.InvalidArgument.Errorf("encode job %d has %d targets, expected at least %d", e.job.ID, len(e.job.Targets), clustermap.DataShardCount)
 	}
 	e.result.GenerationOffset = rand.Uint64N(max(e.job.MaxGenerationOffset, 1))
+	if e.job.Imports {
+		defer e.closeImport()
+		if err := e.openImport(ctx); err != nil {
+			return err
+		}
+	}
 	needles, err := e.buildCatalog(ctx, slices.Concat(e.job.ShardHolders, e.job.Targets))
 	if err != nil {
 		return err
 	}
+	e.addImportedNeedles(needles)
 	// The new index omits deleted needles for good, so their tombstones must outlive this server.
 	if needles.tombstones.DeletedBytes > 0 || needles.tombstones.AbsentCount > 0 {
 		if err := e.members.ReplicateTombstones(ctx, e.placement.Volume, needles.tombstones.Entries); err != nil {
@@ -68,8 +75,9 @@ func (e *execution) omitLostNeedles(needles *catalog) {
 	needles.isComplete = needles.hasCompleteGeneration() && !hasLostIndexedNeedle
 	needleCount := len(needles.entries)
 	needles.entries = slices.DeleteFunc(needles.entries, isLost)
+	e.result.MissingNeedleCount = needleCount - len(needles.entries)
 	e.node.Logger.Error("needles are corrupt in every reachable file, and are omitted from the index",
-		"volume", e.placement.Volume, "needle_count", needleCount-len(needles.entries))
+		"volume", e.placement.Volume, "needle_count", e.result.MissingNeedleCount)
 }
 
 func isLost(entry *catalogEntry) bool { return entry.isLost }
@@ -100,11 +108,13 @@ func (e *execution) encodeCatalog(ctx context.Context, needles *catalog) error {
 			if err := fillDataChunks(ctx, streams, current); err != nil {
 				return err
 			}
-			isLastStripe := current.offset+current.length == manifest.GetDataSize(clustermap.DataShardCount)
-			if isLastStripe && slices.ContainsFunc(needles.entries, isLost) {
+			if isLastStripe := current.offset+current.length == manifest.GetDataSize(clustermap.DataShardCount); !isLastStripe {
+				return nil
+			}
+			if slices.ContainsFunc(needles.entries, isLost) {
 				return errNoIntactLog
 			}
-			return nil
+			return e.importTombstones(ctx)
 		},
 		finishStripe: fillParityChunks,
 	})

@@ -1,0 +1,201 @@
+//go:build preview
+
+package cli
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func addBackupCommands(root *cobra.Command, output *printer) {
+	addCommandGroup(root, "Backup:", newBackupCommand(output), newRestoreCommand(output))
+}
+
+func newBackupCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup [--initialize] [--wait]",
+		Short: "Start the continuous backup, show its state, or wait for it",
+		Args:  cobra.NoArgs,
+	}
+	flags := command.Flags()
+	connection := addConnectionFlags(flags, defaultAdminTimeout)
+	initializes := flags.Bool("initialize", false, "create the backup in the empty directory or prefix of the nodes' --backup-url")
+	isPreviousLost := flags.Bool("previous-is-lost", false, "with --initialize: the earlier backup at that URL is lost, and not just unmounted")
+	shouldWait := flags.Bool("wait", false, "return when the backup has every upload and delete that is acknowledged now")
+	command.AddCommand(newVerifyBackupCommand(output))
+
+	command.RunE = func(*cobra.Command, []string) error {
+		if *isPreviousLost && !*initializes {
+			return errcode.InvalidArgument.Errorf("--previous-is-lost needs --initialize")
+		}
+		if *initializes {
+			if _, err := callLeader(command.Context(), connection, protocol.InitializeBackup, &protocol.InitializeBackupRequest{IsPreviousLost: *isPreviousLost}); err != nil {
+				return err
+			}
+		}
+		status, err := flushBackup(command.Context(), output, connection, *shouldWait)
+		if err != nil {
+			return err
+		}
+		return output.printResult(status, "Backup: "+formatBackupStatus(status))
+	}
+	return command
+}
+
+func flushBackup(ctx context.Context, output *printer, connection *connectionFlags, shouldWait bool) (*protocol.BackupStatus, error) {
+	leader, closeLeader, err := connection.openLeaderClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer closeLeader()
+	var progress *progressBar
+	if shouldWait {
+		progress = output.startProgress("backup")
+	}
+	defer progress.removeBar()
+	for point, totalCount := (protocol.FlushPoint{}), 0; ; {
+		response, err := runRequest(ctx, connection, func(ctx context.Context) (*protocol.FlushBackupResponse, error) {
+			return leaderclient.Call(ctx, leader, protocol.FlushBackup, &point)
+		})
+		switch {
+		case err != nil:
+			return nil, err
+		case response.Failure != "":
+			return nil, errcode.Unavailable.Errorf("%s", response.Failure)
+		case response.IsCovered || !shouldWait:
+			return &response.Status, nil
+		}
+		point, totalCount = response.Point, max(totalCount, response.Status.PendingVolumeCount)
+		progress.setProgress(int64(totalCount-response.Status.PendingVolumeCount), int64(totalCount))
+	}
+}
+
+// fetchBackupStatus fails if the leader has no backup URL.
+func fetchBackupStatus(ctx context.Context, connection *connectionFlags) (*protocol.BackupStatus, error) {
+	status, err := callLeader(ctx, connection, protocol.GetStatus, &protocol.StatusRequest{})
+	if err != nil {
+		return nil, err
+	}
+	if status.Backup == nil {
+		return nil, errcode.InvalidArgument.Errorf("the leading master %s has no --backup-url", status.Leader)
+	}
+	return status.Backup, nil
+}
+
+type verificationSummary struct {
+	URL          string    `json:"url"`
+	CoveredTime  time.Time `json:"covered_time,omitzero"`
+	VolumeCount  int64     `json:"volume_count"`
+	PhotoCount   int64     `json:"photo_count"`
+	NeedleBytes  int64     `json:"needle_bytes"`
+	DamagedCount int       `json:"damaged_object_count"`
+}
+
+func newVerifyBackupCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Read every object of the backup, and check its checksums",
+		Long: `Read every object of the backup on this machine, and check its checksums.
+
+With --backup-url it needs no cluster. Otherwise it asks the leader for the URL.`,
+		Args: cobra.NoArgs,
+	}
+	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
+	var location objectstore.Location
+	addBackupFlag(command.Flags(), &location)
+
+	command.RunE = func(*cobra.Command, []string) error {
+		if location == nil {
+			status, err := fetchBackupStatus(command.Context(), connection)
+			if err != nil {
+				return err
+			}
+			if location, err = parseLocation(status.URL); err != nil {
+				return err
+			}
+		}
+		return verifyBackup(command.Context(), output, location)
+	}
+	return command
+}
+
+func verifyBackup(ctx context.Context, output *printer, location objectstore.Location) error {
+	opened, err := backup.Open(ctx, location, 0)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	checkpoint, err := opened.ReadCheckpoint(ctx)
+	if err != nil {
+		return err
+	}
+	summary, totalCount := verificationSummary{URL: location.String(), CoveredTime: checkpoint.CoveredTime}, int64(len(checkpoint.ListVolumes()))
+	var mutex sync.Mutex
+	progress := output.startProgress("verify")
+	err = opened.VerifyVolumes(ctx, checkpoint, func(result backup.Verification) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, damage := range result.Damage {
+			output.printError(damage)
+		}
+		summary.VolumeCount++
+		summary.PhotoCount += result.PhotoCount
+		summary.NeedleBytes += result.NeedleBytes
+		summary.DamagedCount += len(result.Damage)
+		progress.setProgress(summary.VolumeCount, totalCount)
+	})
+	if progress.removeBar(); err != nil {
+		return err
+	}
+	text := fmt.Sprintf("Read %s: %s of %s are intact, and %s found. The backup covers %s.", formatCount(summary.VolumeCount, "volume"),
+		formatCount(summary.PhotoCount, "photo"), formatBytes(summary.NeedleBytes), formatCount(summary.DamagedCount, "damaged object"), formatCoveredTime(summary.CoveredTime))
+	if err := output.printResult(summary, text); err != nil {
+		return err
+	}
+	if summary.DamagedCount > 0 {
+		return exitFailure
+	}
+	return opened.CheckComplete(checkpoint)
+}
+
+func newRestoreCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore --from backup --all [--wait]",
+		Short: "Fill an empty cluster from the backup, with the same photo IDs",
+		Long: `Fill an empty cluster from the backup at the nodes' --backup-url, with the same photo IDs.
+
+The cluster continues by itself after any interruption. A volume gives 503 until it is restored.
+Repeating the command waits for the remaining volumes, and imports the incomplete ones again.`,
+	}
+	source := command.Flags().String("from", "", "where the photos are: backup")
+	requireFlags(command, "from")
+	parseVolumes := addVolumeSelection(command)
+	parse := func(request *protocol.Operation, arguments []string) error {
+		if *source != "backup" {
+			return errcode.InvalidArgument.Errorf("--from is %q, expected backup", *source)
+		}
+		return parseVolumes(request, arguments)
+	}
+	return attachDescribedOperation(command, output, parse, func(ctx context.Context, connection *connectionFlags, _ *protocol.Operation, status *protocol.OperationStatus) (any, string, error) {
+		backupStatus, err := fetchBackupStatus(ctx, connection)
+		if err != nil {
+			return nil, "", err
+		}
+		result := struct {
+			*protocol.OperationStatus
+			CoveredTime time.Time `json:"covered_time"`
+		}{status, backupStatus.CoveredTime}
+		return result, fmt.Sprintf("%s\nThe backup covers %s. Later uploads and deletes may be missing.",
+			formatOperation(protocol.OperationRestore, status), formatCoveredTime(result.CoveredTime)), nil
+	})
+}

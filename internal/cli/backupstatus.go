@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func formatCoveredTime(coveredTime time.Time) string {
+	if coveredTime.IsZero() {
+		return "no known time yet"
+	}
+	return "everything before " + coveredTime.UTC().Format(time.RFC3339)
+}
+
+// listBackupRows returns the part of the summary of the status command. status may be nil.
+func listBackupRows(status *protocol.BackupStatus) [][]any {
+	if status == nil {
+		return nil
+	}
+	return [][]any{{"Backup", formatBackupStatus(status)}}
+}
+
+func formatBackupStatus(status *protocol.BackupStatus) string {
+	text := fmt.Sprintf("%s covers %s", quoteIfNeeded(status.URL), formatCoveredTime(status.CoveredTime))
+	if !status.CoveredTime.IsZero() {
+		text += fmt.Sprintf(" (age %s)", time.Duration(status.AgeSeconds)*time.Second)
+	}
+	if status.PendingVolumeCount > 0 {
+		text += fmt.Sprintf(", %s to copy", formatCount(status.PendingVolumeCount, "volume"))
+	}
+	if status.Failure != "" {
+		text += "; FAILING: " + quoteIfNeeded(status.Failure)
+	}
+	return text
+}
