@@ -39,19 +39,18 @@ import (
 
 type server struct {
 	*node.Node
-	registry       *prometheus.Registry
-	masters        *leaderclient.Client
-	reporter       *masterlink.Reporter
-	gossip         *gossip.Service
-	members        *journalsync.Table
-	replicas       *replica.Store
-	shards         *shardstore.Store
-	jobs           *shardjob.Runner
-	drops          *filedrop.Service
-	files          *filecheck.Checker
-	counter        *photocount.Counter
-	photos         *photoservice.Service
-	removedServers clustermap.RemovedServers
+	registry *prometheus.Registry
+	masters  *leaderclient.Client
+	reporter *masterlink.Reporter
+	gossip   *gossip.Service
+	members  *journalsync.Table
+	replicas *replica.Store
+	shards   *shardstore.Store
+	jobs     *shardjob.Runner
+	drops    *filedrop.Service
+	files    *filecheck.Checker
+	counter  *photocount.Counter
+	photos   *photoservice.Service
 	// renewalRequests is notified by each response with MustRenewID.
 	renewalRequests wait.Signal
 	// closers run in reverse order.
@@ -109,6 +108,8 @@ func runBoot(ctx context.Context, config Config) (err error) {
 	s.registerRouting()
 	s.registerOrders()
 	s.reporter.ServePeers(s.Node)
+	s.reporter.ListServers, s.reporter.ListRemovedServers = s.Map.ListServers, s.gossip.RemovedServers.ListIDs
+	s.reporter.OnResponse = s.applyHeartbeatResponse
 	return s.serve(ctx, listener, s.newHTTPHandler(&config), config.ReclaimsID)
 }
 
@@ -155,8 +156,6 @@ func (s *server) openNode(config *Config) error {
 
 		HasUploadPermit: s.reporter.HasUploadPermit,
 	}
-	s.reporter.ListServers, s.reporter.ListRemovedServers = s.Map.ListServers, s.removedServers.ListIDs
-	s.reporter.OnResponse = func(response *protocol.HeartbeatResponse) { s.Map.IsOutOfSpace.Store(response.IsOutOfSpace) }
 	return nil
 }
 
@@ -195,6 +194,14 @@ func (s *server) openServices(config *Config) (err error) {
 	}
 	s.closers = append(s.closers, adaptCloser(s.photos.Close))
 	return nil
+}
+
+func (s *server) applyHeartbeatResponse(response *protocol.HeartbeatResponse) {
+	s.Map.IsOutOfSpace.Store(response.IsOutOfSpace)
+	s.gossip.RemovedServers.MergeIDs(response.RemovedServers...)
+	if response.MustRenewID {
+		s.renewalRequests.Notify()
+	}
 }
 
 func (s *server) newHTTPHandler(config *Config) http.Handler {

@@ -36,6 +36,9 @@ const (
 
 // Service keeps a server's address book current and persisted.
 type Service struct {
+	// RemovedServers is stored with the address book.
+	RemovedServers clustermap.RemovedServers
+
 	node    *node.Node
 	masters *leaderclient.Client
 	stored  atomic.Pointer[storedPeers]

@@ -16,6 +16,8 @@ type storedPeers struct {
 	MasterSet protocol.MasterSet  `cbor:"3,keyasint,omitzero"`
 	// SupersededVersion is the version of the boot that wrote the file, if that boot was superseded.
 	SupersededVersion uint64 `cbor:"4,keyasint,omitempty"`
+	// RemovedServers lets masters that have lost their log learn of the removals again.
+	RemovedServers []clustermap.ServerID `cbor:"10,keyasint,omitempty"`
 }
 
 // loadPeers merges the copies of all directories. If they differ, the first persistPeers replaces them.
@@ -24,6 +26,7 @@ func (s *Service) loadPeers() (supersededVersion uint64) {
 	copies := datadir.DecodeInitialCopies[storedPeers](s.node.Directories, datadir.PeersFile)
 	for _, stored := range copies {
 		s.node.Map.MergeServers(stored.Servers...)
+		s.RemovedServers.MergeIDs(stored.RemovedServers...)
 		s.masters.AddAddresses(stored.Masters)
 		s.masters.MergeMasterSet(stored.MasterSet)
 	}
@@ -50,7 +53,7 @@ func (s *Service) persistPeers(ctx context.Context) error {
 	self := s.node.Self()
 	_, isSuperseded := s.node.Boot.GetVersion() // This precedes the listing, which then has the successor.
 	stored, current := s.stored.Load(), &storedPeers{Servers: s.node.Map.ListServers(), Masters: slices.Sorted(slices.Values(s.masters.Addresses()))}
-	current.MasterSet = s.masters.GetMasterSet()
+	current.MasterSet, current.RemovedServers = s.masters.GetMasterSet(), s.RemovedServers.ListIDs()
 	if isSuperseded {
 		current.SupersededVersion = self.Version
 	} else {
@@ -58,6 +61,7 @@ func (s *Service) persistPeers(ctx context.Context) error {
 		current.Servers = append(slices.DeleteFunc(current.Servers, func(server clustermap.Server) bool { return server.ID == self.ID }), self)
 	}
 	if computeDigest(current.Servers) == computeDigest(stored.Servers) && slices.Equal(current.Masters, stored.Masters) &&
+		len(current.RemovedServers) == len(stored.RemovedServers) &&
 		!current.MasterSet.IsNewerThan(stored.MasterSet) && current.SupersededVersion == stored.SupersededVersion {
 		return nil
 	}

@@ -3,18 +3,9 @@ package server
 import (
 	"context"
 	"errors"
-
-	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 var errIDRenewed = errors.New("the server has taken a new ID")
-
-func (s *server) recordRemovals(response *protocol.HeartbeatResponse) {
-	s.removedServers.MergeIDs(response.RemovedServers...)
-	if response.MustRenewID {
-		s.renewalRequests.Notify()
-	}
-}
 
 // renewIDOnRequest returns errIDRenewed once the server must start a new boot, or nil if ctx ends first.
 func (s *server) renewIDOnRequest(ctx context.Context) error {
