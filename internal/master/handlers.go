@@ -46,9 +46,10 @@ func (m *master) registerMethods(processCtx context.Context) {
 	protocol.ForwardHeartbeat.Handle(m.server, m.handleForwardHeartbeat)
 	handleOnLeader(m, protocol.ReportStartFailure, (*scheduler.Scheduler).RecordStartFailure)
 	handleOnLeader(m, protocol.GetStatus, m.getLeaderStatus)
-	handleOnLeader(m, protocol.StartOperation, (*scheduler.Scheduler).StartOperation)
+	handleOnLeader(m, protocol.StartOperation, m.startOperation)
 	handleOnLeader(m, protocol.WaitForOperation, (*scheduler.Scheduler).WaitForOperation)
 	handleOnLeader(m, protocol.CheckStop, (*scheduler.Scheduler).CheckStop)
+	m.registerBackupMethods()
 }
 
 // handleOnLeader registers a method that any other master answers with the addresses to try.
@@ -107,6 +108,7 @@ func (m *master) getLeaderStatus(current *scheduler.Scheduler, ctx context.Conte
 	status, err := current.GetStatus(ctx, request)
 	if err == nil {
 		status.Cluster, status.Leader, status.Masters = m.config.Cluster, m.address, m.consensus.ListMasters()
+		status.Backup = m.getBackupStatus()
 		m.monitor.completeStatus(ctx, status)
 	}
 	return status, err

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/master/backupsync"
 	"github.com/bellhaven-photos/bellstore/internal/master/consensus"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
@@ -39,10 +40,12 @@ type master struct {
 	addressBook *clustermap.Map
 	// scheduler is nil unless this master is the leader.
 	scheduler atomic.Pointer[scheduler.Scheduler]
-	monitor   *nodeMonitor
-	metrics   *metrics
-	samples   registry.SampleHistory
-	paths     heartbeatPaths
+	// backup is nil unless this master is the leader, and has a backup URL.
+	backup  atomic.Pointer[backupsync.Coordinator]
+	monitor *nodeMonitor
+	metrics *metrics
+	samples registry.SampleHistory
+	paths   heartbeatPaths
 }
 
 // Run serves until ctx ends.
@@ -163,5 +166,6 @@ func (m *master) runScheduler(ctx context.Context, current *scheduler.Scheduler)
 	defer cancel()
 	monitor.Go(func() { m.monitor.run(ctx, current) })
 	monitor.Go(func() { m.watchHeartbeatPaths(ctx) })
+	monitor.Go(func() { m.runBackup(ctx, current) })
 	return current.Run(ctx)
 }

@@ -154,6 +154,7 @@ func (s *server) openNode(config *Config) error {
 		MarkChanged: s.reporter.MarkChanged,
 		QueueReport: s.reporter.QueueReport,
 
+		Backup:          config.Backup,
 		HasUploadPermit: s.reporter.HasUploadPermit,
 	}
 	return nil

@@ -33,11 +33,12 @@ type Command struct {
 	ConfirmedIncarnation uint64 `cbor:"20,keyasint,omitempty"`
 	// Recovery is ignored if the state has a later one.
 	Recovery *Recovery `cbor:"21,keyasint,omitempty"`
+	Backup   Backup    `cbor:"30,keyasint,omitzero"`
 }
 
 // IsEmpty reports whether c changes nothing.
 func (c *Command) IsEmpty() bool {
-	return c.Cluster == 0 && c.Incarnation == 0 && c.ConfirmedIncarnation == 0 && c.Recovery == nil && len(c.Servers)+len(c.Volumes)+len(c.Operations)+len(c.Events) == 0
+	return c.Cluster == 0 && c.Incarnation == 0 && c.ConfirmedIncarnation == 0 && c.Recovery == nil && c.Backup.ID == 0 && len(c.Servers)+len(c.Volumes)+len(c.Operations)+len(c.Events) == 0
 }
 
 // Server is the committed state of a server.

@@ -1,6 +1,7 @@
 package masterstate
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -49,6 +50,7 @@ type contents struct {
 	// confirmedIncarnation is the highest Command.ConfirmedIncarnation.
 	confirmedIncarnation uint64
 	recovery             *Recovery
+	backup               Backup
 }
 
 func newContents() contents {
@@ -70,6 +72,7 @@ func (c *contents) applyCommand(command *Command, revision uint64) *clustermap.D
 	}
 	c.incarnation = max(c.incarnation, command.Incarnation)
 	c.confirmedIncarnation = max(c.confirmedIncarnation, command.ConfirmedIncarnation)
+	c.backup = cmp.Or(command.Backup, c.backup)
 	if command.Recovery.supersedes(c.recovery) {
 		c.recovery = command.Recovery
 	}

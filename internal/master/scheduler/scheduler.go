@@ -81,6 +81,8 @@ type Scheduler struct {
 	epochs   epochQueue
 	// dirtyVolumes is the queue of volumes to plan.
 	dirtyVolumes []*volume
+	// changedVolumes is nil before the first TakeChangedVolumes.
+	changedVolumes map[clustermap.VolumeID]struct{}
 	// sleepingVolumes holds the volumes with a wake time. Timers would start a goroutine for each at once.
 	sleepingVolumes indexedHeap[*volume]
 	jobs            jobQueue

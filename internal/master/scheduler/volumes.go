@@ -46,6 +46,9 @@ func (s *Scheduler) getVolume(id clustermap.VolumeID) *volume {
 }
 
 func (s *Scheduler) markDirty(entry *volume) {
+	if s.changedVolumes != nil {
+		s.changedVolumes[entry.id] = struct{}{}
+	}
 	if !entry.isDirty {
 		entry.isDirty = true
 		s.dirtyVolumes = append(s.dirtyVolumes, entry)

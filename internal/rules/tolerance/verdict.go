@@ -2,6 +2,7 @@ package tolerance
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -26,6 +27,8 @@ func JudgeCluster(status *protocol.ClusterStatus) Verdict {
 	verdict := Verdict{Health: status.Health, Notes: []string{}}
 	tolerance := DescribeTolerance(status.FailureTolerance)
 	switch {
+	case status.Health == protocol.Unreadable && slices.ContainsFunc(status.Operations, isRestore):
+		verdict.Summary = fmt.Sprintf("%s cannot be read while the restore runs.", formatCount(counts.Unreadable, "volume"))
 	case status.Health == protocol.Unreadable:
 		verdict.Summary = fmt.Sprintf("%s cannot be read until servers return.", formatCount(counts.Unreadable, "volume"))
 	case status.Health == protocol.Degraded && counts.MayLackPhotos > 0:
@@ -47,7 +50,14 @@ func JudgeCluster(status *protocol.ClusterStatus) Verdict {
 	for _, fault := range faults {
 		verdict.Notes = append(verdict.Notes, strings.ToUpper(fault[:1])+fault[1:]+".")
 	}
+	if status.Backup != nil && status.Backup.Failure != "" {
+		verdict.Notes = append(verdict.Notes, "The backup is not current.")
+	}
 	return verdict
+}
+
+func isRestore(operation protocol.OperationProgress) bool {
+	return operation.Kind == protocol.OperationRestore
 }
 
 // listFaults returns a clause for each kind of fault that the health of the volumes does not show.

@@ -1,0 +1,76 @@
+package master
+
+import (
+	"context"
+	"math"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/master/backupsync"
+	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// runBackup returns at once unless the master has a backup URL.
+func (m *master) runBackup(ctx context.Context, current *scheduler.Scheduler) {
+	if m.config.Backup == nil {
+		return
+	}
+	coordinator := backupsync.New(backupsync.Config{
+		Location: m.config.Backup, MaxGarbageAge: m.config.MaxGarbageAge, State: m.state, Scheduler: current,
+		VerifyLeader: m.consensus.VerifyLeader, Logger: m.config.Logger,
+	})
+	m.backup.Store(coordinator)
+	defer m.backup.Store(nil)
+	coordinator.Run(ctx)
+}
+
+func (m *master) registerBackupMethods() {
+	handleOnLeader(m, protocol.InitializeBackup, callCoordinator(m, (*backupsync.Coordinator).Initialize))
+	handleOnLeader(m, protocol.FlushBackup, callCoordinator(m, (*backupsync.Coordinator).Flush))
+}
+
+// callCoordinator returns the argument of handleOnLeader for a method of the coordinator.
+func callCoordinator[Request, Response any](m *master, method func(*backupsync.Coordinator, context.Context, *Request) (*Response, error),
+) func(*scheduler.Scheduler, context.Context, *Request) (*Response, error) {
+	return func(_ *scheduler.Scheduler, ctx context.Context, request *Request) (*Response, error) {
+		if m.config.Backup == nil {
+			return nil, errcode.InvalidArgument.Errorf("the leading master %s has no --backup-url: start every master and server with it", m.address)
+		}
+		if coordinator := m.backup.Load(); coordinator != nil {
+			return method(coordinator, ctx, request)
+		}
+		return nil, errcode.NotLeader.Errorf("the leadership of this master is changing")
+	}
+}
+
+func (m *master) startOperation(current *scheduler.Scheduler, ctx context.Context, request *protocol.Operation) (*protocol.OperationStatus, error) {
+	if request.Kind == protocol.OperationRestore {
+		return callCoordinator(m, (*backupsync.Coordinator).StartRestore)(current, ctx, request)
+	}
+	return current.StartOperation(ctx, request)
+}
+
+// writeBackupGauges writes nothing if status is nil.
+func (w gaugeWriter) writeBackupGauges(status *protocol.BackupStatus) {
+	if status == nil {
+		return
+	}
+	age, isFailing := int64(status.AgeSeconds), int64(0)
+	if status.CoveredTime.IsZero() {
+		age = math.MaxInt32
+	}
+	if status.Failure != "" {
+		isFailing = 1
+	}
+	w.writeGauge("backup_age_seconds", "Age of the time that the backup covers, or 2147483647 while it is incomplete or unknown.", age)
+	w.writeGauge("backup_pending_volumes", "Volumes with changes that the backup lacks.", int64(status.PendingVolumeCount))
+	w.writeGauge("backup_is_failing", "1 while the backup does not advance or keeps deleted bytes because of an error.", isFailing)
+}
+
+// getBackupStatus returns nil without a backup.
+func (m *master) getBackupStatus() *protocol.BackupStatus {
+	if coordinator := m.backup.Load(); coordinator != nil {
+		return coordinator.GetStatus()
+	}
+	return nil
+}

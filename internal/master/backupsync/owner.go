@@ -1,0 +1,68 @@
+package backupsync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+)
+
+// takeoverDelay is the time for which the owner of a backup must have written no checkpoint. It keeps the restore
+// of a running cluster's backup, as in a drill, from ending that backup.
+const takeoverDelay = 3 * checkpointInterval
+
+var errTakeoverPending = errors.New("the restored cluster continues the backup once its previous owner has been silent for " + takeoverDelay.String())
+
+// foreignCheckpoint is the newest checkpoint of another cluster, which this leader first read at firstReadTime.
+type foreignCheckpoint struct {
+	backup        backup.ID
+	number        uint64
+	firstReadTime time.Time
+}
+
+// openSession fails unless the cluster owns the backup, or may take it over with its first checkpoint.
+func (c *Coordinator) openSession(ctx context.Context) (*session, error) {
+	source, checkpoint, err := c.readCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if refusal := source.CheckOwner(checkpoint, c.State.Cluster()); refusal != nil {
+		if err := c.checkTakeover(source.ID, checkpoint, refusal); err != nil {
+			return nil, err
+		}
+		checkpoint.Owner = c.State.Cluster()
+	}
+	if state := c.State.GetBackup(); state.ID != source.ID || state.URL != c.Location.String() {
+		if err := c.Scheduler.CommitBackup(masterstate.Backup{URL: c.Location.String(), ID: source.ID}, "the backup is at "+c.Location.String()); err != nil {
+			return nil, err
+		}
+	}
+	return newSession(c, source.ID, checkpoint), nil
+}
+
+// checkTakeover returns nil if the cluster has restored every volume of checkpoint, and that is still the newest.
+func (c *Coordinator) checkTakeover(id backup.ID, checkpoint *backup.Checkpoint, refusal error) error {
+	if c.foreign.backup != id || c.foreign.number != checkpoint.Number {
+		c.foreign = foreignCheckpoint{id, checkpoint.Number, time.Now()}
+	}
+	isUnrestored := func(record backup.VolumeRecord) bool {
+		placement := c.State.Map.GetPlacement(record.Volume)
+		return placement == nil || placement.IsAwaitingImport()
+	}
+	switch state := c.State.GetBackup(); {
+	case state.ID != id || state.RestoredCheckpoint == 0:
+		return refusal
+	case state.RestoredCheckpoint != checkpoint.Number:
+		return fmt.Errorf("%w: the owner has written to it since the restore started", refusal)
+	case slices.ContainsFunc(listUnretiredVolumes(checkpoint), isUnrestored):
+		return errcode.Conflict.Errorf("the backup at %s continues once every volume is restored", c.Location)
+	case time.Since(c.foreign.firstReadTime) < takeoverDelay:
+		return errTakeoverPending
+	}
+	return nil
+}

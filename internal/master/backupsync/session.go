@@ -1,0 +1,240 @@
+package backupsync
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	// A session runs a cycle after each job, and otherwise each tickInterval. It then pauses for cycleGapFactor times as
+	// long as it has taken to start jobs, which bounds its CPU use while every volume is pending.
+	tickInterval   = 250 * time.Millisecond
+	cycleGapFactor = 10
+)
+
+// session keeps a backup current from one read of its checkpoint until an error of the store. One goroutine runs it.
+type session struct {
+	*Coordinator
+	backupID backup.ID
+	// checkpoint holds the results of the jobs, and is committed each checkpointInterval.
+	checkpoint   *backup.Checkpoint
+	commitTime   time.Time
+	hasCommitted bool
+	// committedTime is the covered time of the last commit, on the monotonic clock.
+	committedTime time.Time
+
+	// observedTime is a time before which every change has been compared with the checkpoint. It is zero at first.
+	observedTime time.Time
+	// reportTimes is that of the last observation, and has the live servers. It is nil at first.
+	reportTimes map[clustermap.ServerID]time.Time
+	// volumeSetFailure is set while the leader may not know every volume.
+	volumeSetFailure failure
+	// pending holds the volumes that need a job. Every other one is in the backup as it was at observedTime.
+	pending map[clustermap.VolumeID]*pendingVolume
+	// uncheckedVolumes have finished a job since the last observation.
+	uncheckedVolumes []clustermap.VolumeID
+	// garbageCheckTime is the earliest time at which the garbage of a volume that is not pending expires.
+	garbageCheckTime time.Time
+
+	serverLoads map[clustermap.ServerID]serverLoad
+	jobs        sync.WaitGroup
+	// finishedMutex guards finishedJobs.
+	finishedMutex sync.Mutex
+	finishedJobs  []*job
+}
+
+type pendingVolume struct {
+	id clustermap.VolumeID
+	// isStale is set unless the backup has every change. It then has those from before coveredTime, which may be zero.
+	isStale     bool
+	coveredTime time.Time
+	// isUnlisted is set until a committed checkpoint has the volume, so that no object is outside of every list.
+	isUnlisted bool
+	isRunning  bool
+	// hasBacklog is set if the last job has not copied everything.
+	hasBacklog bool
+	failure    failure
+	// failedExecutor ran the last job that has failed.
+	failedExecutor clustermap.ServerID
+}
+
+func newSession(c *Coordinator, backupID backup.ID, checkpoint *backup.Checkpoint) *session {
+	return &session{
+		Coordinator: c, backupID: backupID, checkpoint: checkpoint,
+		pending: map[clustermap.VolumeID]*pendingVolume{}, serverLoads: map[clustermap.ServerID]serverLoad{},
+	}
+}
+
+// run returns the error that has ended the session.
+func (s *session) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer s.jobs.Wait()
+	defer cancel()
+	for {
+		s.recordFinishedJobs()
+		s.observeChanges()
+		flushTime := s.getFlushTime()
+		if s.isCommitDue(flushTime) {
+			if err := s.commitCheckpoint(ctx); err != nil {
+				return err
+			}
+			s.addExpiredGarbage()
+		}
+		startTime := time.Now()
+		s.startJobs(ctx, flushTime)
+		s.publishProgress()
+		if !wait.Sleep(ctx, cycleGapFactor*time.Since(startTime)) || !s.wake.Wait(ctx, tickInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *session) getFlushTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.flushTime
+}
+
+// observeChanges visits only the volumes whose reports or placement have changed.
+func (s *session) observeChanges() {
+	volumeSetErr := s.Scheduler.CheckVolumeSet()
+	changed, reportTimes := s.Scheduler.TakeChangedVolumes(s.reportTimes == nil)
+	// The volumes of a server that has just stopped being live may be among the changes only next time.
+	reportTime := time.Now()
+	for server, serverTime := range s.reportTimes {
+		if _, isLive := reportTimes[server]; !isLive {
+			reportTime = getEarlier(reportTime, serverTime)
+		}
+	}
+	for _, serverTime := range reportTimes {
+		reportTime = getEarlier(reportTime, serverTime)
+	}
+	s.reportTimes = reportTimes
+	s.visitVolumes(append(changed, s.uncheckedVolumes...), s.observeVolume)
+	s.uncheckedVolumes = nil
+	if volumeSetErr != nil {
+		s.volumeSetFailure.recordAttempt(time.Now(), "the backup may lack volumes: "+volumeSetErr.Error(), false)
+		return
+	}
+	if s.volumeSetFailure = (failure{}); reportTime.After(s.observedTime) && len(reportTimes) > 0 {
+		s.observedTime = reportTime
+	}
+}
+
+func getEarlier(a, b time.Time) time.Time {
+	if b.Before(a) {
+		return b
+	}
+	return a
+}
+
+// visitVolumes passes on only the reports of the servers in reportTimes.
+func (s *session) visitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report)) {
+	var live []lifecycle.Report
+	s.Scheduler.VisitVolumes(volumes, func(placement *clustermap.Placement, reports []lifecycle.Report) {
+		live = live[:0]
+		for _, report := range reports {
+			if _, isLive := s.reportTimes[report.Server]; isLive {
+				live = append(live, report)
+			}
+		}
+		visit(placement, live)
+	})
+}
+
+func (s *session) observeVolume(placement *clustermap.Placement, reports []lifecycle.Report) {
+	record := s.checkpoint.GetVolume(placement.Volume)
+	isNew := record.Volume == 0
+	if placement.IsFenced() {
+		// The volume takes no further upload or delete, and no job can read it.
+		if record.IsRetired = placement.State == clustermap.Retired; !isNew {
+			s.checkpoint.SetVolume(record)
+		}
+		delete(s.pending, placement.Volume)
+		return
+	}
+	if isNew {
+		s.checkpoint.SetVolume(backup.VolumeRecord{Volume: placement.Volume, Origin: placement.GetOrigin(s.checkpoint.Owner)})
+	}
+	isStale, volume := !isCopied(record.Version, placement, reports), s.pending[placement.Volume]
+	switch {
+	case isStale && (volume == nil || !volume.isStale):
+		volume = s.getPending(placement.Volume)
+		volume.isStale, volume.coveredTime, volume.isUnlisted = true, s.observedTime, isNew
+	case !isStale && volume != nil:
+		if volume.isStale = false; !volume.isRunning && !s.hasExpiredGarbage(record) {
+			delete(s.pending, placement.Volume)
+		}
+	}
+}
+
+func (s *session) getPending(id clustermap.VolumeID) *pendingVolume {
+	if s.pending[id] == nil {
+		s.pending[id] = &pendingVolume{id: id}
+	}
+	return s.pending[id]
+}
+
+// getCoveredTime returns a time before which the backup has every acknowledged change, or zero.
+func (s *session) getCoveredTime() time.Time {
+	coveredTime := s.observedTime
+	for _, volume := range s.pending {
+		if volume.isStale {
+			coveredTime = getEarlier(coveredTime, volume.coveredTime)
+		}
+	}
+	return coveredTime
+}
+
+func (s *session) isCommitDue(flushTime time.Time) bool {
+	if time.Since(s.commitTime) >= checkpointInterval {
+		return true
+	}
+	return s.committedTime.Before(flushTime) && (!s.getCoveredTime().Before(flushTime) ||
+		slices.ContainsFunc(slices.Collect(maps.Values(s.pending)), func(volume *pendingVolume) bool { return volume.isUnlisted }))
+}
+
+func (s *session) commitCheckpoint(ctx context.Context) error {
+	// A deposed leader lacks the newest volumes.
+	if err := s.VerifyLeader(ctx); err != nil {
+		return err
+	}
+	s.commitTime = time.Now()
+	if coveredTime := s.getCoveredTime(); coveredTime.After(s.committedTime) {
+		s.committedTime, s.checkpoint.CoveredTime = coveredTime, coveredTime
+	}
+	checkpoint := s.checkpoint
+	if err := s.useBackup(ctx, s.backupID, func(ctx context.Context, opened *backup.Backup) error { return opened.CommitCheckpoint(ctx, checkpoint) }); err != nil {
+		return err
+	}
+	s.hasCommitted = true
+	for _, volume := range s.pending {
+		volume.isUnlisted = false
+	}
+	return nil
+}
+
+// publishProgress prefers a failure that only an operator can end, and then the oldest.
+func (s *session) publishProgress() {
+	reported, staleCount := s.volumeSetFailure, 0
+	for _, volume := range s.pending {
+		if volume.isStale {
+			staleCount++
+		}
+		if candidate := volume.failure; candidate.isReportable() && (reported.count == 0 || candidate.isBefore(reported)) {
+			reported = candidate
+		}
+	}
+	s.publish(func() {
+		s.status.CoveredTime, s.status.PendingVolumeCount = s.checkpoint.CoveredTime, staleCount
+		s.coveredTime, s.failure = s.committedTime, reported
+	})
+}

@@ -1,0 +1,82 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+)
+
+// StartRestore creates the missing ones of volumes in one commit, or none. The planner then imports each whatever happens
+// to the operation, which only reports on that, and has the incomplete ones imported again.
+func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Backup, volumes []backup.VolumeRecord) (*protocol.OperationStatus, error) {
+	if err := s.WaitUntilSettled(ctx); err != nil {
+		return nil, err
+	}
+	// A second copy of a volume that the leader does not know would lack its deletes.
+	if err := s.CheckVolumeSet(); err != nil {
+		return nil, errcode.Unavailable.Errorf("nothing was restored: %v", err)
+	}
+	return s.commitOperation(request, func(current *batch, operation *masterstate.Operation) error {
+		if err := s.checkRestoreTarget(volumes); err != nil {
+			return err
+		}
+		// The choices of a refused restore must not count as load.
+		defer func() { s.policy = nil }()
+		s.getPolicy(current.now).PlanSpace(s.listVolumeUsage())
+		for _, record := range volumes {
+			if err := s.addRestoreIntent(current, operation, record); err != nil {
+				return fmt.Errorf("nothing was restored, because volume %s has no servers: %w", record.Volume, err)
+			}
+		}
+		if s.state.GetBackup().ID != source.ID {
+			current.command.Backup = source
+		}
+		return nil
+	})
+}
+
+// checkRestoreTarget accepts a cluster without photos, and one in which a restore of volumes has started.
+func (s *Scheduler) checkRestoreTarget(volumes []backup.VolumeRecord) error {
+	isResumed := false
+	for _, record := range volumes {
+		existing := s.state.GetRecord(record.Volume)
+		if existing != nil && existing.Placement.GetOrigin(s.state.Cluster()) != record.Origin {
+			return errcode.Conflict.Errorf("nothing was restored, because the backup's volume %s has the ID of another volume of this cluster: restore into a new cluster", record.Volume)
+		}
+		isResumed = isResumed || existing != nil && existing.Placement.Origin != 0
+	}
+	hasPhotos := func(record *lifecycle.Record) bool {
+		status := &s.getVolume(record.Volume).status
+		return status.NeedleCount > status.GarbageCount || record.Placement.Origin != 0
+	}
+	if !isResumed && slices.ContainsFunc(s.state.ListRecords(), hasPhotos) {
+		return errcode.Conflict.Errorf("nothing was restored, because the cluster has photos: restore --all needs an empty one")
+	}
+	return nil
+}
+
+func (s *Scheduler) addRestoreIntent(current *batch, operation *masterstate.Operation, record backup.VolumeRecord) error {
+	switch existing := s.state.GetRecord(record.Volume); {
+	case existing == nil:
+		created, err := s.getPolicy(current.now).ChooseImportedVolume(record.NeedleBytes)
+		if err != nil {
+			return err
+		}
+		created.Volume, created.Origin, created.Epoch = record.Volume, record.Origin, clustermap.Epoch{Incarnation: s.state.Incarnation(), Counter: 1}
+		current.records[record.Volume] = &lifecycle.Record{Volume: record.Volume, ScrubTime: current.now, Placement: created}
+	case existing.Placement.Origin == 0:
+		return nil
+	case !existing.Placement.IsAwaitingImport() && !s.getVolume(record.Volume).status.IsIncomplete:
+		operation.DoneCount++
+		return nil
+	}
+	current.addIntent(operation, record.Volume, lifecycle.Intent{})
+	return nil
+}
