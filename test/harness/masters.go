@@ -12,6 +12,9 @@ func (c *Cluster) DeclareRecovery(master *localcluster.Node, arguments ...string
 	for _, server := range c.Servers() {
 		servers = append(servers, server.Address)
 	}
+	if c.config.KeyFile != "" {
+		arguments = append(arguments, "--key-file", c.config.KeyFile)
+	}
 	_, err := c.TryCommand(append([]string{
 		"master", "recover", "--dir", master.Directory, "--cluster-id", c.ID().String(), "--endpoints", strings.Join(servers, ","),
 	}, arguments...)...)

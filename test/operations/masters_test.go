@@ -133,7 +133,7 @@ func TestNewServerReportsFirstToRebuiltMasters(t *testing.T) {
 	wipeNodes(cluster, cluster.Masters()...)
 	require.ErrorContains(t, cluster.DeclareRecovery(cluster.Masters()[0]), "0 of 0 known servers")
 	cluster.RecoverMasters("--force")
-	added, err := cluster.AddServer(t.Context(), "")
+	added, err := cluster.AddServer(t.Context(), "another-rack")
 	require.NoError(t, err)
 
 	cluster.RestartNodes(oldServers...)
