@@ -13,3 +13,8 @@ An earlier release takes the mark for that of a corrupt shard.
 
 **Tests.** `shardstore.TestShardWithAnIOErrorCountsAfterARestartOnlyIfItReadsBack` and `TestCorruptShardInAStalledDirectoryIsMarked` failed before.
 On ext4 over a faulty device, the shard no longer counts, and a passing error leaves no mark.
+
+**A discard during the read-back.** `acknowledge --drop-files` drops the shards of another generation if fewer than 10 are intact, and took a shard that awaited its read-back for lost.
+9 intact shards could thus be erased seconds before the tenth returned. The report now has `AwaitsReadBack`, and `isDecodable` counts such a shard.
+Counting every corrupt shard was rejected, because the discard of a generation with real damage would never end.
+`dropcheck.TestFileIsErasedOnlyWithItsEvidence` has both cases.

@@ -1,6 +1,6 @@
 # K388: requests fail after a SAFE stop while two pairs of racks are cut apart
 
-The reads are **fixed**. The uploads are **open**.
+The reads are **fixed**, and so are the uploads without a stop. The uploads after the stop are **open**.
 
 **Found by** an independent tester of the fix of K365 (a model), on real processes.
 
@@ -46,7 +46,10 @@ Each server is cut from some peers, so the [guarantees](../docs/guarantees.md#no
 | The same, and a catch-up with 9 slots under a volume's first epoch | 0 | 11 |
 
 The first change leaves some new photos with one copy after the loss of a rack. With the second, the simulation's `old-disks-at-the-previous-epoch` returns a deleted photo. Both were left out.
-A fix needs a leader that knows which pairs of servers are connected, and chooses the replicas by that.
+
+**Fix of the first cause.** The leader [knows the cut links](failure-tolerance.md), and chooses replicas that reach each other. That alone left the older volumes
+writable for good: `upload-with-cut-racks` still found one with a cut pair after 8 simulated minutes. A cut between replicas now counts like a log that cannot catch up,
+so the volume leaves the pool after 10 s and is sealed after 30 s. The second cause remains.
 
 **Test.** `wholecluster.TestScenarios/upload-after-a-safe-stop-with-cut-racks` expects a failed upload 20 s after the stop and a seal of all writable volumes.
 The failure showed in 4 of 4 runs, and not in a run without the cut. It also showed in a run without the stop.

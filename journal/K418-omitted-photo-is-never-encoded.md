@@ -15,3 +15,7 @@ A sample of 16, the first version, missed the readable one beside 200 corrupt ne
 
 **Tests** that failed before: `lifecycle.TestLogIsEncodedAgainOnceAnOmittedNeedleIsReadable`, `TestCheckThatFollowsAnEncodeStartsNoFurtherOne` and `shardjob.TestCheckReportsAnOmittedNeedleThatALogCanSupply`.
 On real processes, the photo is readable after `--drop-files`, and after a scrub and the loss of that log.
+
+**After a plain `acknowledge`,** `check-stop` trusted the last check, and so said SAFE for that log for up to 5 minutes after the error had ended. It now makes the check due,
+waits up to 5 s for it, and says UNSAFE while it is pending. The result serves further calls for 30 s, or a check slower than one call could never give SAFE.
+Counting every kept log was rejected: it may stay for good, and its server could never be upgraded. See `lifecycle.TestStopOfAnAcknowledgedLogWaitsForANewCheck`.

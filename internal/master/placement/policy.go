@@ -39,8 +39,8 @@ type Candidate struct {
 
 	// rackIndex numbers the racks of one Policy from 0.
 	rackIndex int
-	// Policy.PlanSpace sets headroom, and the repairReserve that it excludes.
-	headroom, repairReserve int64
+	// Policy.PlanSpace sets spareBytes, which moves may take, and its part headroom, which new volumes may take.
+	spareBytes, headroom int64
 }
 
 func (c *Candidate) canStore() bool { return c.IsLive && c.FreeBytes >= MinFreeBytes }
@@ -162,8 +162,11 @@ func (p *Policy) chooseMembers(size int64, replicaCount int, slowServers []clust
 			isOption := func(c *Candidate) bool { return isEligible(c) && !slices.Contains(chosen, c) }
 			options := p.listOptions(isOption, func(c *Candidate) int {
 				if total == replicaCount {
-					if slices.Contains(slowServers, c.ID) || slices.ContainsFunc(chosen, c.isCutFrom) {
+					if slices.ContainsFunc(chosen, c.isCutFrom) {
 						return math.MaxInt
+					}
+					if slices.Contains(slowServers, c.ID) {
+						return math.MaxInt - 1
 					}
 					// Replicas need distinct racks, and then the fewest replicas, because they carry all upload traffic.
 					return rackCounts[c.rackIndex]<<24 + c.ReplicaCount

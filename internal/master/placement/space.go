@@ -57,8 +57,8 @@ func (p *Policy) PlanSpace(volumes []VolumeUsage) {
 	for _, candidate := range p.candidates {
 		// Each directory may end with less than a shard free, and a compaction needs a whole one.
 		compactionBytes := int64(candidate.DirectoryCount+1) * estimateShardSize(largestSize)
-		candidate.repairReserve = int64(repairFraction * float64(candidate.CapacityBytes))
-		candidate.headroom = candidate.FreeBytes - MinFreeBytes - compactionBytes - candidate.repairReserve
+		candidate.spareBytes = candidate.FreeBytes - MinFreeBytes - compactionBytes
+		candidate.headroom = candidate.spareBytes - int64(repairFraction*float64(candidate.CapacityBytes))
 	}
 	for _, volume := range volumes {
 		p.reserveSpace(volume)

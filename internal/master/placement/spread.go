@@ -24,7 +24,8 @@ type SpreadPlan struct {
 }
 
 // PlanSpread returns at most one step for each volume, and maxStepCount in all. Call PlanSpace first.
-// Its moves ignore the balance of the load, and may use the space that is reserved for a repair, because each frees as much as it takes.
+// Its moves ignore the balance of the load, and may use the space that is reserved for uploads and for a repair,
+// because each frees as much as it takes.
 func (p *Policy) PlanSpread(volumes []VolumeUsage, maxStepCount int) SpreadPlan {
 	plan := SpreadPlan{Obstacles: map[clustermap.VolumeID]error{}}
 	for _, index := range p.random.Perm(len(volumes)) {
@@ -65,14 +66,14 @@ func (p *Policy) chooseCrowdedSlot(placement *clustermap.Placement, rackCounts [
 func (p *Policy) addSpreadMove(plan *SpreadPlan, volume VolumeUsage, slot int, rackCounts []int) error {
 	placement, shardSize := volume.Placement, estimateShardSize(volume.getFinalSize())
 	options := p.listOptions(func(c *Candidate) bool {
-		return c.IsLive && c.headroom+c.repairReserve >= shardSize && rackCounts[c.rackIndex] < tolerance.MaxSlotsPerRack && !placement.HasMember(c.ID)
+		return c.IsLive && c.spareBytes >= shardSize && rackCounts[c.rackIndex] < tolerance.MaxSlotsPerRack && !placement.HasMember(c.ID)
 	}, func(c *Candidate) int { return p.getRackCost(c.rackIndex, rackCounts[c.rackIndex]) })
 	if len(options) == 0 {
 		return errNoSpreadTarget
 	}
 	target := p.chooseByFreeSpace(options, rackCounts, func(c *Candidate) float64 { return c.getLoad(1) })
 	p.transferSlot(slot, placement.Members[slot], target)
-	target.headroom -= shardSize
+	target.spareBytes, target.headroom = target.spareBytes-shardSize, target.headroom-shardSize
 	plan.Moves = append(plan.Moves, Move{Volume: placement.Volume, Slot: slot, Target: target.ID})
 	return nil
 }

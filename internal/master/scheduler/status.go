@@ -94,7 +94,9 @@ func addVolumeTotals(status *protocol.ClusterStatus, volume *protocol.VolumeStat
 	case protocol.Degraded:
 		counts.Degraded++
 	case protocol.Unreadable:
-		counts.Unreadable++
+		if counts.Unreadable++; volume.NeedleCount == 0 && !volume.IsSizeUnknown && !volume.MayLackPhotos {
+			counts.UnreadableEmpty++
+		}
 	}
 }
 

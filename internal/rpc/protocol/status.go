@@ -53,17 +53,17 @@ const (
 
 // ClusterStatus is the leader's view of the cluster.
 type ClusterStatus struct {
-	Cluster clustermap.ClusterID `json:"cluster_id,omitzero"`
 	// Health is that of the worst volume.
 	Health Health `json:"health"`
 	// FailureTolerance is the lowest of any volume.
-	FailureTolerance int            `json:"failure_tolerance"`
-	Leader           string         `json:"leader"`
-	Masters          []string       `json:"masters"`
-	MasterStatuses   []MasterStatus `json:"master_statuses"`
-	Servers          []ServerStatus `json:"servers"`
-	VolumeCounts     VolumeCounts   `json:"volume_counts"`
-	Racks            RackStatus     `json:"racks"`
+	FailureTolerance int                  `json:"failure_tolerance"`
+	Cluster          clustermap.ClusterID `json:"cluster_id,omitzero"`
+	Leader           string               `json:"leader"`
+	Masters          []string             `json:"masters"`
+	MasterStatuses   []MasterStatus       `json:"master_statuses"`
+	Servers          []ServerStatus       `json:"servers"`
+	VolumeCounts     VolumeCounts         `json:"volume_counts"`
+	Racks            RackStatus           `json:"racks"`
 	// PoolFailure is the reason why no further writable volume can be created, or empty.
 	PoolFailure string `json:"pool_failure,omitempty"`
 	// NeedleCount and NeedleBytes include deleted photos until compaction. GarbageBytes is their part.
@@ -132,6 +132,8 @@ type VolumeCounts struct {
 	MayLackPhotos int `json:"may_lack_photos"`
 	// Stalled counts the volumes with VolumeStatus.IsStalled, whatever their health.
 	Stalled int `json:"stalled"`
+	// UnreadableEmpty is the part of Unreadable that is known to hold no photo.
+	UnreadableEmpty int `json:"unreadable_empty"`
 	// UnknownSize counts the volumes with VolumeStatus.IsSizeUnknown.
 	UnknownSize int `json:"unknown_size"`
 	// AcceptingUploads counts the writable volumes with a quorum, three live replicas and space.

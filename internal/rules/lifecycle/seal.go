@@ -44,12 +44,12 @@ func (p *pass) listUnpreparedServers() []clustermap.ServerID {
 	})
 }
 
-// hasLaggingLog reports whether, for duration, a live replica has had no log or one that has not caught
-// up. Such a replica refuses uploads. Without a quorum no log can catch up, so that time does not count.
+// hasLaggingLog reports whether, for duration, a live replica has had no log, one that has not caught up, or a cut link
+// to another replica. Such a replica fails uploads. Without a quorum no log can catch up, so that time does not count.
 func (p *pass) hasLaggingLog(duration time.Duration) bool {
 	isLagging := p.liveSlotCount >= clustermap.QuorumSize && slices.ContainsFunc(p.placement.Replicas, func(server clustermap.ServerID) bool {
-		log := p.getReport(server).Replica
-		return p.GetServer(server).IsLive && (log == nil || !log.IsCaughtUp)
+		log, state := p.getReport(server).Replica, p.GetServer(server)
+		return state.IsLive && (log == nil || !log.IsCaughtUp || slices.ContainsFunc(state.CutPeers, p.placement.HasReplica))
 	})
 	return p.hasLasted(isLagging, &p.laggingLogTime, duration)
 }
@@ -99,7 +99,7 @@ func (p *pass) findSealReason() string {
 		}
 	}
 	if p.hasLaggingLog(maxReplicaDelay) {
-		return "a replica has lost its log or cannot catch up"
+		return "a replica has lost its log, cannot catch up, or cannot reach another"
 	}
 	if p.isGarbageExpired() {
 		return expiredGarbageReason

@@ -1,0 +1,28 @@
+package tolerance
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func TestEachFaultOutsideTheVolumesDegradesTheVerdict(t *testing.T) {
+	for expectedText, status := range map[string]protocol.ClusterStatus{
+		"1 failed disk":               {Servers: []protocol.ServerStatus{{Directories: []clustermap.DirectoryReport{{}, {Failure: "read-only"}}}}},
+		"2 cut links":                 {Servers: []protocol.ServerStatus{{CutPeers: []clustermap.ServerID{2, 3}}}},
+		"one rack can make 3 volumes": {Racks: protocol.RackStatus{DependentVolumeCount: 3, IsToleranceAttainable: true}},
+	} {
+		status.Health = protocol.Healthy
+		verdict := JudgeCluster(&status)
+		assert.Equal(t, protocol.Degraded, verdict.Health)
+		assert.Contains(t, verdict.Summary, expectedText)
+
+		status.Health, status.VolumeCounts = protocol.Unreadable, protocol.VolumeCounts{Unreadable: 8, UnreadableEmpty: 7}
+		verdict = JudgeCluster(&status)
+		assert.Equal(t, "8 volumes cannot be read until servers return. That includes 7 empty volumes.", verdict.Summary)
+		assert.Contains(t, verdict.Notes[0], expectedText)
+	}
+}
