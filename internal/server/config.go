@@ -36,6 +36,8 @@ type Config struct {
 	Masters   []string
 	// ReclaimsID starts a new boot even if a later one has run on other disks. The logs and journals then count as damaged.
 	ReclaimsID bool
+	// AcceptsMissingDirectories is the option of datadir.Options.
+	AcceptsMissingDirectories bool
 	// MaxPhotoSize is the upload limit in bytes.
 	MaxPhotoSize int64
 	// ReconstructionCacheSize bounds the cache of reconstructed photos in bytes. Zero disables it.

@@ -92,11 +92,11 @@ func runBoot(ctx context.Context, config Config) (err error) {
 	}
 	s := &server{registry: prometheus.NewRegistry(), renewalRequests: wait.NewSignal()}
 	defer func() { err = errors.Join(err, s.close()) }()
-	if err := s.openNode(&config); err != nil {
-		if errors.Is(err, datadir.ErrNoUsableDirectory) {
-			_ = listener.Close() // Peers must get a refusal, not a timeout, during the report.
-			reportStartFailure(ctx, &config)
-		}
+	directories, err := openDirectories(ctx, &config, listener)
+	if err != nil {
+		return err
+	}
+	if err := s.openNode(&config, directories); err != nil {
 		return err
 	}
 	if s.gossip, err = gossip.Open(ctx, s.Node, s.masters, config.Advertise, config.Rack, config.ReclaimsID); err != nil {
@@ -113,11 +113,7 @@ func runBoot(ctx context.Context, config Config) (err error) {
 	return s.serve(ctx, listener, s.newHTTPHandler(&config), config.ReclaimsID)
 }
 
-func (s *server) openNode(config *Config) error {
-	directories, err := datadir.Open(config.FS, config.Directories, config.Logger)
-	if err != nil {
-		return err
-	}
+func (s *server) openNode(config *Config, directories *datadir.Set) error {
 	if err := joinCluster(directories, config); err != nil {
 		return errors.Join(err, directories.Close())
 	}

@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"errors"
+	"net"
+	"sync"
 	"syscall"
 	"time"
 
@@ -10,14 +12,40 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const (
 	// startRetryInterval separates the starts on a read-only disk. It is far below registry.StartFailureTimeout.
 	startRetryInterval = 3 * time.Second
+	// slowStartReportInterval separates the reports of a start that waits for a hung disk.
+	slowStartReportInterval = 5 * time.Second
 	// startFailureReportTimeout bounds the delay of the exit while no master leads.
 	startFailureReportTimeout = 2 * time.Second
 )
+
+// openDirectories reports to the leader while it hangs, and if it fails for lack of a directory.
+func openDirectories(ctx context.Context, config *Config, listener net.Listener) (*datadir.Set, error) {
+	openCtx, stopReports := context.WithCancel(ctx)
+	var reports sync.WaitGroup
+	reports.Go(func() {
+		for wait.Sleep(openCtx, slowStartReportInterval) {
+			reportStartFailure(openCtx, config)
+		}
+	})
+	directories, err := datadir.Options{AcceptsMissingDirectories: config.AcceptsMissingDirectories}.Open(config.FS, config.Directories, config.Logger)
+	stopReports()
+	reports.Wait()
+	if lacksDirectory(err) {
+		_ = listener.Close() // Peers must get a refusal, not a timeout, during the report.
+		reportStartFailure(ctx, config)
+	}
+	return directories, err
+}
+
+func lacksDirectory(err error) bool {
+	return errors.Is(err, datadir.ErrNoUsableDirectory) || errors.Is(err, datadir.ErrMissingDirectories)
+}
 
 // reportStartFailure keeps the leader from counting the files in config.Directories as lost.
 func reportStartFailure(ctx context.Context, config *Config) {
@@ -28,11 +56,11 @@ func reportStartFailure(ctx context.Context, config *Config) {
 	client.PinCluster(config.Cluster)
 	request := &protocol.StartFailure{Address: config.Advertise, Directory: config.Directories[0]}
 	if _, err := leaderclient.Call(ctx, leaderclient.New(client, config.Masters), protocol.ReportStartFailure, request); err != nil {
-		config.Logger.Warn("cannot tell the leader that no data directory is usable", "error", err)
+		config.Logger.Warn("cannot tell the leader that the data directories are not in service", "error", err)
 	}
 }
 
 // isReadOnlyFailure reports whether a start has failed on a read-only disk, whose files are probably intact.
 func isReadOnlyFailure(err error) bool {
-	return errors.Is(err, datadir.ErrNoUsableDirectory) && errors.Is(err, syscall.EROFS)
+	return lacksDirectory(err) && errors.Is(err, syscall.EROFS)
 }

@@ -34,7 +34,7 @@ var diskBugs = []diskBug{
 	},
 	{
 		"a clone and its original both answer", "^(upload|delete)$/clone/stopped",
-		slices.Concat(assumeFalse("rules/lease/boot.go", "if «b.isEstablished» {"), assumeFalse("rules/replication/recovery.go", "!r.hasConfirmedBoots")),
+		slices.Concat(assumeFalse("rules/lease/boot.go", "case «b.isEstablished» || hasOtherDisks:"), assumeFalse("rules/replication/recovery.go", "!r.hasConfirmedBoots")),
 	},
 	{
 		"a retirement erases unsalvaged shards", "^salvage$/^lose-file-peers$/stopped/first",

@@ -19,7 +19,7 @@ func readServerIDs(fs *memfs.FS) (ids []clustermap.ServerID, isReadable bool) {
 		if !slices.ContainsFunc(fs.ListPaths(), func(path string) bool { return getDataDirectory(path) == directory }) {
 			continue
 		}
-		opened, err := datadir.Open(fs, []string{directory}, slog.New(slog.DiscardHandler))
+		opened, err := datadir.Options{AcceptsMissingDirectories: true}.Open(fs, []string{directory}, slog.New(slog.DiscardHandler))
 		if err != nil || opened.Close() != nil {
 			return nil, false
 		}

@@ -89,8 +89,8 @@ type node struct {
 	original *node
 	// lastID is the latest ID that the disks of a clone or of its original have shown.
 	lastID clustermap.ServerID
-	// reclaimsID applies to the next start only.
-	hasRemovedClone, reclaimsID bool
+	// reclaimsID and acceptsMissingDirectories apply to the next start only.
+	reclaimsID, acceptsMissingDirectories bool
 	// unmountedPaths lists the data directories whose contents are at getDetachedPath.
 	unmountedPaths []string
 	faults         faultSet
@@ -219,8 +219,9 @@ func (c *cluster) prepareProcess(started *node) (run func(context.Context) error
 	config := server.Config{
 		Cluster: clusterID, FS: started.fs, Directories: dataDirectories, Listen: started.address, Rack: started.rack, Masters: listAddresses(c.masters),
 		ReconstructionCacheSize: server.DefaultReconstructionCacheSize, Network: network, Logger: logger, ReclaimsID: started.reclaimsID,
+		AcceptsMissingDirectories: started.acceptsMissingDirectories,
 	}
-	started.reclaimsID = false
+	started.reclaimsID, started.acceptsMissingDirectories = false, false
 	return func(ctx context.Context) error { return server.Run(ctx, config) }
 }
 

@@ -274,6 +274,7 @@ func (c *cluster) endFaults() {
 		for _, server := range faulty {
 			server.fs.SetCapacity(memfs.DefaultCapacity)
 			server.mountDisks()
+			server.acceptsMissingDirectories = server.faults&permanentFaults != 0
 		}
 	})
 	c.replaceUnidentifiedDisks(faulty)

@@ -66,6 +66,8 @@ type Directory struct {
 	// expectedMutex serializes the writes of expectedFile, of which the directory durably holds expectedVersion.
 	expectedMutex   sync.Mutex
 	expectedVersion atomic.Uint64
+	// record is what its expectedFile should hold. It is guarded by the mutex of the expectationStore.
+	record directoryRecord
 	// expectedWriteCount is the number of those writes that are running or waiting.
 	expectedWriteCount atomic.Int64
 }

@@ -26,6 +26,12 @@ type expectations struct {
 	MountPoints []string `cbor:"2,keyasint,omitempty"`
 }
 
+// expectedFields is the contents of expectedFile. Each write stores the record together with the entries that it vouches for.
+type expectedFields struct {
+	expectations
+	Record directoryRecord `cbor:"3,keyasint,omitzero"`
+}
+
 func (e *expectations) mergeFiles(subdirectory Subdirectory, revisions Revisions) (hasChanged bool) {
 	for volume, revision := range revisions {
 		if known, found := e.Files[subdirectory][volume]; found && known >= revision {
@@ -59,37 +65,69 @@ type expectationStore struct {
 	// mutex is never held during I/O.
 	mutex  sync.Mutex
 	merged expectations
-	// version counts the changes of merged from 1. A directory is current if its expectedVersion is equal.
+	// version counts the changes of merged and of the records from 1. A directory is current if its expectedVersion is equal.
 	version uint64
+	// filesVersion is the first version with all of merged.
+	filesVersion uint64
 }
 
-// addEntries returns the version that includes added.
-func (s *expectationStore) addEntries(added expectations) (version uint64) {
+// addEntries returns a version that includes added.
+func (s *expectationStore) addEntries(added expectations) (filesVersion uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.merged.merge(added) {
 		s.version++
+		s.filesVersion = s.version
+	}
+	return s.filesVersion
+}
+
+func (s *expectationStore) getRecord(directory *Directory) directoryRecord {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return directory.record
+}
+
+func (s *expectationStore) setRecord(directory *Directory, record directoryRecord) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !directory.record.isEqual(record) {
+		directory.record = record
+		s.version++
+	}
+}
+
+// removeIDs takes ids out of the set of each of directories, and returns the latest version.
+func (s *expectationStore) removeIDs(directories []*Directory, ids []directoryID) (version uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isRemoved := func(id directoryID) bool { return slices.Contains(ids, id) }
+	for _, directory := range directories {
+		if set := &directory.record.Set; slices.ContainsFunc(set.IDs, isRemoved) {
+			set.IDs = slices.DeleteFunc(slices.Clone(set.IDs), isRemoved)
+			s.version++
+		}
 	}
 	return s.version
 }
 
-func (s *expectationStore) encodeLatest() (contents []byte, version uint64, err error) {
+func (s *expectationStore) encodeLatest(directory *Directory) (contents []byte, version uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	contents, err = expectedFile.Format.Encode(s.merged)
+	contents, err = expectedFile.Format.Encode(expectedFields{s.merged, directory.record})
 	return contents, s.version, err
 }
 
-// compareCopy returns the latest version, and whether stored holds all of it.
-func (s *expectationStore) compareCopy(stored stateCopy) (version uint64, isCurrent bool) {
-	var fields expectations
+// compareCopy returns the latest version, and whether stored, the copy of directory, holds all of it.
+func (s *expectationStore) compareCopy(directory *Directory, stored stateCopy) (version uint64, isCurrent bool) {
+	var fields expectedFields
 	err := stored.decodeFields(&fields)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.version, (err == nil || errors.Is(err, os.ErrNotExist)) && !fields.merge(s.merged)
+	return s.version, (err == nil || errors.Is(err, os.ErrNotExist)) && !fields.merge(s.merged) && fields.Record.isEqual(directory.record)
 }
 
-// loadExpectations merges the copies, and replaces those that lack an entry or are damaged.
+// loadExpectations merges the copies, and finds those that lack no entry.
 func (s *Set) loadExpectations() error {
 	for _, directory := range s.directories {
 		// A directory that is out of service may be the only one to know that the files of another are outdated.
@@ -103,18 +141,18 @@ func (s *Set) loadExpectations() error {
 			s.logger.Warn("cannot read the list of expected files", "path", directory.Path, "error", err)
 		}
 	}
+	s.loadRecords()
 	for _, directory := range s.List() {
-		if version, isCurrent := s.expected.compareCopy(directory.getInitialState(expectedFile)); isCurrent {
+		if version, isCurrent := s.expected.compareCopy(directory, directory.getInitialState(expectedFile)); isCurrent {
 			directory.expectedVersion.Store(version)
 		}
 	}
-	s.RecordFiles(Journals, nil)
 	return nil
 }
 
 // restoreExpectations replaces stored, the copy of d, unless it is current.
 func (d *Directory) restoreExpectations(stored stateCopy) error {
-	version, isCurrent := d.set.expected.compareCopy(stored)
+	version, isCurrent := d.set.expected.compareCopy(d, stored)
 	if isCurrent {
 		return nil
 	}
@@ -131,15 +169,24 @@ func (s *Set) ListExpectedFiles(subdirectory Subdirectory) Revisions {
 }
 
 // RecordFiles adds files of subdirectory, which must be durable, to the list in every directory. It does no
-// I/O if the lists are current. It waits at most StallTimeout for the directories and hostWriteTimeout for the host,
-// and a later call or probe repeats a failed write.
+// I/O if the lists are current. It waits at most StallTimeout for the directories, and then at most hostWriteTimeout
+// until the host's record omits those that lack an entry. A later call or probe repeats a failed write.
 func (s *Set) RecordFiles(subdirectory Subdirectory, revisions Revisions) {
-	s.writeExpectations(s.expected.addEntries(expectations{Files: map[Subdirectory]Revisions{subdirectory: revisions}}))
+	filesVersion := s.expected.addEntries(expectations{Files: map[Subdirectory]Revisions{subdirectory: revisions}})
+	s.writeExpectations(s.removeFailedDirectories())
+	s.host.requireVersion(filesVersion)
+	s.updateHostRecord()
 }
 
 // MarkFilesOutdated raises the expected revisions of the logs and journals of every volume that has a journal or a
 // log, none of which may be open. Until its catch-up, each then counts as damaged, and proves no absence of an upload or a delete.
 func (s *Set) MarkFilesOutdated() error {
+	err := s.raiseRevisions()
+	s.RecordFiles(Journals, nil)
+	return err
+}
+
+func (s *Set) raiseRevisions() error {
 	volumes := Revisions{}
 	for _, subdirectory := range []Subdirectory{Journals, Replicas} {
 		maps.Copy(volumes, s.ListExpectedFiles(subdirectory))
@@ -159,13 +206,11 @@ func (s *Set) MarkFilesOutdated() error {
 			revisions[volume] = expected[volume] + 1
 		}
 	}
-	s.writeExpectations(s.expected.addEntries(raised))
+	s.expected.addEntries(raised)
 	return nil
 }
 
 func (s *Set) writeExpectations(version uint64) {
-	s.startHostWrite(version)
-	defer s.writeHostCopy(version)
 	var writes []chan struct{}
 	for _, directory := range s.directories {
 		if directory.IsFailed() || directory.expectedVersion.Load() >= version {
@@ -181,6 +226,7 @@ func (s *Set) writeExpectations(version uint64) {
 			directory.expectedWriteCount.Add(1)
 			defer directory.expectedWriteCount.Add(-1)
 			directory.ReportError(directory.RunEssentialWrite(func() error { return directory.writeExpectations(version) }))
+			s.startHostUpdate() // A write that has outlasted its caller returns the directory to the host's record.
 		})
 		if isStarted && !isStalled {
 			writes = append(writes, done)
@@ -209,7 +255,12 @@ func (d *Directory) writeExpectations(minVersion uint64) error {
 	if err := d.checkPresence(); err != nil {
 		return err
 	}
-	contents, version, err := d.set.expected.encodeLatest()
+	return d.replaceExpectedFile()
+}
+
+// replaceExpectedFile needs expectedMutex.
+func (d *Directory) replaceExpectedFile() error {
+	contents, version, err := d.set.expected.encodeLatest(d)
 	if err != nil {
 		return err
 	}

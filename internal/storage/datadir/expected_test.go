@@ -72,7 +72,7 @@ func TestExpectedFilesOfAFailedDirectoryCountIfItIsTheServersOwn(t *testing.T) {
 		}
 		return nil
 	})
-	set := openSet(t, fs, "/old", "/current", "/foreign")
+	set := openWithoutMissingDirectories(t, fs, "/old", "/current", "/foreign")
 	require.Len(t, set.List(), 1)
-	require.Equal(t, Revisions{1: 2}, set.ListExpectedFiles(Replicas))
+	require.Equal(t, Revisions{1: 3}, set.ListExpectedFiles(Replicas), "the option adds 1")
 }

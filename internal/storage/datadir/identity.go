@@ -146,11 +146,9 @@ func newForeignDirectoryError(ownedPaths map[clustermap.ServerID][]string) error
 	return fmt.Errorf("%s, but %s", strings.Join(findings, ", "), conclusion)
 }
 
-// loadIdentity merges the identities of the directories, and copies the result to new ones. Empty
-// directories alone make a new server.
+// loadIdentity merges the identities of the directories. Empty directories alone make a new server.
 func (s *Set) loadIdentity() error {
 	var merged identity
-	var copies []identity
 	ownedPaths := map[clustermap.ServerID][]string{}
 	for _, directory := range s.List() {
 		stored, err := decodeIdentity(directory.getInitialState)
@@ -165,7 +163,6 @@ func (s *Set) loadIdentity() error {
 		if merged.Cluster != 0 && stored.Cluster != 0 && stored.Cluster != merged.Cluster && directory.mayHaveVolumeFiles() {
 			merged.Cluster = stored.Cluster
 		}
-		copies = append(copies, stored)
 		merged = identity{cmp.Or(merged.Server, stored.Server), cmp.Or(merged.Cluster, stored.Cluster), max(merged.Fence, stored.Fence), max(merged.RenewalCount, stored.RenewalCount)}
 	}
 	if len(ownedPaths) > 1 {
@@ -178,15 +175,20 @@ func (s *Set) loadIdentity() error {
 		}
 	}
 	if len(s.List()) == 0 {
-		err := ErrNoUsableDirectory
-		for _, directory := range s.directories {
-			err = fmt.Errorf("%w: %w", err, *directory.failure.Load())
-		}
-		return err
+		return s.wrapFailures(ErrNoUsableDirectory)
 	}
 	merged.Server = cmp.Or(merged.Server, clustermap.NewRandomID[clustermap.ServerID]())
 	s.identity.Store(&merged)
-	if !slices.ContainsFunc(copies, func(stored identity) bool { return stored != merged }) {
+	return nil
+}
+
+// storeIdentity copies the result of loadIdentity to the directories, unless all have it.
+func (s *Set) storeIdentity() error {
+	merged := *s.identity.Load()
+	if !slices.ContainsFunc(s.List(), func(directory *Directory) bool {
+		stored, _ := decodeIdentity(directory.getInitialState)
+		return stored != merged
+	}) {
 		return s.setState(identityFiles, merged)
 	}
 	return s.writeState(identityFiles, merged, func(*Directory) error { return nil })

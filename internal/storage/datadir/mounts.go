@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"regexp"
@@ -45,6 +46,18 @@ func (s *Set) checkMountsError(err error) error {
 		s.logger.Warn("cannot list all mount points, so an unmounted disk may count as wiped", "error", err)
 	}
 	return nil
+}
+
+// checkUnidentified keeps a directory without an identity out of service while the host's list of mount points hangs.
+// Only that list may tell an unmounted disk from a wiped one.
+func (d *Directory) checkUnidentified() error {
+	if !errors.Is(d.set.hostMountsErr, vfs.ErrHostTimeout) {
+		return nil
+	}
+	if names, _ := d.set.FS.ListDirectory(d.Path); slices.Contains(names, identityFile.Name) || slices.Contains(names, overrideFileName) {
+		return nil
+	}
+	return fmt.Errorf("data directory %s has no %s file and may be an unmounted disk: %w", d.Path, identityFile.Name, d.set.hostMountsErr)
 }
 
 // checkMount tells an unmounted disk from a wiped one. It fails if the host or another directory expects a mount

@@ -72,7 +72,7 @@ func TestOtherDirectoriesRememberAMountPoint(t *testing.T) {
 
 	fs := memfs.New()
 	copyStateFiles(t, original, fs, "/kept")
-	set := openSet(t, fs.Crash(), "/disk/data", "/kept")
+	set := openWithoutMissingDirectories(t, fs.Crash(), "/disk/data", "/kept")
 	require.Contains(t, set.Inspect()[0].Failure, "not mounted")
 	require.NoError(t, set.RaiseFence(1))
 	_, err := set.FS.ListDirectory("/disk")
@@ -84,7 +84,7 @@ func TestOtherDirectoriesRememberAMountPoint(t *testing.T) {
 
 	require.NoError(t, fs.CreateDirectory("/disk/data"))
 	require.NoError(t, vfs.ReplaceFile(fs, "/disk/data/"+overrideFileName, nil))
-	require.Len(t, openSet(t, fs, "/disk/data", "/kept").List(), 2)
+	require.Len(t, openWithoutMissingDirectories(t, fs, "/disk/data", "/kept").List(), 2)
 }
 
 func TestUnrelatedFileInAMountPointIsNotACopy(t *testing.T) {

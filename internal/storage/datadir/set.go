@@ -31,7 +31,7 @@ type Set struct {
 	// probes also holds the writes of expectedFile.
 	probes   sync.WaitGroup
 	expected expectationStore
-	host     hostCopy
+	host     hostRecord
 	// hostMountPoints and hostMountsErr are the result of ListExpectedMountPoints at the start.
 	hostMountPoints []string
 	hostMountsErr   error
@@ -54,20 +54,33 @@ type Set struct {
 	isClosed bool
 }
 
-// Open creates and locks the directories. One that cannot be used, or whose disk is not mounted, is left out of service.
+// Options changes the behavior of Open.
+type Options struct {
+	// AcceptsMissingDirectories replaces ErrMissingDirectories by MarkFilesOutdated.
+	AcceptsMissingDirectories bool
+}
+
+// Open is Options.Open with the defaults.
 func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
+	return Options{}.Open(fs, paths, logger)
+}
+
+// Open creates and locks the directories. One that cannot be used, or whose disk is not mounted, is left out of service.
+func (o Options) Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 	if len(paths) == 0 || slices.Contains(paths, "") {
 		return nil, errors.New("a server needs at least one data directory, and no path may be empty")
 	}
-	set := &Set{FS: fs, logger: logger, expected: expectationStore{version: 1}}
+	set := &Set{FS: fs, logger: logger, expected: expectationStore{version: 1, filesVersion: 1}}
 	for _, path := range paths {
 		set.directories = append(set.directories, &Directory{Path: path, set: set, failed: make(chan struct{})})
 	}
-	for _, runStep := range []func() error{set.computeLocation, set.openDirectories, set.installMountChecks, set.loadIdentity, set.checkAliases, set.loadHostCopy, set.loadExpectations} {
+	admitDirectories := func() error { return set.admitDirectories(o.AcceptsMissingDirectories) }
+	for _, runStep := range []func() error{set.computeLocation, set.openDirectories, set.installMountChecks, set.loadIdentity, set.checkAliases, set.loadExpectations, admitDirectories} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, set.Close())
 		}
 	}
+	set.RecordFiles(Journals, nil)
 	set.selectStates()
 	return set, nil
 }

@@ -23,6 +23,12 @@ func openSet(t *testing.T, fs vfs.FS, paths ...string) *Set {
 	return set
 }
 
+func openWithoutMissingDirectories(t *testing.T, fs vfs.FS, paths ...string) *Set {
+	set, err := Options{AcceptsMissingDirectories: true}.Open(fs, paths, logger)
+	require.NoError(t, err)
+	return set
+}
+
 func TestIdentityFormatIsStable(t *testing.T) {
 	encoded, err := identityFile.Format.Encode(identity{Server: 5, Cluster: 6, Fence: 7})
 	require.NoError(t, err)

@@ -14,10 +14,10 @@ import (
 
 var alternationPlacement = &clustermap.Placement{Volume: 7, Epoch: clustermap.Epoch{Incarnation: 1, Counter: 1}}
 
-// runWithDirectories calls action on the journal of a server that has only paths, and returns its disks after a power loss.
+// runWithDirectories calls action on the journal of a server that has only paths and accepts that, and returns its disks after a power loss.
 func runWithDirectories(t *testing.T, fs *memfs.FS, paths []string, action func(*Journal)) *memfs.FS {
 	discard := slog.New(slog.DiscardHandler)
-	directories, err := datadir.Open(fs, paths, discard)
+	directories, err := datadir.Options{AcceptsMissingDirectories: true}.Open(fs, paths, discard)
 	require.NoError(t, err)
 	store, err := Open(directories, discard)
 	require.NoError(t, err)
@@ -34,17 +34,17 @@ func TestJournalInTheDirectoryThatThePreviousRunLackedIsDamaged(t *testing.T) {
 		"with a tombstone":    func(j *Journal) error { return j.Append(Update{Tombstones: []Tombstone{{Key: 1, Cookie: 1}}}) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			fs := runWithDirectories(t, memfs.New(), []string{"/a", "/b"}, func(*Journal) {})
-			fs = runWithDirectories(t, fs, []string{"/a"}, func(j *Journal) {
+			fs := runWithDirectories(t, memfs.New(), []string{"/a"}, func(j *Journal) {
 				require.NoError(t, j.Append(Update{Placement: alternationPlacement}))
 				require.NoError(t, prepareJournal(j))
 			})
+			fs = runWithDirectories(t, fs, []string{"/a", "/b"}, func(*Journal) {})
 			confirmed := Tombstone{Key: 2, Cookie: 2}
 			fs = runWithDirectories(t, fs, []string{"/b"}, func(j *Journal) {
 				require.NoError(t, j.Append(Update{Placement: alternationPlacement, IsCaughtUp: true}))
 				require.NoError(t, j.Append(Update{Tombstones: []Tombstone{confirmed}}))
 			})
-			fs = runWithDirectories(t, fs, []string{"/a"}, func(j *Journal) { require.Equal(t, Damaged, j.GetState().Condition) })
+			runWithDirectories(t, fs.Crash(), []string{"/a"}, func(j *Journal) { require.Equal(t, Damaged, j.GetState().Condition) })
 			runWithDirectories(t, fs, []string{"/a", "/b"}, func(j *Journal) {
 				require.Equal(t, Intact, j.GetState().Condition)
 				require.Contains(t, j.GetState().Log.Entries, confirmed)

@@ -45,7 +45,7 @@ func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.
 		}
 	}
 	logger := slog.New(slog.DiscardHandler)
-	directories, err := datadir.Open(fs, paths, logger)
+	directories, err := datadir.Options{AcceptsMissingDirectories: true}.Open(fs, paths, logger)
 	require.NoError(t, err)
 	require.NoError(t, directories.JoinCluster(Cluster))
 	pacer := ioscheduler.NewServerPacer()
