@@ -118,8 +118,7 @@ func getNoCluster() clustermap.ClusterID { return 0 }
 
 // declare stands for "master init" and "master recover".
 func (m *testMaster) declare(t *testing.T) {
-	config := Config{Directory: m.directory, ReplayFSM: &listFSM{}, GetReplayedCluster: getNoCluster, Logger: slog.New(slog.DiscardHandler)}
-	require.NoError(t, Declare(config, protocol.MasterSet{}, func(uint64) ([]byte, error) { return []byte(recoveryCommand), nil }))
+	require.NoError(t, Declare(newOfflineConfig(m.directory), protocol.MasterSet{}, func(uint64) ([]byte, error) { return []byte(recoveryCommand), nil }))
 }
 
 // loseLog leaves the identity file, as damage to the database does.

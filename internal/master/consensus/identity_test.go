@@ -1,0 +1,57 @@
+package consensus
+
+import (
+	"encoding/hex"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+func newOfflineConfig(directory string) Config {
+	return Config{Directory: directory, ReplayFSM: &listFSM{}, GetReplayedCluster: getNoCluster, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func storeTestIdentity(t *testing.T) (directory string, stored identity) {
+	directory, stored = t.TempDir(), identity{
+		Own: protocol.MasterSet{Version: 1, Addresses: []string{"a"}}, Newest: protocol.MasterSet{Version: 2, Addresses: []string{"b"}},
+		Cluster: 3, RefusedPeers: []string{"c"}, Declaration: []byte{4},
+	}
+	require.NoError(t, runOffline(newOfflineConfig(directory), func(opened *storage, _ identity) error { return opened.storeIdentity(stored) }))
+	return directory, stored
+}
+
+func TestIdentityGoldenBytes(t *testing.T) {
+	directory, _ := storeTestIdentity(t)
+	assert.Equal(t, "42454c4c4d415354000000010000001aa501a202010381616102a20202038161620303068161630741047e968fd7", hex.EncodeToString(readFile(t, directory, identityFileName)))
+}
+
+func TestIdentitySurvivesTheLossOfEitherCopy(t *testing.T) {
+	for name, damageDirectory := range map[string]func(string){
+		"database": func(directory string) { require.NoError(t, os.Remove(filepath.Join(directory, databaseFileName))) },
+		"file":     func(directory string) { flipBit(t, filepath.Join(directory, identityFileName), 200) },
+	} {
+		directory, expected := storeTestIdentity(t)
+		damageDirectory(directory)
+		require.NoError(t, runOffline(newOfflineConfig(directory), func(opened *storage, loaded identity) error {
+			assert.Equal(t, expected, loaded, name)
+			return opened.storeIdentity(loaded)
+		}))
+		repaired, err := readIdentityFile(directory)
+		require.NoError(t, err)
+		assert.Equal(t, expected, repaired, name)
+	}
+}
+
+func TestDeclarationExceedsASetFromAFasterClock(t *testing.T) {
+	directory, newest := t.TempDir(), protocol.MasterSet{Version: 1 << 63}
+	require.NoError(t, Declare(newOfflineConfig(directory), newest, func(uint64) ([]byte, error) { return []byte(recoveryCommand), nil }))
+	summary, err := Inspect(newOfflineConfig(directory))
+	require.NoError(t, err)
+	assert.True(t, summary.MasterSet.StartsAfter(newest))
+}
