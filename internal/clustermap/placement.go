@@ -111,6 +111,9 @@ type Placement struct {
 	// Origin is the cluster that has created a volume that this one imports, and otherwise zero. Such a volume starts
 	// as Sealing, without replicas, and with the size of its source as SizeLimit.
 	Origin ClusterID `cbor:"13,keyasint,omitempty"`
+	// FenceEpoch is the first epoch of a fenced volume. Masters that never learn of a fence can supersede it, so a volume
+	// may have several. Earlier versions discard it too.
+	FenceEpoch Epoch `cbor:"14,keyasint,omitzero"`
 }
 
 // IsInitial reports whether p is the placement with which the volume was created.

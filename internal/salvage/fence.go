@@ -74,13 +74,12 @@ func (s *Salvager) DiscardVolumes(ctx context.Context, request *protocol.Operati
 	servers = slices.DeleteFunc(servers, func(server clustermap.Server) bool {
 		return !slices.ContainsFunc(initialServers, func(initial clustermap.Server) bool { return initial.ID == server.ID })
 	})
-	getRecord := func(clustermap.ServerID) protocol.SalvageRecord {
-		return protocol.SalvageRecord{CoversAll: true, IsLocal: true}
-	}
 	for _, volume := range request.Volumes {
 		placement, err := s.fetchPlacement(ctx, volume, clustermap.Retired)
 		if err == nil {
-			err = s.storeRecords(ctx, placement, servers, nil, getRecord)
+			err = s.storeRecords(ctx, placement, servers, nil, func(clustermap.ServerID) protocol.SalvageRecord {
+				return protocol.SalvageRecord{CoversAll: true, IsLocal: true, FenceEpoch: placement.FenceEpoch}
+			})
 		}
 		if err != nil {
 			return nil, err

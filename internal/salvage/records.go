@@ -18,21 +18,9 @@ func (s *Salvager) storeRecords(ctx context.Context, placement *clustermap.Place
 ) error {
 	return parallel.RunUntilError(ctx, servers, maxConcurrentCallCount, func(ctx context.Context, server clustermap.Server) error {
 		request := &protocol.RecordSalvageRequest{Volume: placement.Volume, Record: getRecord(server.ID), BootID: bootIDs[server.ID]}
-		method, remedy := protocol.RecordSalvage, "repeat the command"
-		if mayBeRestricted(placement, &request.Record) {
-			method, remedy = protocol.RecordRestrictedSalvage, "upgrade that server if it runs an earlier version, and repeat the command"
-		}
-		if _, err := method.CallWithTimeout(ctx, s.Timeout, s.Client, transport.NewPeer(server), request); err != nil {
-			return fmt.Errorf("store the salvage record of volume %s on server %s: %w; %s", placement.Volume, server.ID, err, remedy)
+		if _, err := protocol.RecordSalvage.CallWithTimeout(ctx, s.Timeout, s.Client, transport.NewPeer(server), request); err != nil {
+			return fmt.Errorf("store the salvage record of volume %s on server %s: %w; repeat the command", placement.Volume, server.ID, err)
 		}
 		return nil
 	})
-}
-
-// mayBeRestricted reports whether record needs protocol.RecordRestrictedSalvage. Its server clears IsLocal for a sealed
-// volume, and sets HasDamagedLog, which CoversAll overrides.
-func mayBeRestricted(placement *clustermap.Placement, record *protocol.SalvageRecord) bool {
-	isUnsealed := placement.Generation == 0
-	mayHaveLog := isUnsealed || record.LogNeedleCount > 0
-	return record.IsLocal && isUnsealed || !record.CoversAll && mayHaveLog || record.RetiredEpoch != clustermap.Epoch{}
 }

@@ -65,7 +65,7 @@ func (s *Salvager) fenceServers(ctx context.Context, placement *clustermap.Place
 func (s *Survivors) GetRecord(server clustermap.ServerID, result *Result) protocol.SalvageRecord {
 	record := s.records[server]
 	record.CoversAll = len(result.Lost) == 0 && result.EarlierCount == 0 && !result.IsIncomplete
-	if s.Placement.State == clustermap.Retired {
+	if record.FenceEpoch = s.Placement.FenceEpoch; s.Placement.State == clustermap.Retired {
 		record.RetiredEpoch = s.Placement.Epoch
 	}
 	// Each server lists the saved shards of all, because any of them may be absent from the next salvage.
@@ -149,7 +149,7 @@ func (s *Survivors) AddServer(server clustermap.Server, response *protocol.Expor
 			}
 		}
 	}
-	record.HasIntactJournal, record.EarlierShards = record.HasCurrentJournal, listSavedShards(report.Salvage)
+	record.EarlierShards = listSavedShards(report.Salvage)
 	s.records[server.ID] = record
 }
 

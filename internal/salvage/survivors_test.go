@@ -93,12 +93,12 @@ func TestQuorumCountsNoRestartedMemberWithoutItsShard(t *testing.T) {
 	}
 }
 
-func TestRepeatedSalvageTrustsNoRecordOfAnEarlierVersion(t *testing.T) {
+func TestRepeatedSalvageTrustsNoRecordWithoutACurrentJournal(t *testing.T) {
 	placement := &clustermap.Placement{Epoch: clustermap.Epoch{Incarnation: 1}}
 	found := &Survivors{Placement: placement}
 	for index := range clustermap.MinIntactJournalCount {
 		placement.Members[index] = clustermap.ServerID(index + 1)
-		report := protocol.VolumeReport{Epoch: placement.Epoch, Salvage: &protocol.SalvageRecord{HasIntactJournal: true}}
+		report := protocol.VolumeReport{Epoch: placement.Epoch, Salvage: &protocol.SalvageRecord{}}
 		found.AddServer(clustermap.Server{ID: placement.Members[index]}, &protocol.ExportJournalResponse{Report: report, IsIntact: true}, nil)
 	}
 	require.ErrorContains(t, found.CheckJournals(), "--trust-restarted-members")

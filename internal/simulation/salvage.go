@@ -114,7 +114,9 @@ func (s *simulation) retireVolume() {
 				last = h
 			}
 		}
-		s.storeRecords([]clustermap.ServerID{last.id}, func(clustermap.ServerID) protocol.SalvageRecord { return protocol.SalvageRecord{CoversAll: true} })
+		s.storeRecords([]clustermap.ServerID{last.id}, func(clustermap.ServerID) protocol.SalvageRecord {
+			return protocol.SalvageRecord{CoversAll: true, FenceEpoch: s.masters.getPlacement().FenceEpoch}
+		})
 		return last.disk.salvage.CoversVolume() && s.requestFence(protocol.OperationRetire, clustermap.Retired)
 	})
 }

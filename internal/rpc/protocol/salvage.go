@@ -24,13 +24,10 @@ type ExportJournalResponse struct {
 
 // RecordSalvage persists a record on a server that has files of the volume. Only an operator's command calls it,
 // so no master can release the files of a retired volume.
-var RecordSalvage = transport.Method[RecordSalvageRequest, Empty]{ID: 83, Name: "RecordSalvage", Scope: auth.ScopeAdmin}
+// Method 83 stays unused: it carried records without IsLocal, HasDamagedLog and RetiredEpoch, which covered too much.
+var RecordSalvage = transport.Method[RecordSalvageRequest, Empty]{ID: 84, Name: "RecordSalvage", Scope: auth.ScopeAdmin}
 
-// RecordRestrictedSalvage is RecordSalvage for a record that IsLocal, HasDamagedLog or RetiredEpoch may restrict.
-// An earlier version would store it without those fields, and so has no handler for this method.
-var RecordRestrictedSalvage = transport.Method[RecordSalvageRequest, Empty]{ID: 84, Name: "RecordRestrictedSalvage", Scope: auth.ScopeAdmin}
-
-// RecordSalvageRequest replaces the server's record of a volume, unless that covers every file.
+// RecordSalvageRequest replaces the server's record of a volume, unless that covers every file under the same fence.
 type RecordSalvageRequest struct {
 	Volume clustermap.VolumeID
 	Record SalvageRecord
@@ -45,8 +42,8 @@ type SalvageRecord struct {
 	LogNeedleCount int64 `cbor:"2,keyasint,omitempty"`
 	// HasDamagedLog is set if the log had an unreadable needle, which a later read may return. Only CoversAll covers it.
 	HasDamagedLog bool `cbor:"12,keyasint,omitempty"`
-	// HasIntactJournal is only written, for earlier versions. Those also set it for a journal from a backup.
-	HasIntactJournal bool `cbor:"3,keyasint,omitempty"`
+	// IsLogChecked is set by a server that has determined HasDamagedLog. A stored record of an earlier release may lack both.
+	IsLogChecked bool `cbor:"15,keyasint,omitempty"`
 	// HasCurrentJournal is set if the salvage knew that the server's journal was intact and current.
 	HasCurrentJournal bool `cbor:"10,keyasint,omitempty"`
 	// EarlierShards lists the shards of any server whose photos this salvage or an earlier one has saved. It covers no file.
@@ -58,6 +55,39 @@ type SalvageRecord struct {
 	IsLocal bool `cbor:"9,keyasint,omitempty"`
 	// RetiredEpoch is the epoch of the volume if it was retired before the salvage. Its files stay until a later epoch.
 	RetiredEpoch clustermap.Epoch `cbor:"13,keyasint,omitzero"`
+	// FenceEpoch is that of the salvaged placement.
+	FenceEpoch clustermap.Epoch `cbor:"14,keyasint,omitzero"`
+}
+
+// BelongsTo reports whether the record is from the fence of placement. Any other fence was superseded, and its volume has
+// served and taken photos since.
+func (r *SalvageRecord) BelongsTo(placement *clustermap.Placement) bool {
+	return r != nil && placement.IsFenced() && (placement.FenceEpoch == clustermap.Epoch{} || placement.FenceEpoch == r.FenceEpoch)
+}
+
+// ReleasesFilesUnder reports whether placement is a retirement that has followed the salvage.
+func (r *SalvageRecord) ReleasesFilesUnder(placement *clustermap.Placement) bool {
+	return r.BelongsTo(placement) && placement.State == clustermap.Retired && placement.Epoch.IsAfter(r.RetiredEpoch)
+}
+
+// MergeCopy combines two stored copies of a record, of which either may be the later one. Under one fence, the result
+// covers only the files that both cover, unless one covers every file and so has never been replaced.
+func (r *SalvageRecord) MergeCopy(other *SalvageRecord) *SalvageRecord {
+	switch {
+	case r == nil || other.FenceEpoch.IsAfter(r.FenceEpoch):
+		return other
+	case r.CoversAll || r.FenceEpoch.IsAfter(other.FenceEpoch):
+		return r
+	case other.CoversAll:
+		return other
+	}
+	merged := *r
+	if other.RetiredEpoch.IsAfter(r.RetiredEpoch) {
+		merged = *other
+	}
+	merged.Shards = slices.DeleteFunc(slices.Clone(r.Shards), func(shard ShardCopy) bool { return !other.CoversShard(shard) })
+	merged.LogNeedleCount, merged.HasDamagedLog = min(r.LogNeedleCount, other.LogNeedleCount), r.HasDamagedLog || other.HasDamagedLog
+	return &merged
 }
 
 // ExcludeFailedShards keeps only the shards that current lists as intact. One that has proved corrupt

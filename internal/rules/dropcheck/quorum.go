@@ -41,7 +41,7 @@ func IsSamePlacement(a, b *clustermap.Placement) bool {
 	if a != nil && b != nil {
 		a = new(*a)
 		a.AcknowledgedGeneration, a.PermitDuration = b.AcknowledgedGeneration, b.PermitDuration
-		a.MarksBeforeUpload, a.MayShareID = b.MarksBeforeUpload, b.MayShareID
+		a.MarksBeforeUpload, a.MayShareID, a.FenceEpoch = b.MarksBeforeUpload, b.MayShareID, b.FenceEpoch
 	}
 	return reflect.DeepEqual(a, b)
 }
@@ -140,9 +140,12 @@ func (v *Verification) isDecodable(generation clustermap.Generation) bool {
 // findSalvageRecord returns a record that covers every file, from any server, or else the local one, which may be nil.
 func (v *Verification) findSalvageRecord() *protocol.SalvageRecord {
 	for _, evidence := range v.evidence {
-		if record := evidence.Report.Salvage; record.CoversPeers() {
+		if record := evidence.Report.Salvage; record.CoversPeers() && record.ReleasesFilesUnder(v.placement) {
 			return record
 		}
+	}
+	if !v.report.Salvage.ReleasesFilesUnder(v.placement) {
+		return nil
 	}
 	return v.report.Salvage
 }

@@ -17,7 +17,7 @@ var fencedStates = map[protocol.OperationKind]clustermap.State{
 
 // FencePlacement returns the placement that a salvage or retire request commits, or current if that has
 // the state already. It is the only epoch that is issued without a lease quorum, which is safe because
-// it has no members that could grant a lease or confirm a delete.
+// it has no members that could grant a lease or confirm a delete, and its salvage records count under no other fence.
 func FencePlacement(current *clustermap.Placement, request *protocol.Operation, incarnation uint64, reports []Report, getServer func(clustermap.ServerID) ServerState) (*clustermap.Placement, error) {
 	state := fencedStates[request.Kind]
 	if current.State >= state {
@@ -31,6 +31,9 @@ func FencePlacement(current *clustermap.Placement, request *protocol.Operation, 
 	}
 	next := *current
 	next.Epoch = clustermap.Epoch{Incarnation: incarnation, Counter: next.Epoch.Counter + 1}
+	if !current.IsFenced() {
+		next.FenceEpoch = next.Epoch
+	}
 	next.State, next.Replicas, next.MoveTarget, next.MoveSlot = state, nil, 0, 0
 	return &next, nil
 }

@@ -33,9 +33,8 @@ func (r *salvageRecords) load(n *node.Node) {
 	copies := datadir.DecodeInitialCopies[salvageFields](n.Directories, datadir.SalvageFile)
 	for _, stored := range copies {
 		for volume, record := range stored.Records {
-			if !fields.Records[volume].CoversVolume() {
-				fields.Records[volume] = record
-			}
+			record.HasDamagedLog = record.HasDamagedLog || !record.IsLogChecked
+			fields.Records[volume] = fields.Records[volume].MergeCopy(record)
 		}
 	}
 	if len(copies) > 1 {
@@ -53,7 +52,7 @@ func (r *salvageRecords) getRecord(volume clustermap.VolumeID) *protocol.Salvage
 func (r *salvageRecords) storeRecord(directories *datadir.Set, volume clustermap.VolumeID, record *protocol.SalvageRecord) error {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	if r.getRecord(volume).CoversVolume() {
+	if current := r.getRecord(volume); current.CoversVolume() && !record.FenceEpoch.IsAfter(current.FenceEpoch) {
 		return nil
 	}
 	next := &salvageFields{Records: map[clustermap.VolumeID]*protocol.SalvageRecord{}}
@@ -96,7 +95,7 @@ func (s *Service) handleRecordSalvage(ctx context.Context, _ *transport.Call, re
 		}
 	}
 	request.Record.ExcludeFailedShards(report.Shards)
-	request.Record.HasDamagedLog = report.Replica != nil && report.Replica.IsDamaged
+	request.Record.IsLogChecked, request.Record.HasDamagedLog = true, report.Replica != nil && report.Replica.IsDamaged
 	defer s.Node.MarkChanged(request.Volume)
 	return nil, s.salvages.storeRecord(s.Node.Directories, request.Volume, &request.Record)
 }

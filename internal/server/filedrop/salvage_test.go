@@ -22,32 +22,17 @@ import (
 
 func TestSalvageFileGoldenBytes(t *testing.T) {
 	fields := salvageFields{Records: map[clustermap.VolumeID]*protocol.SalvageRecord{7: {
-		Shards: []protocol.ShardCopy{{Generation: 5, ShardIndex: 6, InstallID: 8}}, LogNeedleCount: 9, HasIntactJournal: true, CoversAll: true,
+		Shards: []protocol.ShardCopy{{Generation: 5, ShardIndex: 6, InstallID: 8}}, LogNeedleCount: 9, HasCurrentJournal: true, CoversAll: true,
+		IsLogChecked: true, FenceEpoch: clustermap.Epoch{Incarnation: 1, Counter: 2},
 	}}}
 	encoded, err := datadir.SalvageFile.Format.Encode(fields)
 	require.NoError(t, err)
-	expected := "42454c4c53414c56" + "00000001" + "00000014" + "a101a107a4" + "0181a3010502060308" + "0209" + "03f5" + "04f5"
+	expected := "42454c4c53414c56" + "00000001" + "0000001c" + "a101a107a6" + "0181a3010502060308" + "0209" + "0ff5" + "0af5" + "04f5" + "0ea201010202"
 	require.Equal(t, expected, hex.EncodeToString(encoded[:len(encoded)-checksum.Size]))
 	var decoded salvageFields
 	_, err = datadir.SalvageFile.Format.Decode(bytes.NewReader(encoded), &decoded)
 	require.NoError(t, err)
 	require.Equal(t, fields, decoded)
-}
-
-func TestEvidenceOmitsARecordThatCoversOnlyItsServer(t *testing.T) {
-	n := nodetest.Start(t, memfs.New(), clustermap.NewMap())
-	members, err := journalsync.Open(n)
-	require.NoError(t, err)
-	defer members.Close()
-	shards, err := shardstore.Open(n)
-	require.NoError(t, err)
-	service := Open(Config{Node: n, Members: members, Replicas: replica.Open(n, members, 1), Shards: shards})
-	require.NoError(t, service.salvages.storeRecord(n.Directories, 7, &protocol.SalvageRecord{CoversAll: true, IsLocal: true}))
-	require.NoError(t, service.salvages.storeRecord(n.Directories, 8, &protocol.SalvageRecord{CoversAll: true}))
-
-	evidence := service.buildEvidence([]clustermap.VolumeID{7, 8})
-	require.False(t, evidence[0].Report.Salvage.CoversVolume(), "release 9004693 ignores IsLocal")
-	require.True(t, evidence[1].Report.Salvage.CoversVolume())
 }
 
 func openServiceWithAShard(t *testing.T) (*Service, clustermap.VolumeID) {

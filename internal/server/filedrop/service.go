@@ -52,7 +52,6 @@ func Open(config Config) *Service {
 	protocol.FindMissingNeedles.Handle(s.Node.Server, s.handleFindMissingNeedles)
 	protocol.MergeTombstones.Handle(s.Node.Server, s.handleMergeTombstones)
 	protocol.RecordSalvage.Handle(s.Node.Server, s.handleRecordSalvage)
-	protocol.RecordRestrictedSalvage.Handle(s.Node.Server, s.handleRecordSalvage)
 	return s
 }
 
@@ -66,6 +65,11 @@ func (s *Service) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport 
 // buildReportWithoutLogs need not wait for the scan of the logs.
 func (s *Service) buildReportWithoutLogs(volume clustermap.VolumeID) protocol.VolumeReport {
 	report := protocol.VolumeReport{Volume: volume, Salvage: s.salvages.getRecord(volume)}
+	if report.Salvage != nil {
+		if placement := s.Members.GetJournalState(volume).Placement; placement != nil && !report.Salvage.BelongsTo(placement) {
+			report.Salvage = nil
+		}
+	}
 	s.Members.FillReport(&report)
 	s.Shards.FillReport(&report)
 	return report

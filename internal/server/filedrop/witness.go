@@ -24,10 +24,6 @@ func (s *Service) buildEvidence(volumes []clustermap.VolumeID) (evidence []proto
 			continue
 		}
 		report := s.buildReportWithoutLogs(volume)
-		if !report.Salvage.CoversPeers() {
-			// An earlier version ignores IsLocal, and would erase its own files.
-			report.Salvage = nil
-		}
 		evidence = append(evidence, protocol.DropEvidence{Placement: placement, Report: report, TombstoneDigest: s.Members.GetJournalState(volume).Log.Digest})
 	}
 	return evidence
