@@ -1,11 +1,15 @@
 package lifecycle
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
+
+// lateReplicaCommitCount is the number of steps in which a wait is committed. A change of the leader repeats one at most.
+const lateReplicaCommitCount = 200
 
 // waitForLateReplica keeps the logs of an incomplete volume with 14 shards, because only all three together complete
 // the index. A marked log gets the repair delay for the return of its file, and a server that is down gets MaxGarbageAge,
@@ -24,17 +28,14 @@ func (p *pass) waitForLateReplica() bool {
 		switch state, report := p.GetServer(server), p.getReport(server); {
 		case state.IsLive && (!report.hasLog() || report.Replica.IsDamaged):
 			return false
-		case !state.IsLive && (state.IsReplaced || p.hasReached(p.toMonotonic(state.DownTime).Add(p.MaxGarbageAge))):
+		case !state.IsLive && state.IsReplaced:
 			return false
 		case !state.IsLive || isMarked(server):
 			lateReplica = server
 		}
 	}
-	switch state := p.GetServer(lateReplica); {
-	case lateReplica == 0 || !p.record.LateReplicaTime.IsZero() && p.hasReached(p.toMonotonic(p.record.LateReplicaTime).Add(p.MaxGarbageAge)):
+	if lateReplica == 0 || p.hasLateReplicaWaitEnded() {
 		return false
-	case !state.IsLive && p.record.LateReplicaTime.IsZero():
-		p.changeRecord().LateReplicaTime = state.DownTime
 	}
 	p.waitFor("the logs are kept until the log of replica %s returns and completes the index, or until 'bellstore acknowledge'", lateReplica)
 	// The shards hold every needle of the logs, so keeping those costs no redundancy.
@@ -42,6 +43,20 @@ func (p *pass) waitForLateReplica() bool {
 		status.Health = protocol.Incomplete
 	}
 	return true
+}
+
+// hasLateReplicaWaitEnded adds up monotonic durations, because the end of the wait cannot be undone, and the wall clock of a leader may be far ahead.
+func (p *pass) hasLateReplicaWaitEnded() bool {
+	p.uncountedWaitTime = cmp.Or(p.uncountedWaitTime, p.Now)
+	startTime := p.uncountedWaitTime
+	if p.hasReached(startTime.Add(p.MaxGarbageAge - p.record.LateReplicaWait)) {
+		return true
+	}
+	if p.hasReached(startTime.Add(p.MaxGarbageAge / lateReplicaCommitCount)) {
+		p.changeRecord().LateReplicaWait += p.Now.Sub(startTime)
+		p.uncountedWaitTime = p.Now
+	}
+	return false
 }
 
 // ListIrreplaceableReplicas returns the replicas that may hold photos that no live server reports.

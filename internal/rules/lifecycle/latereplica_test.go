@@ -82,10 +82,22 @@ func TestStoppedReplicaIsNotDrainedAfterTheOtherLogsAreReleased(t *testing.T) {
 func TestRestartOfTheMastersDoesNotRenewTheWaitForALateReplica(t *testing.T) {
 	f := newFixtureWithIncompleteIndex(t)
 	f.stopServers(spareServer)
+	require.True(t, f.keepsLogsAfter(2*f.environment.RepairDelay))
 	require.True(t, f.keepsLogsAfter(f.environment.MaxGarbageAge/2))
 	f.planner = Planner{}
 	f.stopServers(spareServer)
+	require.True(t, f.keepsLogsAfter(2*f.environment.RepairDelay))
 	require.False(t, f.keepsLogsAfter(f.environment.MaxGarbageAge/2))
+}
+
+func TestLeaderWhoseClockIsAheadDoesNotEndTheWaitForALateReplica(t *testing.T) {
+	f := newFixtureWithIncompleteIndex(t)
+	f.environment.ScrubInterval = 100 * f.environment.MaxGarbageAge
+	f.stopServers(spareServer)
+	require.True(t, f.keepsLogsAfter(2*f.environment.RepairDelay))
+	f.planner = Planner{}
+	require.True(t, f.keepsLogsAfter(2*f.environment.MaxGarbageAge))
+	require.False(t, f.keepsLogsAfter(f.environment.MaxGarbageAge))
 }
 
 func TestReplicaThatRanWithoutItsLogIsNotDrainedOnceItStops(t *testing.T) {

@@ -63,6 +63,8 @@ type progress struct {
 	failures    failureHistory
 	// catchUpStartTimes is maintained by trackCatchUps.
 	catchUpStartTimes map[clustermap.ServerID]time.Time
+	// uncountedWaitTime starts the part of the wait for a late replica that Record.LateReplicaWait lacks.
+	uncountedWaitTime time.Time
 	// epochTime is when this planner last issued an epoch.
 	epochTime time.Time
 	// Each of these is when a condition was first seen, and is zero while the condition is false.

@@ -25,8 +25,8 @@ type Record struct {
 	AbsentReplicas []clustermap.ServerID `cbor:"8,keyasint,omitempty"`
 	// AwaitsRetirement is set from a salvage of a retired volume until the next retirement. Its files stay meanwhile.
 	AwaitsRetirement bool `cbor:"9,keyasint,omitempty"`
-	// LateReplicaTime is the DownTime of the first replica for which the logs were kept, or zero. A restart of the masters renews a DownTime.
-	LateReplicaTime time.Time `cbor:"10,keyasint,omitzero"`
+	// LateReplicaWait is the time for which leaders have kept the logs for a late replica.
+	LateReplicaWait time.Duration `cbor:"17,keyasint,omitempty"`
 	// UnsalvagedServers lists the servers that have reported unsalvaged photos since the last retirement, also while they are down.
 	UnsalvagedServers []clustermap.ServerID `cbor:"14,keyasint,omitempty"`
 }
