@@ -13,7 +13,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestReplicasOnDisksOlderThanTheVolumeCompleteItsIndex(t *testing.T) {
@@ -61,7 +60,8 @@ func TestRollingRestartBesideADeadReplicaLeavesItsVolumeComplete(t *testing.T) {
 	c.RunCommand("list", v.id.String())
 }
 
-func TestVolumeIsCompleteAfterATotalRestartWithTwoWipedReplicas(t *testing.T) {
+// The reports equal those of a first replica on an old disk, and a stopped one whose address an empty server has taken.
+func TestTotalRestartWithTwoWipedReplicasServesEveryPhotoAndIsListedOnceAcknowledged(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Config{MasterCount: 1})
 	v := c.fillVolume()
@@ -71,10 +71,13 @@ func TestVolumeIsCompleteAfterATotalRestartWithTwoWipedReplicas(t *testing.T) {
 	c.RestartNodes(replicas[0])
 	v.runOperation("seal")
 	c.verifyReads()
-	knownbug.ExpectFailure(t, "K24", func() error {
-		_, err := c.TryCommand("list", v.id.String())
-		return err
-	})
+	_, err := c.TryCommand("list", v.id.String())
+	require.ErrorContains(t, err, "bellstore acknowledge")
+	c.RunCommand("acknowledge", v.id.String(), "--wait")
+	listing := c.RunCommand("list", v.id.String())
+	for _, photo := range v.photos {
+		require.Contains(t, listing, photo.ID.String())
+	}
 }
 
 func TestVolumeWhoseReplicasAreAllLostIsSealedOnceAcknowledged(t *testing.T) {

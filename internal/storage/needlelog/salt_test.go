@@ -15,7 +15,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
-	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 func TestDamagedStartOfALogCostsOnlyItsNeedles(t *testing.T) {
@@ -54,17 +53,17 @@ func TestDamagedStartOfALogCostsOnlyItsNeedles(t *testing.T) {
 }
 
 // Earlier releases did not put the hash of the salt into the name.
-func TestDamagedStartOfALogWithARandomNameCostsOnlyItsNeedles(t *testing.T) {
+func TestShortLogWithARandomNameAndADamagedStartIsKeptUnopened(t *testing.T) {
 	fs := memfs.New()
 	log, err := NewTemplate(testHeader.Identity).Create(fs, testPath)
 	require.NoError(t, err)
 	uploadPhotos(t, log, make([]byte, 2*vfs.DirectAlignment), buildContent(0))
 	fs = fs.Crash()
 	fs.EditFile(testPath, func(contents []byte) []byte { clear(contents[:2*vfs.DirectAlignment]); return contents })
-	knownbug.ExpectFailure(t, "K176", func() error {
-		_, err := Open(fs, testPath, testHeader.Identity)
-		return err
-	})
+	damaged := fs.ReadFiles()
+	_, err = Open(fs, testPath, testHeader.Identity)
+	require.ErrorIs(t, err, errcode.Corrupt)
+	require.Equal(t, damaged, fs.ReadFiles())
 }
 
 // The file of a log whose only photo holds an imitation equals that of a log with two photos, once their starts are zeroed.
