@@ -46,7 +46,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No master is the leader."
-          description: "Reads and deletes continue. Repair and new volumes need a majority of the masters."
+          description: "Reads and deletes continue, and uploads for up to 10 minutes. Repair and new volumes need a majority of the masters."
 
       - alert: BellstoreUploadsRefused
         expr: max(bellstore_master_volumes_accepting_uploads) == 0
