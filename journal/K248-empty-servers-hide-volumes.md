@@ -5,7 +5,7 @@ and empty servers had the addresses of 5. `list` succeeded without that volume.
 
 **Cause.** Replaced servers did not count as absent for the confirmation of [K5](K5-list-omits-a-volume.md), although their disks may hold what the log has lost.
 
-**Fix.** A replaced server counts until a leader has known all volumes after its replacement. That state is committed, in an optional key.
+**Fix.** A replaced server counts until a leader has known all volumes after its replacement. That state was an optional key, which the [permanent removal](provable-listing.md) has replaced.
 
 **Cost.** If 10 servers are absent or newly replaced after a start of all masters, `list` fails until enough of them return or are drained.
 

@@ -1,6 +1,6 @@
 # K25: Without a leader, a listing fails once 10 former servers are silent
 
-**Found by** a review of the listing code (a model). Open.
+**Found by** a review of the listing code (a model). Closed by a new rule: [a listing needs a leader](provable-listing.md), however many servers are silent.
 
 **Symptom.** After 10 servers were drained and stopped, `list` fails whenever no master leads. `list VOLUME...` works.
 
@@ -21,8 +21,10 @@ It also made `list` omit acknowledged photos. Both counterexamples ran on real p
 | `drain --cancel` of 10 servers | Exits with 0, and omits the 8 photos | Fails |
 | The master loses its log, and so the marks of 14 drained servers | The same, although that build refused `drain --cancel` while fewer than 10 undrained servers were live | Fails |
 
-**Why it is open.** In step 4, the 14 have the same state as in the symptom, so a listing must treat both alike. It can succeed only if step 3 is impossible.
+**Why no other rule was found.** In step 4, the 14 have the same state as in the symptom, so a listing must treat both alike. It can succeed only if step 3 is impossible.
 That needs a removal that no cancellation and no loss of the masters' log undoes: a mark on the drained server's own disks, which a server that is drained after its death never gets,
 or a leader that refuses uploads until it reaches servers that may be lost for good. An explicit failure is better than a further case of [an omitted volume](K5-list-omits-a-volume.md).
 
-**Test.** `bulk.TestListWithoutAMasterSucceedsAfterTenServersWereDrained` is the expected failure.
+Removals are permanent now, but the servers may still not have heard of later ones.
+
+**Test.** `bulk.TestListAfterTenDrainsPrintsEveryPhotoWithoutAMasterAndSucceedsWithOne`.

@@ -11,6 +11,10 @@ The index stays incomplete, because nothing has committed that attempt. Shards w
 **A regression,** which CI found with `faults.TestVolumeIDCollisionKeepsTheOlderShards`. At first every seal with an incomplete index did this. So a new volume took the photos
 of an older one with the same ID, without its tombstones, and erased its shards. Hence the two conditions.
 
+Those conditions still allowed it if one member held a shard of the older volume and had missed a delete. Requiring 9 such members would exclude that, but would give up the photos of far more likely cases.
+An ID can repeat only if the masters may not know every volume when they choose it. A placement now records that, and the encode of such a volume reads no other generation.
+Its uncommitted shards stay. `lifecycle.TestVolumeThatMayShareItsIDReadsNoOtherGeneration` and `scheduler.TestOnlyAVolumeThatIsCreatedBesideUnknownOnesMayShareItsID` test it.
+
 **Cost.** That encode reads those photos twice. A job has one more optional field, which an earlier release ignores.
 
 **Test** that fails without the fix: `wholecluster.TestScenarios/acknowledge-after-uncommitted-encode`. On real processes, 0 of 8 photos were readable before the fix, and 8 after it.

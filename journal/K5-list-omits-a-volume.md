@@ -1,6 +1,6 @@
 # K5: A listing omitted a volume
 
-**Found by** reviews of the listing code (models). Case (a) is fixed. Cases (b) and (c) are open, and no longer harm a backup, which asks the store before it moves a file aside.
+**Found by** reviews of the listing code (models). All three cases are fixed, the last two by [the listing's proof](provable-listing.md), which also replaced the rule of (a).
 
 ## (a) The masters have lost their log: fixed
 
@@ -16,18 +16,23 @@ A first version also discounted a server whose address another one had taken. A 
 
 **Test.** `bulk.TestListAfterALossOfTheMastersLogOmitsNoVolumeOfAbsentServers` runs real processes, and fails without the fix. `TestNextLeaderConfirmsTheVolumesWhileAMinorityOfServersIsDown` guards the commit.
 
-## (b) No master answers, and the volume is on servers that joined later: open
+## (b) No master answers, and the volume is on servers that joined later: fixed
 
 14 servers stop. 14 new ones join and take uploads. Then those and the masters stop, and the first 14 start.
 Every byte that the listing can reach is the same as in a cluster whose masters are merely down, where the manual promises a listing. So one of the two promises must break.
 
 | Option | Verdict |
 | --- | --- |
-| Require a leader | Sound, but no backup could then run in an outage of the masters, which is far more common |
+| Require a leader | Sound, and chosen in the end. It was first rejected because no backup could run in an outage of the masters, but a listing can print its photos and still fail |
 | Create no volume until 10 older servers know its members | Refuses uploads beside a leader, such as those of a salvage |
 
-The same happens if masters that lost their log lead only the first group, or if a backup of the masters has the volume's servers as drained or replaced. `bulk.TestListWithoutAMasterOmitsNoVolumeOfUnknownServers` is the expected failure.
+The same happened if masters that had lost their log led only the first group. They now need `confirm-servers`. Masters that start on a backup without a declared recovery [cannot be detected](provable-listing.md#what-no-rule-can-detect).
 
-## (c) A volume of b3288a9 lost its primary just after its first upload: open
+**Tests.** `bulk.TestListWithoutAMasterOmitsNoVolumeOfUnknownServers`, which was the expected failure, and `scheduler.TestRecoveryNeedsItsImportedServersAndAConfirmation`.
+
+## (c) A volume of b3288a9 lost its primary just after its first upload: fixed
 
 That release stored the upload mark after its reply. If no replica that answers has the photo, the volume's files equal those of an empty volume. Later releases store the mark first.
+Their placements now say so, and no other volume counts as empty for lack of the mark.
+
+**Tests.** `router.TestMissingUploadMarkProvesEmptinessOnlyIfItPrecedesUploads` and `lifecycle.TestVolumeThatMayHaveStoredItsMarkLateMayLackPhotos`.

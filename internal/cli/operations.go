@@ -26,6 +26,7 @@ func newOperationCommands(output *printer) []*cobra.Command {
 		newMoveCommand(output),
 		newRebalanceCommand(output),
 		newDrainCommand(output),
+		newConfirmServersCommand(output),
 		newRetireCommand(output),
 	}
 }
@@ -86,7 +87,7 @@ func newRebalanceCommand(output *printer) *cobra.Command {
 
 func newDrainCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{Use: "drain SERVER", Short: "Move all data off a server, given by ID or address", Args: cobra.ExactArgs(1)}
-	shouldCancel := command.Flags().Bool("cancel", false, "stop the drain, and let the server take shards again")
+	shouldCancel := command.Flags().Bool("cancel", false, "stop the drain, and let the server take shards again, under a new ID if the drain has finished")
 	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) error {
 		if *shouldCancel {
 			request.Kind = protocol.OperationCancelDrain
@@ -173,7 +174,7 @@ func attachDescribedOperation(command *cobra.Command, output *printer, parse ope
 
 func formatOperation(kind protocol.OperationKind, status *protocol.OperationStatus) string {
 	if kind == protocol.OperationCancelDrain {
-		return "The server is not draining, and takes shards again."
+		return "The server is not draining, and takes shards again. If a drain had finished, it does so under a new ID."
 	}
 	unit := "volume"
 	if kind == protocol.OperationMove || kind == protocol.OperationRebalance || kind == protocol.OperationDrain {

@@ -140,7 +140,7 @@ func TestListAfterALossOfTheMastersLogOmitsNoVolumeOfAbsentServers(t *testing.T)
 		require.NoError(t, cluster.RestartAt(server, second[index].Address))
 	}
 	require.NoError(t, os.RemoveAll(master.Directory))
-	cluster.RestartNodes(master)
+	cluster.RecoverMasters("--force")
 	_, err := cluster.TryCommand("list")
 	require.ErrorContains(t, err, "14 servers have been absent")
 }
@@ -160,14 +160,22 @@ func startWithTenDrainedServers(t *testing.T) (cluster *harness.Cluster, drained
 	return cluster, drained
 }
 
-func TestListAfterALossOfTheMastersLogFailsUntilAbsentServersAreDrained(t *testing.T) {
-	cluster, drained := startWithTenDrainedServers(t)
+func TestListAfterARecoveryNeedsAConfirmationAndNoRepeatedDrain(t *testing.T) {
+	cluster, _ := startWithTenDrainedServers(t)
+	photos := cluster.UploadPhotos(10)
 	require.NoError(t, os.RemoveAll(cluster.Masters()[0].Directory))
+	require.NoError(t, cluster.DeclareRecovery(cluster.Masters()[0]))
 	cluster.RestartNodes(cluster.Masters()...)
-	_, err := cluster.TryCommand("list")
-	require.ErrorContains(t, err, drained[0].ID)
-	cluster.RunCommand("drain", drained[0].ID, "--wait")
-	cluster.RunCommand("list")
+	output, err := cluster.TryCommand("list")
+	require.ErrorContains(t, err, "run 'bellstore confirm-servers'")
+	require.Equal(t, buildListing(photos), parseTable(t, output))
+	output, err = cluster.TryCommand("status")
+	require.ErrorContains(t, err, "exit status 3")
+	require.Contains(t, output, "run 'bellstore confirm-servers'")
+
+	cluster.RunCommand("confirm-servers")
+	requireListing(cluster, photos)
+	require.Contains(t, cluster.RunCommand("status"), "14 of 14 live")
 }
 
 func TestNextLeaderConfirmsTheVolumesWhileAMinorityOfServersIsDown(t *testing.T) {

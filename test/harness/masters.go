@@ -21,11 +21,13 @@ func (c *Cluster) DeclareRecovery(master *localcluster.Node, arguments ...string
 	return err
 }
 
-// RecoverMasters kills all masters, declares a recovery on the first, and starts them. It passes arguments to "master recover".
+// RecoverMasters kills all masters, declares a recovery on the first, starts them, and confirms the servers.
+// It passes arguments to "master recover".
 func (c *Cluster) RecoverMasters(arguments ...string) {
 	c.T.Helper()
 	masters := c.Masters()
 	c.KillNodes(masters...)
 	c.Apply(func(master *localcluster.Node) error { return c.DeclareRecovery(master, arguments...) }, masters[0])
 	c.RestartNodes(masters...)
+	c.RunCommand("confirm-servers")
 }

@@ -84,7 +84,8 @@ func TestDrainIsCanceled(t *testing.T) {
 	cluster.RunCommand("drain", drained.Address, "--wait")
 	assert.Empty(t, listVolumeFiles(t, "", drained))
 	cluster.RunCommand("drain", drained.Address, "--cancel")
-	cluster.MoveShard(photos[0], 0, drained)
+	cluster.RunCommand("move", cluster.Locate(photos[0]).Volume, "0", "--to", drained.Address, "--wait")
+	assert.NotEqual(t, drained.ID, cluster.Locate(photos[0]).Members[0].Server, "a removed ID has a slot")
 	verifyFullService(cluster)
 }
 

@@ -212,7 +212,9 @@ func (s *session) commitCheckpoint(ctx context.Context) error {
 		s.committedTime, s.checkpoint.CoveredTime = coveredTime, coveredTime
 	}
 	checkpoint := s.checkpoint
-	if err := s.useBackup(ctx, s.backupID, func(ctx context.Context, opened *backup.Backup) error { return opened.CommitCheckpoint(ctx, checkpoint) }); err != nil {
+	if err := s.useBackup(ctx, s.backupID, func(ctx context.Context, opened *backup.Backup) error {
+		return opened.CommitCheckpoint(ctx, checkpoint)
+	}); err != nil {
 		return err
 	}
 	s.hasCommitted = true

@@ -29,7 +29,7 @@ type Command struct {
 	Events     []protocol.Event    `cbor:"6,keyasint,omitempty"`
 	// Revision is set only in a snapshot, to the revision of the map.
 	Revision uint64 `cbor:"7,keyasint,omitempty"`
-	// ConfirmedIncarnation is an incarnation under which a leader has found that the log has every volume.
+	// ConfirmedIncarnation is the MergedIncarnation of every server so far. Only logs of earlier releases have it.
 	ConfirmedIncarnation uint64 `cbor:"20,keyasint,omitempty"`
 	// Recovery is ignored if the state has a later one.
 	Recovery *Recovery `cbor:"21,keyasint,omitempty"`
@@ -52,8 +52,14 @@ type Server struct {
 	// Fault and FaultReason say why the server is not live. The next leader starts from that verdict.
 	Fault       protocol.ServerFault `cbor:"5,keyasint,omitempty"`
 	FaultReason string               `cbor:"6,keyasint,omitempty"`
-	// MayHoldUnknownVolumes is set from the replacement, or from the discovery that the log is outdated, until a leader knows all volumes.
-	MayHoldUnknownVolumes bool `cbor:"7,keyasint,omitempty"`
+	// IsRemoved is set once the ID never gets a slot again. It implies IsDraining. Key 7 is reserved.
+	IsRemoved bool `cbor:"8,keyasint,omitempty"`
+	// IsRenewalRequested is set if the server of a removed ID must return to service under a new one.
+	IsRenewalRequested bool `cbor:"9,keyasint,omitempty"`
+	// IsRenewed is set once it has done so.
+	IsRenewed bool `cbor:"11,keyasint,omitempty"`
+	// MergedIncarnation is the last incarnation under which the log had every volume of the server. It never decreases.
+	MergedIncarnation uint64 `cbor:"10,keyasint,omitempty"`
 	// UnusableDirectory is the path in a recent protocol.StartFailure, or empty.
 	UnusableDirectory string `cbor:"20,keyasint,omitempty"`
 }

@@ -28,7 +28,7 @@ func (s *State) Snapshot() (raft.FSMSnapshot, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return &snapshot{Command{
-		Cluster: s.cluster, Incarnation: s.incarnation, ConfirmedIncarnation: s.confirmedIncarnation, Revision: s.revision, Recovery: s.recovery, Backup: s.backup,
+		Cluster: s.cluster, Incarnation: s.incarnation, Revision: s.revision, Recovery: s.recovery, Backup: s.backup,
 		Servers:    slices.Collect(maps.Values(s.servers)),
 		Volumes:    slices.Collect(maps.Values(s.volumes)),
 		Operations: slices.Collect(maps.Values(s.operations)),

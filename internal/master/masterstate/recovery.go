@@ -23,3 +23,9 @@ func (s *State) GetRecovery() *Recovery {
 	defer s.mutex.RUnlock()
 	return s.recovery
 }
+
+// AwaitsServerConfirmation reports whether the latest recovery lacks its confirmation.
+func (s *State) AwaitsServerConfirmation() bool {
+	recovery := s.GetRecovery()
+	return recovery != nil && !recovery.IsConfirmed
+}

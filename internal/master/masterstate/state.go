@@ -45,20 +45,20 @@ type contents struct {
 	volumes     map[clustermap.VolumeID]*lifecycle.Record
 	operations  map[uint64]Operation
 	// events is sorted oldest first.
-	events []protocol.Event
-	loads  map[clustermap.ServerID]Load
-	// confirmedIncarnation is the highest Command.ConfirmedIncarnation.
-	confirmedIncarnation uint64
-	recovery             *Recovery
-	backup               Backup
+	events         []protocol.Event
+	loads          map[clustermap.ServerID]Load
+	removedServers *clustermap.RemovedServers
+	recovery       *Recovery
+	backup         Backup
 }
 
 func newContents() contents {
 	return contents{
-		servers:    map[clustermap.ServerID]Server{},
-		volumes:    map[clustermap.VolumeID]*lifecycle.Record{},
-		operations: map[uint64]Operation{},
-		loads:      map[clustermap.ServerID]Load{},
+		removedServers: &clustermap.RemovedServers{},
+		servers:        map[clustermap.ServerID]Server{},
+		volumes:        map[clustermap.VolumeID]*lifecycle.Record{},
+		operations:     map[uint64]Operation{},
+		loads:          map[clustermap.ServerID]Load{},
 	}
 }
 
@@ -71,18 +71,11 @@ func (c *contents) applyCommand(command *Command, revision uint64) *clustermap.D
 		c.cluster = command.Cluster
 	}
 	c.incarnation = max(c.incarnation, command.Incarnation)
-	c.confirmedIncarnation = max(c.confirmedIncarnation, command.ConfirmedIncarnation)
 	c.backup = cmp.Or(command.Backup, c.backup)
 	if command.Recovery.supersedes(c.recovery) {
 		c.recovery = command.Recovery
 	}
-	delta := &clustermap.Delta{}
-	for _, server := range command.Servers {
-		if c.servers[server.Entry.ID].Entry != server.Entry {
-			delta.Servers = append(delta.Servers, server.Entry)
-		}
-		c.servers[server.Entry.ID] = server
-	}
+	delta := &clustermap.Delta{Servers: c.applyServers(command)}
 	for _, record := range command.Volumes {
 		if record.Placement != nil {
 			delta.Placements = append(delta.Placements, record.Placement)
@@ -177,13 +170,6 @@ func (s *State) Incarnation() uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.incarnation
-}
-
-// HasAllVolumes reports whether a leader has confirmed the volumes since the log may last have lost entries.
-func (s *State) HasAllVolumes() bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.incarnation != 0 && s.confirmedIncarnation == s.incarnation
 }
 
 // GetRecord returns the record of volume, or nil.

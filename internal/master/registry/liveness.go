@@ -73,10 +73,11 @@ func (s *Server) Supersedes(entry clustermap.Server) bool { return s.Entry.Versi
 
 func (r *Registry) registerServer(request *protocol.HeartbeatRequest, now time.Time) *Server {
 	server := &Server{Server: masterstate.Server{Entry: request.Server}}
+	r.endRenewal(request.Server, now)
 	if request.IsEmpty || request.Cluster == 0 {
 		for _, other := range r.servers {
 			if other.Entry.Address == request.Server.Address && !other.IsReplaced {
-				other.IsReplaced, other.MayHoldUnknownVolumes = true, other.MayHoldUnknownVolumes || !other.IsDraining
+				other.IsReplaced = true
 				r.markDown(other, now, fmt.Sprintf("the new server %s has taken its address", request.Server.ID))
 			}
 		}

@@ -137,15 +137,6 @@ func (r *Registry) GetServerState(id clustermap.ServerID) lifecycle.ServerState 
 	return state
 }
 
-// SetDraining changes whether a registered server is excluded from new placements.
-func (r *Registry) SetDraining(id clustermap.ServerID, isDraining bool) {
-	r.servers[id].IsDraining = isDraining
-	if isDraining {
-		r.servers[id].MayHoldUnknownVolumes = false // The operator gives up whatever it holds.
-	}
-	r.markChanged(r.servers[id], true)
-}
-
 // TakeChanges returns and clears the accumulated changes.
 func (r *Registry) TakeChanges() Changes {
 	changes := r.changes

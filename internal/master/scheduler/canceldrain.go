@@ -1,11 +1,18 @@
 package scheduler
 
 import (
+	"context"
 	"slices"
+	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
+
+// renewalTimeout exceeds a heartbeat interval and the start of an empty server.
+const renewalTimeout = 5 * time.Second
 
 // cancelDrain ends the running drains of a server and removes their intents. The planner then completes a
 // move whose target has joined, and drops the copy of any other.
@@ -14,7 +21,7 @@ func (s *Scheduler) cancelDrain(current *batch, request *protocol.Operation) err
 	if err != nil {
 		return err
 	}
-	s.registry.SetDraining(server.Entry.ID, false)
+	s.registry.ReturnToService(server)
 	var canceledIDs []uint64
 	for _, running := range s.listRunningOperations() {
 		if running.Kind == protocol.OperationDrain && running.Server == server.Entry.ID {
@@ -32,4 +39,22 @@ func (s *Scheduler) cancelDrain(current *batch, request *protocol.Operation) err
 		}
 	}
 	return nil
+}
+
+// waitForRenewal delays the reply to a cancellation until the address of a running removed server names its new ID,
+// because the operator's next command may use that address. After renewalTimeout the request stays pending.
+func (s *Scheduler) waitForRenewal(ctx context.Context, request *protocol.Operation) {
+	if request.Kind == protocol.OperationCancelDrain {
+		_ = wait.Retry(ctx, renewalTimeout, tickInterval, func() (bool, error) { return s.isRenewalPending(request.Server), nil })
+	}
+}
+
+func (s *Scheduler) isRenewalPending(name string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	named, err := s.findServer(name)
+	return err == nil && slices.ContainsFunc(s.registry.ListServers(), func(server *registry.Server) bool {
+		isRegistering := !server.IsLive && server.DownTime.IsZero()
+		return server.Entry.Address == named.Entry.Address && (isRegistering || server.IsLive && server.IsRenewalRequested)
+	})
 }

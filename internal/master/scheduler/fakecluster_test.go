@@ -122,7 +122,7 @@ func (c *fakeCluster) addServer(address string) clustermap.ServerID {
 		entry:  clustermap.Server{ID: id, Address: address, Rack: fmt.Sprint("rack", uint64(id)%testRackCount), Version: 1},
 		bootID: 1, volumes: map[clustermap.VolumeID]*fakeVolume{}, changed: map[clustermap.VolumeID]bool{}, wake: wait.NewSignal(),
 	}
-	c.servers[id] = server
+	c.registerServer(server)
 	c.workers.Go(func() {
 		for ctx := c.t.Context(); ctx.Err() == nil; server.wake.Wait(ctx, protocol.HeartbeatInterval) {
 			c.sendHeartbeat(ctx, server)
@@ -130,6 +130,23 @@ func (c *fakeCluster) addServer(address string) clustermap.ServerID {
 		}
 	})
 	return id
+}
+
+// registerServer adds server to the cluster, and to the address books of the running servers.
+func (c *fakeCluster) registerServer(server *fakeServer) {
+	c.servers[server.entry.ID], server.addressBook = server, peerSet{}
+	for _, peer := range c.servers {
+		if peer.isReachable() && peer.addressBook != nil {
+			peer.addressBook[server.entry.ID] = server.entry
+		}
+	}
+}
+
+// renewID gives server the next ID, and leaves a stopped server under the old one.
+func (c *fakeCluster) renewID(server *fakeServer) {
+	c.servers[server.entry.ID] = &fakeServer{entry: server.entry, isDown: true, volumes: server.volumes}
+	server.entry.ID = clustermap.ServerID(len(c.servers) + 1)
+	c.registerServer(server)
 }
 
 func (c *fakeCluster) sendHeartbeat(ctx context.Context, server *fakeServer) {
@@ -148,6 +165,11 @@ func (c *fakeCluster) sendHeartbeat(ctx context.Context, server *fakeServer) {
 		return
 	}
 	c.executeProbes(server, response.Probes)
+	server.removedServers.MergeIDs(response.RemovedServers...)
+	if response.MustRenewID {
+		c.renewID(server)
+		return
+	}
 	if response.NeedsInventory {
 		server.wake.Notify()
 	} else {

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type fakeServer struct {
 	changed                        map[clustermap.VolumeID]bool
 	sequence, acknowledgedSequence uint64
 	wake                           wait.Signal
+	addressBook                    peerSet
+	removedServers                 clustermap.RemovedServers
 }
 
 type fakeVolume struct {
@@ -58,7 +61,9 @@ func (s *fakeServer) buildHeartbeat() *protocol.HeartbeatRequest {
 		Incarnation: s.incarnation, IsReady: true, Directories: []clustermap.DirectoryReport{{CapacityBytes: 1 << 40, FreeBytes: cmp.Or(s.freeBytes, 1<<39)}},
 	}
 	request.ProbeResults, s.probeResults = s.probeResults, nil
+	request.RemovedServerCount = len(s.removedServers.ListIDs())
 	if s.acknowledgedSequence == 0 {
+		request.AddressBook, request.RemovedServers = slices.Collect(maps.Values(s.addressBook)), s.removedServers.ListIDs()
 		for id := range s.volumes {
 			s.changed[id] = true
 		}

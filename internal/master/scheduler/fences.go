@@ -69,9 +69,6 @@ func (s *Scheduler) sendFences(ctx context.Context, server clustermap.ServerID, 
 		if order == nil {
 			continue
 		}
-		if known := s.state.Map.GetPlacement(order.Volume); !s.state.HasAllVolumes() && (known == nil || placement.Epoch.IsAfter(known.Epoch)) {
-			s.registry.DistrustRemovals()
-		}
 		entry := s.getVolume(order.Volume)
 		if entry.planner.RecordFence(order, &protocol.FenceResponse{Incarnation: response.Incarnation, Placements: response.Placements[index:][:1]}) {
 			s.markDirty(entry)

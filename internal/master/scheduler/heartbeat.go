@@ -30,7 +30,7 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest) *protocol
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.observeIncarnation(request.Incarnation)
-	s.peers.mergeEntries(request.AddressBook)
+	s.mergeAddressBook(request.AddressBook)
 	server := s.registry.GetServer(request.Server.ID)
 	if server != nil && server.Supersedes(request.Server) {
 		return &protocol.HeartbeatResponse{Cluster: s.config.Cluster} // The probes and orders are for the later boot.
@@ -49,6 +49,7 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest) *protocol
 	// A new leader waits for the inventories.
 	if !needsInventory {
 		response.MinGap = time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
+		s.exchangeRemovals(request, response)
 		response.Probes = s.registry.TakeProbes(request.Server.ID, time.Now())
 		response.Calls = s.config.Servers.ExchangeCalls(request.Server.ID, request.Replies)
 	}
@@ -63,11 +64,7 @@ func (s *Scheduler) RecordStartFailure(_ context.Context, failure *protocol.Star
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// After a loss of the log, only the address books of other servers know the address.
-	for id, entry := range s.peers {
-		if entry.Address == failure.Address {
-			s.registerAbsentServer(id.String())
-		}
-	}
+	s.registerAbsentServer(failure.Address)
 	s.registry.RecordStartFailure(failure, time.Now())
 	s.wake.Notify()
 	return &protocol.Empty{}, nil

@@ -25,9 +25,11 @@ func (s *Scheduler) StartOperation(ctx context.Context, request *protocol.Operat
 		return nil, err
 	}
 	emptyVolumes := s.findEmptyVolumes(ctx, request)
-	return s.commitOperation(request, func(current *batch, operation *masterstate.Operation) error {
+	status, err := s.commitOperation(request, func(current *batch, operation *masterstate.Operation) error {
 		return s.prepareOperation(current, operation, request, emptyVolumes)
 	})
+	s.waitForRenewal(ctx, request)
+	return status, err
 }
 
 // commitOperation calls prepare unless the operation of request exists.
@@ -92,6 +94,9 @@ func (s *Scheduler) prepareOperation(current *batch, operation *masterstate.Oper
 		return s.prepareDrain(operation, request)
 	case protocol.OperationCancelDrain:
 		return s.cancelDrain(current, request)
+	case protocol.OperationConfirmServers:
+		s.confirmServers(current)
+		return nil
 	case protocol.OperationRebalance:
 		return s.prepareRebalance(operation, request)
 	case protocol.OperationSalvage, protocol.OperationFinishSalvage, protocol.OperationRetire:
@@ -222,6 +227,8 @@ func (s *Scheduler) advanceOperation(current *batch, operation *masterstate.Oper
 		if operation.Kind == protocol.OperationDrain && !operation.IsAutomatic {
 			s.registry.SetDraining(operation.Server, false)
 		}
+	} else if operation.Kind == protocol.OperationDrain {
+		s.removeDrainedServer(current, operation.Server)
 	}
 	progress := fmt.Sprintf("%d of %d done", operation.DoneCount, operation.GetStatus().TotalCount)
 	current.addEvent(string(operation.Kind), 0, fmt.Sprintf("the %s has %s", nameOperation(operation), result), cmp.Or(operation.Failure, progress))

@@ -167,6 +167,7 @@ func (s *Scheduler) createVolume(current *batch, reason string, slowServers []cl
 	}
 	created.Volume, created.Epoch = id, clustermap.Epoch{Incarnation: s.state.Incarnation(), Counter: 1}
 	created.PermitDuration = s.config.UploadPermitDuration
+	created.MayShareID = s.checkServersAreKnown() != nil
 	current.records[id] = &lifecycle.Record{Volume: id, ScrubTime: current.now, Placement: created}
 	current.addEvent("create", id, "created a writable volume", reason)
 	s.pool.updateVolume(s.getVolume(id), true)

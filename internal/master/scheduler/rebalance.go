@@ -64,7 +64,7 @@ func (s *Scheduler) checkUnambiguous(name string, selected *registry.Server) err
 	}
 	candidates := []string{describeServer(selected)}
 	for _, server := range s.registry.ListServers() {
-		if server != selected && strings.EqualFold(server.Entry.Address, strings.TrimSpace(name)) {
+		if server != selected && !server.IsRenewed && strings.EqualFold(server.Entry.Address, strings.TrimSpace(name)) {
 			candidates = append(candidates, describeServer(server))
 		}
 	}

@@ -100,6 +100,8 @@ type Scheduler struct {
 	committed chan struct{}
 	// rebalanceTime is the earliest time of the next automatic rebalance.
 	rebalanceTime time.Time
+	// removalTime is the earliest time of the next search for servers to remove.
+	removalTime time.Time
 	// operationBaselines is keyed by the ID of a running operation.
 	operationBaselines map[uint64]operationBaseline
 }
@@ -112,7 +114,7 @@ func New(config Config) *Scheduler {
 		config: config, state: config.State, inventories: newInventoryLimiter(), permits: permit.NewIssuer(now),
 		wake: wait.NewSignal(), committed: make(chan struct{}), settled: make(chan struct{}), stopped: make(chan struct{}),
 		volumes: map[clustermap.VolumeID]*volume{}, epochs: epochQueue{backlogs: map[clustermap.ServerID]int{}},
-		jobs: newJobQueue(), peers: peerSet{}, operationBaselines: map[uint64]operationBaseline{},
+		jobs: newJobQueue(), peers: newPeerSet(config.State.GetRecovery()), operationBaselines: map[uint64]operationBaseline{},
 		outboxes: map[clustermap.ServerID]*outbox{}, pendingFences: map[clustermap.ServerID]fenceBatch{},
 		startup: startup{startTime: now, incarnations: lifecycle.IncarnationTracker{NeedsIncarnation: config.IsRecovery}},
 		random:  rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -226,7 +228,8 @@ func (s *Scheduler) fillBatch(current *batch, isTick bool) {
 	}
 	s.refillPool(current)
 	if isTick {
-		s.confirmVolumes(current)
+		s.recordMergedInventories(current)
+		s.removeEmptyServers(current)
 		s.resumeDrains(current)
 		s.startAutomaticRebalance(current)
 	}

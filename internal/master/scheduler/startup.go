@@ -128,10 +128,10 @@ func (s *Scheduler) checkVolumesAreKnown(needsReports bool) error {
 func (s *Scheduler) KnowsAllVolumes() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.IsSettled() && s.checkVolumesAreKnown(true) == nil && !s.hasPendingAdoption()
+	return s.IsSettled() && s.checkVolumesAreKnown(true) == nil && s.hasAllVolumes() && !s.hasPendingAdoption()
 }
 
-// HasKnownAllVolumes reports whether KnowsAllVolumes has ever been true for it. From then on it takes constant time.
+// HasKnownAllVolumes reports whether KnowsAllVolumes has been true since the last address book arrived. From then on it takes constant time.
 func (s *Scheduler) HasKnownAllVolumes() bool {
 	if !s.startup.hasKnownAllVolumes.Load() && s.KnowsAllVolumes() {
 		s.startup.hasKnownAllVolumes.Store(true)

@@ -31,6 +31,9 @@ func (s *Scheduler) buildStatus(request *protocol.StatusRequest) (status *protoc
 	}
 	status.Servers, status.FailedOperations = s.listServerStatuses(status.Operations), s.listFailedOperations(time.Now())
 	status.RawSpace = sumLiveSpace(status.Servers)
+	if err := s.checkServersAreKnown(); err != nil {
+		status.ListingFailure = err.Error()
+	}
 	status.Volumes, status.MatchingVolumeCount = s.listVolumePage(request.Volumes, request.MaxVolumeCount)
 	status.VolumeCounts.AcceptingUploads = s.pool.volumeCount
 	for _, entry := range s.volumes {
@@ -119,14 +122,14 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 		}
 	}
 	targets := slices.DeleteFunc(s.registry.ListServers(), func(server *registry.Server) bool { return !server.IsLive || server.IsDraining })
-	statuses := []protocol.ServerStatus{}
-	for _, server := range slices.Concat(s.registry.ListServers(), s.registry.ListUnregistered(s.state.ListHolders())) {
+	statuses, hasAllVolumes := []protocol.ServerStatus{}, s.hasAllVolumes()
+	for _, server := range slices.Concat(s.registry.ListServers(), s.listUnregisteredServers()) {
 		load := s.state.GetLoad(server.Entry.ID)
 		isEmpty := load.SlotCount == 0 && !hasNeededLog[server.Entry.ID] && !hasUnsalvagedPhotos[server.Entry.ID]
 		// A drain ends only after the server has dropped its files, and succeeds only if no volume needs a shard of it.
 		isDrained := server.IsDraining && isEmpty &&
 			!slices.ContainsFunc(operations, func(operation protocol.OperationProgress) bool { return operation.Server == server.Entry.ID })
-		isRetired := !server.IsLive && (server.IsDraining || server.IsReplaced) && isEmpty
+		isRetired := !server.IsLive && (server.IsRemoved || (server.IsDraining || server.IsReplaced) && hasAllVolumes) && isEmpty
 		if isRetired && (isDrained || !slices.ContainsFunc(damagedRecords, func(record *lifecycle.Record) bool { return s.needsServerFiles(record, server) })) {
 			continue
 		}

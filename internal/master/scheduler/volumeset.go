@@ -9,14 +9,24 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 )
 
 // maxNamedServerCount bounds the server IDs in one error.
 const maxNamedServerCount = 32
 
-// peerSet holds the entries of the address books that servers have reported. After a loss of the log, they are
-// the only evidence of servers that share no volume with those.
+// peerSet holds the entries of the address books that servers have reported, or that a recovery has imported. After a
+// loss of the log, they are the only evidence of servers that share no volume with the running ones.
 type peerSet map[clustermap.ServerID]clustermap.Server
+
+func newPeerSet(recovery *masterstate.Recovery) peerSet {
+	peers := peerSet{}
+	if recovery != nil {
+		peers.mergeEntries(recovery.Servers)
+	}
+	return peers
+}
 
 func (p peerSet) mergeEntries(entries []clustermap.Server) {
 	for _, entry := range entries {
@@ -26,43 +36,90 @@ func (p peerSet) mergeEntries(entries []clustermap.Server) {
 	}
 }
 
-// listAbsentServers returns the servers that may store volumes and do not report, except drained ones, and those
-// that were replaced while all volumes were known. Neither counts if it is from a log that has proved outdated.
-func (s *Scheduler) listAbsentServers() peerSet {
-	absent := maps.Clone(s.peers)
-	for _, id := range s.state.ListHolders() {
-		absent.mergeEntries([]clustermap.Server{{ID: id}})
+// mergeAddressBook records entries, which may name servers with volumes that the log lacks.
+func (s *Scheduler) mergeAddressBook(entries []clustermap.Server) {
+	if len(entries) > 0 {
+		s.peers.mergeEntries(entries)
+		s.startup.hasKnownAllVolumes.Store(false)
 	}
-	for _, server := range s.registry.ListServers() {
-		if absent[server.Entry.ID] = server.Entry; server.IsReporting() || (server.IsDraining || server.IsReplaced) && !server.MayHoldUnknownVolumes {
-			delete(absent, server.Entry.ID)
-		}
-	}
-	return absent
 }
 
-// confirmVolumes commits that the log has every volume, so that later outages and leaders leave no doubt about it.
-// A quorum has persisted each volume that has acknowledged an upload, so fewer absent servers hide none.
-func (s *Scheduler) confirmVolumes(current *batch) {
-	if s.state.HasAllVolumes() {
-		s.registry.ConfirmReplacements()
+// listUnmergedServers returns the servers that may store volumes which the log lacks: every known one that is
+// not removed, and whose inventory no leader has merged under the current incarnation.
+func (s *Scheduler) listUnmergedServers() peerSet {
+	unmerged, incarnation := maps.Clone(s.peers), s.state.Incarnation()
+	for _, id := range s.state.ListHolders() {
+		unmerged.mergeEntries([]clustermap.Server{{ID: id}})
 	}
-	// Masters without volumes may still take the ID of another cluster.
-	if !s.state.HasAllVolumes() && s.state.Map.CountVolumes() > 0 && len(s.listAbsentServers()) < clustermap.QuorumSize && !s.hasPendingAdoption() {
-		current.command.ConfirmedIncarnation = s.state.Incarnation()
+	for _, server := range s.state.ListServers() {
+		if unmerged[server.Entry.ID] = server.Entry; server.IsRemoved || server.MergedIncarnation == incarnation {
+			delete(unmerged, server.Entry.ID)
+		}
 	}
+	return unmerged
+}
+
+// listAbsentServers returns, in order, the unmerged servers that are not live.
+func (s *Scheduler) listAbsentServers() []clustermap.ServerID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.listUnmergedServers())), func(id clustermap.ServerID) bool {
+		return s.registry.GetServerState(id).IsLive
+	})
+}
+
+// listUnregisteredServers describes the unmerged servers that only placements and address books name.
+func (s *Scheduler) listUnregisteredServers() []*registry.Server {
+	unmerged := s.listUnmergedServers()
+	servers := s.registry.ListUnregistered(slices.Collect(maps.Keys(unmerged)))
+	for _, server := range servers {
+		server.Entry = unmerged[server.Entry.ID]
+	}
+	return servers
+}
+
+// recordMergedInventories commits that the log has every volume of the live servers, so that later outages and
+// leaders leave no doubt about it.
+func (s *Scheduler) recordMergedInventories(current *batch) {
+	incarnation := s.state.Incarnation()
+	servers := slices.DeleteFunc(s.registry.ListServers(), func(server *registry.Server) bool { return !server.IsLive || server.MergedIncarnation == incarnation })
+	if len(servers) == 0 || s.hasPendingAdoption() {
+		return
+	}
+	for _, server := range servers {
+		server.MergedIncarnation = incarnation
+		current.command.Servers = append(current.command.Servers, server.Server)
+	}
+}
+
+// hasAllVolumes relies on the lease that an upload needs: a quorum of members has persisted its volume, so fewer servers hide none.
+func (s *Scheduler) hasAllVolumes() bool {
+	return !s.state.AwaitsServerConfirmation() && len(s.listUnmergedServers()) < clustermap.QuorumSize
+}
+
+// checkServersAreKnown fails if hasAllVolumes cannot become true without an operator or the return of a server.
+func (s *Scheduler) checkServersAreKnown() error {
+	if absent := s.listAbsentServers(); len(absent) >= clustermap.QuorumSize {
+		return fmt.Errorf("%d servers have been absent since the masters started, and may store unknown volumes: start or drain all but %d of them; the first IDs are %v",
+			len(absent), clustermap.QuorumSize-1, absent[:min(len(absent), maxNamedServerCount)])
+	}
+	if s.state.AwaitsServerConfirmation() {
+		return errors.New("the masters were recovered, and may not know every server: once 'bellstore status' names them all, run 'bellstore confirm-servers'")
+	}
+	return nil
 }
 
 // CheckVolumeSet fails if the map may lack a volume that has acknowledged an upload.
 func (s *Scheduler) CheckVolumeSet() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if absent := slices.Sorted(maps.Keys(s.listAbsentServers())); !s.state.HasAllVolumes() && len(absent) >= clustermap.QuorumSize {
-		return fmt.Errorf("%d servers have been absent since the masters started, and may store unknown volumes: start or drain all but %d of them; the first IDs are %v",
-			len(absent), clustermap.QuorumSize-1, absent[:min(len(absent), maxNamedServerCount)])
+	if err := s.checkServersAreKnown(); err != nil {
+		return err
 	}
-	if !s.IsSettled() || !s.state.HasAllVolumes() || s.hasPendingAdoption() {
+	if !s.IsSettled() || !s.hasAllVolumes() || s.hasPendingAdoption() {
 		return errors.New("the leader is still collecting the reports of the servers")
+	}
+	// A backup from before the first server is indistinguishable from a new cluster.
+	if s.state.Map.CountVolumes() == 0 {
+		return errors.New("the masters know no volume yet")
 	}
 	// Servers that do not report here may follow masters that have created further volumes.
 	holders := s.state.ListHolders()
@@ -77,10 +134,18 @@ func (s *Scheduler) CheckVolumeSet() error {
 	return nil
 }
 
-// registerAbsentServer lets an operator drain, by its ID, a server that only other servers remember.
+// confirmServers commits an operator's statement that the status names every server.
+func (s *Scheduler) confirmServers(current *batch) {
+	if recovery := s.state.GetRecovery(); recovery != nil {
+		current.command.Recovery = &masterstate.Recovery{Version: recovery.Version, Servers: recovery.Servers, IsConfirmed: true}
+	}
+}
+
+// registerAbsentServer lets an operator drain a server that only other servers remember, by its ID or its address.
 func (s *Scheduler) registerAbsentServer(name string) {
-	for id, entry := range s.listAbsentServers() {
-		if strings.EqualFold(id.String(), strings.TrimSpace(name)) && s.registry.GetServer(id) == nil {
+	name = strings.TrimSpace(name)
+	for id, entry := range s.listUnmergedServers() {
+		if strings.EqualFold(id.String(), name) || name != "" && strings.EqualFold(entry.Address, name) {
 			s.registry.RegisterDownServer(entry, time.Now())
 		}
 	}

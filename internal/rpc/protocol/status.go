@@ -64,6 +64,8 @@ type ClusterStatus struct {
 	Servers          []ServerStatus       `json:"servers"`
 	VolumeCounts     VolumeCounts         `json:"volume_counts"`
 	Racks            RackStatus           `json:"racks"`
+	// ListingFailure is the reason why the leader cannot know every volume without an operator or the return of a server, or empty.
+	ListingFailure string `json:"listing_failure,omitempty"`
 	// PoolFailure is the reason why no further writable volume can be created, or empty.
 	PoolFailure string `json:"pool_failure,omitempty"`
 	// NeedleCount and NeedleBytes include deleted photos until compaction. GarbageBytes is their part.

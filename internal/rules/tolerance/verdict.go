@@ -78,6 +78,9 @@ func listFaults(status *protocol.ClusterStatus) (faults []string) {
 	if status.Racks.IsToleranceAttainable {
 		addFault("the loss of one rack can make %s unreadable", status.Racks.DependentVolumeCount, "volume")
 	}
+	if status.ListingFailure != "" {
+		faults = append(faults, "'bellstore list' fails, because "+status.ListingFailure)
+	}
 	return faults
 }
 
