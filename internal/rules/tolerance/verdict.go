@@ -29,11 +29,11 @@ func JudgeCluster(status *protocol.ClusterStatus) Verdict {
 	switch {
 	case status.Health == protocol.Unreadable && slices.ContainsFunc(status.Operations, isRestore):
 		verdict.Summary = fmt.Sprintf("%s cannot be read while the restore runs.", formatCount(counts.Unreadable, "volume"))
+	case status.Health == protocol.Unreadable:
+		verdict.Summary = fmt.Sprintf("%s cannot be read until servers return.", formatCount(counts.Unreadable, "volume"))
 		if counts.UnreadableEmpty > 0 {
 			verdict.Summary += fmt.Sprintf(" That includes %s.", formatCount(counts.UnreadableEmpty, "empty volume"))
 		}
-	case status.Health == protocol.Unreadable:
-		verdict.Summary = fmt.Sprintf("%s cannot be read until servers return.", formatCount(counts.Unreadable, "volume"))
 	case status.Health == protocol.Degraded && counts.MayLackPhotos > 0:
 		verdict.Summary = fmt.Sprintf("%s may lack photos, and redundancy is reduced in %s. %s",
 			formatCount(counts.MayLackPhotos, "volume"), formatCount(counts.Degraded, "volume"), tolerance)
