@@ -1,5 +1,7 @@
 # K131: Replaced masters in a partition with one server evict the live masters
 
+**Closed** by [the configured cluster ID](configured-cluster-id.md), which deleted the rules below. `masters-all-replaced-return-in-outage` was the expected failure. It now requires that no replaced master leads in 50 s, and that the events survive.
+
 **Found by** an independent tester of the fix of [K80](K80-second-raft-group.md) (a model). That fix introduced the eviction.
 
 **Symptom.** After the partition, the masters with 15 of 16 servers stopped for good in favor of a stale log, or two leaders remained.

@@ -1,5 +1,7 @@
 # K294: One foreign server merges a new cluster into a running one
 
+**Closed** by [the configured cluster ID](configured-cluster-id.md), which deleted the rules below. `masters-foreign-servers-without-their-peers` was the expected failure. It now requires two clusters, each with its own leader and only its own servers.
+
 **Found by** an independent tester of the masters (a model). 9004693 has it. The fix of [K292](K292-foreign-server-blocks-new-cluster.md) cut the outage that it needs from over 15 s to 3 s.
 
 **Symptom.** A server of cluster A had the masters of a new cluster B in `--masters`, and called them while A had no leader. B's leader took A's cluster ID, and gave it to

@@ -1,4 +1,6 @@
-# K296: A new cluster whose master reuses an address merges into a running one (partly open)
+# K296: A new cluster whose master reuses an address merges into a running one
+
+**Closed** by [the configured cluster ID](configured-cluster-id.md), which deleted the rules below. `masters-reused-address-like-a-recovery` was the expected failure. It now requires two clusters, each with its own leader and only its own servers.
 
 **Found by** an independent tester of the fix of [K294](K294-foreign-server-merges-clusters.md) (a model), on real processes. 9004693 has it too.
 

@@ -1,4 +1,6 @@
-# K390: Empty servers form a new cluster during a recovery of the masters (open)
+# K390: Empty servers form a new cluster during a recovery of the masters
+
+**Closed** by [the configured cluster ID](configured-cluster-id.md), which deleted the rules below. `masters-empty-servers-before-any-old-server` and `-before-one-old-server` were the expected failures. They now require one healthy cluster with all photos.
 
 **Found by** an independent tester of the fix of [K296](K296-new-cluster-on-a-reused-master-address.md) (a model), on real processes. 4cc7046 has it too.
 

@@ -1,5 +1,7 @@
 # K392: One empty server makes new clients fail reads during a recovery of the masters
 
+**Closed** by [the configured cluster ID](configured-cluster-id.md), which deleted the rules below. `masters-one-address-after-an-empty-server` now allows no failed read, and has the empty server among its endpoints (K453).
+
 **Found by** an independent tester of the fix of [K296](K296-new-cluster-on-a-reused-master-address.md) (a model), on real processes. That fix caused it, and no release has it.
 
 **Symptom.** An empty server reached the new leader before the old ones. `get` failed, and a new gateway answered 503, for 6 to 15 s (4 of 4 runs).

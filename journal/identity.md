@@ -13,6 +13,8 @@ Four faults had one cause: a node trusted an address or its own disk to say who 
 
 ## Clusters
 
+Nodes no longer learn or change an ID: see [configured-cluster-id.md](configured-cluster-id.md).
+
 | Option | Result |
 | --- | --- |
 | A check in each handler | The state before. Three handlers had one, and Raft had none |

@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
@@ -23,6 +24,7 @@ func init() {
 		"masters-recovery-directory-is-copied":   (*cluster).startCopiesOfDeclaredDirectory,
 		"masters-recovery-crashes-while-growing": (*cluster).crashMastersDuringGrowth,
 		"masters-outdated-backups-undeclared":    (*cluster).restoreOutdatedBackupsWithoutRecovery,
+		"masters-backup-of-the-only-voter":       (*cluster).restoreBackupOfOnlyVoter,
 		"masters-lost-log-beside-a-stopped-one":  (*cluster).loseLogBesideStoppedMaster,
 	})
 }
@@ -99,7 +101,11 @@ func (c *cluster) declareRecoveryInMinority(_, _ roles) {
 	require.NoError(c.t, c.declareRecovery(recovered, true))
 	c.runLocked(func() { c.masters = []*node{recovered} })
 	c.startNodes(recovered)
+	// The recovered master must adopt what the other leader does meanwhile.
+	c.sendWrites()
+	require.NoError(c.t, c.runOnVolume(protocol.OperationSeal, c.writableVolume))
 	time.Sleep(masterFaultDuration)
+	c.sendWrites()
 	c.network.SetPartition(nil)
 	time.Sleep(shortOutageDuration)
 	c.requireNoLeaderAmong(replaced)
@@ -175,5 +181,26 @@ func (c *cluster) loseLogBesideStoppedMaster(_, _ roles) {
 		time.Sleep(masterFaultDuration)
 		require.Len(c.t, c.listLeaders(c.masters), 1)
 		c.startNodes(c.masters...)
+	})
+}
+
+// restoreBackupOfOnlyVoter returns a log whose master elects itself without a vote, and in a higher term.
+func (c *cluster) restoreBackupOfOnlyVoter(_, _ roles) {
+	first := c.masters[0]
+	c.stopNodes(shutDown, c.masters...)
+	c.recoverMaster(first)
+	c.startNodes(first)
+	time.Sleep(shortOutageDuration)
+	c.stopNodes(shutDown, first)
+	backup := c.readMasterFiles(first)
+	c.startMasters()
+	c.requireStateSurvives(nil, func() {
+		c.stopNodes(shutDown, first)
+		c.writeMasterFiles(first, backup)
+		time.Sleep(masterFaultDuration)
+		c.blockLinks(c.masters[:1], c.listNodes()[1:])
+		c.startNodes(first)
+		time.Sleep(masterFaultDuration)
+		c.network.SetPartition(nil)
 	})
 }
