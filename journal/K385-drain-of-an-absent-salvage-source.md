@@ -12,7 +12,7 @@ A retirement gives up the servers that are down, so those that are lost for good
 **Cost.** One more optional field in the record. A master of an earlier release ignores it. A lost server is drained only after `retire`. If a returned server is then lost for good,
 its drain needs another retirement, and so does that of any stopped server that has not reported to the current leader.
 
-**Limit.** Masters that lose their log know only of the returned servers that run again. The others count as given up.
+Masters that lost their log forgot those servers, until [K443](K443-drain-after-a-lost-log.md).
 
 **Tests** that fail without the fix: `lifecycle.TestDrainOfAnAbsentServerFailsWhileASalvageNeedsItsFiles`, `TestDrainOfAStoppedMemberFailsUntilItsVolumeIsRetired` and `wholecluster.TestScenarios/drain-of-a-stopped-salvage-source`.
 On real processes the drain now fails in all three of the tester's cases, and the next salvage saves the photos.

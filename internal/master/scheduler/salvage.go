@@ -35,7 +35,7 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 		}
 		if placement != record.Placement {
 			permitErr = cmp.Or(permitErr, s.checkPermitsExpired(record, current.now))
-			next.Placement, current.records[record.Volume] = placement, &next
+			next.Placement, next.UnsalvagedIncarnation, current.records[record.Volume] = placement, s.state.Incarnation(), &next
 			current.addEvent(string(request.Kind), record.Volume, "the volume is "+placement.State.String(), "operator request")
 		}
 		if request.Kind == protocol.OperationRetire {

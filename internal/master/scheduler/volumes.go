@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"sync"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -95,7 +96,7 @@ func (s *Scheduler) planDirtyVolumes(current *batch) {
 	environment := &lifecycle.Environment{
 		Config: s.config.Config, Now: current.now, Incarnation: s.state.Incarnation(), RepairHoldTime: s.registry.RepairHoldTime,
 		Random: s.random, GetServer: s.registry.GetServerState, AdmitsEpoch: s.admitsUnqueuedEpoch,
-		FindFailedDirectory: s.registry.FindFailedDirectory,
+		FindFailedDirectory: s.registry.FindFailedDirectory, ListAbsentServers: sync.OnceValue(s.listAbsentServers),
 		ChooseTarget: func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
 			return s.getPolicy(current.now).ChooseTarget(placement, slot, excluded...)
 		},

@@ -29,6 +29,8 @@ type Record struct {
 	LateReplicaWait time.Duration `cbor:"17,keyasint,omitempty"`
 	// UnsalvagedServers lists the servers that have reported unsalvaged photos since the last retirement, also while they are down.
 	UnsalvagedServers []clustermap.ServerID `cbor:"14,keyasint,omitempty"`
+	// UnsalvagedIncarnation is the incarnation under which UnsalvagedServers is complete.
+	UnsalvagedIncarnation uint64 `cbor:"15,keyasint,omitempty"`
 }
 
 // Intent is requested work on one volume. It stays in the record until it has an Outcome.

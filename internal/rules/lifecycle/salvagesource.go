@@ -39,8 +39,14 @@ func (v *inventory) listUnsalvagedServers(record *Record, getServer func(cluster
 	return slices.Compact(servers)
 }
 
+// recordUnsalvagedServers also lists every absent server once per incarnation, because the log may have lost its return.
 func (p *pass) recordUnsalvagedServers() {
-	if servers := p.listUnsalvagedServers(p.record, p.GetServer); !slices.Equal(servers, p.record.UnsalvagedServers) {
+	known := *p.record
+	if known.UnsalvagedIncarnation != p.Incarnation && p.ListAbsentServers != nil {
+		known.UnsalvagedServers = slices.Concat(known.UnsalvagedServers, p.ListAbsentServers())
+		p.changeRecord().UnsalvagedIncarnation = p.Incarnation
+	}
+	if servers := p.listUnsalvagedServers(&known, p.GetServer); !slices.Equal(servers, p.record.UnsalvagedServers) {
 		p.changeRecord().UnsalvagedServers = servers
 	}
 }
