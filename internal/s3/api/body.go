@@ -1,0 +1,117 @@
+package api
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/admission"
+	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/httpapi"
+	"github.com/bellhaven-photos/bellstore/internal/s3/index"
+	"github.com/bellhaven-photos/bellstore/internal/s3/objectstore"
+	"github.com/bellhaven-photos/bellstore/internal/s3/payload"
+	"github.com/bellhaven-photos/bellstore/internal/s3/s3error"
+	"github.com/bellhaven-photos/bellstore/internal/s3/signature"
+)
+
+const (
+	// maxWriteSize is S3's limit for one put, copy or part.
+	maxWriteSize = 5 << 30
+	// A larger content than maxPhotoSize is split. This bounds the memory of a request, and is the AWS CLI's part size.
+	maxPhotoSize = 8 << 20
+)
+
+var errResponseWrite = errors.New("write the response")
+
+// commitFunc adds a stored content to the index.
+type commitFunc func(*index.Content, index.Write) error
+
+// requestBody is the undecoded body. Its owner releases the reservation.
+type requestBody struct {
+	io.Reader
+	call        *call
+	reservation *admission.Reservation
+}
+
+func (c *call) newRequestBody() *requestBody {
+	return &requestBody{c.request.Body, c, c.Admission.NewReservation(admission.UploadPool)}
+}
+
+// readChunk reads up to maxSize bytes from decoded, a reader on top of b. It is evicted if the sender lags while memory is scarce.
+func (b *requestBody) readChunk(decoded io.Reader, maxSize int64) (*buffer.Buffer, error) {
+	b.Reader = httpapi.StartUpload(b.call.writer, b.call.request.Request, b.reservation)
+	chunk, err := b.reservation.ReadAtMost(b.call.ctx, decoded, maxSize)
+	if evictionErr := b.reservation.FinishTransfer(); evictionErr != nil {
+		chunk.Release()
+		return nil, evictionErr
+	}
+	return chunk, err
+}
+
+// storeRequestBody stores the body of a PUT. algorithm may be nil.
+func (c *call) storeRequestBody(algorithm *payload.Algorithm, commit commitFunc) error {
+	body := c.newRequestBody()
+	defer body.reservation.Release()
+	header := c.request.Header
+	reader, err := payload.NewReader(payload.Source{Body: body, Header: header, Size: c.request.ContentLength, Chain: c.caller.Chain, Algorithm: algorithm})
+	switch {
+	case err != nil:
+		return err
+	case len(c.request.TransferEncoding) == 0 && header["Content-Length"] == nil:
+		return s3error.MissingContentLength
+	case reader.Size > maxWriteSize:
+		return s3error.EntityTooLarge.Errorf("the content has %d bytes, limit is %d; use a multipart upload", reader.Size, maxWriteSize)
+	}
+	return body.storeContent(reader, signature.SizeRange{Max: maxWriteSize}, commit)
+}
+
+// storeContent stores the last photo only after the whole content has passed its checks.
+func (b *requestBody) storeContent(reader *payload.Reader, sizes signature.SizeRange, commit commitFunc) error {
+	c := b.call
+	lookahead := bufio.NewReaderSize(reader, 0)
+	return c.WriteContent(c.ctx, func(writer *objectstore.Writer) error {
+		for size, isLast := int64(0), false; !isLast; {
+			chunk, err := b.readChunk(lookahead, min(maxPhotoSize, sizes.Max-size+1))
+			if err != nil {
+				return err
+			}
+			size += int64(len(chunk.Bytes))
+			_, err = lookahead.Peek(1)
+			switch isLast = errors.Is(err, io.EOF); {
+			case size > sizes.Max:
+				err = s3error.EntityTooLarge.Errorf("the content exceeds %d bytes", sizes.Max)
+			case isLast && size < sizes.Min:
+				err = s3error.EntityTooSmall.Errorf("the content has %d bytes, expected at least %d", size, sizes.Min)
+			case isLast || err == nil:
+				err = writer.AppendPhoto(c.ctx, chunk.Bytes)
+			}
+			if chunk.Release(); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func(content *index.Content, write index.Write) error {
+		applyDigest(content, reader.Digest)
+		return commit(content, write)
+	})
+}
+
+func applyDigest(content *index.Content, digest *payload.Digest) {
+	content.ETag, content.ModificationTime = digest.GetETag(), getModificationTime()
+	if content.ChecksumAlgorithm, content.Checksum = digest.GetChecksum(); content.Checksum != "" {
+		content.ChecksumType = payload.FullObject
+	}
+}
+
+// getModificationTime has the precision of Last-Modified, so that listings agree with it.
+func getModificationTime() time.Time { return time.Now().Truncate(time.Second) }
+
+func writeBody(writer io.Writer, data []byte) error {
+	if _, err := writer.Write(data); err != nil {
+		return fmt.Errorf("%w: %w", errResponseWrite, err)
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package index
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"time"
+)
+
+// session runs statements under one timeout, in a transaction or each by itself.
+type session struct {
+	index    *Index
+	ctx      context.Context
+	executor interface {
+		ExecContext(context.Context, string, ...any) (sql.Result, error)
+		QueryContext(context.Context, string, ...any) (*sql.Rows, error)
+		QueryRowContext(context.Context, string, ...any) *sql.Row
+	}
+}
+
+// scanner is *sql.Row or *sql.Rows.
+type scanner interface{ Scan(...any) error }
+
+// detachContext ignores the cancellation of ctx, which would close a connection for each caller that disconnects.
+func detachContext(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), timeout)
+}
+
+func (x *Index) read(ctx context.Context, run func(session) error) error {
+	ctx, cancel := detachContext(ctx, queryTimeout)
+	defer cancel()
+	return run(session{x, ctx, x.reader})
+}
+
+// write commits the statements of run if it returns nil.
+func (x *Index) write(ctx context.Context, run func(session) error) error {
+	ctx, cancel := detachContext(ctx, transactionTimeout)
+	defer cancel()
+	transaction, err := x.writer.BeginTx(ctx, &sql.TxOptions{Isolation: x.isolation})
+	if err != nil {
+		return err
+	}
+	if err := run(session{x, ctx, transaction}); err != nil {
+		_ = transaction.Rollback() // A failed rollback closes the connection, which also ends the transaction.
+		return err
+	}
+	return transaction.Commit()
+}
+
+// writeStatement is write for one statement, in one round trip. It returns the number of changed rows.
+func (x *Index) writeStatement(ctx context.Context, statement string, arguments ...any) (rowCount int64, err error) {
+	ctx, cancel := detachContext(ctx, transactionTimeout)
+	defer cancel()
+	return session{x, ctx, x.writer}.execute(statement, arguments...)
+}
+
+func (s session) execute(statement string, arguments ...any) (rowCount int64, err error) {
+	result, err := s.executor.ExecContext(s.ctx, s.index.dialect.Replace(statement), arguments...)
+	if err != nil {
+		return 0, err
+	}
+	return result.RowsAffected()
+}
+
+func (s session) queryRow(query string, arguments ...any) *sql.Row {
+	return s.executor.QueryRowContext(s.ctx, s.index.dialect.Replace(query), arguments...)
+}
+
+// queryRows returns the result of scan for every row, or an error.
+func queryRows[Row any](s session, scan func(scanner) (Row, error), query string, arguments ...any) (results []Row, err error) {
+	rows, err := s.executor.QueryContext(s.ctx, s.index.dialect.Replace(query), arguments...)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		result, err := scan(rows)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, result)
+	}
+	return results, rows.Err()
+}
+
+// readRows is queryRows in a session of its own.
+func readRows[Row any](ctx context.Context, x *Index, scan func(scanner) (Row, error), query string, arguments ...any) (results []Row, err error) {
+	err = x.read(ctx, func(s session) error {
+		results, err = queryRows(s, scan, query, arguments...)
+		return err
+	})
+	return results, err
+}
+
+func scanString(row scanner) (value string, err error) {
+	err = row.Scan(&value)
+	return value, err
+}
+
+func replaceNoRows(err, replacement error) error {
+	if errors.Is(err, sql.ErrNoRows) {
+		return replacement
+	}
+	return err
+}
+
+// unixTime scans a column of Unix milliseconds.
+type unixTime struct{ target *time.Time }
+
+func (t unixTime) Scan(source any) error {
+	var milliseconds sql.NullInt64
+	err := milliseconds.Scan(source)
+	*t.target = time.UnixMilli(milliseconds.Int64).UTC()
+	return err
+}

@@ -1,0 +1,97 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/s3/index"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	collectionInterval = time.Second
+	garbageBatchSize   = 1000
+	// garbageRetryDelay is the time after which any gateway repeats a failed or interrupted deletion.
+	garbageRetryDelay = 10 * time.Second
+	// maxCancellationCount cancellations of a batch run concurrently.
+	maxCancellationCount = 32
+	maxExpiryInterval    = time.Minute
+)
+
+// RunCollector works off the deletion queue until ctx ends. Any number of gateways may run it.
+func (s *Store) RunCollector(ctx context.Context) {
+	s.repeatBatches(ctx, collectionInterval, "delete unreferenced photos", func() (bool, error) {
+		batch, err := s.Index.ClaimGarbage(ctx, garbageBatchSize, garbageRetryDelay)
+		if len(batch) == 0 {
+			return false, err
+		}
+		finishedIDs, deleteErr := s.deleteGarbage(ctx, batch)
+		return len(batch) == garbageBatchSize && len(finishedIDs) > 0, errors.Join(deleteErr, s.Index.RemoveGarbage(ctx, finishedIDs))
+	})
+}
+
+// RunExpiry abandons the writes that are idle for orphanDelay, and the multipart uploads that are idle for
+// uploadExpiry, until ctx ends. It first waits for orphanDelay, in which an operator can confirm or undo a restore of the index.
+func (s *Store) RunExpiry(ctx context.Context, orphanDelay, uploadExpiry time.Duration) {
+	wait.Sleep(ctx, orphanDelay)
+	s.repeatBatches(ctx, min(orphanDelay/2, maxExpiryInterval), "expire abandoned uploads", func() (bool, error) {
+		attemptCount, writeErr := s.Index.ExpireWrites(ctx, orphanDelay)
+		uploadCount, uploadErr := s.Index.ExpireUploads(ctx, uploadExpiry)
+		err := errors.Join(writeErr, uploadErr)
+		return err == nil && attemptCount+uploadCount > 0, err
+	})
+}
+
+func (s *Store) repeatBatches(ctx context.Context, interval time.Duration, task string, runBatch func() (hasMore bool, err error)) {
+	for ctx.Err() == nil {
+		hasMore, err := runBatch()
+		if err != nil && ctx.Err() == nil {
+			s.Logger.Warn("background task failed and will be retried", "task", task, "error", err)
+		}
+		if !hasMore {
+			wait.Sleep(ctx, interval)
+		}
+	}
+}
+
+// deleteGarbage returns the IDs of the finished deletions, and the error of one of the others.
+func (s *Store) deleteGarbage(ctx context.Context, batch []index.Garbage) (finishedIDs []string, failure error) {
+	errs := make([]error, len(batch))
+	var photoIDs []client.ID
+	var batchPositions []int
+	var cancellations errgroup.Group
+	cancellations.SetLimit(maxCancellationCount)
+	cancellationCtx, cancel := context.WithTimeout(ctx, garbageRetryDelay)
+	defer cancel()
+	for position, garbage := range batch {
+		if len(garbage.Photos) == 0 {
+			cancellations.Go(func() error {
+				errs[position] = s.Client.CancelAttempt(cancellationCtx, client.Attempt(garbage.ID))
+				return nil
+			})
+		}
+		for _, photo := range garbage.Photos {
+			photoIDs = append(photoIDs, photo.ID)
+		}
+		batchPositions = append(batchPositions, slices.Repeat([]int{position}, len(garbage.Photos))...)
+	}
+	for photoPosition, err := range s.Client.DeleteBatch(ctx, photoIDs) {
+		if err != nil && !errors.Is(err, client.ErrNotFound) {
+			errs[batchPositions[photoPosition]] = err
+		}
+	}
+	_ = cancellations.Wait()
+	for position, err := range errs {
+		if err == nil {
+			finishedIDs = append(finishedIDs, batch[position].ID)
+		} else {
+			failure = err
+		}
+	}
+	return finishedIDs, failure
+}
