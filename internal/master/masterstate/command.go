@@ -56,10 +56,10 @@ type Server struct {
 	IsRemoved bool `cbor:"8,keyasint,omitempty"`
 	// IsRenewalRequested is set if the server of a removed ID must return to service under a new one.
 	IsRenewalRequested bool `cbor:"9,keyasint,omitempty"`
-	// IsRenewed is set once it has done so.
-	IsRenewed bool `cbor:"11,keyasint,omitempty"`
 	// MergedIncarnation is the last incarnation under which the log had every volume of the server. It never decreases.
 	MergedIncarnation uint64 `cbor:"10,keyasint,omitempty"`
+	// IsRenewed is set once the server of a removed ID has taken a new one.
+	IsRenewed bool `cbor:"11,keyasint,omitempty"`
 	// UnusableDirectory is the path in a recent protocol.StartFailure, or empty.
 	UnusableDirectory string `cbor:"20,keyasint,omitempty"`
 }
