@@ -86,7 +86,7 @@ func (i *Issuer) IssuePermits(server clustermap.ServerID, token uint64, now time
 // GetRemainingDuration returns how much longer the volume of placement may acknowledge uploads.
 // An upload needs the permits of all replicas, so the first expiry counts. After a result of 0, only AllowUploads raises it.
 func (i *Issuer) GetRemainingDuration(placement *clustermap.Placement, now time.Time) time.Duration {
-	if placement.State >= clustermap.Sealed {
+	if placement.State >= clustermap.Sealed || len(placement.Replicas) == 0 {
 		return 0
 	}
 	duration := getDuration(placement)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -66,6 +67,30 @@ func TestWaitEndsWithTheFirstExpiryOrAConfirmedRevocation(t *testing.T) {
 	require.NotZero(t, issuer.GetRemainingDuration(placement, now), "the response may be lost")
 	sendHeartbeat(issuer, 3, &holders[2], now)
 	require.Zero(t, issuer.GetRemainingDuration(placement, now))
+}
+
+func TestVolumeThatTakesNoUploadsNeedsNoWait(t *testing.T) {
+	sealed, imported := newPlacement(0), &clustermap.Placement{State: clustermap.Sealing}
+	sealed.State = clustermap.Sealed
+	require.Zero(t, NewIssuer(startTime).GetRemainingDuration(sealed, startTime))
+	require.Zero(t, NewIssuer(startTime).GetRemainingDuration(imported, startTime))
+}
+
+// BenchmarkHeartbeat has the pool of 300 servers. It also reports the encoded size of a renewal.
+func BenchmarkHeartbeat(b *testing.B) {
+	const volumeCount, serverCount = 150, 300
+	issuer := NewIssuer(startTime)
+	for index := range clustermap.ServerID(volumeCount) {
+		replicas := []clustermap.ServerID{3 * index % serverCount, (3*index + 1) % serverCount, (3*index + 2) % serverCount}
+		issuer.AllowUploads(&clustermap.Placement{Volume: clustermap.NewRandomID[clustermap.VolumeID](), Replicas: replicas})
+	}
+	permits := issuer.IssuePermits(1, 0, startTime)
+	encoded, err := cbor.Marshal(permits)
+	require.NoError(b, err)
+	for b.Loop() {
+		require.Nil(b, issuer.IssuePermits(1, permits.Token, startTime))
+	}
+	b.ReportMetric(float64(len(encoded)), "bytes/renewal")
 }
 
 // Requests and responses are lost, delayed and duplicated, and replicas and leaders restart.
