@@ -2,11 +2,14 @@ package wholecluster
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
@@ -44,7 +47,12 @@ func (c *cluster) deleteAbsentIDs(writable, sealed roles) {
 
 // eraseRestoredPhotoOfAbsentID builds the state after a delete has missed a photo that a concurrent encode took from a late log.
 func (c *cluster) eraseRestoredPhotoOfAbsentID(writable, _ roles) {
-	require.NoError(c.t, c.uploadToVolume(writable.volume))
+	// The volumes of the image have deleted bytes, which start the same check.
+	pool, err := leaderclient.Call(c.ctx, c.leader, protocol.Lookup, &protocol.LookupRequest{Writable: true})
+	require.NoError(c.t, err)
+	index := slices.IndexFunc(pool.Placements, func(placement *clustermap.Placement) bool { return placement.Volume != writable.volume })
+	writable = c.fetchRoles(pool.Placements[index].Volume)
+	c.waitForUpload(writable.volume)
 	restored := c.photos[len(c.photos)-1]
 	require.NoError(c.t, c.runOnVolume(protocol.OperationSeal, writable.volume))
 	route, err := c.fetchPlacement(writable.volume)

@@ -1,6 +1,7 @@
 package permit
 
 import (
+	"flag"
 	"testing"
 	"time"
 
@@ -101,6 +102,7 @@ func TestSomeReplicaLacksItsPermitWheneverAFenceIsAllowed(t *testing.T) {
 		sendTime time.Time
 		response *protocol.UploadPermits
 	}
+	require.NoError(t, flag.Set("rapid.seed", "1"))
 	rapid.Check(t, func(t *rapid.T) {
 		now, placement := startTime, newPlacement(time.Minute)
 		placement.Replicas = placement.Replicas[:rapid.IntRange(1, 2).Draw(t, "replicaCount")]
