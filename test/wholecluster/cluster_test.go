@@ -18,6 +18,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/server"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
@@ -48,6 +49,8 @@ type cluster struct {
 	tasks       sync.WaitGroup
 	random      *rand.Rand
 	repairDelay time.Duration
+	// declaredSet is that of the last declareRecovery.
+	declaredSet protocol.MasterSet
 	id          clustermap.ClusterID
 	// writableVolume and sealedVolume are named after their states in the image.
 	writableVolume, sealedVolume clustermap.VolumeID

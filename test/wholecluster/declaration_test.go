@@ -43,7 +43,30 @@ func (c *cluster) declareRecovery(stopped *node, isForced bool) error {
 		Directory: stopped.directory, Cluster: c.id, Endpoints: listAddresses(c.servers), IsForced: isForced, AreServersConfirmed: true,
 		Network: transport.Network{DialContext: stopped.machine.Dial}, Logger: c.logger.With("node", stopped.name),
 	})
+	if err == nil {
+		c.declaredSet = c.inspectMaster(stopped).MasterSet
+	}
 	return err
+}
+
+func (c *cluster) inspectMaster(stopped *node) master.DirectorySummary {
+	summary, err := master.InspectDirectory(stopped.directory, c.id, c.logger)
+	require.NoError(c.t, err)
+	return summary
+}
+
+// recoverLostMajority stands for an operator, who declares a recovery only if at most half of the stopped masters have
+// a directory that has caught up with all of them since the last recovery. Other faults may keep servers from answering.
+func (c *cluster) recoverLostMajority() {
+	var current []*node
+	for _, stopped := range c.masters {
+		if set := c.inspectMaster(stopped).MasterSet; len(set.Addresses) == len(c.masters) && !c.declaredSet.StartsAfter(set) {
+			current = append(current, stopped)
+		}
+	}
+	if 2*len(current) <= len(c.masters) {
+		require.NoError(c.t, c.declareRecovery(append(current, c.masters...)[0], true))
+	}
 }
 
 // recoverMaster declares a recovery that must need no force.

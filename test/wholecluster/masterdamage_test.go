@@ -57,8 +57,8 @@ func (c *cluster) applyMasterDamage(applied *masterDamage, old *image) (hasChang
 		}
 		c.writeMasterFiles(victim, files)
 	}
-	if applied.Kind == loseDirectory && applied.VictimCount > masterCount/2 {
-		c.recoverMaster(c.masters[0])
+	if applied.Kind != flipBit {
+		c.recoverLostMajority()
 	}
 	c.startNodes(c.masters...)
 	return hasChanged
