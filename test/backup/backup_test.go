@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -154,8 +154,10 @@ func TestDeletedBytesLeaveTheBackupByTheMaximumAge(t *testing.T) {
 
 	_, metrics, err := source.SendRequest(source.Masters()[0], http.MethodGet, "/metrics", nil)
 	require.NoError(t, err)
-	for _, name := range []string{"backup_age_seconds ", "backup_is_failing 0"} {
-		assert.True(t, strings.Contains(string(metrics), "\nbellstore_master_"+name), name)
+	alerts, err := os.ReadFile("testdata/alerts.yml")
+	require.NoError(t, err)
+	for _, name := range regexp.MustCompile(`bellstore_\w+`).FindAllString(string(alerts), -1) {
+		assert.Regexp(t, `(?m)^`+name+` \d\d?$`, string(metrics))
 	}
 	assert.Contains(t, source.RunCommand("status"), "file://"+directory+" covers everything before")
 }

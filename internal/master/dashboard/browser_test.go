@@ -51,6 +51,17 @@ func TestPageInBrowser(t *testing.T) {
 	page.waitForText("#verdict", "2 volumes may lack photos")
 }
 
+func TestTotalsShowTheAgeOfABackup(t *testing.T) {
+	master, page := openDashboard(t)
+	page.waitForCount("#totals .panel", 5)
+	master.editStatus(func(status *protocol.ClusterStatus) {
+		status.Backup = &protocol.BackupStatus{CoveredTime: time.Now(), AgeSeconds: 12, PendingVolumeCount: 3}
+	})
+	page.waitForText("#totals", "Backup age12 s3 volumes to copy")
+	master.editStatus(func(status *protocol.ClusterStatus) { status.Backup = &protocol.BackupStatus{Failure: markup} })
+	page.waitForText("#totals", "Backup ageunknown"+markup)
+}
+
 func TestChartsShowFailuresTheirLatencyAndTheDegradedShare(t *testing.T) {
 	master, page := openDashboard(t)
 	master.editStatus(func(status *protocol.ClusterStatus) {

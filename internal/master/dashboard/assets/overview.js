@@ -1,5 +1,5 @@
 import { createElement, createTable, getElement, updateContent } from "./dom.js";
-import { formatBytes, formatCompact, formatCount, formatInteger, formatPercent, markEstimate } from "./format.js";
+import { formatBytes, formatCompact, formatCount, formatDuration, formatInteger, formatPercent, markEstimate } from "./format.js";
 import { sumStoredBytes } from "./servers.js";
 import { createServerLink, createStateBadge, describeFault } from "./serverstate.js";
 import { HEALTH_TONES } from "./volumes.js";
@@ -48,6 +48,10 @@ function createTotal(label, value, detail) {
     createElement("dd", { class: "muted" }, detail));
 }
 
+function createBackupTotal({ covered_time: coveredTime, age_seconds: age, pending_volume_count: pendingCount, failure }) {
+  return createTotal("Backup age", coveredTime ? formatDuration(age ?? 0) : "unknown", failure || `${formatCount(pendingCount, "volume")} to copy`);
+}
+
 function renderTotals(status) {
   const liveServers = status.servers.filter((server) => server.live);
   const { writable, sealing, sealed, unknown_size: unknownSizeCount } = status.volume_counts;
@@ -61,7 +65,8 @@ function renderTotals(status) {
     createTotal("Live photos", unknownSizeCount > 0 ? "unknown" : photoCount,
       unknownSizeCount > 0 ? `${photoCount} in ${sizes}, without ${formatCount(unknownSizeCount, "volume")} of unknown size` : sizes),
     createTotal("Stored", formatBytes(sumStoredBytes(liveServers)), "with parity and replicas"),
-    createTotal("Raw free space", formatBytes(freeBytes), `${formatPercent(freeBytes, capacityBytes)} of ${formatBytes(capacityBytes)}, before parity`));
+    createTotal("Raw free space", formatBytes(freeBytes), `${formatPercent(freeBytes, capacityBytes)} of ${formatBytes(capacityBytes)}, before parity`),
+    ...(status.backup ? [createBackupTotal(status.backup)] : []));
 }
 
 export function renderOverview(status) {
