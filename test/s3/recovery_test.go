@@ -1,0 +1,175 @@
+package s3_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/tlstest"
+	"github.com/bellhaven-photos/bellstore/internal/s3/index/indextest"
+	"github.com/bellhaven-photos/bellstore/test/harness"
+)
+
+func requireStoredPhotos(t testing.TB, cluster *harness.Cluster) []client.ID {
+	ids, err := listStoredPhotos(t.Context(), cluster)
+	require.NoError(t, err)
+	return ids
+}
+
+// startStalledPut returns once the gateway has stored the first photo of a put whose last byte is outstanding.
+func (g *gateway) startStalledPut(t testing.TB, path string) openPut {
+	previousCount := len(requireStoredPhotos(t, g.cluster))
+	put := g.startPut(t, path, photoSize+2)
+	put.sendBytes(t, make([]byte, photoSize+1))
+	require.Eventually(t, func() bool { return len(requireStoredPhotos(t, g.cluster)) > previousCount }, harness.Timeout, 20*time.Millisecond)
+	return put
+}
+
+// TestRecovery shares one cluster, which the last case stops.
+func TestRecovery(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, localcluster.Config{MasterCount: 1})
+	cluster.UploadPhotos(1)
+	t.Run("orphans", func(t *testing.T) { testOrphans(t, cluster) })
+	t.Run("restored index", func(t *testing.T) { testRestoredIndex(t, cluster) })
+	t.Run("another cluster", func(t *testing.T) { testAnotherCluster(t, cluster) })
+	t.Run("outages", func(t *testing.T) { testOutages(t, cluster) })
+}
+
+func testOrphans(t *testing.T, cluster *harness.Cluster) {
+	otherPhotos := requireStoredPhotos(t, cluster)
+	crashing := startGateway(t, cluster, indextest.NewSQLiteURL(t))
+	stalling := startGateway(t, cluster, crashing.indexURL)
+	bucket := crashing.createBucket(t)
+	original := crashing.putRandom(t, bucket, "key", 10)
+	abandonedUpload := crashing.createUpload(t, bucket, "key", "")
+	abandonedUpload.uploadPart(1, []byte("part"))
+	crashing.startStalledPut(t, *bucket+"/key")
+	crashing.kill()
+	cluster.SealAll()
+	stalledPut := stalling.startStalledPut(t, *bucket+"/key")
+
+	collector := startGateway(t, cluster, crashing.indexURL, "--orphan-delay", "1s", "--multipart-expiry", "1s")
+	collector.requireExactPhotos(t, otherPhotos...)
+	stalledPut.sendBytes(t, []byte{0})
+	assert.Equal(t, "ServiceUnavailable", stalledPut.receiveReply(t).Code)
+	assert.Equal(t, "NoSuchUpload", collector.sendSigned(t, http.MethodGet, abandonedUpload.formatPath(), nil).Code)
+	collector.requireContent(t, bucket, "key", original)
+	collector.requireExactPhotos(t, otherPhotos...)
+}
+
+func testRestoredIndex(t *testing.T, cluster *harness.Cluster) {
+	otherPhotos := requireStoredPhotos(t, cluster)
+	g := startGateway(t, cluster, indextest.NewSQLiteURL(t))
+	bucket := g.createBucket(t)
+	kept := g.putRandom(t, bucket, "kept", 10)
+	g.putRandom(t, bucket, "replaced\n", 10)
+	upload := g.createUpload(t, bucket, "multipart", "")
+	part := upload.uploadPart(1, []byte("part"))
+	put := g.startStalledPut(t, *bucket+"/in-flight")
+	backupDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(backupDirectory, os.DirFS(filepath.Dir(strings.TrimPrefix(g.indexURL, "sqlite://")))))
+
+	put.sendBytes(t, []byte{0})
+	require.Equal(t, http.StatusOK, put.receiveReply(t).status)
+	_, err := upload.complete(nil, part)
+	require.NoError(t, err)
+	g.putRandom(t, bucket, "replaced\n", 10)
+	g.putRandom(t, bucket, "later", 10)
+	g.requireExactPhotos(t, otherPhotos...)
+
+	restored := newGateway(t, cluster, "sqlite://"+filepath.Join(backupDirectory, "index.db"), "--orphan-delay", "1s", "--multipart-expiry", "1s")
+	output, err := restored.runCommand("confirm-restore")
+	require.NoError(t, err, output)
+	restored.start()
+	time.Sleep(3500 * time.Millisecond)
+	restored.requireContent(t, bucket, "kept", kept)
+	assert.Equal(t, "InternalError", restored.sendSigned(t, http.MethodGet, *bucket+"/replaced%0A", nil).Code)
+	output, err = restored.runCommand("check")
+	assert.Error(t, err)
+	assert.Equal(t, fmt.Sprintf("missing\t%s\t\"replaced\\n\"\nbellstore-s3: 1 of 2 objects are missing or unverified\n", *bucket), output)
+	g.requireExactPhotos(t, otherPhotos...)
+}
+
+// testAnotherCluster also covers a cluster key, and TLS between the client and the gateway.
+func testAnotherCluster(t *testing.T, cluster *harness.Cluster) {
+	keyFile, pemFile := filepath.Join(t.TempDir(), "key"), tlstest.CreatePEMFile(t)
+	require.NoError(t, exec.Command(harness.Binary, "keygen", keyFile).Run())
+	keyedCluster := harness.Start(t, localcluster.Config{MasterCount: 1, ServerCount: 14, KeyFile: keyFile})
+	g := newGateway(t, keyedCluster, indextest.NewSQLiteURL(t), "--key-file", keyFile, "--tls-cert", pemFile, "--tls-key", pemFile)
+	tlsConfig, err := transport.LoadTLS(transport.TLSFiles{CA: pemFile})
+	require.NoError(t, err)
+	g.enableTLS(tlsConfig)
+	g.start()
+	g.waitForStatus("/readyz", http.StatusOK)
+	bucket := g.createBucket(t)
+	// Over TLS, the SDK sends chunks with a trailing checksum.
+	g.requireContent(t, bucket, "key", g.putRandom(t, bucket, "key", 200_000))
+	g.sendSignal(syscall.SIGTERM)
+	require.NoError(t, g.process.Wait())
+
+	misdirected := newGateway(t, cluster, g.indexURL)
+	output, err := misdirected.runCommand(append(misdirected.arguments, "--cluster-id", cluster.ID().String())...)
+	assert.Error(t, err)
+	assert.Contains(t, output, "the index belongs to cluster "+keyedCluster.ID().String())
+	misdirected.start()
+	misdirected.waitForStatus("/healthz", http.StatusOK)
+	assert.Equal(t, "ServiceUnavailable", misdirected.sendSigned(t, http.MethodGet, *bucket+"/key", nil).Code)
+	misdirected.waitForStatus("/readyz", http.StatusServiceUnavailable)
+	misdirected.kill()
+
+	output, err = misdirected.runCommand("confirm-restore", "--cluster-id", cluster.ID().String())
+	require.NoError(t, err, output)
+	misdirected.start()
+	misdirected.waitForStatus("/readyz", http.StatusOK)
+	misdirected.requireContent(t, bucket, "new", misdirected.putRandom(t, bucket, "new", 10))
+}
+
+func testOutages(t *testing.T, cluster *harness.Cluster) {
+	database := indextest.StartPostgres(t)
+	g := startGateway(t, cluster, database.CreateDatabase(t))
+	bucket := g.createBucket(t)
+	content := g.putRandom(t, bucket, "key", 10)
+	database.Kill()
+	for _, request := range []string{"GET /key", "GET /absent", "HEAD /absent", "GET ", "HEAD ", "PUT /key", "DELETE /key", "GET /key?uploadId=1"} {
+		method, suffix, _ := strings.Cut(request, " ")
+		assert.Equal(t, http.StatusServiceUnavailable, g.sendSigned(t, method, *bucket+suffix, nil).status, request)
+	}
+	g.waitForStatus("/readyz", http.StatusServiceUnavailable)
+	database.Start()
+	g.waitForStatus("/readyz", http.StatusOK)
+	g.requireContent(t, bucket, "key", content)
+
+	// A response that has started ends before its declared length.
+	large := g.putRandom(t, bucket, "large", 3*photoSize)
+	download, err := g.GetObject(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: new("large")})
+	require.NoError(t, err)
+	defer download.Body.Close()
+	cluster.KillNodes(cluster.Servers()...)
+	received, err := io.ReadAll(download.Body)
+	assert.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	assert.True(t, bytes.HasPrefix(large, received))
+	assert.Equal(t, "ServiceUnavailable", g.sendSigned(t, http.MethodGet, *bucket+"/key", nil).Code)
+	g.waitForStatus("/readyz", http.StatusServiceUnavailable)
+}
+
+func TestBellstoreLinksNoDependencyOfTheGateway(t *testing.T) {
+	packages, err := exec.Command("go", "list", "-tags", "preview", "-deps", "../../cmd/bellstore").Output()
+	require.NoError(t, err)
+	assert.NotRegexp(t, `bellstore/internal/s3|github.com/aws/|github.com/jackc/|modernc.org/`, string(packages))
+}
