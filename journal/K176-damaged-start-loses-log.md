@@ -10,9 +10,9 @@ The name does not hold the salt itself, because a path can reach a client in an 
 **Logs of earlier releases.** The first start that opens one appends the hash to its name. 9004693 and b3288a9 read only the volume ID and `.log`, so a rollback keeps working.
 If one is damaged before that, a salt is accepted once its frames span more than the largest frame, 256 MiB, and no other salt has appeared. An imitation cannot leave its photo, so the next real frame would have appeared.
 
-**Still open** for such a log that is shorter, or that holds an imitation. The file is kept and not opened. No sound fix exists:
+**A limit** remains for such a log that is shorter, or that holds an imitation. The file is kept and not opened. No sound fix exists:
 `needlelog.TestDamagedStartOfAShortLogWithARandomNameIsAmbiguous` builds a log of two photos and a log whose only photo imitates the second frame, and their damaged files are equal.
-Opening it would let an uploader choose the bytes of a photo whose ID it knows, because CRC-32C can be forged. `needlelog.TestDamagedStartOfALogWithARandomNameCostsOnlyItsNeedles` is the expected failure.
+Opening it would let an uploader choose the bytes of a photo whose ID it knows, because CRC-32C can be forged. A second review found no way around that: the other replicas could vouch for the salt, but with one of them the log is merged anyway. `needlelog.TestShortLogWithARandomNameAndADamagedStartIsKeptUnopened` pins the refusal.
 
 **Tests.** `needlelog.TestDamagedStartOfALogCostsOnlyItsNeedles` fails without the search. On real processes, 32 of 33 photos are readable, and the one in the damaged blocks gets 503.
 `replica.TestLogOfAnEarlierReleaseSurvivesDamageToItsStartAfterOneOpen` and `needlelog.TestDamagedStartOfALongLogWithARandomNameCostsOnlyItsNeedles` failed before.

@@ -5,14 +5,14 @@ Five returned, which canceled the retirement. The other five returned while the 
 
 **Cause.** A freeze needs a leader and a quorum at the same time. Until then the placement is writable, and only the masters know that a server is drained.
 
-**Fix.** The leader stores a [seal mark](../docs/drops.md#seal-marks), which needs no quorum, on each live member of a volume whose retirement is deferred, or that has a draining member and no quorum.
+**First fix.** The leader stores a seal mark, which needs no quorum, on each live member of a volume whose retirement is deferred, or that has a draining member and no quorum.
 Members pass it on with their polls. So one contact of a returning server with a leader, or with a member that has had one, stops the uploads for good.
 
 On real processes, that case sent 4 of 40 uploads to the volume before the fix, and none after it.
 
 **Cost.** Such a volume is sealed early when its quorum returns.
 
-**Still open.** Ten members with the 3 replicas run, and none has merged a marked journal or reached a leader since the retirement. They acknowledge uploads.
+**What that left open.** Ten members with the 3 replicas run, and none has merged a marked journal or reached a leader since the retirement. They acknowledge uploads.
 If they stop again before any contact, those photos are unreadable and `list` omits them until the servers return. They are lost if the disks are erased.
 
 No fix exists while 10 members must accept uploads without a master:
@@ -23,5 +23,6 @@ No fix exists while 10 members must accept uploads without a master:
 
 While the 10 run without a leader, `status` and `check-stop` fail. Once one of them reaches a leader, the volume is in `status` again, and the server is not `drained`.
 
-**Tests** that fail without the fix: `scheduler.TestVolumeWithADrainedReplicaAndNoQuorumGetsSealMarks`, and the scenarios `upload-after-a-drain-without-quorum` and `deferred-retirement-with-survivors` of `wholecluster`, which assert that uploads stop.
-`deferred-retirement-without-contact` is the expected failure.
+**Fix.** That proof assumes uploads without a master, which the requirements do not ask for. [Upload permits](upload-permits.md) replace the seal marks and the deferral.
+
+**Test.** The scenario `permits-after-a-retirement` of `wholecluster` runs the schedule above, and no upload is acknowledged.

@@ -14,8 +14,9 @@ Recording in the shards which logs they hold would need no kept logs. It was rej
 **Cost.** Two logs, with their deleted photos, stay for up to 7 days unless the operator acknowledges the loss. The placement has one more optional key, which earlier versions discard, so drops ignore it.
 After a minute, the whole-cluster simulation releases the logs of a replica that is lost for good, as an operator would.
 
-**Still open.** For wiped replicas, [two histories give the same reports](incomplete-indexes.md#wiped-replicas-not-changed), and a complete index would give false 404s in one of them.
-`faults.TestVolumeIsCompleteAfterATotalRestartWithTwoWipedReplicas` is the expected failure. `mayBeIncomplete` still excuses such volumes in the whole-cluster simulation.
+**A limit remains.** For wiped replicas, [two histories give the same reports](incomplete-indexes.md#wiped-replicas-not-changed), and a complete index would give false 404s in one of them.
+Both histories are within the tolerance, so only an operator, or a write to further servers in every upload, can tell them apart. Every answer is right meanwhile: `list` fails until `acknowledge`.
+`faults.TestTotalRestartWithTwoWipedReplicasServesEveryPhotoAndIsListedOnceAcknowledged` pins that. `mayBeIncomplete` still excuses such volumes in the whole-cluster simulation.
 
 **Tests** that fail without the fix: `faults.TestReplicaThatReturnsAfterTheRepairDelayCompletesTheIndex`, `lifecycle.TestLogsAreKeptFor*`, `bulk.TestListFailsForAMarkedLogAndAnIncompleteIndexUntilItIsAcknowledged`.
 The tester's script for the unmounted disk now passes.

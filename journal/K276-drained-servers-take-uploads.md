@@ -12,3 +12,5 @@ They started once more, and those volumes took new uploads. After the drained se
 **Later finds.** [K191](K191-resumed-drain-is-postponed.md) and [K192](K192-uploads-before-the-freeze-on-drained-servers.md).
 
 **Tests** that fail without the fix: `lifecycle.TestVolumeWithADrainedMemberTakesNoUploads` and `scheduler.TestDrainedServerWithSlotsIsDrainedAgain`.
+
+[Upload permits](upload-permits.md) have since replaced deferred retirements and seal marks.

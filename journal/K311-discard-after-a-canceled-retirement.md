@@ -10,3 +10,5 @@ The command then stored records that cover every file. After a later salvage tha
 **Cost.** One lookup per volume.
 
 **Test** that fails without the fix: `wholecluster.TestScenarios/discard-after-a-canceled-retirement`.
+
+[Upload permits](upload-permits.md) have since replaced deferred retirements and seal marks.

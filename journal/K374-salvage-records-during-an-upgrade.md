@@ -16,3 +16,7 @@ and a salvage of a retired volume. `check-stop` can name that volume meanwhile, 
 A record that the command of 9004693 has sent, or that a server stored before this fix, keeps the meaning that it has in that release. Nothing in it shows what it lacks.
 
 **Tests** that fail without the fix: `salvage.TestEarlierVersionGetsNoRecordThatItWouldWiden` and `filedrop.TestEvidenceOmitsARecordThatCoversOnlyItsServer`.
+
+**Later.** Rolling upgrades now start from f728bdf, so only the new method remains, and the command of 9004693 can store no record. The code that chose a method, and both tests, are gone.
+A server marks each record whose log it has checked, and a stored record without that mark covers no log unless it covers every file (`filedrop.TestPartialRecordOfAnEarlierReleaseCoversNoLog`).
+A discard that 9004693 has stored still covers the servers that return, as its operator was told then.

@@ -10,3 +10,6 @@ The photo was reported as lost, and `retire` erased the file that held it intact
 **Cost.** Such a salvage must be repeated. Two messages have one more optional field, so the fix needs a new command and a new server.
 
 **Test.** `filedrop.TestPartialSalvageCoversNoFileOfAServerThatHasRestarted` failed before. On real processes, the salvage fails with that reason, and the file stays.
+
+**Later.** A directory that missed the record of a second salvage kept that of the first, and a restart took either one. A shard that had just given an I/O error was then covered again.
+Differing copies now cover only the files that both cover. Revisions were rejected, because two directories that each ran alone can have the same one. `filedrop.TestDirectoryThatMissedASalvageCoversNoFileAgain` covers both orders.

@@ -93,7 +93,7 @@ func startCheckWorkers(ctx context.Context, hasResult []atomic.Bool, runWorker f
 	}
 }
 
-// checkExistence succeeds if id may have been stored, so that invented IDs cannot grow the journals. The
+// checkExistence succeeds if id may have been stored, or has a tombstone. The
 // size is tombstone.UnknownRecordSize unless an index or a log has the whole ID. errcode.NotFound needs a sync.
 // It calls onStall if the local disk makes no progress, but not if that disk is only busy.
 func (s *Service) checkExistence(ctx context.Context, id photoid.ID, view resolver.View, onStall func()) (recordSize uint32, err error) {
