@@ -26,7 +26,13 @@ In another terminal, upload a file (any photo will do), read it and delete it:
   {{template "curl" .}} {{.PhotosURL}}/$ID | cmp - {{quote .DescriptionPath}} && echo identical
   {{template "curl" .}} -X DELETE {{.PhotosURL}}/$ID
   {{quote .Binary}} status --endpoints {{.MasterURL}}{{with .CAFile}} --tls-ca {{quote .}}{{end}}
+{{with .S3}}
+Use the S3 gateway:
 
+  export AWS_SHARED_CREDENTIALS_FILE={{quote .AWSCredentialsFile}}
+  aws --profile bellstore --endpoint-url {{.URL}} s3 mb s3://photos
+  aws --profile bellstore --endpoint-url {{.URL}} s3 cp {{quote $.DescriptionPath}} s3://photos
+{{end}}
 Press Ctrl-C to stop the cluster.
 {{- define "curl"}}curl -sS{{with .CAFile}} --cacert {{quote .}}{{end}}{{if .KeyFile}} -H "Authorization: Bearer $BELLSTORE_TOKEN"{{end}}{{end}}`
 
@@ -37,6 +43,7 @@ type banner struct {
 	Endpoints       []string `json:"endpoints"`
 	DescriptionPath string   `json:"cluster_file"`
 	LogDirectory    string   `json:"log_directory"`
+	S3              *localS3 `json:"s3,omitempty"`
 
 	Size      string `json:"-"`
 	MasterURL string `json:"-"`
@@ -45,7 +52,7 @@ type banner struct {
 	CAFile    string `json:"-"`
 }
 
-func printBanner(output *printer, cluster *localcluster.Cluster, binary string, node *nodeFlags) error {
+func printBanner(output *printer, cluster *localcluster.Cluster, binary string, node *nodeFlags, gateway *localS3) error {
 	masters, servers := cluster.Masters(), cluster.Servers()
 	content := banner{
 		DashboardURL:    cluster.BaseURL(masters[0]) + dashboard.Path,
@@ -53,6 +60,7 @@ func printBanner(output *printer, cluster *localcluster.Cluster, binary string, 
 		Endpoints:       cluster.Endpoints(),
 		DescriptionPath: cluster.DescriptionPath(),
 		LogDirectory:    filepath.Dir(cluster.LogPath(masters[0])),
+		S3:              gateway,
 		Size:            formatCount(len(masters), "master") + " and " + formatCount(len(servers), "server"),
 		MasterURL:       cluster.BaseURL(masters[0]),
 		Binary:          binary,

@@ -24,6 +24,17 @@ const (
 	processPollInterval    = 200 * time.Millisecond
 )
 
+// localS3 is the S3 gateway of a local cluster.
+type localS3 struct {
+	URL                string `json:"url"`
+	CredentialsFile    string `json:"credentials_file"`
+	AWSCredentialsFile string `json:"aws_credentials_file"`
+	process            *localcluster.Process
+}
+
+// s3Starter returns nil if no gateway was requested.
+type s3Starter func(ctx context.Context, cluster *localcluster.Cluster, binary string) (*localS3, error)
+
 func newClusterCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cluster",
@@ -50,6 +61,7 @@ A node that exits is not restarted: DIR/cluster.json holds its command line.`,
 	layout := addLayoutFlags(flags)
 	var nodeFlagSet, masterFlagSet, serverFlagSet pflag.FlagSet
 	node := addNodeFlags(&nodeFlagSet)
+	startS3 := addS3Flag(flags, node)
 	var masterConfig master.Config
 	addBackupFlag(&nodeFlagSet, &masterConfig.Backup)
 	addMasterTuningFlags(&masterFlagSet, &masterConfig, defaultLocalVolumeSize)
@@ -83,7 +95,7 @@ A node that exits is not restarted: DIR/cluster.json holds its command line.`,
 			TLS:             security.TLS,
 			MasterArguments: listForwardedArguments(&masterFlagSet),
 			ServerArguments: listForwardedArguments(&serverFlagSet),
-		}, node)
+		}, node, startS3)
 	}
 	return command
 }
@@ -98,7 +110,7 @@ func listForwardedArguments(flags *pflag.FlagSet) (arguments []string) {
 	return arguments
 }
 
-func runCluster(ctx context.Context, output *printer, layout *clusterLayout, config localcluster.Config, node *nodeFlags) (err error) {
+func runCluster(ctx context.Context, output *printer, layout *clusterLayout, config localcluster.Config, node *nodeFlags, startS3 s3Starter) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go cancelWhenGoRunExits(ctx, cancel)
@@ -114,7 +126,13 @@ func runCluster(ctx context.Context, output *printer, layout *clusterLayout, con
 	if err := layout.save(config.Directory); err != nil {
 		return err
 	}
-	if err := printBanner(output, cluster, config.Binary, node); err != nil {
+	gateway, err := startS3(ctx, cluster, config.Binary)
+	if err != nil {
+		return err
+	} else if gateway != nil {
+		defer func() { err = errors.Join(err, gateway.process.Kill()) }()
+	}
+	if err := printBanner(output, cluster, config.Binary, node, gateway); err != nil {
 		return err
 	}
 	reportExitedNodes(ctx, output, cluster)
