@@ -1,0 +1,58 @@
+# Where the time goes on the bad day
+
+**Question.** Before the read path is redesigned: are the servers busy, waiting for each other, or held up by a few?
+
+**Size.** 300 server processes and 3 masters on one virtual machine of 32 cores (AMD EPYC), which is the full number of servers at **5% of the target rate**.
+It is not the full size: the servers share cores, one kernel and one disk, and the network is loopback without TLS.
+
+```sh
+scripts/measure-time-split.py workloads/time-split-300.json --build bin
+```
+
+40,000 photos with a mean of 298 KB, in the page cache; 6,000 operations/s, open loop, Zipf 0.7. At 20 s, 20 servers are killed and 5% of the shards move; the repair delay is 5 s.
+The script reads `/proc` for all servers, and profiles 30 of them, in the 10 s before and the 10 s after the fault. Each cell has the three runs of f728bdf, in which the host withheld 224, 31 and 112 s of CPU time.
+
+| | Healthy | First 10 s of the fault | Limit |
+| --- | --- | --- | --- |
+| Read p50, ms | 2.4 / 2.1 / 2.1 | 463 / 50 / 281 | 0.1 |
+| Read p99, ms | 30 / 9.5 / 33 | failed / 770 / 791 | 0.1; 0.9 for a reconstruction |
+| Bad-day p99, ms | | failed / 844 / failed | |
+| Failed reads of the whole run | | 15,863 / 0 / 9,794 | 0 |
+| CPU per read, servers and driver, µs | 3,450 / 3,300 / 3,430 | All that the machine gave | 230 with 9 polls; 180 with 6 |
+| Servers computing (user), cores | 9.1 / 8.6 / 8.9 | 10.7 / 12.3 / 11.2 | |
+| Servers in the kernel (sockets, wake-ups), cores | 8.8 / 8.5 / 8.9 | 12.7 / 11.8 / 11.2 | |
+| Server threads waiting for a core, mean number | 19 / 18 / 21 | 220 / 167 / 214 | 0 |
+| Machine waiting for the disk | Under 0.5% | At most 1% | |
+| Machine idle | 37 / 40 / 38% | 15 / 15 / 16% | |
+| From a request's arrival until its reply is ready, mean, ms. The barrier is in it | 1.5 / 1.3 / 1.6 | 91 / 47 / 71 | 0.02 |
+| Polls per reply | 9.5 / 9.6 / 9.3 | 13.0 / 13.0 / 12.3 | 9; 6 |
+| Profile: the barrier's own code and calls | 37 / 40 / 36% | 35 / 37 / 36% | |
+| Profile: frames outside any handler; 9 of 10 requests are polls | 33 / 33 / 33% | 26 / 30 / 29% | |
+| Profile: the Go scheduler | 17 / 14 / 17% | 11 / 11 / 11% | |
+| Profile: sending the photo | 4 / 4 / 6% | 3 / 4 / 5% | |
+| Profile: decoding; jobs; dials | 0; 0; up to 1% | 4 to 10; 1; 3 to 4% | |
+| Moves and repair: half of the servers done, s after the fault | | 30.6 / 21.1 / 27.6 | |
+| The same: 90% done | | 40.9 / 26.9 / 34.9 | |
+| The same: the last one | | 42.7 / 30.8 / 38.4 | 5.1 |
+| New shards per server: all; the last 10% | | 3.1; 4.1 / 3.3; 3.8 / 3.3; 4.5 | |
+
+**How the limits were counted.** In the same runs, on one core and in one process, a call that returns 300 KB from a file cost 78 to 101 µs for both ends, and a bare TCP round trip 16 to 17 µs.
+A read is one such call and one round trip per poll, and its polls are parallel. A reconstruction is 11 such calls. These limits leave out the wake-up of another process.
+The repair reads about 11 GB and the moves 0.8 GB, which is 3 core-seconds at that cost, after the repair delay.
+
+## What it shows
+
+- **The machines are busy, with polls.** A healthy read costs 14 times its limit, and only a twentieth of that sends the photo. About two thirds is the barrier and its frames, and most of the scheduler's share is its wake-ups.
+- **The bad day is a queue for the CPU.** The fault adds a third more polls to a machine that was 60% busy, and the number of waiting threads rises tenfold. Decodes and jobs together stay under 12%, so making them cheaper would gain little yet.
+- **The repair has no long tail.** The last 10% add 2 to 4 s to 27 to 41. Those servers had 15 to 36% more shards. All of them were slow, while jobs used 1% of the CPU: the pacing yields to reads that are delayed by polls.
+- Two runs failed reads, and they are the two in which the host withheld the most CPU time. The system has no slack at this rate.
+
+So the order is: cheaper and fewer polls, then the extra polls of a fault, then the pacing.
+
+## Not explained
+
+- The machine is 15% idle while about 200 threads wait for a core, in all six runs of two builds. The delay may be in the virtual machine's wake-ups. Separate machines would not have it.
+- The first 10 s of traffic, just after the seal, had a p99 of 586, 504 and 10 ms without any fault. The candidates are the drops of the logs, and the first dials of 90,000 pairs of servers.
+- The kernel's share is not split into sending and waking.
+
+The table at 120,000 reads/s needs 300 machines. It is worth their cost once the barrier is replaced, because this run already names the first bottleneck.
