@@ -52,8 +52,6 @@ type clientConnection struct {
 	liveness   livenessMonitor
 	getCluster ClusterFunc
 	checkBoot  func(clustermap.ServerID, uint64) error
-	// sentCluster and receivedCluster are those of the last request and reply.
-	sentCluster, receivedCluster clustermap.ClusterID
 	// connectDuration is that of the TCP handshake, which does not wait for the peer's process.
 	connectDuration time.Duration
 	// dialTime is the end of the handshakes, and returnTime that of the last complete call.
@@ -122,8 +120,7 @@ func (m Method[Request, Response]) callOnConnection(ctx context.Context, dialed 
 
 // exchangeFrames returns nil if call received a complete reply.
 func (c *clientConnection) exchangeFrames(ctx context.Context, call *outgoingCall) error {
-	c.sentCluster = c.getCluster.getCluster()
-	header := frameHeader{kind: kindRequest, methodID: call.methodID, target: call.peer.ID, cluster: c.sentCluster}
+	header := frameHeader{kind: kindRequest, methodID: call.methodID, target: call.peer.ID, cluster: c.getCluster.getCluster()}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		header.timeout = max(time.Until(deadline), time.Nanosecond)
 	}
@@ -165,7 +162,7 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 	if err != nil {
 		return err
 	}
-	call.hasReplyStarted, call.replyCluster, c.receivedCluster = true, header.cluster, header.cluster
+	call.hasReplyStarted, call.replyCluster = true, header.cluster
 	if err := c.checkReplier(call, header); err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ type Method[Request, Response any] struct {
 	IsPrompt bool
 	// SkipsFailureMark is for calls to arbitrary peers: an unreachable one is not marked, and so not probed.
 	SkipsFailureMark bool
-	// NegotiatesCluster leaves the comparison of the cluster IDs to the handler, which may replace an unused one.
+	// NegotiatesCluster leaves the comparison of the cluster IDs to the handler.
 	NegotiatesCluster bool
 }
 
