@@ -19,7 +19,8 @@ const (
 	minCutDuration = HeartbeatTimeout
 )
 
-// links describes the links from one live server to the others. A majority of cut links is a fault of a server instead.
+// links describes the links from one server to the others. It outlasts a fault of either end: a path that loses
+// large packets also stops some heartbeats, and is no better when the next small one arrives.
 type links struct {
 	// suspects holds the targets that the server has found silent, or whose last probe has failed.
 	suspects map[clustermap.ServerID]*suspectLink
@@ -34,12 +35,14 @@ type links struct {
 // suspectLink holds the request times of the last probe, and of the first failed one or zero.
 type suspectLink struct{ requestTime, failureTime time.Time }
 
-// GetCutPeers returns the sorted list of the live servers that the server cannot call, and the last failure.
-func (s *Server) GetCutPeers() (peers []clustermap.ServerID, failure string) {
-	if len(s.links.cutPeers) == 0 {
-		return nil, ""
+// ListCutPeers returns the live servers that a live server cannot call, and the last failure.
+func (r *Registry) ListCutPeers(server *Server) (peers []clustermap.ServerID, failure string) {
+	for _, id := range server.links.cutPeers {
+		if server.IsLive && r.servers[id].IsLive {
+			peers, failure = append(peers, id), server.links.failure
+		}
 	}
-	return s.links.cutPeers, s.links.failure
+	return peers, failure
 }
 
 // suspectLink returns nil unless both servers are live.
@@ -61,9 +64,12 @@ func (r *Registry) takeLinkProbes(source *Server, now time.Time) (probes []proto
 	addProbe := func(target *Server) {
 		probes = append(probes, protocol.Probe{Target: transport.NewPeer(target.Entry), RequestTime: now.Sub(r.startTime), IsPooled: true})
 	}
+	if !source.IsLive {
+		return nil
+	}
 	state := &source.links
 	// Half of the interval allows for a heartbeat that is slightly early.
-	if source.IsLive && now.Add(protocol.HeartbeatInterval/2).After(state.rotationTime) {
+	if now.Add(protocol.HeartbeatInterval/2).After(state.rotationTime) {
 		if len(r.rotation) != len(r.servers) {
 			r.rotation = slices.Sorted(maps.Keys(r.servers))
 		}
@@ -77,7 +83,7 @@ func (r *Registry) takeLinkProbes(source *Server, now time.Time) (probes []proto
 		}
 	}
 	for id, suspect := range state.suspects {
-		if len(probes) < protocol.MaxLinkProbeCount && now.Sub(suspect.requestTime) >= linkRetryInterval {
+		if len(probes) < protocol.MaxLinkProbeCount && r.servers[id].IsLive && now.Sub(suspect.requestTime) >= linkRetryInterval {
 			suspect.requestTime = now
 			addProbe(r.servers[id])
 		}
@@ -114,10 +120,6 @@ func (r *Registry) restoreLink(source, target *Server) {
 // setCutPeers records a change of the link from source to target.
 func (r *Registry) setCutPeers(source, target *Server, cutPeers []clustermap.ServerID) {
 	source.links.cutPeers = cutPeers
-	// The change of a server's own state already covers its volumes.
-	if !target.IsLive {
-		return
-	}
 	for volume := range source.volumes {
 		if target.HasReportOf(volume) {
 			r.onReportChange(volume)
@@ -125,10 +127,11 @@ func (r *Registry) setCutPeers(source, target *Server, cutPeers []clustermap.Ser
 	}
 }
 
-// forgetLinks removes the links from and to a server that is no longer live.
+// forgetLinks ends the suspicion of the links from and to a server that is no longer live, unless they are cut. Its fault explains their failures.
 func (r *Registry) forgetLinks(server *Server) {
-	server.links = links{}
 	for _, source := range r.servers {
-		r.restoreLink(source, server)
+		maps.DeleteFunc(source.links.suspects, func(target clustermap.ServerID, _ *suspectLink) bool {
+			return (source == server || target == server.Entry.ID) && !slices.Contains(source.links.cutPeers, target)
+		})
 	}
 }

@@ -11,8 +11,8 @@ import (
 
 func (c *probedCluster) listCutLinks() map[clustermap.ServerID][]clustermap.ServerID {
 	links := map[clustermap.ServerID][]clustermap.ServerID{}
-	for id := range c.servers {
-		if peers := c.GetServerState(id).CutPeers; len(peers) > 0 {
+	for id, server := range c.servers {
+		if peers, _ := c.ListCutPeers(server); len(peers) > 0 {
 			links[id] = peers
 		}
 	}
@@ -41,4 +41,16 @@ func TestStoppedServerCausesNoCutLink(t *testing.T) {
 		c.runFor(testTickInterval)
 		require.Empty(t, c.listCutLinks())
 	}
+}
+
+func TestCutLinkOutlastsAnOutageOfItsTarget(t *testing.T) {
+	c := newProbedCluster(16)
+	c.isBlocked = func(witness, target clustermap.ServerID) bool { return witness == 1 && target == 2 }
+	c.runFor(15 * time.Second)
+	c.isSilent = func(id clustermap.ServerID) bool { return id == 2 }
+	c.runFor(2 * maxHeartbeatDelay)
+	require.Empty(t, c.listCutLinks())
+	c.isSilent = func(clustermap.ServerID) bool { return false }
+	c.runFor(time.Second)
+	require.Equal(t, map[clustermap.ServerID][]clustermap.ServerID{1: {2}}, c.listCutLinks())
 }

@@ -98,7 +98,7 @@ func (s *Scheduler) getPolicy(now time.Time) *placement.Policy {
 		}
 		load := s.state.GetLoad(server.Entry.ID)
 		freeBytes, capacityBytes := server.GetCapacity()
-		cutPeers, _ := server.GetCutPeers()
+		cutPeers, _ := s.registry.ListCutPeers(server)
 		candidates = append(candidates, placement.Candidate{
 			ID: server.Entry.ID, Rack: server.Entry.Rack, FreeBytes: freeBytes, CapacityBytes: capacityBytes,
 			StoredBytes: server.Inventory.StoredBytes, DirectoryCount: len(server.Directories),

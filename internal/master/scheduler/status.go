@@ -142,7 +142,7 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 		}
 		status.RawSpace = protocol.SumRawSpace(server.Directories)
 		status.IsDrained = isDrained
-		status.CutPeers, status.CutReason = server.GetCutPeers()
+		status.CutPeers, status.CutReason = s.registry.ListCutPeers(server)
 		if status.Fault != "" && load.SlotCount > 0 {
 			status.RepairTime, status.LacksRepairTarget = s.getRepairTime(server), !s.hasRepairTarget(server.Entry.ID, targets)
 		}

@@ -40,7 +40,7 @@ type ServerState struct {
 	// FreeBytes is the size of the largest file that the server can store.
 	FreeBytes int64
 	Rack      string
-	// CutPeers is the sorted list of the live servers that the server cannot call.
+	// CutPeers is the sorted list of the servers that it could not call when both were last live.
 	CutPeers []clustermap.ServerID
 }
 
