@@ -22,13 +22,13 @@ type Disks struct {
 	IgnoredVolumes []clustermap.VolumeID
 }
 
-// ListFiles returns the paths of the files in subdirectory whose names match pattern.
+// ListFiles returns the paths of the files in subdirectory whose names match pattern, except for the hidden owner file.
 func (d Disks) ListFiles(subdirectory datadir.Subdirectory, pattern string) (paths []string) {
 	for _, root := range d.Paths {
 		directory := filepath.Join(root, string(subdirectory))
 		names, _ := d.FS.ListDirectory(directory) // A failed directory has no files.
 		for _, name := range names {
-			if isMatch, _ := filepath.Match(pattern, name); isMatch {
+			if isMatch, _ := filepath.Match(pattern, name); isMatch && !strings.HasPrefix(name, ".") {
 				paths = append(paths, filepath.Join(directory, name))
 			}
 		}

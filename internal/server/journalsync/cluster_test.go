@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -68,7 +69,9 @@ func stopServers(tables ...*Table) {
 	}
 }
 
-func getFS(table *Table) *memfs.FS { return table.node.Directories.FS.(*memfs.FS) }
+func getFS(table *Table) *memfs.FS {
+	return table.node.Directories.FS.(*datadir.CheckedFS).FS.(*memfs.FS)
+}
 
 // commitEpoch tells the first server alone of a new placement.
 func (c *testCluster) commitEpoch(change func(*clustermap.Placement)) {

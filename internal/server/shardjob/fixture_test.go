@@ -235,7 +235,7 @@ func (c *testCluster) requireNoFiles(serverIndex int) {
 }
 
 func (c *testCluster) getFS(serverIndex int) *memfs.FS {
-	return c.servers[serverIndex].node.Directories.FS.(*memfs.FS)
+	return c.servers[serverIndex].node.Directories.FS.(*datadir.CheckedFS).FS.(*memfs.FS)
 }
 
 // countReads counts the disk reads of a server. If isPaused is set, each blocks until the test ends.

@@ -118,12 +118,13 @@ func (s *Store) detectRemovedFiles(directory *datadir.Directory) {
 	if len(copies) == 0 {
 		return
 	}
-	directory.RunCheck(func() {
+	// Overlapping slow appends keep a directory stalled for any time, while a hang takes it out of service.
+	directory.RunUntilStalled(func() {
 		fileNames, err := directory.ListFiles(datadir.Shards)
 		directory.ReportError(err)
 		for _, stored := range copies {
 			if _, found := slices.BinarySearch(fileNames, stored.name.String()); !found {
-				s.checkPresence(stored)
+				s.checkHeader(s.node.Directories.FS, stored)
 			}
 		}
 	})

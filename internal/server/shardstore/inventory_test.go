@@ -94,6 +94,15 @@ func TestRemovedFileIsDetectedWithoutScrub(t *testing.T) {
 	}
 }
 
+func TestRemovedFileIsDetectedInAStalledDirectory(t *testing.T) {
+	f, path := startWithShard(t)
+	f.node.Directories.List()[0].RunUntilStalled(func() { <-t.Context().Done() })
+	require.Eventually(t, func() bool { return !f.node.Directories.HasResponsiveDirectory() }, 5*time.Second, time.Millisecond)
+	require.NoError(t, f.fs.Remove(path))
+	f.runMaintenance(time.Now())
+	require.Eventually(t, f.listCopies(testVolume)[0].isCorrupt.Load, 5*time.Second, time.Millisecond)
+}
+
 func TestDescriptorLimitIsNotCorruption(t *testing.T) {
 	f, _ := startWithShard(t)
 	f.fs.SetHook(func(operation memfs.Operation, _ string) error {

@@ -26,9 +26,9 @@ func (d *Directory) acquireLock(path string) error {
 		return err
 	}
 	d.set.mutex.Lock()
-	defer d.set.mutex.Unlock()
 	d.locks = append(d.locks, lock)
-	return nil
+	d.set.mutex.Unlock()
+	return d.set.checkedFS.recordIdentity(path)
 }
 
 // claimSubdirectory fails if a file of subdirectory may have a second path in any data directory. The two paths would

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -72,4 +73,12 @@ func TestSubdirectoryMayBeAMountPointButItsFilesMayNot(t *testing.T) {
 	fs.SetMounted("/disk/replicas/bound.log", true)
 	_, err := Open(fs, []string{"/disk"}, logger)
 	require.ErrorContains(t, err, "/disk/replicas/bound.log is a mount point")
+}
+
+func TestViewOfTheSubdirectoryOfAnotherServerIsRefused(t *testing.T) {
+	fs := memfs.New()
+	require.NoError(t, errors.Join(openSet(t, fs, "/first").Close(), openSet(t, fs, "/second").Close()))
+	_, err := Open(viewFS{fs}, []string{"/second"}, logger)
+	require.ErrorContains(t, err, "/second/replicas belongs to another server")
+	openSet(t, fs, "/first")
 }

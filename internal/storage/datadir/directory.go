@@ -59,8 +59,6 @@ type Directory struct {
 	reserveMutex sync.Mutex
 	// initialStates holds the state files during Open.
 	initialStates map[StateFile]stateCopy
-	// subdirectoryMountPoints holds the mount points that differ from that of Path. It is constant after Open.
-	subdirectoryMountPoints map[Subdirectory]string
 	// stateMutex serializes the writes of the state files other than expectedFile.
 	stateMutex sync.Mutex
 	// expectedMutex serializes the writes of expectedFile, of which the directory durably holds expectedVersion.
@@ -77,9 +75,10 @@ func (d *Directory) Join(subdirectory Subdirectory, name string) string {
 	return filepath.Join(d.Path, string(subdirectory), name)
 }
 
-// ListFiles returns the file names in a subdirectory.
+// ListFiles returns the file names in a subdirectory, except for that of its owner file.
 func (d *Directory) ListFiles(subdirectory Subdirectory) ([]string, error) {
-	return d.set.FS.ListDirectory(d.Join(subdirectory, ""))
+	names, err := d.set.FS.ListDirectory(d.Join(subdirectory, ""))
+	return slices.DeleteFunc(names, isOwnerFile), err
 }
 
 // IsFailed reports whether the directory is out of service.

@@ -112,7 +112,7 @@ func (s *Set) updateIdentity(update func(next *identity)) error {
 
 // checkPresence detects a directory that was emptied, unmounted or replaced while its files are still open.
 func (d *Directory) checkPresence() error {
-	if err := d.checkSubdirectoryMounts(); err != nil {
+	if err := d.checkPaths(); err != nil {
 		return err
 	}
 	stored, err := decodeIdentity(func(file StateFile) stateCopy { return file.readCopy(d.set.FS, d.Path) })

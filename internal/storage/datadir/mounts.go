@@ -65,7 +65,6 @@ func (d *Directory) checkUnidentified() error {
 func (d *Directory) checkMount(storedMountPoints map[*Directory][]string) error {
 	var mountPoints []string
 	var rootMountPoint string
-	d.subdirectoryMountPoints = map[Subdirectory]string{}
 	for _, subdirectory := range append([]Subdirectory{""}, subdirectories...) {
 		current, expected, err := d.findMountPoints(d.Join(subdirectory, ""), storedMountPoints)
 		if err != nil {
@@ -74,8 +73,6 @@ func (d *Directory) checkMount(storedMountPoints map[*Directory][]string) error 
 		mountPoints = append(mountPoints, current)
 		if subdirectory == "" {
 			rootMountPoint = expected
-		} else if current != "" && current != mountPoints[0] {
-			d.subdirectoryMountPoints[subdirectory] = current
 		}
 		// A directory that lists the mount point itself holds the data of that disk, as after a copy. A subdirectory has no such list.
 		isCopy := func() bool {
@@ -92,50 +89,6 @@ func (d *Directory) checkMount(storedMountPoints map[*Directory][]string) error 
 	}
 	for _, mountPoint := range slices.Compact(mountPoints) {
 		d.recordMountPoint(mountPoint)
-	}
-	return nil
-}
-
-// checkSubdirectoryMounts fails if a subdirectory has lost the separate mount that it had at the start.
-// An unreadable mount table is no evidence of an unmount.
-func (d *Directory) checkSubdirectoryMounts() error {
-	for subdirectory, expected := range d.subdirectoryMountPoints {
-		path := d.Join(subdirectory, "")
-		if mounts, err := d.set.FS.GetMounts(path); err == nil && mounts.FindMountPoint(mounts.Mounted) != expected {
-			return fmt.Errorf("%s is no longer on the mount point %s: mount its disk, and restart the server", path, expected)
-		}
-	}
-	return nil
-}
-
-// mountCheckingFS creates no file between the unmount of a subdirectory and the heartbeat that detects it.
-// Such a file would make the mount point count as a copy at the next start.
-type mountCheckingFS struct {
-	vfs.FS
-	// owners maps the path of each separately mounted subdirectory to its data directory.
-	owners map[string]*Directory
-}
-
-// Create implements vfs.FS.
-func (fs mountCheckingFS) Create(path string) (vfs.File, error) {
-	if owner := fs.owners[filepath.Dir(path)]; owner != nil {
-		if err := owner.checkSubdirectoryMounts(); err != nil {
-			return nil, err
-		}
-	}
-	return fs.FS.Create(path)
-}
-
-// installMountChecks wraps s.FS if a subdirectory has a separate mount. It must precede the background tasks of s.
-func (s *Set) installMountChecks() error {
-	owners := map[string]*Directory{}
-	for _, directory := range s.List() {
-		for subdirectory := range directory.subdirectoryMountPoints {
-			owners[directory.Join(subdirectory, "")] = directory
-		}
-	}
-	if len(owners) > 0 {
-		s.FS = mountCheckingFS{FS: s.FS, owners: owners}
 	}
 	return nil
 }

@@ -1,7 +1,9 @@
 package datadir
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -132,4 +134,23 @@ func TestNoFileIsCreatedBeforeAnUnmountIsDetected(t *testing.T) {
 		require.ErrorContains(t, vfs.ReplaceFile(set.FS, path, nil), "mount point "+mountPoint)
 		require.NoError(t, set.Close())
 	}
+}
+
+// The rename has the effect of a lazy unmount: the open files stay, and the path shows what was under the mount point.
+func TestOldCopyUnderAMountPointTakesNoFile(t *testing.T) {
+	parent := t.TempDir()
+	path, copyPath := filepath.Join(parent, "data"), filepath.Join(parent, "copy")
+	set := openSet(t, vfs.OS, path)
+	journalPath := set.directories[0].Join(Journals, volumeFileNames[Journals])
+	require.NoError(t, vfs.ReplaceFile(set.FS, journalPath, nil))
+	require.NoError(t, os.CopyFS(copyPath, os.DirFS(path)))
+	require.NoError(t, errors.Join(os.Rename(path, filepath.Join(parent, "detached")), os.Rename(copyPath, path)))
+
+	require.ErrorContains(t, vfs.ReplaceFile(set.FS, journalPath, nil), "was unmounted or replaced")
+	_, err := set.FS.Open(journalPath)
+	require.ErrorContains(t, err, "was unmounted or replaced")
+	set.Inspect()
+	set.probes.Wait()
+	require.True(t, set.HasFailedDirectory())
+	require.NoError(t, set.Close())
 }

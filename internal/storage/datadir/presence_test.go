@@ -29,7 +29,7 @@ func TestFenceIsNotWrittenToAnEmptyMountPoint(t *testing.T) {
 	path := t.TempDir()
 	set := openSet(t, vfs.OS, path)
 	replaceDirectory(t, path, t.TempDir())
-	require.ErrorIs(t, set.RaiseFence(7), os.ErrNotExist)
+	require.ErrorContains(t, set.RaiseFence(7), "was unmounted or replaced")
 	require.NoFileExists(t, filepath.Join(path, identityFile.Name))
 	requireOutOfService(t, set)
 }
@@ -38,7 +38,7 @@ func TestDiskOfAnotherServerKeepsItsIdentity(t *testing.T) {
 	path, otherPath := t.TempDir(), t.TempDir()
 	set, other := openSet(t, vfs.OS, path), openSet(t, vfs.OS, otherPath)
 	require.NoError(t, other.Close())
-	replaceDirectory(t, path, otherPath)
+	require.NoError(t, os.Rename(filepath.Join(otherPath, identityFile.Name), filepath.Join(path, identityFile.Name)))
 	require.ErrorContains(t, set.RaiseFence(7), "belongs to server")
 	storedID, err := ReadServerID(path)
 	require.NoError(t, err)
@@ -49,7 +49,7 @@ func TestDiskOfAnotherServerKeepsItsIdentity(t *testing.T) {
 func TestDirectoryWithoutASubdirectoryLeavesService(t *testing.T) {
 	for _, subdirectory := range []Subdirectory{Journals, Replicas, Shards} {
 		set := openSet(t, vfs.OS, t.TempDir())
-		require.NoError(t, os.Remove(set.directories[0].Join(subdirectory, "")))
+		require.NoError(t, os.RemoveAll(set.directories[0].Join(subdirectory, "")))
 		requireOutOfService(t, set)
 	}
 }

@@ -24,8 +24,10 @@ const probeInterval = time.Minute
 
 // Set is the data directories of one server. It is safe for concurrent use.
 type Set struct {
+	// FS is checkedFS.
 	FS vfs.FS
 
+	checkedFS   *CheckedFS
 	directories []*Directory
 	logger      *slog.Logger
 	// probes also holds the writes of expectedFile.
@@ -70,12 +72,13 @@ func (o Options) Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, err
 	if len(paths) == 0 || slices.Contains(paths, "") {
 		return nil, errors.New("a server needs at least one data directory, and no path may be empty")
 	}
-	set := &Set{FS: fs, logger: logger, expected: expectationStore{version: 1, filesVersion: 1}}
+	checkedFS := &CheckedFS{FS: fs}
+	set := &Set{FS: checkedFS, checkedFS: checkedFS, logger: logger, expected: expectationStore{version: 1, filesVersion: 1}}
 	for _, path := range paths {
 		set.directories = append(set.directories, &Directory{Path: path, set: set, failed: make(chan struct{})})
 	}
 	admitDirectories := func() error { return set.admitDirectories(o.AcceptsMissingDirectories) }
-	for _, runStep := range []func() error{set.computeLocation, set.openDirectories, set.installMountChecks, set.loadIdentity, set.checkAliases, set.loadExpectations, admitDirectories} {
+	for _, runStep := range []func() error{set.computeLocation, set.openDirectories, set.loadIdentity, set.checkAliases, set.loadExpectations, admitDirectories, set.claimSubdirectories} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, set.Close())
 		}

@@ -105,6 +105,14 @@ func (l directoryLock) Close() error {
 	return errors.Join(unix.Flock(int(l.directory.Fd()), unix.LOCK_UN), l.directory.Close())
 }
 
+func (osFS) IdentifyDirectory(path string) (DirectoryIdentity, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		return DirectoryIdentity{}, &os.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return DirectoryIdentity{Device: stat.Dev, Inode: stat.Ino}, nil
+}
+
 func (osFS) GetUsage(path string) (Usage, error) {
 	var stat unix.Statfs_t
 	if err := unix.Statfs(path, &stat); err != nil {

@@ -37,6 +37,8 @@ type FS interface {
 	SyncDirectory(path string) error
 	// LockDirectory takes an exclusive lock, and fails at once if another owner holds it.
 	LockDirectory(path string) (io.Closer, error)
+	// IdentifyDirectory returns a value that changes if path comes to name another directory than a locked one.
+	IdentifyDirectory(path string) (DirectoryIdentity, error)
 	GetUsage(path string) (Usage, error)
 	// GetScheduler returns the scheduler of the disk that holds path. Its files pass their device operations to it.
 	GetScheduler(path string) *ioscheduler.Scheduler
@@ -95,6 +97,9 @@ type directReadFile struct{ File }
 func (f directReadFile) ReadAt(destination []byte, offset int64) (int, error) {
 	return f.ReadDirectAt(destination, offset)
 }
+
+// DirectoryIdentity is comparable.
+type DirectoryIdentity struct{ Device, Inode uint64 }
 
 // Usage is the space of a file system in bytes.
 type Usage struct {

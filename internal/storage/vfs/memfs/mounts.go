@@ -25,6 +25,12 @@ func (f *FS) GetMounts(path string) (vfs.Mounts, error) {
 	return vfs.Mounts{Path: filepath.Clean(path), Mounted: slices.Sorted(maps.Keys(f.mountPoints))}, nil
 }
 
+// IdentifyDirectory implements vfs.FS by the length of the mount point of path. It does not call the hook.
+func (f *FS) IdentifyDirectory(path string) (vfs.DirectoryIdentity, error) {
+	mounts, err := f.GetMounts(path)
+	return vfs.DirectoryIdentity{Device: uint64(len(mounts.FindMountPoint(mounts.Mounted)))}, err
+}
+
 // ListExpectedMountPoints implements vfs.FS. It does not call the hook.
 func (f *FS) ListExpectedMountPoints() ([]string, error) {
 	f.mutex.Lock()
