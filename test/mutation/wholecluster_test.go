@@ -34,7 +34,11 @@ var diskBugs = []diskBug{
 	},
 	{
 		"a clone and its original both answer", "^(upload|delete)$/clone/stopped",
-		slices.Concat(assumeFalse("rules/lease/boot.go", "case «b.isEstablished» || hasOtherDisks:"), assumeFalse("rules/replication/recovery.go", "!r.hasConfirmedBoots")),
+		slices.Concat(
+			assumeFalse("rules/lease/boot.go", "b.isEstablished || hasOtherDisks"),
+			assumeTrue("rules/lease/boot.go", "isPreviousBoot || known.Address == b.entry.Address"),
+			assumeFalse("rules/replication/recovery.go", "!r.hasConfirmedBoots"),
+		),
 	},
 	{
 		"a retirement erases unsalvaged shards", "^salvage$/^lose-file-peers$/stopped/first",
