@@ -44,15 +44,10 @@ type Server struct {
 	volumes              map[clustermap.VolumeID]struct{}
 }
 
-// GetCapacity returns the totals of the directories that are in service.
+// GetCapacity returns the totals of the file systems of the directories that are in service.
 func (s *Server) GetCapacity() (freeBytes, capacityBytes int64) {
-	for _, directory := range s.Directories {
-		if directory.Failure == "" {
-			freeBytes += directory.FreeBytes
-			capacityBytes += directory.CapacityBytes
-		}
-	}
-	return freeBytes, capacityBytes
+	space := protocol.SumRawSpace(s.Directories)
+	return space.FreeBytes, space.CapacityBytes
 }
 
 // Changes is what happened to the servers since the last call of Registry.TakeChanges.
@@ -74,6 +69,9 @@ type Registry struct {
 	reports               reportTable
 	changes               Changes
 	startTime, expiryTime time.Time
+	// latestStartFailure covers a server that fails on a new address, under which no entry matches it.
+	latestStartFailure     protocol.StartFailure
+	latestStartFailureTime time.Time
 	// probeQueue holds the servers whose next probe waits for a witness.
 	probeQueue []*Server
 	// rotation orders the targets of the routine link probes.

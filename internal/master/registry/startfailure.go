@@ -12,6 +12,7 @@ const StartFailureTimeout = 15 * time.Second
 
 // RecordStartFailure records a directory that is out of service for the servers at failure.Address. Their liveness does not change.
 func (r *Registry) RecordStartFailure(failure *protocol.StartFailure, now time.Time) {
+	r.latestStartFailure, r.latestStartFailureTime = *failure, now
 	for _, server := range r.servers {
 		if server.Entry.Address != failure.Address || server.IsReplaced {
 			continue
@@ -21,6 +22,19 @@ func (r *Registry) RecordStartFailure(failure *protocol.StartFailure, now time.T
 			r.recordEvent(server, now, "cannot start", fmt.Sprintf("directory %q is out of service, and no other is usable", failure.Directory))
 		}
 	}
+}
+
+// describeLatestStartFailure returns "" once that start has succeeded, or has not been repeated for StartFailureTimeout.
+func (r *Registry) describeLatestStartFailure() string {
+	if r.latestStartFailure.Address == "" || r.expiryTime.Sub(r.latestStartFailureTime) > StartFailureTimeout {
+		return ""
+	}
+	for _, server := range r.servers {
+		if server.Entry.Address == r.latestStartFailure.Address && server.isReporting && server.sequenceTime.After(r.latestStartFailureTime) {
+			return ""
+		}
+	}
+	return fmt.Sprintf("directory %q of the server at %s", r.latestStartFailure.Directory, r.latestStartFailure.Address)
 }
 
 func (r *Registry) expireStartFailure(server *Server, now time.Time) {

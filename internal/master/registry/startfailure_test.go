@@ -25,6 +25,8 @@ func TestStartFailureCountsAsAFailedDirectory(t *testing.T) {
 		}
 	}
 	r.RecordStartFailure(&protocol.StartFailure{Address: "other:1", Directory: "/disk"}, now)
+	require.Contains(t, r.FindFailedDirectory(), "other:1", "on a new address")
+	advanceTime(StartFailureTimeout + time.Second)
 	require.Empty(t, r.FindFailedDirectory())
 
 	r.RecordStartFailure(failure, now)

@@ -84,5 +84,5 @@ func (r *Registry) FindFailedDirectory() string {
 			}
 		}
 	}
-	return ""
+	return r.describeLatestStartFailure()
 }
