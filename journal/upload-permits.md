@@ -57,6 +57,7 @@ On real processes, with 3 masters and 14 servers:
 
 A permit needs a clock. The server checks the monotonic and the wall clock, because the first stops in a suspend and the second can be set back. Three replicas whose clocks both stood still,
 and that resume in a partition with 7 members, can still acknowledge uploads. So can a superseded copy of a replica whose successor has confirmed the revocation.
-The older rule covers both: a returning log stays until a salvage has read it. Neither case, nor the deposed leader, has a test, because the simulation has one clock and cannot pause a process.
+The older rule covers both: a returning log stays until a salvage has read it. Neither case has a test; the simulation has only one clock.
 
 **Tests.** The scenarios `permits-*` of `wholecluster`. Without the leader's wait, the 4 that retire during valid permits fail. Without the replicas' check, the 4 others that were run fail.
+Without the poll of the followers, `permits-of-a-deposed-leader` fails.

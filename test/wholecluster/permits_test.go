@@ -19,6 +19,7 @@ const permitDuration = 40 * time.Second
 
 func init() {
 	scenarios["permits-without-a-master"] = (*cluster).uploadWithoutMaster
+	scenarios["permits-of-a-deposed-leader"] = (*cluster).uploadUnderLeaderWithoutFollowers
 	scenarios["permits-after-a-retirement"] = (*cluster).uploadAfterForcedRetirement
 	scenarios["permits-beside-survivors"] = (*cluster).uploadBesideSurvivorsOfRetirement
 	scenarios["permits-in-a-partition"] = func(c *cluster, writable, _ roles) { c.retireInPartition(writable, false) }
@@ -93,6 +94,20 @@ func (c *cluster) uploadWithoutMaster(writable, _ roles) {
 	c.restartNodes(kill, writable.members[clustermap.ReplicaCount-1])
 	c.requireRefusedUploads(writable.volume)
 	c.startNodes(c.masters...)
+	c.waitForUpload(writable.volume)
+}
+
+// uploadUnderLeaderWithoutFollowers restarts a replica before the leader notices that the other masters may have elected another.
+func (c *cluster) uploadUnderLeaderWithoutFollowers(writable, _ roles) {
+	c.waitForUpload(writable.volume)
+	status, err := c.fetchStatus()
+	require.NoError(c.t, err)
+	followers := slices.DeleteFunc(slices.Clone(c.masters), func(master *node) bool { return master.address == status.Leader })
+	c.stopNodes(kill, writable.members[0])
+	c.stopNodes(kill, followers...)
+	c.startNodes(writable.members[0])
+	c.requireRefusedUploads(writable.volume)
+	c.startNodes(followers...)
 	c.waitForUpload(writable.volume)
 }
 
