@@ -29,7 +29,7 @@ func TestRacksLinksAndRepairsShowTheirReasons(t *testing.T) {
 		status.Operations = []protocol.OperationProgress{{Kind: protocol.OperationDrain, Server: 3, TotalCount: 1, WaitReason: "no server can take slot 2"}}
 		status.FailedOperations = []protocol.OperationProgress{{Kind: protocol.OperationDrain, Server: 4, TotalCount: 1, Failure: "no space"}}
 	})
-	page.waitForText("#verdict", "not tolerated in 3 volumes: a rebalance is running")
+	page.waitForText("#verdict", "one rack can make 3 volumes unreadable.Racks: a rebalance is running")
 	page.waitForText("#servers", "It cannot call 2 live servers: timeout")
 	page.waitForText("#servers tbody tr:first-child", "No repair can start")
 	page.waitForText("#operations", "unknownno server can take slot 2")

@@ -19,8 +19,9 @@ function renderHealth(status) {
   const failureRate = status.samples.at(-1)?.failed_http_reads_per_second;
   const faults = [failureRate > 0 && `${formatCompact(failureRate)} HTTP reads fail per second.`, ...notes,
     ...status.master_statuses.filter((master) => master.state === "down").map((master) => `Master ${master.address} is down.`)];
-  const { dependent_volumes: dependentCount, reason } = status.racks;
-  const rackFailure = dependentCount > 0 && `The loss of one rack is not tolerated in ${formatCount(dependentCount, "volume")}: ${reason}.`;
+  const { dependent_volumes: dependentCount, tolerance_attainable: isAttainable, reason } = status.racks;
+  // The verdict names the loss only if it is a fault.
+  const rackFailure = dependentCount > 0 && `${isAttainable ? "Racks" : "The loss of a rack is not tolerated"}: ${reason}.`;
   const poolFailure = status.pool_failure &&
     `Uploads are accepted by ${formatCount(status.volume_counts.accepting_uploads, "volume")}, and no more can be created: ${status.pool_failure}`;
   renderVerdict(health === "healthy" && failureRate > 0 ? "warning" : HEALTH_TONES[health], `${health[0].toUpperCase()}${health.slice(1)}:`, summary,
