@@ -36,7 +36,7 @@ var diskBugs = []diskBug{
 		"a clone and its original both answer", "^(upload|delete)$/clone/stopped",
 		slices.Concat(
 			assumeFalse("rules/lease/boot.go", "b.isEstablished || hasOtherDisks"),
-			assumeTrue("rules/lease/boot.go", "isPreviousBoot || known.Address == b.entry.Address"),
+			assumeTrue("rules/lease/boot.go", "isPreviousBoot || known.Address == b.entry.Address && !b.MayLackUploadsOf(known)"),
 			assumeFalse("rules/replication/recovery.go", "!r.hasConfirmedBoots"),
 		),
 	},

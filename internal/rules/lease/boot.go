@@ -83,14 +83,19 @@ func (b *Boot) compareWithAddressBook() (known clustermap.Server) {
 	switch {
 	case b.isEstablished || hasOtherDisks:
 		b.isSuperseded.Store(true)
-	case isPreviousBoot || known.Address == b.entry.Address:
+	case isPreviousBoot || known.Address == b.entry.Address && !b.MayLackUploadsOf(known):
 		b.setSequenceNumber(known.Version/versionSpread + 1)
 	}
 	return known
 }
 
-// FindMissedBoot returns a later boot that ran in the same directories, but on another address. The caller passes it to
-// ResolveMissedBoot.
+// MayLackUploadsOf reports whether missed, a later boot, follows an establishment that the disks do not record.
+func (b *Boot) MayLackUploadsOf(missed clustermap.Server) bool {
+	return missed.Location != 0 && b.previousVersion != 0 && missed.Version/versionSpread >= b.previousVersion/versionSpread+minEstablishmentIncrement
+}
+
+// FindMissedBoot returns a later boot of the same directories that had another address, or may have taken uploads.
+// The caller passes it to ResolveMissedBoot.
 func (b *Boot) FindMissedBoot() (missed clustermap.Server, found bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

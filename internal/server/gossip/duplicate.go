@@ -7,6 +7,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
 
 // duplicateTimeout is short, because a silent previous address delays the start by that much.
@@ -42,9 +43,18 @@ func (s *Service) resolveMissedBoot(ctx context.Context) (isResolved bool) {
 	if !found {
 		return false
 	}
-	isRunning, err := s.isRunningOn(ctx, missed.Address)
-	if err == nil {
+	var isRunning bool
+	var err error
+	if missed.Address != s.node.Self().Address {
 		s.previousAddress = missed.Address
+		isRunning, err = s.isRunningOn(ctx, missed.Address)
+	}
+	// Until the boot has passed the missed one, the other replicas refuse its listings.
+	if err == nil && !isRunning && s.node.Boot.MayLackUploadsOf(missed) {
+		s.node.Logger.Warn("the data directories are older than the last start of this server: its logs count as damaged until they have caught up")
+		err = s.node.Directories.MarkFilesOutdated(datadir.Replicas)
+	}
+	if err == nil {
 		s.node.Boot.ResolveMissedBoot(missed, isRunning)
 	}
 	return err == nil

@@ -18,6 +18,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -64,7 +65,7 @@ func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, addre
 	}
 	if supersededVersion != 0 && reclaimsID {
 		n.Logger.Warn("reclaiming the server ID: logs and journals count as damaged until they have caught up")
-		if err := n.Directories.MarkFilesOutdated(); err != nil {
+		if err := n.Directories.MarkFilesOutdated(datadir.Journals, datadir.Replicas); err != nil {
 			return nil, err
 		}
 	}
@@ -73,6 +74,7 @@ func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, addre
 	} else {
 		n.Boot = lease.NewSupersededBoot(n.Map, clustermap.Server{ID: n.ID, Address: address, Rack: rack, Version: supersededVersion})
 	}
+	service.persistBoot(ctx)
 	protocol.ConfirmBoots.Handle(n.Server, service.handleConfirmBoots)
 	protocol.ExchangeAddresses.Handle(n.Server, service.handleExchange)
 	return service, nil

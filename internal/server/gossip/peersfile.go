@@ -3,6 +3,7 @@ package gossip
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -42,6 +43,20 @@ func (s *Service) loadPeers() (supersededVersion uint64) {
 		}
 	}
 	return supersededVersion
+}
+
+// persistBoot precedes the first message of the boot, which the next start would otherwise take for one that its disks
+// have missed. It does not wait for a stalled directory, and Run repeats a failed write.
+func (s *Service) persistBoot(ctx context.Context) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = s.persistPeers(ctx)
+	}()
+	select {
+	case <-done:
+	case <-time.After(datadir.StallTimeout):
+	}
 }
 
 // persistPeers returns nil once the entries that the address book had at the call are durable.

@@ -178,15 +178,16 @@ func (s *Set) RecordFiles(subdirectory Subdirectory, revisions Revisions) {
 	s.updateHostRecord()
 }
 
-// MarkFilesOutdated raises the expected revisions of the logs and journals of every volume that has a journal or a
-// log, none of which may be open. Until its catch-up, each then counts as damaged, and proves no absence of an upload or a delete.
-func (s *Set) MarkFilesOutdated() error {
-	err := s.raiseRevisions()
+// MarkFilesOutdated raises the expected revisions in outdated, for every volume that has a journal or a log. Until its
+// catch-up, each such file then counts as damaged, and proves no absence of an upload or a delete. A journal must not be
+// open yet, and a log must not have caught up.
+func (s *Set) MarkFilesOutdated(outdated ...Subdirectory) error {
+	err := s.raiseRevisions(outdated...)
 	s.RecordFiles(Journals, nil)
 	return err
 }
 
-func (s *Set) raiseRevisions() error {
+func (s *Set) raiseRevisions(outdated ...Subdirectory) error {
 	volumes := Revisions{}
 	for _, subdirectory := range []Subdirectory{Journals, Replicas} {
 		maps.Copy(volumes, s.ListExpectedFiles(subdirectory))
@@ -199,12 +200,13 @@ func (s *Set) raiseRevisions() error {
 			return err
 		}
 	}
-	raised := expectations{Files: map[Subdirectory]Revisions{Journals: {}, Replicas: {}}}
-	for subdirectory, revisions := range raised.Files {
-		expected := s.ListExpectedFiles(subdirectory)
+	raised := expectations{Files: map[Subdirectory]Revisions{}}
+	for _, subdirectory := range outdated {
+		expected, revisions := s.ListExpectedFiles(subdirectory), Revisions{}
 		for volume := range volumes {
 			revisions[volume] = expected[volume] + 1
 		}
+		raised.Files[subdirectory] = revisions
 	}
 	s.expected.addEntries(raised)
 	return nil
