@@ -148,7 +148,6 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 		}
 		if !server.IsLive {
 			status.ShardCount, status.ReplicaCount = load.ShardCount, load.LogCount
-			status.HasNoNeededLog = !hasNeededLog[server.Entry.ID]
 		}
 		statuses = append(statuses, status)
 	}

@@ -164,8 +164,6 @@ type ServerStatus struct {
 	// CutPeers lists the live servers that this live server cannot call, and CutReason is the last failure.
 	CutPeers  []clustermap.ServerID `json:"cut_peers,omitempty"`
 	CutReason string                `json:"cut_reason,omitempty"`
-	// HasNoNeededLog is set if the server is not live, and is no replica of a volume that may lack photos. Earlier releases never set it.
-	HasNoNeededLog bool `cbor:"no_needed_log,omitempty" json:"-"`
 	RawSpace
 	// ShardCount and ReplicaCount count the files that a live server reports, and those that the placements
 	// assign to any other. StoredBytes is zero for a server that is down.
