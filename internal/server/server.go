@@ -69,7 +69,7 @@ func Run(ctx context.Context, config Config) error {
 			}
 			continue
 		}
-		if !errors.Is(err, errReclaimNeedsRestart) {
+		if !errors.Is(err, errReclaimNeedsRestart) && !errors.Is(err, errIDRenewed) {
 			return err
 		}
 		if wait.IsClosed(ctx.Done()) {
