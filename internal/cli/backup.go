@@ -18,7 +18,7 @@ import (
 )
 
 func addBackupCommands(root *cobra.Command, output *printer) {
-	addCommandGroup(root, "Backup:", newBackupCommand(output), newRestoreCommand(output))
+	addCommandGroup(root, "Backup:", newBackupCommand(output), newRestoreCommand(output), newSalvageInPlaceCommand(output))
 }
 
 func newBackupCommand(output *printer) *cobra.Command {
@@ -168,19 +168,49 @@ func verifyBackup(ctx context.Context, output *printer, location objectstore.Loc
 	return opened.CheckComplete(checkpoint)
 }
 
+func addDestroyedFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("old-members-destroyed", false, "state that the members that are down will never run again; otherwise they may return deleted photos")
+}
+
+func newSalvageInPlaceCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   string(protocol.OperationSalvageInPlace) + " VOLUME... [--old-members-destroyed] [--wait]",
+		Short: "Serve the surviving photos of unreadable volumes again, with the same photo IDs",
+		Long: `Give unreadable volumes new members in place of those that are down, and encode what survives again.
+
+The photos keep their IDs. A lost one gives 503, and is recovered if its servers return.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	areDestroyed := addDestroyedFlag(command)
+	trustsRestarted := command.Flags().Bool("trust-restarted-members", false, "state that no live member was restored from a copy of its disks; otherwise deleted photos may return")
+	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) (err error) {
+		request.AreOldMembersDestroyed, request.TrustsRestartedMembers = *areDestroyed, *trustsRestarted
+		request.Volumes, err = parseVolumeIDs(arguments)
+		return err
+	})
+}
+
 func newRestoreCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore --from backup --all [--wait]",
-		Short: "Fill an empty cluster from the backup, with the same photo IDs",
-		Long: `Fill an empty cluster from the backup at the nodes' --backup-url, with the same photo IDs.
+		Use:   "restore --from backup (--all | VOLUME...) [--old-members-destroyed] [--wait]",
+		Short: "Restore an empty cluster or lost volumes from the backup, with the same photo IDs",
+		Long: `Restore from the backup at the nodes' --backup-url, with the same photo IDs.
 
-The cluster continues by itself after any interruption. A volume gives 503 until it is restored.
-Repeating the command waits for the remaining volumes, and imports the incomplete ones again.`,
+--all fills an empty cluster, which continues by itself after any interruption. Repeating it
+waits for the remaining volumes, and imports the incomplete ones again.
+
+A named volume must be unreadable or incomplete. It gets new members in place of those that are
+down, and keeps the photos and the deletes that survive in the cluster.
+
+A photo gives 503 until it is restored.`,
 	}
 	source := command.Flags().String("from", "", "where the photos are: backup")
 	requireFlags(command, "from")
-	parseVolumes := addVolumeSelection(command)
+	parseVolumes, areDestroyed := addVolumeSelection(command), addDestroyedFlag(command)
 	parse := func(request *protocol.Operation, arguments []string) error {
+		if request.AreOldMembersDestroyed = *areDestroyed; *areDestroyed && len(arguments) == 0 {
+			return errcode.InvalidArgument.Errorf("--old-members-destroyed needs at least one VOLUME")
+		}
 		if *source != "backup" {
 			return errcode.InvalidArgument.Errorf("--from is %q, expected backup", *source)
 		}

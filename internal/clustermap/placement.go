@@ -111,6 +111,10 @@ type Placement struct {
 	// Origin is the cluster that has created a volume that this one imports, and otherwise zero. Such a volume starts
 	// as Sealing, without replicas, and with the size of its source as SizeLimit.
 	Origin ClusterID `cbor:"13,keyasint,omitempty"`
+	// NeedsTombstones is set while a quorum may lack acknowledged tombstones. No sync under such an epoch allows a read, and no
+	// delete is acknowledged under it. WitnessSlots are the old members from which a forced epoch takes the tombstones.
+	NeedsTombstones bool    `cbor:"14,keyasint,omitempty"`
+	WitnessSlots    SlotSet `cbor:"15,keyasint,omitempty"`
 	// FenceEpoch is the first epoch of a fenced volume. Masters that never learn of a fence can supersede it, so a volume
 	// may have several. Earlier versions discard it too.
 	FenceEpoch Epoch `cbor:"14,keyasint,omitzero"`

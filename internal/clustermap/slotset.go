@@ -5,6 +5,9 @@ import "math/bits"
 // SlotSet has bit i set if it holds slot i, or the shard of that slot. The two holders of a moving slot count once.
 type SlotSet uint16
 
+// AllSlots has every slot.
+const AllSlots SlotSet = 1<<ShardCount - 1
+
 // AddSlot is idempotent.
 func (s *SlotSet) AddSlot(slot int) { *s |= 1 << slot }
 

@@ -44,10 +44,38 @@ func callCoordinator[Request, Response any](m *master, method func(*backupsync.C
 }
 
 func (m *master) startOperation(current *scheduler.Scheduler, ctx context.Context, request *protocol.Operation) (*protocol.OperationStatus, error) {
+	if request.Kind == protocol.OperationRestore || request.Kind == protocol.OperationSalvageInPlace {
+		if err := m.checkNodesCanImport(ctx, current); err != nil {
+			return nil, err
+		}
+	}
 	if request.Kind == protocol.OperationRestore {
 		return callCoordinator(m, (*backupsync.Coordinator).StartRestore)(current, ctx, request)
 	}
 	return current.StartOperation(ctx, request)
+}
+
+// checkNodesCanImport fails while a node runs a version that would pass a placement on without NeedsTombstones or Origin.
+func (m *master) checkNodesCanImport(ctx context.Context, current *scheduler.Scheduler) error {
+	status, err := m.getLeaderStatus(current, ctx, &protocol.StatusRequest{})
+	if err != nil {
+		return err
+	}
+	var outdated []string
+	for _, server := range status.Servers {
+		if server.ProgramVersion != "" && server.Fault != protocol.FaultDown && !server.CanImport {
+			outdated = append(outdated, server.Address)
+		}
+	}
+	for _, master := range status.MasterStatuses {
+		if master.ProgramVersion != "" && !master.CanImport {
+			outdated = append(outdated, master.Address)
+		}
+	}
+	if len(outdated) > 0 {
+		return errcode.InvalidArgument.Errorf("%d nodes run an earlier version, such as %s: upgrade them first", len(outdated), outdated[0])
+	}
+	return nil
 }
 
 // writeBackupGauges writes nothing if status is nil.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
@@ -71,17 +72,23 @@ func (c cluster) restoreAll() time.Time {
 // checkPhotos requires the right answer for each photo, whichever cluster has recorded it.
 func (c cluster) checkPhotos(photos []*harness.Photo) {
 	c.T.Helper()
+	servers := c.listRunningServers()
 	for index, photo := range photos {
 		require.NoError(c.T, c.CheckClientRead(c.Client, photo))
-		require.NoError(c.T, c.CheckHTTPRead(c.Servers()[index%len(c.Servers())], photo))
+		require.NoError(c.T, c.CheckHTTPRead(servers[index%len(servers)], photo))
 	}
 }
 
+func (c cluster) listRunningServers() []*localcluster.Node {
+	return slices.DeleteFunc(c.Servers(), func(server *localcluster.Node) bool { return !c.IsRunning(server) })
+}
+
+// getReadStatus may run on any goroutine.
 func (c cluster) getReadStatus(photo *harness.Photo) int {
 	c.T.Helper()
-	status, body, err := c.SendRequest(c.Servers()[0], http.MethodGet, photo.Path(), nil)
-	require.NoError(c.T, err)
-	require.True(c.T, status != http.StatusOK || bytes.Equal(body, photo.Content), "wrong bytes")
+	status, body, err := c.SendRequest(c.listRunningServers()[0], http.MethodGet, photo.Path(), nil)
+	assert.NoError(c.T, err)
+	assert.True(c.T, status != http.StatusOK || bytes.Equal(body, photo.Content), "wrong bytes")
 	return status
 }
 

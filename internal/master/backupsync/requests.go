@@ -83,18 +83,30 @@ func (c *Coordinator) checkFlush(flushTime time.Time, response *protocol.FlushBa
 
 // StartRestore implements protocol.StartOperation for protocol.OperationRestore.
 func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operation) (*protocol.OperationStatus, error) {
-	if !request.All || len(request.Volumes) > 0 {
-		return nil, errcode.InvalidArgument.Errorf("restore takes only --all")
-	}
+	var volumes []backup.VolumeRecord
 	source, checkpoint, err := c.readCheckpoint(ctx)
 	if err == nil {
-		err = source.CheckComplete(checkpoint)
+		volumes, err = selectVolumes(source, checkpoint, request)
 	}
 	if err != nil {
 		return nil, describeRefusal(fmt.Errorf("nothing was restored: %w", err))
 	}
 	state := masterstate.Backup{URL: c.Location.String(), ID: source.ID, RestoredCheckpoint: checkpoint.Number}
-	return c.Scheduler.StartRestore(ctx, request, state, listUnretiredVolumes(checkpoint))
+	return c.Scheduler.StartRestore(ctx, request, state, volumes)
+}
+
+func selectVolumes(source *backup.Backup, checkpoint *backup.Checkpoint, request *protocol.Operation) (volumes []backup.VolumeRecord, err error) {
+	if request.All {
+		return listUnretiredVolumes(checkpoint), source.CheckComplete(checkpoint)
+	}
+	for _, id := range request.Volumes {
+		record := checkpoint.GetVolume(id)
+		if record.Volume == 0 {
+			return nil, fmt.Errorf("the backup has no volume %s", id)
+		}
+		volumes = append(volumes, record)
+	}
+	return volumes, nil
 }
 
 func listUnretiredVolumes(checkpoint *backup.Checkpoint) []backup.VolumeRecord {

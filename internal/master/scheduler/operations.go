@@ -101,6 +101,8 @@ func (s *Scheduler) prepareOperation(current *batch, operation *masterstate.Oper
 		return s.prepareRebalance(operation, request)
 	case protocol.OperationSalvage, protocol.OperationFinishSalvage, protocol.OperationRetire:
 		return s.fenceVolumes(current, operation, request)
+	case protocol.OperationSalvageInPlace:
+		return s.recoverVolumes(current, operation, request)
 	case protocol.OperationAcknowledge:
 		return s.acknowledgeVolumes(current, operation, request)
 	}

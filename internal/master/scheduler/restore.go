@@ -13,17 +13,24 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
-// StartRestore creates the missing ones of volumes in one commit, or none. The planner then imports each whatever happens
-// to the operation, which only reports on that, and has the incomplete ones imported again.
+// StartRestore takes the backup's records of the volumes of request. For all volumes, it creates the missing ones in one commit,
+// or none. The planner then imports each whatever happens to the operation, which only reports on that, and has the
+// incomplete ones imported again.
 func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Backup, volumes []backup.VolumeRecord) (*protocol.OperationStatus, error) {
 	if err := s.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
 	// A second copy of a volume that the leader does not know would lack its deletes.
-	if err := s.CheckVolumeSet(); err != nil {
+	if err := s.CheckVolumeSet(); err != nil && request.All {
 		return nil, errcode.Unavailable.Errorf("nothing was restored: %v", err)
 	}
 	return s.commitOperation(request, func(current *batch, operation *masterstate.Operation) error {
+		if err := s.checkOrigins(volumes); err != nil {
+			return err
+		}
+		if !request.All {
+			return s.recoverVolumes(current, operation, request)
+		}
 		if err := s.checkRestoreTarget(volumes); err != nil {
 			return err
 		}
@@ -42,22 +49,51 @@ func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operatio
 	})
 }
 
-// checkRestoreTarget accepts a cluster without photos, and one in which a restore of volumes has started.
-func (s *Scheduler) checkRestoreTarget(volumes []backup.VolumeRecord) error {
-	isResumed := false
+// recoverVolumes gives the lost volumes of request new members, and intents to encode them again.
+func (s *Scheduler) recoverVolumes(current *batch, operation *masterstate.Operation, request *protocol.Operation) error {
+	records, err := s.selectRecords(request)
+	if err != nil {
+		return err
+	}
+	defer func() { s.policy = nil }()
+	environment := &lifecycle.Environment{Incarnation: s.state.Incarnation(), GetServer: s.registry.GetServerState, ChooseTarget: s.getPolicy(current.now).ChooseTarget}
+	for _, record := range records {
+		if s.getVolume(record.Volume).isAdopting {
+			return errcode.Unavailable.Errorf("a server has a newer placement of volume %s than the masters", record.Volume)
+		}
+		next := *record
+		if next.Placement, err = lifecycle.ForcePlacement(environment, record.Placement, request, s.registry.GetReports(record.Volume)); err != nil {
+			return err
+		}
+		if current.records[record.Volume] = &next; next.Placement != record.Placement {
+			current.addEvent(string(request.Kind), record.Volume, "replaced the lost members without a quorum", "operator request")
+		}
+		current.addIntent(operation, record.Volume, lifecycle.Intent{})
+	}
+	return nil
+}
+
+func (s *Scheduler) checkOrigins(volumes []backup.VolumeRecord) error {
 	for _, record := range volumes {
-		existing := s.state.GetRecord(record.Volume)
-		if existing != nil && existing.Placement.GetOrigin(s.state.Cluster()) != record.Origin {
+		if existing := s.state.GetRecord(record.Volume); existing != nil && existing.Placement.GetOrigin(s.state.Cluster()) != record.Origin {
 			return errcode.Conflict.Errorf("nothing was restored, because the backup's volume %s has the ID of another volume of this cluster: restore into a new cluster", record.Volume)
 		}
-		isResumed = isResumed || existing != nil && existing.Placement.Origin != 0
 	}
+	return nil
+}
+
+// checkRestoreTarget accepts a cluster without photos, and one in which a restore of volumes has started.
+func (s *Scheduler) checkRestoreTarget(volumes []backup.VolumeRecord) error {
+	isResumed := slices.ContainsFunc(volumes, func(record backup.VolumeRecord) bool {
+		existing := s.state.GetRecord(record.Volume)
+		return existing != nil && existing.Placement.Origin != 0
+	})
 	hasPhotos := func(record *lifecycle.Record) bool {
 		status := &s.getVolume(record.Volume).status
 		return status.NeedleCount > status.GarbageCount || record.Placement.Origin != 0
 	}
 	if !isResumed && slices.ContainsFunc(s.state.ListRecords(), hasPhotos) {
-		return errcode.Conflict.Errorf("nothing was restored, because the cluster has photos: restore --all needs an empty one")
+		return errcode.Conflict.Errorf("nothing was restored, because the cluster has photos: restore --all needs an empty one, so name the lost volumes")
 	}
 	return nil
 }
@@ -71,7 +107,7 @@ func (s *Scheduler) addRestoreIntent(current *batch, operation *masterstate.Oper
 		}
 		created.Volume, created.Origin, created.Epoch = record.Volume, record.Origin, clustermap.Epoch{Incarnation: s.state.Incarnation(), Counter: 1}
 		current.records[record.Volume] = &lifecycle.Record{Volume: record.Volume, ScrubTime: current.now, Placement: created}
-	case existing.Placement.Origin == 0:
+	case existing.Placement.Origin == 0 || existing.Placement.IsFenced():
 		return nil
 	case !existing.Placement.IsAwaitingImport() && !s.getVolume(record.Volume).status.IsIncomplete:
 		operation.DoneCount++

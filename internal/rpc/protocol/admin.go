@@ -41,6 +41,8 @@ const (
 	OperationCancelDrain OperationKind = "cancel-drain"
 	// OperationFinishSalvage records that the surviving photos are saved, which allows OperationRetire.
 	OperationFinishSalvage OperationKind = "finish-salvage"
+	// OperationSalvageInPlace encodes the surviving photos of a lost volume again, under their IDs.
+	OperationSalvageInPlace OperationKind = "salvage-in-place"
 )
 
 // Operation is an operator's request. It survives a leader change.
@@ -59,6 +61,9 @@ type Operation struct {
 	// IsForced allows the retirement of a volume without a quorum that is not salvaged, and lets an
 	// acknowledgement drop damaged files.
 	IsForced bool
+	// AreOldMembersDestroyed and TrustsRestartedMembers are an operator's statements for a restore or a salvage in place.
+	AreOldMembersDestroyed bool `cbor:",omitempty"`
+	TrustsRestartedMembers bool `cbor:",omitempty"`
 }
 
 // OperationStatus is the progress of an operation, counted in volumes or shard moves.

@@ -9,13 +9,13 @@ import (
 
 // UnmarshalCBOR refuses an unknown kind.
 func (k *JobKind) UnmarshalCBOR(encoded []byte) error {
-	return decodeEnum(k, encoded, JobEncode, JobCopy, JobRebuild, JobScrub, JobCheckReplica, JobCheckRetained, JobBackup)
+	return decodeEnum(k, encoded, JobEncode, JobCopy, JobRebuild, JobScrub, JobCheckReplica, JobCheckRetained, JobBackup, JobMergeJournals)
 }
 
 // UnmarshalCBOR refuses an unknown kind.
 func (k *OperationKind) UnmarshalCBOR(encoded []byte) error {
 	return decodeEnum(k, encoded, OperationSeal, OperationMove, OperationRebalance, OperationDrain, OperationScrub, OperationCompact,
-		OperationSalvage, OperationRetire, OperationAcknowledge, OperationCancelDrain, OperationFinishSalvage, OperationRestore, OperationConfirmServers)
+		OperationSalvage, OperationRetire, OperationAcknowledge, OperationCancelDrain, OperationFinishSalvage, OperationRestore, OperationSalvageInPlace, OperationConfirmServers)
 }
 
 // UnmarshalCBOR refuses an unknown health.

@@ -96,6 +96,8 @@ const (
 	// JobBackup runs on a member. It adds the tombstones, and the needles of the placement's generation or of the logs on
 	// Sources, to the backup.
 	JobBackup JobKind = "backup"
+	// JobMergeJournals runs on a member. It makes each of Sources persist the placement, and stores their tombstones on a quorum.
+	JobMergeJournals JobKind = "merge_journals"
 )
 
 // Job is a long-running order.
@@ -124,9 +126,12 @@ type Job struct {
 	IsUrgent bool
 	// IsOverdue does the same for a JobEncode or a JobScrub that has fallen behind, and for a JobBackup of new changes.
 	IsOverdue bool
-	// Imports makes JobEncode add the tombstones and the needles of the volume in the backup.
-	Imports bool       `cbor:",omitempty"`
-	Backup  *BackupJob `cbor:",omitempty"`
+	// Imports makes JobEncode add the tombstones and the needles of the volume in the backup, and JobMergeJournals the tombstones.
+	Imports bool `cbor:",omitempty"`
+	// MissingShards are those of the placement's generation that exist nowhere, if too few others do to decode them.
+	// JobEncode omits their needles unless it imports them.
+	MissingShards clustermap.SlotSet `cbor:",omitempty"`
+	Backup        *BackupJob         `cbor:",omitempty"`
 }
 
 // ShardHolder pairs a server with a shard. ShardIndex is unused where the source is a log.

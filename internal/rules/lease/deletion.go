@@ -76,6 +76,9 @@ func NewDeletion(placement *clustermap.Placement, now Instant) *Deletion {
 // Advance returns the next step. The caller calls it at the start, after each reply and at Step.WakeTime.
 func (d *Deletion) Advance(now Instant) Step {
 	switch {
+	case d.quorumRound != nil && d.placement.NeedsTombstones:
+		// Members of the previous epoch may still serve the photo.
+		return Step{Outcome: TimedOut}
 	case d.isConfirmedByAll:
 		return Step{Outcome: ConfirmedByAll}
 	case d.quorumRound != nil && now >= d.quorumRound.startTime+Duration:

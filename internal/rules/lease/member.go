@@ -63,8 +63,9 @@ type Status struct {
 }
 
 // GetMemberEpoch returns the epoch under which server self holds slot, or zero if it does not or has not caught up.
+// It is also zero under an epoch that allows no read.
 func (s Status) GetMemberEpoch(self clustermap.ServerID, slot int) clustermap.Epoch {
-	if s.IsCaughtUp {
+	if s.IsCaughtUp && !s.Placement.NeedsTombstones {
 		if heldSlot, _ := s.Placement.FindSlot(self); heldSlot == slot {
 			return s.Placement.Epoch
 		}
@@ -186,6 +187,10 @@ func (m *Member) updateVolume(state tombstone.State, sendsRoute bool, now Instan
 	if isNewEpoch {
 		// Renewals only store grants, and the uploads until the next poll need the lease that those give.
 		m.updateLease(v, now)
+	}
+	if isNewEpoch && v.Placement != nil && v.Placement.NeedsTombstones {
+		// A sync under that epoch may have ended before a quorum had the tombstones.
+		v.syncedSequence = 0
 	}
 	digest := computeDigest(state)
 	switch {

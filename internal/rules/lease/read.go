@@ -12,7 +12,7 @@ const (
 	Allowed
 	// NotMember means that the server holds no slot of the volume.
 	NotMember
-	// NoQuorum means that polls of too many slots have failed since the read arrived.
+	// NoQuorum means that polls of too many slots have failed since the read arrived, or that the quorum may lack tombstones.
 	NoQuorum
 )
 
@@ -68,6 +68,8 @@ func (m *Member) CheckRead(read Read) Verdict {
 	switch {
 	case !v.isMember:
 		return NotMember
+	case v.Placement.NeedsTombstones:
+		return NoQuorum
 	case v.isCaughtUp && v.syncedSequence >= read.sequence:
 		return Allowed
 	case !v.selectSlots(true, canReply).IsQuorum():

@@ -179,8 +179,9 @@ type Job struct {
 	UncommittedGenerations []clustermap.Generation
 	// DiscardsOmitted is set for the encode and the log check of an acknowledge operation.
 	DiscardsOmitted bool
-	// Imports is set for an encode that adds the contents of the volume's source.
-	Imports bool
+	// Imports and MissingShards are those of protocol.Job.
+	Imports       bool
+	MissingShards clustermap.SlotSet
 	// SkippableTargetCount is nonzero only for a rebuild, and for the retry of an encode whose result may be degraded.
 	SkippableTargetCount int
 	Priority             Priority
@@ -191,6 +192,8 @@ type Job struct {
 	// FailureTolerance is that of the volume when the job was planned.
 	FailureTolerance int
 	Reason           string
+	// isRecovery is set for the encode of a restore or a salvage.
+	isRecovery bool
 	// omittedCount is the number of lost needles that a finished encode has omitted.
 	omittedCount int
 	// intents are those that were committed before the job started.

@@ -4,35 +4,80 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// needsFirstImport is false once an operator has given the photos up. The volume is then sealed with an empty, incomplete index.
-func (p *pass) needsFirstImport() bool {
-	return p.placement.IsAwaitingImport() && p.record.getRequestedAcknowledgement() == 0
+// isRecovery reports whether the intent ends with a generation that has whatever survives of the volume.
+func (i Intent) isRecovery() bool {
+	return (i.Kind == protocol.OperationRestore || i.Kind == protocol.OperationSalvageInPlace) && !i.IsCommitted
 }
 
-// importVolume proposes an encode that adds the needles and the tombstones of the source. While it waits, the later steps
-// still replace and move members, because the source may stay unreadable.
+// needsFirstImport reports whether only the source can supply the first generation. It is false for a volume of another
+// cluster once an operator has given the photos up, which is then sealed with an empty, incomplete index.
+func (p *pass) needsFirstImport() bool {
+	if p.placement.IsAwaitingImport() {
+		return p.record.getRequestedAcknowledgement() == 0
+	}
+	return p.placement.State == clustermap.Sealing && p.hasIntent(protocol.OperationRestore) && p.liveReplicaCount == 0 && len(p.listLogs()) == 0
+}
+
+// importVolume lets the later steps replace and move members while it waits, because the source may stay unreadable.
 func (p *pass) importVolume() bool {
-	if p.proposeEncode(nil, PriorityRequested, "the volume is restored from the backup"); p.decision.Job != nil && p.decision.Job.Kind == protocol.JobEncode {
-		p.decision.Job.Imports = true
+	if p.requireFreeze() {
+		p.proposeRecovery(0)
 	}
 	return p.hasAction()
 }
 
-// repeatImport serves a restore of a sealed volume, which may find the needles that the first import has omitted.
-func (p *pass) repeatImport() bool {
-	return p.isSealed() && p.hasIntent(protocol.OperationRestore) && p.importVolume()
+// proposeRecovery proposes an encode that reads no needle of missingShards. For a restore, it adds the contents of the source.
+func (p *pass) proposeRecovery(missingShards clustermap.SlotSet) {
+	imports, reason := !p.isSealed() || p.hasIntent(protocol.OperationRestore), "the surviving photos are salvaged"
+	if imports {
+		reason = "the volume is restored from the backup"
+	}
+	if p.proposeEncode(nil, PriorityRequested, reason); p.decision.Job != nil && p.decision.Job.Kind == protocol.JobEncode {
+		p.decision.Job.Imports, p.decision.Job.MissingShards, p.decision.Job.isRecovery = imports, missingShards, true
+	}
 }
 
-// commitImport is a part of the change that commits the generation of job.
-func (p *pass) commitImport(job *Job) {
+// findMissingShards returns the shards without any copy, or none if the others can decode them.
+func (v *inventory) findMissingShards() clustermap.SlotSet {
+	var present clustermap.SlotSet
+	for _, holder := range v.listCopies(v.listReadableReports(), func(*protocol.ShardReport) bool { return true }) {
+		present.AddSlot(holder.Slot)
+	}
+	if present.CountSlots() >= clustermap.DataShardCount {
+		return 0
+	}
+	return clustermap.AllSlots &^ present
+}
+
+// recoverSealedVolume serves a restore or a salvage, after the repairs have done what they can.
+func (p *pass) recoverSealedVolume() bool {
+	if !p.isSealed() || !slices.ContainsFunc(p.record.Intents, Intent.isRecovery) {
+		return false
+	}
+	status := &p.decision.Status
+	if missing := p.findMissingShards(); missing != 0 || status.IsIncomplete && p.hasIntent(protocol.OperationRestore) {
+		p.proposeRecovery(missing)
+	} else if status.Health != protocol.Unreadable {
+		p.commitRecovery(&Job{isRecovery: true})
+	}
+	return p.hasAction()
+}
+
+// commitRecovery is a part of the change that commits the generation of job.
+func (p *pass) commitRecovery(job *Job) {
 	for _, intent := range p.record.Intents {
+		// A restore that has joined a salvage still needs its own encode.
+		awaitsImport := intent.Kind == protocol.OperationRestore && job.Kind == protocol.JobEncode && !job.Imports
 		switch {
-		case !job.Imports || intent.Kind != protocol.OperationRestore || intent.IsCommitted:
-		case job.omittedCount > 0:
+		case !job.isRecovery || !intent.isRecovery() || awaitsImport:
+		case job.omittedCount > 0 && job.Imports:
 			p.failIntent(intent, fmt.Sprintf("%d photos are damaged or missing in the backup, and give 503; the others are restored", job.omittedCount))
+		case job.omittedCount > 0:
+			p.failIntent(intent, fmt.Sprintf("%d photos are in no surviving file, and give 503; the others are salvaged with their IDs", job.omittedCount))
 		default:
 			intents := p.changeRecord().Intents
 			intents[slices.Index(intents, intent)].IsCommitted = true

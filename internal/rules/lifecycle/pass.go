@@ -54,6 +54,10 @@ func (p *pass) planVolume() {
 }
 
 func (p *pass) runSteps() {
+	if p.placement.NeedsTombstones {
+		p.mergeJournals()
+		return
+	}
 	if p.liveSlotCount < clustermap.QuorumSize {
 		p.waitFor("only %d of %d members are live, expected at least %d", p.liveSlotCount, clustermap.ShardCount, clustermap.QuorumSize)
 		p.restoreQuorum()
@@ -78,7 +82,7 @@ func (p *pass) runSteps() {
 			return
 		}
 	}
-	if p.finishIntents() || p.startMove() || p.repeatImport() || p.compactVolume() || p.recoverOmittedNeedles() {
+	if p.finishIntents() || p.startMove() || p.recoverSealedVolume() || p.compactVolume() || p.recoverOmittedNeedles() {
 		return
 	}
 	p.scrubVolume()

@@ -65,6 +65,8 @@ type progress struct {
 	catchUpStartTimes map[clustermap.ServerID]time.Time
 	// uncountedWaitTime starts the part of the wait for a late replica that Record.LateReplicaWait lacks.
 	uncountedWaitTime time.Time
+	// mergedEpoch is that of the last protocol.JobMergeJournals that has succeeded.
+	mergedEpoch clustermap.Epoch
 	// epochTime is when this planner last issued an epoch.
 	epochTime time.Time
 	// Each of these is when a condition was first seen, and is zero while the condition is false.
@@ -198,6 +200,8 @@ func (p *Planner) FinishJob(status *protocol.JobStatus, err error, now time.Time
 		}
 		state.logs.isCheckedForDiscard = job.DiscardsOmitted
 		state.logs.checked, state.logs.checkTime, state.logs.hasMissingNeedles = job.logVersions, now, status.MissingNeedleCount > 0
+	case protocol.JobMergeJournals:
+		state.mergedEpoch = job.Placement.Epoch
 	case protocol.JobCheckRetained:
 		if status.IsRecoverable {
 			state.damage.recoverableGeneration = job.Generation

@@ -53,6 +53,9 @@ func (v *inventory) describeCopies() tolerance.Volume {
 		if holder.Slot != tolerance.NoSlot {
 			server.IsServing, server.HasShard, server.HasIntactJournal = report.isServing() || isEmpty && v.isNew, v.hasIntactShard(holder), !report.HasDamagedJournal
 		}
+		if v.placement.NeedsTombstones {
+			server.IsServing = false
+		}
 		copies.Servers = append(copies.Servers, server)
 	}
 	for slot, server := range v.placement.Holders() {

@@ -53,7 +53,7 @@ func (p *pass) needsEveryShard(intent Intent) bool {
 	if intent.Kind == protocol.OperationDrain {
 		return p.getReport(intent.Source).hasLog()
 	}
-	return !intent.IsCommitted && (intent.Kind == protocol.OperationSeal || intent.Kind == protocol.OperationCompact)
+	return intent.isRecovery() || !intent.IsCommitted && (intent.Kind == protocol.OperationSeal || intent.Kind == protocol.OperationCompact)
 }
 
 // needsReplacement reports whether the member of slot is unusable and must be replaced now.

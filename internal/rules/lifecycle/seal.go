@@ -258,11 +258,13 @@ func (p *pass) commitGeneration() bool {
 	kind := protocol.OperationSeal
 	if job.Imports {
 		kind = protocol.OperationRestore
+	} else if job.isRecovery {
+		kind = protocol.OperationSalvage
 	} else if len(job.Sources) == 0 && p.isSealed() {
 		kind = protocol.OperationCompact
 	}
 	p.describeChange(string(kind), fmt.Sprintf("encoded generation %s on %d members", job.Generation, shardCount), job.Reason)
-	p.commitImport(job)
+	p.commitRecovery(job)
 	p.encodeJob, p.prepared, p.failures = nil, nil, failureHistory{}
 	for _, target := range job.Targets {
 		// The repair prefers another server to one that the job has skipped.

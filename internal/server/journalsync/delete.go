@@ -147,6 +147,9 @@ func (t *Table) startOrJoinDeletes(volume clustermap.VolumeID, targets []lease.D
 	if placement == nil || !placement.HasMember(t.node.ID) {
 		return nil, t.newNotMemberError(volume)
 	}
+	if placement.NeedsTombstones {
+		return nil, errcode.Unavailable.Errorf("volume %s takes no delete until its new members have the tombstones of the old ones", volume)
+	}
 	d := t.deletes
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

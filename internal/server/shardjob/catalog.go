@@ -29,7 +29,7 @@ type catalogEntry struct {
 	generation *generationReader
 	// logServers hold the needle in their logs. The local server is first.
 	logServers []clustermap.ServerID
-	// source is set if only the source of an import has the needle.
+	// source is set if the needle is read from the source of an import.
 	source volumesource.Volume
 	// unverifiedShards are used as they are in a block that has too few intact shards. The record's checksum then decides.
 	unverifiedShards clustermap.SlotSet
@@ -51,6 +51,8 @@ type catalog struct {
 	isDeleted  func(photoid.ID) bool
 	// retainedGenerations may hold undeleted needles that entries lacks.
 	retainedGenerations []clustermap.Generation
+	// omitsIndexedNeedle is set once a lost needle of a generation has left entries.
+	omitsIndexedNeedle bool
 	// isComplete is set if entries is known to hold every acknowledged, undeleted needle.
 	isComplete bool
 }
@@ -67,7 +69,7 @@ func (e *execution) buildCatalog(ctx context.Context, shardHolders []protocol.Sh
 	}
 	result := &catalog{logs: logs, isComplete: replication.IsUnionComplete(e.job, logs)}
 	var indexed []shard.IndexEntry
-	if e.placement.Generation != 0 {
+	if e.placement.Generation != 0 && e.job.MissingShards != clustermap.AllSlots {
 		result.generation, indexed, result.indexErr = e.listGeneration(ctx, e.placement.Generation, shardHolders)
 		if result.indexErr == nil {
 			result.isComplete = result.isComplete || !result.generation.manifest.IsIncomplete

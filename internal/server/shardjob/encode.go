@@ -46,6 +46,7 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 	if err := e.recoverUncommittedNeedles(ctx, needles); err != nil {
 		return err
 	}
+	e.omitMissingShards(needles)
 	if err := e.encodeCatalog(ctx, needles); !errors.Is(err, errNoIntactLog) {
 		return err
 	}
@@ -62,21 +63,42 @@ func (e *execution) encodeVolume(ctx context.Context) error {
 	return e.encodeCatalog(ctx, needles)
 }
 
+// omitMissingShards spares the encode a failed decode of each needle in protocol.Job.MissingShards. Their generation
+// stays retained, so the needles are added if its servers return.
+func (e *execution) omitMissingShards(needles *catalog) {
+	if e.job.MissingShards == clustermap.AllSlots && !needles.isComplete {
+		needles.retainGeneration(e.placement.Generation)
+	}
+	for _, entry := range needles.entries {
+		entry.isLost = entry.source == nil && entry.generation == needles.generation && e.job.MissingShards.HasSlot(entry.ID.Key.ShardIndex())
+	}
+	if slices.ContainsFunc(needles.entries, isLost) {
+		e.omitLostNeedles(needles)
+	}
+}
+
+func (c *catalog) retainGeneration(generation clustermap.Generation) {
+	if !slices.Contains(c.retainedGenerations, generation) {
+		c.retainedGenerations = append(slices.Clip(c.retainedGenerations), generation)
+	}
+}
+
 // omitLostNeedles keeps a lost needle from leaving the others without parity. Its absence from an incomplete
 // index is a retryable error, and a later encode adds it if a server returns with an intact copy.
 func (e *execution) omitLostNeedles(needles *catalog) {
 	if needles.generation != nil {
 		needles.retainedGenerations = slices.Clone(needles.generation.manifest.RetainedGenerations)
 	}
-	hasLostIndexedNeedle := slices.ContainsFunc(needles.entries, func(entry *catalogEntry) bool { return entry.isLost && entry.generation != nil })
-	if hasLostIndexedNeedle && e.placement.Generation != 0 {
-		needles.retainedGenerations = append(needles.retainedGenerations, e.placement.Generation)
+	needles.omitsIndexedNeedle = needles.omitsIndexedNeedle ||
+		slices.ContainsFunc(needles.entries, func(entry *catalogEntry) bool { return entry.isLost && entry.generation != nil })
+	if needles.omitsIndexedNeedle && e.placement.Generation != 0 || e.job.MissingShards == clustermap.AllSlots {
+		needles.retainGeneration(e.placement.Generation)
 	}
-	needles.isComplete = needles.hasCompleteGeneration() && !hasLostIndexedNeedle
+	needles.isComplete = needles.hasCompleteGeneration() && !needles.omitsIndexedNeedle
 	needleCount := len(needles.entries)
 	needles.entries = slices.DeleteFunc(needles.entries, isLost)
-	e.result.MissingNeedleCount = needleCount - len(needles.entries)
-	e.node.Logger.Error("needles are corrupt in every reachable file, and are omitted from the index",
+	e.result.MissingNeedleCount += needleCount - len(needles.entries)
+	e.node.Logger.Error("needles are missing or corrupt in every reachable file, and are omitted from the index",
 		"volume", e.placement.Volume, "needle_count", e.result.MissingNeedleCount)
 }
 

@@ -53,7 +53,8 @@ func (e *execution) importTombstones(ctx context.Context) error {
 	return nil
 }
 
-// addImportedNeedles adds the undeleted needles that only the source has.
+// addImportedNeedles adds the undeleted needles that only the source has. A complete index lacks only those that were
+// never acknowledged, or are deleted. If the generation cannot be decoded, the source also supplies those that it lists.
 func (e *execution) addImportedNeedles(needles *catalog) {
 	if e.imported == nil {
 		return
@@ -62,7 +63,10 @@ func (e *execution) addImportedNeedles(needles *catalog) {
 	var added []*catalogEntry
 	for _, needle := range listed {
 		entry := &catalogEntry{IndexEntry: shard.IndexEntry{ID: needle.ID, RecordSize: needle.RecordSize}, source: e.imported}
-		if !needles.hasEntry(entry) && !needles.isDeleted(entry.ID) {
+		index, found := slices.BinarySearchFunc(needles.entries, entry, compareEntries)
+		if found && e.job.MissingShards != 0 {
+			needles.entries[index].source = e.imported
+		} else if !found && !needles.isDeleted(entry.ID) && !needles.hasCompleteGeneration() {
 			added = append(added, entry)
 		}
 	}

@@ -221,6 +221,8 @@ func (e *execution) dispatchKind(ctx context.Context) error {
 		return e.checkRetainedGenerations(ctx)
 	case protocol.JobBackup:
 		return e.backUpVolume(ctx)
+	case protocol.JobMergeJournals:
+		return e.mergeJournals(ctx)
 	}
 	return errcode.InvalidArgument.Errorf("job %d has unknown kind %q", e.job.ID, e.job.Kind)
 }

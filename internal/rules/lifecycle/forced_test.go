@@ -1,0 +1,112 @@
+package lifecycle
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+var (
+	restoreRequest   = protocol.Operation{Kind: protocol.OperationRestore}
+	destroyedRequest = protocol.Operation{Kind: protocol.OperationRestore, AreOldMembersDestroyed: true}
+	salvageRequest   = protocol.Operation{Kind: protocol.OperationSalvageInPlace, AreOldMembersDestroyed: true}
+)
+
+// newLostFixture returns a sealed volume whose first lostCount members are down.
+func newLostFixture(t *testing.T, lostCount int) *fixture {
+	f := newFixture(t, clustermap.Sealed)
+	f.stopServers(f.record.Placement.Members[:lostCount]...)
+	return f
+}
+
+func (f *fixture) forceEpoch(request protocol.Operation) error {
+	placement, err := ForcePlacement(&f.environment, f.record.Placement, &request, f.reports)
+	if err == nil {
+		f.record.Placement, f.record.Intents = placement, []Intent{{Operation: 1, Kind: request.Kind}}
+	}
+	return err
+}
+
+func (f *fixture) restartMembers() {
+	for index := range f.reports {
+		f.reports[index].LeaseEpoch = clustermap.Epoch{}
+	}
+}
+
+func TestForcedEpochNeedsEnoughWitnesses(t *testing.T) {
+	for name, test := range map[string]struct {
+		lostCount     int
+		prepare       func(*fixture)
+		request       protocol.Operation
+		expectedError string
+	}{
+		"a quorum":               {4, nil, destroyedRequest, "repairs it by itself"},
+		"9 witnesses":            {5, nil, restoreRequest, ""},
+		"8 witnesses":            {6, nil, restoreRequest, "8 members can confirm its new epoch, expected 9"},
+		"8 witnesses, destroyed": {6, nil, destroyedRequest, ""},
+		"no witness, destroyed":  {14, nil, destroyedRequest, ""},
+		"a damaged journal":      {5, func(f *fixture) { f.editReport(14).HasDamagedJournal = true }, restoreRequest, "8 members"},
+		"a slot with two holders": {5, func(f *fixture) {
+			f.record.Placement.MoveTarget, f.record.Placement.MoveSlot = 99, 13
+			f.stopServers(99)
+		}, restoreRequest, "8 members"},
+		"no lease under the epoch": {5, func(f *fixture) { f.record.Placement.Epoch.Counter++ }, restoreRequest, "expected 10"},
+		"a member still runs":      {6, func(f *fixture) { f.setFault(1, protocol.FaultIsolated) }, destroyedRequest, "is not destroyed"},
+		"an earlier salvage":       {5, func(f *fixture) { f.record.Placement.State = clustermap.Salvaged }, destroyedRequest, "new IDs"},
+		"salvage from 6":           {8, nil, salvageRequest, ""},
+		"salvage from 5":           {9, nil, salvageRequest, "must know the deletes"},
+		"salvage after a restart":  {5, (*fixture).restartMembers, salvageRequest, "--trust-restarted-members"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLostFixture(t, test.lostCount)
+			if test.prepare != nil {
+				test.prepare(f)
+			}
+			if test.expectedError != "" {
+				require.ErrorContains(t, f.forceEpoch(test.request), test.expectedError)
+				return
+			}
+			require.NoError(t, f.forceEpoch(test.request))
+			placement := f.record.Placement
+			require.True(t, placement.NeedsTombstones)
+			require.Equal(t, clustermap.AllSlots>>test.lostCount<<test.lostCount, placement.WitnessSlots)
+			for _, member := range placement.Members {
+				require.True(t, f.environment.GetServer(member).IsLive)
+			}
+		})
+	}
+}
+
+func TestForcedEpochServesOnlyAfterEveryWitnessIsMerged(t *testing.T) {
+	f := newLostFixture(t, 5)
+	require.NoError(t, f.forceEpoch(restoreRequest))
+	require.Nil(t, f.planAfter(0).Job, "no quorum has the epoch")
+	f.grantLeases(f.record.Placement.Members[:]...)
+
+	f.stopServers(14)
+	decision := f.planAfter(0)
+	require.Nil(t, decision.Job)
+	require.Contains(t, decision.WaitReason, "--old-members-destroyed")
+	require.ErrorContains(t, f.forceEpoch(restoreRequest), "--old-members-destroyed", "the new members are no witnesses")
+	delete(f.downTimes, 14)
+
+	merge := f.runJob(protocol.JobMergeJournals, protocol.JobStatus{})
+	require.Len(t, merge.Sources, 9)
+	require.True(t, merge.Imports)
+	f.planner = Planner{}
+	f.runJob(protocol.JobMergeJournals, protocol.JobStatus{})
+	require.True(t, f.record.Placement.NeedsTombstones)
+	f.planAfter(0)
+	require.False(t, f.record.Placement.NeedsTombstones)
+
+	f.grantLeases(f.record.Placement.Members[:]...)
+	encode := f.runJob(protocol.JobEncode, protocol.JobStatus{})
+	require.True(t, encode.Imports)
+	require.Equal(t, clustermap.SlotSet(0b11111), encode.MissingShards)
+	f.planAfter(0)
+	require.Equal(t, encode.Generation, f.record.Placement.Generation)
+	require.True(t, f.record.Intents[0].IsCommitted)
+}
