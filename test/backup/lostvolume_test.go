@@ -80,6 +80,9 @@ func TestRestoreOfLostVolumesKeepsTheDeletesThatTheBackupLacks(t *testing.T) {
 	require.NoError(t, os.Rename(directory, directory+".unmounted"))
 	deleted := photos[:20]
 	c.DeletePhotos(deleted[1:]...)
+	// The backup's copy of this photo is corrupt, and its shard survives.
+	intact := photos[30+slices.IndexFunc(photos[30:], func(photo *harness.Photo) bool { return slices.Contains(survivors, c.ListMembers(photo)[0]) })]
+	corruptPhoto(t, directory+".unmounted", intact)
 	c.replaceServers(lost)
 	require.NoError(t, os.Rename(directory+".unmounted", directory))
 

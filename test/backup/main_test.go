@@ -104,3 +104,14 @@ func findFiles(t testing.TB, directory string, photo *harness.Photo) (paths []st
 	}))
 	return paths
 }
+
+// corruptPhoto flips a bit of photo in the backup in directory, and returns its segment as it was.
+func corruptPhoto(t testing.TB, directory string, photo *harness.Photo) (path string, original []byte) {
+	path = findFiles(t, directory, photo)[0]
+	original, err := os.ReadFile(path)
+	require.NoError(t, err)
+	corrupt := slices.Clone(original)
+	corrupt[bytes.Index(corrupt, photo.Content)] ^= 1
+	require.NoError(t, os.WriteFile(path, corrupt, 0o600))
+	return path, original
+}

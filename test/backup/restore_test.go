@@ -112,7 +112,9 @@ func TestRestoreOfAClusterThatIsDestroyedUnderLoad(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	reads.Wait()
-	require.True(t, slices.ContainsFunc(history, func(entry *historyEntry) bool { return !entry.deleteTime.IsZero() && entry.deleteTime.Before(coveredTime) }))
+	require.True(t, slices.ContainsFunc(history, func(entry *historyEntry) bool {
+		return !entry.deleteTime.IsZero() && entry.deleteTime.Before(coveredTime)
+	}))
 	require.True(t, history[len(history)-1].uploadTime.After(coveredTime))
 
 	assert.Equal(t, protocol.Incomplete, target.getStatus().Health, "the volumes that were writable may lack photos")
@@ -237,12 +239,7 @@ func TestRestoreOfADamagedBackup(t *testing.T) {
 	source.destroy()
 
 	damaged := photos[30]
-	path := findFiles(t, directory, damaged)[0]
-	original, err := os.ReadFile(path)
-	require.NoError(t, err)
-	corrupt := slices.Clone(original)
-	corrupt[bytes.Index(corrupt, damaged.Content)] ^= 1
-	require.NoError(t, os.WriteFile(path, corrupt, 0o600))
+	path, original := corruptPhoto(t, directory, damaged)
 	source.checkCommandFails(filepath.Base(path)+" is corrupt", "backup", "verify")
 
 	target := startCluster(t, "file://"+directory, localcluster.Config{})

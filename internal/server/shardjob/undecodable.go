@@ -30,7 +30,7 @@ func (e *execution) recoverLostNeedles(ctx context.Context, needles *catalog) er
 			if isTransient(err) {
 				return err
 			}
-			entry.isLost = err != nil
+			entry.isLost, entry.source = err != nil, nil
 			e.progress.DoneBytes.Add(int64(entry.RecordSize))
 		}
 	}
