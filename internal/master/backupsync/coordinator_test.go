@@ -1,0 +1,231 @@
+package backupsync
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+// fakeCluster has sealed volumes on the same 14 servers. Its jobs write nothing to the store.
+type fakeCluster struct {
+	Scheduler
+	coordinator *Coordinator
+
+	mutex   sync.Mutex
+	reports map[clustermap.VolumeID][]lifecycle.Report
+	changed map[clustermap.VolumeID]bool
+	// frozenTime, unless zero, is the time of the last report of the first server.
+	frozenTime   time.Time
+	volumeSetErr error
+	jobDuration  func(*lifecycle.Job) time.Duration
+	failsJob     func(*lifecycle.Job) bool
+	visitCount   int
+	jobs         []protocol.BackupJob
+}
+
+// runCluster calls test under the fake clock, once the coordinator has started.
+func runCluster(t *testing.T, volumeCount int, test func(*testing.T, *fakeCluster)) {
+	location := objectstore.Directory(t.TempDir())
+	synctest.Test(t, func(t *testing.T) {
+		state := masterstate.New()
+		require.NoError(t, backup.Initialize(t.Context(), location, state.Cluster()))
+		c := &fakeCluster{
+			reports: map[clustermap.VolumeID][]lifecycle.Report{}, changed: map[clustermap.VolumeID]bool{},
+			jobDuration: func(*lifecycle.Job) time.Duration { return time.Second }, failsJob: func(*lifecycle.Job) bool { return false },
+		}
+		for volume := range clustermap.VolumeID(volumeCount) {
+			placement := &clustermap.Placement{Volume: volume + 1, Epoch: clustermap.Epoch{Counter: 1}, State: clustermap.Sealed, Generation: 1}
+			for slot := range placement.Members {
+				placement.Members[slot] = clustermap.ServerID(slot + 1)
+				report := protocol.VolumeReport{LeaseEpoch: placement.Epoch, JournalDigest: 1}
+				c.reports[volume+1] = append(c.reports[volume+1], lifecycle.Report{Server: placement.Members[slot], VolumeReport: report})
+			}
+			state.Map.MergeRoute(&clustermap.Route{Placement: placement})
+		}
+		c.coordinator = New(Config{
+			Location: location, MaxGarbageAge: 10 * time.Minute, State: state, Scheduler: c,
+			VerifyLeader: func(context.Context) error { return nil }, Logger: slog.New(slog.DiscardHandler),
+		})
+		go c.coordinator.Run(t.Context())
+		test(t, c)
+	})
+}
+
+func (c *fakeCluster) edit(change func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	change()
+}
+
+// deletePhoto changes the journals of a quorum, without the first server.
+func (c *fakeCluster) deletePhoto(volume clustermap.VolumeID) {
+	c.edit(func() {
+		for slot := clustermap.ParityShardCount; slot < clustermap.ShardCount; slot++ {
+			c.reports[volume][slot].JournalDigest++
+		}
+		c.changed[volume] = true
+	})
+}
+
+func (c *fakeCluster) getCoveredTime() time.Time { return c.coordinator.GetStatus().CoveredTime }
+
+func (c *fakeCluster) takeJobs() (jobs []protocol.BackupJob, visitCount int) {
+	c.edit(func() { jobs, visitCount, c.jobs, c.visitCount = c.jobs, c.visitCount, nil, 0 })
+	return jobs, visitCount
+}
+
+func (c *fakeCluster) WaitUntilSettled(ctx context.Context) error    { return ctx.Err() }
+func (c *fakeCluster) CommitBackup(masterstate.Backup, string) error { return nil }
+
+func (c *fakeCluster) CheckVolumeSet() (err error) {
+	c.edit(func() { err = c.volumeSetErr })
+	return err
+}
+
+func (c *fakeCluster) TakeChangedVolumes(includesAll bool) (volumes []clustermap.VolumeID, reportTimes map[clustermap.ServerID]time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if volumes = slices.Collect(maps.Keys(c.changed)); includesAll {
+		volumes = slices.Collect(maps.Keys(c.reports))
+	}
+	clear(c.changed)
+	reportTimes = map[clustermap.ServerID]time.Time{}
+	for slot := range clustermap.ShardCount {
+		reportTimes[clustermap.ServerID(slot+1)] = time.Now().Add(-time.Second)
+	}
+	if !c.frozenTime.IsZero() {
+		reportTimes[1] = c.frozenTime
+	}
+	return volumes, reportTimes
+}
+
+func (c *fakeCluster) VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, volume := range volumes {
+		c.visitCount++
+		visit(c.coordinator.State.Map.GetPlacement(volume), c.reports[volume])
+	}
+}
+
+func (c *fakeCluster) RunBackupJob(ctx context.Context, job *lifecycle.Job, request *protocol.BackupJob) (*protocol.BackupResult, error) {
+	c.mutex.Lock()
+	c.jobs = append(c.jobs, *request)
+	digest, duration, fails := c.reports[job.Placement.Volume][clustermap.ShardCount-1].JournalDigest, c.jobDuration(job), c.failsJob(job)
+	c.mutex.Unlock()
+	if !wait.Sleep(ctx, duration) || fails {
+		return nil, errors.New("injected failure")
+	}
+	record := request.Record
+	record.CatalogNumber, record.TombstoneCount, record.Version = record.CatalogNumber+1, int(digest)-1, backup.Version{JournalDigest: digest, Generation: 1}
+	return &protocol.BackupResult{Record: record, IsCopied: true, IsGarbageRemoved: request.RemovesGarbage}, nil
+}
+
+func TestWorkFollowsTheChanges(t *testing.T) {
+	runCluster(t, 1000, func(t *testing.T, c *fakeCluster) {
+		time.Sleep(time.Minute)
+		jobs, _ := c.takeJobs()
+		require.Len(t, jobs, 1000)
+
+		time.Sleep(5 * time.Minute)
+		jobs, visitCount := c.takeJobs()
+		require.Empty(t, jobs)
+		require.Zero(t, visitCount)
+		require.Less(t, time.Since(c.getCoveredTime()), 2*checkpointInterval)
+
+		for range 60 {
+			c.deletePhoto(7)
+			time.Sleep(time.Second)
+			require.Less(t, time.Since(c.getCoveredTime()), 2*copyDelay)
+		}
+		time.Sleep(2 * copyDelay)
+		jobs, _ = c.takeJobs()
+		require.InDelta(t, 7, len(jobs), 1)
+
+		time.Sleep(8 * time.Minute)
+		jobs, _ = c.takeJobs()
+		require.Len(t, jobs, 1)
+		require.True(t, jobs[0].RemovesGarbage)
+	})
+}
+
+func TestCoveredTimePassesNoChangeThatMayBeMissing(t *testing.T) {
+	for name, setFault := range map[string]func(c *fakeCluster){
+		"the jobs of a volume fail": func(c *fakeCluster) { c.failsJob = func(*lifecycle.Job) bool { return true } },
+		"a live server is silent":   func(c *fakeCluster) { c.frozenTime = time.Now().Add(-time.Second) },
+		"volumes may be unknown":    func(c *fakeCluster) { c.volumeSetErr = errors.New("servers are absent") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, c *fakeCluster) {
+				time.Sleep(time.Minute)
+				faultTime := time.Now()
+				c.edit(func() { setFault(c) })
+				c.deletePhoto(2)
+				time.Sleep(time.Minute)
+				require.True(t, c.getCoveredTime().Before(faultTime))
+
+				c.edit(func() {
+					c.failsJob, c.frozenTime, c.volumeSetErr = func(*lifecycle.Job) bool { return false }, time.Time{}, nil
+				})
+				time.Sleep(2 * copyDelay)
+				require.True(t, c.getCoveredTime().After(faultTime))
+				require.Empty(t, c.coordinator.GetStatus().Failure)
+			})
+		})
+	}
+}
+
+func TestDeleteDoesNotWaitForTheFirstCopyOfOtherVolumes(t *testing.T) {
+	runCluster(t, 500, func(t *testing.T, c *fakeCluster) {
+		c.edit(func() {
+			c.jobDuration = func(job *lifecycle.Job) time.Duration {
+				if job.Placement.Volume == 1 {
+					return time.Second
+				}
+				return time.Hour
+			}
+		})
+		time.Sleep(time.Minute)
+		c.takeJobs()
+		c.deletePhoto(1)
+		time.Sleep(2 * copyDelay)
+		jobs, _ := c.takeJobs()
+		require.Len(t, jobs, 1)
+		require.Zero(t, c.getCoveredTime())
+	})
+}
+
+func TestFlushPassesOverServersThatFail(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *fakeCluster) {
+		flush := func() (response *protocol.FlushBackupResponse) {
+			for response = new(protocol.FlushBackupResponse); !response.IsCovered && response.Failure == ""; {
+				var err error
+				response, err = c.coordinator.Flush(t.Context(), &response.Point)
+				require.NoError(t, err)
+			}
+			return response
+		}
+		c.edit(func() { c.failsJob = func(job *lifecycle.Job) bool { return job.Executor <= 4 } })
+		require.True(t, flush().IsCovered)
+
+		c.edit(func() { c.failsJob = func(*lifecycle.Job) bool { return true } })
+		c.deletePhoto(2)
+		require.Contains(t, flush().Failure, "volume 00000002")
+	})
+}
