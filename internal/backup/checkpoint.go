@@ -30,7 +30,7 @@ type VolumeRecord struct {
 	Version Version `cbor:"6,keyasint,omitzero"`
 	// GarbageTime, in Unix seconds, precedes each delete whose bytes may remain. It is zero without one.
 	GarbageTime int64 `cbor:"7,keyasint,omitempty"`
-	// IsRetired is set once the cluster has given the volume up. A restore of all volumes skips it.
+	// IsRetired is set once the cluster has given the volume's IDs up. A restore of all volumes skips it.
 	IsRetired bool `cbor:"8,keyasint,omitempty"`
 }
 

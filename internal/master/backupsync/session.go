@@ -154,8 +154,8 @@ func (s *session) observeVolume(placement *clustermap.Placement, reports []lifec
 	record := s.checkpoint.GetVolume(placement.Volume)
 	isNew := record.Volume == 0
 	if placement.IsFenced() {
-		// The volume takes no further upload or delete, and no job can read it.
-		if record.IsRetired = placement.State == clustermap.Retired; !isNew {
+		// No job can read the volume, so the backup may lack its last deletes. Later ones name the new IDs of its photos.
+		if record.IsRetired = true; !isNew {
 			s.checkpoint.SetVolume(record)
 		}
 		delete(s.pending, placement.Volume)

@@ -14,6 +14,8 @@ import (
 const (
 	// jobStallTimeout ends a job that makes no progress on a live server, as on a hung disk.
 	jobStallTimeout = 5 * time.Minute
+	// backupStallTimeout is shorter, because a server with a hung mount must not keep a volume from its backup.
+	backupStallTimeout = 30 * time.Second
 	// maxGenerationOffset gives each run of an encode its own generation.
 	maxGenerationOffset = 1 << 40
 )
@@ -90,7 +92,11 @@ func (s *Scheduler) buildJobRequest(job *lifecycle.Job) *protocol.Job {
 func (s *Scheduler) pollJob(ctx context.Context, executor clustermap.ServerID, request *protocol.Job, onProgress func(*protocol.JobStatus)) (*protocol.JobStatus, error) {
 	var lastStatus *protocol.JobStatus
 	var doneBytes int64
-	for progressTime := time.Now(); time.Since(progressTime) < jobStallTimeout; {
+	stallTimeout := jobStallTimeout
+	if request.Kind == protocol.JobBackup {
+		stallTimeout = backupStallTimeout
+	}
+	for progressTime := time.Now(); time.Since(progressTime) < stallTimeout; {
 		pollCtx, cancel := context.WithTimeout(ctx, protocol.JobExpiry)
 		status, err := s.config.Servers.RunJob(pollCtx, s.getPeer(executor), request)
 		cancel()
@@ -105,7 +111,7 @@ func (s *Scheduler) pollJob(ctx context.Context, executor clustermap.ServerID, r
 		}
 		onProgress(status)
 	}
-	return lastStatus, fmt.Errorf("no progress for %s", jobStallTimeout)
+	return lastStatus, fmt.Errorf("no progress for %s", stallTimeout)
 }
 
 func (s *Scheduler) resolveHolders(holders []lifecycle.Holder) []protocol.ShardHolder {
