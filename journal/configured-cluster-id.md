@@ -57,4 +57,5 @@ The change removed 1,173 lines of product code and added 977, of which about 450
 | Replaced masters lead servers that never saw the new set | `recovery-in-a-minority` |
 | `recover` on every master, or its directory copied to each | `recovery-on-each`, `recovery-directory-is-copied` |
 | A crash while the group grows | `recovery-crashes-while-growing` |
+| Replacements, wipes, backups and recoveries in a random order, with crashes | `random-changes-*`. An earlier form passed 60 of 60 seeds |
 | Backups without `recover` | `outdated-backups-undeclared`, `backup-of-the-only-voter` |

@@ -40,7 +40,7 @@ func (n *Node) runSetChecks(ctx context.Context) error {
 		}
 		restartErr := check.updateMembership()
 		if restartErr == nil {
-			check.updateOwnSet()
+			check.updateOwnSet(ctx)
 			check.logRequiredAction()
 		}
 		if err := n.storeIdentity(); err != nil {
@@ -98,7 +98,7 @@ func (c *setCheck) updateMembership() error {
 
 // updateOwnSet lets a leader issue a set only for a configuration that has changed in its log. The set stays in
 // its lineage, and so below a recovery of which this group has not heard.
-func (c *setCheck) updateOwnSet() {
+func (c *setCheck) updateOwnSet(ctx context.Context) {
 	if !c.IsCaughtUp() {
 		return
 	}
@@ -107,7 +107,8 @@ func (c *setCheck) updateOwnSet() {
 	if next.Version == 0 || !slices.Equal(next.Addresses, voters) {
 		// A join passes through a configuration without the replaced master and without the new one.
 		isStable := !c.isJoinRunning.Load() && slices.Equal(mergeAddresses(c.listVoters()), voters)
-		if !c.isLeading.Load() || !isStable || !c.config.HasServerMajority() {
+		// The configuration must be committed, because no master whose log lacks it may lead afterwards.
+		if !c.isLeading.Load() || !isStable || !c.config.HasServerMajority() || c.VerifyLeader(ctx) != nil {
 			return
 		}
 		next = protocol.MasterSet{Version: next.Version + 1, Addresses: voters}

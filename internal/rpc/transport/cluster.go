@@ -37,6 +37,3 @@ func (c *Client) PinCluster(cluster clustermap.ClusterID) {
 		c.pinnedCluster.CompareAndSwap(0, uint64(cluster))
 	}
 }
-
-// GetCluster returns the cluster of the caller, or zero if it has none.
-func (c *Call) GetCluster() clustermap.ClusterID { return c.cluster }
