@@ -83,8 +83,9 @@ func DeclareRecovery(ctx context.Context, config RecoveryConfig) (RecoveryResult
 
 // clusterSurvey holds the answers of the nodes of a cluster.
 type clusterSurvey struct {
-	client      *transport.Client
-	addressBook *clustermap.Map
+	client         *transport.Client
+	addressBook    *clustermap.Map
+	removedServers clustermap.RemovedServers
 
 	mutex sync.Mutex
 	// hasAnswered has an entry for each address that was asked, which is true if it has answered.
@@ -124,11 +125,12 @@ func (s *clusterSurvey) askNode(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, surveyCallTimeout)
 	defer cancel()
 	peer := transport.Peer{Address: address}
-	lookup, err := protocol.Lookup.Call(ctx, s.client, peer, &protocol.LookupRequest{AllServers: true})
+	lookup, err := protocol.Lookup.Call(ctx, s.client, peer, &protocol.LookupRequest{AllServers: true, RemovedServers: true})
 	if err != nil {
 		return err
 	}
 	s.addressBook.MergeServers(lookup.Servers...)
+	s.removedServers.MergeIDs(lookup.RemovedServers...)
 	report, err := protocol.ExchangeMasterSet.Call(ctx, s.client, peer, &protocol.MasterSet{})
 	if err != nil {
 		return err
@@ -145,11 +147,13 @@ func (s *clusterSurvey) askNode(ctx context.Context, address string) error {
 	return nil
 }
 
-// listServerAddresses has each address once, although each wiped disk has left another ID on it.
+// listServerAddresses has each address once, although each wiped disk has left another ID on it. It omits removed servers.
 func (s *clusterSurvey) listServerAddresses() []string {
 	addresses := map[string]bool{}
 	for _, server := range s.addressBook.ListServers() {
-		addresses[server.Address] = true
+		if !slices.Contains(s.removedServers.ListIDs(), server.ID) {
+			addresses[server.Address] = true
+		}
 	}
 	return slices.Collect(maps.Keys(addresses))
 }

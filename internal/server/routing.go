@@ -14,6 +14,9 @@ func (s *server) registerRouting() {
 	protocol.Lookup.Handle(s.Server, func(_ context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 		response := request.Select(s.Map)
 		response.Cluster = s.Directories.Cluster()
+		if request.RemovedServers {
+			response.RemovedServers = s.gossip.RemovedServers.ListIDs()
+		}
 		return response, nil
 	})
 	protocol.ListVolumes.Handle(s.Server, func(context.Context, *transport.Call, *protocol.Empty) (*protocol.ListVolumesResponse, error) {

@@ -153,9 +153,15 @@ func startWithTenDrainedServers(t *testing.T) (cluster *harness.Cluster, drained
 	for _, server := range drained {
 		cluster.RunCommand("drain", server.ID, "--wait")
 	}
-	waitForVolumeList(cluster, func(response *protocol.ListVolumesResponse) bool {
-		return len(response.Servers) == len(cluster.Servers())
-	}, cluster.Servers()[0])
+	connections := transport.NewClient(transport.ClientConfig{})
+	defer connections.Close()
+	cluster.WaitUntil(func() error {
+		response, err := protocol.Lookup.Call(t.Context(), connections, transport.Peer{Address: cluster.Servers()[0].Address}, &protocol.LookupRequest{RemovedServers: true})
+		if err == nil && len(response.RemovedServers) != len(drained) {
+			return fmt.Errorf("a server knows %d removals, expected %d", len(response.RemovedServers), len(drained))
+		}
+		return err
+	})
 	cluster.KillNodes(append(drained, cluster.Masters()...)...)
 	return cluster, drained
 }
@@ -164,8 +170,11 @@ func TestListAfterARecoveryNeedsAConfirmationAndNoRepeatedDrain(t *testing.T) {
 	cluster, _ := startWithTenDrainedServers(t)
 	photos := cluster.UploadPhotos(10)
 	require.NoError(t, os.RemoveAll(cluster.Masters()[0].Directory))
+	// The answering servers are a majority only of those that are not removed.
+	stopped := cluster.Servers()[1:3]
+	cluster.KillNodes(stopped...)
 	require.NoError(t, cluster.DeclareRecovery(cluster.Masters()[0]))
-	cluster.RestartNodes(cluster.Masters()...)
+	cluster.RestartNodes(slices.Concat(cluster.Masters(), stopped)...)
 	output, err := cluster.TryCommand("list")
 	require.ErrorContains(t, err, "run 'bellstore confirm-servers'")
 	require.Equal(t, buildListing(photos), parseTable(t, output))
@@ -175,7 +184,9 @@ func TestListAfterARecoveryNeedsAConfirmationAndNoRepeatedDrain(t *testing.T) {
 
 	cluster.RunCommand("confirm-servers")
 	requireListing(cluster, photos)
-	require.Contains(t, cluster.RunCommand("status"), "14 of 14 live")
+	output, _ = cluster.TryCommand("status")
+	require.Contains(t, output, "14 of 14 live")
+	require.NotContains(t, output, "confirm-servers")
 }
 
 func TestNextLeaderConfirmsTheVolumesWhileAMinorityOfServersIsDown(t *testing.T) {

@@ -85,7 +85,7 @@ func listVolumeFiles(t *testing.T, volume string, servers ...*localcluster.Node)
 		for _, directory := range []string{"shards", "replicas"} {
 			matches, err := filepath.Glob(filepath.Join(server.Directory, directory, volume+"*"))
 			require.NoError(t, err)
-			paths = append(paths, matches...)
+			paths = append(paths, slices.DeleteFunc(matches, func(path string) bool { return strings.HasPrefix(filepath.Base(path), ".") })...)
 		}
 	}
 	return paths

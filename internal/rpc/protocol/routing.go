@@ -41,6 +41,8 @@ type LookupRequest struct {
 	OmitsAddressBook bool `cbor:"4,keyasint,omitempty"`
 	// OtherVolumes selects further placements.
 	OtherVolumes []clustermap.VolumeID `cbor:"5,keyasint,omitempty"`
+	// RemovedServers selects the removed IDs that a server knows.
+	RemovedServers bool `cbor:"20,keyasint,omitempty"`
 }
 
 // LookupResponse holds the selected placements that the node knows. Servers holds the entries that
@@ -55,7 +57,8 @@ type LookupResponse struct {
 	// IsMapComplete is set, for a request with OmitsAddressBook, by a leader that knows every volume.
 	IsMapComplete bool `cbor:"5,keyasint,omitempty"`
 	// IsOutOfSpace is that of the map, if the request selected the writable volumes.
-	IsOutOfSpace bool `cbor:"10,keyasint,omitempty"`
+	IsOutOfSpace   bool                  `cbor:"10,keyasint,omitempty"`
+	RemovedServers []clustermap.ServerID `cbor:"20,keyasint,omitempty"`
 }
 
 // Select answers r from clusterMap.
