@@ -47,6 +47,8 @@ esac`)
 	requireFailure("")
 
 	f.writeFile(damagedName, string(f.photos[0].Content))
+	f.writeFile("wrap-bellstore/sort", "#!/bin/bash\ncase $FAILING_COMMAND$* in sort*saved.txt) exit 2 ;; esac\nPATH=${PATH#*:} exec sort \"$@\"\n")
+	requireFailure("sort")
 	require.NoError(t, f.runOperationsScript("Salvage", path, "VOLUMES=0000000a"))
 	f.requireMapping(f.photos)
 	require.Equal(t, "report\n", readFile(t, f.getPath("salvage.txt")))
