@@ -12,7 +12,8 @@ import (
 )
 
 // Pool is a use of memory. A request that holds memory of one pool waits for memory of later pools, on any server.
-// Each pool has a guaranteed share of at least the maximum photo size, or always admits one user, so no pool can lock out another.
+// Each pool has a guaranteed share, or always admits one user, so no pool can lock out another.
+// A share holds the largest photo, unless PlanMemory has shrunk the limit.
 type Pool int
 
 const (
@@ -52,10 +53,6 @@ var ErrMemoryExhausted = errcode.Overloaded.Errorf("the server is overloaded: it
 
 // GetMemoryLimit returns the memory limit of a server that accepts photos of up to maxPhotoSize bytes.
 func GetMemoryLimit(maxPhotoSize int64) int64 { return max(minMemoryLimit, shareCount*maxPhotoSize) }
-
-// GetProcessMemoryBound returns the memory in bytes that a process needs for the limit of GetMemoryLimit. Buffers are
-// up to a quarter larger than their reservations, and as much again is left for connections, jobs and garbage.
-func GetProcessMemoryBound(maxPhotoSize int64) int64 { return GetMemoryLimit(maxPhotoSize) * 3 / 2 }
 
 // poolSizes holds the reserved bytes of each pool.
 type poolSizes [poolCount]int64

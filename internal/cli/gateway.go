@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/autotune"
 	"github.com/bellhaven-photos/bellstore/internal/gateway"
 	"github.com/bellhaven-photos/bellstore/internal/server"
@@ -17,12 +18,13 @@ func newGatewayCommand(output *printer) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	var config gateway.Config
+	var maxPhotoSize int64
 	flags := command.Flags()
 	flags.StringVar(&config.Listen, "listen", "", "`address` for HTTP and HTTPS; an empty host means loopback")
 	addAddressListFlag(flags, &config.Endpoints, "endpoints", "addresses of masters or servers")
 	addClusterIDFlag(flags, &config.Cluster, "`ID` of the cluster; defaults to that of --token, or else of the endpoints")
 	flags.StringVar(&config.Token, "token", "", "bearer token with which a gateway without --key-file reads; prefer BELLSTORE_TOKEN")
-	addSizeFlag(flags, &config.MaxPhotoSize, "max-photo-size", server.DefaultMaxPhotoSize, "that of the servers; sizes the memory for photos")
+	addSizeFlag(flags, &maxPhotoSize, "max-photo-size", server.DefaultMaxPhotoSize, "that of the servers; sizes the memory for photos")
 	addHTTPReadFlags(flags, &config.CacheMaxAge, &config.CORSOrigins)
 	node := addNodeFlags(flags)
 	node.isCertificateOptional = true
@@ -33,7 +35,12 @@ func newGatewayCommand(output *printer) *cobra.Command {
 			return err
 		}
 		config.Token, config.RequireReadToken, config.Logger = strings.TrimSpace(config.Token), node.requireReadToken, node.newLogger(output)
-		go autotune.Run(command.Context(), autotune.DefaultGCPercent, config.GetMemoryBound())
+		budget, err := admission.PlanMemory(maxPhotoSize, 0, autotune.GetCgroupMemoryLimit())
+		if err != nil {
+			return err
+		}
+		config.TransferMemorySize = budget.TransferSize
+		go autotune.Run(command.Context(), autotune.DefaultGCPercent, budget.GetHeapBound())
 		return gateway.Run(command.Context(), config)
 	}
 	return command

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/autotune"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master"
@@ -168,7 +169,12 @@ func newServerCommand(output *printer) *cobra.Command {
 		if err := autotune.LockExecutable(); err != nil {
 			config.Logger.Warn("the executable is not locked in memory, so cold reads may stall the server; raise ulimit -l to its size", "error", err)
 		}
-		go autotune.Run(command.Context(), autotune.DefaultGCPercent, config.GetMemoryBound())
+		budget, err := admission.PlanMemory(config.MaxPhotoSize, config.ReconstructionCacheSize, autotune.GetCgroupMemoryLimit())
+		if err != nil {
+			return err
+		}
+		config.TransferMemorySize, config.ReconstructionCacheSize = budget.TransferSize, budget.CacheSize
+		go autotune.Run(command.Context(), autotune.DefaultGCPercent, budget.GetHeapBound())
 		return server.Run(command.Context(), config)
 	}
 	return command

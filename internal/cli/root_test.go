@@ -99,6 +99,19 @@ func TestVersionAndCompletion(t *testing.T) {
 	assert.Contains(t, stdout, "shards\n")
 }
 
+func TestServiceVariablesOfKubernetesStopNoNode(t *testing.T) {
+	for name, value := range map[string]string{
+		"BELLSTORE_MASTER_SERVICE_HOST": "192.0.2.1", "BELLSTORE_SERVICE_PORT": "9300", "BELLSTORE_MASTER_SERVICE_PORT_RPC": "9300",
+		"BELLSTORE_MASTER_PORT": "tcp://192.0.2.1:9300", "BELLSTORE_PORT_9300_TCP": "tcp://192.0.2.1:9300", "BELLSTORE_MASTER_PORT_9300_TCP_PROTO": "tcp",
+		"BELLSTORE_PORT": "9300",
+	} {
+		t.Setenv(name, value)
+	}
+	_, _, stderr := runCommand("server", "--dir", t.TempDir(), "--listen", ":0", "--masters", ":1")
+	assert.Equal(t, 1, strings.Count(stderr, "matches no flag"), stderr)
+	assert.Contains(t, stderr, `"BELLSTORE_PORT" matches no flag`)
+}
+
 func TestMistypedVariableStopsANode(t *testing.T) {
 	t.Chdir(t.TempDir())
 	t.Setenv("BELLSTORE_MANIFEST", "a flag of another command")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -41,6 +42,9 @@ func Apply(flags *pflag.FlagSet) (err error) {
 	return err
 }
 
+// serviceLinkPattern matches the assignments that Kubernetes injects for a service, whose name is their prefix.
+var serviceLinkPattern = regexp.MustCompile(`^\w+_(SERVICE_HOST=|SERVICE_PORT(_\w+)?=|PORT=(tcp|udp|sctp)://|PORT_\d+_(TCP|UDP|SCTP)(_PROTO|_PORT|_ADDR)?=)`)
+
 // CheckNames fails for a BELLSTORE_ variable, in any letter case, that is no flag of any command of root.
 // A node that ignored a mistyped variable could start without the protection that it was meant to enable.
 func CheckNames(root *cobra.Command) (err error) {
@@ -48,7 +52,7 @@ func CheckNames(root *cobra.Command) (err error) {
 	for _, assignment := range os.Environ() {
 		name, _, _ := strings.Cut(assignment, "=")
 		normalized := strings.ToUpper(strings.ReplaceAll(strings.TrimSpace(name), "-", "_"))
-		if strings.HasPrefix(normalized, variablePrefix) && !slices.Contains(knownNames, name) {
+		if strings.HasPrefix(normalized, variablePrefix) && !slices.Contains(knownNames, name) && !serviceLinkPattern.MatchString(assignment) {
 			nearest := slices.MinFunc(knownNames, func(a, b string) int {
 				return levenshtein.ComputeDistance(normalized, a) - levenshtein.ComputeDistance(normalized, b)
 			})

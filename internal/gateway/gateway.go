@@ -41,16 +41,13 @@ type Config struct {
 	// Token authorizes the reads of a gateway without Security.Keys.
 	Token            string
 	RequireReadToken bool
-	// MaxPhotoSize is that of the servers, in bytes. It sizes the memory for photos.
-	MaxPhotoSize int64
+	// TransferMemorySize is the admission.Config.MemoryLimit of the gateway.
+	TransferMemorySize int64
 	CacheMaxAge  time.Duration
 	// CORSOrigins is a result of httpapi.ParseOrigins.
 	CORSOrigins []string
 	Logger      *slog.Logger
 }
-
-// GetMemoryBound returns the memory in bytes within which the garbage collector should keep the gateway.
-func (c *Config) GetMemoryBound() int64 { return admission.GetProcessMemoryBound(c.MaxPhotoSize) }
 
 // Run serves until ctx ends, then drains the requests in flight.
 func Run(ctx context.Context, config Config) error {
@@ -76,7 +73,7 @@ func Run(ctx context.Context, config Config) error {
 	// A gateway that checks no tokens must not lend its key to its callers, because the nodes may require tokens.
 	client := transport.NewClient(transport.ClientConfig{Security: config.Security, Token: config.Token, Cluster: config.Cluster, WithholdsKey: !config.RequireReadToken})
 	defer client.Close()
-	controller := admission.New(admission.Config{MemoryLimit: admission.GetMemoryLimit(config.MaxPhotoSize)})
+	controller := admission.New(admission.Config{MemoryLimit: config.TransferMemorySize})
 	g := &gateway{
 		config: config, controller: controller,
 		reader: router.New(router.Config{Transport: client, Admission: controller, Bootstrap: func() []string { return config.Endpoints }}),

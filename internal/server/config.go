@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -42,6 +41,8 @@ type Config struct {
 	MaxPhotoSize int64
 	// ReconstructionCacheSize bounds the cache of reconstructed photos in bytes. Zero disables it.
 	ReconstructionCacheSize int64
+	// TransferMemorySize is the admission.Config.MemoryLimit of the server.
+	TransferMemorySize int64
 	// CacheMaxAge is how long an HTTP cache may serve a photo without revalidating it.
 	CacheMaxAge time.Duration
 	// CORSOrigins is a result of httpapi.ParseOrigins.
@@ -68,9 +69,4 @@ func (c *Config) normalize() error {
 		return errcode.InvalidArgument.Errorf("requiring read tokens needs a cluster key")
 	}
 	return nil
-}
-
-// GetMemoryBound returns the memory in bytes within which the garbage collector should keep the server.
-func (c *Config) GetMemoryBound() int64 {
-	return admission.GetProcessMemoryBound(c.MaxPhotoSize) + c.ReconstructionCacheSize
 }

@@ -125,7 +125,7 @@ func (s *server) openNode(config *Config, directories *datadir.Set) error {
 	s.masters = leaderclient.New(client, config.Masters)
 	s.reporter = masterlink.NewReporter(s.masters, config.Logger)
 	pacer := ioscheduler.NewServerPacer()
-	controller := admission.New(admission.Config{MemoryLimit: admission.GetMemoryLimit(config.MaxPhotoSize), RecordForeground: pacer.RecordForeground})
+	controller := admission.New(admission.Config{MemoryLimit: config.TransferMemorySize, RecordForeground: pacer.RecordForeground})
 	s.Node = &node.Node{
 		ID:          directories.GetCurrentID(),
 		BootID:      clustermap.NewRandomID[clustermap.BootID](),
