@@ -19,7 +19,7 @@ const (
 	minCutDuration = HeartbeatTimeout
 )
 
-// links describes the links from one server to the others. It outlasts a fault of either end: a path that loses
+// links describes the links from one server to the others. It outlasts a time in which either end is down: a path that loses
 // large packets also stops some heartbeats, and is no better when the next small one arrives.
 type links struct {
 	// suspects holds the targets that the server has found silent, or whose last probe has failed.
@@ -133,5 +133,14 @@ func (r *Registry) forgetLinks(server *Server) {
 		maps.DeleteFunc(source.links.suspects, func(target clustermap.ServerID, _ *suspectLink) bool {
 			return (source == server || target == server.Entry.ID) && !slices.Contains(source.links.cutPeers, target)
 		})
+	}
+}
+
+// resetLinks ends every cut from and to a server that has restarted, or whose peers have found its network fault ended.
+// That fault has probably caused them. The probes find any that remain.
+func (r *Registry) resetLinks(server *Server) {
+	for _, peer := range r.servers {
+		r.restoreLink(peer, server)
+		r.restoreLink(server, peer)
 	}
 }

@@ -54,3 +54,20 @@ func TestCutLinkOutlastsAnOutageOfItsTarget(t *testing.T) {
 	c.runFor(time.Second)
 	require.Equal(t, map[clustermap.ServerID][]clustermap.ServerID{1: {2}}, c.listCutLinks())
 }
+
+func TestServerHasNoCutLinkWhenItsNetworkFaultEnds(t *testing.T) {
+	for _, isBlocked := range []func(witness, target clustermap.ServerID) bool{
+		func(_, target clustermap.ServerID) bool { return target == 1 },
+		func(witness, _ clustermap.ServerID) bool { return witness == 1 },
+	} {
+		c := newProbedCluster(16)
+		c.isBlocked = isBlocked
+		c.requests[0].SilentPeers, c.requests[1].SilentPeers = []clustermap.ServerID{2}, []clustermap.ServerID{1}
+		c.runFor(3 * time.Minute)
+		require.False(t, c.GetServer(1).IsLive)
+		for c.removeFaults(); !c.GetServer(1).IsLive; {
+			c.runFor(testTickInterval)
+		}
+		require.Empty(t, c.listCutLinks())
+	}
+}

@@ -46,6 +46,9 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 	if server.isInventoryRequested = needsInventory; needsInventory {
 		return true
 	}
+	if !isSameBoot {
+		r.resetLinks(server)
+	}
 	if !isSameBoot || !server.isReporting {
 		server.resetReachability(now)
 	}

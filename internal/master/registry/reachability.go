@@ -144,6 +144,9 @@ func (r *Registry) applyProbeResult(witness *Server, result *protocol.ProbeResul
 		target.reachability.failure = result.Failure
 		r.recordFailedProbe(witness, target, now)
 	} else {
+		if witness.reachability.isIsolated {
+			r.resetLinks(witness)
+		}
 		witness.reachability.failedProbes, witness.reachability.isIsolated = nil, false
 		if requestTime.After(target.reachability.reachedTime) {
 			target.reachability.reachedTime = requestTime
@@ -152,7 +155,10 @@ func (r *Registry) applyProbeResult(witness *Server, result *protocol.ProbeResul
 			target.answerTime = requestTime
 		}
 	}
-	r.recordVote(&target.reachability, witness.Entry.ID, result.Failure != "")
+	wasUnreachable := target.reachability.isUnreachable
+	if r.recordVote(&target.reachability, witness.Entry.ID, result.Failure != ""); wasUnreachable && !target.reachability.isUnreachable {
+		r.resetLinks(target)
+	}
 }
 
 func (r *Registry) recordVote(state *reachability, witness clustermap.ServerID, isUnreachable bool) {
