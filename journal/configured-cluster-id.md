@@ -41,12 +41,13 @@ A cluster of f728bdf has an unaligned version, so with a probability of 1 in 2²
 
 ## Results
 
-The change removed 1,173 lines of product code and added 977, of which about 450 are the two commands and the identity file.
+The change removed 1,173 lines of product code and added 977.
 
 | Run, on real processes with 3 masters and 16 servers | Result |
 | --- | --- |
 | Rolling restart from f728bdf under load, leader first and leader last, with a wiped server of each release and a wiped master | 0 of 21,666 reads and 0 of 1,057 uploads failed. The slowest read took 0.09 s |
 | Then all masters lost with their addresses, and `recover` with one endpoint | Healthy after 5.1 s in both runs, with no restart of a server and no failed read. A takeover waited for 15 s |
+| `recover` that reaches only 14 empty servers | Old photos got 503, and `list` exited with 1. After the old servers had started and `confirm-servers`, it listed all 20 photos |
 | `cluster up` on directories of b3288a9, 9004693 and f728bdf: the same ports, other ports, and ports shifted by one | Healthy in 3.3 to 4.3 s, in 12 of 12 starts |
 
 | Schedule | Test, in `wholecluster.TestScenarios/masters-*` unless named |
