@@ -30,11 +30,19 @@ Only a leader can evaluate that. Without one, `list` prints what it finds and ex
 | Where removals are stored | Only in the log, as first designed. After a loss of the log, a drained server that still ran got slots again, although its operator might erase it. A restore of the older log then had a false mark. And every past drain had to be repeated | Also in each server's `peers` file. The set only grows, so a union is always right. This is the attempt that K25 had to give up, made sound by the permanence |
 | Put the removal into the address book entry | Gossip would spread it. But only a server itself raises its entry's version, and a dead one never does | A separate list. A heartbeat carries only its length, except with the whole inventory |
 | How a removed server gets a new ID | A random ID must reach every directory at once, or the next start finds two owners. An ID from the leader would be given again to an old copy of the disks | The identity stores a count, and the ID is derived from it. Copies merge by the highest count, like the fence |
-| When it gets it | The first plan waited until the server had no files. In a cluster of 14, its surplus shard may be one that the volume lacks, and it is the only target, so that could wait for good (by reading). The second waited until no placement named the old ID, and did deadlock in the simulation: a volume keeps its replicas' IDs until it has 14 shards | As soon as a drain of the old ID would succeed, apart from surplus files. Its files then are those of any former member |
+| When it gets it | The first plan waited until the server had no files. In a cluster of 14, its surplus shard may be one that the volume lacks, and it is the only target, so that could wait for good. So could waiting until no placement names the old ID, because a volume keeps its replicas' IDs until its shards are verified. Both are by reading: a hang in the simulation that seemed to confirm the second had another cause | As soon as a drain of the old ID would succeed, apart from surplus files. Its files then are those of any former member |
 | A replaced server whose disks return | It could stay drained. But no operator asked for that, and an unmounted disk is enough to cause it | It takes a new ID by itself |
 | Register the servers that only address books name | The first inventory after a loss of the log would mark all others as down, and end the wait for them | They stay unregistered. `status` shows them, and `drain` registers one |
 
 A replaced server is removed only while the proof holds, because it may otherwise hold a volume that the log lacks (K248). The same holds for the drain marks of earlier releases.
+
+## Checks on real processes
+
+A cluster of f728bdf with 11 drained servers, 10 of them stopped, had its 3 masters upgraded one at a time. `list` succeeded after each, and the 11 were removed.
+It also succeeded after a start of all masters, and after a loss of all logs with `master recover` and `confirm-servers`, without a repeated drain. That run found two faults:
+
+- A server exited after taking its new ID. The simulation restarts an exited node, and had hidden that. `operations.TestDrainIsCanceled` covers it.
+- `master recover` counted removed servers as silent, so a cluster that had replaced half of its servers would always have needed `--force`.
 
 ## Costs
 
