@@ -27,13 +27,6 @@ import (
 
 var smallestCluster = localcluster.Config{MasterCount: 1, ServerCount: clustermap.ShardCount}
 
-func listAddresses(nodes ...*localcluster.Node) (addresses []string) {
-	for _, node := range nodes {
-		addresses = append(addresses, node.Address)
-	}
-	return addresses
-}
-
 func addServers(cluster *harness.Cluster, count int) []*localcluster.Node {
 	added := make([]*localcluster.Node, count)
 	var starts errgroup.Group
@@ -146,10 +139,10 @@ func TestListAfterALossOfTheMastersLogOmitsNoVolumeOfAbsentServers(t *testing.T)
 }
 
 // startWithTenDrainedServers returns a cluster whose masters and drained servers are stopped.
-func startWithTenDrainedServers(t *testing.T) (cluster *harness.Cluster, drained []*localcluster.Node) {
+func startWithTenDrainedServers(t *testing.T) *harness.Cluster {
 	t.Parallel()
-	cluster = harness.Start(t, smallestCluster)
-	drained = addServers(cluster, clustermap.QuorumSize)
+	cluster := harness.Start(t, smallestCluster)
+	drained := addServers(cluster, clustermap.QuorumSize)
 	for _, server := range drained {
 		cluster.RunCommand("drain", server.ID, "--wait")
 	}
@@ -163,11 +156,11 @@ func startWithTenDrainedServers(t *testing.T) (cluster *harness.Cluster, drained
 		return err
 	})
 	cluster.KillNodes(append(drained, cluster.Masters()...)...)
-	return cluster, drained
+	return cluster
 }
 
 func TestListAfterARecoveryNeedsAConfirmationAndNoRepeatedDrain(t *testing.T) {
-	cluster, _ := startWithTenDrainedServers(t)
+	cluster := startWithTenDrainedServers(t)
 	photos := cluster.UploadPhotos(10)
 	require.NoError(t, os.RemoveAll(cluster.Masters()[0].Directory))
 	// The answering servers are a majority only of those that are not removed.
@@ -210,7 +203,7 @@ func TestListWithoutAMasterOmitsNoVolumeOfUnknownServers(t *testing.T) {
 }
 
 func TestListAfterTenDrainsPrintsEveryPhotoWithoutAMasterAndSucceedsWithOne(t *testing.T) {
-	cluster, _ := startWithTenDrainedServers(t)
+	cluster := startWithTenDrainedServers(t)
 	photos, path := cluster.UploadPhotos(10), filepath.Join(t.TempDir(), "live.tsv")
 	var listings sync.WaitGroup
 	listings.Go(func() {
