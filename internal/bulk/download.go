@@ -26,10 +26,11 @@ import (
 const (
 	maxDownloadAttemptCount = 4
 	maxRedirectCount        = 5
+	maxETagSize             = 256
 )
 
 // strongETagPattern also accepts a value without quotes, as Swift sends it.
-var strongETagPattern = regexp.MustCompile(`^("[!#-~]{1,256}"|[[:xdigit:]]{32})$`)
+var strongETagPattern = regexp.MustCompile(`^("[!#-~]+"|[[:xdigit:]]{32})$`)
 
 // errNotModified is the result of a download whose known ETag is current.
 var errNotModified = errors.New("not modified")
@@ -177,7 +178,9 @@ func (d *downloader) attemptDownload(ctx context.Context, source *url.URL, known
 	if knownETag != "" && response.StatusCode == http.StatusNotModified {
 		return errNotModified
 	}
-	result.etag = strongETagPattern.FindString(response.Header.Get("ETag"))
+	if etag := response.Header.Get("ETag"); len(etag) <= maxETagSize && strongETagPattern.MatchString(etag) {
+		result.etag = etag
+	}
 	if err := checkSourceResponse(response); err != nil {
 		return err
 	}

@@ -45,7 +45,8 @@ type uploader struct {
 }
 
 // runUploads calls startItems with an uploader, and waits for those items. manifestPath may be "".
-func runUploads(ctx context.Context, config Config, manifestPath string, options manifest.Options, startItems func(*uploader)) (err error) {
+// hasFirstItems is set if each item is added to firstItems.
+func runUploads(ctx context.Context, config Config, manifestPath string, options manifest.Options, hasFirstItems bool, startItems func(*uploader)) (err error) {
 	u, indexDirectory := &uploader{store: config.Store, memory: semaphore.NewWeighted(maxBufferedBytes)}, "."
 	if manifestPath != "" {
 		if u.manifest, err = manifest.Open(manifestPath, options); err != nil {
@@ -54,7 +55,13 @@ func runUploads(ctx context.Context, config Config, manifestPath string, options
 		defer func() { err = errors.Join(err, u.manifest.Close()) }()
 		indexDirectory = u.manifest.GetDirectory()
 	}
-	if u.firstItems.results, err = diskmap.New(indexDirectory, diskmap.MaxBucketCount); err != nil {
+	var estimatedCount int64
+	if hasFirstItems {
+		estimatedCount = diskmap.MaxBucketCount
+	} else if u.manifest != nil { // checkNewContent adds about one entry per line at most.
+		estimatedCount = u.manifest.GetMaxLineCount()
+	}
+	if u.firstItems.results, err = diskmap.New(indexDirectory, estimatedCount); err != nil {
 		return err
 	}
 	defer u.firstItems.results.Close()

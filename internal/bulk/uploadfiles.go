@@ -11,6 +11,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/bulk/manifest"
@@ -20,6 +23,13 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
+
+// checksPerTransfer is the number of checks of recorded files that load the cluster as much as one upload does.
+// journal/manifest-keys.md has the measurement.
+const checksPerTransfer = 4
+
+// errNotStarted is the result of a file that was waiting for a transfer slot when its batch stopped.
+var errNotStarted = errors.New("not started")
 
 // FileOptions are the options of UploadFiles.
 type FileOptions struct {
@@ -41,6 +51,8 @@ type fileUploader struct {
 	FileOptions
 	// mayRepeatFiles is set if two items may have one key in the manifest.
 	mayRepeatFiles bool
+	// transferSlots bounds the files that are read, compared or uploaded. The other workers only check recorded IDs.
+	transferSlots *semaphore.Weighted
 }
 
 // UploadFiles uploads the files at and below paths that the manifest lacks, and prints the ID of each file.
@@ -49,11 +61,13 @@ func UploadFiles(ctx context.Context, config Config, paths []string, options Fil
 	if options.VerifiesNames {
 		manifestOptions.GetFileKey = getFileNameID
 	}
-	return runUploads(ctx, config, options.ManifestPath, manifestOptions, func(shared *uploader) {
-		u := &fileUploader{uploader: shared, FileOptions: options}
+	u := &fileUploader{FileOptions: options, transferSlots: semaphore.NewWeighted(int64(config.Concurrency))}
+	u.mayRepeatFiles = options.ManifestPath != "" && (len(paths) > 1 || options.VerifiesNames)
+	config.Concurrency *= checksPerTransfer
+	return runUploads(ctx, config, options.ManifestPath, manifestOptions, u.mayRepeatFiles, func(shared *uploader) {
+		u.uploader = shared
 		if u.manifest != nil {
 			u.ExcludedFiles = slices.Concat(u.ExcludedFiles, manifest.ListFiles(options.ManifestPath))
-			u.mayRepeatFiles = len(paths) > 1 || options.VerifiesNames
 		}
 		u.startFiles(paths)
 	})
@@ -94,7 +108,11 @@ func (u *fileUploader) startFile(path string, listErr error) {
 	if u.mayRepeatFiles {
 		process = u.firstItems.serializeItem(u.batch.StopContext, u.manifest.BuildFileKey(path, 0), process)
 	}
-	u.batch.RunItem(path, process)
+	u.batch.runWork(1, func(ctx context.Context) {
+		if err := process(ctx); !errors.Is(err, errNotStarted) {
+			u.batch.recordResult(path, err)
+		}
+	})
 }
 
 func (u *fileUploader) uploadFile(ctx context.Context, path string, info os.FileInfo) error {
@@ -104,6 +122,11 @@ func (u *fileUploader) uploadFile(ctx context.Context, path string, info os.File
 	case info.Size() > needle.MaxContentSize:
 		return errcode.TooLarge.Errorf("file size %d exceeds the limit of %d bytes", info.Size(), needle.MaxContentSize)
 	}
+	if u.transferSlots.Acquire(u.batch.StopContext, 1) != nil {
+		return errNotStarted
+	}
+	releaseSlot := sync.OnceFunc(func() { u.transferSlots.Release(1) })
+	defer releaseSlot()
 	reservedBytes := min(info.Size(), maxBufferedBytes)
 	if err := u.memory.Acquire(u.batch.StopContext, reservedBytes); err != nil {
 		return err
@@ -120,7 +143,7 @@ func (u *fileUploader) uploadFile(ctx context.Context, path string, info os.File
 	}
 	result := uploadResult{Path: path, Size: len(content)}
 	if !u.mayRepeatFiles {
-		return u.storeFile(ctx, &result, content)
+		return u.storeFile(ctx, &result, content, releaseSlot)
 	}
 	key := u.manifest.BuildFileKey(path, checksum.Compute(content))
 	if first, isRepeated, err := u.firstItems.findItem(key); err != nil {
@@ -129,16 +152,16 @@ func (u *fileUploader) uploadFile(ctx context.Context, path string, info os.File
 		result.ID, result.IsResumed, result.isListed = first.id, true, true
 		return u.recordUpload(result)
 	}
-	if err := u.storeFile(ctx, &result, content); err != nil || result.ID == (client.ID{}) {
+	if err := u.storeFile(ctx, &result, content, releaseSlot); err != nil || result.ID == (client.ID{}) {
 		return err
 	}
 	return u.batch.StopOnError(u.firstItems.addItem(key, firstItem{id: result.ID}))
 }
 
 // storeFile completes and records result. It leaves the ID zero if it skips the file.
-func (u *fileUploader) storeFile(ctx context.Context, result *uploadResult, content []byte) (err error) {
+func (u *fileUploader) storeFile(ctx context.Context, result *uploadResult, content []byte, releaseSlot func()) (err error) {
 	if u.manifest != nil {
-		err = u.resumeFile(ctx, result, content)
+		err = u.resumeFile(ctx, result, content, releaseSlot)
 	}
 	if u.SkipsDeleted && errors.Is(err, errcode.NotFound) {
 		u.batch.output.PrintItemError(result.Path, errors.New("skipped, because its ID in the manifest is deleted or belongs to another cluster"))
@@ -154,12 +177,13 @@ func (u *fileUploader) storeFile(ctx context.Context, result *uploadResult, cont
 }
 
 // resumeFile completes result if the manifest has the file, and fails if the manifest may have it under another path.
-func (u *fileUploader) resumeFile(ctx context.Context, result *uploadResult, content []byte) error {
+func (u *fileUploader) resumeFile(ctx context.Context, result *uploadResult, content []byte, releaseSlot func()) error {
 	contentChecksum := checksum.Compute(content)
 	for line, err := range u.manifest.ListFileLines(result.Path, contentChecksum) {
 		if err != nil {
 			return u.batch.StopOnError(err)
 		}
+		releaseSlot()
 		if size, err := u.getStoredSize(ctx, line); err != nil {
 			return err
 		} else if size == len(content) {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -195,4 +197,21 @@ func FuzzManifestLine(f *testing.F) {
 		_, err = manifest.ParseLine(id.String() + "\t" + path)
 		require.NoError(t, err)
 	})
+}
+
+func TestRepeatChecksMoreFilesAtOnceThanAFirstRunUploads(t *testing.T) {
+	const photoCount = 4 * checksPerTransfer * testConcurrency
+	createPhotos(t, photoCount)
+	for _, expectedConcurrency := range []int{testConcurrency, checksPerTransfer * testConcurrency} {
+		synctest.Test(t, func(t *testing.T) {
+			store := &fakeStore{beforeUpload: func(uint64) error { time.Sleep(time.Second); return nil }}
+			store.getMetadata = func(ctx context.Context, id client.ID) (client.Metadata, error) {
+				time.Sleep(time.Second)
+				return new(fakeStore).GetMetadata(ctx, id)
+			}
+			startTime, config := time.Now(), Config{Store: store, Output: &fakeOutput{}, Concurrency: testConcurrency}
+			require.NoError(t, UploadFiles(t.Context(), config, []string{"photos"}, FileOptions{ManifestPath: testManifestPath}))
+			assert.Equal(t, time.Duration(photoCount/expectedConcurrency)*time.Second, time.Since(startTime))
+		})
+	}
 }

@@ -48,7 +48,7 @@ type importer struct {
 
 // UploadURLs uploads the photos of the "KEY<TAB>URL" lines of input that the manifest lacks, and prints the ID of each key.
 func UploadURLs(ctx context.Context, config Config, input io.Reader, options URLOptions) error {
-	return runUploads(ctx, config, options.ManifestPath, manifest.Options{Kind: manifest.Keys}, func(u *uploader) {
+	return runUploads(ctx, config, options.ManifestPath, manifest.Options{Kind: manifest.Keys}, true, func(u *uploader) {
 		i := &importer{uploader: u, URLOptions: options, downloader: newDownloader(u.memory, config.Concurrency, config.Timeout)}
 		context.AfterFunc(u.batch.StopContext, i.downloader.client.CloseIdleConnections)
 		runItem := func(name, key string, process func(context.Context) error) {

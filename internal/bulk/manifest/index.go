@@ -23,6 +23,7 @@ func (m *Manifest) buildIndexes() error {
 	if err != nil {
 		return err
 	}
+	m.maxLineCount = info.Size() / photoid.TextSize
 	indexes := []**diskmap.Map{&m.byName, &m.byID, &m.claims}
 	if m.options.Kind == Paths {
 		indexes = append(indexes, &m.byChecksum)
@@ -30,7 +31,7 @@ func (m *Manifest) buildIndexes() error {
 		return err
 	}
 	for _, index := range indexes {
-		if *index, err = diskmap.New(m.directory, info.Size()/photoid.TextSize); err != nil {
+		if *index, err = diskmap.New(m.directory, m.maxLineCount); err != nil {
 			return err
 		}
 	}

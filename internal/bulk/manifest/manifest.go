@@ -54,6 +54,7 @@ type Manifest struct {
 	path, directory string
 	resolver        *pathResolver
 	state           state
+	maxLineCount    int64
 	// The indexes cover the lines of earlier runs. byID has the number of the last line with an ID, which supersedes
 	// the others. Only Paths have byChecksum.
 	byName, byID, byChecksum *diskmap.Map
@@ -127,6 +128,9 @@ func (m *Manifest) lockFile() error {
 
 // GetDirectory returns the directory that holds the manifest.
 func (m *Manifest) GetDirectory() string { return m.directory }
+
+// GetMaxLineCount bounds the number of lines of earlier runs.
+func (m *Manifest) GetMaxLineCount() int64 { return m.maxLineCount }
 
 // AppendLine records id for a key, or for a path that is absolute or starts in the working directory.
 func (m *Manifest) AppendLine(id client.ID, name string) error {
