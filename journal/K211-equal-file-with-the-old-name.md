@@ -1,6 +1,6 @@
 # K211: An equal file with the old name of a renamed file takes its ID
 
-**Open. Found by** a developer (a model) who fixed [K210](K210-equal-file-takes-renamed-id.md). The original is uploaded again, so no two files share an ID.
+**Found by** a developer (a model) who fixed [K210](K210-equal-file-takes-renamed-id.md). The original is uploaded again, so no two files share an ID.
 
 **Cause.** Two histories leave the same files, and need opposite results.
 
@@ -9,7 +9,7 @@
 | A hard link, or a copy under `--equal-files=moved`, that has more of the original's old path than the original | A file in a renamed directory, beside a new link or copy |
 | A copy at the old path, while the original is outside the run or has no recorded identity | A restored or copied directory |
 
-**No fix exists.** After a run has stored `photos/a`, `put` sees only the files, so it gives both histories of a pair the same result.
+**No inference can fix it.** After a run has stored `photos/a`, `put` sees only the files, so it gives both histories of a pair the same result.
 
 | The ID belongs to | First history | Second history |
 | --- | --- | --- |
@@ -28,4 +28,6 @@ The second pair differs only in intent, and the manual of 9004693 promises the o
 
 Each file still gets an ID of its own with its exact bytes. A run between the rename and the creation of the equal file avoids the exchange.
 
-**Test**, an expected failure: `TestEqualFileWithTheOldNameOfARenamedFileGetsItsOwnID`.
+**Fix.** `put` [no longer infers renames](manifest-keys.md). The file with a line's path and content has its ID, by definition. A user who means the other file runs `manifest move` before the next `put`.
+
+**Test** of both results: `TestEqualFileWithTheOldNameOfARenamedFileKeepsTheIDUnlessTheMoveIsRecorded`.

@@ -11,3 +11,5 @@ A URL that changed in any other part is still compared. Comparing after the new 
 A signature in the path is still compared for every key, unless the table is removed, as the error says.
 
 **Test** that fails without the fix: `TestImportComparesOnlyASampleAfterTheRenewalOfAnUnknownSignature`. On real processes, the import completes with each of the tester's five kinds of signature.
+
+**Replaced.** The sample could give a wrong answer, and is deleted. `--ignore-url-parameters` [states the signing parameters](manifest-keys.md#imports) instead.

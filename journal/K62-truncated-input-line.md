@@ -11,3 +11,5 @@
 **Tests** that fail without the fix: `TestImportCorrectsAKeyWhoseURLWasTruncated`.
 
 The tester's script now passes: no key has another photo after the repeat.
+
+**Replaced.** The key now [fails like any other whose URL has another photo](manifest-keys.md#imports), and names its line: `TestImportFailsAKeyWhoseURLWasTruncated`.

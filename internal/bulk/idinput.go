@@ -39,12 +39,21 @@ func parseIDLine(row tsv.Row) (client.ID, error) {
 	if cell == "" {
 		return client.ID{}, errcode.InvalidArgument.Errorf("the first column is empty, expected a photo ID")
 	}
+	id, err := client.ParseID(cell)
+	if err == nil {
+		return id, nil
+	}
+	for index, other := range row.Cells {
+		if _, err := client.ParseID(other); err == nil {
+			return id, errcode.InvalidArgument.Errorf("column %d has a photo ID, expected it in the first", index+1)
+		}
+	}
 	index := strings.IndexAny(cell, ",;|")
 	if index < 0 && strings.IndexByte(cell, ' ') == photoid.TextSize {
 		index = photoid.TextSize
 	}
 	if index >= 0 {
-		return client.ID{}, errcode.InvalidArgument.Errorf("the columns are separated by %s, expected tabs or only a photo ID", separatorNames[cell[index]])
+		return id, errcode.InvalidArgument.Errorf("the columns are separated by %s, expected tabs or only a photo ID", separatorNames[cell[index]])
 	}
-	return client.ParseID(cell)
+	return id, err
 }

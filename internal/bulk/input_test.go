@@ -22,6 +22,7 @@ func TestIDInputReadsOnlyTheFirstColumnOfEachRow(t *testing.T) {
 		"commas":                 {"id,size\nA,1\n\"B\",\"2\"\n", "", `^(line \d: the columns are separated by commas.*\n){3}$`},
 		"semicolons":             {"A;1,5\n", "", `separated by semicolons`},
 		"spaces":                 {"A B\n", "", `separated by spaces`},
+		"swapped columns":        {"a,1.jpg\tA\n", "", `column 2 has a photo ID`},
 		"empty row":              {"A\n\t \t\r\nC\n", "AC", `^$`},
 		"quoted line end":        {"A\t\"two\nlines\"\n\"C\"\n", "AC", `^$`},
 		"ID in a quoted cell":    {"A\t\"see\nB\n\"\nC\nx\n", "AC", `line 2: skipped.*\n.*line 5: `},

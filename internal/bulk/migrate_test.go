@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -120,6 +121,19 @@ func TestMovedManifestOfAnEarlierReleaseNeedsItsBaseDirectory(t *testing.T) {
 	})
 }
 
+func TestAbsolutePathsOfAnEarlierReleaseFollowACopyOfTheirManifest(t *testing.T) {
+	createPhotos(t, 2)
+	lines := runPut(t.Context(), "photos", nil).lines
+	root, err := os.Getwd()
+	state := fmt.Sprintf(`{"base_directory": "/home", "manifest_directory": %q}`, root)
+	require.NoError(t, errors.Join(err, os.WriteFile("m.state", []byte(state), 0o600),
+		os.WriteFile("m", []byte(strings.ReplaceAll(strings.Join(lines, ""), "\t", "\t"+root+"/")), 0o600)))
+	copyDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(".")))
+	t.Chdir(copyDirectory)
+	assert.Equal(t, putOutcome{lines: lines}, runPutWithOptions(t, FileOptions{ManifestPath: "m"}, "photos/0", "photos/1"))
+}
+
 // Each step leaves the files of a migration that was killed after it.
 func TestInterruptedMigrationResumes(t *testing.T) {
 	const path = "lists/below.tsv"
@@ -131,9 +145,9 @@ func TestInterruptedMigrationResumes(t *testing.T) {
 			migrated, state := readFile(t, path), readFile(t, path+".state")
 			require.NoError(t, errors.Join(os.RemoveAll("lists"), os.Rename("original", "lists")))
 			for _, runStep := range []func() error{
-				func() error { return os.WriteFile(path+".rewritten", []byte(migrated[:100]), 0o600) },
-				func() error { return os.WriteFile(path+".rewritten", []byte(migrated), 0o600) },
-				func() error { return os.Rename(path+".rewritten", path+".migrated") },
+				func() error { return os.WriteFile(path+".pending-rewrite", []byte(migrated[:100]), 0o600) },
+				func() error { return os.WriteFile(path+".pending-rewrite", []byte(migrated), 0o600) },
+				func() error { return os.Rename(path+".pending-rewrite", path+".pending-migration") },
 				func() error { return os.RemoveAll(path + ".sources") },
 				func() error { return os.WriteFile(path+".state", []byte(state), 0o600) },
 			}[:stepCount] {
@@ -153,7 +167,7 @@ func TestMigrationChangesNoLineBeforeItsCommit(t *testing.T) {
 		options, original := FileOptions{ManifestPath: path, BaseDirectory: getBaseDirectory(release)}, readFile(t, path)
 		require.NoError(t, errors.Join(os.RemoveAll(path+".sources"), os.MkdirAll(path+".sources/file", 0o700)))
 		requireRefusal(t, runPutWithOptions(t, options, "photos"), "not empty")
-		require.FileExists(t, path+".migrated")
+		require.FileExists(t, path+".pending-migration")
 		require.Equal(t, original, readFile(t, path))
 		require.NoError(t, os.RemoveAll(path+".sources"))
 		requireRecordedIDs(t, "lists/below", runPutWithOptions(t, options, "photos", root+"/outside"))

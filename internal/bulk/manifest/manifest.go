@@ -31,8 +31,8 @@ const (
 const (
 	stateSuffix       = ".state"
 	sourceTableSuffix = ".url-digests"
-	rewrittenSuffix   = ".rewritten"
-	migratedSuffix    = ".migrated"
+	rewrittenSuffix   = ".pending-rewrite"
+	migratedSuffix    = ".pending-migration"
 	// legacySourcesSuffix is that of a file of version 1.
 	legacySourcesSuffix = ".sources"
 )

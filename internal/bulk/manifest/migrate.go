@@ -15,7 +15,7 @@ import (
 // migrate brings the manifest to currentVersion. If isReplaced is set, m.file is no longer the manifest.
 //
 // The write of the state file commits the migration. Before it, the manifest is unchanged, and a repeat starts again.
-// After it, a repeat only installs MANIFEST.migrated.
+// After it, a repeat only installs MANIFEST.pending-migration.
 func (m *Manifest) migrate() (isReplaced bool, err error) {
 	info, err := m.file.Stat()
 	if err != nil {
@@ -62,7 +62,7 @@ func (m *Manifest) getRecordedKind() Kind {
 	return m.state.Kind
 }
 
-// writeMigratedFile leaves no MANIFEST.migrated if no line changes.
+// writeMigratedFile leaves no MANIFEST.pending-migration if no line changes.
 func (m *Manifest) writeMigratedFile() error {
 	if err := removeIfPresent(m.path + migratedSuffix); err != nil {
 		return err
@@ -84,9 +84,9 @@ func (m *Manifest) writeMigratedFile() error {
 			line.Name = line.paddedName
 		}
 		path := m.resolver.resolveFile(joinPath(base, line.Name))
-		// The absolute paths below the recorded base directory move with it.
-		if relativePath, isBelow := cutDirectory(path, string(m.state.BaseDirectory)); isBelow && filepath.IsAbs(line.Name) && base != "" {
-			if movedPath := filepath.Join(base, relativePath); movedPath != path && HasChecksum(movedPath, GetChecksum(line.ID)) {
+		// An absolute path follows a manifest that was moved or copied together with its file.
+		if relativePath, err := filepath.Rel(string(m.state.ManifestDirectory), path); err == nil && filepath.IsAbs(line.Name) {
+			if movedPath := filepath.Join(m.directory, relativePath); movedPath != path && HasChecksum(movedPath, GetChecksum(line.ID)) {
 				path = movedPath
 			}
 		}
