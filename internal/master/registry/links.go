@@ -69,7 +69,7 @@ func (r *Registry) takeLinkProbes(source *Server, now time.Time) (probes []proto
 	}
 	state := &source.links
 	// Half of the interval allows for a heartbeat that is slightly early.
-	if now.Add(protocol.HeartbeatInterval/2).After(state.rotationTime) {
+	if now.Add(protocol.HeartbeatInterval / 2).After(state.rotationTime) {
 		if len(r.rotation) != len(r.servers) {
 			r.rotation = slices.Sorted(maps.Keys(r.servers))
 		}

@@ -67,8 +67,9 @@ func drawVolume(random *rand.Rand) *Volume {
 		func(_, _ int) bool { return random.Float64() < cutFraction },
 		func(source, target int) bool { return source/groupSize+target/groupSize == 1 },
 		func(source, target int) bool { return source < groupSize && target >= 10 },
+		func(source, target int) bool { return target < groupSize && source >= 10 },
 		areRacksCut,
-	}[random.IntN(5)])
+	}[random.IntN(6)])
 	return volume
 }
 
