@@ -16,3 +16,5 @@ for the volumes that the old disk knows. For a later volume, the server counts a
 `wholecluster.TestScenarios` fail without the fix. `server.TestOutdatedJournalIsDamagedUntilItsCatchUp` covers the marks of journals.
 
 The tester's script now passes: 503 during the pause, then 200.
+
+The automatic reclaim was deleted with [K442](K442-originals-displace-their-copies.md). `--reclaim-id` now sets the marks.

@@ -13,3 +13,5 @@ Marking the files as outdated at the supersession needs no flag, and was rejecte
 **Cost.** A restarted original returns after about 17 s and needs a leader, where it returned at once. An original that never ran beside its copy is still an old disk.
 
 **Tests.** The scenario `successors-are-down-and-originals-restart` of `wholecluster.TestScenarios`, and `faults.TestRestartedServerStaysSupersededUntilItReclaimsItsID`.
+
+Since [K442](K442-originals-displace-their-copies.md), only `--reclaim-id` ends a supersession, and the peers also refuse an original that never ran beside its copy.

@@ -14,3 +14,5 @@ which was the documented step before K240. It now uses `--reclaim-id`: only afte
 **Cost.** None.
 
 **Tests.** The scenario `successor-is-no-replica-of-an-incomplete-volume` of `wholecluster.TestScenarios` fails without the fix. `successor-has-a-needed-log` is the case of the seeds.
+
+The automatic reclaim, with these checks and their tests, was deleted with [K442](K442-originals-displace-their-copies.md).

@@ -11,3 +11,5 @@ The first version still counted needles, and seed 241044 then failed on a volume
 **Cost.** None.
 
 **Test.** The scenario `successor-is-a-replica-of-an-empty-volume` of `wholecluster.TestScenarios` and `lifecycle.TestStopOfAServerWithOnlyUnacknowledgedNeedlesIsSafe` fail without the fix.
+
+The automatic reclaim, with these checks and their tests, was deleted with [K442](K442-originals-displace-their-copies.md).

@@ -12,3 +12,5 @@ That alone [caused false 404s](K117-original-replaces-a-paused-copy.md), so the 
 **Cost.** Up to 14 probes a second while a server is superseded. A successor that is down for over 15 s loses the ID to a forgotten original.
 
 **Test.** The scenario `successor-stops` of `wholecluster.TestScenarios`, which first requires that a broken link between the two changes nothing.
+
+The automatic reclaim, with these checks and their tests, was deleted with [K442](K442-originals-displace-their-copies.md).

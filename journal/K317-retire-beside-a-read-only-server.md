@@ -18,3 +18,5 @@ which is the usual rescue: 8 of 8 photos were readable before it started, and 0 
 So does one whose hung disk makes each start take longer than 15 s, between its reports. Masters of earlier releases ignore the report.
 
 **Tests.** `wholecluster.TestScenarios/retire-beside-a-read-only-server` fails without the fix. `registry.TestStartFailureCountsAsAFailedDirectory` covers the timeout and a change of leader.
+
+[K503](K503-unreported-start-failures.md) covers the new address and the hung start.

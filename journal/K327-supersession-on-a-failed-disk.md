@@ -14,3 +14,5 @@ so the successor may share that directory. State files are also written to all d
 
 **Tests.** `wholecluster.TestScenarios/successors-replace-read-only-originals` and `datadir.TestHungDirectoryDoesNotDelayTheStateFileOfAnother` failed before.
 On real processes, the photos now get 503.
+
+The host's mark was deleted with [K442](K442-originals-displace-their-copies.md): the peers refuse such an original, and its scenario still passes.

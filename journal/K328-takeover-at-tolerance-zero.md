@@ -12,3 +12,5 @@ With only 10 live servers nothing can raise it, so the server resumes there. Oth
 
 **Tests.** `wholecluster.TestScenarios/successor-has-the-last-intact-needle` and `masterlink.TestSupersededServerResumesAtToleranceZeroOnlyIfNoRepairCanRaiseIt` failed before.
 On real processes, the original stays superseded and the photo is read.
+
+The automatic reclaim, with these checks and their tests, was deleted with [K442](K442-originals-displace-their-copies.md).

@@ -12,3 +12,5 @@
 
 **Tests.** `datadir.TestViewWithItsOwnInodesIsRefused` and `TestSubdirectoryMayBeAMountPointButItsFilesMayNot` failed before.
 On real processes, both starts end with an error that names the path, and every file stays.
+
+[K502](K502-subdirectory-of-another-server.md) covers the view of another server's subdirectory.

@@ -19,3 +19,5 @@ The whole data directory stays out of service until a restart.
 
 **Tests.** In `datadir`, `TestUnrelatedFileInAMountPointIsNotACopy`, `TestUnmountOfASubdirectoryTakesItsDirectoryOutOfService` and `TestNoFileIsCreatedBeforeAnUnmountIsDetected` failed before.
 On real processes, both of the tester's cases leave no file under the mount points, and every photo reads after the remount (1 run each).
+
+A comparison of inodes has since replaced the reads of the mount table ([K501](K501-lazy-unmount-over-an-old-copy.md)).

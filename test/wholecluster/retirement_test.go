@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -128,24 +127,4 @@ func (c *cluster) acknowledgeAfterUncommittedEncode(writable, _ roles) {
 	for _, stored := range live {
 		c.requireReadableAndListed(stored)
 	}
-}
-
-// retireBesideReadOnlyServer starts the holder of the tenth shard on read-only disks, so that it sends no heartbeat.
-func (c *cluster) retireBesideReadOnlyServer(_, sealed roles) {
-	lost := c.salvageWithoutFiveMembers(sealed)
-	c.setDiskHook(func(server *node, operation memfs.Operation, _ string) error {
-		if server == lost[0] && (operation == memfs.Create || operation == memfs.Open) { // vfs.FS opens every file for writing.
-			return syscall.EROFS
-		}
-		return nil
-	})
-	c.startNodes(lost[0])
-	time.Sleep(observationDuration)
-	require.ErrorContains(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume), "is out of service")
-	require.True(c.t, c.hasFile(sealed.members[len(lost)], shardKind, sealed.volume))
-	c.diskHook.Store(nil)
-	c.waitForServer(lost[0])
-	require.NoError(c.t, c.savePhotos(sealed.volume))
-	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
-	c.restartNodes(kill, lost...)
 }

@@ -22,7 +22,6 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"masters-lost-after-acknowledge":        (*cluster).loseMastersAfterAcknowledgement,
 	"acknowledge-after-uncommitted-encode":  (*cluster).acknowledgeAfterUncommittedEncode,
 	"drop-files-after-uncommitted-encode":   (*cluster).dropFilesAfterUncommittedEncode,
-	"retire-beside-a-read-only-server":      (*cluster).retireBesideReadOnlyServer,
 	"acknowledge-with-io-errors-in-logs":    (*cluster).acknowledgeWithIOErrorInLogs,
 	"recovery-beside-a-lost-quorum":         (*cluster).loseQuorumOfOneVolume,
 	"drain-after-a-retirement":              (*cluster).drainAfterRetirement,
