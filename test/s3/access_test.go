@@ -147,6 +147,7 @@ func testForms(t *testing.T, g *gateway) {
 	}
 	assert.Equal(t, "SignatureDoesNotMatch", g.postForm(t, form, content, "policy", expiredForm.Values["policy"]).Code)
 	assert.Equal(t, "MalformedPOSTRequest", g.postForm(t, form, content, "x-ignore-padding", strings.Repeat("x", 70_000)).Code)
+	assert.Equal(t, "BadDigest", g.postForm(t, form, content, "x-amz-checksum-crc32", "AAAAAA==").Code)
 	contentType, body := encodeForm(t, form, content)
 	assert.Equal(t, "IncompleteBody", g.send(t, newRequest(t, http.MethodPost, form.URL, body[:len(body)-1000], "Content-Type", contentType)).Code)
 	assert.Equal(t, "AccessDenied", g.send(t, newRequest(t, http.MethodPost, g.url+"/"+*g.createBucket(t), body, "Content-Type", contentType)).Code)

@@ -88,6 +88,7 @@ func (c *call) listObjectsV1() error {
 	if err != nil {
 		return err
 	}
+	result.Prefix = keyText(result.query.Prefix) // boto3 does not decode it in this version.
 	return c.writeDocument("ListBucketResult", struct {
 		Name       string
 		Marker     keyText

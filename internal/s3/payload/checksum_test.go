@@ -2,6 +2,7 @@ package payload
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"slices"
 	"testing"
 
@@ -33,4 +34,13 @@ func TestCombinedCRCIsThatOfTheWholeContent(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, computeChecksum(algorithm, content), combined, name)
 	}
+}
+
+func TestCompositeChecksumCoversTheChecksumsOfTheParts(t *testing.T) {
+	algorithm, err := FindAlgorithm("SHA256")
+	require.NoError(t, err)
+	first, second := sha256.Sum256([]byte("a")), sha256.Sum256([]byte("b"))
+	combined, err := algorithm.CombineParts(Composite, []string{computeChecksum(algorithm, []byte("a")), computeChecksum(algorithm, []byte("b"))}, []int64{1, 1})
+	require.NoError(t, err)
+	assert.Equal(t, computeChecksum(algorithm, slices.Concat(first[:], second[:]))+"-2", combined)
 }

@@ -31,7 +31,7 @@ func (k Keys) AuthenticateForm(fields map[string]string, now time.Time) (*Key, S
 	for name := range fields {
 		if slices.Contains(signatureFields, name) || strings.HasPrefix(name, "x-ignore-") {
 			delete(fields, name)
-		} else if !check.isCovered[name] {
+		} else if !check.isCovered[name] && !strings.HasPrefix(name, "x-amz-checksum-") {
 			return nil, SizeRange{}, s3error.AccessDenied.Errorf("the policy has no condition for the field %s", name)
 		}
 	}

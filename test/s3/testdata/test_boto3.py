@@ -31,6 +31,7 @@ assert downloaded.getvalue() == large
 assert client.get_object(Bucket=bucket, Key="large")["Body"].read() == large
 for list_objects in client.list_objects, client.list_objects_v2:
     assert [entry["Key"] for entry in list_objects(Bucket=bucket)["Contents"]] == [key, "large"]
+    assert list_objects(Bucket=bucket, Prefix="a b+")["Prefix"] == "a b+"
 
 name = {"Bucket": bucket, "Key": key}
 url = client.generate_presigned_url("get_object", {**name, "ResponseContentDisposition": 'attachment; filename="a b.jpg"'})
