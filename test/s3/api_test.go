@@ -31,7 +31,7 @@ func TestAPI(t *testing.T) {
 			"listings": testListings, "multipart": testMultipart, "multipart errors": testMultipartErrors,
 			"signatures": testSignatures, "restrictions": testRestrictions, "presigned URLs": testPresignedURLs,
 			"forms": testForms, "CORS": testCORS, "bad bodies": testBadBodies, "signed chunks": testSignedChunks,
-			"unsupported": testUnsupportedRequests, "overwrite races": testReadsDuringOverwrites, "metrics": testMetrics,
+			"unsupported": testUnsupportedRequests, "overwrite race": testReadDuringOverwrite, "metrics": testMetrics,
 		} {
 			t.Run(name+"/"+caseName, func(t *testing.T) { run(t, g) })
 		}
@@ -39,6 +39,7 @@ func TestAPI(t *testing.T) {
 	for caseName, run := range map[string]func(*testing.T, *gateway){"AWS CLI": testAWSCLI, "boto3": testBoto3, "rclone": testRclone, "browser": testBrowser} {
 		t.Run(caseName, func(t *testing.T) { run(t, gateways[0]) })
 	}
+	t.Run("migration", func(t *testing.T) { testMigration(t, gateways[0], gateways[1]) })
 	for _, finish := range finishSlowReads {
 		finish()
 	}

@@ -3,13 +3,13 @@ package s3_test
 import (
 	"bytes"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,7 +19,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/s3/index"
+	"github.com/bellhaven-photos/bellstore/internal/s3/objectstore"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
@@ -232,29 +235,26 @@ func testListings(t *testing.T, g *gateway) {
 	}
 }
 
-func testReadsDuringOverwrites(t *testing.T, g *gateway) {
+// testReadDuringOverwrite has the gateway replace an object, and delete its photo, between a read's lookup and its fetch.
+func testReadDuringOverwrite(t *testing.T, g *gateway) {
 	bucket := g.createBucket(t)
-	require.NoError(t, g.tryPut(t.Context(), bucket, "key", make([]byte, 1000)))
-	var isFinished atomic.Bool
-	var writers, readers sync.WaitGroup
-	for range 4 {
-		readers.Go(func() {
-			for !isFinished.Load() {
-				content, err := g.tryGet(t.Context(), &s3.GetObjectInput{Bucket: bucket, Key: new("key")})
-				if !assert.NoError(t, err) || !assert.Equal(t, bytes.Repeat(content[:1], 1000), content) {
-					return
-				}
-			}
-		})
-		writers.Go(func() {
-			for version := range 30 {
-				assert.NoError(t, g.tryPut(t.Context(), bucket, "key", bytes.Repeat([]byte{byte(version)}, 1000)))
-			}
-		})
-	}
-	writers.Wait()
-	isFinished.Store(true)
-	readers.Wait()
+	store := objectstore.Store{Index: g.openIndex(t), Client: g.cluster.Client, Admission: admission.New(admission.Config{})}
+	g.putRandom(t, bucket, "key", 10)
+	var replacement, received []byte
+	require.NoError(t, store.ReadObject(t.Context(), index.Name{Bucket: *bucket, Key: "key"}, func(content *index.Content) (objectstore.Range, error) {
+		if replacement == nil {
+			replacement = g.putRandom(t, bucket, "key", 20)
+			require.Eventually(t, func() bool {
+				_, err := store.Client.GetMetadata(t.Context(), content.Photos[0].ID)
+				return errors.Is(err, client.ErrNotFound)
+			}, harness.Timeout, 20*time.Millisecond)
+		}
+		return objectstore.Range{End: content.Size}, nil
+	}, func(chunk []byte, _ *admission.Reservation) error {
+		received = append(received, chunk...)
+		return nil
+	}))
+	assert.Equal(t, replacement, received)
 }
 
 // startSlowRead overwrites an object of several photos during its download, which then stalls for longer than the grace period.

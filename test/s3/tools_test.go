@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"image"
 	"image/png"
+	"maps"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +24,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
@@ -32,13 +36,19 @@ func findTool(t testing.TB, name string) string {
 	return path
 }
 
-// runTool runs a client that has only the gateway's key: no configuration file, proxy or instance metadata. It returns the standard output.
-func runTool(t testing.TB, name string, arguments ...string) string {
+// newToolCommand runs a client that has only the gateway's key: no configuration file, proxy or instance metadata.
+func newToolCommand(t testing.TB, name string, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), findTool(t, name), arguments...)
 	command.Env = []string{
 		"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "LC_ALL=C.UTF-8",
 		"AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey, "AWS_EC2_METADATA_DISABLED=true",
 	}
+	return command
+}
+
+// runTool returns the standard output of a client that must succeed.
+func runTool(t testing.TB, name string, arguments ...string) string {
+	command := newToolCommand(t, name, arguments...)
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()
@@ -103,6 +113,40 @@ func testRclone(t *testing.T, g *gateway) {
 	requireTree(t, target, files)
 	runTool(t, "rclone", "purge", g.formatRemote("rclone"))
 	assert.Equal(t, http.StatusNotFound, g.sendSigned(t, http.MethodHead, "rclone", nil).status)
+}
+
+// testMigration syncs a bucket while its keys are deleted, and overwritten with contents of the same size, and once more afterwards.
+func testMigration(t *testing.T, source, target *gateway) {
+	bucket := source.createBucket(t)
+	syncCommand := []string{"sync", "--checksum", source.formatRemote(*bucket), target.formatRemote(*bucket)}
+	contents := map[string][]byte{}
+	random := rand.New(rand.NewPCG(1, 1))
+	changeKey := func() {
+		if key := fmt.Sprintf("%d/%d", random.IntN(5), random.IntN(10)); random.IntN(4) > 0 {
+			contents[key] = source.putRandom(t, bucket, key, 1000)
+		} else {
+			delete(contents, key)
+			require.Equal(t, http.StatusNoContent, source.sendSigned(t, http.MethodDelete, *bucket+"/"+key, nil).status)
+		}
+	}
+	for range 100 {
+		changeKey()
+	}
+	for range 2 {
+		command, exited := newToolCommand(t, "rclone", syncCommand...), make(chan struct{})
+		go func() {
+			defer close(exited)
+			_ = command.Run() // A pass may fail on a key that changes during its transfer.
+		}()
+		for !wait.IsClosed(exited) {
+			changeKey()
+		}
+	}
+	runTool(t, "rclone", syncCommand...)
+	assert.Equal(t, slices.Sorted(maps.Keys(contents)), target.listKeys(t, bucket))
+	for key, content := range contents {
+		target.requireContent(t, bucket, key, content)
+	}
 }
 
 // browserPage uploads an image by POST and by PUT from another origin, and then shows each through a presigned URL.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -40,15 +41,20 @@ func (c *call) newRequestBody() *requestBody {
 	return &requestBody{c.request.Body, c, c.Admission.NewReservation(admission.UploadPool)}
 }
 
-// readChunk reads up to maxSize bytes from decoded, a reader on top of b. It is evicted if the sender lags while memory is scarce.
-func (b *requestBody) readChunk(decoded io.Reader, maxSize int64) (*buffer.Buffer, error) {
+// readChunk reads up to maxSize bytes from decoded, a reader on top of b, and waits until it knows whether more follow.
+// It is evicted if the sender lags while memory is scarce.
+func (b *requestBody) readChunk(decoded *bufio.Reader, maxSize int64) (chunk *buffer.Buffer, isLast bool, err error) {
 	b.Reader = httpapi.StartUpload(b.call.writer, b.call.request.Request, b.reservation)
-	chunk, err := b.reservation.ReadAtMost(b.call.ctx, decoded, maxSize)
-	if evictionErr := b.reservation.FinishTransfer(); evictionErr != nil {
-		chunk.Release()
-		return nil, evictionErr
+	if chunk, err = b.reservation.ReadAtMost(b.call.ctx, decoded, maxSize); err == nil {
+		if _, err = decoded.Peek(1); errors.Is(err, io.EOF) {
+			isLast, err = true, nil
+		}
 	}
-	return chunk, err
+	if err = cmp.Or(b.reservation.FinishTransfer(), err); err != nil {
+		chunk.Release()
+		return nil, false, err
+	}
+	return chunk, isLast, nil
 }
 
 // storeRequestBody stores the body of a PUT. algorithm may be nil.
@@ -72,27 +78,27 @@ func (c *call) storeRequestBody(algorithm *payload.Algorithm, commit commitFunc)
 func (b *requestBody) storeContent(reader *payload.Reader, sizes signature.SizeRange, commit commitFunc) error {
 	c := b.call
 	lookahead := bufio.NewReaderSize(reader, 0)
+	if reader.Size != payload.UnknownSize {
+		sizes.Max = min(sizes.Max, reader.Size) // No buffer is larger than the content.
+	}
 	return c.WriteContent(c.ctx, func(writer *objectstore.Writer) error {
-		for size, isLast := int64(0), false; !isLast; {
-			chunk, err := b.readChunk(lookahead, min(maxPhotoSize, sizes.Max-size+1))
+		for size := int64(0); ; {
+			chunk, isLast, err := b.readChunk(lookahead, min(maxPhotoSize, sizes.Max-size))
 			if err != nil {
 				return err
 			}
-			size += int64(len(chunk.Bytes))
-			_, err = lookahead.Peek(1)
-			switch isLast = errors.Is(err, io.EOF); {
-			case size > sizes.Max:
+			switch size += int64(len(chunk.Bytes)); {
+			case !isLast && size == sizes.Max:
 				err = s3error.EntityTooLarge.Errorf("the content exceeds %d bytes", sizes.Max)
 			case isLast && size < sizes.Min:
 				err = s3error.EntityTooSmall.Errorf("the content has %d bytes, expected at least %d", size, sizes.Min)
-			case isLast || err == nil:
+			default:
 				err = writer.AppendPhoto(c.ctx, chunk.Bytes)
 			}
-			if chunk.Release(); err != nil {
+			if chunk.Release(); err != nil || isLast {
 				return err
 			}
 		}
-		return nil
 	}, func(content *index.Content, write index.Write) error {
 		applyDigest(content, reader.Digest)
 		return commit(content, write)

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/xml"
 	"fmt"
@@ -85,12 +86,12 @@ func (c *call) readDocument(header http.Header, document any) error {
 	if reader.Size > maxDocumentSize {
 		return errTooLarge
 	}
-	contents, err := body.readChunk(reader, maxDocumentSize+1)
+	contents, isLast, err := body.readChunk(bufio.NewReaderSize(reader, 0), maxDocumentSize)
 	if err != nil {
 		return err
 	}
 	defer contents.Release()
-	if len(contents.Bytes) > maxDocumentSize {
+	if !isLast {
 		return errTooLarge
 	} else if len(contents.Bytes) == 0 {
 		return nil

@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -32,19 +33,17 @@ func (s session) discardPhotos(photos []Photo) error {
 	return err
 }
 
-// discardRows runs a DELETE statement on objects or parts, and queues the photos of its rows.
+// discardRows runs a DELETE statement on one object or on parts, and queues their photos as one entry.
 func (s session) discardRows(statement string, arguments ...any) error {
 	rows, err := queryRows(s, scanString, statement+` RETURNING photos`, arguments...)
-	for _, row := range rows {
-		photos, _, err := parsePhotos(row)
-		if err == nil {
-			err = s.discardPhotos(photos)
-		}
-		if err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	photos, _, err := parsePhotos(strings.Join(rows, " "))
+	if err != nil {
+		return err
+	}
+	return s.discardPhotos(photos)
 }
 
 // PostponeDeletion restarts the ReadGracePeriod of content, if it has been replaced.

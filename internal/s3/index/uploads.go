@@ -14,8 +14,8 @@ import (
 
 const (
 	uploadCondition = `bucket = $1 AND key = $2 AND id = $3`
-	// expiryBatchSize bounds the uploads or writes that one transaction expires.
-	expiryBatchSize = 100
+	// expiryBatchSize bounds the uploads or writes that one transaction expires. Each can have thousands of rows.
+	expiryBatchSize = 8
 )
 
 // Upload identifies a multipart upload.

@@ -144,7 +144,7 @@ func (r *Reader) Read(destination []byte) (count int, err error) {
 	r.readSize += int64(count)
 	switch {
 	case r.Size != UnknownSize && r.readSize > r.Size:
-		r.err = s3error.IncompleteBody
+		count, r.err = 0, s3error.IncompleteBody
 	case err == io.EOF: //nolint:errorlint // io.Reader never wraps the end of its data.
 		r.err = cmp.Or(r.verifyContent(), io.EOF)
 	case err != nil:
