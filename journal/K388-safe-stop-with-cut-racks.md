@@ -49,7 +49,7 @@ The first change leaves some new photos with one copy after the loss of a rack. 
 
 **Fix of the first cause.** The leader [knows the cut links](failure-tolerance.md), and chooses replicas that reach each other. That alone left the older volumes
 writable for good: `upload-with-cut-racks` still found one with a cut pair after 8 simulated minutes. A cut between replicas now counts like a log that cannot catch up,
-so the volume leaves the pool after 10 s and is sealed after 30 s. The second cause remains.
+so the volume leaves the pool after 10 s and is sealed after 30 s. The second cause remains, and showed in 6 of 8 runs.
 
 **Test.** `wholecluster.TestScenarios/upload-after-a-safe-stop-with-cut-racks` expects a failed upload 20 s after the stop and a seal of all writable volumes.
 The failure showed in 4 of 4 runs, and not in a run without the cut. It also showed in a run without the stop.

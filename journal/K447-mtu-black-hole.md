@@ -5,6 +5,6 @@
 **Cause.** Probes, polls and most heartbeats fit into one small packet.
 
 **Fix.** Each [probe](failure-tolerance.md#finding-cut-links) also has 10 KiB echoed. Its timeout is a failure if a small request was answered within 250 ms just before, which rules out load.
-On real processes, `status` was DEGRADED after 10 to 15 s, the server became `unreachable` with a hint at the MTU, and `check-stop` said UNSAFE, with and without TLS.
+On real processes, `status` was HEALTHY in 1 to 4 of 12 samples, taken 5 s apart from the start of the fault. The server became `unreachable` with a hint at the MTU. `check-stop` said UNSAFE in all 5 runs, with and without TLS.
 
 **Tests.** `masterlink.TestProbesFindAPathThatLosesOnlyLargePackets` and `registry.TestCutLinkOutlastsAnOutageOfItsTarget`.
