@@ -36,12 +36,16 @@ A first search, in Python, had 11,714 states and refuted five weaker rules. The 
 The Go search runs `planStart` with 3 directories, 2 hosts, an unusable host, wiped disks, stalled writes and a crash after each write. All 291,833 states take 51 s,
 and have no outdated start and no crash that needs an operator. CI expands the first 15,000, within which each of 4 weakened plans fails.
 
+**What the search missed.** It has no read errors. In the whole-cluster simulation, 6 seeds ended with a refusal although every directory was present:
+one failed read of `expected` had given a directory a new ID, while the others still named the old one. The name of an empty file now repeats the ID,
+and the host's set stands in for an unreadable one. `TestTransientErrorsNeverPreventAStartWithAllDirectories` failed before.
+
 The default systemd unit had the state directory on the data disk, which would have voided the host's record. It now has its own.
 
 **Cost.** A start needs `--accept-missing-directories` if a disk and the host's state are lost together, or if only directories remain that an earlier run lacked.
 The host is written only when the set changes, instead of for each new journal and log. It no longer detects a rollback of all directories, which counts as an old disk.
 
-**Limits.** These count as old disks too: a directory that left while the host took no write, one that was given up and returns alone on another host, and directories whose `expected` files are all damaged.
+**Limits.** These count as old disks too: a directory that left while the host took no write, one that was given up and returns alone on another host, and one whose `expected` is damaged while the host's state is lost.
 
 **Tests.** `datadir.TestNoReachableStateStartsOnOutdatedDirectories`, `TestOutdatedDirectoryIsRefusedWithAndWithoutTheStateOfTheHost`, which was the expected failure, and `TestPowerLossAtEachCallOfAStartNeedsNoOperator`.
 On real processes, 3 replicas that alternated and lost the host's state refused to start. With the option, 30 of 30 photos got 503, and none 404 (1 run).

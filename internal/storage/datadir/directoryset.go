@@ -51,6 +51,7 @@ func (s *Set) admitDirectories(acceptsMissing bool) error {
 				directory.ReportError(directory.storeRecord())
 			}
 		}
+		parallel.Map(directories, (*Directory).storeIDFile) // The next start repeats a failed write.
 		// A new directory that had the identity without a record could start alone.
 		if err := s.storeIdentity(); err != nil {
 			return err
@@ -70,9 +71,12 @@ func (s *Set) loadRecords() {
 	}
 	for _, directory := range s.List() {
 		var stored expectedFields
-		if directory.getInitialState(expectedFile).decodeFields(&stored) == nil {
-			s.expected.setRecord(directory, stored.Record)
+		if err := directory.getInitialState(expectedFile).decodeFields(&stored); err != nil {
+			if stored.Record.ID, err = directory.readIDFile(); err != nil {
+				directory.MarkFailed(err)
+			}
 		}
+		s.expected.setRecord(directory, stored.Record)
 	}
 }
 

@@ -3,6 +3,7 @@ package datadir
 import (
 	"encoding/hex"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"sync"
@@ -245,4 +246,48 @@ func TestHungHostKeepsOnlyDirectoriesWithoutAnIdentityOutOfService(t *testing.T)
 	require.Contains(t, reports[1].Failure, "may be an unmounted disk")
 	_, err := fs.ListDirectory("/empty")
 	require.ErrorIs(t, err, os.ErrNotExist)
+}
+
+func TestTransientErrorsNeverPreventAStartWithAllDirectories(t *testing.T) {
+	paths := []string{"/a", "/b", "/c"}
+	for seed := range uint64(200) {
+		fs, random := memfs.New(), rand.New(rand.NewPCG(seed, 0))
+		require.NoError(t, openSet(t, fs, paths...).Close())
+		var mutex sync.Mutex
+		for revision := range uint64(4) {
+			fs = fs.Crash()
+			fs.SetHook(func(_ memfs.Operation, path string) error {
+				mutex.Lock()
+				defer mutex.Unlock()
+				if random.Float64() < map[bool]float64{true: 0.2, false: 0.005}[strings.Contains(path, "expected")] {
+					return []error{syscall.EIO, syscall.EROFS}[seed%2]
+				}
+				return nil
+			})
+			if set, err := Open(fs, paths, logger); err == nil {
+				set.RecordFiles(Journals, Revisions{7: revision})
+				require.NoError(t, set.Close())
+			}
+		}
+		_, err := Open(hostWithoutState{fs.Crash()}, paths, logger)
+		require.NoError(t, err, "seed %d", seed)
+		_, err = Open(fs.Crash(), paths, logger)
+		require.NoError(t, err, "seed %d", seed)
+	}
+}
+
+func TestOutdatedDirectoryWithADamagedRecordIsRefused(t *testing.T) {
+	fs := alternateDisks(t)
+	fs.DamageBlock("/a/expected", 0)
+	_, err := Open(fs, []string{"/a", "/b"}, logger)
+	require.ErrorIs(t, err, ErrMissingDirectories)
+}
+
+func TestDirectoryWithADamagedRecordNeedsTheOthersThatTheHostNames(t *testing.T) {
+	fs := memfs.New()
+	require.NoError(t, openSet(t, fs, "/a", "/b").Close())
+	fs.DamageBlock("/a/expected", 0)
+	_, err := Open(fs, []string{"/a"}, logger)
+	require.ErrorIs(t, err, ErrMissingDirectories)
+	openSet(t, fs, "/a", "/b")
 }

@@ -2,7 +2,7 @@ package datadir
 
 import "slices"
 
-// directoryID is random, and names a directory for as long as its expectedFile is intact.
+// directoryID is random.
 type directoryID uint64
 
 // directorySet is a record of the directories of a server. In a directory, it holds all that are in service. On the
@@ -22,8 +22,8 @@ func (s directorySet) containsAll(ids []directoryID) bool {
 	return !slices.ContainsFunc(ids, func(id directoryID) bool { return !slices.Contains(s.IDs, id) })
 }
 
-// directoryRecord is the part of expectedFile that differs between directories. It is zero in a directory that is
-// new or damaged, and in the only directory that a server has had.
+// directoryRecord is the part of expectedFile that differs between directories. It is zero in a new directory,
+// and in the only directory that a server has had. That of an unreadable expectedFile has only the ID.
 type directoryRecord struct {
 	ID  directoryID  `cbor:"1,keyasint"`
 	Set directorySet `cbor:"2,keyasint"`
@@ -73,7 +73,12 @@ func planStart(present []directoryRecord, host directorySet, newID func() uint64
 	slices.Sort(full.IDs)
 	slices.Sort(plan.reducedHostSet.IDs)
 	// One complete set is not enough: it may be that of a directory which a later run has lacked.
-	areSetsPresent := !slices.ContainsFunc(present, func(record directoryRecord) bool { return !full.containsAll(record.Set.IDs) })
+	areSetsPresent := !slices.ContainsFunc(present, func(record directoryRecord) bool {
+		if isUnreadable := record.ID != 0 && len(record.Set.IDs) == 0; isUnreadable {
+			return !full.containsAll(host.IDs)
+		}
+		return !full.containsAll(record.Set.IDs)
+	})
 	// Directories that an operator has declared lost still have complete sets.
 	hostHasOtherSet := len(full.IDs) > 0 && len(host.IDs) > 0 && !slices.ContainsFunc(host.IDs, func(id directoryID) bool { return slices.Contains(full.IDs, id) })
 	plan.isProved = len(plan.reducedHostSet.IDs) > 0 || areSetsPresent && !hostHasOtherSet
