@@ -202,6 +202,9 @@ func TestWritableVolumeIsSalvagedFromOneReplica(t *testing.T) {
 	for _, volume := range getStatus(f.Cluster).Volumes {
 		f.RunCommand("retire", volume.Volume.String(), "--discard-unsalvaged", "--wait")
 	}
-	f.RunCommand("status")
+	// They learn of the killed servers from the address books.
+	status, _ := f.TryCommand("status")
+	assert.Contains(t, status, "all data has full redundancy, but the cluster has 5 unusable servers")
+	assert.Empty(t, getStatus(f.Cluster).Volumes)
 	assert.Empty(t, listVolumeFiles(t, "", f.members[5:]...))
 }
