@@ -69,11 +69,11 @@ func (c cluster) measureReads(ids []client.ID, run func()) float64 {
 	return latencies[len(latencies)*99/100].Seconds() * 1000
 }
 
-// BenchmarkReadsBesideABackup reports the read p99 before, during and after a first backup. Run it with -benchtime 1x.
+// BenchmarkReadsBesideABackup reports the read p99 beside a seal, and before, during and after a first backup. Run it with -benchtime 1x.
 func BenchmarkReadsBesideABackup(b *testing.B) {
 	source, ids := startLoaded(b, "file://"+b.TempDir(), localcluster.Config{VolumeSize: benchmarkVolumeSize})
-	source.SealAll()
-	sleep := func() { time.Sleep(10 * time.Second) }
+	b.ReportMetric(source.measureReads(ids, source.SealAll), "seal-p99-ms")
+	sleep := func() { time.Sleep(5 * time.Second) }
 	source.measureReads(ids, sleep)
 	b.ReportMetric(source.measureReads(ids, sleep), "before-p99-ms")
 	startTime := time.Now()

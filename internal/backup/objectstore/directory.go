@@ -10,11 +10,17 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"slices"
+	"time"
 )
 
 const (
 	fileMode      = 0o640
 	directoryMode = 0o750
+	// A write sleeps after each chunk. A lightly loaded server has one processor, which polls its sockets only when it
+	// is idle, so one write of a whole segment delayed reads by 10 ms. See journal/backup.md.
+	writeSize     = 256 << 10
+	writeInterval = time.Millisecond
 )
 
 // Directory is the absolute path of a Location in a file system that has hard links.
@@ -52,12 +58,21 @@ func (s directoryStore) Create(ctx context.Context, name string, contents []byte
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(contents)
-	if err = errors.Join(err, file.Sync(), file.Close(), ctx.Err()); err == nil {
+	if err = errors.Join(writeInChunks(file, contents), file.Sync(), file.Close(), ctx.Err()); err == nil {
 		// Unlike a rename, a link fails if the name is in use, on NFS too.
 		err = s.root.Link(temporaryName, name)
 	}
 	return errors.Join(err, s.Remove(ctx, temporaryName))
+}
+
+func writeInChunks(file *os.File, contents []byte) error {
+	for chunk := range slices.Chunk(contents, writeSize) {
+		if _, err := file.Write(chunk); err != nil {
+			return err
+		}
+		time.Sleep(writeInterval)
+	}
+	return nil
 }
 
 func (s directoryStore) createDirectory(name string) error {

@@ -1,0 +1,68 @@
+# The fence of a restore or a salvage that keeps IDs
+
+## Problem
+
+A volume with fewer than 10 live members can get no ordinary epoch. The first salvage fenced it for good and gave its photos new IDs,
+so members that were only cut off could do no harm. With the same IDs they can, in two ways:
+
+1. They keep serving a photo that the new members delete later. With a read quorum of 7, 7 cut-off members suffice.
+2. New members have empty, intact journals. They catch up from each other, and serve a photo that the old members had deleted.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Fence as `salvaging`, copy the tombstones to the backup, then create the volume again | Rejected on reading the code. Resolvers, drops and drains all assume that a fenced volume stays fenced |
+| An epoch without a generation, as for a volume of another cluster | Rejected. The state would decrease, and photos that survive in shards or logs but are newer than the backup would be lost |
+| An epoch that changes only the members, and keeps the state and the generation | Chosen. Surviving shards serve as soon as the tombstones are merged. The rest is an ordinary encode, and a salvage is the same without a source |
+
+## Protocol
+
+1. The leader commits a *forced epoch*: live members keep their slots, and the others are replaced. It has `NeedsTombstones`, and names the
+   *witnesses*: the slots whose only holder is live and has an intact journal.
+2. No sync under that epoch allows a read, a range names no member epoch, and no delete is acknowledged under it.
+3. One job makes every witness persist the epoch and export its tombstones. It stores their union, and the backup's, on 10 slots with the two rounds of a delete.
+4. An ordinary epoch clears the flag.
+5. An encode takes the needles of missing shards from the backup, or omits them and retains the old generation. The existing check of
+   retained generations recovers them if the servers return.
+
+The witnesses are fixed in step 1, because a damaged journal that catches up from the new members would later look intact.
+The read gate is in `lease.Member`, not in the read handler. A read that starts before step 1 and is checked after step 4 sees no flag at either end, so leaving the epoch discards its syncs.
+
+## Model
+
+I added the forced epoch, the export, the merge and the clearing to the random-schedule model of the read barrier, which has moves, recoveries of the masters,
+old disks and duplicate processes. It has 14 slots, and a read quorum of 7 unless stated. Its checker stands for every possible read. The model is not in the repository.
+
+| Variant | Seeds | Violations |
+| --- | --- | --- |
+| 9 witnesses | 150,000 | 0 |
+| 9, with up to 3 or 4 old disks | 150,000 each | 0 |
+| 9, with one duplicate | 150,000 | **31** |
+| **9 if a member has leased the old epoch, else 10; one duplicate** | 150,000 | **0** |
+| The same, with old disks | 150,000 | 0 |
+| 8 | 10,000 | 21 |
+| 8, if 10 slots have leased the old epoch | 10,000 | 0 |
+| 7 | 10,000 | 1,363 |
+| 6, with a read quorum of 10 | 10,000 | 0 |
+| 9; deletes are acknowledged under the forced epoch | 10,000 | 202 |
+| 9; reads are allowed under it | 10,000 | 144 |
+| 9; the export does not persist the epoch | 10,000 | 245 |
+
+The safe variant cleared the flag 164,684 times, and 6,854 of its runs came within one slot of a stale read quorum.
+
+The first design was wrong twice:
+
+- **It did not gate deletes.** Until the last witness has persisted the epoch, 7 old members can still serve, while 10 new ones can already confirm.
+- **8 witnesses are not the minimum, and 9 do not always tolerate a duplicate.** If the loss interrupts the last epoch of a move, the 5 lost members may still be at
+  the previous one. The move's source is a sixth unfenced slot there, and a duplicate a seventh. One lease under the old epoch proves that 10 slots have left the previous one.
+  A restart forgets that lease, so survivors that have all restarted need `--old-members-destroyed`.
+
+**Not modelled:** a second forced epoch before the first is cleared (it needs `--old-members-destroyed`), a recovery of the masters to a state before the forced epoch,
+uploads, and damaged journals. By counting, 4 old disks among 9 witnesses can hide a tombstone if a slot changed just before; the search did not find that schedule.
+A restore also merges the backup's tombstones, and a salvage needs 6 witnesses that have caught up since their start.
+
+## Tests
+
+`lease/forced_test.go` has both gates, `lifecycle/forced_test.go` the witness rules, and `test/backup/lostvolume_test.go` real processes.
+`internal/simulation` and `test/wholecluster` issue no forced epoch yet.
