@@ -55,7 +55,7 @@ so a dead server costs nothing. Failures must span 3 s, the time for which a dea
 - Links were first forgotten when either end became unusable. Behind an MTU black hole, a large heartbeat made the server `down`, a small one made it live 8 s later, and `status` was HEALTHY for 6 s more.
 - Keeping them across every fault then left 15 cut links on a server whose partition had ended. They now end with a network fault or a restart.
 
-**Limits.** A link that loses only large packets between two servers is found in its turn, within 150 s at 300 servers. A new leader starts without cut links.
+**Limits.** A link that loses only large packets between two servers is found in its turn, within 150 s at 300 servers. A new leader gets the cut links [from the servers](K520-new-leader-forgets-cut-links.md).
 
 ## Racks
 

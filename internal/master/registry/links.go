@@ -13,6 +13,8 @@ import (
 const (
 	// rotationProbeCount is the number of peers that a server probes in turn per protocol.HeartbeatInterval.
 	rotationProbeCount = 2
+	// pendingRotationCount bounds the probes in turn that await their result. A probe times out after 2 s.
+	pendingRotationCount = 3 * rotationProbeCount
 	// linkRetryInterval is the least time between the probes of a suspect link.
 	linkRetryInterval = protocol.HeartbeatInterval * 3 / 2
 	// minCutDuration keeps a stopped target from causing cut links in the time that it stays live.
@@ -27,7 +29,9 @@ type links struct {
 	// cutPeers is sorted, and is replaced on a change. failure is that of the last probe of any of them.
 	cutPeers []clustermap.ServerID
 	failure  string
-	// rotationCount is the number of probes in turn so far, and rotationTime when the next ones are due.
+	// isComplete is protocol.LinkVerdict.IsComplete.
+	isComplete bool
+	// rotationCount is the number of probes in turn since the server's start, and rotationTime when the next ones are due.
 	rotationCount uint64
 	rotationTime  time.Time
 }
@@ -43,6 +47,28 @@ func (r *Registry) ListCutPeers(server *Server) (peers []clustermap.ServerID, fa
 		}
 	}
 	return peers, failure
+}
+
+// HasUnknownLinks reports whether a live server may have a cut link that no probe has reached yet.
+func (s *Server) HasUnknownLinks() bool { return s.IsLive && !s.links.isComplete }
+
+// GetLinkVerdict returns the value for protocol.HeartbeatResponse.Links.
+func (s *Server) GetLinkVerdict() protocol.LinkVerdict {
+	if len(s.links.cutPeers) == 0 {
+		return protocol.LinkVerdict{IsComplete: s.links.isComplete}
+	}
+	return protocol.LinkVerdict{CutPeers: s.links.cutPeers, Failure: s.links.failure, IsComplete: s.links.isComplete}
+}
+
+// adoptLinkVerdict continues with the verdict of the previous leader. It precedes the first reports of source, which replan its volumes.
+func (r *Registry) adoptLinkVerdict(source *Server, verdict *protocol.LinkVerdict) {
+	source.links = links{suspects: map[clustermap.ServerID]*suspectLink{}, failure: verdict.Failure, isComplete: verdict.IsComplete}
+	for _, id := range verdict.CutPeers {
+		if r.servers[id] != nil {
+			source.links.suspects[id] = &suspectLink{}
+		}
+	}
+	source.links.cutPeers = slices.Sorted(maps.Keys(source.links.suspects))
 }
 
 // suspectLink returns nil unless both servers are live.
@@ -95,8 +121,16 @@ func (r *Registry) takeLinkProbes(source *Server, now time.Time) (probes []proto
 func (r *Registry) recordLinkResult(source, target *Server, result *protocol.ProbeResult, requestTime time.Time) {
 	if result.Failure == "" && !result.IsInconclusive {
 		r.restoreLink(source, target)
-		return
+	} else {
+		r.recordLinkFailure(source, target, result, requestTime)
 	}
+	// Every cut link is a suspect, so equal counts mean that no suspect awaits its verdict.
+	if state := &source.links; state.rotationCount >= uint64(len(r.servers))+pendingRotationCount && len(state.suspects) == len(state.cutPeers) {
+		state.isComplete = true
+	}
+}
+
+func (r *Registry) recordLinkFailure(source, target *Server, result *protocol.ProbeResult, requestTime time.Time) {
 	suspect := r.suspectLink(source, target.Entry.ID)
 	switch {
 	case suspect == nil || result.IsInconclusive:

@@ -1,12 +1,14 @@
 package registry
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 func (c *probedCluster) listCutLinks() map[clustermap.ServerID][]clustermap.ServerID {
@@ -69,5 +71,33 @@ func TestServerHasNoCutLinkWhenItsNetworkFaultEnds(t *testing.T) {
 			c.runFor(testTickInterval)
 		}
 		require.Empty(t, c.listCutLinks())
+	}
+}
+
+func TestNewLeaderKnowsTheCutLinksFromTheFirstHeartbeats(t *testing.T) {
+	c := newProbedCluster(16)
+	c.isBlocked = func(witness, target clustermap.ServerID) bool { return witness+target == 3 }
+	c.runFor(20 * time.Second)
+	c.replaceLeader()
+	c.runFor(time.Second)
+	require.Equal(t, map[clustermap.ServerID][]clustermap.ServerID{1: {2}, 2: {1}}, c.listCutLinks())
+	require.False(t, slices.ContainsFunc(c.ListServers(), (*Server).HasUnknownLinks))
+	c.removeFaults()
+	c.runFor(3 * time.Second)
+	require.Empty(t, c.listCutLinks())
+}
+
+func TestLinksOfARestartedServerAreUnknownUntilEachHasItsVerdict(t *testing.T) {
+	for cutPeer := clustermap.ServerID(2); cutPeer <= 16; cutPeer++ {
+		c := newProbedCluster(16)
+		c.runFor(5 * time.Second)
+		require.False(t, c.GetServer(1).HasUnknownLinks())
+		c.isBlocked = func(witness, target clustermap.ServerID) bool { return witness == 1 && target == cutPeer }
+		c.requests[0].BootID, c.requests[0].Links = 2, protocol.LinkVerdict{}
+		c.runFor(time.Second)
+		for deadline := c.now.Add(20 * time.Second); c.GetServer(1).HasUnknownLinks(); c.runFor(testTickInterval) {
+			require.True(t, c.now.Before(deadline))
+		}
+		require.Equal(t, map[clustermap.ServerID][]clustermap.ServerID{1: {cutPeer}}, c.listCutLinks())
 	}
 }

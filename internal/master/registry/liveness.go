@@ -46,8 +46,11 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 	if server.isInventoryRequested = needsInventory; needsInventory {
 		return true
 	}
-	if !isSameBoot {
+	if !server.HasReported() {
+		r.adoptLinkVerdict(server, &request.Links)
+	} else if !isSameBoot {
 		r.resetLinks(server)
+		server.links = links{}
 	}
 	if !isSameBoot || !server.isReporting {
 		server.resetReachability(now)

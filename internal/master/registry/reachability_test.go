@@ -70,7 +70,7 @@ func (c *probedCluster) runFor(duration time.Duration) {
 func (c *probedCluster) sendHeartbeat(request *protocol.HeartbeatRequest) {
 	request.Sequence++
 	c.ApplyHeartbeat(request, c.now)
-	request.ProbeResults = nil
+	request.ProbeResults, request.Links = nil, c.GetServer(request.Server.ID).GetLinkVerdict()
 	for _, probe := range c.TakeProbes(request.Server.ID, c.now) {
 		result := protocol.ProbeResult{Probe: probe, BootID: c.requests[probe.Target.ID-1].BootID}
 		if c.isBlocked(request.Server.ID, probe.Target.ID) {

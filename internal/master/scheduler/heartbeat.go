@@ -50,6 +50,7 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest) *protocol
 	if !needsInventory {
 		response.MinGap = time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer
 		s.exchangeRemovals(request, response)
+		response.Links = s.registry.GetServer(request.Server.ID).GetLinkVerdict()
 		response.Probes = s.registry.TakeProbes(request.Server.ID, time.Now())
 		response.Calls = s.config.Servers.ExchangeCalls(request.Server.ID, request.Replies)
 	}

@@ -141,7 +141,7 @@ func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) 
 			status.StoredBytes = server.Inventory.StoredBytes
 		}
 		status.RawSpace = protocol.SumRawSpace(server.Directories)
-		status.IsDrained = isDrained
+		status.IsDrained, status.HasUnknownLinks = isDrained, server.HasUnknownLinks()
 		status.CutPeers, status.CutReason = s.registry.ListCutPeers(server)
 		if status.Fault != "" && load.SlotCount > 0 {
 			status.RepairTime, status.LacksRepairTarget = s.getRepairTime(server), !s.hasRepairTarget(server.Entry.ID, targets)

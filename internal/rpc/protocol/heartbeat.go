@@ -35,6 +35,8 @@ type HeartbeatRequest struct {
 	ProbeResults []ProbeResult `cbor:"11,keyasint,omitempty"`
 	// SilentPeers lists the servers that have failed a call and have not replied since. The leader has those links probed.
 	SilentPeers []clustermap.ServerID `cbor:"13,keyasint,omitempty"`
+	// Links is that of the last response that acknowledged a heartbeat.
+	Links LinkVerdict `cbor:"14,keyasint,omitzero"`
 	// Replies answers HeartbeatResponse.Calls.
 	Replies []transport.EmbeddedReply `cbor:"12,keyasint,omitempty"`
 	Info    NodeInfo                  `cbor:"20,keyasint,omitzero"`
@@ -65,6 +67,8 @@ type HeartbeatResponse struct {
 	MayHaveVolumes bool `cbor:"5,keyasint,omitempty"`
 	// Probes asks the server to check that other servers are reachable.
 	Probes []Probe `cbor:"6,keyasint,omitempty"`
+	// Links is zero with NeedsInventory.
+	Links LinkVerdict `cbor:"14,keyasint,omitzero"`
 	// Calls holds the orders for a server that the leader cannot connect to.
 	Calls []transport.EmbeddedCall `cbor:"7,keyasint,omitempty"`
 	// RemovedServers holds every committed removed ID, if they are more than the request's RemovedServerCount.

@@ -37,6 +37,15 @@ type ProbeResult struct {
 	IsInconclusive bool `cbor:"6,keyasint,omitempty"`
 }
 
+// LinkVerdict is what the leader knows of the links from one server to the others. The server keeps it for the next leader.
+type LinkVerdict struct {
+	// CutPeers is sorted, and Failure is that of the last probe of any of them.
+	CutPeers []clustermap.ServerID `cbor:"1,keyasint,omitempty"`
+	Failure  string                `cbor:"2,keyasint,omitempty"`
+	// IsComplete is set once the server has probed every live peer since its start.
+	IsComplete bool `cbor:"3,keyasint,omitempty"`
+}
+
 // ServerFault is why a server is unusable. A usable server, also called live, has none.
 type ServerFault string
 

@@ -164,6 +164,8 @@ type ServerStatus struct {
 	// CutPeers lists the live servers that this live server cannot call, and CutReason is the last failure.
 	CutPeers  []clustermap.ServerID `json:"cut_peers,omitempty"`
 	CutReason string                `json:"cut_reason,omitempty"`
+	// HasUnknownLinks is set while this live server has not probed every live peer since its start, so CutPeers may be incomplete.
+	HasUnknownLinks bool `json:"unknown_links,omitempty"`
 	RawSpace
 	// ShardCount and ReplicaCount count the files that a live server reports, and those that the placements
 	// assign to any other. StoredBytes is zero for a server that is down.

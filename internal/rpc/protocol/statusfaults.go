@@ -47,6 +47,16 @@ func (s *ClusterStatus) CountCutLinks() (count int) {
 	return count
 }
 
+// CountServersWithUnknownLinks counts the servers with HasUnknownLinks.
+func (s *ClusterStatus) CountServersWithUnknownLinks() (count int) {
+	for _, server := range s.Servers {
+		if server.HasUnknownLinks {
+			count++
+		}
+	}
+	return count
+}
+
 // CountDownMasters counts the masters that the leader cannot reach.
 func (s *ClusterStatus) CountDownMasters() (count int) {
 	for _, master := range s.MasterStatuses {

@@ -53,6 +53,9 @@ func JudgeCluster(status *protocol.ClusterStatus) Verdict {
 	for _, fault := range faults {
 		verdict.Notes = append(verdict.Notes, strings.ToUpper(fault[:1])+fault[1:]+".")
 	}
+	if count := status.CountServersWithUnknownLinks(); count > 0 {
+		verdict.Notes = append(verdict.Notes, fmt.Sprintf("The links of %s are not all probed yet. The failure tolerance assumes that they work.", formatCount(count, "server")))
+	}
 	if status.Backup != nil && status.Backup.Failure != "" {
 		verdict.Notes = append(verdict.Notes, "The backup is not current.")
 	}

@@ -26,3 +26,9 @@ func TestEachFaultOutsideTheVolumesDegradesTheVerdict(t *testing.T) {
 		assert.Contains(t, verdict.Notes[0], expectedText)
 	}
 }
+
+func TestUnknownLinksAreNamedAndAreNoFault(t *testing.T) {
+	verdict := JudgeCluster(&protocol.ClusterStatus{Health: protocol.Healthy, Servers: []protocol.ServerStatus{{HasUnknownLinks: true}, {}}})
+	assert.Equal(t, protocol.Healthy, verdict.Health)
+	assert.Equal(t, []string{"The links of 1 server are not all probed yet. The failure tolerance assumes that they work."}, verdict.Notes)
+}

@@ -26,6 +26,8 @@ type executor struct {
 	// onResult must not block.
 	onResult  func()
 	callCount prometheus.Counter
+	// links belongs to the goroutine that sends the heartbeats.
+	links protocol.LinkVerdict
 
 	mutex        sync.Mutex
 	probeResults []protocol.ProbeResult
@@ -47,6 +49,9 @@ func (e *executor) startTasks(ctx context.Context, response *protocol.HeartbeatR
 	// A heartbeat also reaches the masters of another cluster.
 	if response.Cluster != e.node.Directories.Cluster() {
 		return
+	}
+	if !response.NeedsInventory {
+		e.links = response.Links
 	}
 	for _, call := range response.Calls {
 		e.callCount.Inc()
@@ -85,7 +90,7 @@ func startTask[Result any](e *executor, results *[]Result, run func() Result) {
 
 // moveResults puts each result into one request only.
 func (e *executor) moveResults(request *protocol.HeartbeatRequest) {
-	request.SilentPeers = e.listSilentPeers()
+	request.SilentPeers, request.Links = e.listSilentPeers(), e.links
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	request.ProbeResults, request.Replies, e.probeResults, e.replies = e.probeResults, e.replies, nil, nil
