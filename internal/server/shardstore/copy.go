@@ -85,25 +85,30 @@ func (s *Store) recordError(stored *storedCopy, err error) error {
 	if stored.isCorrupt.CompareAndSwap(false, true) {
 		s.node.Logger.Error("shard file is corrupt", "path", stored.getPath(), "error", err)
 		stored.directory.ReportError(err)
-		stored.persistError(err)
+		s.persistError(stored, err)
 		s.node.MarkChanged(stored.name.Volume)
 	}
 	return stored.newCorruptError(err)
 }
 
-// persistError marks the file, because a start checks only its header and its size. If the mark fails, the next
+// persistError marks the file, because a start checks only its header and its size. If both marks fail, the next
 // scrub finds the damage again.
-func (c *storedCopy) persistError(err error) {
-	addMark := c.file.MarkCorrupt
+func (s *Store) persistError(stored *storedCopy, err error) {
+	addMark := stored.file.MarkCorrupt
 	if vfs.IsMediumError(err) {
-		addMark = c.file.MarkIOError
+		addMark = stored.file.MarkIOError
 	} else if !errors.Is(err, errcode.Corrupt) {
 		return
 	}
-	if c.file != nil {
-		// The failed read may have stalled the directory, which RunCheck would skip.
-		c.directory.RunUntilStalled(func() { c.directory.ReportError(addMark()) })
+	if stored.file == nil {
+		return
 	}
+	// The failed read may have stalled the directory, which RunCheck would skip.
+	stored.directory.RunUntilStalled(func() {
+		if err := addMark(); err != nil {
+			stored.directory.ReportError(errors.Join(err, s.createMarkFile(stored)))
+		}
+	})
 }
 
 // newCorruptError tells a read that has failed from one that has shown wrong or missing bytes.

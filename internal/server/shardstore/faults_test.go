@@ -13,6 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
@@ -85,6 +86,29 @@ func TestShardWithAnIOErrorCountsAfterARestartOnlyIfItReadsBack(t *testing.T) {
 		require.False(t, f.getOnlyReport().AwaitsReadBack)
 		require.Equal(t, isPermanent, f.getOnlyReport().IsCorrupt)
 		require.Equal(t, isPermanent, startFixture(t, fs.Crash()).getOnlyReport().IsCorrupt)
+	}
+}
+
+func TestShardWithAnUnreadableLastBlockDoesNotCountAfterARestart(t *testing.T) {
+	for _, isPermanent := range []bool{true, false} {
+		original, path := startWithShard(t)
+		contents := original.fs.ReadFiles()[path]
+		original.fs.DamageBlock(path, int64(len(contents)-1))
+		original.requireScrubResult(1)
+		f := startFixture(t, original.fs.Crash())
+		require.True(t, f.getOnlyReport().IsCorrupt)
+		require.True(t, f.getOnlyReport().AwaitsReadBack)
+		if !isPermanent {
+			file, err := f.fs.Open(path)
+			require.NoError(t, err)
+			_, err = file.WriteAt(append(contents, make([]byte, vfs.AlignUp(len(contents))-len(contents))...), 0)
+			require.NoError(t, errors.Join(err, file.Truncate(int64(len(contents))), file.Sync()))
+		}
+		f.verifyMarkedCopies(t.Context(), f.node.Directories.List()[0])
+		f = startFixture(t, f.fs.Crash())
+		require.Equal(t, isPermanent, f.getOnlyReport().IsCorrupt)
+		require.NoError(t, f.Drop(testVolume, f.getOnlyReport().ShardCopy))
+		require.NotContains(t, f.fs.Crash().ReadFiles(), path+markFileSuffix)
 	}
 }
 

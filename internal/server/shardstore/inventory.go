@@ -32,11 +32,16 @@ func (s *Store) loadFiles() error {
 	cluster := s.node.Directories.Cluster()
 	var loads errgroup.Group
 	loads.SetLimit(maxConcurrentLoads)
-	err := s.node.Directories.WalkFiles(datadir.Shards, func(directory *datadir.Directory, fileName string) {
-		if name, isValid := shard.ParseName(fileName); isValid && !s.isKnown(name, directory) {
-			loads.Go(func() error { return s.loadFile(&storedCopy{name: name, directory: directory}) })
+	fileNames, err := s.listShardFiles()
+	for _, directory := range s.node.Directories.List() {
+		for _, fileName := range fileNames[directory] {
+			if name, isValid := shard.ParseName(fileName); isValid && !s.isKnown(name, directory) {
+				loads.Go(func() error {
+					return s.loadFile(&storedCopy{name: name, directory: directory}, hasMarkFile(fileNames[directory], fileName))
+				})
+			}
 		}
-	})
+	}
 	if err := errors.Join(err, loads.Wait()); err != nil {
 		return err
 	}
@@ -52,7 +57,7 @@ func (s *Store) isKnown(name shard.Name, directory *datadir.Directory) bool {
 }
 
 // loadFile adds a damaged file too, so that the master repairs and drops it.
-func (s *Store) loadFile(stored *storedCopy) (err error) {
+func (s *Store) loadFile(stored *storedCopy, isMarkedByFile bool) (err error) {
 	var file *shard.File // It is read only if the operation has returned.
 	err = stored.directory.RunOperation(func() (err error) {
 		file, err = s.openFile(s.node.Directories.FS, stored)
@@ -69,21 +74,22 @@ func (s *Store) loadFile(stored *storedCopy) (err error) {
 	}
 	if stored.openErr = err; err == nil {
 		err = stored.file.VerifySize()
-		stored.hasIOErrorMark.Store(err != nil && stored.file.HasIOErrorMark())
+		stored.hasIOErrorMark.Store(err != nil && stored.file.HasIOErrorMark() || err == nil && isMarkedByFile)
+		stored.isCorrupt.Store(err == nil && isMarkedByFile)
 	}
 	err = s.recordError(stored, err)
 	if errors.Is(err, errcode.Corrupt) || stored.file != nil {
 		if s.addCopy(stored) || stored.directory.IsFailed() || s.isKnown(stored.name, stored.directory) {
 			return nil
 		}
-		return s.loadDuplicate(stored)
+		return s.loadDuplicate(stored, isMarkedByFile)
 	}
 	return err
 }
 
 // loadDuplicate renames a file whose name another directory has too. Under its own install ID it is reported, so it
 // can replace a damaged original, and is dropped like any other surplus shard.
-func (s *Store) loadDuplicate(duplicate *storedCopy) error {
+func (s *Store) loadDuplicate(duplicate *storedCopy, isMarkedByFile bool) error {
 	renamed := &storedCopy{name: duplicate.name, directory: duplicate.directory}
 	renamed.name.InstallID = clustermap.NewRandomID[clustermap.InstallID]()
 	// The rename needs no sync: if it is lost, the next start repeats it.
@@ -92,7 +98,7 @@ func (s *Store) loadDuplicate(duplicate *storedCopy) error {
 		renamed.directory.ReportError(err)
 		return nil
 	}
-	return s.loadFile(renamed)
+	return s.loadFile(renamed, isMarkedByFile)
 }
 
 // openFile opens the file at the path of stored, and checks its header against its name.
@@ -184,7 +190,7 @@ func (s *Store) removeFile(stored *storedCopy) error {
 	if err := s.node.Directories.FS.Remove(stored.getPath()); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return s.syncDirectory(stored.directory)
+	return errors.Join(s.removeMarkFile(stored), s.syncDirectory(stored.directory))
 }
 
 func (s *Store) syncDirectory(directory *datadir.Directory) error {

@@ -108,7 +108,7 @@ func (s *Store) verifyMarkedCopy(ctx context.Context, stored *storedCopy) error 
 	if err := s.verifyBody(ioscheduler.WithJobClass(ctx, ioscheduler.UrgentRepair), stored, file, new(progress.Counter)); err != nil {
 		return err
 	}
-	if err := stored.directory.RunOperation(stored.file.RemoveMark); err != nil {
+	if err := stored.directory.RunOperation(func() error { return s.removeMarks(stored) }); err != nil {
 		return err
 	}
 	stored.isCorrupt.Store(false)

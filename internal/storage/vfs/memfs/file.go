@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 type inode struct {
@@ -134,6 +135,10 @@ func (f *file) dropCache() error { return f.run(DropCache, func() error { return
 
 func (f *file) Truncate(size int64) error {
 	return f.run(Truncate, func() error {
+		// Like ext4 and XFS, an extension reads a partial last block to zero its end.
+		if oldSize := int64(len(f.inode.contents)); size > oldSize && oldSize%vfs.DirectAlignment != 0 && f.inode.hasBadBlock(oldSize-1, 1) {
+			return syscall.EIO
+		}
 		f.inode.apply(change{offset: size, isTruncation: true})
 		return nil
 	})
