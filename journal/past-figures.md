@@ -125,3 +125,12 @@ Four benchmarks shared one disk in these runs, except for 13f7ea2, so identical 
 | 3dc1d9c | Failed reads on the bad day, uniform | 45,522 to 195,266; the reference 30,922 to 393,249 |
 | 13f7ea2 | The same, killed, at 11,310/s on an idle machine | 8.5% / 6.4%, refused by admission; the reference 0 / 5.5% / 0 |
 | 3dc1d9c | Times SeaweedFS on 10 cores, the lower of uniform and Zipf | Sealed 8.9, 2 servers killed 4.9, gateway 2.7, replicated 3.3, upload CPU 2.0, seal 0.6 |
+
+## A repeated `put --from-urls`, before it checked its source
+
+These runs had nothing left to upload, and sent no request to the source. [K449](K449-import-keeps-an-overwritten-source.md) added one for each key.
+
+| Photos | Commit | Seconds | Peak MB | Idle p99, ms | Read p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 100,000 | 4b50a98 | 5.4 / 4.2 | 30 | 1.8 / 1.7 | 1.7 / 1.4 |
+| 1,000,000, on a shared machine | 4b50a98 | 45 | 53 | 2.2 | 1.5 |

@@ -101,7 +101,7 @@ func (u *fileUploader) startFile(path string, listErr error) {
 		u.batch.recordResult(path, StripPath(err))
 		return
 	}
-	if slices.ContainsFunc(u.ExcludedFiles, func(other os.FileInfo) bool { return os.SameFile(info, other) }) {
+	if slices.ContainsFunc(u.ExcludedFiles, func(other os.FileInfo) bool { return os.SameFile(info, other) }) || u.manifest != nil && u.manifest.IsTemporaryFile(path) {
 		return
 	}
 	process := func(ctx context.Context) error { return u.uploadFile(ctx, path, info) }

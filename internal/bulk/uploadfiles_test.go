@@ -137,6 +137,15 @@ func TestFileOfSeveralArgumentsIsStoredOnce(t *testing.T) {
 	}
 }
 
+func TestPutSkipsTheTemporaryFilesOfAKilledRun(t *testing.T) {
+	createPhotos(t, 2, ".manifest.tsv.state5577006791947779410", ".manifest.tsv8674665223082153551", ".bellstore-1298498081", ".manifest.tsv.state.jpg", "other/.manifest.tsv8674665223082153551")
+	for _, expectedUploadCount := range []int{4, 0} {
+		outcome := runPut(t.Context(), "photos", nil)
+		require.NoError(t, outcome.err)
+		assert.Equal(t, expectedUploadCount, outcome.uploadCount)
+	}
+}
+
 func TestPutLeavesForeignManifestUnchanged(t *testing.T) {
 	createPhotos(t, 1, "manifest.tsv")
 	outcome := runPut(t.Context(), "photos", nil)

@@ -15,6 +15,8 @@ import (
 const (
 	// MaxBucketCount bounds the memory of a Map. Beyond as many entries, the chains grow instead.
 	MaxBucketCount = 1 << 21
+	// FileNamePrefix and a number are the name of a file until CreateUnnamedFile has removed it.
+	FileNamePrefix = ".bellstore-"
 	// An entry is its key, its value and a trailer: the link to the previous entry of its bucket (8 bytes), the
 	// key's hash (8), the key's length (4) and the value's length (4).
 	trailerSize = 24
@@ -34,7 +36,7 @@ type Map struct {
 
 // CreateUnnamedFile prefers directoryPath, because the system's temporary directory may be in memory.
 func CreateUnnamedFile(directoryPath string) (*os.File, error) {
-	file, err := os.CreateTemp(directoryPath, ".bellstore-")
+	file, err := os.CreateTemp(directoryPath, FileNamePrefix)
 	if err != nil {
 		if file, err = os.CreateTemp("", "bellstore-"); err != nil {
 			return nil, err

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -77,6 +79,21 @@ func ListFiles(path string) (files []os.FileInfo) {
 		}
 	}
 	return files
+}
+
+// IsTemporaryFile reports whether a killed command has left the file at path beside the manifest. Its name is that of
+// an index, or a dot and the name of the replaced file, followed by a random number.
+func (m *Manifest) IsTemporaryFile(path string) bool {
+	name := filepath.Base(path)
+	if !strings.HasPrefix(name, ".") {
+		return false
+	}
+	hiddenName := "." + filepath.Base(m.path)
+	return slices.ContainsFunc([]string{diskmap.FileNamePrefix, hiddenName, hiddenName + stateSuffix}, func(prefix string) bool {
+		number, hasPrefix := strings.CutPrefix(name, prefix)
+		_, err := strconv.ParseUint(number, 10, 64)
+		return hasPrefix && err == nil && filepath.Dir(m.resolver.resolveFile(path)) == m.directory
+	})
 }
 
 // Open locks, migrates and indexes the manifest at path, creating it if necessary.
