@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
@@ -53,20 +54,25 @@ func TestSafetyNewClientUploadsOnlyToItsCluster(t *testing.T) {
 	}
 }
 
-func TestClientAndCommandsFollowMostEndpointsAndFailOnATie(t *testing.T) {
+func TestClientAndCommandsNeedAClusterIDIfTheirEndpointsDisagree(t *testing.T) {
 	t.Parallel()
 	c, other := startDefaultCluster(t, localcluster.Config{MasterCount: 1}), startDefaultCluster(t, localcluster.Config{MasterCount: 1})
 	photo, foreignPhoto := c.UploadPhotos(1)[0], other.UploadPhotos(1)[0]
 	tied := []string{other.Masters()[0].Address, c.Masters()[0].Address}
 	majority := append(slices.Clone(tied), c.Servers()[0].Address)
+	minority := append(slices.Clone(tied), other.Servers()[0].Address)
 
-	_, err := c.NewClient(tied...).Put(t.Context(), photo.Content, photoType)
-	require.ErrorContains(t, err, "the endpoints belong to different clusters")
-	_, err = c.TryCommand("status", "--endpoints", strings.Join(tied, ","))
-	require.ErrorContains(t, err, "the endpoints belong to different clusters")
+	for _, endpoints := range [][]string{tied, majority} {
+		_, err := c.NewClient(endpoints...).Put(t.Context(), photo.Content, photoType)
+		require.ErrorContains(t, err, "the endpoints belong to different clusters")
+		_, err = c.TryCommand("status", "--endpoints", strings.Join(endpoints, ","))
+		require.ErrorContains(t, err, "the endpoints belong to different clusters")
+	}
 
-	require.Contains(t, c.RunCommand("status", "--json", "--endpoints", strings.Join(majority, ",")), c.Servers()[1].Address)
-	newClient := c.NewClient(majority...)
+	require.Contains(t, c.RunCommand("status", "--json", "--cluster-id", c.ID().String(), "--endpoints", strings.Join(minority, ",")), c.Servers()[1].Address)
+	newClient, err := client.New(client.Config{Endpoints: minority, ClusterID: c.ID().String()})
+	require.NoError(t, err)
+	defer newClient.Close()
 	require.Error(t, other.CheckClientRead(newClient, foreignPhoto))
 	require.NoError(t, c.CheckClientRead(newClient, photo))
 }
