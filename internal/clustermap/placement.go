@@ -113,7 +113,7 @@ type Placement struct {
 	Origin ClusterID `cbor:"13,keyasint,omitempty"`
 	// NeedsTombstones is set while a quorum may lack acknowledged tombstones. No sync under such an epoch allows a read, and no
 	// delete is acknowledged under it. WitnessSlots are the old members from which a forced epoch takes the tombstones.
-	NeedsTombstones bool    `cbor:"14,keyasint,omitempty"`
+	NeedsTombstones bool    `cbor:"16,keyasint,omitempty"`
 	WitnessSlots    SlotSet `cbor:"15,keyasint,omitempty"`
 	// FenceEpoch is the first epoch of a fenced volume. Masters that never learn of a fence can supersede it, so a volume
 	// may have several. Earlier versions discard it too.
