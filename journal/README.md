@@ -27,6 +27,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [uploads](uploads.md) | The needle log and its replication |
 | [deletes](deletes.md) | Read leases, and the sync of tombstones |
 | [batch-deletes](batch-deletes.md) | Merging and pacing deletes |
+| [upload-permits](upload-permits.md) | Bounding uploads without a leader, so that a volume can be retired |
 | [deleted-bytes](deleted-bytes.md) | Erasing the copies of abandoned uploads |
 
 ## Volumes and jobs
@@ -70,6 +71,9 @@ A page describes the code of its time, with the names that it had then. [The man
 | [master-recovery](master-recovery.md) | Raft with old or empty disks |
 | [master-storage](master-storage.md) | Checksums for the masters' files |
 | [identity](identity.md) | Other clusters, and copies of a server |
+| [configured-cluster-id](configured-cluster-id.md) | A stated cluster ID and a declared recovery, in place of inference |
+| [provable-listing](provable-listing.md) | Proving that a listing has every volume, and removing servers for good |
+| [failure-tolerance](failure-tolerance.md) | One calculation, with racks and cut links |
 | [usable-servers](usable-servers.md) | When a server counts as live |
 
 ## Network
@@ -79,6 +83,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [transport](transport.md) | One RPC protocol, with one call per connection |
 | [spare-connections](spare-connections.md) | The dials and duplicated trees of an outage's first seconds |
 | [congestion-control](congestion-control.md) | Reno in place of BBR between near peers |
+| [host-names](host-names.md) | Stale and failing DNS (K448, K452) |
 | [derived-ca](derived-ca.md) | TLS from the cluster key alone |
 
 ## Operators' tools
@@ -86,6 +91,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | Page | Topic |
 | --- | --- |
 | [bulk-data](bulk-data.md) | Exact listings, imports and backups |
+| [manifest-keys](manifest-keys.md) | A manifest keyed by path and content, and its migration |
 | [bulk-pacing](bulk-pacing.md) | The read p99 beside the bulk commands, and their retries |
 | [dashboard-in-an-outage](dashboard-in-an-outage.md) | What the dashboard can know about failed reads |
 
@@ -93,6 +99,7 @@ A page describes the code of its time, with the names that it had then. [The man
 
 | Page | Topic |
 | --- | --- |
+| [time-split](time-split.md) | Where the time goes on a bad day of 300 servers, beside the limits |
 | [benchmark-method](benchmark-method.md) | A cheap load generator, and a fair comparison |
 | [interference-benchmarks](interference-benchmarks.md) | Reads beside other work, and comparing two builds |
 | [baseline](baseline.md) | The first working version against later commits |
@@ -112,6 +119,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [release-audit](release-audit.md) | Its repetition with a new recorder and checker |
 | [listing-audit](listing-audit.md) | The third check, after the redesign of request control, and the omissions of `list` |
 | [safety-review](safety-review.md) | Sequences in which two safety mechanisms meet |
+| [settled-leads](settled-leads.md) | The verdicts on the suspected losses and wrong answers of f728bdf |
 | [dependency-audit](dependency-audit.md) | The code's assumptions against its libraries and the kernel |
 
 ## Bugs
@@ -344,7 +352,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K293](K293-stored-times-of-a-fast-clock.md) | Times that a fast clock has stored postpone repairs, compactions and scrubs |
 | [K294](K294-foreign-server-merges-clusters.md) | One foreign server merges a new cluster into a running one |
 | [K295](K295-foreign-masters-evict-the-own.md) | The masters of a new cluster evict those of a running one |
-| [K296](K296-new-cluster-on-a-reused-master-address.md) | A new cluster whose master reuses an address merges into a running one (partly open) |
+| [K296](K296-new-cluster-on-a-reused-master-address.md) | A new cluster whose master reuses an address merges into a running one |
 | [K300](K300-client-backlog-sustains-itself.md) | The backlog of a client that lacks CPU time sustains itself (reduced, open) |
 | [K310](K310-lost-log-releases-salvaged-files.md) | Masters that lost their log released the files of a repeated salvage |
 | [K311](K311-discard-after-a-canceled-retirement.md) | A discard stored its records on a volume that was back in service |
@@ -396,7 +404,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K387](K387-writes-under-an-unmounted-subdirectory.md) | A server wrote under the mount point of an unmounted subdirectory |
 | [K388](K388-safe-stop-with-cut-racks.md) | Requests fail after a SAFE stop while two pairs of racks are cut apart |
 | [K389](K389-rebalance-fails-during-an-outage.md) | A rebalance failed at once while its targets were unreachable |
-| [K390](K390-empty-servers-end-a-recovery.md) | Empty servers form a new cluster during a recovery of the masters (open) |
+| [K390](K390-empty-servers-end-a-recovery.md) | Empty servers form a new cluster during a recovery of the masters |
 | [K391](K391-masters-restart-in-a-loop.md) | Beside 14 empty servers, recovering masters restart in a loop |
 | [K392](K392-provisional-id-fails-reads.md) | One empty server makes new clients fail reads during a recovery of the masters |
 | [K393](K393-restart-waits-for-long-polls.md) | A restarting master refuses connections for up to 5 s |
@@ -428,3 +436,27 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K435](K435-copied-and-renamed-file.md) | A file that is copied with its manifest and renamed gets a second ID |
 | [K440](K440-refused-read-beside-busy-members.md) | Beside 4 slow disks and on busy links, reads fail that succeed with the same servers dead (open) |
 | [K441](K441-slow-disks-fill-routed-read-slots.md) | Beside 4 slow disks, HTTP reads queue for the slots of a busy server, and some exceed 2 s (open) |
+| [K442](K442-originals-displace-their-copies.md) | originals displaced their running copies, whose photos then got 404 |
+| [K443](K443-drain-after-a-lost-log.md) | A drain succeeded for a server with unsalvaged photos, after the masters lost their log |
+| [K444](K444-rack-outage-leaves-volumes-on-three-racks.md) | HEALTHY while new photos depended on one rack |
+| [K445](K445-full-disks-block-moves-between-racks.md) | `rebalance` succeeded with 0 moves while volumes depended on one rack |
+| [K446](K446-tolerance-ignores-cut-links.md) | "survives 2 more server failures" beside cut links |
+| [K447](K447-mtu-black-hole.md) | `check-stop` said SAFE beside an MTU black hole |
+| [K449](K449-import-keeps-an-overwritten-source.md) | A repeated import kept the old content of an overwritten source |
+| [K450](K450-status-omits-failed-disk.md) | `status` printed HEALTHY, and did not name a failed directory |
+| [K451](K451-unknown-size-shown-as-zero.md) | a volume without live holders showed as 0 B, beside advice to accept its loss |
+| [K453](K453-provisional-id-with-an-empty-endpoint.md) | A new client with an empty server among its endpoints cannot read during a recovery |
+| [K454](K454-gateway-ready-without-its-cluster.md) | A gateway stays ready and silent while every read fails |
+| [K455, K456](K455-memory-limit-of-a-cgroup.md) | A server in a container is killed, or does not start |
+| [K457](K457-raft-append-walks-the-database.md) | Each Raft append walks the whole database |
+| [K458](K458-shared-file-system-weight.md) | directories on one file system counted its capacity several times |
+| [K460](K460-id-file-with-another-separator.md) | The error for an ID file with commas did not name them |
+| [K461 to K465](K461-to-K465-dashboard.md) | the dashboard misled during faults |
+| [K490](K490-records-of-a-superseded-fence.md) | the records of a superseded fence released unsalvaged shards |
+| [K491](K491-fast-clock-ends-the-wait-for-a-replica.md) | a fast clock ended the wait for a late replica |
+| [K500](K500-rollback-across-a-start.md) | replicas that were rolled back across a start answered 404 |
+| [K501](K501-lazy-unmount-over-an-old-copy.md) | after a lazy unmount, a server wrote to an old copy under the mount point |
+| [K502](K502-subdirectory-of-another-server.md) | two servers could share a subdirectory through FUSE or NFS |
+| [K503](K503-unreported-start-failures.md) | a start that hung, or failed on a new address, did not block a retirement |
+| [K520](K520-new-leader-forgets-cut-links.md) | a new leader reported HEALTHY beside cut links |
+| [K521](K521-put-uploads-a-temporary-file.md) | `put` uploaded the temporary file of a killed run |

@@ -4,47 +4,25 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Possible losses and wrong answers
 
-- A fence is committed without a fence of the members' incarnation. A second group of masters that sees 10 live members at that moment (K131) could supersede it, and a later retirement would trust its salvage records.
-- Only the leader checks `RetiredEpoch`. Replicas of 9004693 confirm a seal mark, but ignore it. A late contradiction does not undo a confirmation of the volumes (K316).
-- A server without a usable directory still counts as merely down if it cannot reach the leader, has a new address, or hangs at its start (K317).
-- A server whose read-only disk becomes writable starts by itself, and displaces a running copy of that disk, as it did under systemd.
-- `check-stop` requires that a member reaches 9 others, not that those hold intact shards. Its margin, like that of `status`, ignores cut links. Servers of 9004693 check no leases.
-- With only 10 live servers, a superseded server still resumes at a failure tolerance of 0. That is deliberate (K328).
-- K328's guard tests for a tolerance of exactly 0, which a fenced volume at -1 may hide. A superseded copy on the same host overwrites the original's `peers-<ID>` (K327).
-- `isDecodable` ignores a shard whose I/O mark awaits its read-back, and that mark may fail if the bad sector is in the file's last block (K325).
-- A salvage record that the command of 9004693 sends keeps that release's wider meaning (K374).
-- Masters that lose their log forget which stopped servers had returned with unsalvaged photos, so their drain succeeds (K385).
-- Servers of a new cluster that have no ID yet serve reads of a misconfigured server's cluster (K294).
-- A refusal of a cluster ID blocks a new ID, but not the first volume under an earlier provisional one. 14 empty servers could then end a recovery on new addresses (K294).
-- After `acknowledge`, an encode reads an older volume with the same ID if a member holds one of its shards. Only the members' tombstones apply, so a deleted photo could return (K314).
-- K329 does not detect a FUSE or NFS view of another server's subdirectory. A stalled directory skips the check for removed shard files.
-- A lazy unmount of a whole data directory is not checked at each file creation. That was harmless for an empty mount point, and not tried over an old copy. At a start with a hung disk, `installMountChecks` may race with a timed-out open (K387).
-- A leader whose clock jumps ahead by more than `--max-garbage-age` ends the wait for a late replica at once. With an emulated clock, no photo was lost, but the volume stayed incomplete.
-- File identities in manifests were tested only on ext4 and tmpfs. Without creation times, a restore that reuses inode numbers could exchange the IDs of equal files.
-- `put --from-urls` stops comparing a change of query parameters after 8 equal photos (K431). If one parameter both signs and selects, a corrected line among renewed ones may keep its old photo. A key without a recorded digest is never compared.
-- Salvage records merge by union, so a shard that one salvage covered and that gave an I/O error in the next may be covered again after a restart (K419).
-- After a plain `acknowledge`, `check-stop` probably says SAFE for the last log of a photo whose read error has ended, until the next check (K418).
-- The salvage script has no `pipefail`, so a failed `sort` of `saved.txt` gives an empty `unmapped.txt`.
-- While recovering masters wait under a provisional ID, `status` is HEALTHY with only the empty servers. A new client whose endpoints include an empty server and no old one may select that ID (K392).
-- A server without a cluster may learn a foreign address book from an empty master. A spare server that never had a volume may take the ID of a new cluster on a reused address (K296).
+- A rollback across a start marks a server's logs as damaged, but not its journals (K500).
+- No test covers the permits of a deposed leader, or of replicas with stopped clocks.
+
+[settled-leads](settled-leads.md) has the verdicts on the earlier entries.
 
 ## Stuck work
 
 - An endless loop of discarded generations or canceled moves never shows as stalled.
 - With 7 of 24 servers refusing shards, a volume replaces one such member at a time: 10 of 12 compactions had finished after 240 s. None finishes if the others cannot meet the rack limit, which `status` reports.
-- Before a cluster's first volume there is no master set, so a replaced master on its old directory displaces a replacement that is down.
 - A master with a clock beyond the year 2106 raises the Raft term above 2³² for good, so the index of a recovery overflows.
 - Once, on saturated emulated cores, a master that returned after a repeated term (K9) was not ready within 30 s, and the leadership kept changing.
 - A change of leader restarts the hour after which a seal is overdue, and a volume's scrub. A member that is down at the end of a scrub waits a further `--scrub-interval`.
 - 10 intact shards of another generation, of which no member holds one, stay unread, and `acknowledge --drop-files` fails (K373).
 - When several drains fail on one volume, each error names the first one's server. `status` shows a server that retries on a read-only disk as plain `down`.
 - If 5 of 14 members are killed around a volume's creation, it never has a quorum, and `salvage` asks for `--trust-restarted-members` although none restarted. That showed in 9 of 12 runs on loaded cores, also on 941f6c2.
-- After 10 wipes and a loss of the masters' log, `list` fails until those IDs are drained, as the manual says, but `status` is HEALTHY and omits them. Two rebalances under faults took 313 and 156 s.
+- Two rebalances under faults took 313 and 156 s.
 - A hang of a journal or a state file under a running server has no whole-cluster test. On real processes, only hangs of `open` were tried, and failed no request.
 - Two servers that cannot connect to the other 15 become `isolated` only after 45 to 70 s.
 - Placement and the automatic rebalance keep offering slots to a server that is cut from too many members for a lease. It cannot drop files either, so `seal --all --wait` failed for 2 of 8 volumes.
-- A superseded server logs no hint at `--reclaim-id` unless 9 current, upgraded peers answer.
-- A superseded server waits for any unreadable volume, and for any incomplete one if the leader never had its copy's inventory. `--reclaim-id` ends that.
 - `retire` is accepted and fails after 30 s if the only log has an unreadable first sector, although every photo was saved. Its refusal for missing evidence exits with 2, and that of `salvage` with 1.
 - A `retire` within one heartbeat of a second salvage can be refused once. The salvage script probably fails if `VOLUMES` names a fully salvaged volume and `saved` was removed.
 - Cluster metrics vanish while a new leader collects reports, which may restart the alerts' timers. No alert covers a scrape target that is down.
@@ -55,14 +33,15 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - After a start of all masters with half of the holders absent, no volume is created, although 14 other servers are live. That was reproduced, and is a deliberate guard: a new volume could take the ID of an unknown one.
 - Operations and the dashboard's samples are trimmed in the order of the wall clock. After 1,024 operations under a fast clock, `--wait` could lose a new result.
 - A valid `move` waits 30 s behind a blocked one of its volume. `--wait` exits with 2 if restored masters do not know the operation.
-- A renewed signature in a URL's path makes each import compare all stored keys first, until `MANIFEST.url-digests` is removed (K431).
+- A signature in a URL's path makes each renewed import download all stored keys, unless the input leaves them out (K431).
+- Cut links between members that are not replicas lower the tolerance until they are repaired. No slot moves away from them.
 
 ## Cost that grows with real volumes
 
 - A server that joins during a bulk delete exchanges its whole journal with each member: 23 million tombstones for a journal of 680,000. No request failed.
+- A first `put` of 100,000 files was 3 to 9% slower than f728bdf's in three noisy pairs, and 20% faster in a fourth.
 - A replica of a million photos peaked at 677 MiB while it was filled and sealed. Several such logs on one server were not measured.
 - With half of the servers not upgraded, the compaction of a million photos still fails `compact --wait` (K221).
-- After a move of a manifest, many equal files with one base name may each read every inherited equal file.
 
 ## Failed requests
 
@@ -70,7 +49,6 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - While all servers refuse connections, searches, probes and last-resort reads keep dialing. 8 clients at 1,200 reads/s spent about half a core on that.
 - In an overload, two late replies make any photo popular, which sends its reads to coordinators.
 - A new volume whose logs cannot catch up, because a replica's disk hangs just then, leaves the pool only after 10 s. An upload retries for 8 s.
-- The probe of K357 recognizes an incomplete index by the text of its error. Both ends share that constant, so only a release that changes it would bring the skip back.
 - `get --concurrency 32` of 64 MiB photos used 940 MB. Under successive faults, listings took up to 150 s.
 - During the repair after a quarter of the servers were killed, some successful reads took 10 s, and `bellbench` counted none as slow.
 - With all 14 disks limited to 5 or 10 writes per second, up to 9 deletes and 10 uploads failed in a run, against 0 and 1 on 9004693.
@@ -104,10 +82,9 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 ## Tests
 
 - Two planted bugs now need further planted faults to show: "a retained generation is not dropped" and "a volume without a lease counts as healthy".
-- The whole-cluster simulation stands in for an operator after a minute: it seals a volume that waits for an absent replica, and reclaims the ID of a removed copy while any volume may lack photos. A second reader judged the latter weaker: only the directed scenario would show a return of K250.
+- The whole-cluster simulation stands in for an operator after a minute: it seals a volume that waits for an absent replica. It passes `--reclaim-id` to the original of a removed copy.
 - `forced-retirement-in-a-partition` skips its check if its delete selects the uploaded photo. No test defers the retirement of a `sealing` volume, or lets a server return during the final salvage.
 - The protocol simulation models neither seal marks, nor the grants of a member that is creating its journal (K22), nor the encoder's fix of K255.
-- `TestOneEqualFileDoesNotRelocateTheBaseDirectory` no longer requires an upload without a flag, because its layout equals a partial copy (K355).
 - `faults.TestFiveCorruptShardsGiveAnExplicitError` lets a photo with 9 intact shards succeed after up to 3 s, as it lets it fail. Its earlier bound of 2 s, which no promise covers, failed under load.
 - `faults.TestPartitionedLeaderMakesNoServerUnusable` once saw 2 servers of the cut rack as down for 1 s, and passed 48 repeats under load. A peer of that rack may have offered itself as a proxy before it noticed the cut, and the next search waits for 1 s.
 - On overloaded cores, `TestListOmitsCanceledUploads` once got `overloaded`. That was not traced.
