@@ -20,7 +20,7 @@ One fix of K296 caused K391 to K393 and was undone once. So we stopped inferring
 | --- | --- | --- |
 | Who generates the ID? | `master init`, which accepts none and refuses while the variable is set | An ID as a flag: a copied environment file or a repeated deployment would create a second cluster with it |
 | `init` and `recover` do not know the master's address | They store a command and a version. The next start appends a one-voter configuration and that command | `raft.RecoverCluster`, which needs the address and a nonempty log. Writing the entry offline: a crash before the second write leaves an entry that no leader wrote |
-| How does a master tell a recovery from a change of members that it missed? | The version's high bits are its lineage, and the low 20 count changes | Discarding the log on any higher set: every follower sees one after each join. A new field: servers of f728bdf drop it when they store the set |
+| How does a master tell a recovery from a change of members that it missed? | By the distance of the versions: a change adds 1, and a declaration at least 2²¹ | The version's high bits as its lineage ([K470](K470-change-of-masters-looks-like-a-recovery.md)). Discarding the log on any higher set: every follower sees one after each join. A new field: servers of f728bdf drop it when they store the set |
 | What do the other masters do after a recovery? | They erase their logs and join if the leader's `--peers` name them | Stopping them, since the one-voter set omits them: every restore would need two directories emptied by hand. The same rule within a lineage would bring back a replaced master, whom old `--peers` still name |
 | When may an empty master vote? | From just before it asks to join, or after a catch-up | Only after a catch-up: a crash between `AddVoter` and the catch-up leaves two voters, of which one may not vote |
 | Where is the identity? | In `raft.db`, with a copy in a file | Only the file: one flipped bit on each master would need a recovery. Only the record: a master that has discarded its log could not vote while the third is down |
@@ -28,8 +28,6 @@ One fix of K296 caused K391 to K393 and was undone once. So we stopped inferring
 | All logs are damaged, but the identities are intact | The stored set starts an empty log, which counts as an unconfirmed recovery | Requiring `recover`: no rival can exist, because the set is the newest and keeps its version |
 | How do servers find masters on new addresses? | The master offers its set to the servers of the imported address books, and they gossip it | A restart of the servers with new `--masters`, as before |
 | Where does `cluster up` keep the ID? | In the nodes' directories. `layout.json` only repeats it | In `layout.json`: directories of earlier releases have none |
-
-A cluster of f728bdf has an unaligned version, so with a probability of 1 in 2²⁰ a change of members looks like a recovery. Followers then erase their logs, and it may need `recover`.
 
 ## Wrong guesses
 

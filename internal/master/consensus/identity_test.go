@@ -55,3 +55,22 @@ func TestDeclarationExceedsASetFromAFasterClock(t *testing.T) {
 	require.NoError(t, err)
 	assert.True(t, summary.MasterSet.StartsAfter(newest))
 }
+
+// f728bdf took a version from the clock, so its low bits may have any value.
+func TestChangeOfMastersIsNoRecoveryAtAnyVersion(t *testing.T) {
+	for bitCount := 1; bitCount < 64; bitCount++ {
+		own := protocol.MasterSet{Version: 1<<bitCount - 1, Addresses: []string{"a", "b", "c"}}
+		changed := protocol.MasterSet{Version: own.Version + 1, Addresses: []string{"a", "b", "d"}}
+		assert.False(t, identity{Own: own, Newest: changed}.precedesRecovery(), "version %d", own.Version)
+	}
+}
+
+func TestLaterChangesOfMastersDoNotOvertakeADeclaration(t *testing.T) {
+	directory, newest := t.TempDir(), protocol.MasterSet{Version: 1<<63 - 1}
+	require.NoError(t, Declare(newOfflineConfig(directory), newest, func(uint64) ([]byte, error) { return []byte(recoveryCommand), nil }))
+	summary, err := Inspect(newOfflineConfig(directory))
+	require.NoError(t, err)
+	for _, changeCount := range []uint64{1, 1000} {
+		assert.True(t, summary.MasterSet.StartsAfter(protocol.MasterSet{Version: newest.Version + changeCount}), "%d changes", changeCount)
+	}
+}

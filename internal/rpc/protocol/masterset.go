@@ -14,9 +14,9 @@ var ExchangeMasterSet = transport.Method[MasterSet, MasterSetReport]{ID: 72, Nam
 // LeaderReportDuration is the time after a response of a leader for which a server sets MasterSetReport.HasLeader.
 const LeaderReportDuration = 2 * HeartbeatInterval
 
-// lineageBits is the number of low bits of a version that count the changes of a configuration through Raft. The
-// other bits are the lineage, which only "master init" and "master recover" start.
-const lineageBits = 20
+// maxLineageLength bounds the changes of a configuration through Raft, each of which raises the version by 1. A larger
+// difference of two versions shows a new lineage, which only "master init" and "master recover" start.
+const maxLineageLength = 1 << 20
 
 // MasterSet is a Raft configuration with a version. A term cannot order two configurations, because
 // replaced masters that elect a leader among themselves get the highest one.
@@ -39,11 +39,11 @@ func (s MasterSet) IsNewerThan(other MasterSet) bool {
 
 // StartsAfter reports whether s descends from a recovery that was declared after other.
 func (s MasterSet) StartsAfter(other MasterSet) bool {
-	return s.Version>>lineageBits > other.Version>>lineageBits
+	return s.Version > other.Version && s.Version-other.Version > maxLineageLength
 }
 
-// GetNextLineageVersion returns the first version of the lineage after that of version.
-func GetNextLineageVersion(version uint64) uint64 { return (version>>lineageBits + 1) << lineageBits }
+// GetNextLineageVersion returns a version that starts after version, and after every change that may follow it in its lineage.
+func GetNextLineageVersion(version uint64) uint64 { return version + 2*maxLineageLength }
 
 // MasterSetReport is what a node knows of the masters.
 type MasterSetReport struct {
