@@ -91,15 +91,12 @@ func hasConflict(snapshot snapshotMetadata, leader *protocol.MasterState) bool {
 }
 
 func (c *catchUp) pollMasters(ctx context.Context) error {
-	addresses := c.listRelatedMasters()
-	states := c.getMasterStates(ctx, addresses)
+	states := c.getMasterStates(ctx, c.listRelatedMasters())
 	isColdStart, hasAnyLog, term := true, false, uint64(0)
-	for index, state := range states {
+	for _, state := range states {
 		isColdStart = isColdStart && state != nil && !state.IsCaughtUp
 		switch {
 		case state == nil:
-		case state.Address != addresses[index]:
-			return fmt.Errorf("the master at %s advertises %s: list each master in --peers by its advertised address", addresses[index], state.Address)
 		case state.MasterSet.Version != 0 && c.membership.getIdentity().Newest.StartsAfter(state.MasterSet):
 			// That master precedes a recovery.
 		case state.IsLeader:

@@ -51,6 +51,9 @@ func (m *testMaster) dialMaster(ctx context.Context, network, address string) (_
 	if m.machine != nil {
 		dial = m.machine.Dial
 	}
+	if target, isRedirected := redirectedAddresses.Load(address); isRedirected {
+		address = target.(string)
+	}
 	if connection.Conn, err = dial(ctx, network, address); err != nil {
 		return nil, err
 	}

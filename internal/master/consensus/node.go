@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -73,6 +74,8 @@ type Node struct {
 	membership membership
 	// relay is the string of GetRelay.
 	relay atomic.Value
+	// misdirectedAddresses maps an address on which another master answers to that master, which is logged once.
+	misdirectedAddresses sync.Map
 	// isLeading is set from the moment that an elected master passes mayLead until its leadership ends.
 	isLeading atomic.Bool
 	// isJoinRunning is set while the leader changes the configuration.

@@ -89,7 +89,7 @@ func (m *testMaster) start(t *testing.T, group []*testMaster) {
 	config := Config{
 		Directory: m.directory, Address: m.address, FSM: m.fsm, ReplayFSM: &listFSM{}, Logger: logger,
 		GetReplayedCluster: getNoCluster, ListServers: func() []clustermap.Server { return nil }, HasServerMajority: m.isLeading.Load,
-		Client: transport.NewClient(transport.ClientConfig{DialContext: m.dialWithDamage}), Server: transport.NewServer(transport.ServerConfig{Logger: logger}),
+		Client: transport.NewClient(transport.ClientConfig{DialContext: m.dialWithDamage}), Server: transport.NewServer(transport.ServerConfig{Address: m.address, Logger: logger}),
 	}
 	for _, peer := range group {
 		config.Peers = append(config.Peers, peer.address)

@@ -65,16 +65,27 @@ func (n *Node) confirmTerm(ctx context.Context, term uint64) error {
 	return errcode.Unavailable.Errorf("only %d of %d masters have confirmed term %d", confirmationCount, len(voters), term)
 }
 
-// GetMasterState fails for a master of another cluster or with a failed disk.
+// GetMasterState fails for a master of another cluster, with a failed disk, or that advertises another address.
 func (n *Node) GetMasterState(ctx context.Context, address string) (*protocol.MasterState, error) {
 	if address == n.config.Address {
 		return n.handleGetMasterState(ctx, nil, nil)
 	}
 	state, err := protocol.GetMasterState.CallWithTimeout(ctx, stateTimeout, n.config.Client, transport.Peer{Address: address}, &protocol.Empty{})
-	if err == nil && state.Cluster != n.config.Cluster {
+	switch {
+	case err != nil:
+		return nil, err
+	case state.Cluster != n.config.Cluster:
 		return nil, errcode.Conflict.Errorf("the master on %s belongs to cluster %s, expected %s", address, state.Cluster, n.config.Cluster)
+	case state.Address != address:
+		n.config.Client.RefreshHost(address)
+		err = errcode.Unavailable.Errorf("the master on %s advertises %s: its DNS record is outdated, or --peers does not list it by its advertised address", address, state.Address)
+		if previous, _ := n.misdirectedAddresses.Swap(address, state.Address); previous != state.Address {
+			n.config.Logger.Error(err.Error())
+		}
+		return nil, err
 	}
-	return state, err
+	n.misdirectedAddresses.Delete(address)
+	return state, nil
 }
 
 // handleExchangeMasterSet tells "master recover" of a leader also while no server runs.

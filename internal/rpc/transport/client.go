@@ -149,6 +149,9 @@ func (c *Client) DialStream(ctx context.Context, address string) (net.Conn, erro
 	return &checkedStream{Conn: stream, security: c.config.Security, credential: stream.credential}, nil
 }
 
+// RefreshHost starts a lookup of the host name of address, after a successful reply has shown that another node answers there.
+func (c *Client) RefreshHost(address string) { c.getOrCreateEndpoint(address).host.startLookup() }
+
 func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {
 	if c.ctx.Err() != nil {
 		return errcode.Unavailable.Errorf("call %s on %s: the client is closed", call.methodName, call.peer.Address)
