@@ -56,8 +56,9 @@ On real processes, with 3 masters and 14 servers:
 ## What remains
 
 A permit needs a clock. The server checks the monotonic and the wall clock, because the first stops in a suspend and the second can be set back. Three replicas whose clocks both stood still,
-and that resume in a partition with 7 members, can still acknowledge uploads. So can a superseded copy of a replica whose successor has confirmed the revocation.
-The older rule covers both: a returning log stays until a salvage has read it. Neither case has a test; the simulation has only one clock.
+and that resume in a partition with 7 members, can still acknowledge uploads.
+The older rule covers that: a returning log stays until a salvage has read it. The case has no test, because the simulation has only one clock.
+A copy of a replica could also confirm the revocation for its running original ([K550](K550-copy-confirms-for-its-original.md)).
 
 **Tests.** The scenarios `permits-*` of `wholecluster`. Without the leader's wait, the 4 that retire during valid permits fail. Without the replicas' check, the 4 others that were run fail.
 Without the poll of the followers, `permits-of-a-deposed-leader` fails.

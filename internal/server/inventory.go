@@ -24,6 +24,8 @@ func (s *server) DescribeServer() *protocol.HeartbeatRequest {
 		IsEmpty:     s.isEmpty(),
 		IsReady:     s.isReady(),
 		Info:        protocol.GetNodeInfo(s.Client),
+
+		HasPredecessor: s.gossip.Predecessor.MayHavePermits(),
 	}
 }
 

@@ -196,6 +196,7 @@ func (s *server) openServices(config *Config) (err error) {
 func (s *server) applyHeartbeatResponse(response *protocol.HeartbeatResponse) {
 	s.Map.IsOutOfSpace.Store(response.IsOutOfSpace)
 	s.gossip.RemovedServers.MergeIDs(response.RemovedServers...)
+	s.gossip.Predecessor.RecordLeaderResponse()
 	if response.MustRenewID {
 		s.renewalRequests.Notify()
 	}

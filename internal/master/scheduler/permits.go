@@ -24,7 +24,7 @@ func (s *Scheduler) issuePermits(request *protocol.HeartbeatRequest) *protocol.U
 	if !s.IsSettled() {
 		return nil
 	}
-	return s.permits.IssuePermits(request.Server.ID, request.PermitToken, time.Now())
+	return s.permits.IssuePermits(request, time.Now())
 }
 
 // checkPermitsExpired refuses the fence of a volume that may still acknowledge an upload, which could never be read.

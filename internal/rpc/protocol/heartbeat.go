@@ -42,6 +42,8 @@ type HeartbeatRequest struct {
 	Info    NodeInfo                  `cbor:"20,keyasint,omitzero"`
 	// PermitToken is the UploadPermits.Token of the permits that the server holds, or zero.
 	PermitToken uint64 `cbor:"36,keyasint,omitempty"`
+	// HasPredecessor is set while an earlier boot of the server may hold permits, for which PermitToken does not vouch.
+	HasPredecessor bool `cbor:"37,keyasint,omitempty"`
 	// IsEmpty is set if the server has never had a volume.
 	IsEmpty bool `cbor:"22,keyasint,omitempty"`
 	// AddressBook is sent with the whole inventory.

@@ -53,18 +53,20 @@ func (i *Issuer) AllowUploads(placement *clustermap.Placement) {
 // RevokeUploads makes IssuePermits omit volume.
 func (i *Issuer) RevokeUploads(volume clustermap.VolumeID) { delete(i.allowed, volume) }
 
-// IssuePermits answers a heartbeat of server that carries token. It returns nil if the server's permits need no change.
+// IssuePermits answers a heartbeat. It returns nil if the server's permits need no change.
 // The caller must verify its leadership before it sends a permit.
-func (i *Issuer) IssuePermits(server clustermap.ServerID, token uint64, now time.Time) *protocol.UploadPermits {
+func (i *Issuer) IssuePermits(request *protocol.HeartbeatRequest, now time.Time) *protocol.UploadPermits {
+	server, token := request.Server.ID, request.PermitToken
 	held := i.servers[server]
 	if held == nil {
 		held = &serverPermits{issueTimes: map[clustermap.VolumeID]time.Time{}}
 		i.servers[server] = held
 	}
 	isCurrent := token != 0 && token == held.latest.Token
-	held.hasConfirmed = held.hasConfirmed || isCurrent
+	isConfirmed := isCurrent && !request.HasPredecessor
+	held.hasConfirmed = held.hasConfirmed || isConfirmed
 	maps.DeleteFunc(held.issueTimes, func(volume clustermap.VolumeID, issueTime time.Time) bool {
-		return isCurrent && held.latest.Durations[volume] == 0 || now.After(getExpiryTime(issueTime, MaxDuration))
+		return isConfirmed && held.latest.Durations[volume] == 0 || now.After(getExpiryTime(issueTime, MaxDuration))
 	})
 	durations, minDuration := map[clustermap.VolumeID]time.Duration{}, MaxDuration
 	for volume, placement := range i.allowed {

@@ -19,8 +19,12 @@ func newPlacement(duration time.Duration) *clustermap.Placement {
 	return &clustermap.Placement{Volume: 7, Replicas: []clustermap.ServerID{1, 2, 3}, PermitDuration: duration}
 }
 
+func newRequest(server clustermap.ServerID, token uint64) *protocol.HeartbeatRequest {
+	return &protocol.HeartbeatRequest{Server: clustermap.Server{ID: server}, PermitToken: token}
+}
+
 func sendHeartbeat(issuer *Issuer, server clustermap.ServerID, holder *Holder, now time.Time) (hasPermits bool) {
-	permits := issuer.IssuePermits(server, holder.GetToken(now), now)
+	permits := issuer.IssuePermits(newRequest(server, holder.GetToken(now)), now)
 	if permits != nil {
 		holder.ReplacePermits(*permits, now)
 	}
@@ -49,7 +53,7 @@ func TestPermitThatAClockStepHasEndedIsRenewedAtOnce(t *testing.T) {
 	issuer.AllowUploads(placement)
 	var replica Holder
 	sendHeartbeat(issuer, 1, &replica, startTime)
-	require.NotNil(t, issuer.IssuePermits(1, replica.GetToken(startTime.Add(time.Hour)), startTime.Add(time.Second)))
+	require.NotNil(t, issuer.IssuePermits(newRequest(1, replica.GetToken(startTime.Add(time.Hour))), startTime.Add(time.Second)))
 }
 
 func TestWaitEndsWithTheFirstExpiryOrAConfirmedRevocation(t *testing.T) {
@@ -85,11 +89,11 @@ func BenchmarkHeartbeat(b *testing.B) {
 		replicas := []clustermap.ServerID{3 * index % serverCount, (3*index + 1) % serverCount, (3*index + 2) % serverCount}
 		issuer.AllowUploads(&clustermap.Placement{Volume: clustermap.NewRandomID[clustermap.VolumeID](), Replicas: replicas})
 	}
-	permits := issuer.IssuePermits(1, 0, startTime)
+	permits := issuer.IssuePermits(newRequest(1, 0), startTime)
 	encoded, err := cbor.Marshal(permits)
 	require.NoError(b, err)
 	for b.Loop() {
-		require.Nil(b, issuer.IssuePermits(1, permits.Token, startTime))
+		require.Nil(b, issuer.IssuePermits(newRequest(1, permits.Token), startTime))
 	}
 	b.ReportMetric(float64(len(encoded)), "bytes/renewal")
 }
@@ -111,7 +115,7 @@ func TestSomeReplicaLacksItsPermitWheneverAFenceIsAllowed(t *testing.T) {
 		inFlight := make([]*heartbeat, len(holders))
 		drawIndex := func() int { return rapid.IntRange(0, len(placement.Replicas)-1).Draw(t, "index") }
 		handle := func(request *heartbeat) {
-			request.response = issuer.IssuePermits(placement.Replicas[request.index], request.token, now)
+			request.response = issuer.IssuePermits(newRequest(placement.Replicas[request.index], request.token), now)
 		}
 		for range 300 {
 			switch index := drawIndex(); rapid.SampledFrom([]string{"allow", "revoke", "sleep", "elect", "restart", "send", "send", "send", "replay", "receive", "receive"}).Draw(t, "step") {

@@ -47,6 +47,7 @@ func (s *Service) resolveMissedBoot(ctx context.Context) (isResolved bool) {
 	var err error
 	if missed.Address != s.node.Self().Address {
 		s.previousAddress = missed.Address
+		s.Predecessor.assumePermits()
 		isRunning, err = s.isRunningOn(ctx, missed.Address)
 	}
 	// Until the boot has passed the missed one, the other replicas refuse its listings.

@@ -37,8 +37,9 @@ const (
 
 // Service keeps a server's address book current and persisted.
 type Service struct {
-	// RemovedServers is stored with the address book.
+	// RemovedServers and Predecessor are stored with the address book.
 	RemovedServers clustermap.RemovedServers
+	Predecessor    Predecessor
 
 	node    *node.Node
 	masters *leaderclient.Client
@@ -57,8 +58,12 @@ type Service struct {
 func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, address, rack string, reclaimsID bool) (*Service, error) {
 	service := &Service{node: n, masters: masters, writeSlot: semaphore.NewWeighted(1), wakeUp: wait.NewSignal()}
 	supersededVersion := service.loadPeers()
-	if previous := n.GetPeer(n.ID).Address; previous != address {
-		service.previousAddress = previous
+	previous, _ := n.Map.GetServer(n.ID)
+	if previous.Address != address {
+		service.previousAddress = previous.Address
+	}
+	if service.previousAddress != "" || previous.Location != 0 && previous.Location != n.Directories.GetLocation() {
+		service.Predecessor.assumePermits()
 	}
 	if err := service.checkDuplicate(ctx); err != nil {
 		return nil, err

@@ -17,6 +17,8 @@ type storedPeers struct {
 	MasterSet protocol.MasterSet  `cbor:"3,keyasint,omitzero"`
 	// SupersededVersion is the version of the boot that wrote the file, if that boot was superseded.
 	SupersededVersion uint64 `cbor:"4,keyasint,omitempty"`
+	// HasPredecessor is the result of Predecessor.MayHavePermits.
+	HasPredecessor bool `cbor:"5,keyasint,omitempty"`
 	// RemovedServers lets masters that have lost their log learn of the removals again.
 	RemovedServers []clustermap.ServerID `cbor:"10,keyasint,omitempty"`
 }
@@ -30,6 +32,9 @@ func (s *Service) loadPeers() (supersededVersion uint64) {
 		s.RemovedServers.MergeIDs(stored.RemovedServers...)
 		s.masters.AddAddresses(stored.Masters)
 		s.masters.MergeMasterSet(stored.MasterSet)
+		if stored.HasPredecessor {
+			s.Predecessor.assumePermits()
+		}
 	}
 	s.stored.Store(new(storedPeers))
 	if len(copies) == 1 {
@@ -68,7 +73,7 @@ func (s *Service) persistPeers(ctx context.Context) error {
 	self := s.node.Self()
 	_, isSuperseded := s.node.Boot.GetVersion() // This precedes the listing, which then has the successor.
 	stored, current := s.stored.Load(), &storedPeers{Servers: s.node.Map.ListServers(), Masters: slices.Sorted(slices.Values(s.masters.Addresses()))}
-	current.MasterSet, current.RemovedServers = s.masters.GetMasterSet(), s.RemovedServers.ListIDs()
+	current.MasterSet, current.RemovedServers, current.HasPredecessor = s.masters.GetMasterSet(), s.RemovedServers.ListIDs(), s.Predecessor.MayHavePermits()
 	if isSuperseded {
 		current.SupersededVersion = self.Version
 	} else {
@@ -76,7 +81,7 @@ func (s *Service) persistPeers(ctx context.Context) error {
 		current.Servers = append(slices.DeleteFunc(current.Servers, func(server clustermap.Server) bool { return server.ID == self.ID }), self)
 	}
 	if computeDigest(current.Servers) == computeDigest(stored.Servers) && slices.Equal(current.Masters, stored.Masters) &&
-		len(current.RemovedServers) == len(stored.RemovedServers) &&
+		len(current.RemovedServers) == len(stored.RemovedServers) && current.HasPredecessor == stored.HasPredecessor &&
 		!current.MasterSet.IsNewerThan(stored.MasterSet) && current.SupersededVersion == stored.SupersededVersion {
 		return nil
 	}
