@@ -17,18 +17,17 @@ var ErrMissingDirectories = errors.New("a data directory of an earlier run is mi
 // admitDirectories runs a startPlan, except for the last writes, which Open leaves to RecordFiles. A server that has
 // only ever had one directory needs no records.
 func (s *Set) admitDirectories(acceptsMissing bool) error {
-	hasRecord := slices.ContainsFunc(s.directories, func(d *Directory) bool { return d.record.ID != 0 })
-	if !hasRecord {
-		if err := s.mergeLegacyHostCopy(); err != nil {
-			return err
-		}
-		if len(s.directories) == 1 {
-			return s.storeIdentity()
-		}
-	}
 	host, err := s.readHostRecord()
 	if err != nil {
 		return err
+	}
+	if !s.hasRecord() {
+		if err := s.mergeLegacyHostCopy(); err != nil {
+			return err
+		}
+		if len(s.directories) == 1 && host.Token == 0 {
+			return s.storeIdentity()
+		}
 	}
 	for {
 		directories, present := s.listRecords()
@@ -36,7 +35,7 @@ func (s *Set) admitDirectories(acceptsMissing bool) error {
 			return s.wrapFailures(ErrNoUsableDirectory)
 		}
 		plan := planStart(present, host, func() uint64 { return uint64(clustermap.NewRandomID[directoryID]()) })
-		if !plan.isProved {
+		if !plan.isProved || s.hasMissedFirstRecords(host) {
 			if !acceptsMissing {
 				return s.wrapFailures(ErrMissingDirectories)
 			}
@@ -62,6 +61,17 @@ func (s *Set) admitDirectories(acceptsMissing bool) error {
 			return nil
 		}
 	}
+}
+
+func (s *Set) hasRecord() bool {
+	return slices.ContainsFunc(s.directories, func(d *Directory) bool { return s.expected.getRecord(d).ID != 0 })
+}
+
+// hasMissedFirstRecords reports whether the directories lack records because they were absent from the start that wrote
+// host. A complete set of several directories has instead been rolled back as a whole, which makes them old disks.
+func (s *Set) hasMissedFirstRecords(host directorySet) bool {
+	isAbsent := func(d *Directory) bool { return d.IsFailed() || !d.hadIdentity() }
+	return host.Token != 0 && !s.hasRecord() && (len(s.directories) == 1 || slices.ContainsFunc(s.directories, isAbsent))
 }
 
 // loadRecords ignores the records of a first start that ended before it had stored the identity.

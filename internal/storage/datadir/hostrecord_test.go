@@ -167,6 +167,47 @@ func TestFirstStartWithRecordsMergesTheCopyOfExpectedOnTheHost(t *testing.T) {
 	require.Equal(t, Revisions{7: 2}, openSet(t, fs.Crash(), "/a", "/b").ListExpectedFiles(Replicas))
 }
 
+// writeEarlierDirectories returns a host whose directories /a and /b have an identity but no record, as f728bdf left them.
+func writeEarlierDirectories(t *testing.T) *memfs.FS {
+	fs := memfs.New()
+	openSet(t, fs, "/a")
+	fs, copied := fs.Crash(), fs.Crash()
+	copied.MoveDirectory("/a", "/b")
+	fs.CopyDirectory(copied, "/b")
+	return fs
+}
+
+func TestDirectoryThatMissedTheFirstRecordsCannotStartAlone(t *testing.T) {
+	for _, paths := range [][]string{{"/b"}, {"/b", "/new"}, {"/b", "/failed"}} {
+		fs := writeEarlierDirectories(t)
+		openSet(t, fs, "/a", "/other").RecordFiles(Journals, Revisions{7: 1})
+		fs = fs.Crash()
+		fs.SetHook(func(_ memfs.Operation, path string) error {
+			if strings.HasPrefix(path, "/failed") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		_, err := Open(fs, paths, logger)
+		require.ErrorIs(t, err, ErrMissingDirectories, "paths %v", paths)
+		openSet(t, fs.Crash(), "/a", "/b")
+		openWithoutMissingDirectories(t, fs, paths...)
+		openSet(t, fs.Crash(), "/b")
+	}
+}
+
+func TestRollbackOfAllDirectoriesToBeforeTheirRecordsNeedsNoOption(t *testing.T) {
+	fs := writeEarlierDirectories(t)
+	backup := fs.Crash()
+	openSet(t, fs, "/a", "/b")
+	fs = fs.Crash()
+	for _, path := range []string{"/a", "/b"} {
+		fs.MoveDirectory(path, "/replaced"+path)
+		fs.CopyDirectory(backup, path)
+	}
+	require.Len(t, openSet(t, fs, "/a", "/b").List(), 2)
+}
+
 func TestDirectoryRecordFormatsAreStable(t *testing.T) {
 	set := directorySet{IDs: []directoryID{4, 5}, Token: 6}
 	encoded, err := hostRecordFile.Format.Encode(set)
