@@ -121,6 +121,24 @@ func TestMovedManifestOfAnEarlierReleaseNeedsItsBaseDirectory(t *testing.T) {
 	})
 }
 
+func TestRelativePathsFollowACopyOfTheirManifestFromTheirRecordedBase(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, release, root string) {
+		if release == "9004693" { // It recorded no directory.
+			return
+		}
+		copyDirectory, err := filepath.EvalSymlinks(t.TempDir())
+		require.NoError(t, errors.Join(err, os.CopyFS(copyDirectory, os.DirFS("."))))
+		t.Chdir(copyDirectory)
+		options := FileOptions{ManifestPath: "lists/below.tsv"}
+		refusal := runPutWithOptions(t, options, "photos")
+		options.BaseDirectory = root
+		outcome := runPutWithOptions(t, options, "photos", "outside")
+		assert.Len(t, mapNamesToIDs(t, outcome), strings.Count(readFile(t, "lists/below.out"), "\n"))
+		assert.Zero(t, outcome.uploadCount)
+		requireRefusal(t, refusal, "pass --base "+copyDirectory+" if its files have moved with it")
+	})
+}
+
 func TestAbsolutePathsOfAnEarlierReleaseFollowACopyOfTheirManifest(t *testing.T) {
 	createPhotos(t, 2)
 	lines := runPut(t.Context(), "photos", nil).lines

@@ -76,16 +76,16 @@ func (m *Manifest) writeMigratedFile() error {
 	}
 	_, err = m.rewritePaths(m.path+migratedSuffix, func(line Line) (string, error) {
 		if base == "" && !filepath.IsAbs(line.Name) {
-			return "", errcode.InvalidArgument.Errorf("no %s file says where the path of line %d starts; pass --base DIR: "+
-				"the directory in which an earlier release ran, or else the manifest's", stateSuffix, line.Number)
+			return "", m.newUnknownBaseError(line)
 		}
 		// 9004693 did not quote the outer spaces of a path.
 		if path := joinPath(base, line.paddedName); line.paddedName != line.Name && strings.TrimSpace(line.paddedName) == line.Name && HasChecksum(path, GetChecksum(line.ID)) {
 			line.Name = line.paddedName
 		}
 		path := m.resolver.resolveFile(joinPath(base, line.Name))
-		// An absolute path follows a manifest that was moved or copied together with its file.
-		if relativePath, err := filepath.Rel(string(m.state.ManifestDirectory), path); err == nil && filepath.IsAbs(line.Name) {
+		// A path at its recorded location follows a manifest that was moved or copied together with its file.
+		isAtRecordedLocation := filepath.IsAbs(line.Name) || base == string(m.state.BaseDirectory)
+		if relativePath, err := filepath.Rel(string(m.state.ManifestDirectory), path); err == nil && isAtRecordedLocation {
 			if movedPath := filepath.Join(m.directory, relativePath); movedPath != path && HasChecksum(movedPath, GetChecksum(line.ID)) {
 				path = movedPath
 			}
@@ -93,6 +93,16 @@ func (m *Manifest) writeMigratedFile() error {
 		return path, nil
 	})
 	return err
+}
+
+func (m *Manifest) newUnknownBaseError(line Line) error {
+	recordedBase, recordedDirectory := string(m.state.BaseDirectory), string(m.state.ManifestDirectory)
+	if relativeBase, err := filepath.Rel(recordedDirectory, recordedBase); err == nil && recordedBase != "" {
+		return errcode.InvalidArgument.Errorf("it was written in %s; pass --base %s if its files have moved with it, or else --base %s",
+			tsv.QuoteIfNeeded(recordedDirectory), tsv.QuoteIfNeeded(filepath.Join(m.directory, relativeBase)), tsv.QuoteIfNeeded(recordedBase))
+	}
+	return errcode.InvalidArgument.Errorf("no %s file says where the path of line %d starts; pass --base DIR, so that DIR/%s is that file today",
+		stateSuffix, line.Number, tsv.QuoteIfNeeded(line.Name))
 }
 
 // selectBaseDirectory returns "" if the directory is unknown.
