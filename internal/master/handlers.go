@@ -141,7 +141,7 @@ func (m *master) handleListVolumes(ctx context.Context, _ *transport.Call, _ *pr
 	var isComplete bool
 	var incompleteReason string
 	if current := m.scheduler.Load(); current != nil {
-		if err := current.CheckVolumeSet(); err != nil {
+		if err := current.VerifyVolumeSet(ctx, m.consensus.RecordServerReport); err != nil {
 			incompleteReason = err.Error()
 		} else {
 			isComplete = m.consensus.VerifyLeader(ctx) == nil

@@ -76,3 +76,34 @@ func TestNewSingleMasterOnAReusedAddressIsNeitherFollowedNorAbsorbed(t *testing.
 		assert.Equal(t, master.Address == masters[0].Address, master.Role == protocol.RoleDown, "%+v", master)
 	}
 }
+
+func TestResumedMasterConfirmsNoListingAfterARecovery(t *testing.T) {
+	cluster, _ := harness.StartSealed(t, localcluster.Config{MasterCount: 1}, 1)
+	paused, directory := cluster.Masters()[0], t.TempDir()
+	client := newClusterClient(t, 0)
+	listVolumes := func() (*protocol.ListVolumesResponse, error) {
+		return protocol.ListVolumes.Call(t.Context(), client, transport.Peer{Address: paused.Address}, &protocol.Empty{})
+	}
+	response, err := listVolumes()
+	require.NoError(t, err)
+	require.True(t, response.IsComplete, response.IncompleteReason)
+	cluster.Apply(cluster.Pause, paused)
+
+	address, err := cluster.AllocateAddress()
+	require.NoError(t, err)
+	recovered := &localcluster.Node{Address: address, Directory: filepath.Join(directory, "master")}
+	require.NoError(t, cluster.DeclareRecovery(recovered))
+	process, err := localcluster.StartProcess([]string{harness.Binary, "master", "--dir", recovered.Directory, "--listen", address}, nil, filepath.Join(directory, "log"))
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, process.Kill()) }()
+	cluster.WaitUntil(func() error {
+		_, err := cluster.TryCommand("seal", "--all", "--wait", "--endpoints", address)
+		return err
+	})
+
+	// The request waits in the socket, so the master handles it before it has heard from a server.
+	time.AfterFunc(100*time.Millisecond, func() { assert.NoError(t, cluster.Resume(paused)) })
+	response, err = listVolumes()
+	require.NoError(t, err)
+	require.False(t, response.IsComplete)
+}

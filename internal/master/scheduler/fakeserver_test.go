@@ -291,6 +291,10 @@ func (c *fakeCluster) CheckFiles(ctx context.Context, peer transport.Peer, _ *pr
 	return &protocol.CheckFilesResponse{}, c.callServer(ctx, peer, nil, time.Millisecond, func(*fakeServer) error { return nil })
 }
 
+func (c *fakeCluster) GetMasterSet(ctx context.Context, peer transport.Peer) (*protocol.MasterSetReport, error) {
+	return &protocol.MasterSetReport{}, c.callServer(ctx, peer, nil, time.Millisecond, func(*fakeServer) error { return nil })
+}
+
 // ListNeedles fails, because the fake logs have no content.
 func (*fakeCluster) ListNeedles(context.Context, transport.Peer, *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
 	return nil, errcode.Unavailable

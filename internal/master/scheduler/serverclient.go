@@ -19,6 +19,7 @@ type ServerClient interface {
 	Drop(ctx context.Context, peer transport.Peer, orders []protocol.DropOrder) error
 	ListNeedles(ctx context.Context, peer transport.Peer, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error)
 	CheckFiles(ctx context.Context, peer transport.Peer, request *protocol.CheckFilesRequest) (*protocol.CheckFilesResponse, error)
+	GetMasterSet(ctx context.Context, peer transport.Peer) (*protocol.MasterSetReport, error)
 	// ExchangeCalls takes the replies in a heartbeat of server, and returns the calls for the response.
 	ExchangeCalls(server clustermap.ServerID, replies []transport.EmbeddedReply) []transport.EmbeddedCall
 }
@@ -79,4 +80,8 @@ func (c networkClient) CheckFiles(ctx context.Context, peer transport.Peer, requ
 
 func (c networkClient) ListNeedles(ctx context.Context, peer transport.Peer, request *protocol.ListNeedlesRequest) (*protocol.ListNeedlesResponse, error) {
 	return callServer(ctx, c, protocol.ListNeedles, peer, request)
+}
+
+func (c networkClient) GetMasterSet(ctx context.Context, peer transport.Peer) (*protocol.MasterSetReport, error) {
+	return callServer(ctx, c, protocol.ExchangeMasterSet, peer, &protocol.MasterSet{})
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,10 +12,16 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
-// maxNamedServerCount bounds the server IDs in one error.
-const maxNamedServerCount = 32
+const (
+	// maxNamedServerCount bounds the server IDs in one error.
+	maxNamedServerCount = 32
+	// masterSetPollTimeout allows for a call that is embedded in the next heartbeat's response.
+	masterSetPollTimeout = 2 * protocol.HeartbeatInterval
+)
 
 // peerSet holds the entries of the address books that servers have reported, or that a recovery has imported. After a
 // loss of the log, they are the only evidence of servers that share no volume with the running ones.
@@ -121,17 +128,49 @@ func (s *Scheduler) CheckVolumeSet() error {
 	if s.state.Map.CountVolumes() == 0 {
 		return errors.New("the masters know no volume yet")
 	}
-	// Servers that do not report here may follow masters that have created further volumes.
 	holders := s.state.ListHolders()
 	holderCount := len(holders)
 	silent := slices.DeleteFunc(holders, func(id clustermap.ServerID) bool {
 		server := s.registry.GetServer(id)
 		return server != nil && server.IsReporting()
 	})
-	if len(silent) >= clustermap.QuorumSize && 2*len(silent) >= holderCount {
-		return fmt.Errorf("%d of the %d servers that hold slots do not report to the leader, expected fewer than half", len(silent), holderCount)
+	return checkSilentHolders(len(silent), holderCount)
+}
+
+// checkSilentHolders fails if enough servers are silent to follow other masters, which may have created further volumes.
+func checkSilentHolders(silentCount, holderCount int) error {
+	if silentCount >= clustermap.QuorumSize && 2*silentCount >= holderCount {
+		return fmt.Errorf("%d of the %d servers that hold slots do not report to the leader, expected fewer than half", silentCount, holderCount)
 	}
 	return nil
+}
+
+// VerifyVolumeSet is CheckVolumeSet with evidence from after the start of the call. Raft does not depose a leader that
+// "master recover" has replaced, and after a pause its heartbeats are of any age. So it asks the servers for their
+// master sets, and fails if isSuperseded is true for one.
+func (s *Scheduler) VerifyVolumeSet(ctx context.Context, isSuperseded func(protocol.MasterSet) bool) error {
+	if err := s.CheckVolumeSet(); err != nil {
+		return err
+	}
+	holders := s.state.ListHolders()
+	silentCount := len(holders)
+	for reply := range parallel.Stream(holders, func(server clustermap.ServerID) (*protocol.MasterSetReport, error) {
+		// The remaining calls outlast an early result, because a canceled call closes its connection.
+		callCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), masterSetPollTimeout)
+		defer cancel()
+		return s.config.Servers.GetMasterSet(callCtx, s.getPeer(server))
+	}) {
+		if reply.Err != nil {
+			continue
+		}
+		if isSuperseded(reply.Value.MasterSet) {
+			return fmt.Errorf("server %s follows the newer masters %v", reply.Item, reply.Value.MasterSet.Addresses)
+		}
+		if silentCount--; checkSilentHolders(silentCount, len(holders)) == nil {
+			break
+		}
+	}
+	return checkSilentHolders(silentCount, len(holders))
 }
 
 // confirmServers commits an operator's statement that the status names every server.

@@ -196,3 +196,19 @@ func TestOnlyAVolumeThatIsCreatedBesideUnknownOnesMayShareItsID(t *testing.T) {
 		requireNewVolumes(false)
 	})
 }
+
+func TestVolumeSetNeedsRepliesFromAfterTheCall(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		leader := c.leader.Load()
+		verifyVolumeSet := func(isSuperseded bool) error {
+			return leader.VerifyVolumeSet(t.Context(), func(protocol.MasterSet) bool { return isSuperseded })
+		}
+		require.ErrorContains(t, verifyVolumeSet(true), "follows the newer masters")
+		holders := leader.state.ListHolders()
+		c.killServers(holders[:clustermap.QuorumSize-1]...)
+		require.NoError(t, verifyVolumeSet(false))
+		c.killServers(holders[clustermap.QuorumSize-1])
+		require.NoError(t, c.checkVolumeSet(), "the heartbeats have not timed out")
+		require.ErrorContains(t, verifyVolumeSet(false), "do not report to the leader")
+	})
+}
