@@ -37,8 +37,3 @@ func PlanMemory(maxPhotoSize, cacheSize, processLimit int64) (MemoryBudget, erro
 	}
 	return MemoryBudget{TransferSize: int64(factor * float64(budget.TransferSize)), CacheSize: int64(factor * float64(cacheSize))}, nil
 }
-
-// GetProcessMemoryBound returns the heap bound of a process without a cache or a memory limit.
-func GetProcessMemoryBound(maxPhotoSize int64) int64 {
-	return MemoryBudget{TransferSize: GetMemoryLimit(maxPhotoSize)}.GetHeapBound()
-}

@@ -27,6 +27,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/s3/api"
 	"github.com/bellhaven-photos/bellstore/internal/s3/index"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
@@ -36,8 +37,7 @@ const (
 	secretKey = "test-secret-key"
 	region    = "us-east-1"
 	mebibyte  = 1 << 20
-	// photoSize is the size at which the gateway splits a content.
-	photoSize = 8 * mebibyte
+	photoSize = api.MaxPhotoSize
 
 	credentialsDocument = `{"keys": [
 		{"access_key": "application", "secret_key": "test-secret-key"},

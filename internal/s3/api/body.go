@@ -21,8 +21,8 @@ import (
 const (
 	// maxWriteSize is S3's limit for one put, copy or part.
 	maxWriteSize = 5 << 30
-	// A larger content than maxPhotoSize is split. This bounds the memory of a request, and is the AWS CLI's part size.
-	maxPhotoSize = 8 << 20
+	// MaxPhotoSize is the size at which a content is split. It bounds the memory of a request, and is the AWS CLI's part size.
+	MaxPhotoSize = 8 << 20
 )
 
 var errResponseWrite = errors.New("write the response")
@@ -83,7 +83,7 @@ func (b *requestBody) storeContent(reader *payload.Reader, sizes signature.SizeR
 	}
 	return c.WriteContent(c.ctx, func(writer *objectstore.Writer) error {
 		for size := int64(0); ; {
-			chunk, isLast, err := b.readChunk(lookahead, min(maxPhotoSize, sizes.Max-size))
+			chunk, isLast, err := b.readChunk(lookahead, min(MaxPhotoSize, sizes.Max-size))
 			if err != nil {
 				return err
 			}

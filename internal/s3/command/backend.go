@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bellhaven-photos/bellstore/client"
-	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/s3/index"
@@ -65,7 +64,7 @@ func (f *backendFlags) runWithStore(ctx context.Context, run func(*objectstore.S
 		return err
 	}
 	defer photos.Close()
-	return run(&objectstore.Store{Index: nameIndex, Client: photos, Admission: admission.New(admission.Config{}), Logger: f.logger})
+	return run(&objectstore.Store{Index: nameIndex, Client: photos, Logger: f.logger})
 }
 
 // bindCluster needs the cluster only for a new index, which a mistyped --cluster-id must not bind.

@@ -84,6 +84,10 @@ func (f *serveFlags) runGateway(ctx context.Context, backend *backendFlags) erro
 	if err != nil {
 		return err
 	}
+	budget, err := admission.PlanMemory(api.MaxPhotoSize, 0, autotune.GetCgroupMemoryLimit())
+	if err != nil {
+		return err
+	}
 	listener, err := f.openListener(tlsConfig)
 	if err != nil {
 		return err
@@ -93,6 +97,7 @@ func (f *serveFlags) runGateway(ctx context.Context, backend *backendFlags) erro
 		if err := backend.bindCluster(ctx, store); err != nil {
 			return err
 		}
+		store.Admission = admission.New(admission.Config{MemoryLimit: budget.TransferSize})
 		registry := prometheus.NewRegistry()
 		httpapi.RegisterCertificateExpiry(registry, transport.Security{TLS: tlsConfig}.GetSecondsUntilExpiry)
 		health := newMonitor(store, registry)
@@ -100,7 +105,7 @@ func (f *serveFlags) runGateway(ctx context.Context, backend *backendFlags) erro
 		defer loops.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		loops.Go(func() { autotune.Run(ctx, autotune.DefaultGCPercent, admission.GetProcessMemoryBound(0)) })
+		loops.Go(func() { autotune.Run(ctx, autotune.DefaultGCPercent, budget.GetHeapBound()) })
 		loops.Go(func() { health.runProbes(ctx) })
 		loops.Go(func() { store.RunCollector(ctx) })
 		loops.Go(func() { store.RunExpiry(ctx, f.orphanDelay, f.uploadExpiry) })

@@ -13,7 +13,7 @@ import (
 type Store struct {
 	Index  *index.Index
 	Client *client.Client
-	// Admission bounds the memory of the photos in transit.
+	// Admission bounds the memory of the photos in transit. CheckObjects does not need it.
 	Admission *admission.Controller
 	Logger    *slog.Logger
 }

@@ -38,7 +38,7 @@ url = client.generate_presigned_url("get_object", {**name, "ResponseContentDispo
 assert send_request(url) == (200, small)
 assert send_request(url.replace(".jpg?", ".png?"))[0] == 403
 assert send_request(client.generate_presigned_url("get_object", name, ExpiresIn=-10))[0] == 403
-assert send_request(client.generate_presigned_url("list_objects_v2", {"Bucket": bucket}))[0] == 200
+assert send_request(client.generate_presigned_url("list_objects", {"Bucket": bucket}))[0] == 200
 url = client.generate_presigned_url("put_object", {**name, "ContentType": "image/png", "Metadata": {"camera": "z6"}})
 assert send_request(url, "PUT", b"new", {"Content-Type": "text/html"})[0] == 403
 assert send_request(url, "PUT", b"new", {"Content-Type": "image/png", "x-amz-copy-source": f"{bucket}/large"})[0] == 403
