@@ -80,7 +80,8 @@ second of the previous version. With it, rclone compares only the size of a mult
 ## Backup and restore
 
 A key needs its row and its photos, and a deleted photo does not return. So restore both to the same time if you can: keep a continuous archive of
-PostgreSQL's log, and recover to the time that the store's backup covers. Otherwise back up the store first and the index second, with `pg_dump` or `sqlite3 .backup`.
+PostgreSQL's log, and recover to the time that the store's backup covers. Otherwise back up the index first, with `pg_dump` or `sqlite3 .backup`,
+and the store second. Then only the keys that were overwritten or deleted in between lack their photos.
 
 | Restored | Effect |
 | --- | --- |
@@ -105,4 +106,17 @@ PostgreSQL's log, and recover to the time that the store's backup covers. Otherw
 
 ## Compatibility
 
-@CEPH@
+The tests use aws-sdk-go-v2, minio-go, the AWS CLI, boto3, rclone and Chromium with their default settings.
+
+Of 718 cases in Ceph's s3-tests (5b39871; `test_s3.py` and `test_headers.py` without lifecycle, logging, IAM and cloud cases), 276 pass,
+409 fail after a `NotImplemented`, and 33 fail otherwise:
+
+| Cases | Deviation |
+| --- | --- |
+| 10 | The case removes or changes a header that boto3 then sets again. The suite marks these as failing on Ceph too |
+| 5 | There is one account, and no anonymous access: a key without `buckets` sees and uses every bucket |
+| 6 | Dates: version 4 needs `X-Amz-Date` in its own format; version 2 ignores an empty one, and answers a date before 1970 with `RequestTimeTooSkewed` |
+| 3 | A `partNumber` past the last part gives 416 `InvalidPartNumber`, not 400 |
+| 2 | An unknown `Expect` gives 417 |
+| 2 | The names `expiration` and `conditions` in a POST policy ignore letter case |
+| 1 each | Metadata in UTF-8 returns as the same bytes. The location is empty. A part number listed twice is refused. A key with C1 control characters is valid. A delete returns no `x-amz-delete-marker` |

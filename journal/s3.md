@@ -1,0 +1,148 @@
+# The S3 gateway
+
+Applications and tools speak S3, a lost response leaves an orphan, and a browser cannot send a token. `bellstore-s3` answers all three as a layer above the Go client.
+[The draft of its manual](s3-manual-draft.md) has its behavior. All figures here are local and noisy: 4 cores of a 32-core virtual machine at a load average of 35 to 70, data in the page cache.
+
+| Package under `internal/s3` | Job |
+| --- | --- |
+| `command` | Flags, the listener, readiness, `check` and `confirm-restore` |
+| `api` | Routing, the operations and their XML |
+| `signature`, `payload` | Authentication; decoding and checksums of bodies |
+| `objectstore` | Contents as photos, and the collector |
+| `index` | All SQL, for both databases |
+
+## versitygw, or a subset on net/http
+
+Each served a signed GET from memory, with no index and no store, on 2 cores against `wrk` on 2 others. MinIO (2025-01-20) read one object from 14 directories at 10+4. Three alternating runs of 2 s:
+
+| Server CPU per GET, µs | 20 KB | 300 KB |
+| --- | --- | --- |
+| `net/http` with the SDK's signer | 43, 38, 40 | 71, 82, 96 |
+| versitygw 1.12.0 | 106, 72, 93 | 149, 120, 158 |
+| MinIO, the whole read | 1,420, 1,145, 1,010 | 1,440, 1,635, 1,415 |
+
+**Wrong guess: that speed would decide.** versitygw costs 50 to 70 µs more, a tenth of the budget for twice MinIO's rate. Its behavior decided:
+
+- It answered `GET /bucket/key?renameObject=`, an unknown subresource, with the object. "Never silently ignored" would need our own table of operations in front of its router.
+- It refused the keys `../100` and `a/../../100` with 400.
+- It sets no read, write or idle timeout, and has no option for one. With `net/http` the gateway shares the servers' progress deadlines and eviction.
+- Its `Backend` is asked for a bucket's ACL and policy, which would be further queries or a cache. Read-only keys would have to be expressed in those.
+- It brings 74 modules.
+
+The price is that the protocol is our code. Hashes, CRCs, XML, forms and URI escaping are libraries, but **the canonical request is not**, which was the plan. Both of AWS's Go signers only sign.
+That of aws-sdk-go-v2 never signs `User-Agent`, `Expect` or `Transfer-Encoding`, so it cannot verify a client that does. smithy-go's `aws-http-auth` cannot express the `STREAMING-*` payloads.
+Neither exposes the signing key that trailers and forms need. The tests therefore sign only with other people's code: the Go SDK, minio-go and botocore.
+
+Real clients corrected four assumptions:
+
+| Client | Behavior |
+| --- | --- |
+| boto3 1.43 | Presigns URLs and forms with signature version 2 by default, so that version is supported |
+| AWS CLI 2.36 | Without a region, creates buckets in `aws-global`. Sends `x-amz-object-annotation-directive` with each copy |
+| minio-go | Sends `x-amz-checksum-algorithm` with a put |
+| rclone | Sends objects of up to 200 MiB in one put, above the store's limit of 64 MiB. So a content is split into photos of 8 MiB |
+
+The table of operations refuses unknown headers, so a new client release can need a new entry, as the CLI's did. Ignoring them would instead drop an encryption key or a retention date.
+
+## Proving that a photo is the gateway's
+
+The store assigns IDs. After a crash between the upload and the row, nothing names the photo.
+
+| Option | Why not |
+| --- | --- |
+| List the store, and delete what the index lacks | Deletes other clients' photos, and everything after a restore of an older index |
+| Mark the photo, in its content type, with the ID of an intent row | The collector must list volumes with the admin scope and read each header. It can never know that a paused primary will not write the photo later |
+| Let the caller choose the ID | Changes the storage protocol |
+
+The uploader already chooses each attempt's cookie, and the store can already [cancel](../docs/guarantees.md#abandoned-upload-attempts) an attempt by volume, cookie and checksum, even before it is written.
+`PutRecorded` and `CancelAttempt` only expose that. A put is:
+
+1. For each transmission, commit a row in `attempts`, and then send.
+2. In one transaction, delete the rows of the acknowledged attempts, write the object, and queue the photos that it replaces. If an attempt's row is gone, fail.
+
+The collector moves idle attempts to the queue in a transaction that deletes the same rows. Exactly one of the two wins each row, so no clock or timeout matters for safety, and a failed request can
+abandon its write while its commit is in doubt. The cost is a second synced commit per put. Nothing scans the store.
+
+**An older index.** Its queue is safe, because a queued photo is unreferenced in every later state. Its attempts and multipart uploads are not: they may have been committed after the backup.
+A restore cannot be detected reliably. PostgreSQL's timeline misses file-system snapshots, and a witness photo in the store misses a restore within its rotation interval. So the operator states it with
+`confirm-restore`, which forgets those rows, and a gateway expires nothing for its first 20 minutes. If the operator does not, the photos of the uploads in flight at the backup are deleted. No key of the
+restored index names them, so that matters only to someone who later returns to a newer index.
+
+The index stores its cluster's ID. Recording an attempt and claiming from the queue both check it, so a gateway that still runs against the old cluster after `confirm-restore` can do neither.
+
+## Reads that race with overwrites
+
+A read of one photo that finds it deleted looks the key up again. If the row is unchanged, the photo is lost, which is a 500. A response of several photos cannot switch versions, so their
+deletion is due after 15 s, and a running download postpones it every 5 s with an update that normally matches no row. Pins would cost each large read two commits. A fixed delay would either cut slow downloads or keep deleted bytes for hours.
+
+A copy stores the bytes again. Shared photos would need reference counts, and would end the rule that a queued photo is unreferenced for good.
+
+## The index
+
+One text of SQL serves both databases, with five placeholders. Keys are `BYTEA`, which sorts by bytes under any collation and allows NUL; the tests run PostgreSQL with an ICU collation.
+An overwrite locks and updates the row. `DELETE ... RETURNING` and an insert would be shorter, but under read committed a second writer would find the key absent, which breaks `If-Match`.
+
+`go test ./test/s3 -run '^$' -bench IndexSize -benchtime 1x`, medians of 500 alternating single requests:
+
+| ms, with 10,000 and 10 million keys | PostgreSQL 15 | SQLite |
+| --- | --- | --- |
+| GET of 20 KB | 1.51, 1.55 | 1.49, 1.50 |
+| Page of 1,000 keys | 5.24, 5.88 | 6.15, 5.91 |
+| Page of 1,000 common prefixes, of one key each | 2.79, 3.23 | 3.73, 3.84 |
+| Bytes per key, of 37 bytes, with a content type and a CRC | 383 | 292 |
+
+The target of at most twice the time is met in memory. Keys were loaded in order, and random inserts fill a B-tree less. Extrapolated to 3 billion keys, PostgreSQL holds at least 1.15 TB.
+A GET is one query, which took 66 to 75 µs of its CPU, so 120,000 reads a second need about 9 cores, and a disk read for each uncached page. A put is a query and two commits: 16,000 commits a second at 8,000 uploads.
+
+## Rates
+
+`taskset -c CORES go test ./test/s3 -run '^$' -bench Peers -benchtime 1x -timeout 30m`, with `minio` and `weed` on `PATH`. Every system and the driver share the cores. This run had
+`-put-count 1000 -get-duration 3s`, 64 clients and verified bytes:
+
+| Per second, three alternating runs | On PostgreSQL | On SQLite | MinIO | SeaweedFS 4.18 |
+| --- | --- | --- | --- | --- |
+| GET, 20 KB | 3,663, 4,740, 3,222 | 4,650, 4,906, 3,702 | 3,011, 2,924, 2,626 | 3,565, 3,054, 2,883 |
+| GET, 300 KB | 2,736, 2,730, 3,124 | 3,444, 3,092, 3,525 | 1,062, 1,279, 1,605 | 1,192, 1,293, 1,326 |
+| PUT, 20 KB | 828, 862, 1,179 | 502, 679, 642 | 347, 332, 185 | 1,054, 1,398, 1,093 |
+| PUT, 300 KB | 614, 262, 609 | 227, 465, 477 | 196, 232, 155 | 288, 398, 341 |
+
+Against the faster peer, the medians on PostgreSQL are 1.2 and 2.1 for GET (target 2), and 0.8 and 1.8 for PUT (target 1). **Both targets are missed at 20 KB.** MinIO is one process with no network hop.
+SeaweedFS is configured with `fsync`, but we did not check that its S3 path and its filer's store obey it.
+
+With `wrk` at 4,300 to 4,900 GETs a second, one took 215 to 250 µs in the gateway, 66 to 75 in PostgreSQL, and 437 to 521 in the 16 servers. So a free gateway would still miss the target here.
+Our guess is that at 300 reads a second per server, leases and wake-ups are shared by few reads. The gateway's profile is flat: the query 25%, the store's client 21%, the signature 12%, the response 11%.
+
+## Checks
+
+`TestHistory` runs 12 clients through two gateways on PostgreSQL, with an orphan delay of 1 s. Gateways and the database are killed and paused while 4 servers are killed or paused. porcupine checks each key,
+and the store must end with exactly the index's photos and one foreign photo. With `-history-seed 2 -history-rounds 6` it passed with 42,233 completed operations on 231 keys, and 1,666 writes of unknown outcome.
+
+Each of these planted bugs failed a test:
+
+| Planted bug | Test |
+| --- | --- |
+| Rows cached for 5 ms | `TestHistory`: not linearizable |
+| The collector skips cancellations | `TestHistory`: 6 orphans |
+| No row lock, no bucket lock, a commit that ignores a missing attempt, no seek past a common prefix | `TestIndex` |
+| No second lookup; no postponement | `TestAPI` |
+| `confirm-restore` forgets nothing | `TestRecovery` |
+
+By hand, a download of 190 MiB that took over 2 minutes was exact although its key was deleted after 5 s, and a put of 9 MiB at 75 KB/s succeeded. rclone without `--checksum` left a stale object in 5 of 5 tries
+with overwrites of the same size within a second.
+
+The manual has the counts of Ceph's s3-tests. They ran on PostgreSQL with botocore's own signer. The fixture's cleanup was replaced, because it lists versions, and a case counts as `NotImplemented` if the gateway
+sent a 501 during it. The first run found two deviations that are fixed: the prefix of a version 1 listing was URL-encoded, and a form's checksum needed a condition in the policy.
+
+## State
+
+Everything in the manual's draft is built, and tested by its author only. `cmd/bellstore-s3` and `cluster up --s3` need the build tag `preview`. The client's three new methods are public.
+
+## Next steps
+
+1. An independent test, above all of the signatures and of the restore procedure. `confirm-restore --cluster-id` is tested with a second cluster, but not with one restored from a backup.
+2. Salvage gives the photos of a lost volume new IDs, and nothing rewrites the rows. Their keys give 503. This needs a command that applies salvage's mapping.
+3. A queued deletion for a volume that is fenced, or that a restored cluster lacks, is retried every 10 s for ever, with a warning.
+4. Run both benchmarks on a quiet machine. For small puts, batch the statements of a transaction, and commit concurrent writes together on SQLite. For small reads, find the servers' cost at low rates first.
+5. Unchecked: a distributed PostgreSQL, a connection pooler, and synchronous replication. With the last, a commit that is canceled while it waits for the standby becomes visible, and so does its queued deletion.
+6. The gateway has no connection limit, and sends nothing during a long copy, so a client may time out on one of several GiB. Rows have no checksum of their own.
+7. To release it: remove the build tags, move the draft to `docs/s3.md` and the unit to `deploy/systemd`, add the program to the release archive, and add alerts for its metrics.
