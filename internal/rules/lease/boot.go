@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// minEstablishmentIncrement is the least rise of the sequence number at the first catch-up. A start adds only 1,
 	// so the disks of an earlier boot stay below an established one for at least that many starts.
 	minEstablishmentIncrement = 1000
+	// maxEarlierVersionCount bounds the chance that a boot of other disks has the remainder of an own one.
+	maxEarlierVersionCount = 32
 )
 
 // Boot is the claim of one process to its server ID. Of two boots of one ID, the one whose address book
@@ -27,6 +30,8 @@ type Boot struct {
 	readWallClock func() int64
 	// previousVersion is that of the last boot that the disks record, or zero.
 	previousVersion uint64
+	// earlierVersions has those of the boots on these disks that may have ended before they stored their establishment.
+	earlierVersions []uint64
 	// version and isSuperseded are written with mutex held. isSuperseded never reverts.
 	version      atomic.Uint64
 	isSuperseded atomic.Bool
@@ -40,10 +45,13 @@ type Boot struct {
 
 // NewBoot enters self into addressBook, which must hold only what the disks of the server record. Its version is the
 // least that exceeds the recorded one, so any peer that knows a boot which those disks have missed refuses it.
-// readWallClock returns Unix nanoseconds.
-func NewBoot(addressBook *clustermap.Map, self clustermap.Server, id clustermap.BootID, readWallClock func() int64) *Boot {
+// readWallClock returns Unix nanoseconds. earlierVersions is the stored result of ListEarlierVersions.
+func NewBoot(addressBook *clustermap.Map, self clustermap.Server, id clustermap.BootID, readWallClock func() int64, earlierVersions ...uint64) *Boot {
 	previous, _ := addressBook.GetServer(self.ID)
 	b := &Boot{id: id, addressBook: addressBook, readWallClock: readWallClock, previousVersion: previous.Version, entry: self}
+	if previous.Version != 0 {
+		b.earlierVersions = append(slices.Clone(earlierVersions[max(0, len(earlierVersions)+1-maxEarlierVersionCount):]), previous.Version)
+	}
 	b.setSequenceNumber(previous.Version/versionSpread + 1)
 	return b
 }
@@ -77,8 +85,7 @@ func (b *Boot) compareWithAddressBook() (known clustermap.Server) {
 	if known.Version <= b.entry.Version || b.isSuperseded.Load() {
 		return known
 	}
-	// The previous boot may have ended before it stored the version of its establishment.
-	isPreviousBoot := b.previousVersion != 0 && known.Version%versionSpread == b.previousVersion%versionSpread
+	isPreviousBoot := slices.ContainsFunc(b.earlierVersions, func(version uint64) bool { return version%versionSpread == known.Version%versionSpread })
 	hasOtherDisks := !isPreviousBoot && known.Location != 0 && known.Location != b.entry.Location
 	switch {
 	case b.isEstablished || hasOtherDisks:
@@ -87,6 +94,15 @@ func (b *Boot) compareWithAddressBook() (known clustermap.Server) {
 		b.setSequenceNumber(known.Version/versionSpread + 1)
 	}
 	return known
+}
+
+// ListEarlierVersions returns the versions that must be stored with an entry that is read after the call. An established
+// entry needs none, because it exceeds those of the earlier boots.
+func (b *Boot) ListEarlierVersions() []uint64 {
+	if b.IsEstablished() {
+		return nil
+	}
+	return b.earlierVersions
 }
 
 // MayLackUploadsOf reports whether missed, a later boot, follows an establishment that the disks do not record.

@@ -57,7 +57,7 @@ type Service struct {
 // A server that was superseded before this start stays so, unless reclaimsID is set.
 func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, address, rack string, reclaimsID bool) (*Service, error) {
 	service := &Service{node: n, masters: masters, writeSlot: semaphore.NewWeighted(1), wakeUp: wait.NewSignal()}
-	supersededVersion := service.loadPeers()
+	supersededVersion, earlierVersions := service.loadPeers()
 	previous, _ := n.Map.GetServer(n.ID)
 	if previous.Address != address {
 		service.previousAddress = previous.Address
@@ -75,7 +75,7 @@ func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, addre
 		}
 	}
 	if supersededVersion == 0 || reclaimsID {
-		n.StartBoot(address, rack)
+		n.StartBoot(address, rack, earlierVersions...)
 	} else {
 		n.Boot = lease.NewSupersededBoot(n.Map, clustermap.Server{ID: n.ID, Address: address, Rack: rack, Version: supersededVersion})
 	}

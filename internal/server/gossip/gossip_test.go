@@ -84,3 +84,32 @@ func TestReturningDirectoryUndoesNoConfirmedBoot(t *testing.T) {
 		require.Equal(t, expected, runMember(paths), "directories %v", paths)
 	}
 }
+
+func TestRepeatedCrashesDoNotLookLikeARollbackOrACopy(t *testing.T) {
+	for name, lastPath := range map[string]string{"same location": "/a", "other location": "/b"} {
+		disk := memfs.New()
+		startServer := func(path string) *node.Node {
+			server := nodetest.Start(t, disk, clustermap.NewMap(), path)
+			server.Map, server.BootID = clustermap.NewMap(), clustermap.NewRandomID[clustermap.BootID]()
+			_, err := Open(t.Context(), server, leaderclient.New(server.Client, nil), "server:1", "", false)
+			require.NoError(t, err)
+			disk = disk.Crash()
+			return server
+		}
+		// Only the peers have stored the version of the first catch-up.
+		established := startServer("/a").Self()
+		established.Version += 1 << 50
+		for range 3 {
+			startServer("/a")
+		}
+		if lastPath != "/a" {
+			disk.MoveDirectory("/a", lastPath)
+		}
+		last := startServer(lastPath)
+		last.Map.MergeServers(established)
+		_, hasMissedBoot := last.Boot.FindMissedBoot()
+		require.False(t, hasMissedBoot, name)
+		require.NoError(t, last.Boot.CheckCurrent(), name)
+		require.Greater(t, last.Self().Version, established.Version, name)
+	}
+}

@@ -19,13 +19,15 @@ type storedPeers struct {
 	SupersededVersion uint64 `cbor:"4,keyasint,omitempty"`
 	// HasPredecessor is the result of Predecessor.MayHavePermits.
 	HasPredecessor bool `cbor:"5,keyasint,omitempty"`
+	// EarlierVersions is the result of lease.Boot.ListEarlierVersions.
+	EarlierVersions []uint64 `cbor:"6,keyasint,omitempty"`
 	// RemovedServers lets masters that have lost their log learn of the removals again.
 	RemovedServers []clustermap.ServerID `cbor:"10,keyasint,omitempty"`
 }
 
 // loadPeers merges the copies of all directories. If they differ, the first persistPeers replaces them.
-// It returns the SupersededVersion of the last boot, or zero.
-func (s *Service) loadPeers() (supersededVersion uint64) {
+// It returns the SupersededVersion and the EarlierVersions of the last boot.
+func (s *Service) loadPeers() (supersededVersion uint64, earlierVersions []uint64) {
 	copies := datadir.DecodeInitialCopies[storedPeers](s.node.Directories, datadir.PeersFile)
 	for _, stored := range copies {
 		s.node.Map.MergeServers(stored.Servers...)
@@ -44,10 +46,10 @@ func (s *Service) loadPeers() (supersededVersion uint64) {
 	for _, stored := range copies {
 		// A copy with an earlier entry is from a directory that has missed a later boot.
 		if slices.Contains(stored.Servers, latest) {
-			supersededVersion = max(supersededVersion, stored.SupersededVersion)
+			supersededVersion, earlierVersions = max(supersededVersion, stored.SupersededVersion), stored.EarlierVersions
 		}
 	}
-	return supersededVersion
+	return supersededVersion, earlierVersions
 }
 
 // persistBoot precedes the first message of the boot, which the next start would otherwise take for one that its disks
@@ -70,6 +72,7 @@ func (s *Service) persistPeers(ctx context.Context) error {
 		return err
 	}
 	defer s.writeSlot.Release(1)
+	earlierVersions := s.node.Boot.ListEarlierVersions()
 	self := s.node.Self()
 	_, isSuperseded := s.node.Boot.GetVersion() // This precedes the listing, which then has the successor.
 	stored, current := s.stored.Load(), &storedPeers{Servers: s.node.Map.ListServers(), Masters: slices.Sorted(slices.Values(s.masters.Addresses()))}
@@ -79,6 +82,7 @@ func (s *Service) persistPeers(ctx context.Context) error {
 	} else {
 		// The next start takes the own entry for a boot that has run on these disks.
 		current.Servers = append(slices.DeleteFunc(current.Servers, func(server clustermap.Server) bool { return server.ID == self.ID }), self)
+		current.EarlierVersions = earlierVersions
 	}
 	if computeDigest(current.Servers) == computeDigest(stored.Servers) && slices.Equal(current.Masters, stored.Masters) &&
 		len(current.RemovedServers) == len(stored.RemovedServers) && current.HasPredecessor == stored.HasPredecessor &&

@@ -16,9 +16,10 @@ import (
 const bootQueryTimeout = 5 * time.Second
 
 // StartBoot enters the node into Map with address, rack and a version above that of its known entry.
-func (n *Node) StartBoot(address, rack string) {
+// earlierVersions is that of lease.NewBoot.
+func (n *Node) StartBoot(address, rack string, earlierVersions ...uint64) {
 	self := clustermap.Server{ID: n.ID, Address: address, Rack: rack, Location: n.Directories.GetLocation()}
-	n.Boot = lease.NewBoot(n.Map, self, n.BootID, func() int64 { return time.Now().UnixNano() })
+	n.Boot = lease.NewBoot(n.Map, self, n.BootID, func() int64 { return time.Now().UnixNano() }, earlierVersions...)
 }
 
 // ConfirmBoots runs a lease.BootQuery. After it has succeeded, Client refuses the replies of a replica
