@@ -43,7 +43,7 @@ type Config struct {
 	RequireReadToken bool
 	// TransferMemorySize is the admission.Config.MemoryLimit of the gateway.
 	TransferMemorySize int64
-	CacheMaxAge  time.Duration
+	CacheMaxAge        time.Duration
 	// CORSOrigins is a result of httpapi.ParseOrigins.
 	CORSOrigins []string
 	Logger      *slog.Logger

@@ -17,11 +17,7 @@ import (
 // The CBOR library reports no error for two fields with one key, and encodes neither.
 func TestNoStructOfTheProjectRepeatsACBORKey(t *testing.T) {
 	fileSet, keyCount := token.NewFileSet(), 0
-	checkStruct := func(node ast.Node) bool {
-		structType, isStruct := node.(*ast.StructType)
-		if !isStruct {
-			return true
-		}
+	checkStruct := func(structType *ast.StructType) {
 		isUsed := map[string]bool{}
 		for _, field := range structType.Fields.List {
 			if field.Tag == nil {
@@ -34,17 +30,19 @@ func TestNoStructOfTheProjectRepeatsACBORKey(t *testing.T) {
 				keyCount++
 			}
 		}
-		return true
 	}
 	require.NoError(t, filepath.WalkDir("../..", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || filepath.Ext(path) != ".go" {
 			return err
 		}
 		file, err := parser.ParseFile(fileSet, path, nil, parser.SkipObjectResolution)
-		if err == nil {
-			ast.Inspect(file, checkStruct)
+		require.NoError(t, err)
+		for node := range ast.Preorder(file) {
+			if structType, isStruct := node.(*ast.StructType); isStruct {
+				checkStruct(structType)
+			}
 		}
-		return err
+		return nil
 	}))
 	require.NotZero(t, keyCount)
 }
