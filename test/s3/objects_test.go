@@ -248,6 +248,8 @@ func testReadDuringOverwrite(t *testing.T, g *gateway) {
 				_, err := store.Client.GetMetadata(t.Context(), content.Photos[0].ID)
 				return errors.Is(err, client.ErrNotFound)
 			}, harness.Timeout, 20*time.Millisecond)
+			// Until a delete is acknowledged, another server may still return the photo.
+			require.NoError(t, store.Client.Delete(t.Context(), content.Photos[0].ID))
 		}
 		return objectstore.Range{End: content.Size}, nil
 	}, func(chunk []byte, _ *admission.Reservation) error {
