@@ -26,7 +26,7 @@ Each served a signed GET from memory, with no index and no store, on 2 cores aga
 - It answered `GET /bucket/key?renameObject=`, an unknown subresource, with the object. "Never silently ignored" would need our own table of operations in front of its router.
 - It refused the keys `../100` and `a/../../100` with 400.
 - It sets no read, write or idle timeout, and has no option for one. With `net/http` the gateway shares the servers' progress deadlines and eviction.
-- Its `Backend` is asked for a bucket's ACL and policy, which would be further queries or a cache. Read-only keys would have to be expressed in those.
+- Its access control rests on each bucket's ACL and policy, which would be further queries or a cache. Read-only keys would have to be expressed in those.
 - It brings 74 modules.
 
 The price is that the protocol is our code. Hashes, CRCs, XML, forms and URI escaping are libraries, but **the canonical request is not**, which was the plan. Both of AWS's Go signers only sign.
@@ -129,6 +129,12 @@ Each of these planted bugs failed a test:
 
 By hand, a download of 190 MiB that took over 2 minutes was exact although its key was deleted after 5 s, and a put of 9 MiB at 75 KB/s succeeded. rclone without `--checksum` left a stale object in 5 of 5 tries
 with overwrites of the same size within a second.
+
+Beside 200 uploads that stalled after 8 MiB and 200 downloads that never read, 30 of 30 puts and gets succeeded, within 0.25 s a pair, and the gateway's peak memory was 633 MiB.
+`TestAPI` and `TestHistory` also pass with the race detector in the gateway.
+
+**Wrong guess: that one "not found" ends a delete.** The test of a read during an overwrite once got the old photo after the store had denied it. The delete was not yet acknowledged, and the
+old version was a correct result. The test now waits for an acknowledgement. The gateway does not depend on this, because it deletes only photos that no row names.
 
 The manual has the counts of Ceph's s3-tests. They ran on PostgreSQL with botocore's own signer. The fixture's cleanup was replaced, because it lists versions, and a case counts as `NotImplemented` if the gateway
 sent a 501 during it. The first run found two deviations that are fixed: the prefix of a version 1 listing was URL-encoded, and a form's checksum needed a condition in the policy.
