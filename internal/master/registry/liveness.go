@@ -34,6 +34,9 @@ func (r *Registry) ApplyHeartbeat(request *protocol.HeartbeatRequest, now time.T
 		return false
 	}
 	if request.Server.Version > server.Entry.Version {
+		if request.Server.Rack != server.Entry.Rack {
+			r.RackChangeTime = now
+		}
 		r.markChanged(server, true)
 		server.Entry = request.Server
 	}
@@ -88,7 +91,7 @@ func (r *Registry) registerServer(request *protocol.HeartbeatRequest, now time.T
 			}
 		}
 	}
-	r.servers[request.Server.ID], r.RegistrationTime = server, now
+	r.servers[request.Server.ID], r.RegistrationTime, r.RackChangeTime = server, now, now
 	r.recordEvent(server, now, "has registered", "first heartbeat")
 	return server
 }

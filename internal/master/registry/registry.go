@@ -62,6 +62,8 @@ type Registry struct {
 	Traffic Traffic
 	// RegistrationTime is when a server last registered for the first time.
 	RegistrationTime time.Time
+	// RackChangeTime is when a server last registered or changed its rack.
+	RackChangeTime time.Time
 	// RepairHoldTime is the value for lifecycle.Environment.
 	RepairHoldTime time.Time
 

@@ -98,3 +98,31 @@ func TestTooFewRacksAreReportedAndAreNoFault(t *testing.T) {
 		require.Contains(t, status.Racks.Reason, "only 12 of a volume's 14 slots")
 	})
 }
+
+func TestServerThatKeepsRestartingDoesNotPostponeTheRackTolerance(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		c.relabelRacks(1 << 39)
+		for range 12 {
+			c.killServers(1)
+			time.Sleep(5 * time.Second)
+			c.restartServers(1)
+			time.Sleep(rebalanceInterval / 2)
+		}
+		require.Zero(t, c.getStatus().Racks.DependentVolumeCount)
+	})
+}
+
+func TestNoSlotMovesWhileTheRackLabelsAreChanging(t *testing.T) {
+	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
+		copyCount := c.countJobs(protocol.JobCopy)
+		for id := clustermap.ServerID(1); id <= 20; id++ {
+			c.editServer(id, func(server *fakeServer) {
+				server.entry.Rack = fmt.Sprint("rack", uint64(id-1)/5)
+				server.entry.Version++
+			})
+			time.Sleep(rebalanceInterval / 2)
+		}
+		require.Equal(t, copyCount, c.countJobs(protocol.JobCopy))
+		c.requireRackTolerance()
+	})
+}

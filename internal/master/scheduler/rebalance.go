@@ -25,7 +25,8 @@ const (
 	movesPerServerAndRound = 2
 	// serversPerAutomaticMove keeps an automatic rebalance to a small share of the servers at a time.
 	serversPerAutomaticMove = 8
-	// rebalanceInterval is the time between checks of the balance, and after a change of any server.
+	// rebalanceInterval is the time between checks of the balance. Automatic moves also wait that long: those for the load
+	// after a change of any server, and those for the rack tolerance only after a change of the racks.
 	rebalanceInterval = 30 * time.Second
 	// operatorHoldDuration keeps automatic rebalancing from undoing an operator's move or drill.
 	operatorHoldDuration = time.Hour
@@ -190,7 +191,7 @@ func (s *Scheduler) addBalancingIntents(current *batch, operation *masterstate.O
 		maxMoveCount = s.pool.liveServerCount / serversPerAutomaticMove
 	}
 	var spreadObstacle string
-	if !operation.IsAutomatic || !s.hasRecentMove(current.now) {
+	if !operation.IsAutomatic || !s.hasRecentMove(current.now) && current.now.Sub(s.registry.RackChangeTime) >= rebalanceInterval {
 		spreadObstacle = s.addSpreadIntents(current, operation, maxMoveCount)
 	}
 	if operation.PendingCount == 0 && (!operation.IsAutomatic || !s.isBalancingOnHold(current.now)) {
@@ -212,9 +213,9 @@ func isWithinOperatorHold(operation *masterstate.Operation, now time.Time) bool 
 	return operation.EndTime.IsZero() || now.Sub(operation.EndTime).Abs() < operatorHoldDuration
 }
 
-// isBalancingOnHold reports whether automatic moves for the load must wait for another operation.
+// isBalancingOnHold reports whether automatic moves for the load must wait for the servers or for another operation.
 func (s *Scheduler) isBalancingOnHold(now time.Time) bool {
-	return len(s.state.ListOperations(func(operation *masterstate.Operation) bool {
+	return now.Sub(s.serverChangeTime) < rebalanceInterval || len(s.state.ListOperations(func(operation *masterstate.Operation) bool {
 		if operation.IsAutomatic {
 			return operation.Kind != protocol.OperationRebalance && operation.EndTime.IsZero()
 		}
@@ -224,10 +225,12 @@ func (s *Scheduler) isBalancingOnHold(now time.Time) bool {
 }
 
 func (s *Scheduler) startAutomaticRebalance(current *batch) {
-	if current.now.Before(s.rebalanceTime) {
+	holdEndTime := s.serverChangeTime.Add(rebalanceInterval)
+	hasHoldJustEnded := s.balanceCheckTime.Before(holdEndTime) && !current.now.Before(holdEndTime)
+	if current.now.Sub(s.balanceCheckTime) < rebalanceInterval && !hasHoldJustEnded {
 		return
 	}
-	s.rebalanceTime = current.now.Add(rebalanceInterval)
+	s.balanceCheckTime = current.now
 	if s.isRebalanceRunning() || len(current.operations) > 0 {
 		return
 	}

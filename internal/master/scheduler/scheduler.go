@@ -98,8 +98,8 @@ type Scheduler struct {
 	policyExpiryTime time.Time
 	// committed is closed and replaced after each commit.
 	committed chan struct{}
-	// rebalanceTime is the earliest time of the next automatic rebalance.
-	rebalanceTime time.Time
+	// balanceCheckTime is the time of the last check for an automatic rebalance, and serverChangeTime that of the last change of any server.
+	balanceCheckTime, serverChangeTime time.Time
 	// removalTime is the earliest time of the next search for servers to remove.
 	removalTime time.Time
 	// operationBaselines is keyed by the ID of a running operation.

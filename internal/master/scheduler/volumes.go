@@ -71,7 +71,7 @@ func (s *Scheduler) applyServerChanges(current *batch) {
 	current.command.Events = append(current.command.Events, changes.Events...)
 	s.policy, s.pool.retryTime = nil, time.Time{}
 	s.pool.liveServerCount, s.pool.awaitedServerCount = s.registry.CountServers()
-	s.rebalanceTime = current.now.Add(rebalanceInterval)
+	s.serverChangeTime = current.now
 	if !s.startup.hasInventories {
 		return
 	}
