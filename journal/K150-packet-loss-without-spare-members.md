@@ -25,7 +25,8 @@ Failed / slow reads of about 7,000, in separate runs: 14 servers, 4 killed, a fi
 **Undone.** 44e0662 also repeated a stalled range. An independent tester (a model) showed that a queue on the source's link looks like such a stall:
 with 4 members down and a fifth link 90% full, the copies failed 156 of 11,153 reads, against none before. Repeating only after that source has completed a younger call was not tried.
 
-**Cost.** A near HTTP client that delays its acknowledgements may get a needless retransmission.
+**HTTP connections keep the kernel's timeouts.** The short one first applied to them too. Linux delays an acknowledgement for 40 ms, and 50 pauses between reads of 2 KB photos caused 50 needless retransmissions.
+A server now sets it once the first byte shows an RPC peer, which is after a TLS handshake.
 
 **What is left.** A range waits for the retransmissions of its one connection. A sync also still gives up after 750 ms.
 A longer wait was not built: a read or a delete that cannot succeed would pay it at each member, and miss its own bound.

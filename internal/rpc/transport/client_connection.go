@@ -90,6 +90,7 @@ func (c *Client) dialInPhases(connectCtx, ctx context.Context, address string, i
 		defer target.handshakeCount.Add(-1)
 	}
 	socket = wrapSocket(socket)
+	shortenRetransmissions(socket)
 	stream, err := dialer.secureSocket(ctx, socket, address)
 	if err != nil {
 		return nil, err

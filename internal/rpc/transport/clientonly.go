@@ -37,6 +37,8 @@ func (*connection) writeWithSendfile(*tcpSocket, [][]byte, syscall.Conn, vfs.Sec
 
 func disablePacing(_, _ string, _ syscall.RawConn) error { return nil }
 
+func shortenRetransmissions(net.Conn) {}
+
 func (*tcpSocket) limitUnsentBytes() {}
 
 func (*tcpSocket) getTimeSinceArrival() time.Duration { return 0 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,10 +11,11 @@ import (
 // bound of a read. It is two ticks at the lowest tick rate, which is the least that the kernel accepts.
 const nearRetransmissionTimeout = 20 * time.Millisecond
 
-// shortenRetransmissions makes a connection with a short round trip recover quickly from lost packets. It ignores errors:
-// Linux has TCP_RTO_MIN_US only since 6.15.
-func (s *tcpSocket) shortenRetransmissions() {
-	if time.Duration(s.getInfo().Rtt)*time.Microsecond > maxNearRoundTrip {
+// shortenRetransmissions makes an RPC connection with a short round trip recover quickly from lost packets. An HTTP peer
+// may delay its acknowledgements for 40 ms or more. It ignores errors: Linux has TCP_RTO_MIN_US only since 6.15.
+func shortenRetransmissions(socket net.Conn) {
+	s, isTCP := socket.(*tcpSocket)
+	if !isTCP || time.Duration(s.getInfo().Rtt)*time.Microsecond > maxNearRoundTrip {
 		return
 	}
 	_ = s.raw.Control(func(descriptor uintptr) {

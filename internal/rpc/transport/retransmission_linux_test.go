@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,25 +16,71 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
 )
 
-func TestNearConnectionHasShortRetransmissionTimeouts(t *testing.T) {
-	server := startServer(t, ServerConfig{})
-	var socket *tcpSocket
-	// A busy host can stretch one handshake.
-	for socket == nil || time.Duration(socket.getInfo().Rtt)*time.Microsecond > maxNearRoundTrip {
-		dialed, err := new(net.Dialer).DialContext(t.Context(), "tcp", server.peer.Address)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = dialed.Close() })
-		socket = wrapSocket(dialed).(*tcpSocket)
+// recordingListener sends each accepted socket to accepted.
+type recordingListener struct {
+	net.Listener
+	accepted chan net.Conn
+}
+
+func (l recordingListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err == nil {
+		l.accepted <- socket
 	}
-	require.NoError(t, socket.raw.Control(func(descriptor uintptr) {
-		isLinear, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS)
+	return socket, err
+}
+
+// exchangeRequest returns both ends of a new connection after its first response.
+func exchangeRequest(t *testing.T, isRPC bool) (ends []*tcpSocket) {
+	listener, err := Listen(sockettest.ReserveAddress(t), Security{})
+	require.NoError(t, err)
+	server, sockets := newEchoServer(ServerConfig{}), make(chan net.Conn, 10)
+	go func() { _ = server.Serve(recordingListener{listener, sockets}, nil) }()
+	t.Cleanup(func() { _ = server.Shutdown(t.Context()) })
+	config := ClientConfig{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		sockets <- socket
+		return socket, err
+	}}
+	if address := listener.Addr().String(); isRPC {
+		require.NoError(t, testServer{server, Peer{Address: address}}.callEcho(t.Context(), newTestClient(t, config)))
+	} else {
+		client := http.Client{Transport: &http.Transport{DialContext: NewDialer(config).DialContext}}
+		t.Cleanup(client.CloseIdleConnections)
+		response, err := client.Head("http://" + address)
 		require.NoError(t, err)
-		require.Equal(t, 1, isLinear)
-		if timeout, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US); !errors.Is(err, unix.ENOPROTOOPT) {
-			require.NoError(t, err)
-			require.LessOrEqual(t, int64(timeout), nearRetransmissionTimeout.Microseconds())
+		require.NoError(t, response.Body.Close())
+	}
+	for range 2 {
+		raw, err := (<-sockets).(*net.TCPConn).SyscallConn()
+		require.NoError(t, err)
+		ends = append(ends, &tcpSocket{raw: raw})
+	}
+	return ends
+}
+
+func TestOnlyNearRPCConnectionsHaveShortRetransmissionTimeouts(t *testing.T) {
+	isFar := func(socket *tcpSocket) bool {
+		return time.Duration(socket.getInfo().Rtt)*time.Microsecond > maxNearRoundTrip/2
+	}
+	for _, isRPC := range []bool{true, false} {
+		ends := exchangeRequest(t, isRPC)
+		// A busy host can stretch one handshake.
+		for slices.ContainsFunc(ends, isFar) {
+			ends = exchangeRequest(t, isRPC)
 		}
-	}))
+		for _, socket := range ends {
+			require.NoError(t, socket.raw.Control(func(descriptor uintptr) {
+				isLinear, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS)
+				require.NoError(t, err)
+				require.Equal(t, isRPC, isLinear == 1)
+				if timeout, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US); !errors.Is(err, unix.ENOPROTOOPT) {
+					require.NoError(t, err)
+					require.Equal(t, isRPC, int64(timeout) <= nearRetransmissionTimeout.Microseconds())
+				}
+			}))
+		}
+	}
 }
 
 func TestPoolSurvivesTheLossOfOneConnection(t *testing.T) {

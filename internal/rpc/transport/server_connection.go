@@ -44,6 +44,7 @@ func (c *serverConnection) serve() {
 			return
 		}
 	default:
+		shortenRetransmissions(c.socket)
 		if c.serveCalls() == nil && c.stream != nil {
 			c.server.connections.removeConnection(c)
 			if c.server.streamQueue.offerConnection(c, c.stream) {

@@ -24,7 +24,7 @@ type tcpSocket struct {
 	sender   socketSender
 }
 
-// wrapSocket returns a *tcpSocket if socket is a TCP connection, and selects its congestion control and timeouts.
+// wrapSocket returns a *tcpSocket if socket is a TCP connection, and selects its congestion control.
 func wrapSocket(socket net.Conn) net.Conn {
 	plain, isTCP := socket.(*net.TCPConn)
 	if !isTCP {
@@ -35,7 +35,6 @@ func wrapSocket(socket net.Conn) net.Conn {
 	s.raw, _ = plain.SyscallConn()
 	s.receiver.callback, s.sender.callback = s.receiver.receiveBytes, s.sender.sendParts
 	s.restorePacing()
-	s.shortenRetransmissions()
 	return s
 }
 
