@@ -73,7 +73,7 @@ type Error struct {
 	Reason Reason `cbor:"17,keyasint,omitempty"`
 }
 
-// Reason tells a caller that a retry is useless, although the class allows one. errors.Is matches it like a Code.
+// Reason refines a class, mostly to tell a caller that a retry is useless although the class allows one. errors.Is matches it like a Code.
 type Reason string
 
 const (
@@ -85,6 +85,8 @@ const (
 	IncompleteIndex Reason = "incomplete_index"
 	// UnexpiredPermits means that a volume cannot be fenced until an upload permit expires, which may take minutes.
 	UnexpiredPermits Reason = "unexpired_permits"
+	// InsufficientScope means that the token of an Unauthorized request is valid, but lacks the scope.
+	InsufficientScope Reason = "insufficient_scope"
 )
 
 func (r Reason) Error() string { return string(r) }

@@ -122,7 +122,7 @@ func (f *fixture) sendRequest(method, path string, body io.Reader, headers ...st
 	request, err := http.NewRequestWithContext(f.t.Context(), method, "http://"+f.address+path, body)
 	require.NoError(f.t, err)
 	for index := 0; index < len(headers); index += 2 {
-		request.Header.Set(headers[index], headers[index+1])
+		request.Header.Add(headers[index], headers[index+1])
 	}
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(f.t, err)

@@ -101,7 +101,7 @@ func (a *photoAPI) writePhoto(writer http.ResponseWriter, request *http.Request,
 	header.Set("Etag", formatETag(photo))
 	if request.Header["Range"] != nil || request.Header["If-None-Match"] != nil || request.Header["If-Match"] != nil {
 		source := io.NewSectionReader(bytes.NewReader(content), 0, int64(photo.ContentSize))
-		http.ServeContent(&contentWriter{ResponseWriter: writer, photoSize: size}, request, "", time.Time{}, source)
+		http.ServeContent(&contentWriter{ResponseWriter: writer, photoSize: size}, normalizeRequest(request, size), "", time.Time{}, source)
 		return
 	}
 	// ServeContent would copy the photo once more.
@@ -120,11 +120,6 @@ type contentWriter struct {
 }
 
 func (w *contentWriter) WriteHeader(status int) {
-	// ServeContent answers "bytes=-0" with an empty range and an invalid Content-Range.
-	if status == http.StatusPartialContent && w.Header().Get("Content-Length") == "0" {
-		w.Header().Del("Content-Length")
-		status = http.StatusRequestedRangeNotSatisfiable
-	}
 	var response errorResponse
 	switch status {
 	case http.StatusRequestedRangeNotSatisfiable:

@@ -22,17 +22,31 @@ func TestRanges(t *testing.T) {
 	location := f.uploadPhoto(bytes.NewReader(content), "")
 	for byteRange, expected := range map[string][]byte{
 		"bytes=0-0": content[:1], "bytes=5-": content[5:], "bytes=-7": content[999_993:], "bytes=999990-2000000": content[999_990:],
+		"Bytes=0-9": content[:10], "bytes=0-1, -0": content[:2], "bytes=5-99999999999999999999": content[5:],
 	} {
 		response := f.sendRequest(http.MethodGet, location, nil, "Range", byteRange)
 		require.Equal(t, http.StatusPartialContent, response.status)
 		require.Equal(t, expected, response.body)
 	}
-	for _, byteRange := range []string{"bytes=1000000-", "bytes=9-1", "bytes=x", "bytes=-0"} {
+	for _, byteRange := range []string{"bytes=1000000-", "bytes=9-1", "bytes=x", "bytes=-0", "bytes=-0,-00"} {
 		response := f.sendRequest(http.MethodGet, location, nil, "Range", byteRange)
 		response.requireError(t, 416, "range_not_satisfiable")
 		require.Equal(t, "bytes */1000000", response.header.Get("Content-Range"))
 	}
 	require.Equal(t, content, f.sendRequest(http.MethodGet, location, nil, "Range", "bytes=0-0", "If-Range", `"other"`).body)
+	require.Equal(t, content, f.sendRequest(http.MethodGet, location, nil, "Range", "items=0-1").body)
+}
+
+func TestEachLineOfAConditionCounts(t *testing.T) {
+	f := startAPI(t, Config{})
+	location := f.uploadPhoto(strings.NewReader("content"), "")
+	tag := f.sendRequest(http.MethodHead, location, nil).header.Get("ETag")
+	for name, expectedStatus := range map[string]int{"If-Match": http.StatusOK, "If-None-Match": http.StatusNotModified} {
+		for _, method := range []string{http.MethodGet, http.MethodHead} {
+			require.Equal(t, expectedStatus, f.sendRequest(method, location, nil, name, `"other"`, name, tag).status, name)
+			require.Equal(t, expectedStatus, f.sendRequest(method, location, nil, name, tag, name, `"other"`).status, name)
+		}
+	}
 }
 
 func TestConditionalRequestsObserveDelete(t *testing.T) {
@@ -55,7 +69,9 @@ func TestResponsesWithoutABodyReadNoContent(t *testing.T) {
 	head := f.sendRequest(http.MethodHead, location, nil).header
 	tag := head.Get("ETag")
 	require.Equal(t, "image/png", head.Get("Content-Type"))
-	require.Equal(t, "bytes 5-9999/10000", f.sendRequest(http.MethodHead, location, nil, "Range", "bytes=5-").header.Get("Content-Range"))
+	headWithRange := f.sendRequest(http.MethodHead, location, nil, "Range", "bytes=5-")
+	require.Equal(t, http.StatusOK, headWithRange.status)
+	require.Equal(t, "10000", headWithRange.header.Get("Content-Length"))
 	for _, condition := range []string{tag, "W/" + tag, "*"} {
 		require.Equal(t, http.StatusNotModified, f.sendRequest(http.MethodGet, location, nil, "If-None-Match", condition).status)
 	}

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -31,6 +32,9 @@ func classifyError(err error) (errcode.Code, int) {
 	case errcode.InvalidArgument:
 		return code, http.StatusBadRequest
 	case errcode.Unauthorized:
+		if errors.Is(err, errcode.InsufficientScope) {
+			return code, http.StatusForbidden
+		}
 		return code, http.StatusUnauthorized
 	case errcode.NotFound:
 		return code, http.StatusNotFound
@@ -49,6 +53,8 @@ func WriteError(writer http.ResponseWriter, err error) {
 	switch status {
 	case http.StatusUnauthorized:
 		writer.Header().Set("WWW-Authenticate", `Bearer realm="bellstore"`)
+	case http.StatusForbidden:
+		writer.Header().Set("WWW-Authenticate", `Bearer realm="bellstore", error="insufficient_scope"`)
 	case http.StatusServiceUnavailable:
 		writer.Header().Set("Retry-After", retryAfterSeconds)
 	}

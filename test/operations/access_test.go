@@ -72,11 +72,12 @@ func TestScopesAndExpiryWithRequiredReadTokens(t *testing.T) {
 		}
 		return err == nil
 	}
+	refusalStatus := http.StatusForbidden
 	isHTTPAccepted := func(node *localcluster.Node, method, path string) bool {
 		status, body, err := cluster.SendRequest(node, method, path, []byte("x"))
 		require.NoError(t, err)
-		require.True(t, status < http.StatusMultipleChoices || status == http.StatusUnauthorized, "%s: %d %s", method, status, body)
-		return status != http.StatusUnauthorized
+		require.True(t, status < http.StatusMultipleChoices || status == refusalStatus, "%s: %d %s", method, status, body)
+		return status != refusalStatus
 	}
 	verifyAccess := func(scope string) {
 		mayRead, mayWrite, isAdmin := scope != "none", scope == "write" || scope == "admin", scope == "admin"
@@ -106,6 +107,7 @@ func TestScopesAndExpiryWithRequiredReadTokens(t *testing.T) {
 	require.NoError(t, cluster.CheckClientRead(cluster.Client, photos[0]))
 	time.Sleep(4 * time.Second)
 	lookupCount := cluster.SumCounter("bellstore_master_lookups_total", master)
+	refusalStatus = http.StatusUnauthorized
 	verifyAccess("none")
 	useNewToken(cluster, generateKeyFile(t), "admin", "1h")
 	verifyAccess("none")

@@ -39,7 +39,7 @@ func TestUploadScopeCannotDeleteCancelOrList(t *testing.T) {
 	for path, request := range map[string]struct {
 		method         string
 		expectedStatus int
-	}{"/v1/photos": {http.MethodPost, http.StatusCreated}, photo.Path(): {http.MethodDelete, http.StatusUnauthorized}} {
+	}{"/v1/photos": {http.MethodPost, http.StatusCreated}, photo.Path(): {http.MethodDelete, http.StatusForbidden}} {
 		status, _, err := cluster.SendRequest(server, request.method, path, photo.Content)
 		require.NoError(t, err)
 		require.Equal(t, request.expectedStatus, status)

@@ -30,6 +30,7 @@ const (
 var codesByStatus = map[int]errcode.Code{
 	http.StatusBadRequest:            errcode.InvalidArgument,
 	http.StatusUnauthorized:          errcode.Unauthorized,
+	http.StatusForbidden:             errcode.Unauthorized,
 	http.StatusNotFound:              errcode.NotFound,
 	http.StatusRequestEntityTooLarge: errcode.TooLarge,
 }

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -117,14 +118,15 @@ func (k *Keyring) VerifyToken(token string, cluster clustermap.ClusterID) (Crede
 // Authorize checks that credential includes required and is still valid. It runs for every request,
 // so expiry and key removal also apply to open connections.
 func (k *Keyring) Authorize(credential Credential, required Scope) error {
-	if !credential.scope.Includes(required) {
-		return errcode.Unauthorized.Errorf("the operation needs scope %q, but the token has scope %q", required, credential.scope)
-	}
 	if !credential.expiry.IsZero() && !time.Now().Before(credential.expiry) {
 		return errExpiredToken
 	}
 	if _, found := findKey(k.getKeys(), credential.keyID); !found {
 		return errcode.Unauthorized.Errorf("cluster key %s was removed from the key file", credential.keyID)
+	}
+	if !credential.scope.Includes(required) {
+		message := fmt.Sprintf("the operation needs scope %q, but the token has scope %q", required, credential.scope)
+		return &errcode.Error{Code: errcode.Unauthorized, Reason: errcode.InsufficientScope, Message: message}
 	}
 	return nil
 }

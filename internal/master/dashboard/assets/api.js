@@ -18,7 +18,7 @@ async function fetchJSON(path, options = {}) {
   const response = await fetch(path, { ...options, headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   if (response.ok) return response.json();
   const { message } = await response.json().catch(() => ({ message: `HTTP status ${response.status}` }));
-  throw response.status === 401 ? new UnauthorizedError(message) : new Error(message);
+  throw [401, 403].includes(response.status) ? new UnauthorizedError(message) : new Error(message);
 }
 
 export async function fetchStatus(volumeQuery) {
