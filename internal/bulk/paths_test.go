@@ -68,7 +68,9 @@ func TestPutResumesAfterItsWorkingDirectoryHasMoved(t *testing.T) {
 	writeEqualFiles(t, parent+"/old/photos/a.jpg", parent+"/old/photos/b.jpg")
 	t.Chdir(parent + "/old")
 	lines := runPut(t.Context(), "photos", nil).lines
+	manifestLines := readManifestLines(t)
 	require.NoError(t, os.Rename(parent+"/old", parent+"/new"))
 	t.Chdir(parent + "/new")
 	assert.Equal(t, putOutcome{lines: lines}, runPut(t.Context(), "photos", nil))
+	assert.Equal(t, manifestLines, readManifestLines(t))
 }

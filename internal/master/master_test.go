@@ -184,3 +184,21 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+// The connection names no cluster, as that of a relayed heartbeat names only the cluster of the relay.
+func TestHeartbeatOfAnotherClusterIsRefused(t *testing.T) {
+	config := newClusterConfigs(t, 1)[0]
+	startMaster(t, config)
+	client := transport.NewClient(transport.ClientConfig{})
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := leaderclient.Call(ctx, leaderclient.New(client, []string{config.Listen}), protocol.GetStatus, &protocol.StatusRequest{})
+	require.NoError(t, err)
+	peer := transport.Peer{Address: config.Listen}
+	_, err = protocol.Heartbeat.Call(ctx, client, peer, &protocol.HeartbeatRequest{Server: clustermap.Server{ID: 99, Address: config.Listen}, Cluster: ^config.Cluster, BootID: 1})
+	require.ErrorIs(t, err, errcode.Conflict)
+	addressBook, err := protocol.Lookup.Call(ctx, client, peer, &protocol.LookupRequest{AllServers: true})
+	require.NoError(t, err)
+	assert.Empty(t, addressBook.Servers)
+}

@@ -162,6 +162,8 @@ func (c *cluster) retireInPartition(writable roles, changesLeader bool) {
 	require.NoError(c.t, <-result)
 	require.NotZero(c.t, acknowledgedCount, "the command has started while the permits were valid")
 	c.requireRefusedUploads(writable.volume)
+	// A delete needs no permit, and the salvage must not save its photo.
+	c.waitUntil("a delete succeeds", func() error { return c.deletePhoto(writable.volume) })
 	c.recordCopies()
 	c.blockLinks(nil, nil)
 	c.waitForServer(quorum[0])

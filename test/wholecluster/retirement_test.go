@@ -17,6 +17,19 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
+func init() {
+	scenarios["master-backup-before-a-retirement"] = func(c *cluster, _, sealed roles) { c.restoreMastersAfterRetirement(sealed, c.restoreMasters) }
+	scenarios["undeclared-master-backup-before-a-retirement"] = func(c *cluster, _, sealed roles) {
+		c.restoreMastersAfterRetirement(sealed, func(backups []map[string][]byte) {
+			c.stopNodes(shutDown, c.masters...)
+			for index, files := range backups {
+				c.writeMasterFiles(c.masters[index], files)
+			}
+			c.startMasters()
+		})
+	}
+}
+
 // splitAtQuorum returns a quorum with the replicas, and all other nodes.
 func (c *cluster) splitAtQuorum(writable roles) (quorum, others []*node) {
 	return writable.members[:clustermap.QuorumSize], slices.Concat(writable.members[clustermap.QuorumSize:], writable.outsiders, c.masters)
@@ -52,10 +65,10 @@ func (c *cluster) requireReadableAndListed(uploaded *photo) {
 }
 
 // restoreMastersAfterRetirement leaves the retirement only in the dropped journals of the last members.
-func (c *cluster) restoreMastersAfterRetirement(_, sealed roles) {
+func (c *cluster) restoreMastersAfterRetirement(sealed roles, restoreMasters func(backups []map[string][]byte)) {
 	backups := c.backUpMasters()
 	require.NoError(c.t, c.salvageVolume(sealed))
-	c.restoreMasters(backups)
+	restoreMasters(backups)
 	c.waitUntil("the masters have adopted the retirement", func() error {
 		route, err := c.fetchPlacement(sealed.volume)
 		if err == nil && route.Placement.State != clustermap.Retired {

@@ -17,7 +17,6 @@ var scenarios = map[string]func(c *cluster, writable, sealed roles){
 	"salvage-after-a-retirement":            (*cluster).salvageAfterRetirement,
 	"delete-beside-a-late-replica":          (*cluster).deleteBesideLateReplica,
 	"drain-with-retained-files":             (*cluster).drainWithRetainedFiles,
-	"master-backup-before-a-retirement":     (*cluster).restoreMastersAfterRetirement,
 	"masters-lost-after-a-second-salvage":   (*cluster).loseMastersAfterRepeatedSalvage,
 	"masters-lost-after-acknowledge":        (*cluster).loseMastersAfterAcknowledgement,
 	"acknowledge-after-uncommitted-encode":  (*cluster).acknowledgeAfterUncommittedEncode,

@@ -46,7 +46,7 @@ func (c *cluster) salvageAfterSupersededDiscard(writable, _ roles) {
 	c.startNodes(c.masters...)
 	c.waitForServer(volume.members[clustermap.ShardCount-1])
 	returned := c.retireAndStartFiveMembers(volume)
-	time.Sleep(observationDuration)
+	time.Sleep(2 * time.Minute) // The leader repeats the orders for kept files every minute.
 	for _, server := range returned {
 		require.True(c.t, c.hasFile(server, shardKind, volume.volume))
 	}

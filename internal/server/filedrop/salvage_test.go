@@ -35,6 +35,16 @@ func TestSalvageFileGoldenBytes(t *testing.T) {
 	require.Equal(t, fields, decoded)
 }
 
+// Earlier releases set key 3 also for a journal from a backup.
+func TestSalvageFileOfAnEarlierReleaseNamesNoCurrentJournal(t *testing.T) {
+	encoded, err := datadir.SalvageFile.Format.Encode(map[int]map[int]map[int]any{1: {7: {2: 9, 3: true, 4: true}}})
+	require.NoError(t, err)
+	var decoded salvageFields
+	_, err = datadir.SalvageFile.Format.Decode(bytes.NewReader(encoded), &decoded)
+	require.NoError(t, err)
+	require.Equal(t, &protocol.SalvageRecord{LogNeedleCount: 9, CoversAll: true}, decoded.Records[7])
+}
+
 func openServiceWithAShard(t *testing.T) (*Service, clustermap.VolumeID) {
 	n := nodetest.Start(t, memfs.New(), clustermap.NewMap())
 	name := shard.Name{Volume: 7, Generation: 5, ShardIndex: 6, InstallID: 8}

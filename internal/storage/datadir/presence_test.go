@@ -35,15 +35,17 @@ func TestFenceIsNotWrittenToAnEmptyMountPoint(t *testing.T) {
 }
 
 func TestDiskOfAnotherServerKeepsItsIdentity(t *testing.T) {
-	path, otherPath := t.TempDir(), t.TempDir()
-	set, other := openSet(t, vfs.OS, path), openSet(t, vfs.OS, otherPath)
-	require.NoError(t, other.Close())
-	require.NoError(t, os.Rename(filepath.Join(otherPath, identityFile.Name), filepath.Join(path, identityFile.Name)))
-	require.ErrorContains(t, set.RaiseFence(7), "belongs to server")
-	storedID, err := ReadServerID(path)
-	require.NoError(t, err)
-	require.Equal(t, other.ServerID(), storedID)
-	requireOutOfService(t, set)
+	for replacedName, expectedError := range map[string]string{"": "was unmounted or replaced", identityFile.Name: "belongs to server"} {
+		path, otherPath := t.TempDir(), t.TempDir()
+		set, other := openSet(t, vfs.OS, path), openSet(t, vfs.OS, otherPath)
+		require.NoError(t, other.Close())
+		replaceDirectory(t, filepath.Join(path, replacedName), filepath.Join(otherPath, replacedName))
+		require.ErrorContains(t, set.RaiseFence(7), expectedError)
+		storedID, err := ReadServerID(path)
+		require.NoError(t, err)
+		require.Equal(t, other.ServerID(), storedID)
+		requireOutOfService(t, set)
+	}
 }
 
 func TestDirectoryWithoutASubdirectoryLeavesService(t *testing.T) {

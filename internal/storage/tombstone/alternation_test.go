@@ -44,7 +44,7 @@ func TestJournalInTheDirectoryThatThePreviousRunLackedIsDamaged(t *testing.T) {
 				require.NoError(t, j.Append(Update{Placement: alternationPlacement, IsCaughtUp: true}))
 				require.NoError(t, j.Append(Update{Tombstones: []Tombstone{confirmed}}))
 			})
-			runWithDirectories(t, fs.Crash(), []string{"/a"}, func(j *Journal) { require.Equal(t, Damaged, j.GetState().Condition) })
+			fs = runWithDirectories(t, fs, []string{"/a"}, func(j *Journal) { require.Equal(t, Damaged, j.GetState().Condition) })
 			runWithDirectories(t, fs, []string{"/a", "/b"}, func(j *Journal) {
 				require.Equal(t, Intact, j.GetState().Condition)
 				require.Contains(t, j.GetState().Log.Entries, confirmed)
