@@ -7,12 +7,14 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup"
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore/s3store/s3test"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 )
@@ -160,4 +162,27 @@ func TestDeletedBytesLeaveTheBackupByTheMaximumAge(t *testing.T) {
 		assert.Regexp(t, `(?m)^`+name+` \d\d?$`, string(metrics))
 	}
 	assert.Contains(t, source.RunCommand("status"), "file://"+directory+" covers everything before")
+}
+
+func TestLongCopyIsCommittedInParts(t *testing.T) {
+	t.Parallel()
+	proxy := startProxy(t, s3test.Start(t))
+	source := startCluster(t, bucketURL, localcluster.Config{Environment: proxy.environment, VolumeSize: 1 << 30})
+	// Each is a segment, and one of the 7 writable volumes gets at least 3.
+	const photoCount = 15
+	for range photoCount {
+		_, err := source.TryUpload(backup.MaxSegmentSize)
+		require.NoError(t, err)
+	}
+	source.SealAll()
+	release := proxy.holdRequests(t, http.MethodPut, ".segment")
+	source.RunCommand("backup", "--initialize")
+	source.WaitUntil(proxy.checkIsHolding)
+	time.Sleep(11 * time.Second)
+	release()
+	source.RunCommand("backup", "--wait")
+	requests := proxy.takeRequests("PUT ")
+	assert.True(t, slices.ContainsFunc(requests, func(request string) bool { return strings.HasSuffix(request, "/catalogs/0000000000000002") }))
+	assert.Len(t, slices.DeleteFunc(requests, func(request string) bool { return !strings.HasSuffix(request, ".segment") }), photoCount)
+	assert.Contains(t, source.RunCommand("backup", "verify"), "15 photos")
 }
