@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -15,6 +17,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
@@ -86,22 +89,19 @@ func TestRestoreOfLostVolumesKeepsTheDeletesThatTheBackupLacks(t *testing.T) {
 	c.replaceServers(lost)
 	require.NoError(t, os.Rename(directory+".unmounted", directory))
 
-	done := make(chan struct{})
+	readCtx, stopReads := context.WithCancel(t.Context())
 	var reads sync.WaitGroup
+	defer reads.Wait()
+	defer stopReads()
 	for _, photo := range deleted {
 		reads.Go(func() {
-			for c.getReadStatus(photo) != http.StatusOK {
-				select {
-				case <-done:
-					return
-				default:
-				}
+			for wait.Sleep(readCtx, 10*time.Millisecond) {
+				assert.NotEqual(t, http.StatusOK, c.getReadStatus(photo), "a deleted photo has returned during the restore")
 			}
-			t.Error("a deleted photo has returned during the restore")
 		})
 	}
 	c.RunCommand(restoreVolumes(photos)...)
-	close(done)
+	stopReads()
 	reads.Wait()
 	c.DeletePhotos(photos[20])
 	c.checkPhotos(photos)

@@ -21,6 +21,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/volumesource"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
@@ -216,6 +217,9 @@ func TestRestoreFinishesWhileTheSourceDeletesAndCompacts(t *testing.T) {
 	target.restoreAll()
 	deletes.Wait()
 
+	masterLog, err := os.ReadFile(target.LogPath(target.Masters()[0]))
+	require.NoError(t, err)
+	assert.NotContains(t, string(masterLog), volumesource.ErrDeleted.Error(), "no import has started again")
 	target.checkPhotos(kept)
 	statuses := map[int]int{}
 	for _, photo := range slices.Concat(erased[1:], continued) {

@@ -38,13 +38,16 @@ type fakeJournal struct {
 	leaseErr       error
 	replicationErr error
 	isCorrupt      bool
+	// replicated is the argument of the last ReplicateTombstones.
+	replicated atomic.Pointer[[]tombstone.Tombstone]
 }
 
 func (j *fakeJournal) AcquireLease(context.Context, clustermap.VolumeID) error {
 	return j.leaseErr
 }
 
-func (j *fakeJournal) ReplicateTombstones(context.Context, clustermap.VolumeID, []tombstone.Tombstone) error {
+func (j *fakeJournal) ReplicateTombstones(_ context.Context, _ clustermap.VolumeID, tombstones []tombstone.Tombstone) error {
+	j.replicated.Store(&tombstones)
 	return j.replicationErr
 }
 
