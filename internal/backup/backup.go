@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -22,11 +23,8 @@ var markerFormat = fileheader.Format{Magic: "BELLBKUP", Version: 1}
 // ErrMissing means that a location has no marker.
 var ErrMissing = errors.New("no backup")
 
-// ID identifies a backup, whatever its URL.
-type ID uint64
-
 type marker struct {
-	ID ID `cbor:"1,keyasint"`
+	ID metadata.ID `cbor:"1,keyasint"`
 	// Cluster has initialized the backup.
 	Cluster clustermap.ClusterID `cbor:"2,keyasint"`
 }
@@ -40,7 +38,7 @@ type Backup struct {
 
 // Open reads the marker, and fails unless it has expectedID or that is zero. The caller must close the result.
 // Whoever writes opens the backup anew for each job, which detects a directory that is no longer mounted.
-func Open(ctx context.Context, location objectstore.Location, expectedID ID) (*Backup, error) {
+func Open(ctx context.Context, location objectstore.Location, expectedID metadata.ID) (*Backup, error) {
 	b := &Backup{url: location.String()}
 	var err error
 	if b.store, err = location.Open(ctx); err != nil {
@@ -99,7 +97,7 @@ func Initialize(ctx context.Context, location objectstore.Location, cluster clus
 	case errors.Is(err, ErrMissing) && len(names) > 0:
 		return errcode.Conflict.Errorf("%s is not empty, and has no marker %s: it holds %q", b.url, markerName, names[0])
 	case errors.Is(err, ErrMissing):
-		b.marker = marker{ID: clustermap.NewRandomID[ID](), Cluster: cluster}
+		b.marker = marker{ID: clustermap.NewRandomID[metadata.ID](), Cluster: cluster}
 	case err != nil:
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -106,12 +107,12 @@ func TestCostOfCheckpointsFollowsTheChanges(t *testing.T) {
 	f := newFixture(t)
 	checkpoint := f.readCheckpoint()
 	for volume := range clustermap.VolumeID(volumeCount) {
-		checkpoint.SetVolume(VolumeRecord{Volume: volume + 1, Origin: testCluster})
+		checkpoint.SetVolume(metadata.VolumeRecord{Volume: volume + 1, Origin: testCluster})
 	}
 	require.NoError(t, f.CommitCheckpoint(t.Context(), checkpoint))
 	previous, writtenSize := f.readFiles(), 0
 	for volume := range clustermap.VolumeID(commitCount) {
-		checkpoint.SetVolume(VolumeRecord{Volume: volume + 1, Origin: testCluster, CatalogNumber: 1})
+		checkpoint.SetVolume(metadata.VolumeRecord{Volume: volume + 1, Origin: testCluster, CatalogNumber: 1})
 		require.NoError(t, f.CommitCheckpoint(t.Context(), checkpoint))
 		for path, contents := range f.readFiles() {
 			if previous[path] == nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
@@ -16,33 +17,6 @@ var (
 	checkpointFormat = fileheader.Format{Magic: "BELLBCKP", Version: 1}
 	volumeListFormat = fileheader.Format{Magic: "BELLBLST", Version: 1}
 )
-
-// VolumeRecord is the entry of a volume in a checkpoint.
-type VolumeRecord struct {
-	Volume clustermap.VolumeID `cbor:"1,keyasint"`
-	// Origin is the cluster that has created the volume.
-	Origin clustermap.ClusterID `cbor:"2,keyasint"`
-	// CatalogNumber is a lower bound of the number of the newest catalog. If it is zero, none need exist.
-	CatalogNumber  uint64 `cbor:"3,keyasint,omitempty"`
-	NeedleBytes    int64  `cbor:"4,keyasint,omitempty"`
-	TombstoneCount int    `cbor:"5,keyasint,omitempty"`
-	// Version is zero until a job has copied everything that the volume had at its start.
-	Version Version `cbor:"6,keyasint,omitzero"`
-	// GarbageTime, in Unix seconds, precedes each delete whose bytes may remain. It is zero without one.
-	GarbageTime int64 `cbor:"7,keyasint,omitempty"`
-	// IsRetired is set once the cluster has given the volume's IDs up. A restore of all volumes skips it.
-	IsRetired bool `cbor:"8,keyasint,omitempty"`
-}
-
-// Version describes the files that a job has copied from, in the terms of the servers' reports.
-type Version struct {
-	// JournalDigest is a result of GetJournalDigest.
-	JournalDigest uint64 `cbor:"1,keyasint,omitempty"`
-	// Generation is zero before the seal. The log on LogServer then had every acknowledged upload, and LogNeedleCount needles.
-	Generation     clustermap.Generation `cbor:"2,keyasint,omitempty"`
-	LogServer      clustermap.ServerID   `cbor:"3,keyasint,omitempty"`
-	LogNeedleCount int64                 `cbor:"4,keyasint,omitempty"`
-}
 
 // Checkpoint lists the volumes of a backup. It is not safe for concurrent use.
 type Checkpoint struct {
@@ -54,9 +28,9 @@ type Checkpoint struct {
 	// copy of every volume is complete.
 	CoveredTime time.Time
 
-	volumes map[clustermap.VolumeID]VolumeRecord
+	volumes map[clustermap.VolumeID]metadata.VolumeRecord
 	// changes holds the records that differ from the object listName. writtenCount totals their number over the commits since.
-	changes      map[clustermap.VolumeID]VolumeRecord
+	changes      map[clustermap.VolumeID]metadata.VolumeRecord
 	listName     string
 	writtenCount int
 }
@@ -64,25 +38,27 @@ type Checkpoint struct {
 type checkpointBody struct {
 	Owner clustermap.ClusterID `cbor:"1,keyasint"`
 	// CoveredTime is in Unix milliseconds.
-	CoveredTime int64          `cbor:"2,keyasint,omitempty"`
-	ListName    string         `cbor:"3,keyasint,omitempty"`
-	Changes     []VolumeRecord `cbor:"4,keyasint,omitempty"`
+	CoveredTime int64                   `cbor:"2,keyasint,omitempty"`
+	ListName    string                  `cbor:"3,keyasint,omitempty"`
+	Changes     []metadata.VolumeRecord `cbor:"4,keyasint,omitempty"`
 }
 
 // GetVolume returns the record of volume, which is zero if there is none.
-func (c *Checkpoint) GetVolume(volume clustermap.VolumeID) VolumeRecord { return c.volumes[volume] }
+func (c *Checkpoint) GetVolume(volume clustermap.VolumeID) metadata.VolumeRecord {
+	return c.volumes[volume]
+}
 
 // ListVolumes returns the records in the order of their IDs.
-func (c *Checkpoint) ListVolumes() []VolumeRecord { return sortRecords(c.volumes) }
+func (c *Checkpoint) ListVolumes() []metadata.VolumeRecord { return sortRecords(c.volumes) }
 
-func sortRecords(records map[clustermap.VolumeID]VolumeRecord) []VolumeRecord {
-	return slices.SortedFunc(maps.Values(records), func(a, b VolumeRecord) int { return cmp.Compare(a.Volume, b.Volume) })
+func sortRecords(records map[clustermap.VolumeID]metadata.VolumeRecord) []metadata.VolumeRecord {
+	return slices.SortedFunc(maps.Values(records), func(a, b metadata.VolumeRecord) int { return cmp.Compare(a.Volume, b.Volume) })
 }
 
 // SetVolume adds or replaces a record. No record is ever removed.
-func (c *Checkpoint) SetVolume(record VolumeRecord) {
+func (c *Checkpoint) SetVolume(record metadata.VolumeRecord) {
 	if c.volumes == nil {
-		c.volumes, c.changes = map[clustermap.VolumeID]VolumeRecord{}, map[clustermap.VolumeID]VolumeRecord{}
+		c.volumes, c.changes = map[clustermap.VolumeID]metadata.VolumeRecord{}, map[clustermap.VolumeID]metadata.VolumeRecord{}
 	}
 	if c.volumes[record.Volume] != record {
 		c.volumes[record.Volume], c.changes[record.Volume] = record, record
@@ -98,7 +74,7 @@ func (b *Backup) ReadCheckpoint(ctx context.Context) (checkpoint *Checkpoint, er
 	checkpoints := b.getCheckpoints()
 	err = checkpoints.readNewest(ctx, 1, func(number uint64) error {
 		var body checkpointBody
-		var list []VolumeRecord
+		var list []metadata.VolumeRecord
 		err := b.readObject(ctx, checkpointFormat, checkpoints.getCommitName(number), &body)
 		if err == nil && body.ListName != "" {
 			err = b.readObject(ctx, volumeListFormat, checkpoints.getDataName(body.ListName), &list)

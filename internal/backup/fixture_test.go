@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -49,11 +50,11 @@ type fixture struct {
 	*Backup
 	t         *testing.T
 	directory string
-	record    VolumeRecord
+	record    metadata.VolumeRecord
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, directory: t.TempDir(), record: VolumeRecord{Volume: testVolume, Origin: testCluster}}
+	f := &fixture{t: t, directory: t.TempDir(), record: metadata.VolumeRecord{Volume: testVolume, Origin: testCluster}}
 	require.NoError(t, Initialize(t.Context(), f.getLocation(), testCluster))
 	var err error
 	f.Backup, err = Open(t.Context(), f.getLocation(), 0)

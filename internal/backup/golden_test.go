@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/volumesource"
@@ -43,9 +44,9 @@ func TestGoldenBytes(t *testing.T) {
 	b := &Backup{marker: marker{ID: 5, Cluster: testCluster}, store: store}
 	defer b.Close()
 	photo, deleted := newPhoto(0, 1, []byte("photo")), tombstone.Tombstone{Key: 2, Cookie: 3, RecordSize: 100}
-	record := VolumeRecord{
+	record := metadata.VolumeRecord{
 		Volume: testVolume, Origin: testCluster, CatalogNumber: 1, NeedleBytes: 43, TombstoneCount: 1, GarbageTime: 1_800_000_000, IsRetired: true,
-		Version: Version{JournalDigest: 11, Generation: 12, LogServer: 13, LogNeedleCount: 14},
+		Version: metadata.Version{JournalDigest: 11, Generation: 12, LogServer: 13, LogNeedleCount: 14},
 	}
 	const dataName = "0000000000000001-00000000000000aa"
 	markerBytes, err := markerFormat.Encode(b.marker)
@@ -53,9 +54,9 @@ func TestGoldenBytes(t *testing.T) {
 	for _, err := range []error{
 		store.Create(ctx, markerName, markerBytes),
 		b.createObject(ctx, checkpointFormat, "checkpoints/0000000000000001", checkpointBody{
-			Owner: testCluster, CoveredTime: 1_800_000_000_000, ListName: dataName + ".list", Changes: []VolumeRecord{record},
+			Owner: testCluster, CoveredTime: 1_800_000_000_000, ListName: dataName + ".list", Changes: []metadata.VolumeRecord{record},
 		}),
-		b.createObject(ctx, volumeListFormat, "lists/"+dataName+".list", []VolumeRecord{{Volume: testVolume, Origin: testCluster}}),
+		b.createObject(ctx, volumeListFormat, "lists/"+dataName+".list", []metadata.VolumeRecord{{Volume: testVolume, Origin: testCluster}}),
 		b.createObject(ctx, catalogFormat, "volumes/00000007/catalogs/0000000000000001", catalog{
 			Origin: testCluster, Tombstones: tombstone.EncodeList([]tombstone.Tombstone{deleted}), IndexName: dataName + ".index", NeedleBytes: 43, Generation: 12, IsFinal: true,
 		}),
@@ -71,7 +72,7 @@ func TestGoldenBytes(t *testing.T) {
 		actual[strings.TrimPrefix(path, directory+"/")] = hex.EncodeToString(contents)
 	}
 	assert.Equal(t, goldenObjects, actual)
-	assert.Equal(t, []VolumeRecord{record}, f.readCheckpoint().ListVolumes())
+	assert.Equal(t, []metadata.VolumeRecord{record}, f.readCheckpoint().ListVolumes())
 	assert.Equal(t, []tombstone.Tombstone{deleted}, f.openSource().ListTombstones())
 	f.checkContents(photo)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
@@ -17,9 +18,9 @@ import (
 // envelope is the header of every object but the marker and the segments. A CBOR body follows it.
 type envelope struct {
 	// Backup and Name expose an intact object that was copied from another backup, or to another name.
-	Backup       ID     `cbor:"1,keyasint"`
-	Name         string `cbor:"2,keyasint"`
-	BodyChecksum uint32 `cbor:"3,keyasint"`
+	Backup       metadata.ID `cbor:"1,keyasint"`
+	Name         string      `cbor:"2,keyasint"`
+	BodyChecksum uint32      `cbor:"3,keyasint"`
 }
 
 func (b *Backup) newDamageError(name, format string, arguments ...any) error {

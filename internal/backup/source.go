@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -38,7 +39,7 @@ func (s Source) OpenVolume(ctx context.Context, volume clustermap.VolumeID, orig
 
 type sourceVolume struct {
 	*Backup
-	record  VolumeRecord
+	record  metadata.VolumeRecord
 	first   *layout
 	current atomic.Pointer[layout]
 	// refreshMutex is held while current is replaced.

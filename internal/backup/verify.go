@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
@@ -23,7 +24,7 @@ type Verification struct {
 
 // VerifyVolumes reads every object of checkpoint's volumes, and calls onVolume, concurrently, with the result of each.
 func (b *Backup) VerifyVolumes(ctx context.Context, checkpoint *Checkpoint, onVolume func(Verification)) error {
-	return parallel.RunUntilError(ctx, checkpoint.ListVolumes(), maxConcurrentVerificationCount, func(ctx context.Context, record VolumeRecord) error {
+	return parallel.RunUntilError(ctx, checkpoint.ListVolumes(), maxConcurrentVerificationCount, func(ctx context.Context, record metadata.VolumeRecord) error {
 		result, err := b.VerifyVolume(ctx, record)
 		if err == nil {
 			onVolume(result)
@@ -40,7 +41,7 @@ type segmentCheck struct {
 }
 
 // VerifyVolume reads every object of a volume, also while its owner writes. An error means that it could not finish.
-func (b *Backup) VerifyVolume(ctx context.Context, record VolumeRecord) (result Verification, err error) {
+func (b *Backup) VerifyVolume(ctx context.Context, record metadata.VolumeRecord) (result Verification, err error) {
 	checks := map[string]segmentCheck{}
 	err = b.readVolume(ctx, record, func(current *snapshot) error {
 		result = Verification{}

@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
@@ -57,7 +58,7 @@ type snapshot struct {
 }
 
 // readVolume calls visit with the newest snapshot, and again with a later one if visit misses an object.
-func (b *Backup) readVolume(ctx context.Context, record VolumeRecord, visit func(*snapshot) error) error {
+func (b *Backup) readVolume(ctx context.Context, record metadata.VolumeRecord, visit func(*snapshot) error) error {
 	directory := path.Join(volumesDirectory, record.Volume.String())
 	catalogs := sequence{Backup: b, format: catalogFormat, commitDirectory: path.Join(directory, "catalogs"), dataDirectory: path.Join(directory, "data")}
 	return catalogs.readNewest(ctx, record.CatalogNumber, func(number uint64) error {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
@@ -24,7 +25,7 @@ func GetJournalDigest(log tombstone.Log) uint64 { return log.Digest | 1 }
 // Writer prepares the next catalog of a volume. Only its calls of WriteSegment may be concurrent.
 type Writer struct {
 	*snapshot
-	record   VolumeRecord
+	record   metadata.VolumeRecord
 	hasIndex bool
 	// isChanged covers the catalog. needsCleanup is set if objects that no commit refers to must be searched for.
 	isChanged, needsCleanup bool
@@ -36,7 +37,7 @@ type Writer struct {
 
 // OpenWriter reads the newest catalog of the volume of record. It also reads the index if needsIndex, which gets
 // the generation that the catalog has copied, returns true. Without the index, only tombstones can be added.
-func (b *Backup) OpenWriter(ctx context.Context, record VolumeRecord, needsIndex func(clustermap.Generation) bool) (*Writer, error) {
+func (b *Backup) OpenWriter(ctx context.Context, record metadata.VolumeRecord, needsIndex func(clustermap.Generation) bool) (*Writer, error) {
 	writer := &Writer{record: record}
 	return writer, b.readVolume(ctx, record, func(current *snapshot) error {
 		if writer.snapshot, writer.hasIndex = current, needsIndex(current.Generation); writer.hasIndex {
@@ -139,9 +140,9 @@ func (w *Writer) rewriteSegment(ctx context.Context, stored segment) error {
 
 // Commit stores the changes, if any, and removes what they replace. It returns the record of OpenWriter with the fields that
 // describe the catalog, or errcode.Conflict if another writer has committed since. It ends the use of w.
-func (w *Writer) Commit(ctx context.Context) (VolumeRecord, error) {
+func (w *Writer) Commit(ctx context.Context) (metadata.VolumeRecord, error) {
 	if !w.hasIndex && (w.isIndexChanged || w.needsCleanup) {
-		return VolumeRecord{}, errors.New("a writer that has not read the index would remove its segments")
+		return metadata.VolumeRecord{}, errors.New("a writer that has not read the index would remove its segments")
 	}
 	previousIndexName := w.IndexName
 	if w.isIndexChanged {
@@ -150,13 +151,13 @@ func (w *Writer) Commit(ctx context.Context) (VolumeRecord, error) {
 			w.NeedleBytes += stored.getSize()
 		}
 		if err := w.sequence.createObject(ctx, indexFormat, w.sequence.getDataName(w.IndexName), w.segments); err != nil {
-			return VolumeRecord{}, fmt.Errorf("write to the backup at %s: %w", w.sequence.url, err)
+			return metadata.VolumeRecord{}, fmt.Errorf("write to the backup at %s: %w", w.sequence.url, err)
 		}
 	}
 	if w.isChanged || w.isIndexChanged {
 		w.number, w.Tombstones = w.number+1, tombstone.EncodeList(w.tombstones.Log.Entries)
 		if err := w.sequence.commit(ctx, w.number, w.catalog); err != nil {
-			return VolumeRecord{}, err
+			return metadata.VolumeRecord{}, err
 		}
 	}
 	w.record.CatalogNumber, w.record.NeedleBytes, w.record.TombstoneCount = w.number, w.NeedleBytes, len(w.tombstones.Log.Entries)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -37,7 +38,7 @@ type Scheduler interface {
 	VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report))
 	RunBackupJob(ctx context.Context, job *lifecycle.Job, request *protocol.BackupJob) (*protocol.BackupResult, error)
 	CommitBackup(state masterstate.Backup, message string) error
-	StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Backup, volumes []backup.VolumeRecord) (*protocol.OperationStatus, error)
+	StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Backup, volumes []metadata.VolumeRecord) (*protocol.OperationStatus, error)
 }
 
 // Config configures a Coordinator.
@@ -126,7 +127,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 
 // useBackup opens the backup for use, which may outlive the call on a hung mount. After an error, the caller must
 // therefore discard whatever use changes.
-func (c *Coordinator) useBackup(ctx context.Context, expectedID backup.ID, use func(context.Context, *backup.Backup) error) error {
+func (c *Coordinator) useBackup(ctx context.Context, expectedID metadata.ID, use func(context.Context, *backup.Backup) error) error {
 	return callStore(ctx, func(ctx context.Context) error {
 		opened, err := backup.Open(ctx, c.Location, expectedID)
 		if err != nil {

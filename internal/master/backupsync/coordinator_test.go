@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
@@ -133,7 +134,7 @@ func (c *fakeCluster) RunBackupJob(ctx context.Context, job *lifecycle.Job, requ
 		return nil, errors.New("injected failure")
 	}
 	record := request.Record
-	record.CatalogNumber, record.TombstoneCount, record.Version = record.CatalogNumber+1, int(digest)-1, backup.Version{JournalDigest: digest, Generation: 1}
+	record.CatalogNumber, record.TombstoneCount, record.Version = record.CatalogNumber+1, int(digest)-1, metadata.Version{JournalDigest: digest, Generation: 1}
 	return &protocol.BackupResult{Record: record, IsCopied: true, IsGarbageRemoved: request.RemovesGarbage}, nil
 }
 

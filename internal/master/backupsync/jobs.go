@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -54,7 +54,7 @@ func (f failure) getRetryTime() time.Time {
 	return f.lastTime.Add(min(minRetryDelay<<min(f.count, 8), copyDelay))
 }
 
-func (s *session) getGarbageExpiryTime(record backup.VolumeRecord) time.Time {
+func (s *session) getGarbageExpiryTime(record metadata.VolumeRecord) time.Time {
 	garbageTime := time.Unix(record.GarbageTime, 0)
 	if garbageTime.After(time.Now()) {
 		// A wrong clock has stored the time, so the garbage may have any age.
@@ -63,7 +63,7 @@ func (s *session) getGarbageExpiryTime(record backup.VolumeRecord) time.Time {
 	return garbageTime.Add(s.MaxGarbageAge - s.MaxGarbageAge/garbageMarginDivisor)
 }
 
-func (s *session) hasExpiredGarbage(record backup.VolumeRecord) bool {
+func (s *session) hasExpiredGarbage(record metadata.VolumeRecord) bool {
 	return record.GarbageTime != 0 && !time.Now().Before(s.getGarbageExpiryTime(record))
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 )
@@ -20,7 +21,7 @@ var errTakeoverPending = errors.New("the restored cluster continues the backup o
 
 // foreignCheckpoint is the newest checkpoint of another cluster, which this leader first read at firstReadTime.
 type foreignCheckpoint struct {
-	backup        backup.ID
+	backup        metadata.ID
 	number        uint64
 	firstReadTime time.Time
 }
@@ -46,11 +47,11 @@ func (c *Coordinator) openSession(ctx context.Context) (*session, error) {
 }
 
 // checkTakeover returns nil if the cluster has restored every volume of checkpoint, and that is still the newest.
-func (c *Coordinator) checkTakeover(id backup.ID, checkpoint *backup.Checkpoint, refusal error) error {
+func (c *Coordinator) checkTakeover(id metadata.ID, checkpoint *backup.Checkpoint, refusal error) error {
 	if c.foreign.backup != id || c.foreign.number != checkpoint.Number {
 		c.foreign = foreignCheckpoint{id, checkpoint.Number, time.Now()}
 	}
-	isUnrestored := func(record backup.VolumeRecord) bool {
+	isUnrestored := func(record metadata.VolumeRecord) bool {
 		placement := c.State.Map.GetPlacement(record.Volume)
 		return placement == nil || placement.IsAwaitingImport()
 	}

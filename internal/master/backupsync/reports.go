@@ -3,14 +3,14 @@ package backupsync
 import (
 	"slices"
 
-	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
 // isCopied reports whether version has everything that was acknowledged before the oldest of reports was built.
 // They are those of the live servers.
-func isCopied(version backup.Version, placement *clustermap.Placement, reports []lifecycle.Report) bool {
+func isCopied(version metadata.Version, placement *clustermap.Placement, reports []lifecycle.Report) bool {
 	// An acknowledged tombstone is in one of any MinIntactJournalCount journals that have caught up.
 	matching := placement.SelectSlots(func(_ int, server clustermap.ServerID) bool {
 		report := findReport(reports, server)

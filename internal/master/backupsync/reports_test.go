@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
@@ -40,6 +40,6 @@ func TestIsCopied(t *testing.T) {
 		}
 		v.reports[0].Replica = &protocol.ReplicaReport{IsCaughtUp: true, NeedleCount: 4}
 		test.change(&v)
-		assert.Equal(t, test.expected, isCopied(backup.Version{JournalDigest: 3, LogServer: 1, LogNeedleCount: 4}, &v.placement, v.reports), name)
+		assert.Equal(t, test.expected, isCopied(metadata.Version{JournalDigest: 3, LogServer: 1, LogNeedleCount: 4}, &v.placement, v.reports), name)
 	}
 }

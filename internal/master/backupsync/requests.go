@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -83,7 +84,7 @@ func (c *Coordinator) checkFlush(flushTime time.Time, response *protocol.FlushBa
 
 // StartRestore implements protocol.StartOperation for protocol.OperationRestore.
 func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operation) (*protocol.OperationStatus, error) {
-	var volumes []backup.VolumeRecord
+	var volumes []metadata.VolumeRecord
 	source, checkpoint, err := c.readCheckpoint(ctx)
 	if err == nil {
 		volumes, err = selectVolumes(source, checkpoint, request)
@@ -95,7 +96,7 @@ func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operat
 	return c.Scheduler.StartRestore(ctx, request, state, volumes)
 }
 
-func selectVolumes(source *backup.Backup, checkpoint *backup.Checkpoint, request *protocol.Operation) (volumes []backup.VolumeRecord, err error) {
+func selectVolumes(source *backup.Backup, checkpoint *backup.Checkpoint, request *protocol.Operation) (volumes []metadata.VolumeRecord, err error) {
 	if request.All {
 		return listUnretiredVolumes(checkpoint), source.CheckComplete(checkpoint)
 	}
@@ -109,6 +110,6 @@ func selectVolumes(source *backup.Backup, checkpoint *backup.Checkpoint, request
 	return volumes, nil
 }
 
-func listUnretiredVolumes(checkpoint *backup.Checkpoint) []backup.VolumeRecord {
-	return slices.DeleteFunc(checkpoint.ListVolumes(), func(record backup.VolumeRecord) bool { return record.IsRetired })
+func listUnretiredVolumes(checkpoint *backup.Checkpoint) []metadata.VolumeRecord {
+	return slices.DeleteFunc(checkpoint.ListVolumes(), func(record metadata.VolumeRecord) bool { return record.IsRetired })
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -23,7 +24,7 @@ const (
 // session keeps a backup current from one read of its checkpoint until an error of the store. One goroutine runs it.
 type session struct {
 	*Coordinator
-	backupID backup.ID
+	backupID metadata.ID
 	// checkpoint holds the results of the jobs, and is committed each checkpointInterval.
 	checkpoint   *backup.Checkpoint
 	commitTime   time.Time
@@ -66,7 +67,7 @@ type pendingVolume struct {
 	failedExecutor clustermap.ServerID
 }
 
-func newSession(c *Coordinator, backupID backup.ID, checkpoint *backup.Checkpoint) *session {
+func newSession(c *Coordinator, backupID metadata.ID, checkpoint *backup.Checkpoint) *session {
 	return &session{
 		Coordinator: c, backupID: backupID, checkpoint: checkpoint,
 		pending: map[clustermap.VolumeID]*pendingVolume{}, serverLoads: map[clustermap.ServerID]serverLoad{},
@@ -162,7 +163,7 @@ func (s *session) observeVolume(placement *clustermap.Placement, reports []lifec
 		return
 	}
 	if isNew {
-		s.checkpoint.SetVolume(backup.VolumeRecord{Volume: placement.Volume, Origin: placement.GetOrigin(s.checkpoint.Owner)})
+		s.checkpoint.SetVolume(metadata.VolumeRecord{Volume: placement.Volume, Origin: placement.GetOrigin(s.checkpoint.Owner)})
 	}
 	isStale, volume := !isCopied(record.Version, placement, reports), s.pending[placement.Volume]
 	switch {

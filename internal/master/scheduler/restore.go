@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
@@ -16,7 +16,7 @@ import (
 // StartRestore takes the backup's records of the volumes of request. For all volumes, it creates the missing ones in one commit,
 // or none. The planner then imports each whatever happens to the operation, which only reports on that, and has the
 // incomplete ones imported again.
-func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Backup, volumes []backup.VolumeRecord) (*protocol.OperationStatus, error) {
+func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Backup, volumes []metadata.VolumeRecord) (*protocol.OperationStatus, error) {
 	if err := s.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func (s *Scheduler) recoverVolumes(current *batch, operation *masterstate.Operat
 	return nil
 }
 
-func (s *Scheduler) checkOrigins(volumes []backup.VolumeRecord) error {
+func (s *Scheduler) checkOrigins(volumes []metadata.VolumeRecord) error {
 	for _, record := range volumes {
 		if existing := s.state.GetRecord(record.Volume); existing != nil && existing.Placement.GetOrigin(s.state.Cluster()) != record.Origin {
 			return errcode.Conflict.Errorf("nothing was restored, because the backup's volume %s has the ID of another volume of this cluster: restore into a new cluster", record.Volume)
@@ -83,8 +83,8 @@ func (s *Scheduler) checkOrigins(volumes []backup.VolumeRecord) error {
 }
 
 // checkRestoreTarget accepts a cluster without photos, and one in which a restore of volumes has started.
-func (s *Scheduler) checkRestoreTarget(volumes []backup.VolumeRecord) error {
-	isResumed := slices.ContainsFunc(volumes, func(record backup.VolumeRecord) bool {
+func (s *Scheduler) checkRestoreTarget(volumes []metadata.VolumeRecord) error {
+	isResumed := slices.ContainsFunc(volumes, func(record metadata.VolumeRecord) bool {
 		existing := s.state.GetRecord(record.Volume)
 		return existing != nil && existing.Placement.Origin != 0
 	})
@@ -98,7 +98,7 @@ func (s *Scheduler) checkRestoreTarget(volumes []backup.VolumeRecord) error {
 	return nil
 }
 
-func (s *Scheduler) addRestoreIntent(current *batch, operation *masterstate.Operation, record backup.VolumeRecord) error {
+func (s *Scheduler) addRestoreIntent(current *batch, operation *masterstate.Operation, record metadata.VolumeRecord) error {
 	switch existing := s.state.GetRecord(record.Volume); {
 	case existing == nil:
 		created, err := s.getPolicy(current.now).ChooseImportedVolume(record.NeedleBytes)

@@ -3,7 +3,7 @@ package protocol
 import (
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -53,8 +53,8 @@ type BackupStatus struct {
 
 // BackupJob holds the arguments of JobBackup.
 type BackupJob struct {
-	Backup backup.ID           `cbor:"1,keyasint"`
-	Record backup.VolumeRecord `cbor:"2,keyasint"`
+	Backup metadata.ID           `cbor:"1,keyasint"`
+	Record metadata.VolumeRecord `cbor:"2,keyasint"`
 	// RemovesGarbage also erases the bytes of deleted photos.
 	RemovesGarbage bool `cbor:"3,keyasint,omitempty"`
 }
@@ -62,7 +62,7 @@ type BackupJob struct {
 // BackupResult is the result of JobBackup, which ends after a bounded time even if work is left.
 type BackupResult struct {
 	// Record is that of the job, with the fields that describe the catalog and the version.
-	Record backup.VolumeRecord `cbor:"1,keyasint"`
+	Record metadata.VolumeRecord `cbor:"1,keyasint"`
 	// IsCopied is set if the backup has everything that the volume had acknowledged at the start of the job.
 	IsCopied bool `cbor:"2,keyasint,omitempty"`
 	// IsGarbageRemoved is set if no object holds a needle that the catalog deletes.

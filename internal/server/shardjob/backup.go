@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/backup"
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -35,7 +36,7 @@ type backupRun struct {
 	writer *backup.Writer
 	// timeLimit ends after backupTimeLimit.
 	timeLimit context.Context
-	version   backup.Version
+	version   metadata.Version
 }
 
 func (e *execution) checkBackupIsConfigured() error {

@@ -1,0 +1,34 @@
+// Package metadata holds the types of a backup that messages carry too. Unlike package backup, it builds on every platform of the client.
+package metadata
+
+import "github.com/bellhaven-photos/bellstore/internal/clustermap"
+
+// ID identifies a backup, whatever its URL.
+type ID uint64
+
+// VolumeRecord is the entry of a volume in a checkpoint.
+type VolumeRecord struct {
+	Volume clustermap.VolumeID `cbor:"1,keyasint"`
+	// Origin is the cluster that has created the volume.
+	Origin clustermap.ClusterID `cbor:"2,keyasint"`
+	// CatalogNumber is a lower bound of the number of the newest catalog. If it is zero, none need exist.
+	CatalogNumber  uint64 `cbor:"3,keyasint,omitempty"`
+	NeedleBytes    int64  `cbor:"4,keyasint,omitempty"`
+	TombstoneCount int    `cbor:"5,keyasint,omitempty"`
+	// Version is zero until a job has copied everything that the volume had at its start.
+	Version Version `cbor:"6,keyasint,omitzero"`
+	// GarbageTime, in Unix seconds, precedes each delete whose bytes may remain. It is zero without one.
+	GarbageTime int64 `cbor:"7,keyasint,omitempty"`
+	// IsRetired is set once the cluster has given the volume's IDs up. A restore of all volumes skips it.
+	IsRetired bool `cbor:"8,keyasint,omitempty"`
+}
+
+// Version describes the files that a job has copied from, in the terms of the servers' reports.
+type Version struct {
+	// JournalDigest is a result of backup.GetJournalDigest.
+	JournalDigest uint64 `cbor:"1,keyasint,omitempty"`
+	// Generation is zero before the seal. The log on LogServer then had every acknowledged upload, and LogNeedleCount needles.
+	Generation     clustermap.Generation `cbor:"2,keyasint,omitempty"`
+	LogServer      clustermap.ServerID   `cbor:"3,keyasint,omitempty"`
+	LogNeedleCount int64                 `cbor:"4,keyasint,omitempty"`
+}
