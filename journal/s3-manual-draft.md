@@ -23,6 +23,7 @@ Each flag has a variable, such as `BELLSTORE_INDEX`. `bellstore-s3.service` and 
 | `--tls-cert`, `--tls-key` | HTTPS. Beyond loopback, the only alternative is `--allow-http`, behind a proxy |
 | `--orphan-delay` | 20 min. The photos of an interrupted put are deleted after it, by a gateway that has run for as long. A put that sends less than 8 MiB in that time fails |
 | `--multipart-expiry` | 7 days without a new part, after which a multipart upload is aborted |
+| `--previous-index-is-lost` | Starts a new index where this host has served one. Otherwise the gateway exits, because the database may be unmounted. The record is in the host's [state directory](../docs/lifecycle.md) |
 
 The gateway refuses a PostgreSQL standby, `fsync = off` and `synchronous_commit = off`. It opens up to 32 connections. Use synchronous replication, because
 a failover to a lagging standby is a [restore](#backup-and-restore), and enable `data_checksums`. The index holds photo IDs, so protect it like the photos.
@@ -92,7 +93,9 @@ and the store second. Then only the keys that were overwritten or deleted in bet
 2. Run `bellstore-s3 confirm-restore`, with `--cluster-id` if the store is a new cluster that has the same photo IDs. It keeps the photos of the uploads that the backup
    lists as in progress. Without it, they are deleted `--orphan-delay` after a gateway starts.
 3. Run `bellstore-s3 check`. It prints `missing` or `unverified`, the bucket and the quoted key for each such object, and exits with 0 only if there is none.
-4. Start the gateways, and upload or delete the missing keys. Until then, reading one gives `InternalError`.
+   A key stays `unverified` if its volume is newer than the store's backup, or was writable then. `--json` gives the reason.
+4. Start the gateways, and upload or delete those keys. Until then, reading one gives `InternalError` or 503.
+5. If the gateways log that no server knows a volume, run `bellstore-s3 acknowledge VOLUME...`. Otherwise its deletions stay in the queue.
 
 ## Monitoring
 

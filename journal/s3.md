@@ -141,14 +141,12 @@ sent a 501 during it. The first run found two deviations that are fixed: the pre
 
 ## State
 
-Everything in the manual's draft is built, and tested by its author only. `cmd/bellstore-s3` and `cluster up --s3` need the build tag `preview`. The client's three new methods are public.
+Everything in the manual's draft is built. [An independent test](backup-and-s3-check.md) covered the promises, the signatures and the restore. `cmd/bellstore-s3` and `cluster up --s3` need the build tag `preview`. The client's three new methods are public.
 
 ## Next steps
 
-1. An independent test, above all of the signatures and of the restore procedure. `confirm-restore --cluster-id` is tested with a second cluster, but not with one restored from a backup.
-2. Salvage gives the photos of a lost volume new IDs, and nothing rewrites the rows. Their keys give 503. This needs a command that applies salvage's mapping.
-3. A queued deletion for a volume that is fenced, or that a restored cluster lacks, is retried every 10 s for ever, with a warning.
-4. Run both benchmarks on a quiet machine. For small puts, batch the statements of a transaction, and commit concurrent writes together on SQLite. For small reads, find the servers' cost at low rates first.
-5. Unchecked: a distributed PostgreSQL, a connection pooler, and synchronous replication. With the last, a commit that is canceled while it waits for the standby becomes visible, and so does its queued deletion.
-6. The gateway has no connection limit, and sends nothing during a long copy, so a client may time out on one of several GiB. Rows have no checksum of their own.
-7. To release it: remove the build tags, move the draft to `docs/s3.md` and the unit to `deploy/systemd`, add the program to the release archive, and add alerts for its metrics.
+1. Salvage gives the photos of a lost volume new IDs, and nothing rewrites the rows. Their keys give 503. This needs a command that applies salvage's mapping.
+2. Run both benchmarks on a quiet machine. For small puts, batch the statements of a transaction, and commit concurrent writes together on SQLite. For small reads, find the servers' cost at low rates first.
+3. Unchecked: a distributed PostgreSQL, a connection pooler, and synchronous replication. With the last, a commit that is canceled while it waits for the standby becomes visible, and so does its queued deletion.
+4. The gateway has no connection limit, and sends nothing during a long copy, so a client may time out on one of several GiB. Rows have no checksum of their own.
+5. To release it: remove the build tags, move the draft to `docs/s3.md` and the unit to `deploy/systemd`, add the program to the release archive, and add alerts for its metrics.

@@ -111,7 +111,8 @@ func (g *gateway) enableTLS(config *tls.Config) {
 
 func (g *gateway) newCommand(arguments ...string) *exec.Cmd {
 	command := exec.Command(findProgram(g.t, "bellstore-s3"), arguments...)
-	command.Env = append(os.Environ(), "BELLSTORE_INDEX="+g.indexURL, "BELLSTORE_ENDPOINTS="+strings.Join(g.cluster.Endpoints(), ","))
+	command.Env = append(os.Environ(), "BELLSTORE_INDEX="+g.indexURL, "BELLSTORE_ENDPOINTS="+strings.Join(g.cluster.Endpoints(), ","),
+		"STATE_DIRECTORY="+filepath.Dir(g.logPath))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
 }

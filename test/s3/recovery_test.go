@@ -18,9 +18,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/client"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/tlstest"
+	"github.com/bellhaven-photos/bellstore/internal/s3/index"
 	"github.com/bellhaven-photos/bellstore/internal/s3/index/indextest"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
@@ -47,6 +50,8 @@ func TestRecovery(t *testing.T) {
 	cluster.UploadPhotos(1)
 	t.Run("orphans", func(t *testing.T) { testOrphans(t, cluster) })
 	t.Run("restored index", func(t *testing.T) { testRestoredIndex(t, cluster) })
+	t.Run("missing index", func(t *testing.T) { testMissingIndex(t, cluster) })
+	t.Run("lost volume", func(t *testing.T) { testLostVolume(t, cluster) })
 	t.Run("another cluster", func(t *testing.T) { testAnotherCluster(t, cluster) })
 	t.Run("outages", func(t *testing.T) { testOutages(t, cluster) })
 }
@@ -104,6 +109,90 @@ func testRestoredIndex(t *testing.T, cluster *harness.Cluster) {
 	assert.Error(t, err)
 	assert.Equal(t, fmt.Sprintf("missing\t%s\t\"replaced\\n\"\nbellstore-s3: 1 of 2 objects are missing or unverified\n", *bucket), output)
 	g.requireExactPhotos(t, otherPhotos...)
+}
+
+// testMissingIndex replaces the directory of the index with an empty one, as an unmount does.
+func testMissingIndex(t *testing.T, cluster *harness.Cluster) {
+	g := startGateway(t, cluster, indextest.NewSQLiteURL(t))
+	bucket := g.createBucket(t)
+	content := g.putRandom(t, bucket, "key", 10)
+	g.kill()
+	mountPoint, unmountedDirectory := filepath.Dir(strings.TrimPrefix(g.indexURL, "sqlite://")), filepath.Join(t.TempDir(), "unmounted")
+	require.NoError(t, os.Rename(mountPoint, unmountedDirectory))
+	require.NoError(t, os.Mkdir(mountPoint, 0o700))
+	// The first start leaves empty tables, which the second must not take for the index.
+	for range 2 {
+		g.start()
+		timer := time.AfterFunc(harness.Timeout/4, func() { _ = g.process.Process.Kill() })
+		assert.EqualError(t, g.process.Wait(), "exit status 1")
+		timer.Stop()
+	}
+	log, err := os.ReadFile(g.logPath)
+	require.NoError(t, err)
+	require.Contains(t, string(log), "--previous-index-is-lost")
+
+	g.arguments = append(g.arguments, "--previous-index-is-lost")
+	g.start()
+	g.waitForStatus("/readyz", http.StatusOK)
+	assert.Equal(t, "NoSuchBucket", g.sendSigned(t, http.MethodGet, *bucket+"/key", nil).Code)
+	g.kill()
+
+	g.arguments = g.arguments[:len(g.arguments)-1]
+	require.NoError(t, os.RemoveAll(mountPoint))
+	require.NoError(t, os.Rename(unmountedDirectory, mountPoint))
+	g.start()
+	g.waitForStatus("/readyz", http.StatusOK)
+	g.requireContent(t, bucket, "key", content)
+}
+
+// testLostVolume queues deletions in a volume that the cluster lacks, as after the restore of an older store.
+func testLostVolume(t *testing.T, cluster *harness.Cluster) {
+	otherPhotos := requireStoredPhotos(t, cluster)
+	g := startGateway(t, cluster, indextest.NewSQLiteURL(t))
+	name, nameIndex := index.Name{Bucket: *g.createBucket(t), Key: "key"}, g.openIndex(t)
+	g.kill()
+	createID := func(volume clustermap.VolumeID, cookie uint64) client.ID {
+		id, err := client.ParseID(photoid.ID{Volume: volume, Cookie: cookie}.String())
+		require.NoError(t, err)
+		return id
+	}
+	survivingID, err := cluster.Client.Put(t.Context(), []byte{0}, "")
+	require.NoError(t, err)
+	const lostVolume, otherVolume = 0xa1, 0xa2
+	for _, ids := range [][]client.ID{{createID(lostVolume, 1)}, {survivingID, createID(lostVolume, 2)}, {createID(otherVolume, 3)}} {
+		content := &index.Content{Size: int64(len(ids))}
+		for _, id := range ids {
+			content.Photos = append(content.Photos, index.Photo{ID: id, Size: 1})
+		}
+		require.NoError(t, nameIndex.PutObject(t.Context(), name, content, index.Write{}, func(*index.Content) error { return nil }))
+	}
+	require.NoError(t, nameIndex.DeleteObjects(t.Context(), name.Bucket, name.Key))
+	require.NoError(t, nameIndex.RecordAttempt(t.Context(), "write", client.Attempt(createID(lostVolume, 4).String()+"-100")))
+	require.NoError(t, nameIndex.AbandonWrite(t.Context(), "write"))
+
+	for _, step := range []struct {
+		volume               clustermap.VolumeID
+		expectedGarbageCount int
+	}{{lostVolume, 1}, {otherVolume, 0}} {
+		output, err := g.runCommand("acknowledge", step.volume.String())
+		require.NoError(t, err, output)
+		_, garbageCount, err := nameIndex.CountBacklog(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, step.expectedGarbageCount, garbageCount)
+	}
+	assert.ElementsMatch(t, otherPhotos, requireStoredPhotos(t, cluster))
+
+	// The deletions of a volume that the cluster serves are never dropped unexecuted.
+	storedID, err := cluster.Client.Put(t.Context(), []byte{0}, "")
+	require.NoError(t, err)
+	content := &index.Content{Size: 1, Photos: []index.Photo{{ID: storedID, Size: 1}}}
+	require.NoError(t, nameIndex.PutObject(t.Context(), name, content, index.Write{}, func(*index.Content) error { return nil }))
+	require.NoError(t, nameIndex.DeleteObjects(t.Context(), name.Bucket, name.Key))
+	parsedID, err := photoid.Parse(storedID.String())
+	require.NoError(t, err)
+	output, err := g.runCommand("acknowledge", parsedID.Volume.String())
+	require.NoError(t, err, output)
+	assert.ElementsMatch(t, otherPhotos, requireStoredPhotos(t, cluster))
 }
 
 // testAnotherCluster also covers a cluster key, and TLS between the client and the gateway.

@@ -28,6 +28,8 @@ type backendFlags struct {
 	client         client.Config
 	keyFile, tlsCA string
 	isJSON         bool
+	// isPreviousIndexLost is a flag only of the gateway.
+	isPreviousIndexLost bool
 	// logger is set once the command line is valid.
 	logger *slog.Logger
 }
@@ -72,6 +74,9 @@ func (f *backendFlags) bindCluster(ctx context.Context, store *objectstore.Store
 	clusterID := cmp.Or(strings.ToLower(strings.TrimSpace(f.client.ClusterID)), store.Index.GetClusterID())
 	if store.Index.GetClusterID() == "" {
 		if clusterID, err = fetchClusterID(ctx, store); err != nil {
+			return err
+		}
+		if err := f.checkNewIndex(clusterID); err != nil {
 			return err
 		}
 		f.logger.Info("the index is new, and has no buckets", "cluster_id", clusterID)

@@ -33,7 +33,7 @@ func Run(arguments []string, stdout, stderr io.Writer) int {
 	root := newServeCommand(backend)
 	root.Version, root.SilenceErrors, root.SilenceUsage = buildinfo.GetVersion(), true, true
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(newCheckCommand(backend), newConfirmRestoreCommand(backend))
+	root.AddCommand(newCheckCommand(backend), newConfirmRestoreCommand(backend), newAcknowledgeCommand(backend))
 	backend.addFlags(root)
 	root.PersistentFlags().BoolVar(&backend.isJSON, "json", false, "print results and logs as JSON")
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,15 +27,21 @@ The exit status is 0 only if there is none. The gateways can keep running.`,
 	}
 }
 
-func (f *backendFlags) checkObjects(command *cobra.Command, store *objectstore.Store) error {
-	ctx := command.Context()
+// checkBinding fails unless the index is bound to the cluster, and that answers.
+func (f *backendFlags) checkBinding(ctx context.Context, store *objectstore.Store) error {
 	if store.Index.GetClusterID() == "" {
 		return errNewIndex
 	}
 	if err := f.bindCluster(ctx, store); err != nil {
 		return err
 	}
-	if _, err := fetchClusterID(ctx, store); err != nil {
+	_, err := fetchClusterID(ctx, store)
+	return err
+}
+
+func (f *backendFlags) checkObjects(command *cobra.Command, store *objectstore.Store) error {
+	ctx := command.Context()
+	if err := f.checkBinding(ctx, store); err != nil {
 		return err
 	}
 	var objectCount, failureCount int
@@ -83,6 +90,37 @@ Run it before the gateways start.`,
 				if err == nil {
 					backend.logger.Info("restore confirmed; run 'bellstore-s3 check' next", "previous_cluster_id", store.Index.GetClusterID(), "cluster_id", clusterID)
 				}
+				return err
+			})
+		},
+	}
+}
+
+func newAcknowledgeCommand(backend *backendFlags) *cobra.Command {
+	var lostVolumes objectstore.LostVolumes
+	return &cobra.Command{
+		Use:   "acknowledge VOLUME...",
+		Short: "State that volumes are lost, and end the queued deletions of their photos",
+		Long: `The store cannot confirm a delete in a volume that it lacks, as after the restore of an older backup, so the
+gateways repeat it and log the volume. This command tries once more, and then removes those deletions from the queue.
+If such a volume returns, the photos stay in it. The gateways can keep running.`,
+		Args: cobra.MatchAll(cobra.MinimumNArgs(1), func(_ *cobra.Command, arguments []string) error {
+			lostVolumes = make(objectstore.LostVolumes, len(arguments))
+			for position, argument := range arguments {
+				if err := lostVolumes[position].UnmarshalText([]byte(argument)); err != nil {
+					return err
+				}
+			}
+			return nil
+		}),
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx := command.Context()
+			return backend.runWithStore(ctx, func(store *objectstore.Store) error {
+				if err := backend.checkBinding(ctx, store); err != nil {
+					return err
+				}
+				finishedCount, err := store.AcknowledgeVolumes(ctx, lostVolumes)
+				backend.logger.Info("removed deletions from the queue", "deletion_count", finishedCount)
 				return err
 			})
 		},

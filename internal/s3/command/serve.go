@@ -63,6 +63,7 @@ Every flag has an environment variable: --key-file is BELLSTORE_KEY_FILE.`,
 	flags.StringSliceVar(&f.domains, "domain", []string{"localhost"}, "host `names` of the gateway, under which BUCKET.NAME addresses a bucket")
 	flags.DurationVar(&f.orphanDelay, "orphan-delay", defaultOrphanDelay, "time after which the photos of an interrupted put are deleted; a put that stalls for longer fails")
 	flags.DurationVar(&f.uploadExpiry, "multipart-expiry", defaultUploadExpiry, "time without a new part after which a multipart upload is aborted")
+	flags.BoolVar(&backend.isPreviousIndexLost, "previous-index-is-lost", false, "start a new index although this host has served one at --index; otherwise that counts as not mounted")
 	requireFlags(command, "listen", "credentials-file")
 	return command
 }
@@ -98,6 +99,7 @@ func (f *serveFlags) runGateway(ctx context.Context, backend *backendFlags) erro
 			return err
 		}
 		store.Admission = admission.New(admission.Config{MemoryLimit: budget.TransferSize})
+		backend.recordIndexOnHost(store.Index.GetClusterID())
 		registry := prometheus.NewRegistry()
 		httpapi.RegisterCertificateExpiry(registry, transport.Security{TLS: tlsConfig}.GetSecondsUntilExpiry)
 		health := newMonitor(store, registry)

@@ -21,6 +21,14 @@ type Garbage struct {
 	Photos []Photo
 }
 
+func scanGarbage(row scanner) (garbage Garbage, err error) {
+	var photos string
+	if err = row.Scan(&garbage.ID, &photos); err == nil {
+		garbage.Photos, _, err = parsePhotos(photos)
+	}
+	return garbage, err
+}
+
 func (s session) discardPhotos(photos []Photo) error {
 	if len(photos) == 0 {
 		return nil
@@ -58,13 +66,7 @@ func (x *Index) ClaimGarbage(ctx context.Context, limit int, retryDelay time.Dur
 		if err := s.checkCluster(); err != nil {
 			return err
 		}
-		claimed, err = queryRows(s, func(row scanner) (garbage Garbage, err error) {
-			var photos string
-			if err = row.Scan(&garbage.ID, &photos); err == nil {
-				garbage.Photos, _, err = parsePhotos(photos)
-			}
-			return garbage, err
-		}, `UPDATE garbage SET due_time = {now} + $2
+		claimed, err = queryRows(s, scanGarbage, `UPDATE garbage SET due_time = {now} + $2
 			WHERE id IN (SELECT id FROM garbage WHERE due_time <= {now} ORDER BY due_time LIMIT $1 {skip locked}) RETURNING id, photos`,
 			limit, retryDelay.Milliseconds())
 		return err
@@ -73,6 +75,11 @@ func (x *Index) ClaimGarbage(ctx context.Context, limit int, retryDelay time.Dur
 		return nil, err
 	}
 	return claimed, nil
+}
+
+// ListGarbage returns up to limit deletions, due or not, in the order of their IDs after afterID.
+func (x *Index) ListGarbage(ctx context.Context, afterID string, limit int) ([]Garbage, error) {
+	return readRows(ctx, x, scanGarbage, `SELECT id, photos FROM garbage WHERE id > $1 ORDER BY id LIMIT $2`, afterID, limit)
 }
 
 // RemoveGarbage removes finished deletions from the queue.

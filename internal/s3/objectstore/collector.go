@@ -30,7 +30,7 @@ func (s *Store) RunCollector(ctx context.Context) {
 		if len(batch) == 0 {
 			return false, err
 		}
-		finishedIDs, deleteErr := s.deleteGarbage(ctx, batch)
+		finishedIDs, deleteErr := s.deleteGarbage(ctx, batch, nil)
 		return len(batch) == garbageBatchSize && len(finishedIDs) > 0, errors.Join(deleteErr, s.Index.RemoveGarbage(ctx, finishedIDs))
 	})
 }
@@ -59,8 +59,8 @@ func (s *Store) repeatBatches(ctx context.Context, interval time.Duration, task 
 	}
 }
 
-// deleteGarbage returns the IDs of the finished deletions, and the error of one of the others.
-func (s *Store) deleteGarbage(ctx context.Context, batch []index.Garbage) (finishedIDs []string, failure error) {
+// deleteGarbage returns the IDs of the finished deletions, and the error of one of the others. It ignores the failures in lostVolumes.
+func (s *Store) deleteGarbage(ctx context.Context, batch []index.Garbage, lostVolumes LostVolumes) (finishedIDs []string, failure error) {
 	errs := make([]error, len(batch))
 	var photoIDs []client.ID
 	var batchPositions []int
@@ -71,7 +71,9 @@ func (s *Store) deleteGarbage(ctx context.Context, batch []index.Garbage) (finis
 	for position, garbage := range batch {
 		if len(garbage.Photos) == 0 {
 			cancellations.Go(func() error {
-				errs[position] = s.Client.CancelAttempt(cancellationCtx, client.Attempt(garbage.ID))
+				if err := s.Client.CancelAttempt(cancellationCtx, client.Attempt(garbage.ID)); err != nil && !lostVolumes.hasPhoto(garbage.ID) {
+					errs[position] = err
+				}
 				return nil
 			})
 		}
@@ -81,7 +83,7 @@ func (s *Store) deleteGarbage(ctx context.Context, batch []index.Garbage) (finis
 		batchPositions = append(batchPositions, slices.Repeat([]int{position}, len(garbage.Photos))...)
 	}
 	for photoPosition, err := range s.Client.DeleteBatch(ctx, photoIDs) {
-		if err != nil && !errors.Is(err, client.ErrNotFound) {
+		if err != nil && !errors.Is(err, client.ErrNotFound) && !lostVolumes.hasPhoto(photoIDs[photoPosition].String()) {
 			errs[batchPositions[photoPosition]] = err
 		}
 	}
