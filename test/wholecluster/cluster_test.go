@@ -94,6 +94,8 @@ type node struct {
 	lastID clustermap.ServerID
 	// reclaimsID and acceptsMissingDirectories apply to the next start only.
 	reclaimsID, acceptsMissingDirectories bool
+	// damageCount is the number of times that applyDamage has changed the disks permanently.
+	damageCount int
 	// unmountedPaths lists the data directories whose contents are at getDetachedPath.
 	unmountedPaths []string
 	faults         faultSet

@@ -162,6 +162,9 @@ func (c *cluster) applyDamage(applied damage, volume clustermap.VolumeID, victim
 				c.clones, hasChanged = append(c.clones, clones[len(clones)-1]), true
 			} else if c.damageDisks(applied, volume, victim, backups[victim]) {
 				hasChanged = true
+				if applied.Kind != unmount {
+					victim.damageCount++
+				}
 			}
 		}
 		c.hasFlippedBits = c.hasFlippedBits || applied.Kind == flipBit || applied.Kind == truncateFile
@@ -274,7 +277,8 @@ func (c *cluster) endFaults() {
 		for _, server := range faulty {
 			server.fs.SetCapacity(memfs.DefaultCapacity)
 			server.mountDisks()
-			server.acceptsMissingDirectories = server.faults&permanentFaults != 0
+			// One fault must need no option. Two can leave only a directory that an earlier run has lacked.
+			server.acceptsMissingDirectories = server.damageCount > 1 || server.damageCount == 1 && server.faults&unreadable != 0
 		}
 	})
 	c.replaceUnidentifiedDisks(faulty)

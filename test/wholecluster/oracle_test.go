@@ -169,7 +169,7 @@ func (c *cluster) checkCopies() {
 	stored := c.readStoredBytes()
 	for _, checked := range c.photos {
 		if checked.hasCopy && !checked.isDeleteInvoked && !checked.isReleased && !bytes.Contains(stored, checked.content) &&
-			!c.isWithinTolerance(checked, permanentFaults) {
+			!c.isWithinTolerance(checked, permanentFaults) && !c.isDecodable(checked) {
 			c.reportViolation("erased last copy: photo %s", checked.id.Redacted())
 		}
 	}
