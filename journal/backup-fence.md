@@ -41,6 +41,7 @@ old disks and duplicate processes. It has 14 slots, and a read quorum of 7 unles
 | 9, with one duplicate | 150,000 | **31** |
 | **9 if a member has leased the old epoch, else 10; one duplicate** | 150,000 | **0** |
 | The same, with old disks | 150,000 | 0 |
+| **The same two, but 9 also if the old epoch has kept every holder** | 150,000 each | **0** |
 | 8 | 10,000 | 21 |
 | 8, if 10 slots have leased the old epoch | 10,000 | 0 |
 | 7 | 10,000 | 1,363 |
@@ -56,7 +57,7 @@ The first design was wrong twice:
 - **It did not gate deletes.** Until the last witness has persisted the epoch, 7 old members can still serve, while 10 new ones can already confirm.
 - **8 witnesses are not the minimum, and 9 do not always tolerate a duplicate.** If the loss interrupts the last epoch of a move, the 5 lost members may still be at
   the previous one. The move's source is a sixth unfenced slot there, and a duplicate a seventh. One lease under the old epoch proves that 10 slots have left the previous one.
-  A restart forgets that lease, so survivors that have all restarted need `--old-members-destroyed`.
+  That rule alone refused 9 witnesses after a freeze during the loss, or after their restart. So the record notes whether its last epoch has kept every holder, which needs no lease.
 
 **Not modelled:** a second forced epoch before the first is cleared (it needs `--old-members-destroyed`), a recovery of the masters to a state before the forced epoch,
 uploads, and damaged journals. By counting, 4 old disks among 9 witnesses can hide a tombstone if a slot changed just before; the search did not find that schedule.

@@ -36,13 +36,14 @@ The cluster keeps serving, and never replaces what it cannot read.
 | `has no backup, because the marker … is missing` | Mount it. The backup then catches up. If it is lost, run `backup --initialize --previous-is-lost` |
 | `belongs to cluster …` | Use another URL, or restore it |
 | `is incomplete` | Wait for the first copy. Until then, nothing restores all volumes |
-| `is damaged` | Put the named object back from a copy, or initialize a new backup at another URL |
+| `is damaged` | Every object but a segment has a twin, with or without `.copy`, which the cluster reads instead: copy it over the damaged one. Otherwise initialize a new backup at another URL |
+| `every node must have the same backup` | A server has an old URL, or a snapshot mounted. Its jobs go to other servers until you correct that |
 
 ## Restore a cluster
 
 1. Make sure that the old cluster is stopped.
 2. Start a new cluster of at least 14 servers, with the same `--backup-url`. Upload nothing yet.
-3. Run `bellstore restore --from backup --all --wait`. It prints the covered time. Later uploads may be lost, and photos that were deleted later may return: repeat those deletes.
+3. Run `bellstore restore --from backup --all --wait`. It prints the covered time at the start of the first restore, also without `--wait`. Later uploads may be lost, and photos that were deleted later may return: repeat those deletes.
 4. Run `bellstore acknowledge --all`. The volumes that were writable are `incomplete` until then, because they may lack the last uploads. Those give 503, not 404.
 
 Once the restore has started, the cluster takes uploads and deletes. A photo gives 503 until its volume is restored. The restore continues by itself after any restart, and `status` shows its progress.
@@ -62,7 +63,7 @@ Photos and deletes that survive in the cluster are kept, also if the backup lack
 
 | Live members with an intact journal | Condition |
 | --- | --- |
-| 9 or more | None. If all of them have restarted since the loss, 10 are needed |
+| 9 or more | None. 10 are needed if the volume's last change was a move, and that was interrupted or the members have restarted since. A slot that is being moved does not count |
 | 6 to 8 | `--old-members-destroyed`. The others must never run again, or they may return photos that are deleted later |
 | Fewer | The same, and photos that were deleted after the covered time may return |
 

@@ -1,4 +1,4 @@
-// Package backup reads and writes the objects of a backup. See docs/formats/backup.md.
+// Package backup reads and writes the objects of a backup. See journal/backup-format-draft.md.
 package backup
 
 import (
@@ -63,16 +63,22 @@ func (b *Backup) describeOpenError(err error) error {
 	return fmt.Errorf("open the backup at %s: %w", b.url, err)
 }
 
+func (b *Backup) newMarkerDecoder(fields *marker) decoder {
+	return func(storedName string, contents []byte) error {
+		body, err := b.decodeHeader(markerFormat, storedName, contents, fields)
+		if err == nil && len(body) > 0 {
+			return b.newDamageError(storedName, "has %d bytes after its header", len(body))
+		}
+		return err
+	}
+}
+
 func (b *Backup) readMarker(ctx context.Context) error {
-	contents, err := b.store.Read(ctx, markerName)
-	if err != nil {
-		return b.describeOpenError(err)
+	err := b.readEitherCopy(ctx, markerName, b.newMarkerDecoder(&b.marker))
+	if err == nil || errors.Is(err, errcode.Corrupt) {
+		return err
 	}
-	body, err := b.decodeHeader(markerFormat, markerName, contents, &b.marker)
-	if err == nil && len(body) > 0 {
-		return b.newDamageError(markerName, "has %d bytes after its header", len(body))
-	}
-	return err
+	return b.describeOpenError(err)
 }
 
 // Initialize creates the marker and the first checkpoint in an empty location. It also succeeds if cluster has done
@@ -129,10 +135,13 @@ func (b *Backup) createFirstObjects(ctx context.Context) error {
 	}
 	// Another cluster may have created its marker first.
 	cluster := b.Cluster
-	if err := b.readMarker(ctx); err != nil {
+	if err := b.readMarker(ctx); err != nil || b.Cluster != cluster {
 		return err
 	}
-	if number, _, err := b.getCheckpoints().findNewest(ctx); err != nil || number != 0 || b.Cluster != cluster {
+	if err := b.store.Create(ctx, markerName+copySuffix, contents); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if number, _, err := b.getCheckpoints().findNewest(ctx); err != nil || number != 0 {
 		return err
 	}
 	return b.CommitCheckpoint(ctx, &Checkpoint{Owner: cluster})

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -29,6 +30,7 @@ func TestInitializeChangesNoExistingData(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "checkpoints")))
 	assert.ErrorIs(t, Initialize(t.Context(), f.getLocation(), testCluster), errcode.Corrupt)
 	require.NoError(t, os.Remove(filepath.Join(f.directory, markerName)))
+	require.NoError(t, os.Remove(filepath.Join(f.directory, markerName+copySuffix)))
 	files = f.readFiles()
 	assert.ErrorContains(t, Initialize(t.Context(), f.getLocation(), testCluster), "is not empty")
 	assert.Equal(t, files, f.readFiles())
@@ -64,7 +66,7 @@ func TestGarbageRemovalErasesDeletedBytesAndThoseOfAnInterruptedJob(t *testing.T
 	for _, photo := range []testPhoto{photos[1], photos[4], photos[5]} {
 		assert.Empty(t, f.findFiles(photo))
 	}
-	assert.Len(t, f.readFiles(), 6, "the marker, a checkpoint, a list, a catalog, an index and a segment")
+	assert.Len(t, f.readFiles(), 11, "a segment, and two copies each of the marker, a checkpoint, a list, a catalog and an index")
 }
 
 func TestWriterStoresNoMarks(t *testing.T) {
@@ -120,8 +122,34 @@ func TestCostOfCheckpointsFollowsTheChanges(t *testing.T) {
 			}
 		}
 	}
-	assert.Less(t, writtenSize, volumeCount)
+	assert.Less(t, writtenSize, 2*commitCount*500, "one copy of the whole list has 35,000 bytes")
 	assert.Equal(t, checkpoint.ListVolumes(), f.readCheckpoint().ListVolumes())
+}
+
+func TestCopyOfTheBackupIsNotTakenForIt(t *testing.T) {
+	f, photos := newFixture(t), newPhotos(2)
+	f.addPhotos(photos[0])
+	copyDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(f.directory)))
+	outdated, err := Open(t.Context(), objectstore.Directory(copyDirectory), f.ID)
+	require.NoError(t, err)
+	defer outdated.Close()
+	f.addPhotos(photos[1])
+	current := f.GetCheckpointID(f.readCheckpoint())
+
+	assert.NoError(t, f.CheckWriter(t.Context(), current))
+	assert.ErrorIs(t, outdated.CheckWriter(t.Context(), current), errcode.Conflict)
+	assert.NoError(t, f.CheckCatalog(t.Context(), f.record))
+	assert.ErrorIs(t, outdated.CheckCatalog(t.Context(), f.record), errcode.Conflict)
+	_, err = Source{Location: objectstore.Directory(copyDirectory), Checkpoint: current}.OpenVolume(t.Context(), testVolume, testCluster)
+	assert.ErrorIs(t, err, errcode.Conflict)
+
+	// Another leader continues the copy.
+	continued, err := outdated.ReadCheckpoint(t.Context())
+	require.NoError(t, err)
+	continued.Session++
+	require.NoError(t, outdated.CommitCheckpoint(t.Context(), continued))
+	assert.ErrorIs(t, outdated.CheckWriter(t.Context(), current), errcode.Conflict)
 }
 
 func TestSourceFollowsAGarbageRemoval(t *testing.T) {
@@ -169,12 +197,14 @@ func (f *fixture) findDamage() error {
 	if err != nil {
 		return err
 	}
+	common, err := b.VerifyCheckpoint(f.t.Context())
+	require.NoError(f.t, err)
 	result, err := b.VerifyVolume(f.t.Context(), checkpoint.GetVolume(testVolume))
 	require.NoError(f.t, err)
-	return errors.Join(result.Damage...)
+	return errors.Join(append(common.Damage, result.Damage...)...)
 }
 
-func TestEveryDamageIsDetected(t *testing.T) {
+func TestEveryDamageIsDetectedAndOnlyThatOfASegmentLosesPhotos(t *testing.T) {
 	f, photos := newFixture(t), newPhotos(3)
 	f.addPhotos(photos...)
 	f.erasePhotos(photos[0])
@@ -189,8 +219,17 @@ func TestEveryDamageIsDetected(t *testing.T) {
 			require.NoError(t, os.WriteFile(path, variant, 0o600))
 			require.ErrorIs(t, f.findDamage(), errcode.Corrupt, "variant %d of %s", index, path)
 		}
+		if !strings.HasSuffix(path, ".segment") {
+			f.checkRead(f.openSource().NewReader(), photos[1], nil)
+		}
 		require.NoError(t, os.Remove(path))
-		require.ErrorContains(t, f.findDamage(), "missing", path)
+		// A leader may stop between the two copies of a checkpoint.
+		if !strings.Contains(path, "/checkpoints/") || !strings.HasSuffix(path, copySuffix) {
+			require.ErrorContains(t, f.findDamage(), "missing", path)
+		}
+		if !strings.HasSuffix(path, ".segment") {
+			f.checkRead(f.openSource().NewReader(), photos[1], nil)
+		}
 		require.NoError(t, os.WriteFile(path, contents, 0o600))
 	}
 }
@@ -204,10 +243,11 @@ func TestMissingOrOutdatedCatalogIsNotTakenForCurrent(t *testing.T) {
 	checkRefusals := func() {
 		_, err := f.OpenWriter(t.Context(), f.record, func(clustermap.Generation) bool { return true })
 		assert.ErrorIs(t, err, errcode.Corrupt)
-		_, err = Source{f.getLocation()}.OpenVolume(t.Context(), testVolume, testCluster)
+		_, err = f.getSource().OpenVolume(t.Context(), testVolume, testCluster)
 		assert.ErrorIs(t, err, errcode.Corrupt)
 	}
 	oldPath, newPath := filepath.Join(volumeDirectory, "catalogs", formatNumber(1)), filepath.Join(volumeDirectory, "catalogs", formatNumber(2))
+	require.NoError(t, os.Remove(newPath+copySuffix))
 	require.NoError(t, os.WriteFile(newPath, oldFiles[oldPath], 0o600))
 	checkRefusals()
 	require.NoError(t, os.Rename(newPath, oldPath))

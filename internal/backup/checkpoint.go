@@ -24,23 +24,28 @@ type Checkpoint struct {
 	Number uint64
 	// Owner is the only cluster that may write to the backup.
 	Owner clustermap.ClusterID
+	// Session is random for each run of a leader that writes checkpoints.
+	Session uint64
 	// CoveredTime is a time before which every acknowledged upload and delete is in the backup. It is zero until the first
 	// copy of every volume is complete.
 	CoveredTime time.Time
 
 	volumes map[clustermap.VolumeID]metadata.VolumeRecord
-	// changes holds the records that differ from the object listName. writtenCount totals their number over the commits since.
-	changes      map[clustermap.VolumeID]metadata.VolumeRecord
-	listName     string
-	writtenCount int
+	// changes holds the records that differ from the object listName, and isChanged is set if they differ
+	// from the object changesName. writtenCount totals their number over the commits since listName was written.
+	changes               map[clustermap.VolumeID]metadata.VolumeRecord
+	listName, changesName string
+	isChanged             bool
+	writtenCount          int
 }
 
 type checkpointBody struct {
 	Owner clustermap.ClusterID `cbor:"1,keyasint"`
 	// CoveredTime is in Unix milliseconds.
-	CoveredTime int64                   `cbor:"2,keyasint,omitempty"`
-	ListName    string                  `cbor:"3,keyasint,omitempty"`
-	Changes     []metadata.VolumeRecord `cbor:"4,keyasint,omitempty"`
+	CoveredTime int64  `cbor:"2,keyasint,omitempty"`
+	ListName    string `cbor:"3,keyasint,omitempty"`
+	ChangesName string `cbor:"4,keyasint,omitempty"`
+	Session     uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // GetVolume returns the record of volume, which is zero if there is none.
@@ -62,6 +67,7 @@ func (c *Checkpoint) SetVolume(record metadata.VolumeRecord) {
 	}
 	if c.volumes[record.Volume] != record {
 		c.volumes[record.Volume], c.changes[record.Volume] = record, record
+		c.isChanged = true
 	}
 }
 
@@ -69,28 +75,39 @@ func (b *Backup) getCheckpoints() sequence {
 	return sequence{Backup: b, format: checkpointFormat, commitDirectory: "checkpoints", dataDirectory: "lists"}
 }
 
+// readCheckpointBody calls visit with the newest checkpoint, and again with a later one if visit misses an object.
+func (b *Backup) readCheckpointBody(ctx context.Context, visit func(number uint64, body *checkpointBody) error) error {
+	checkpoints := b.getCheckpoints()
+	return checkpoints.readNewest(ctx, 1, func(number uint64) error {
+		var body checkpointBody
+		if err := b.readObject(ctx, checkpointFormat, checkpoints.getCommitName(number), &body); err != nil {
+			return err
+		}
+		return visit(number, &body)
+	})
+}
+
 // ReadCheckpoint returns the newest checkpoint.
 func (b *Backup) ReadCheckpoint(ctx context.Context) (checkpoint *Checkpoint, err error) {
-	checkpoints := b.getCheckpoints()
-	err = checkpoints.readNewest(ctx, 1, func(number uint64) error {
-		var body checkpointBody
-		var list []metadata.VolumeRecord
-		err := b.readObject(ctx, checkpointFormat, checkpoints.getCommitName(number), &body)
-		if err == nil && body.ListName != "" {
-			err = b.readObject(ctx, volumeListFormat, checkpoints.getDataName(body.ListName), &list)
-		}
-		checkpoint = &Checkpoint{Number: number, Owner: body.Owner, listName: body.ListName}
+	err = b.readCheckpointBody(ctx, func(number uint64, body *checkpointBody) error {
+		checkpoint = &Checkpoint{Number: number, Owner: body.Owner, Session: body.Session, listName: body.ListName, changesName: body.ChangesName}
 		if body.CoveredTime != 0 {
 			checkpoint.CoveredTime = time.UnixMilli(body.CoveredTime)
 		}
-		for _, record := range list {
-			checkpoint.SetVolume(record)
+		for _, name := range []string{body.ListName, body.ChangesName} {
+			var records []metadata.VolumeRecord
+			if clear(checkpoint.changes); name == "" {
+				continue
+			}
+			if err := b.readObject(ctx, volumeListFormat, b.getCheckpoints().getDataName(name), &records); err != nil {
+				return err
+			}
+			for _, record := range records {
+				checkpoint.SetVolume(record)
+			}
 		}
-		clear(checkpoint.changes)
-		for _, record := range body.Changes {
-			checkpoint.SetVolume(record)
-		}
-		return err
+		checkpoint.isChanged = false
+		return nil
 	})
 	return checkpoint, err
 }
@@ -104,27 +121,54 @@ func (b *Backup) CommitCheckpoint(ctx context.Context, checkpoint *Checkpoint) e
 	} else if newest != checkpoint.Number {
 		return errcode.Conflict.Errorf("the newest checkpoint at %s has number %d, expected %d", b.url, newest, checkpoint.Number)
 	}
-	// The list is rewritten once the changes have cost as much, so that the cost of a commit follows the changes.
-	checkpoint.writtenCount += len(checkpoint.changes)
-	replacesList := len(checkpoint.changes) > 0 && checkpoint.writtenCount >= len(checkpoint.volumes)
-	if replacesList {
-		checkpoint.listName, checkpoint.writtenCount = newDataName(number, ".list"), 0
-		clear(checkpoint.changes)
-		if err := b.createObject(ctx, volumeListFormat, checkpoints.getDataName(checkpoint.listName), checkpoint.ListVolumes()); err != nil {
+	wasChanged := checkpoint.isChanged
+	if wasChanged {
+		if err := b.writeChanges(ctx, checkpoint, newDataName(number, ".list")); err != nil {
 			return err
 		}
 	}
-	body := checkpointBody{Owner: checkpoint.Owner, ListName: checkpoint.listName, Changes: sortRecords(checkpoint.changes)}
+	body := checkpointBody{Owner: checkpoint.Owner, Session: checkpoint.Session, ListName: checkpoint.listName, ChangesName: checkpoint.changesName}
 	if !checkpoint.CoveredTime.IsZero() {
 		body.CoveredTime = checkpoint.CoveredTime.UnixMilli()
 	}
 	if err := checkpoints.commit(ctx, number, body); err != nil {
 		return err
 	}
-	if checkpoint.Number = number; !replacesList {
+	if checkpoint.Number = number; !wasChanged {
 		return nil
 	}
-	return checkpoints.removeUnreferenced(ctx, number, map[string]bool{checkpoint.listName: true})
+	return checkpoints.removeUnreferenced(ctx, number, map[string]bool{checkpoint.listName: true, checkpoint.changesName: true})
+}
+
+// writeChanges writes the whole list instead once the changes have cost as much, so that the cost of a commit follows the changes.
+func (b *Backup) writeChanges(ctx context.Context, checkpoint *Checkpoint, name string) error {
+	records := checkpoint.changes
+	checkpoint.isChanged, checkpoint.changesName = false, name
+	if checkpoint.writtenCount += len(records); checkpoint.writtenCount >= len(checkpoint.volumes) {
+		records, checkpoint.listName, checkpoint.changesName, checkpoint.writtenCount = checkpoint.volumes, name, "", 0
+		clear(checkpoint.changes)
+	}
+	return b.createObject(ctx, volumeListFormat, b.getCheckpoints().getDataName(name), sortRecords(records))
+}
+
+// GetCheckpointID returns the ID of a checkpoint that was read from b, or committed to it.
+func (b *Backup) GetCheckpointID(checkpoint *Checkpoint) metadata.CheckpointID {
+	return metadata.CheckpointID{Backup: b.ID, Number: checkpoint.Number, Session: checkpoint.Session}
+}
+
+// CheckWriter fails unless the newest checkpoint is expected, or a later one of its session. That excludes a copy of
+// the backup, and the job of a former leader or owner.
+func (b *Backup) CheckWriter(ctx context.Context, expected metadata.CheckpointID) error {
+	return b.readCheckpointBody(ctx, func(number uint64, body *checkpointBody) error {
+		if number < expected.Number || body.Session != expected.Session {
+			return b.newOtherCopyError(number, expected)
+		}
+		return nil
+	})
+}
+
+func (b *Backup) newOtherCopyError(number uint64, expected metadata.CheckpointID) error {
+	return errcode.Conflict.Errorf("checkpoint %d at %s does not follow the leader's checkpoint %d: every node must have the same backup there, and not a copy", number, b.url, expected.Number)
 }
 
 // CheckOwner fails unless cluster may write to the backup.

@@ -119,8 +119,12 @@ func (f *fixture) erasePhotos(photos ...testPhoto) {
 	f.commit(writer)
 }
 
+func (f *fixture) getSource() Source {
+	return Source{Location: f.getLocation(), Checkpoint: metadata.CheckpointID{Backup: f.ID, Number: 1}}
+}
+
 func (f *fixture) openSource() volumesource.Volume {
-	volume, err := Source{f.getLocation()}.OpenVolume(f.t.Context(), testVolume, testCluster)
+	volume, err := f.getSource().OpenVolume(f.t.Context(), testVolume, testCluster)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { assert.NoError(f.t, volume.Close()) })
 	return volume

@@ -19,12 +19,15 @@ var goldenObjects = map[string]string{
 	"bellstore-backup": "" +
 		"42454c4c424b55500000000100000005a20105020900f7425a",
 	"checkpoints/0000000000000001": "" +
-		"42454c4c42434b500000000100000028a3010502781c636865636b706f696e74732f30303030303030303030303030303031031afa184832607d36d3a4010902" +
-		"1b000001a3185c5000037826303030303030303030303030303030312d303030303030303030303030303061612e6c6973740481a801070209030104182b0501" +
-		"06a4010b020c030d040e071a6b49d20008f5",
+		"42454c4c42434b500000000100000028a3010502781c636865636b706f696e74732f30303030303030303030303030303031031a6dbe3fb6f9333dfea5010902" +
+		"1b000001a3185c5000037826303030303030303030303030303030312d303030303030303030303030303061612e6c6973740478263030303030303030303030" +
+		"30303030312d303030303030303030303030303062622e6c697374050f",
 	"lists/0000000000000001-00000000000000aa.list": "" +
 		"42454c4c424c53540000000100000038a3010502782c6c697374732f303030303030303030303030303030312d303030303030303030303030303061612e6c69" +
 		"7374031a57783ae582c0c29b81a201070209",
+	"lists/0000000000000001-00000000000000bb.list": "" +
+		"42454c4c424c53540000000100000038a3010502782c6c697374732f303030303030303030303030303030312d303030303030303030303030303062622e6c69" +
+		"7374031a30d2a34025f0145081a801070209030104182b050106a4010b020c030d040e071a6b49d20008f5",
 	"volumes/00000007/catalogs/0000000000000001": "" +
 		"42454c4c424341540000000100000036a3010502782a766f6c756d65732f30303030303030372f636174616c6f67732f30303030303030303030303030303031" +
 		"031accdc9ffb143e8a01a60109025000000002000000000000000300000064037827303030303030303030303030303030312d30303030303030303030303030" +
@@ -48,15 +51,16 @@ func TestGoldenBytes(t *testing.T) {
 		Volume: testVolume, Origin: testCluster, CatalogNumber: 1, NeedleBytes: 43, TombstoneCount: 1, GarbageTime: 1_800_000_000, IsRetired: true,
 		Version: metadata.Version{JournalDigest: 11, Generation: 12, LogServer: 13, LogNeedleCount: 14},
 	}
-	const dataName = "0000000000000001-00000000000000aa"
+	const dataName, changesName = "0000000000000001-00000000000000aa", "0000000000000001-00000000000000bb.list"
 	markerBytes, err := markerFormat.Encode(b.marker)
 	require.NoError(t, err)
 	for _, err := range []error{
 		store.Create(ctx, markerName, markerBytes),
 		b.createObject(ctx, checkpointFormat, "checkpoints/0000000000000001", checkpointBody{
-			Owner: testCluster, CoveredTime: 1_800_000_000_000, ListName: dataName + ".list", Changes: []metadata.VolumeRecord{record},
+			Owner: testCluster, CoveredTime: 1_800_000_000_000, ListName: dataName + ".list", ChangesName: changesName, Session: 15,
 		}),
 		b.createObject(ctx, volumeListFormat, "lists/"+dataName+".list", []metadata.VolumeRecord{{Volume: testVolume, Origin: testCluster}}),
+		b.createObject(ctx, volumeListFormat, "lists/"+changesName, []metadata.VolumeRecord{record}),
 		b.createObject(ctx, catalogFormat, "volumes/00000007/catalogs/0000000000000001", catalog{
 			Origin: testCluster, Tombstones: tombstone.EncodeList([]tombstone.Tombstone{deleted}), IndexName: dataName + ".index", NeedleBytes: 43, Generation: 12, IsFinal: true,
 		}),
@@ -68,7 +72,12 @@ func TestGoldenBytes(t *testing.T) {
 
 	f := &fixture{Backup: b, t: t, directory: directory, record: record}
 	actual := map[string]string{}
-	for path, contents := range f.readFiles() {
+	files := f.readFiles()
+	for path, contents := range files {
+		if original, isCopy := strings.CutSuffix(path, copySuffix); isCopy {
+			assert.Equal(t, files[original], contents)
+			continue
+		}
 		actual[strings.TrimPrefix(path, directory+"/")] = hex.EncodeToString(contents)
 	}
 	assert.Equal(t, goldenObjects, actual)

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"strconv"
+	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -55,7 +56,7 @@ func (s sequence) findNewest(ctx context.Context) (newest uint64, names []string
 		return 0, nil, fmt.Errorf("list %s in the backup at %s: %w", s.commitDirectory, s.url, err)
 	}
 	for _, name := range names {
-		if len(name) == numberLength {
+		if len(strings.TrimSuffix(name, copySuffix)) == numberLength {
 			newest = max(newest, parseNumber(name))
 		}
 	}
@@ -114,7 +115,7 @@ func (s sequence) removeUnreferenced(ctx context.Context, number uint64, isRefer
 
 func (s sequence) removeObjects(ctx context.Context, directory string, names []string, maxNumber uint64, isKept map[string]bool) error {
 	for _, name := range names {
-		if number := parseNumber(name); number != 0 && number <= maxNumber && !isKept[name] {
+		if number := parseNumber(name); number != 0 && number <= maxNumber && !isKept[strings.TrimSuffix(name, copySuffix)] {
 			if err := s.store.Remove(ctx, path.Join(directory, name)); err != nil {
 				return fmt.Errorf("remove an object from the backup at %s: %w", s.url, err)
 			}

@@ -22,16 +22,23 @@ import (
 const readAheadSize = 2 << 20
 
 // Source is the volumesource.Source of the backup at Location. It works while the owner writes to the backup.
-type Source struct{ Location objectstore.Location }
+type Source struct {
+	Location objectstore.Location
+	// Checkpoint is that with which the restore has started. An earlier one, or another backup, would lack deletes.
+	Checkpoint metadata.CheckpointID
+}
 
 // OpenVolume implements volumesource.Source.
 func (s Source) OpenVolume(ctx context.Context, volume clustermap.VolumeID, origin clustermap.ClusterID) (volumesource.Volume, error) {
-	b, err := Open(ctx, s.Location, 0)
+	if s.Checkpoint.Backup == 0 {
+		return nil, errcode.Conflict.Errorf("the masters do not know from which backup the volume is restored: repeat bellstore restore")
+	}
+	b, err := Open(ctx, s.Location, s.Checkpoint.Backup)
 	if err != nil {
 		return nil, err
 	}
 	opened := &sourceVolume{Backup: b}
-	if err := opened.readFirstLayout(ctx, volume, origin); err != nil {
+	if err := opened.readFirstLayout(ctx, s.Checkpoint, volume, origin); err != nil {
 		return nil, errors.Join(err, b.Close())
 	}
 	return opened, nil
@@ -73,10 +80,13 @@ func newLayout(current *snapshot) *layout {
 	return result
 }
 
-func (v *sourceVolume) readFirstLayout(ctx context.Context, volume clustermap.VolumeID, origin clustermap.ClusterID) error {
+func (v *sourceVolume) readFirstLayout(ctx context.Context, expected metadata.CheckpointID, volume clustermap.VolumeID, origin clustermap.ClusterID) error {
 	checkpoint, err := v.ReadCheckpoint(ctx)
 	if err != nil {
 		return err
+	}
+	if checkpoint.Number < expected.Number {
+		return v.newOtherCopyError(checkpoint.Number, expected)
 	}
 	if v.record = checkpoint.GetVolume(volume); v.record.Origin != origin {
 		return errcode.Conflict.Errorf("the backup at %s has no volume %s of cluster %s", v.url, volume, origin)

@@ -57,10 +57,23 @@ type snapshot struct {
 	segments []segment
 }
 
+func (b *Backup) getCatalogs(volume clustermap.VolumeID) sequence {
+	directory := path.Join(volumesDirectory, volume.String())
+	return sequence{Backup: b, format: catalogFormat, commitDirectory: path.Join(directory, "catalogs"), dataDirectory: path.Join(directory, "data")}
+}
+
+// CheckCatalog fails unless the store has the catalog of record, which a server has committed to the store that it sees.
+func (b *Backup) CheckCatalog(ctx context.Context, record metadata.VolumeRecord) error {
+	number, _, err := b.getCatalogs(record.Volume).findNewest(ctx)
+	if err == nil && number < record.CatalogNumber {
+		return errcode.Conflict.Errorf("its catalog is not in the leader's backup at %s: every node must have the same backup, and not a copy", b.url)
+	}
+	return err
+}
+
 // readVolume calls visit with the newest snapshot, and again with a later one if visit misses an object.
 func (b *Backup) readVolume(ctx context.Context, record metadata.VolumeRecord, visit func(*snapshot) error) error {
-	directory := path.Join(volumesDirectory, record.Volume.String())
-	catalogs := sequence{Backup: b, format: catalogFormat, commitDirectory: path.Join(directory, "catalogs"), dataDirectory: path.Join(directory, "data")}
+	catalogs := b.getCatalogs(record.Volume)
 	return catalogs.readNewest(ctx, record.CatalogNumber, func(number uint64) error {
 		current := &snapshot{sequence: catalogs, number: number, catalog: catalog{Origin: record.Origin}}
 		if number == 0 {

@@ -40,6 +40,8 @@ type Writer struct {
 func (b *Backup) OpenWriter(ctx context.Context, record metadata.VolumeRecord, needsIndex func(clustermap.Generation) bool) (*Writer, error) {
 	writer := &Writer{record: record}
 	return writer, b.readVolume(ctx, record, func(current *snapshot) error {
+		// The writer of a catalog that no checkpoint confirms may have stopped before its second copy.
+		writer.isChanged = current.number > record.CatalogNumber
 		if writer.snapshot, writer.hasIndex = current, needsIndex(current.Generation); writer.hasIndex {
 			return current.readIndex(ctx)
 		}
@@ -168,7 +170,7 @@ func (w *Writer) Commit(ctx context.Context) (metadata.VolumeRecord, error) {
 func (w *Writer) removeReplacedObjects(ctx context.Context, previousIndexName string) error {
 	isReferenced := map[string]bool{w.IndexName: true}
 	if !w.needsCleanup {
-		return w.sequence.removeObjects(ctx, w.sequence.dataDirectory, []string{previousIndexName}, w.number, isReferenced)
+		return w.sequence.removeObjects(ctx, w.sequence.dataDirectory, []string{previousIndexName, previousIndexName + copySuffix}, w.number, isReferenced)
 	}
 	for _, stored := range w.segments {
 		isReferenced[stored.Name] = true

@@ -12,6 +12,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/backup"
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -80,25 +81,14 @@ func flushBackup(ctx context.Context, output *printer, connection *connectionFla
 	}
 }
 
-// fetchBackupStatus fails if the leader has no backup URL.
-func fetchBackupStatus(ctx context.Context, connection *connectionFlags) (*protocol.BackupStatus, error) {
-	status, err := callLeader(ctx, connection, protocol.GetStatus, &protocol.StatusRequest{})
-	if err != nil {
-		return nil, err
-	}
-	if status.Backup == nil {
-		return nil, errcode.InvalidArgument.Errorf("the leading master %s has no --backup-url", status.Leader)
-	}
-	return status.Backup, nil
-}
-
 type verificationSummary struct {
-	URL          string    `json:"url"`
-	CoveredTime  time.Time `json:"covered_time,omitzero"`
-	VolumeCount  int64     `json:"volume_count"`
-	PhotoCount   int64     `json:"photo_count"`
-	NeedleBytes  int64     `json:"needle_bytes"`
-	DamagedCount int       `json:"damaged_object_count"`
+	URL          string               `json:"url"`
+	Cluster      clustermap.ClusterID `json:"cluster_id"`
+	CoveredTime  time.Time            `json:"covered_time,omitzero"`
+	VolumeCount  int64                `json:"volume_count"`
+	PhotoCount   int64                `json:"photo_count"`
+	NeedleBytes  int64                `json:"needle_bytes"`
+	DamagedCount int                  `json:"damaged_object_count"`
 }
 
 func newVerifyBackupCommand(output *printer) *cobra.Command {
@@ -116,11 +106,14 @@ With --backup-url it needs no cluster. Otherwise it asks the leader for the URL.
 
 	command.RunE = func(*cobra.Command, []string) error {
 		if location == nil {
-			status, err := fetchBackupStatus(command.Context(), connection)
+			status, err := callLeader(command.Context(), connection, protocol.GetStatus, &protocol.StatusRequest{})
 			if err != nil {
 				return err
 			}
-			if location, err = parseLocation(status.URL); err != nil {
+			if status.Backup == nil {
+				return errcode.InvalidArgument.Errorf("the leading master %s has no --backup-url", status.Leader)
+			}
+			if location, err = parseLocation(status.Backup.URL); err != nil {
 				return err
 			}
 		}
@@ -139,26 +132,33 @@ func verifyBackup(ctx context.Context, output *printer, location objectstore.Loc
 	if err != nil {
 		return err
 	}
-	summary, totalCount := verificationSummary{URL: location.String(), CoveredTime: checkpoint.CoveredTime}, int64(len(checkpoint.ListVolumes()))
+	summary, totalCount := verificationSummary{URL: location.String(), Cluster: checkpoint.Owner, CoveredTime: checkpoint.CoveredTime}, int64(len(checkpoint.ListVolumes()))
+	addResult := func(result backup.Verification) {
+		for _, damage := range result.Damage {
+			output.printError(damage)
+		}
+		summary.PhotoCount += result.PhotoCount
+		summary.NeedleBytes += result.NeedleBytes
+		summary.DamagedCount += len(result.Damage)
+	}
+	result, err := opened.VerifyCheckpoint(ctx)
+	if addResult(result); err != nil {
+		return err
+	}
 	var mutex sync.Mutex
 	progress := output.startProgress("verify")
 	err = opened.VerifyVolumes(ctx, checkpoint, func(result backup.Verification) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		for _, damage := range result.Damage {
-			output.printError(damage)
-		}
+		addResult(result)
 		summary.VolumeCount++
-		summary.PhotoCount += result.PhotoCount
-		summary.NeedleBytes += result.NeedleBytes
-		summary.DamagedCount += len(result.Damage)
 		progress.setProgress(summary.VolumeCount, totalCount)
 	})
 	if progress.removeBar(); err != nil {
 		return err
 	}
-	text := fmt.Sprintf("Read %s: %s of %s are intact, and %s found. The backup covers %s.", formatCount(summary.VolumeCount, "volume"),
-		formatCount(summary.PhotoCount, "photo"), formatBytes(summary.NeedleBytes), formatCount(summary.DamagedCount, "damaged object"), formatCoveredTime(summary.CoveredTime))
+	text := fmt.Sprintf("Read %s: %s of %s are intact, and %s found. The backup belongs to cluster %s, and covers %s.", formatCount(summary.VolumeCount, "volume"),
+		formatCount(summary.PhotoCount, "photo"), formatBytes(summary.NeedleBytes), formatCount(summary.DamagedCount, "damaged object"), summary.Cluster, formatCoveredTime(summary.CoveredTime))
 	if err := output.printResult(summary, text); err != nil {
 		return err
 	}
@@ -216,16 +216,5 @@ A photo gives 503 until it is restored.`,
 		}
 		return parseVolumes(request, arguments)
 	}
-	return attachDescribedOperation(command, output, parse, func(ctx context.Context, connection *connectionFlags, _ *protocol.Operation, status *protocol.OperationStatus) (any, string, error) {
-		backupStatus, err := fetchBackupStatus(ctx, connection)
-		if err != nil {
-			return nil, "", err
-		}
-		result := struct {
-			*protocol.OperationStatus
-			CoveredTime time.Time `json:"covered_time"`
-		}{status, backupStatus.CoveredTime}
-		return result, fmt.Sprintf("%s\nThe backup covers %s. Later uploads and deletes may be missing.",
-			formatOperation(protocol.OperationRestore, status), formatCoveredTime(result.CoveredTime)), nil
-	})
+	return attachOperation(command, output, parse)
 }

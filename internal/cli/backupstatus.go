@@ -14,6 +14,17 @@ func formatCoveredTime(coveredTime time.Time) string {
 	return "everything before " + coveredTime.UTC().Format(time.RFC3339)
 }
 
+// describeRestoredTime returns a further line for the result of a restore.
+func describeRestoredTime(kind protocol.OperationKind, status *protocol.OperationStatus) string {
+	switch {
+	case kind != protocol.OperationRestore:
+		return ""
+	case status.CoveredTime.IsZero():
+		return "\nThe time that the restore covers is unknown. Any upload or delete may be missing."
+	}
+	return fmt.Sprintf("\nThe restore covers %s. Later uploads and deletes may be missing.", formatCoveredTime(status.CoveredTime))
+}
+
 // listBackupRows returns the part of the summary of the status command. status may be nil.
 func listBackupRows(status *protocol.BackupStatus) [][]any {
 	if status == nil {

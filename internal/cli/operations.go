@@ -120,15 +120,6 @@ func parseVolumeIDs(arguments []string) ([]clustermap.VolumeID, error) {
 
 // attachOperation makes command start the operation whose kind is the command's name.
 func attachOperation(command *cobra.Command, output *printer, parse operationParser) *cobra.Command {
-	return attachDescribedOperation(command, output, parse, func(_ context.Context, _ *connectionFlags, request *protocol.Operation, status *protocol.OperationStatus) (any, string, error) {
-		return status, formatOperation(request.Kind, status), nil
-	})
-}
-
-// operationDescriber returns the arguments of printer.printResult for an operation that has not failed.
-type operationDescriber func(context.Context, *connectionFlags, *protocol.Operation, *protocol.OperationStatus) (value any, text string, err error)
-
-func attachDescribedOperation(command *cobra.Command, output *printer, parse operationParser, describe operationDescriber) *cobra.Command {
 	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
 	shouldWait := command.Flags().Bool("wait", false, "return when the work is committed and its sources are dropped")
 	command.ValidArgsFunction = cobra.NoFileCompletions
@@ -163,11 +154,7 @@ func attachDescribedOperation(command *cobra.Command, output *printer, parse ope
 		if err != nil {
 			return err
 		}
-		value, text, err := describe(command.Context(), connection, request, status)
-		if err != nil {
-			return err
-		}
-		return output.printResult(value, text)
+		return output.printResult(status, formatOperation(request.Kind, status)+describeRestoredTime(request.Kind, status))
 	}
 	return command
 }

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,6 +95,34 @@ func TestCostFollowsTheChanges(t *testing.T) {
 	assert.Empty(t, proxy.takeRequests(".segment"), "a seal and a compaction copy none of the %d photos again", len(photos)+len(unsealed))
 }
 
+func TestServersWithAnOutdatedCopyOfTheBackupChangeNoResult(t *testing.T) {
+	t.Parallel()
+	directory, copyDirectory := t.TempDir(), t.TempDir()
+	source, photos := startBackedUp(t, "file://"+directory, localcluster.Config{})
+	source.destroy()
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	var startCount atomic.Int32
+	config := localcluster.Config{GetServerArguments: func(*localcluster.Node) []string {
+		if startCount.Add(1)%3 == 0 {
+			return []string{"--backup-url=file://" + copyDirectory}
+		}
+		return nil
+	}}
+
+	second := startCluster(t, "file://"+directory, config)
+	second.restoreAll()
+	second.RunCommand("backup", "--wait")
+	second.DeletePhotos(photos[1:30]...)
+	photos = append(photos, second.UploadPhotos(40)...)
+	second.RunCommand("backup", "--wait")
+	second.destroy()
+	assert.Contains(t, second.RunCommand("backup", "verify"), "71 photos")
+
+	third := startCluster(t, "file://"+directory, config)
+	third.restoreAll()
+	third.checkPhotos(photos)
+}
+
 func TestUnmountedBackupIsNotTakenForEmpty(t *testing.T) {
 	t.Parallel()
 	mountPoint, unmounted := t.TempDir(), filepath.Join(t.TempDir(), "unmounted")
@@ -121,11 +150,13 @@ func TestUnmountedBackupIsNotTakenForEmpty(t *testing.T) {
 	assert.NotContains(t, source.RunCommand("backup", "--wait"), "FAILING")
 	assert.Contains(t, source.RunCommand("backup", "verify"), "19 photos")
 
-	// A catalog that is damaged stays as it is, and stops the covered time.
+	// A catalog whose copies are both damaged stays as it is, and stops the covered time.
 	catalogs, err := filepath.Glob(filepath.Join(mountPoint, "volumes", getVolume(photos[1]), "catalogs", "*"))
 	require.NoError(t, err)
-	require.Len(t, catalogs, 1)
-	require.NoError(t, os.WriteFile(catalogs[0], []byte("damaged"), 0o600))
+	require.Len(t, catalogs, 2)
+	for _, path := range catalogs {
+		require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+	}
 	source.DeletePhotos(photos[1])
 	source.checkCommandFails("is damaged", "backup", "--wait")
 	contents, err := os.ReadFile(catalogs[0])

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -87,7 +88,21 @@ func TestRestoreOfLostVolumesKeepsTheDeletesThatTheBackupLacks(t *testing.T) {
 	intact := photos[30+slices.IndexFunc(photos[30:], func(photo *harness.Photo) bool { return slices.Contains(survivors, c.ListMembers(photo)[0]) })]
 	corruptPhoto(t, directory+".unmounted", intact)
 	c.replaceServers(lost)
+	// Without the backup's tombstones, the new members wait.
+	require.NoError(t, os.Rename(directory+".unmounted/volumes", directory+".volumes"))
 	require.NoError(t, os.Rename(directory+".unmounted", directory))
+	c.RunCommand(slices.DeleteFunc(restoreVolumes(photos), func(argument string) bool { return argument == "--wait" })...)
+	c.WaitUntil(func() error {
+		if !slices.ContainsFunc(c.getStatus().Volumes, func(volume protocol.VolumeStatus) bool {
+			return volume.Volume.String() == getVolume(intact) && strings.Contains(volume.WaitReason, string(protocol.JobMergeJournals))
+		}) {
+			return errors.New("no quorum has the new epoch")
+		}
+		return nil
+	})
+	assert.Equal(t, http.StatusServiceUnavailable, c.getReadStatus(intact))
+	assert.Error(t, c.TryDelete(photos[20]))
+	require.NoError(t, os.Rename(directory+".volumes", directory+"/volumes"))
 
 	readCtx, stopReads := context.WithCancel(t.Context())
 	var reads sync.WaitGroup

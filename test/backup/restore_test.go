@@ -126,6 +126,7 @@ func TestRestoreOfAClusterThatIsDestroyedUnderLoad(t *testing.T) {
 	photos := slices.Concat(source.ListPhotos(), target.UploadPhotos(5))
 	target.DeletePhotos(photos[0], photos[len(photos)-1])
 	target.RunCommand("backup", "--wait")
+	assert.True(t, coveredTime.Equal(target.restoreAll()), "a repeated restore covers no later time")
 	target.destroy()
 	third := startCluster(t, url, localcluster.Config{})
 	third.restoreAll()
@@ -192,6 +193,7 @@ func TestRestoreFinishesWhileTheSourceDeletesAndCompacts(t *testing.T) {
 	target := startCluster(t, bucketURL, localcluster.Config{Environment: targetProxy.environment})
 	release := targetProxy.holdRequests(t, http.MethodGet, ".segment")
 	target.RunCommand("restore", "--from", "backup", "--all")
+	startTime := time.Now()
 	target.WaitUntil(targetProxy.checkIsHolding)
 
 	// The imports have fixed their layouts, and their segments are replaced before they can read them.
@@ -214,7 +216,7 @@ func TestRestoreFinishesWhileTheSourceDeletesAndCompacts(t *testing.T) {
 		}
 	})
 	release()
-	target.restoreAll()
+	assert.True(t, target.restoreAll().Before(startTime))
 	deletes.Wait()
 
 	masterLog, err := os.ReadFile(target.LogPath(target.Masters()[0]))
@@ -231,6 +233,7 @@ func TestRestoreFinishesWhileTheSourceDeletesAndCompacts(t *testing.T) {
 
 	// A drill leaves the backup to its running owner.
 	target.checkCommandFails("the owner has written to it", "backup", "--wait")
+	assert.Zero(t, target.getStatus().Backup.CoveredTime)
 	source.RunCommand("backup", "--wait")
 	assert.Empty(t, targetProxy.takeRequests("PUT "))
 }
@@ -271,6 +274,14 @@ func TestRestoreFailsForAMissingVolume(t *testing.T) {
 	assert.Equal(t, http.StatusServiceUnavailable, target.getReadStatus(photos[1]))
 	target.checkPhotos(slices.DeleteFunc(slices.Clone(photos), func(photo *harness.Photo) bool { return getVolume(photo) == volume }))
 	assert.NoDirExists(t, volumeDirectory)
+	assert.Zero(t, target.getStatus().VolumeCounts.UnreadableEmpty)
+	// The cluster keeps trying, and its failures must not count against the next command.
+	target.WaitUntil(func() error {
+		if masterLog, err := os.ReadFile(target.LogPath(target.Masters()[0])); bytes.Count(masterLog, []byte(`"job failed"`)) < 8 {
+			return errors.Join(err, errors.New("the import has not been tried again"))
+		}
+		return nil
+	})
 
 	require.NoError(t, os.Rename(moved, volumeDirectory))
 	target.restoreAll()

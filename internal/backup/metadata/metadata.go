@@ -32,3 +32,11 @@ type Version struct {
 	LogServer      clustermap.ServerID   `cbor:"3,keyasint,omitempty"`
 	LogNeedleCount int64                 `cbor:"4,keyasint,omitempty"`
 }
+
+// CheckpointID identifies a checkpoint of the leader's store, with which a server tests that it reads the same store.
+// A copy of a backup has its ID.
+type CheckpointID struct {
+	Backup  ID     `cbor:"1,keyasint"`
+	Number  uint64 `cbor:"2,keyasint"`
+	Session uint64 `cbor:"3,keyasint,omitempty"`
+}

@@ -36,9 +36,9 @@ type Scheduler interface {
 	CheckVolumeSet() error
 	TakeChangedVolumes(includesAll bool) (volumes []clustermap.VolumeID, reportTimes map[clustermap.ServerID]time.Time)
 	VisitVolumes(volumes []clustermap.VolumeID, visit func(*clustermap.Placement, []lifecycle.Report))
-	RunBackupJob(ctx context.Context, job *lifecycle.Job, request *protocol.BackupJob) (*protocol.BackupResult, error)
-	CommitBackup(state masterstate.Backup, message string) error
-	StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Backup, volumes []metadata.VolumeRecord) (*protocol.OperationStatus, error)
+	RunBackupJob(ctx context.Context, job *lifecycle.Job, checkpoint metadata.CheckpointID, request *protocol.BackupJob) (*protocol.BackupResult, error)
+	CommitBackup(url string, id metadata.ID) error
+	StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Restore, volumes []metadata.VolumeRecord) (*protocol.OperationStatus, error)
 }
 
 // Config configures a Coordinator.
@@ -160,7 +160,6 @@ func (c *Coordinator) readCheckpoint(ctx context.Context) (*backup.Backup, *back
 	if err != nil {
 		return nil, nil, err
 	}
-	c.publish(func() { c.status.CoveredTime, c.coveredTime = checkpoint.CoveredTime, time.Time{} })
 	return source, checkpoint, nil
 }
 

@@ -3,8 +3,11 @@ package backupsync
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -23,7 +26,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-// fakeCluster has sealed volumes on the same 14 servers. Its jobs write nothing to the store.
+// fakeCluster has sealed volumes on the same 14 servers. Its jobs write only empty catalogs.
 type fakeCluster struct {
 	Scheduler
 	coordinator *Coordinator
@@ -36,8 +39,10 @@ type fakeCluster struct {
 	volumeSetErr error
 	jobDuration  func(*lifecycle.Job) time.Duration
 	failsJob     func(*lifecycle.Job) bool
-	visitCount   int
-	jobs         []protocol.BackupJob
+	// hasOtherStore makes the jobs succeed without a write to the store of the coordinator.
+	hasOtherStore bool
+	visitCount    int
+	jobs          []protocol.BackupJob
 }
 
 // runCluster calls test under the fake clock, once the coordinator has started.
@@ -91,8 +96,8 @@ func (c *fakeCluster) takeJobs() (jobs []protocol.BackupJob, visitCount int) {
 	return jobs, visitCount
 }
 
-func (c *fakeCluster) WaitUntilSettled(ctx context.Context) error    { return ctx.Err() }
-func (c *fakeCluster) CommitBackup(masterstate.Backup, string) error { return nil }
+func (c *fakeCluster) WaitUntilSettled(ctx context.Context) error { return ctx.Err() }
+func (c *fakeCluster) CommitBackup(string, metadata.ID) error     { return nil }
 
 func (c *fakeCluster) CheckVolumeSet() (err error) {
 	c.edit(func() { err = c.volumeSetErr })
@@ -125,7 +130,7 @@ func (c *fakeCluster) VisitVolumes(volumes []clustermap.VolumeID, visit func(*cl
 	}
 }
 
-func (c *fakeCluster) RunBackupJob(ctx context.Context, job *lifecycle.Job, request *protocol.BackupJob) (*protocol.BackupResult, error) {
+func (c *fakeCluster) RunBackupJob(ctx context.Context, job *lifecycle.Job, _ metadata.CheckpointID, request *protocol.BackupJob) (*protocol.BackupResult, error) {
 	c.mutex.Lock()
 	c.jobs = append(c.jobs, *request)
 	digest, duration, fails := c.reports[job.Placement.Volume][clustermap.ShardCount-1].JournalDigest, c.jobDuration(job), c.failsJob(job)
@@ -134,8 +139,22 @@ func (c *fakeCluster) RunBackupJob(ctx context.Context, job *lifecycle.Job, requ
 		return nil, errors.New("injected failure")
 	}
 	record := request.Record
-	record.CatalogNumber, record.TombstoneCount, record.Version = record.CatalogNumber+1, int(digest)-1, metadata.Version{JournalDigest: digest, Generation: 1}
+	record.CatalogNumber++
+	if err := c.writeCatalog(record); err != nil {
+		return nil, err
+	}
+	record.TombstoneCount, record.Version = int(digest)-1, metadata.Version{JournalDigest: digest, Generation: 1}
 	return &protocol.BackupResult{Record: record, IsCopied: true, IsGarbageRemoved: request.RemovesGarbage}, nil
+}
+
+func (c *fakeCluster) writeCatalog(record metadata.VolumeRecord) (err error) {
+	directory := filepath.Join(string(c.coordinator.Location.(objectstore.Directory)), "volumes", record.Volume.String(), "catalogs")
+	c.edit(func() {
+		if !c.hasOtherStore {
+			err = errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(filepath.Join(directory, fmt.Sprintf("%016x", record.CatalogNumber)), nil, 0o600))
+		}
+	})
+	return err
 }
 
 func TestWorkFollowsTheChanges(t *testing.T) {
@@ -168,9 +187,10 @@ func TestWorkFollowsTheChanges(t *testing.T) {
 
 func TestCoveredTimePassesNoChangeThatMayBeMissing(t *testing.T) {
 	for name, setFault := range map[string]func(c *fakeCluster){
-		"the jobs of a volume fail": func(c *fakeCluster) { c.failsJob = func(*lifecycle.Job) bool { return true } },
-		"a live server is silent":   func(c *fakeCluster) { c.frozenTime = time.Now().Add(-time.Second) },
-		"volumes may be unknown":    func(c *fakeCluster) { c.volumeSetErr = errors.New("servers are absent") },
+		"the jobs of a volume fail":   func(c *fakeCluster) { c.failsJob = func(*lifecycle.Job) bool { return true } },
+		"the servers write to a copy": func(c *fakeCluster) { c.hasOtherStore = true },
+		"a live server is silent":     func(c *fakeCluster) { c.frozenTime = time.Now().Add(-time.Second) },
+		"volumes may be unknown":      func(c *fakeCluster) { c.volumeSetErr = errors.New("servers are absent") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, func(t *testing.T, c *fakeCluster) {
@@ -182,7 +202,7 @@ func TestCoveredTimePassesNoChangeThatMayBeMissing(t *testing.T) {
 				require.True(t, c.getCoveredTime().Before(faultTime))
 
 				c.edit(func() {
-					c.failsJob, c.frozenTime, c.volumeSetErr = func(*lifecycle.Job) bool { return false }, time.Time{}, nil
+					c.failsJob, c.frozenTime, c.volumeSetErr, c.hasOtherStore = func(*lifecycle.Job) bool { return false }, time.Time{}, nil, false
 				})
 				time.Sleep(2 * copyDelay)
 				require.True(t, c.getCoveredTime().After(faultTime))

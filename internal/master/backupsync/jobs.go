@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup"
 	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -157,7 +158,7 @@ func (s *session) planJob(volume *pendingVolume, placement *clustermap.Placement
 			Sources: logs, ShardHolders: listShardHolders(placement, reports), Priority: lifecycle.PriorityBackground,
 			IsOverdue: !needsBulkSlot && (!removesGarbage || !isSealed),
 		},
-		request: protocol.BackupJob{Backup: s.backupID, Record: record, RemovesGarbage: removesGarbage},
+		request: protocol.BackupJob{Record: record, RemovesGarbage: removesGarbage},
 	}
 }
 
@@ -172,8 +173,14 @@ func (s *session) countJob(counted *job, increment int) {
 func (s *session) startJob(ctx context.Context, volume *pendingVolume, started *job) {
 	volume.isRunning, started.startTime = true, time.Now()
 	s.countJob(started, 1)
+	checkpoint := metadata.CheckpointID{Backup: s.backupID, Number: s.checkpoint.Number, Session: s.checkpoint.Session}
 	s.jobs.Go(func() {
-		started.result, started.err = s.Scheduler.RunBackupJob(ctx, &started.Job, &started.request)
+		started.result, started.err = s.Scheduler.RunBackupJob(ctx, &started.Job, checkpoint, &started.request)
+		if started.err == nil && started.result.Record.CatalogNumber != started.request.Record.CatalogNumber {
+			// The server may see a copy of the backup that was made since that checkpoint.
+			record := started.result.Record
+			started.err = s.useBackup(ctx, s.backupID, func(ctx context.Context, opened *backup.Backup) error { return opened.CheckCatalog(ctx, record) })
+		}
 		s.finishedMutex.Lock()
 		defer s.finishedMutex.Unlock()
 		s.finishedJobs = append(s.finishedJobs, started)

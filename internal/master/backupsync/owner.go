@@ -9,8 +9,8 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/backup"
 	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 )
 
 // takeoverDelay is the time for which the owner of a backup must have written no checkpoint. It keeps the restore
@@ -32,17 +32,25 @@ func (c *Coordinator) openSession(ctx context.Context) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	if refusal := source.CheckOwner(checkpoint, c.State.Cluster()); refusal != nil {
+	refusal := source.CheckOwner(checkpoint, c.State.Cluster())
+	c.publish(func() {
+		// The time of another cluster's backup says nothing about the uploads to this one.
+		if c.status.CoveredTime, c.coveredTime = checkpoint.CoveredTime, (time.Time{}); refusal != nil {
+			c.status.CoveredTime = time.Time{}
+		}
+	})
+	if refusal != nil {
 		if err := c.checkTakeover(source.ID, checkpoint, refusal); err != nil {
 			return nil, err
 		}
 		checkpoint.Owner = c.State.Cluster()
 	}
 	if state := c.State.GetBackup(); state.ID != source.ID || state.URL != c.Location.String() {
-		if err := c.Scheduler.CommitBackup(masterstate.Backup{URL: c.Location.String(), ID: source.ID}, "the backup is at "+c.Location.String()); err != nil {
+		if err := c.Scheduler.CommitBackup(c.Location.String(), source.ID); err != nil {
 			return nil, err
 		}
 	}
+	checkpoint.Session = clustermap.NewRandomID[uint64]()
 	return newSession(c, source.ID, checkpoint), nil
 }
 
@@ -55,10 +63,10 @@ func (c *Coordinator) checkTakeover(id metadata.ID, checkpoint *backup.Checkpoin
 		placement := c.State.Map.GetPlacement(record.Volume)
 		return placement == nil || placement.IsAwaitingImport()
 	}
-	switch state := c.State.GetBackup(); {
-	case state.ID != id || state.RestoredCheckpoint == 0:
+	switch restored := c.State.GetBackup().FullRestore.Checkpoint; {
+	case restored.Backup != id:
 		return refusal
-	case state.RestoredCheckpoint != checkpoint.Number:
+	case restored.Number != checkpoint.Number:
 		return fmt.Errorf("%w: the owner has written to it since the restore started", refusal)
 	case slices.ContainsFunc(listUnretiredVolumes(checkpoint), isUnrestored):
 		return errcode.Conflict.Errorf("the backup at %s continues once every volume is restored", c.Location)

@@ -92,8 +92,7 @@ func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operat
 	if err != nil {
 		return nil, describeRefusal(fmt.Errorf("nothing was restored: %w", err))
 	}
-	state := masterstate.Backup{URL: c.Location.String(), ID: source.ID, RestoredCheckpoint: checkpoint.Number}
-	return c.Scheduler.StartRestore(ctx, request, state, volumes)
+	return c.Scheduler.StartRestore(ctx, request, masterstate.Restore{Checkpoint: source.GetCheckpointID(checkpoint), CoveredTime: checkpoint.CoveredTime}, volumes)
 }
 
 func selectVolumes(source *backup.Backup, checkpoint *backup.Checkpoint, request *protocol.Operation) (volumes []metadata.VolumeRecord, err error) {

@@ -38,7 +38,7 @@ type Command struct {
 
 // IsEmpty reports whether c changes nothing.
 func (c *Command) IsEmpty() bool {
-	return c.Cluster == 0 && c.Incarnation == 0 && c.ConfirmedIncarnation == 0 && c.Recovery == nil && c.Backup.ID == 0 && len(c.Servers)+len(c.Volumes)+len(c.Operations)+len(c.Events) == 0
+	return c.Cluster == 0 && c.Incarnation == 0 && c.ConfirmedIncarnation == 0 && c.Recovery == nil && c.Backup == Backup{} && len(c.Servers)+len(c.Volumes)+len(c.Operations)+len(c.Events) == 0
 }
 
 // Server is the committed state of a server.
@@ -84,12 +84,14 @@ type Operation struct {
 	FailedRoundCount int    `cbor:"12,keyasint,omitempty"`
 	// EndTime is zero while the operation runs.
 	EndTime time.Time `cbor:"13,keyasint,omitzero"`
+	// CoveredTime is that of protocol.OperationStatus.
+	CoveredTime time.Time `cbor:"30,keyasint,omitzero"`
 }
 
 // GetStatus returns the progress of o as operators see it.
 func (o *Operation) GetStatus() *protocol.OperationStatus {
 	status := &protocol.OperationStatus{
-		IsDone: !o.EndTime.IsZero(), DoneCount: o.DoneCount, CorruptFileCount: o.CorruptFileCount,
+		IsDone: !o.EndTime.IsZero(), DoneCount: o.DoneCount, CorruptFileCount: o.CorruptFileCount, CoveredTime: o.CoveredTime,
 		TotalCount: max(o.MoveCount, o.DoneCount+o.FailedCount+o.PendingCount),
 	}
 	if status.IsDone {

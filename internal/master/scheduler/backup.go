@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
@@ -44,9 +44,9 @@ func (s *Scheduler) VisitVolumes(volumes []clustermap.VolumeID, visit func(*clus
 }
 
 // RunBackupJob runs beside the volume's task, because it changes no shard, log or placement.
-func (s *Scheduler) RunBackupJob(ctx context.Context, job *lifecycle.Job, request *protocol.BackupJob) (*protocol.BackupResult, error) {
+func (s *Scheduler) RunBackupJob(ctx context.Context, job *lifecycle.Job, checkpoint metadata.CheckpointID, request *protocol.BackupJob) (*protocol.BackupResult, error) {
 	message := s.buildJobRequest(job)
-	message.Backup = request
+	message.Checkpoint, message.Backup = checkpoint, request
 	status, err := s.pollJob(ctx, job.Executor, message, func(*protocol.JobStatus) {})
 	if err != nil {
 		return nil, err
@@ -57,11 +57,12 @@ func (s *Scheduler) RunBackupJob(ctx context.Context, job *lifecycle.Job, reques
 	return status.Backup, nil
 }
 
-// CommitBackup replaces the backup in the state, with an event.
-func (s *Scheduler) CommitBackup(state masterstate.Backup, message string) error {
+// CommitBackup records the backup that the cluster owns.
+func (s *Scheduler) CommitBackup(url string, id metadata.ID) error {
 	_, err := s.commitBatch(func(current *batch) error {
-		current.command.Backup = state
-		current.addEvent("backup", 0, message, "its checkpoint names this cluster")
+		current.command.Backup = s.state.GetBackup()
+		current.command.Backup.URL, current.command.Backup.ID = url, id
+		current.addEvent("backup", 0, "the backup is at "+url, "its checkpoint names this cluster")
 		return nil
 	})
 	return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
@@ -79,12 +80,16 @@ func (s *Scheduler) runTask(ctx context.Context, running *task) {
 }
 
 func (s *Scheduler) buildJobRequest(job *lifecycle.Job) *protocol.Job {
+	var checkpoint metadata.CheckpointID
+	if job.Imports {
+		checkpoint = s.state.GetBackup().Source
+	}
 	return &protocol.Job{
 		Order: protocol.Order{Incarnation: job.Incarnation, Route: s.state.Map.BuildRoute(job.Placement)},
 		ID:    clustermap.NewRandomID[uint64](), Kind: job.Kind, Generation: job.Generation, DiscardsOmitted: job.DiscardsOmitted,
 		Sources: s.resolveHolders(job.Sources), Targets: s.resolveHolders(job.Targets), ShardHolders: s.resolveHolders(job.ShardHolders),
 		MaxGenerationOffset: maxGenerationOffset, SkippableTargetCount: job.SkippableTargetCount, IsUrgent: job.Priority == lifecycle.PriorityUrgent,
-		IsOverdue: job.IsOverdue, UncommittedGenerations: job.UncommittedGenerations, Imports: job.Imports, MissingShards: job.MissingShards,
+		IsOverdue: job.IsOverdue, UncommittedGenerations: job.UncommittedGenerations, Imports: job.Imports, Checkpoint: checkpoint, MissingShards: job.MissingShards,
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // StartRestore takes the backup's records of the volumes of request. For all volumes, it creates the missing ones in one commit,
 // or none. The planner then imports each whatever happens to the operation, which only reports on that, and has the
 // incomplete ones imported again.
-func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Backup, volumes []metadata.VolumeRecord) (*protocol.OperationStatus, error) {
+func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operation, source masterstate.Restore, volumes []metadata.VolumeRecord) (*protocol.OperationStatus, error) {
 	if err := s.WaitUntilSettled(ctx); err != nil {
 		return nil, err
 	}
@@ -28,12 +28,17 @@ func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operatio
 		if err := s.checkOrigins(volumes); err != nil {
 			return err
 		}
-		if !request.All {
+		state := &current.command.Backup
+		*state, operation.CoveredTime = s.state.GetBackup(), source.CoveredTime
+		if state.Source = source.Checkpoint; !request.All {
 			return s.recoverVolumes(current, operation, request)
 		}
-		if err := s.checkRestoreTarget(volumes); err != nil {
+		isResumed, err := s.checkRestoreTarget(volumes)
+		if err != nil {
 			return err
 		}
+		state.FullRestore = mergeRestores(state.FullRestore, source, isResumed)
+		operation.CoveredTime = state.FullRestore.CoveredTime
 		// The choices of a refused restore must not count as load.
 		defer func() { s.policy = nil }()
 		s.getPolicy(current.now).PlanSpace(s.listVolumeUsage())
@@ -42,11 +47,23 @@ func (s *Scheduler) StartRestore(ctx context.Context, request *protocol.Operatio
 				return fmt.Errorf("nothing was restored, because volume %s has no servers: %w", record.Volume, err)
 			}
 		}
-		if s.state.GetBackup().ID != source.ID {
-			current.command.Backup = source
-		}
 		return nil
 	})
+}
+
+// mergeRestores returns the restore of all volumes after next has started. A repeated one leaves the complete volumes
+// as they are, so its covered time is the earliest of all, and unknown if the masters have lost the first.
+func mergeRestores(first, next masterstate.Restore, isResumed bool) masterstate.Restore {
+	if !isResumed {
+		return next
+	}
+	if first.Checkpoint.Backup != next.Checkpoint.Backup {
+		first.Checkpoint = next.Checkpoint
+	}
+	if next.CoveredTime.Before(first.CoveredTime) {
+		first.CoveredTime = next.CoveredTime
+	}
+	return first
 }
 
 // recoverVolumes gives the lost volumes of request new members, and intents to encode them again.
@@ -62,10 +79,11 @@ func (s *Scheduler) recoverVolumes(current *batch, operation *masterstate.Operat
 			return errcode.Unavailable.Errorf("a server has a newer placement of volume %s than the masters", record.Volume)
 		}
 		next := *record
-		if next.Placement, err = lifecycle.ForcePlacement(environment, record.Placement, request, s.registry.GetReports(record.Volume)); err != nil {
+		if next.Placement, err = lifecycle.ForcePlacement(environment, record, request, s.registry.GetReports(record.Volume)); err != nil {
 			return err
 		}
 		if current.records[record.Volume] = &next; next.Placement != record.Placement {
+			next.KeepsHolders = false
 			current.addEvent(string(request.Kind), record.Volume, "replaced the lost members without a quorum", "operator request")
 		}
 		current.addIntent(operation, record.Volume, lifecycle.Intent{})
@@ -83,8 +101,8 @@ func (s *Scheduler) checkOrigins(volumes []metadata.VolumeRecord) error {
 }
 
 // checkRestoreTarget accepts a cluster without photos, and one in which a restore of volumes has started.
-func (s *Scheduler) checkRestoreTarget(volumes []metadata.VolumeRecord) error {
-	isResumed := slices.ContainsFunc(volumes, func(record metadata.VolumeRecord) bool {
+func (s *Scheduler) checkRestoreTarget(volumes []metadata.VolumeRecord) (isResumed bool, err error) {
+	isResumed = slices.ContainsFunc(volumes, func(record metadata.VolumeRecord) bool {
 		existing := s.state.GetRecord(record.Volume)
 		return existing != nil && existing.Placement.Origin != 0
 	})
@@ -93,9 +111,9 @@ func (s *Scheduler) checkRestoreTarget(volumes []metadata.VolumeRecord) error {
 		return status.NeedleCount > status.GarbageCount || record.Placement.Origin != 0
 	}
 	if !isResumed && slices.ContainsFunc(s.state.ListRecords(), hasPhotos) {
-		return errcode.Conflict.Errorf("nothing was restored, because the cluster has photos: restore --all needs an empty one, so name the lost volumes")
+		return false, errcode.Conflict.Errorf("nothing was restored, because the cluster has photos: restore --all needs an empty one, so name the lost volumes")
 	}
-	return nil
+	return isResumed, nil
 }
 
 func (s *Scheduler) addRestoreIntent(current *batch, operation *masterstate.Operation, record metadata.VolumeRecord) error {

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -73,6 +75,8 @@ type OperationStatus struct {
 	TotalCount int  `json:"total_count"`
 	// CorruptFileCount is the number of damaged files that a scrub found.
 	CorruptFileCount int `json:"corrupt_file_count,omitempty"`
+	// CoveredTime is a time before which a restore has every upload and delete. It is zero if that is unknown.
+	CoveredTime time.Time `json:"covered_time,omitzero"`
 	// Failure is the reason why the operation ended unfinished, or empty.
 	Failure string `json:"failure,omitempty"`
 }

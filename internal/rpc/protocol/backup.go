@@ -42,7 +42,8 @@ type FlushBackupResponse struct {
 // BackupStatus is the leader's view of the backup.
 type BackupStatus struct {
 	URL string `json:"url"`
-	// CoveredTime is that of the last checkpoint that the leader has read or written. It and AgeSeconds are zero without one.
+	// CoveredTime is that of the last checkpoint that the leader has read or written. It and AgeSeconds are zero without
+	// one, and while the backup belongs to another cluster.
 	CoveredTime time.Time `json:"covered_time,omitzero"`
 	AgeSeconds  float64   `json:"age_seconds,omitempty"`
 	// PendingVolumeCount counts the volumes with changes that are not copied yet.
@@ -53,7 +54,6 @@ type BackupStatus struct {
 
 // BackupJob holds the arguments of JobBackup.
 type BackupJob struct {
-	Backup metadata.ID           `cbor:"1,keyasint"`
 	Record metadata.VolumeRecord `cbor:"2,keyasint"`
 	// RemovesGarbage also erases the bytes of deleted photos.
 	RemovesGarbage bool `cbor:"3,keyasint,omitempty"`

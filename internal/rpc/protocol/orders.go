@@ -3,6 +3,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
@@ -128,6 +129,8 @@ type Job struct {
 	IsOverdue bool
 	// Imports makes JobEncode add the tombstones and the needles of the volume in the backup, and JobMergeJournals the tombstones.
 	Imports bool `cbor:",omitempty"`
+	// Checkpoint identifies the backup of JobBackup, or of a job that imports.
+	Checkpoint metadata.CheckpointID `cbor:",omitzero"`
 	// MissingShards are those of the placement's generation that exist nowhere, if too few others do to decode them.
 	// JobEncode omits their needles unless it imports them.
 	MissingShards clustermap.SlotSet `cbor:",omitempty"`

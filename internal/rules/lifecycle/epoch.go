@@ -95,7 +95,7 @@ func (p *pass) adoptPlacement() bool {
 			return true
 		}
 		record := p.changeRecord()
-		record.Placement = newest
+		record.Placement, record.KeepsHolders = newest, false
 		if p.placement == nil {
 			record.ScrubTime = p.Now
 		}
@@ -219,6 +219,7 @@ func (p *pass) issueEpoch() *clustermap.Placement {
 func (p *pass) advanceEpoch() *clustermap.Placement {
 	next := *p.placement
 	next.Epoch = clustermap.Epoch{Incarnation: p.Incarnation, Counter: next.Epoch.Counter + 1}
-	p.changeRecord().Placement, p.epochTime = &next, p.Now
+	record := p.changeRecord()
+	record.Placement, record.KeepsHolders, p.epochTime = &next, p.placement.MoveTarget == 0, p.Now
 	return &next
 }

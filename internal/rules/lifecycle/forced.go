@@ -17,9 +17,10 @@ import (
 // and with a read quorum as small as 7.
 const minWitnessCount = clustermap.ShardCount - min(clustermap.ReadQuorumSize, 7) + 2
 
-// ForcePlacement returns the placement with which a restore or a salvage of a volume starts. That is current unless
+// ForcePlacement returns the placement with which a restore or a salvage of a volume starts. That is record's unless
 // the volume needs other members, or must be frozen. It uses the Incarnation, GetServer and ChooseTarget of environment.
-func ForcePlacement(environment *Environment, current *clustermap.Placement, request *protocol.Operation, reports []Report) (*clustermap.Placement, error) {
+func ForcePlacement(environment *Environment, record *Record, request *protocol.Operation, reports []Report) (*clustermap.Placement, error) {
+	current := record.Placement
 	view := newInventory(current, reports, environment.GetServer)
 	status, witnesses := view.getStatus(), view.selectWitnesses()
 	hasAllMembers := !slices.ContainsFunc(current.Members[:], func(member clustermap.ServerID) bool { return !environment.GetServer(member).IsLive })
@@ -35,7 +36,7 @@ func ForcePlacement(environment *Environment, current *clustermap.Placement, req
 		!current.NeedsTombstones && (hasAllMembers && current.State != clustermap.Writable || hasQuorum && current.IsAwaitingImport()):
 		return current, nil
 	}
-	if err := view.checkWitnesses(witnesses, request); err != nil {
+	if err := view.checkWitnesses(witnesses, record.KeepsHolders, request); err != nil {
 		return nil, errcode.InvalidArgument.Errorf("volume %s: %v", current.Volume, err)
 	}
 	next := *current
@@ -57,7 +58,7 @@ func (v *inventory) selectWitnesses() clustermap.SlotSet {
 	})
 }
 
-func (v *inventory) checkWitnesses(witnesses clustermap.SlotSet, request *protocol.Operation) error {
+func (v *inventory) checkWitnesses(witnesses clustermap.SlotSet, keepsHolders bool, request *protocol.Operation) error {
 	// A journal that has caught up since its server started is no undetected copy from a backup.
 	currentCount := v.countSlots(func(holder Holder) bool {
 		return witnesses.HasSlot(holder.Slot) && (request.TrustsRestartedMembers || v.getReport(holder.Server).LeaseEpoch != clustermap.Epoch{})
@@ -67,7 +68,7 @@ func (v *inventory) checkWitnesses(witnesses clustermap.SlotSet, request *protoc
 			currentCount, witnesses.CountSlots(), clustermap.MinIntactJournalCount)
 	}
 	requiredCount := minWitnessCount
-	if !slices.ContainsFunc(v.allReports, func(report Report) bool { return report.LeaseEpoch == v.placement.Epoch }) {
+	if !keepsHolders && !slices.ContainsFunc(v.allReports, func(report Report) bool { return report.LeaseEpoch == v.placement.Epoch }) {
 		// The lost members may still be at the previous epoch, in which a former member is one more that is not fenced.
 		requiredCount++
 	}

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -11,6 +12,18 @@ import (
 // isRecovery reports whether the intent ends with a generation that has whatever survives of the volume.
 func (i Intent) isRecovery() bool {
 	return (i.Kind == protocol.OperationRestore || i.Kind == protocol.OperationSalvageInPlace) && !i.IsCommitted
+}
+
+// resetFailuresForRecovery lets an operator who has repaired the cause see the result of a new attempt, without its delay.
+func (p *pass) resetFailuresForRecovery() {
+	for _, intent := range slices.Backward(p.record.Intents) {
+		if intent.isRecovery() {
+			if p.recoveryOperation != intent.Operation {
+				p.recoveryOperation, p.failures, p.waitTime = intent.Operation, failureHistory{}, time.Time{}
+			}
+			return
+		}
+	}
 }
 
 // needsFirstImport reports whether only the source can supply the first generation. It is false for a volume of another

@@ -54,6 +54,7 @@ func (p *pass) planVolume() {
 }
 
 func (p *pass) runSteps() {
+	p.resetFailuresForRecovery()
 	if p.placement.NeedsTombstones {
 		p.mergeJournals()
 		return

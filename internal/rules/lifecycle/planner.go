@@ -65,6 +65,8 @@ type progress struct {
 	catchUpStartTimes map[clustermap.ServerID]time.Time
 	// uncountedWaitTime starts the part of the wait for a late replica that Record.LateReplicaWait lacks.
 	uncountedWaitTime time.Time
+	// recoveryOperation is the last restore or salvage that the planner has seen.
+	recoveryOperation uint64
 	// mergedEpoch is that of the last protocol.JobMergeJournals that has succeeded.
 	mergedEpoch clustermap.Epoch
 	// epochTime is when this planner last issued an epoch.

@@ -23,6 +23,8 @@ type Record struct {
 	AcknowledgedGeneration clustermap.Generation `cbor:"6,keyasint,omitempty"`
 	// AbsentReplicas keeps Placement.Replicas if the volume might lack photos when that was cleared.
 	AbsentReplicas []clustermap.ServerID `cbor:"8,keyasint,omitempty"`
+	// KeepsHolders is set if Placement is known to have every holder of the previous epoch.
+	KeepsHolders bool `cbor:"20,keyasint,omitempty"`
 	// AwaitsRetirement is set from a salvage of a retired volume until the next retirement. Its files stay meanwhile.
 	AwaitsRetirement bool `cbor:"9,keyasint,omitempty"`
 	// LateReplicaWait is the time for which leaders have kept the logs for a late replica.

@@ -29,8 +29,9 @@ func (v *inventory) countReports(matches func(*Report) bool) (count int) {
 func (v *inventory) countLogs() int { return v.countReports((*Report).hasLog) }
 
 // isEmpty reports whether no live server knows of an upload. Only a quorum of serving members proves that there was none.
+// The uploads of an imported volume were to another cluster.
 func (v *inventory) isEmpty() bool {
-	return v.countReports(func(report *Report) bool {
+	return v.placement.Origin == 0 && v.countReports(func(report *Report) bool {
 		return report.HasUploadMark || report.hasLog() && report.Replica.NeedleCount > 0
 	}) == 0
 }

@@ -55,11 +55,14 @@ func (e *execution) backUpVolume(ctx context.Context) error {
 	if err := e.checkBackupIsConfigured(); err != nil {
 		return err
 	}
-	opened, err := backup.Open(ctx, e.node.Backup, request.Backup)
+	opened, err := backup.Open(ctx, e.node.Backup, e.job.Checkpoint.Backup)
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
+	if err := opened.CheckWriter(ctx, e.job.Checkpoint); err != nil {
+		return err
+	}
 	run := &backupRun{execution: e}
 	run.writer, err = opened.OpenWriter(ctx, request.Record, func(copied clustermap.Generation) bool {
 		return request.RemovesGarbage || run.mayHaveNewNeedles(copied)

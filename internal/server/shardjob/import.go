@@ -23,7 +23,7 @@ func (e *execution) openImport(ctx context.Context) error {
 	if err := e.checkBackupIsConfigured(); err != nil {
 		return err
 	}
-	volume, err := backup.Source{Location: e.node.Backup}.OpenVolume(ctx, e.placement.Volume, e.placement.GetOrigin(e.node.Directories.Cluster()))
+	volume, err := backup.Source{Location: e.node.Backup, Checkpoint: e.job.Checkpoint}.OpenVolume(ctx, e.placement.Volume, e.placement.GetOrigin(e.node.Directories.Cluster()))
 	if err != nil {
 		return err
 	}
