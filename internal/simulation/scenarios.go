@@ -71,6 +71,7 @@ var Directed = []Scenario{
 	{"damaged-log-and-two-old-logs", runDamagedLogAndTwoOldLogs},
 	{"replaced-log", runReplacedLog},
 	{"rollback-after-a-listing", runRollbackAfterListing},
+	{"late-log-of-an-old-disk", runLateLogOfAnOldDisk},
 	{"rollback-between-listings", runRollbackBetweenListings},
 	{"isolated-primary", runIsolatedPrimary},
 	{"freeze-on-one-replica", runFreezeOnOneReplica},

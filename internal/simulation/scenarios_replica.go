@@ -165,6 +165,25 @@ func runPowerLossWithTwoOldDisks(s *simulation) {
 			s.restartServer(h, time.Second)
 		}
 	}
+	s.requireCompleteIndex()
+}
+
+// runLateLogOfAnOldDisk returns a replica on a disk that is older than the volume, after a seal without it.
+// It sends heartbeats for some seconds before it can receive the placement and create its log.
+func runLateLogOfAnOldDisk(s *simulation) {
+	s.masters.config.RepairDelay = 5 * time.Minute
+	s.replaceDisk(s.hosts[0], disk{}, 2*taskDuration)
+	for _, h := range s.hosts[1:] {
+		s.restartServer(h, time.Second)
+	}
+	placements := s.dropMessages(allAddresses, 1<<0, allTraffic&^heartbeatTraffic)
+	s.requestOperation(lifecycle.Intent{Kind: protocol.OperationSeal})
+	s.driver.sleep(2*taskDuration + 3*time.Second)
+	s.endPartitions(placements)
+	s.requireCompleteIndex()
+}
+
+func (s *simulation) requireCompleteIndex() {
 	s.sealVolume()
 	if s.hosts[2].disk.shards[0].isIncomplete {
 		s.reportViolation(NoRecovery, "the index stays incomplete after the return of all replicas")

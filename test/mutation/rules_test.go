@@ -71,7 +71,7 @@ var replicaRules = []rule{
 	{"a recovery fails if the sync reveals the seal", "merge-of-dropped-logs", assumeFalse("rules/replication/recovery.go", "r.replica.GetListedPlacement() == nil")},
 	{"an index of too few logs is incomplete", "two-old-logs", assumeTrue("rules/replication/replication.go", "listedCount == clustermap.ReplicaCount")},
 	{"a replica without a slot recreates its log", "power-loss-with-two-old-disks", assumeTrue("rules/lease/member.go", "!placement.HasReplica(m.id)")},
-	{"an incomplete index waits for the log of a live replica", "power-loss-with-two-old-disks", assumeFalse("rules/lifecycle/logs.go", "isLogMissing && !hasTimedOut")},
+	{"an incomplete index waits for the log of a live replica", "late-log-of-an-old-disk", assumeFalse("rules/lifecycle/logs.go", "isLogMissing && !hasTimedOut")},
 	{"an incomplete index waits for a replica that is down", "power-loss-with-two-old-disks", assumeFalse("rules/lifecycle/logs.go", "slices.ContainsFunc(p.placement.Replicas, mayReturn)")},
 	{"a journal may lack the upload mark until its catch-up", "three-empty-replicas", assumeFalse("rules/replication/replication.go", "!hasCaughtUpJournal")},
 	{"three lost logs never catch up", "three-empty-replicas", assumeFalse("rules/replication/recovery.go", "mayAllLackAnUpload(append(listings, own))")},
