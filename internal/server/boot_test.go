@@ -30,7 +30,7 @@ func TestOutdatedJournalIsDamagedUntilItsCatchUp(t *testing.T) {
 			return directories
 		}
 		directories := restartAndAppend(tombstone.Intact, tombstone.Update{Placement: placement, Tombstones: tombstones})
-		require.NoError(t, directories.MarkFilesOutdated(datadir.Journals))
+		require.NoError(t, directories.MarkFilesOutdated())
 		restartAndAppend(tombstone.Damaged, tombstone.Update{})
 		restartAndAppend(tombstone.Damaged, tombstone.Update{IsCaughtUp: true})
 		restartAndAppend(tombstone.Intact, tombstone.Update{})

@@ -27,7 +27,6 @@ func init() {
 	scenarios["successors-run-and-isolated-originals-return"] = (*cluster).startOriginalsInAPartition
 	scenarios["successors-have-the-host-names-of-their-originals"] = (*cluster).startOriginalsBesideClonedHosts
 	scenarios["successors-are-lost-and-originals-reclaim"] = (*cluster).reclaimIDsAtTheFirstStart
-	scenarios["successors-are-rolled-back"] = (*cluster).rollBackReplicasAcrossARestart
 	scenarios["successor-is-rolled-back-on-a-new-address"] = (*cluster).rollBackOnANewAddress
 	scenarios["successor-is-an-earlier-boot"] = (*cluster).announceEarlierBoot
 }
@@ -278,21 +277,4 @@ func (c *cluster) rollBackOnANewAddress(writable, _ roles) {
 		time.Sleep(3 * time.Second)
 		c.sendWrites()
 	}
-}
-
-// rollBackReplicasAcrossARestart requires that logs which have missed a boot in the same location prove no absence.
-func (c *cluster) rollBackReplicasAcrossARestart(writable, _ roles) {
-	replicas, backups := writable.members[:clustermap.ReplicaCount], c.backUpServers()
-	c.restartNodes(kill, replicas...)
-	time.Sleep(3 * time.Second)
-	require.NoError(c.t, c.uploadToVolume(writable.volume))
-	var uploaded *photo
-	c.runLocked(func() { uploaded = c.photos[len(c.photos)-1] })
-	c.applyDamage(damage{Kind: rollBack}, writable.volume, replicas, backups)
-	for _, replica := range replicas {
-		c.waitForServer(replica)
-	}
-	time.Sleep(10 * time.Second)
-	_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
-	require.ErrorIs(c.t, err, errcode.Unavailable)
 }

@@ -70,6 +70,10 @@ type ListNeedlesResponse struct {
 	IsCaughtUp bool
 	// IsMarked is set if the server has detected that it lost the log or a part of it.
 	IsMarked bool
+	// IsRolledBack is set if the log has not caught up since its server detected a rollback of its directories.
+	IsRolledBack bool
+	// IsNew is set if the log has never caught up, also before a restart.
+	IsNew bool
 	// HasUploadMark is set if the volume is known to have acknowledged an upload. The mark's absence counts
 	// only if IsJournalCaughtUp is set.
 	HasUploadMark     bool

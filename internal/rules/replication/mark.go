@@ -6,6 +6,8 @@ type LogState struct {
 	Revision uint64
 	// ExpectedRevision is the highest revision that the server has recorded, in all of its directories.
 	ExpectedRevision uint64
+	// RollbackRevision exceeds the revision that was expected when the server last detected a rollback of its directories.
+	RollbackRevision uint64
 	// IsDamaged is set if a log of the volume has lost frames or cannot be opened.
 	IsDamaged bool
 }
@@ -14,11 +16,14 @@ type LogState struct {
 // a volume that was created after a loss has no expected revision, and so no mark.
 func (s LogState) IsMarked() bool { return s.IsDamaged || s.Revision < s.ExpectedRevision }
 
+// IsRolledBack reports whether the log has not caught up since its directories missed a boot.
+func (s LogState) IsRolledBack() bool { return s.Revision < s.RollbackRevision }
+
 // GetCaughtUpRevision returns the revision that a catch-up stores in the log, and then records as expected.
 // It exceeds that of every log which this one replaces.
 func (s LogState) GetCaughtUpRevision() uint64 {
 	if s.Revision == 0 || s.Revision < s.ExpectedRevision {
 		return s.ExpectedRevision + 1
 	}
-	return s.Revision
+	return max(s.Revision, s.RollbackRevision)
 }

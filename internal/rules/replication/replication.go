@@ -57,8 +57,9 @@ func IsUnionComplete(job *protocol.Job, listings []*protocol.ListNeedlesResponse
 // mayAllLackAnUpload reports whether the listings of all three logs show a loss that they may not make up for.
 // Logs on old disks cannot be told from current ones, so after one detected loss no current log may be left.
 // Disks that are older than the volume have no mark, and only the upload mark shows that their logs are not new.
+// A detected rollback counts only if no log may be current, because an old disk on two replicas must heal by itself.
 func mayAllLackAnUpload(listings []*protocol.ListNeedlesResponse) bool {
-	var hasNeedles, hasUploadMark, hasCaughtUpJournal bool
+	var hasNeedles, hasUploadMark, hasCaughtUpJournal, hasRollback, mayHaveCurrentLog bool
 	for _, listing := range listings {
 		if listing.IsMarked {
 			return true
@@ -66,6 +67,8 @@ func mayAllLackAnUpload(listings []*protocol.ListNeedlesResponse) bool {
 		hasNeedles = hasNeedles || len(listing.Needles) > 0
 		hasUploadMark = hasUploadMark || listing.HasUploadMark
 		hasCaughtUpJournal = hasCaughtUpJournal || listing.IsJournalCaughtUp
+		hasRollback = hasRollback || listing.IsRolledBack
+		mayHaveCurrentLog = mayHaveCurrentLog || !listing.IsRolledBack && !listing.IsNew
 	}
-	return !hasNeedles && (hasUploadMark || !hasCaughtUpJournal)
+	return (!hasNeedles || hasRollback && !mayHaveCurrentLog) && (hasUploadMark || !hasCaughtUpJournal)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
 
 // duplicateTimeout is short, because a silent previous address delays the start by that much.
@@ -52,8 +51,8 @@ func (s *Service) resolveMissedBoot(ctx context.Context) (isResolved bool) {
 	}
 	// Until the boot has passed the missed one, the other replicas refuse its listings.
 	if err == nil && !isRunning && s.node.Boot.MayLackUploadsOf(missed) {
-		s.node.Logger.Warn("the data directories are older than the last start of this server: its logs count as damaged until they have caught up")
-		err = s.node.Directories.MarkFilesOutdated(datadir.Replicas)
+		s.node.Logger.Warn("the data directories are older than the last start of this server: its logs count as rolled back until they have caught up")
+		err = s.node.Directories.MarkLogsRolledBack()
 	}
 	if err == nil {
 		s.node.Boot.ResolveMissedBoot(missed, isRunning)

@@ -18,7 +18,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
-	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -70,7 +69,7 @@ func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, addre
 	}
 	if supersededVersion != 0 && reclaimsID {
 		n.Logger.Warn("reclaiming the server ID: logs and journals count as damaged until they have caught up")
-		if err := n.Directories.MarkFilesOutdated(datadir.Journals, datadir.Replicas); err != nil {
+		if err := n.Directories.MarkFilesOutdated(); err != nil {
 			return nil, err
 		}
 	}

@@ -71,8 +71,10 @@ func (s *Store) getReplicaOfRoute(route *clustermap.Route) (*replica, error) {
 
 // describeLog returns a listing with no needles.
 func (s *Store) describeLog(r *replica) *protocol.ListNeedlesResponse {
+	isCaughtUp, state := r.isCaughtUp(), s.getLogState(r)
 	return &protocol.ListNeedlesResponse{
-		BootID: r.bootID, Route: s.getCommittedRoute(r.volume), IsCaughtUp: r.isCaughtUp(), IsMarked: s.getLogState(r).IsMarked(),
+		BootID: r.bootID, Route: s.getCommittedRoute(r.volume), IsCaughtUp: isCaughtUp,
+		IsMarked: state.IsMarked(), IsRolledBack: state.IsRolledBack(), IsNew: state.Revision == 0,
 		// The journal's catch-up may add the upload mark, so it is read first.
 		IsJournalCaughtUp: s.members.IsCaughtUp(r.volume), HasUploadMark: s.members.HasUploadMark(r.volume),
 	}

@@ -9,7 +9,10 @@ import (
 func (s *Store) getLogState(r *replica) replication.LogState {
 	expectedRevision := s.node.Directories.ListExpectedFiles(datadir.Replicas)[r.volume]
 	status := r.log.GetStatus(0)
-	state := replication.LogState{Revision: status.Revision, ExpectedRevision: expectedRevision, IsDamaged: status.HasLostFrames}
+	state := replication.LogState{
+		Revision: status.Revision, ExpectedRevision: expectedRevision, IsDamaged: status.HasLostFrames,
+		RollbackRevision: s.node.Directories.GetRollbackRevision(r.volume),
+	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, file := range s.unreadableFiles[r.volume] {

@@ -40,7 +40,7 @@ func (s *Set) admitDirectories(acceptsMissing bool) error {
 				return s.wrapFailures(ErrMissingDirectories)
 			}
 			s.logger.Warn("starting without a missing data directory: logs and journals count as damaged until they have caught up")
-			if err := s.raiseRevisions(Journals, Replicas); err != nil {
+			if err := s.raiseRevisions(); err != nil {
 				return err
 			}
 		}

@@ -24,6 +24,8 @@ type expectations struct {
 	Files map[Subdirectory]Revisions `cbor:"1,keyasint,omitempty"`
 	// MountPoints have held a directory of the server.
 	MountPoints []string `cbor:"2,keyasint,omitempty"`
+	// RollbackRevisions exceed those that the logs had when the server detected a rollback of its directories.
+	RollbackRevisions Revisions `cbor:"4,keyasint,omitempty"`
 }
 
 // expectedFields is the contents of expectedFile. Each write stores the record together with the entries that it vouches for.
@@ -32,25 +34,29 @@ type expectedFields struct {
 	Record directoryRecord `cbor:"3,keyasint,omitzero"`
 }
 
-func (e *expectations) mergeFiles(subdirectory Subdirectory, revisions Revisions) (hasChanged bool) {
-	for volume, revision := range revisions {
-		if known, found := e.Files[subdirectory][volume]; found && known >= revision {
+// mergeRevisions returns merged, which may be nil, with the higher revision of each volume.
+func mergeRevisions(merged, added Revisions) (result Revisions, hasChanged bool) {
+	for volume, revision := range added {
+		if known, found := merged[volume]; found && known >= revision {
 			continue
 		}
-		if e.Files == nil {
-			e.Files = map[Subdirectory]Revisions{}
+		if merged == nil {
+			merged = Revisions{}
 		}
-		if e.Files[subdirectory] == nil {
-			e.Files[subdirectory] = Revisions{}
-		}
-		e.Files[subdirectory][volume], hasChanged = revision, true
+		merged[volume], hasChanged = revision, true
 	}
-	return hasChanged
+	return merged, hasChanged
 }
 
 func (e *expectations) merge(other expectations) (hasChanged bool) {
+	e.RollbackRevisions, hasChanged = mergeRevisions(e.RollbackRevisions, other.RollbackRevisions)
 	for subdirectory, revisions := range other.Files {
-		hasChanged = e.mergeFiles(subdirectory, revisions) || hasChanged
+		if merged, isNew := mergeRevisions(e.Files[subdirectory], revisions); isNew {
+			if e.Files == nil {
+				e.Files = map[Subdirectory]Revisions{}
+			}
+			e.Files[subdirectory], hasChanged = merged, true
+		}
 	}
 	for _, mountPoint := range other.MountPoints {
 		if !slices.Contains(e.MountPoints, mountPoint) {
@@ -176,40 +182,6 @@ func (s *Set) RecordFiles(subdirectory Subdirectory, revisions Revisions) {
 	s.writeExpectations(s.removeFailedDirectories())
 	s.host.requireVersion(filesVersion)
 	s.updateHostRecord()
-}
-
-// MarkFilesOutdated raises the expected revisions in outdated, for every volume that has a journal or a log. Until its
-// catch-up, each such file then counts as damaged, and proves no absence of an upload or a delete. A journal must not be
-// open yet, and a log must not have caught up.
-func (s *Set) MarkFilesOutdated(outdated ...Subdirectory) error {
-	err := s.raiseRevisions(outdated...)
-	s.RecordFiles(Journals, nil)
-	return err
-}
-
-func (s *Set) raiseRevisions(outdated ...Subdirectory) error {
-	volumes := Revisions{}
-	for _, subdirectory := range []Subdirectory{Journals, Replicas} {
-		maps.Copy(volumes, s.ListExpectedFiles(subdirectory))
-		if err := s.WalkFiles(subdirectory, func(_ *Directory, name string) {
-			var volume clustermap.VolumeID
-			if match := volumeFilePattern.FindStringSubmatch(name); match != nil && volume.UnmarshalText([]byte(match[1])) == nil {
-				volumes[volume] = 0
-			}
-		}); err != nil {
-			return err
-		}
-	}
-	raised := expectations{Files: map[Subdirectory]Revisions{}}
-	for _, subdirectory := range outdated {
-		expected, revisions := s.ListExpectedFiles(subdirectory), Revisions{}
-		for volume := range volumes {
-			revisions[volume] = expected[volume] + 1
-		}
-		raised.Files[subdirectory] = revisions
-	}
-	s.expected.addEntries(raised)
-	return nil
 }
 
 func (s *Set) writeExpectations(version uint64) {

@@ -17,6 +17,9 @@ func TestExpectedFileFormatIsStable(t *testing.T) {
 	encoded, err := expectedFile.Format.Encode(expectations{Files: map[Subdirectory]Revisions{Journals: {7: 2}}, MountPoints: []string{"/a"}})
 	require.NoError(t, err)
 	require.Equal(t, "42454c4c45585054"+"00000001"+"00000014"+"a201a1686a6f75726e616c73a10702"+"0281622f61", hex.EncodeToString(encoded[:len(encoded)-4]))
+	encoded, err = expectedFile.Format.Encode(expectations{RollbackRevisions: Revisions{7: 3}})
+	require.NoError(t, err)
+	require.Equal(t, "42454c4c45585054"+"00000001"+"00000005"+"a104a10703", hex.EncodeToString(encoded[:len(encoded)-4]))
 }
 
 func TestExpectedFilesMergeAndSpreadToNewAndDamagedCopies(t *testing.T) {
