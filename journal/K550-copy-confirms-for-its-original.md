@@ -17,5 +17,7 @@ The flag is stored, because the second start of a copy looks like an ordinary re
 
 **Cost.** For those 11 minutes, a salvage whose only live replicas have moved waits as if none were live.
 
+**Limit.** A clone of a whole machine that keeps its host name, paths and address on the other side of a partition looks like a restart.
+
 **Tests.** The scenarios `permits-of-a-superseded-replica` and `permits-of-a-superseded-replica-after-restarts` acknowledged an upload after the retirement without the fix.
 `gossip.TestPredecessorOutlastsARestartAndEndsAfterItsPermits` covers the end of the flag.
