@@ -144,6 +144,11 @@ func TestCopyOfTheBackupIsNotTakenForIt(t *testing.T) {
 	_, err = Source{Location: objectstore.Directory(copyDirectory), Checkpoint: current}.OpenVolume(t.Context(), testVolume, testCluster)
 	assert.ErrorIs(t, err, errcode.Conflict)
 
+	other := newFixture(t)
+	other.addPhotos(photos[0])
+	_, err = Source{Location: f.getLocation(), Checkpoint: other.GetCheckpointID(other.readCheckpoint())}.OpenVolume(t.Context(), testVolume, testCluster)
+	assert.ErrorIs(t, err, errcode.Conflict, "another backup of the same cluster, with a later checkpoint")
+
 	// Another leader continues the copy.
 	continued, err := outdated.ReadCheckpoint(t.Context())
 	require.NoError(t, err)

@@ -101,6 +101,13 @@ func TestServersWithAnOutdatedCopyOfTheBackupChangeNoResult(t *testing.T) {
 	source, photos := startBackedUp(t, "file://"+directory, localcluster.Config{})
 	source.destroy()
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(directory)))
+	listCopiedObjects := func() []string {
+		paths, err := filepath.Glob(filepath.Join(copyDirectory, "volumes", "*", "*", "*"))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		return paths
+	}
+	copiedObjects := listCopiedObjects()
 	var startCount atomic.Int32
 	config := localcluster.Config{GetServerArguments: func(*localcluster.Node) []string {
 		if startCount.Add(1)%3 == 0 {
@@ -117,6 +124,7 @@ func TestServersWithAnOutdatedCopyOfTheBackupChangeNoResult(t *testing.T) {
 	second.RunCommand("backup", "--wait")
 	second.destroy()
 	assert.Contains(t, second.RunCommand("backup", "verify"), "71 photos")
+	assert.Equal(t, copiedObjects, listCopiedObjects(), "no server writes to the copy")
 
 	third := startCluster(t, "file://"+directory, config)
 	third.restoreAll()

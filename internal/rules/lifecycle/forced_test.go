@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,6 +80,18 @@ func TestForcedEpochNeedsEnoughWitnesses(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRepeatedRestoreSkipsTheRetryDelay(t *testing.T) {
+	f := newLostFixture(t, 5)
+	require.NoError(t, f.forceEpoch(restoreRequest))
+	f.grantLeases(f.record.Placement.Members[:]...)
+	f.planner.StartJob(f.planAfter(0).Job, f.reports)
+	f.planner.FinishJob(nil, errors.New("the backup is not mounted"), f.environment.Now)
+	require.Nil(t, f.planAfter(0).Job)
+
+	f.record.Intents = append(f.record.Intents, Intent{Operation: 2, Kind: protocol.OperationRestore})
+	require.NotNil(t, f.planAfter(0).Job)
 }
 
 func TestForcedEpochServesOnlyAfterEveryWitnessIsMerged(t *testing.T) {
