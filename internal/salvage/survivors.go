@@ -32,9 +32,9 @@ type Survivors struct {
 	// restartedAddresses names the members of intactJournalCount that have not met a quorum since their start.
 	// Nothing on a disk shows whether it has returned to an earlier state.
 	restartedAddresses []string
-	// shardlessCount counts those of them that lack a shard of a sealed volume. Each has either missed its
-	// shard, or lost it together with an earlier journal.
-	shardlessCount int
+	// outdatedCount counts those of them that have detected a rollback, or lack a shard of a sealed volume. The latter
+	// have either missed their shard, or lost it together with an earlier journal.
+	outdatedCount int
 	// records describes the files that each server has offered.
 	records map[clustermap.ServerID]protocol.SalvageRecord
 	bootIDs map[clustermap.ServerID]clustermap.BootID
@@ -92,7 +92,7 @@ func (s *Survivors) CheckJournals() error {
 			s.intactJournalCount, clustermap.MinIntactJournalCount)
 	}
 	// A quorum tolerates as many old disks here as in the catch-up before a read.
-	hasQuorum := s.fencedMemberCount >= clustermap.QuorumSize && s.intactJournalCount-s.shardlessCount >= clustermap.MinIntactJournalCount
+	hasQuorum := s.fencedMemberCount >= clustermap.QuorumSize && s.intactJournalCount-s.outdatedCount >= clustermap.MinIntactJournalCount
 	currentCount := s.intactJournalCount - len(s.restartedAddresses)
 	if currentCount < clustermap.MinIntactJournalCount && !hasQuorum && !s.TrustsRestartedMembers {
 		return errcode.Unavailable.Errorf("%d live members have an intact journal that is known to be current, and salvage needs %d to exclude every deleted photo. "+
@@ -144,8 +144,8 @@ func (s *Survivors) AddServer(server clustermap.Server, response *protocol.Expor
 			// Other members may make up for this journal now, and be gone in the next salvage.
 			record.HasCurrentJournal = s.TrustsRestartedMembers
 			s.restartedAddresses = append(s.restartedAddresses, server.Address)
-			if s.Placement.Generation != 0 && len(report.Shards) == 0 {
-				s.shardlessCount++
+			if response.IsRolledBack || s.Placement.Generation != 0 && len(report.Shards) == 0 {
+				s.outdatedCount++
 			}
 		}
 	}

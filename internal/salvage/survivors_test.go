@@ -93,6 +93,18 @@ func TestQuorumCountsNoRestartedMemberWithoutItsShard(t *testing.T) {
 	}
 }
 
+func TestQuorumCountsNoRolledBackMember(t *testing.T) {
+	for rollbackCount, isAccepted := range map[int]bool{8: true, 9: false} {
+		found := &Survivors{Placement: &clustermap.Placement{}}
+		for index := range clustermap.ShardCount {
+			found.Placement.Members[index] = clustermap.ServerID(index + 1)
+			response := &protocol.ExportJournalResponse{IsIntact: true, IsRolledBack: index < rollbackCount}
+			found.AddServer(clustermap.Server{ID: found.Placement.Members[index]}, response, nil)
+		}
+		require.Equal(t, isAccepted, found.CheckJournals() == nil, rollbackCount)
+	}
+}
+
 func TestRepeatedSalvageTrustsNoRecordWithoutACurrentJournal(t *testing.T) {
 	placement := &clustermap.Placement{Epoch: clustermap.Epoch{Incarnation: 1}}
 	found := &Survivors{Placement: placement}

@@ -23,13 +23,18 @@ var (
 func (s *server) startBoot() {
 	s.addressBook = clustermap.NewMap()
 	s.addressBook.MergeServers(s.disk.addresses...)
-	s.boot = lease.NewBoot(s.addressBook, clustermap.Server{ID: s.id, Address: s.host.advertisedAddress}, s.bootID, s.readWallClock)
+	// All boots share one location, so each missed boot counts as a rollback.
+	self := clustermap.Server{ID: s.id, Address: s.host.advertisedAddress, Location: 1}
+	s.boot = lease.NewBoot(s.addressBook, self, s.bootID, s.readWallClock)
 	s.disk.addresses = s.addressBook.ListServers()
 }
 
 // resolveMissedBoot stands for a check of the missed boot's address that gets no answer.
 func (s *server) resolveMissedBoot() {
 	if missed, found := s.boot.FindMissedBoot(); found {
+		if s.boot.MayLackUploadsOf(missed) {
+			s.boot.MarkRolledBack()
+		}
 		s.boot.ResolveMissedBoot(missed, false)
 	}
 }

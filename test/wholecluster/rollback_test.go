@@ -2,6 +2,7 @@ package wholecluster
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,7 @@ import (
 
 func init() {
 	scenarios["successors-are-rolled-back"] = (*cluster).rollBackAllReplicas
+	scenarios["rollback-of-9-journals"] = (*cluster).rollBackJournals
 	for oldCount := 1; oldCount < clustermap.ReplicaCount; oldCount++ {
 		scenarios[fmt.Sprint("rollback-of-", oldCount, "-replicas-in-a-restart")] = func(c *cluster, writable, _ roles) {
 			c.rollBackSomeReplicas(writable, oldCount)
@@ -53,4 +55,39 @@ func (c *cluster) rollBackSomeReplicas(writable roles, oldCount int) {
 	_, err := c.reader.ReadHeader(c.ctx, uploaded.id)
 	require.NoError(c.t, err)
 	require.NoError(c.t, c.uploadToVolume(writable.volume))
+}
+
+// rollBackJournals leaves a tombstone on one stopped member: 4 members have missed the delete, and 9 are rolled back
+// across a restart. The photo must not return, also after a further restart, and the volume must heal once all 14 run.
+func (c *cluster) rollBackJournals(_, sealed roles) {
+	const oldCount = clustermap.QuorumSize - 1
+	old, holder, absent := sealed.members[:oldCount], sealed.members[oldCount], sealed.members[clustermap.QuorumSize:]
+	backups := c.backUpServers()
+	c.markFaults(unavailable, sealed.members...)
+	c.restartNodes(kill, old...)
+	time.Sleep(5 * time.Second)
+	c.stopNodes(kill, slices.Concat(c.masters, absent)...)
+	var livePhotos, remaining []*photo
+	c.runLocked(func() { livePhotos = c.listLivePhotos(sealed.volume) })
+	require.NoError(c.t, c.deletePhoto(sealed.volume))
+	c.runLocked(func() { remaining = c.listLivePhotos(sealed.volume) })
+	deleted := livePhotos[slices.IndexFunc(livePhotos, func(listed *photo) bool { return !slices.Contains(remaining, listed) })]
+	c.stopNodes(kill, holder)
+	c.applyDamage(damage{Kind: rollBack}, sealed.volume, old, backups)
+	c.startNodes(absent...)
+	requireError := func(expected error) {
+		time.Sleep(5 * time.Second)
+		_, err := c.reader.ReadHeader(c.ctx, deleted.id)
+		require.ErrorIs(c.t, err, expected)
+	}
+	requireError(errcode.Unavailable)
+	c.restartNodes(kill, old...)
+	requireError(errcode.Unavailable)
+	c.startNodes(holder)
+	requireError(errcode.NotFound)
+	// The marks have ended, so a quorum suffices again.
+	c.stopNodes(kill, sealed.members...)
+	c.startNodes(sealed.members[:clustermap.QuorumSize]...)
+	requireError(errcode.NotFound)
+	c.startNodes(slices.Concat(c.masters, absent)...)
 }

@@ -74,6 +74,8 @@ type JournalDelta struct {
 	IsDamaged bool `cbor:"8,keyasint,omitempty"`
 	// HasFailedWrite is set if the responder has lately failed to write the journal.
 	HasFailedWrite bool `cbor:"9,keyasint,omitempty"`
+	// IsRolledBack is set if the journal has not caught up since the responder detected a rollback of its directories.
+	IsRolledBack bool `cbor:"10,keyasint,omitempty"`
 }
 
 // TombstoneRequest asks a member to persist tombstones of the volume of Route.

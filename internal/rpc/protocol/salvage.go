@@ -18,6 +18,8 @@ type ExportJournalResponse struct {
 	BootID clustermap.BootID
 	// IsIntact is set if the server has a journal with no known loss of records.
 	IsIntact bool
+	// IsRolledBack is set if the server has detected a rollback of its directories, and a journal has not caught up since.
+	IsRolledBack bool
 	// Tombstones is a result of tombstone.EncodeList.
 	Tombstones []byte
 }

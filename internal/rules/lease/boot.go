@@ -35,6 +35,8 @@ type Boot struct {
 	// version and isSuperseded are written with mutex held. isSuperseded never reverts.
 	version      atomic.Uint64
 	isSuperseded atomic.Bool
+	// isRolledBack never reverts, because the disks may not know of every volume. hasRolledBackJournals does.
+	isRolledBack, hasRolledBackJournals atomic.Bool
 
 	mutex sync.Mutex
 	entry clustermap.Server
@@ -109,6 +111,15 @@ func (b *Boot) ListEarlierVersions() []uint64 {
 func (b *Boot) MayLackUploadsOf(missed clustermap.Server) bool {
 	return missed.Location != 0 && b.previousVersion != 0 && missed.Version/versionSpread >= b.previousVersion/versionSpread+minEstablishmentIncrement
 }
+
+// MarkRolledBack records that the disks have missed a boot. A journal then proves no absence of a delete before its catch-up.
+func (b *Boot) MarkRolledBack() {
+	b.isRolledBack.Store(true)
+	b.hasRolledBackJournals.Store(true)
+}
+
+// HasRolledBackJournals reports whether the next start must call MarkRolledBack, because a journal has not caught up since.
+func (b *Boot) HasRolledBackJournals() bool { return b.hasRolledBackJournals.Load() }
 
 // FindMissedBoot returns a later boot of the same directories that had another address, or may have taken uploads.
 // The caller passes it to ResolveMissedBoot.

@@ -285,6 +285,8 @@ func (m *Member) applyDelta(l *link, delta *protocol.JournalDelta, received gran
 		return
 	}
 	l.isMerged, l.isIntact = true, l.isIntact || !delta.IsDamaged
+	l.mayBeCurrent = l.mayBeCurrent || !delta.IsDamaged && !delta.IsRolledBack
+	l.isMergedAfterCatchUp = l.isMergedAfterCatchUp || delta.IsCaughtUp
 	m.updateCatchUp(v)
 	if delta.IsCaughtUp {
 		l.grant = received

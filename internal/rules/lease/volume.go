@@ -78,7 +78,9 @@ type link struct {
 	isSpare bool
 	// isMerged is set once all of the peer's journal is persisted here, and isIntact if it was undamaged.
 	isMerged, isIntact bool
-	grant              grant
+	// mayBeCurrent is set if that journal was neither damaged nor rolled back, and isMergedAfterCatchUp if it had caught up.
+	mayBeCurrent, isMergedAfterCatchUp bool
+	grant                              grant
 	// olderEpochGrant lets reads continue while the peer's disk is slow to persist the current epoch.
 	// It does not count toward leaseEpoch, on which the master and the deletes rely.
 	olderEpochGrant grant
@@ -187,8 +189,15 @@ func (m *Member) updateCatchUp(v *volume) {
 	if !merged.IsQuorum() || intact.CountSlots() < clustermap.MinIntactJournalCount {
 		return
 	}
+	// With every slot merged, no other journal could add a tombstone.
+	if merged.CountSlots() < clustermap.ShardCount && m.selectCurrentSlots(v).CountSlots() < clustermap.MinIntactJournalCount {
+		return
+	}
 	m.boot.establish()
 	v.isCaughtUp = true
+	if m.boot.HasRolledBackJournals() && m.IsCaughtUp() {
+		m.boot.hasRolledBackJournals.Store(false)
+	}
 	if v.Condition == tombstone.Damaged {
 		m.actions.MarkIntact = append(m.actions.MarkIntact, v.id)
 	}
@@ -196,6 +205,15 @@ func (m *Member) updateCatchUp(v *volume) {
 	for _, l := range v.links {
 		m.requestQuery(l)
 	}
+}
+
+// selectCurrentSlots returns the merged slots that show no loss. A server that was rolled back counts only peers that have
+// caught up, because its address book cannot tell whether another has missed a boot too.
+func (m *Member) selectCurrentSlots(v *volume) clustermap.SlotSet {
+	if m.boot.isRolledBack.Load() {
+		return v.selectSlots(false, func(l *link) bool { return l.isMergedAfterCatchUp })
+	}
+	return v.selectSlots(v.Condition == tombstone.Intact, func(l *link) bool { return l.mayBeCurrent })
 }
 
 // findQuorumGrant returns the oldest grant that a quorum needs, among the latest of each other slot.

@@ -49,9 +49,11 @@ func (s *Service) resolveMissedBoot(ctx context.Context) (isResolved bool) {
 		s.Predecessor.assumePermits()
 		isRunning, err = s.isRunningOn(ctx, missed.Address)
 	}
-	// Until the boot has passed the missed one, the other replicas refuse its listings.
+	// Until the boot has passed the missed one, the other members refuse its replies.
 	if err == nil && !isRunning && s.node.Boot.MayLackUploadsOf(missed) {
-		s.node.Logger.Warn("the data directories are older than the last start of this server: its logs count as rolled back until they have caught up")
+		s.node.Logger.Warn("the data directories are older than the last start of this server: its logs and journals count as rolled back until they have caught up")
+		s.node.Boot.MarkRolledBack()
+		s.persistBoot(ctx)
 		err = s.node.Directories.MarkLogsRolledBack()
 	}
 	if err == nil {

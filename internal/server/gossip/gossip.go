@@ -56,7 +56,7 @@ type Service struct {
 // A server that was superseded before this start stays so, unless reclaimsID is set.
 func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, address, rack string, reclaimsID bool) (*Service, error) {
 	service := &Service{node: n, masters: masters, writeSlot: semaphore.NewWeighted(1), wakeUp: wait.NewSignal()}
-	supersededVersion, earlierVersions := service.loadPeers()
+	last := service.loadPeers()
 	previous, _ := n.Map.GetServer(n.ID)
 	if previous.Address != address {
 		service.previousAddress = previous.Address
@@ -67,16 +67,19 @@ func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, addre
 	if err := service.checkDuplicate(ctx); err != nil {
 		return nil, err
 	}
-	if supersededVersion != 0 && reclaimsID {
+	if last.SupersededVersion != 0 && reclaimsID {
 		n.Logger.Warn("reclaiming the server ID: logs and journals count as damaged until they have caught up")
 		if err := n.Directories.MarkFilesOutdated(); err != nil {
 			return nil, err
 		}
 	}
-	if supersededVersion == 0 || reclaimsID {
-		n.StartBoot(address, rack, earlierVersions...)
+	if last.SupersededVersion == 0 || reclaimsID {
+		n.StartBoot(address, rack, last.EarlierVersions...)
 	} else {
-		n.Boot = lease.NewSupersededBoot(n.Map, clustermap.Server{ID: n.ID, Address: address, Rack: rack, Version: supersededVersion})
+		n.Boot = lease.NewSupersededBoot(n.Map, clustermap.Server{ID: n.ID, Address: address, Rack: rack, Version: last.SupersededVersion})
+	}
+	if last.HasRolledBackJournals {
+		n.Boot.MarkRolledBack()
 	}
 	service.persistBoot(ctx)
 	protocol.ConfirmBoots.Handle(n.Server, service.handleConfirmBoots)

@@ -21,13 +21,15 @@ type storedPeers struct {
 	HasPredecessor bool `cbor:"5,keyasint,omitempty"`
 	// EarlierVersions is the result of lease.Boot.ListEarlierVersions.
 	EarlierVersions []uint64 `cbor:"6,keyasint,omitempty"`
+	// HasRolledBackJournals is the result of lease.Boot.HasRolledBackJournals.
+	HasRolledBackJournals bool `cbor:"7,keyasint,omitempty"`
 	// RemovedServers lets masters that have lost their log learn of the removals again.
 	RemovedServers []clustermap.ServerID `cbor:"10,keyasint,omitempty"`
 }
 
 // loadPeers merges the copies of all directories. If they differ, the first persistPeers replaces them.
-// It returns the SupersededVersion and the EarlierVersions of the last boot.
-func (s *Service) loadPeers() (supersededVersion uint64, earlierVersions []uint64) {
+// It returns the fields that describe the last boot.
+func (s *Service) loadPeers() (last storedPeers) {
 	copies := datadir.DecodeInitialCopies[storedPeers](s.node.Directories, datadir.PeersFile)
 	for _, stored := range copies {
 		s.node.Map.MergeServers(stored.Servers...)
@@ -46,14 +48,15 @@ func (s *Service) loadPeers() (supersededVersion uint64, earlierVersions []uint6
 	for _, stored := range copies {
 		// A copy with an earlier entry is from a directory that has missed a later boot.
 		if slices.Contains(stored.Servers, latest) {
-			supersededVersion, earlierVersions = max(supersededVersion, stored.SupersededVersion), stored.EarlierVersions
+			last.SupersededVersion, last.EarlierVersions = max(last.SupersededVersion, stored.SupersededVersion), stored.EarlierVersions
+			last.HasRolledBackJournals = last.HasRolledBackJournals || stored.HasRolledBackJournals
 		}
 	}
-	return supersededVersion, earlierVersions
+	return last
 }
 
-// persistBoot precedes the first message of the boot, which the next start would otherwise take for one that its disks
-// have missed. It does not wait for a stalled directory, and Run repeats a failed write.
+// persistBoot precedes the messages whose effect the next start must know, such as the first one of the boot.
+// It does not wait for a stalled directory, and Run repeats a failed write.
 func (s *Service) persistBoot(ctx context.Context) {
 	done := make(chan struct{})
 	go func() {
@@ -82,11 +85,12 @@ func (s *Service) persistPeers(ctx context.Context) error {
 	} else {
 		// The next start takes the own entry for a boot that has run on these disks.
 		current.Servers = append(slices.DeleteFunc(current.Servers, func(server clustermap.Server) bool { return server.ID == self.ID }), self)
-		current.EarlierVersions = earlierVersions
+		current.EarlierVersions, current.HasRolledBackJournals = earlierVersions, s.node.Boot.HasRolledBackJournals()
 	}
 	if computeDigest(current.Servers) == computeDigest(stored.Servers) && slices.Equal(current.Masters, stored.Masters) &&
 		len(current.RemovedServers) == len(stored.RemovedServers) && current.HasPredecessor == stored.HasPredecessor &&
-		!current.MasterSet.IsNewerThan(stored.MasterSet) && current.SupersededVersion == stored.SupersededVersion {
+		!current.MasterSet.IsNewerThan(stored.MasterSet) && current.SupersededVersion == stored.SupersededVersion &&
+		current.HasRolledBackJournals == stored.HasRolledBackJournals {
 		return nil
 	}
 	if err := s.node.Directories.WriteState(datadir.PeersFile, current); err != nil {
