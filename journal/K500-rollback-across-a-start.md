@@ -7,7 +7,8 @@ On f728bdf, 30 of 30 photos got 404 under HEALTHY. That exceeds the tolerance, b
 
 A start must not take its own previous boot for a missed one, so it stores its entry before its first message. It waits at most 0.5 s for that.
 
-Journals are not marked. A false mark on 3 logs costs an `acknowledge`, but on 9 journals it would leave the volume unreadable. A false mark needs a boot that no directory has recorded.
+The first fix used the mark of a lost log, which made one old disk cost an `acknowledge` ([K590](K590-one-rollback-makes-an-index-incomplete.md)). It left the journals unmarked ([K591](K591-rolled-back-journals-return-a-delete.md)).
+A false mark needs a boot that no directory has recorded.
 
 **Cost.** One synced write before a start serves, and up to one round of gossip for a start on an old disk.
 
