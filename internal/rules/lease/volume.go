@@ -185,12 +185,8 @@ func (m *Member) updateCatchUp(v *volume) {
 		return
 	}
 	merged := v.selectSlots(true, func(l *link) bool { return l.isMerged })
-	intact := v.selectSlots(v.Condition == tombstone.Intact, func(l *link) bool { return l.isIntact })
+	intact := m.selectIntactSlots(v, merged)
 	if !merged.IsQuorum() || intact.CountSlots() < clustermap.MinIntactJournalCount {
-		return
-	}
-	// With every slot merged, no other journal could add a tombstone.
-	if merged.CountSlots() < clustermap.ShardCount && m.selectCurrentSlots(v).CountSlots() < clustermap.MinIntactJournalCount {
 		return
 	}
 	m.boot.establish()
@@ -207,13 +203,17 @@ func (m *Member) updateCatchUp(v *volume) {
 	}
 }
 
-// selectCurrentSlots returns the merged slots that show no loss. A server that was rolled back counts only peers that have
-// caught up, because its address book cannot tell whether another has missed a boot too.
-func (m *Member) selectCurrentSlots(v *volume) clustermap.SlotSet {
-	if m.boot.isRolledBack.Load() {
+// selectIntactSlots returns the merged slots that show no loss. A rollback counts as one while another slot could add a tombstone.
+func (m *Member) selectIntactSlots(v *volume, merged clustermap.SlotSet) clustermap.SlotSet {
+	switch isIntact := v.Condition == tombstone.Intact; {
+	case merged.CountSlots() == clustermap.ShardCount:
+		return v.selectSlots(isIntact, func(l *link) bool { return l.isIntact })
+	case m.boot.isRolledBack.Load():
+		// An old address book cannot tell whether a peer has missed a boot too.
 		return v.selectSlots(false, func(l *link) bool { return l.isMergedAfterCatchUp })
+	default:
+		return v.selectSlots(isIntact, func(l *link) bool { return l.mayBeCurrent })
 	}
-	return v.selectSlots(v.Condition == tombstone.Intact, func(l *link) bool { return l.mayBeCurrent })
 }
 
 // findQuorumGrant returns the oldest grant that a quorum needs, among the latest of each other slot.
