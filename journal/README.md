@@ -95,6 +95,17 @@ A page describes the code of its time, with the names that it had then. [The man
 | [bulk-pacing](bulk-pacing.md) | The read p99 beside the bulk commands, and their retries |
 | [dashboard-in-an-outage](dashboard-in-an-outage.md) | What the dashboard can know about failed reads |
 
+## Unreleased capabilities
+
+| Page | Topic |
+| --- | --- |
+| [backup](backup.md) | Continuous backup and restore: the decisions, the state and the next steps |
+| [backup-fence](backup-fence.md) | The model of the restore of one lost volume |
+| [backup-manual-draft](backup-manual-draft.md), [backup-format-draft](backup-format-draft.md) | Its pages for the manual |
+| [s3](s3.md) | The S3 gateway: the decisions, the figures and the next steps |
+| [s3-manual-draft](s3-manual-draft.md) | Its page for the manual |
+| [backup-and-s3-check](backup-and-s3-check.md) | An independent check of both |
+
 ## Scale and benchmarks
 
 | Page | Topic |
@@ -119,6 +130,9 @@ A page describes the code of its time, with the names that it had then. [The man
 | [release-audit](release-audit.md) | Its repetition with a new recorder and checker |
 | [listing-audit](listing-audit.md) | The third check, after the redesign of request control, and the omissions of `list` |
 | [safety-review](safety-review.md) | Sequences in which two safety mechanisms meet |
+| [testing-identity-and-recovery](testing-identity-and-recovery.md) | A check of the cluster ID, recoveries and listings |
+| [server-fault-checks](server-fault-checks.md) | A check of permits, directory records and copies of servers, with recorded histories |
+| [tolerance-and-manifest-check](tolerance-and-manifest-check.md) | A check of the failure tolerance and of the manifests |
 | [settled-leads](settled-leads.md) | The verdicts on the suspected losses and wrong answers of f728bdf |
 | [dependency-audit](dependency-audit.md) | The code's assumptions against its libraries and the kernel |
 
@@ -450,8 +464,12 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K455, K456](K455-memory-limit-of-a-cgroup.md) | A server in a container is killed, or does not start |
 | [K457](K457-raft-append-walks-the-database.md) | Each Raft append walks the whole database |
 | [K458](K458-shared-file-system-weight.md) | directories on one file system counted its capacity several times |
+| [K459](K459-wrong-content-types.md) | SVG, CR3, AVIF and RAW files got wrong content types |
 | [K460](K460-id-file-with-another-separator.md) | The error for an ID file with commas did not name them |
 | [K461 to K465](K461-to-K465-dashboard.md) | the dashboard misled during faults |
+| [K470](K470-change-of-masters-looks-like-a-recovery.md) | After an upgrade, a change of masters could look like a recovery |
+| [K471](K471-masters-exit-on-outdated-dns.md) | Masters exited, or answered for each other, under an outdated DNS record |
+| [K472](K472-resumed-master-confirms-a-listing.md) | A paused master confirmed a listing after a recovery had replaced it |
 | [K490](K490-records-of-a-superseded-fence.md) | the records of a superseded fence released unsalvaged shards |
 | [K491](K491-fast-clock-ends-the-wait-for-a-replica.md) | a fast clock ended the wait for a late replica |
 | [K500](K500-rollback-across-a-start.md) | replicas that were rolled back across a start answered 404 |
@@ -460,3 +478,15 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K503](K503-unreported-start-failures.md) | a start that hung, or failed on a new address, did not block a retirement |
 | [K520](K520-new-leader-forgets-cut-links.md) | a new leader reported HEALTHY beside cut links |
 | [K521](K521-put-uploads-a-temporary-file.md) | `put` uploaded the temporary file of a killed run |
+| [K522](K522-base-of-a-copied-manifest.md) | the migration of a copied manifest uploaded every file again |
+| [K523](K523-restarts-postpone-the-rack-tolerance.md) | a server that kept restarting postponed the rack tolerance for good |
+| [K550](K550-copy-confirms-for-its-original.md) | a copy of a replica confirmed the revocation of its original's permit |
+| [K551](K551-directory-without-a-record.md) | a disk that missed the first start after f728bdf could start alone |
+| [K552](K552-repeated-crashes-look-like-a-rollback.md) | two crashes during a start looked like a rollback |
+| [K560](K560-restore-prints-a-later-time.md) | a restore printed a later covered time than it had restored |
+| [K561 and K564](K561-servers-write-to-a-copy.md) | servers used a copy of the backup |
+| [K562](K562-age-of-a-foreign-backup.md) | a cluster showed the age of another cluster's backup |
+| [K563](K563-one-bit-loses-the-backup.md) | one flipped bit made a whole backup unrestorable |
+| [K565](K565-gateway-takes-missing-index-for-new.md) | a gateway took a missing index for a new one |
+| [K566](K566-deletions-queued-for-lost-volumes.md) | the gateway's deletions in lost volumes stayed in the queue |
+| [K570](K570-oracle-ignores-parity.md) | The simulation reported an erased last copy of a photo that parity still held |

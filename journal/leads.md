@@ -34,6 +34,10 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - Operations and the dashboard's samples are trimmed in the order of the wall clock. After 1,024 operations under a fast clock, `--wait` could lose a new result.
 - A valid `move` waits 30 s behind a blocked one of its volume. `--wait` exits with 2 if restored masters do not know the operation.
 - A signature in a URL's path makes each renewed import download all stored keys, unless the input leaves them out (K431).
+- A server whose disks are all full and have lost their reserve cannot store its boot. Without the host's state it then refuses to start, and with a new host name it later needs `--reclaim-id`.
+- A manifest's migration commits a wrong `--base`. Each file then fails until `manifest move` corrects the paths (K522).
+- A master that resumes from a pause after a recovery has replaced it may answer one `status` from its earlier state (K472).
+- Once, two paused servers vanished without a log line, as the shell that had started them exited. Six repeats did not show it.
 - Cut links between members that are not replicas lower the tolerance until they are repaired. No slot moves away from them.
 
 ## Cost that grows with real volumes
@@ -49,6 +53,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - While all servers refuse connections, searches, probes and last-resort reads keep dialing. 8 clients at 1,200 reads/s spent about half a core on that.
 - In an overload, two late replies make any photo popular, which sends its reads to coordinators.
 - A new volume whose logs cannot catch up, because a replica's disk hangs just then, leaves the pool only after 10 s. An upload retries for 8 s.
+- After a start of all nodes with one server absent, uploads wait up to 5 s, against 0.2 s on f728bdf, because a new leader issues no permit until it has settled.
 - `get --concurrency 32` of 64 MiB photos used 940 MB. Under successive faults, listings took up to 150 s.
 - During the repair after a quarter of the servers were killed, some successful reads took 10 s, and `bellbench` counted none as slow.
 - With all 14 disks limited to 5 or 10 writes per second, up to 9 deletes and 10 uploads failed in a run, against 0 and 1 on 9004693.
@@ -81,6 +86,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Tests
 
+- No mutation removes the permit rules, or only the boot's comparison of locations. The protocol simulation has no volume of an earlier release.
 - Two planted bugs now need further planted faults to show: "a retained generation is not dropped" and "a volume without a lease counts as healthy".
 - The whole-cluster simulation stands in for an operator after a minute: it seals a volume that waits for an absent replica. It passes `--reclaim-id` to the original of a removed copy.
 - `forced-retirement-in-a-partition` skips its check if its delete selects the uploaded photo. No test defers the retirement of a `sealing` volume, or lets a server return during the final salvage.

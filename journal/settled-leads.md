@@ -13,6 +13,7 @@ Each entry had been seen once, or only by reading. Most of those that anyone tri
 | `check-stop` requires 9 peers, not 10 shards, and ignores cut links | Fixed | [failure-tolerance](failure-tolerance.md) |
 | A superseded server resumes at a tolerance of 0 or -1, or overwrites its original's peers | Removed with the automatic reclaim | [K442](K442-originals-displace-their-copies.md) |
 | `isDecodable` ignores a shard whose I/O mark is pending | Fixed | `dropcheck.TestFileIsErasedOnlyWithItsEvidence` |
+| The I/O mark fails if the last block is unreadable | Real on ext4 and XFS, fixed | `shardstore.TestShardWithAnUnreadableLastBlockDoesNotCountAfterARestart` |
 | A salvage record of 9004693 keeps its wider meaning | Removed with its method. A discard that is already stored keeps its meaning | `filedrop.TestPartialRecordOfAnEarlierReleaseCoversNoLog` |
 | Masters without their log forget servers with unsalvaged photos | Real, fixed | [K443](K443-drain-after-a-lost-log.md) |
 | Four entries on servers without a cluster ID, and on provisional IDs | Removed: neither exists | [configured-cluster-id](configured-cluster-id.md) |
