@@ -13,7 +13,7 @@ The 13 caught up and served the photo. That exceeds the 4 old disks of the assum
 A member that was not rolled back refuses the replies of a peer until that peer has passed its missed boot, and by then they have the flag. It needs 6 journals without the flag.
 Any 6 members that have caught up include one with each tombstone, because at most 4 have missed it. With at most 4 members lost or old, the other 10 catch up first, so nothing waits for an operator.
 
-The flag lasts for the whole boot, because an old disk does not know of every volume. It is stored until all known journals have caught up. A salvage does not count such a member toward its 6 journals either.
+The flag lasts for the whole boot, because an old disk does not know of every volume, but [new volumes](K600-rollbacks-block-new-volumes.md) are exempt. It is stored until all known journals have caught up. A salvage does not count such a member toward its 6 journals either.
 
 **Cost.** If all members restart, a rolled-back one catches up a round of polls after the others. With 9 or more rollbacks, a volume answers 503 until all 14 members run.
 

@@ -9,11 +9,13 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 func init() {
 	scenarios["successors-are-rolled-back"] = (*cluster).rollBackAllReplicas
 	scenarios["rollback-of-9-journals"] = (*cluster).rollBackJournals
+	scenarios["rollbacks-before-a-new-volume"] = (*cluster).createVolumeAfterRollbacks
 	for oldCount := 1; oldCount < clustermap.ReplicaCount; oldCount++ {
 		scenarios[fmt.Sprint("rollback-of-", oldCount, "-replicas-in-a-restart")] = func(c *cluster, writable, _ roles) {
 			c.rollBackSomeReplicas(writable, oldCount)
@@ -90,4 +92,30 @@ func (c *cluster) rollBackJournals(_, sealed roles) {
 	c.startNodes(sealed.members[:clustermap.QuorumSize]...)
 	requireError(errcode.NotFound)
 	c.startNodes(slices.Concat(c.masters, absent)...)
+}
+
+// createVolumeAfterRollbacks rolls back 12 servers, 2 at a time, and lets each pair recover. With 3 other servers
+// stopped, each new volume has a stopped member, and must take uploads nevertheless.
+func (c *cluster) createVolumeAfterRollbacks(_, sealed roles) {
+	for pair := range slices.Chunk(c.servers[:12], 2) {
+		backups := c.backUpServers()
+		c.markFaults(unavailable, pair...)
+		c.restartNodes(kill, pair...)
+		time.Sleep(2 * time.Second)
+		c.applyDamage(damage{Kind: rollBack}, sealed.volume, pair, backups)
+		time.Sleep(2 * time.Second)
+		c.waitForRecovery()
+	}
+	status, err := c.fetchStatus()
+	require.NoError(c.t, err)
+	stopped := c.servers[clustermap.ShardCount-1:]
+	c.markFaults(unavailable, stopped...)
+	c.stopNodes(kill, stopped...)
+	for isNewVolume := false; !isNewVolume; {
+		require.NoError(c.t, c.uploadToAnyVolume())
+		var volume clustermap.VolumeID
+		c.runLocked(func() { volume = c.photos[len(c.photos)-1].id.Volume })
+		isNewVolume = !slices.ContainsFunc(status.Volumes, func(listed protocol.VolumeStatus) bool { return listed.Volume == volume })
+		_ = c.runOnVolume(protocol.OperationSeal, volume) // The freeze suffices, and the stopped members delay the rest.
+	}
 }

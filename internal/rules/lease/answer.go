@@ -93,6 +93,6 @@ func (m *Member) answerQuery(sender clustermap.ServerID, query *protocol.Journal
 	delta.IsTruncated = end < len(entries)
 	delta.IsCaughtUp = v.isCaughtUp
 	delta.IsDamaged = v.isDamaged()
-	delta.IsRolledBack = !v.isCaughtUp && m.boot.isRolledBack.Load()
+	delta.IsRolledBack = !v.isCaughtUp && m.boot.mayHaveRolledBack(v.id)
 	return delta
 }

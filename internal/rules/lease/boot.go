@@ -37,6 +37,8 @@ type Boot struct {
 	isSuperseded atomic.Bool
 	// isRolledBack never reverts, because the disks may not know of every volume. hasRolledBackJournals does.
 	isRolledBack, hasRolledBackJournals atomic.Bool
+	// earlierVolumes is nil until RecordEarlierVolumes has stored the volumes that a rollback can have affected.
+	earlierVolumes atomic.Pointer[map[clustermap.VolumeID]bool]
 
 	mutex sync.Mutex
 	entry clustermap.Server
@@ -116,6 +118,25 @@ func (b *Boot) MayLackUploadsOf(missed clustermap.Server) bool {
 func (b *Boot) MarkRolledBack() {
 	b.isRolledBack.Store(true)
 	b.hasRolledBackJournals.Store(true)
+}
+
+// RecordEarlierVolumes must be called for each response of a leader. A volume that the first complete map after
+// MarkRolledBack lacks was created after the start of the process, so the disks have lost nothing of it.
+func (b *Boot) RecordEarlierVolumes() {
+	if !b.isRolledBack.Load() || b.earlierVolumes.Load() != nil || b.addressBook.Cursor() == (clustermap.Cursor{}) {
+		return
+	}
+	volumes := map[clustermap.VolumeID]bool{}
+	for _, placement := range b.addressBook.GetSnapshot().Placements {
+		volumes[placement.Volume] = true
+	}
+	b.earlierVolumes.Store(&volumes)
+}
+
+// mayHaveRolledBack reports whether the journal of volume may lack tombstones because of a detected rollback.
+func (b *Boot) mayHaveRolledBack(volume clustermap.VolumeID) bool {
+	earlier := b.earlierVolumes.Load()
+	return b.isRolledBack.Load() && (earlier == nil || (*earlier)[volume])
 }
 
 // HasRolledBackJournals reports whether the next start must call MarkRolledBack, because a journal has not caught up since.

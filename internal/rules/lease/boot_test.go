@@ -73,3 +73,24 @@ func TestBootReplacesOnlyALaterBootOfItsOwnDirectories(t *testing.T) {
 		require.Equal(t, testCase.isSuperseded, boot.RefreshEntry().Version < testCase.later.Version, name)
 	}
 }
+
+func TestRollbackAffectsOnlyTheVolumesOfTheFirstCompleteMap(t *testing.T) {
+	const earlierVolume, newVolume = 1, 2
+	addressBook := clustermap.NewMap()
+	addVolume := func(volume clustermap.VolumeID) {
+		addressBook.ApplyDelta(&clustermap.Delta{
+			Cursor:     clustermap.Cursor{Incarnation: 1, Revision: uint64(volume)},
+			Placements: []*clustermap.Placement{{Volume: volume, Epoch: clustermap.Epoch{Incarnation: 1, Counter: 1}}},
+		})
+	}
+	boot := NewBoot(addressBook, clustermap.Server{ID: 1}, 1, nil)
+	boot.MarkRolledBack()
+	boot.RecordEarlierVolumes()
+	require.True(t, boot.mayHaveRolledBack(earlierVolume), "the map is incomplete")
+	for _, volume := range []clustermap.VolumeID{earlierVolume, newVolume} {
+		addVolume(volume)
+		boot.RecordEarlierVolumes()
+	}
+	require.True(t, boot.mayHaveRolledBack(earlierVolume))
+	require.False(t, boot.mayHaveRolledBack(newVolume))
+}

@@ -208,7 +208,7 @@ func (m *Member) selectIntactSlots(v *volume, merged clustermap.SlotSet) cluster
 	switch isIntact := v.Condition == tombstone.Intact; {
 	case merged.CountSlots() == clustermap.ShardCount:
 		return v.selectSlots(isIntact, func(l *link) bool { return l.isIntact })
-	case m.boot.isRolledBack.Load():
+	case m.boot.mayHaveRolledBack(v.id):
 		// An old address book cannot tell whether a peer has missed a boot too.
 		return v.selectSlots(false, func(l *link) bool { return l.isMergedAfterCatchUp })
 	default:
