@@ -8,7 +8,12 @@
 **Fix.** A relative path from the recorded base follows the manifest by the same rule: only if the file at the new location has the line's checksum. The message gives the two exact directories.
 Its other advice, the manifest's directory, was wrong for a manifest outside the working directory. Without a state file, it shows the path that `--base` must complete.
 
-**What remains.** A wrong `--base` that names none of the files is committed, and a later one is ignored. Each file then fails until `manifest move` corrects the paths, and nothing is uploaded.
+Without a state file, nothing says where the manifest was, and a `--base` that named the original tree still caused a second upload with exit code 0.
+Following the manifest would be a guess there: it may always have been in a tree that holds an unrelated copy, and the original would then be uploaded again.
+So the migration refuses, and changes nothing, if a line's path also leads to its content from the working directory, or from a directory between the manifest and the base.
+The message names that directory. `--equal-files=new` states that its files are other photos.
+
+**What remains.** A copy is not found if its manifest has absolute paths and no state file. A wrong `--base` that names none of the files is committed if no such directory has them either, and a later one is ignored. Each file then fails until `manifest move` corrects the paths, and nothing is uploaded.
 A refusal was rejected, because users may remove their files after the upload.
 
-**Test.** `bulk.TestRelativePathsFollowACopyOfTheirManifestFromTheirRecordedBase` failed before.
+**Tests.** `bulk.TestRelativePathsFollowACopyOfTheirManifestFromTheirRecordedBase` and `TestCopiedManifestWithoutAStateFileRefusesTheOriginalTreeAsItsBase` failed before.

@@ -139,6 +139,34 @@ func TestRelativePathsFollowACopyOfTheirManifestFromTheirRecordedBase(t *testing
 	})
 }
 
+func TestCopiedManifestWithoutAStateFileRefusesTheOriginalTreeAsItsBase(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, _, root string) {
+		for _, name := range []string{"beside", "lists/below"} {
+			copyDirectory, err := filepath.EvalSymlinks(t.TempDir())
+			require.NoError(t, errors.Join(err, os.RemoveAll(root+"/"+name+".tsv.state"), os.CopyFS(copyDirectory, os.DirFS(root))))
+			options := FileOptions{ManifestPath: copyDirectory + "/" + name + ".tsv", BaseDirectory: root}
+			original := readFile(t, options.ManifestPath)
+			requireRefusal(t, runPutWithOptions(t, options, copyDirectory+"/photos"), "pass --base "+copyDirectory+" ")
+			require.Equal(t, original, readFile(t, options.ManifestPath))
+
+			options.BaseDirectory = copyDirectory
+			requireRefusal(t, runPutWithOptions(t, options, "photos"), "pass --base "+root+" ")
+			t.Chdir(copyDirectory)
+			requireRecordedIDs(t, name, runPutWithOptions(t, options, "photos", root+"/outside"))
+			t.Chdir(root)
+		}
+	})
+}
+
+func TestManifestInACopiedTreeKeepsItsBaseIfEqualFilesAreNew(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, _, root string) {
+		copyDirectory := t.TempDir()
+		require.NoError(t, errors.Join(os.RemoveAll("beside.tsv.state"), os.CopyFS(copyDirectory, os.DirFS("."))))
+		options := FileOptions{ManifestPath: copyDirectory + "/beside.tsv", BaseDirectory: root, EqualFilesAreNew: true}
+		requireRecordedIDs(t, "beside", runPutWithOptions(t, options, "photos", root+"/outside"))
+	})
+}
+
 func TestAbsolutePathsOfAnEarlierReleaseFollowACopyOfTheirManifest(t *testing.T) {
 	createPhotos(t, 2)
 	lines := runPut(t.Context(), "photos", nil).lines

@@ -57,7 +57,7 @@ type fileUploader struct {
 
 // UploadFiles uploads the files at and below paths that the manifest lacks, and prints the ID of each file.
 func UploadFiles(ctx context.Context, config Config, paths []string, options FileOptions) error {
-	manifestOptions := manifest.Options{Kind: manifest.Paths, BaseDirectory: options.BaseDirectory}
+	manifestOptions := manifest.Options{Kind: manifest.Paths, BaseDirectory: options.BaseDirectory, AllowsCopiedTree: options.EqualFilesAreNew || options.VerifiesNames}
 	if options.VerifiesNames {
 		manifestOptions.GetFileKey = getFileNameID
 	}

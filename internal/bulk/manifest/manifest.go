@@ -44,6 +44,8 @@ type Options struct {
 	Kind Kind
 	// BaseDirectory, unless "", is where the relative paths of a manifest of version 1 start.
 	BaseDirectory string
+	// AllowsCopiedTree accepts BaseDirectory although a path also leads to its file from the manifest's tree or the working directory.
+	AllowsCopiedTree bool
 	// GetFileKey, unless nil, returns what identifies a file instead of its path.
 	GetFileKey func(path string) string
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/bulk/tsv"
@@ -74,6 +75,7 @@ func (m *Manifest) writeMigratedFile() error {
 	if err != nil {
 		return err
 	}
+	otherBases := m.listOtherBases(base)
 	_, err = m.rewritePaths(m.path+migratedSuffix, func(line Line) (string, error) {
 		if base == "" && !filepath.IsAbs(line.Name) {
 			return "", m.newUnknownBaseError(line)
@@ -85,7 +87,10 @@ func (m *Manifest) writeMigratedFile() error {
 		path := m.resolver.resolveFile(joinPath(base, line.Name))
 		// A path at its recorded location follows a manifest that was moved or copied together with its file.
 		isAtRecordedLocation := filepath.IsAbs(line.Name) || base == string(m.state.BaseDirectory)
-		if relativePath, err := filepath.Rel(string(m.state.ManifestDirectory), path); err == nil && isAtRecordedLocation {
+		if !isAtRecordedLocation {
+			return path, m.checkSingleBase(line, path, otherBases)
+		}
+		if relativePath, err := filepath.Rel(string(m.state.ManifestDirectory), path); err == nil {
 			if movedPath := filepath.Join(m.directory, relativePath); movedPath != path && HasChecksum(movedPath, GetChecksum(line.ID)) {
 				path = movedPath
 			}
@@ -93,6 +98,29 @@ func (m *Manifest) writeMigratedFile() error {
 		return path, nil
 	})
 	return err
+}
+
+// listOtherBases returns the directories that would be the base if the manifest was copied together with the tree of base.
+func (m *Manifest) listOtherBases(base string) (directories []string) {
+	if m.options.AllowsCopiedTree {
+		return nil
+	}
+	for directory := m.directory; directory != base && !slices.Contains(directories, directory); directory = filepath.Dir(directory) {
+		directories = append(directories, directory)
+	}
+	return append(directories, m.resolver.resolveDirectory("."))
+}
+
+// checkSingleBase fails if line also names another file than path from one of otherBases. That file would be uploaded again.
+func (m *Manifest) checkSingleBase(line Line, path string, otherBases []string) error {
+	for _, base := range otherBases {
+		if otherPath := m.resolver.resolveFile(joinPath(base, line.Name)); otherPath != path && HasChecksum(otherPath, GetChecksum(line.ID)) {
+			return errcode.InvalidArgument.Errorf("--base gives line %d the path %s, but %s has its content and would be uploaded again; "+
+				"pass --base %s to give that file the ID, or else run put with --equal-files=new",
+				line.Number, tsv.QuoteIfNeeded(path), tsv.QuoteIfNeeded(otherPath), tsv.QuoteIfNeeded(base))
+		}
+	}
+	return nil
 }
 
 func (m *Manifest) newUnknownBaseError(line Line) error {
