@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/master/registry"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -42,19 +42,29 @@ func (s *Scheduler) cancelDrain(current *batch, request *protocol.Operation) err
 }
 
 // waitForRenewal delays the reply to a cancellation until the address of a running removed server names its new ID,
-// because the operator's next command may use that address. After renewalTimeout the request stays pending.
-func (s *Scheduler) waitForRenewal(ctx context.Context, request *protocol.Operation) {
-	if request.Kind == protocol.OperationCancelDrain {
-		_ = wait.Retry(ctx, renewalTimeout, tickInterval, func() (bool, error) { return s.isRenewalPending(request.Server), nil })
-	}
+// because the operator's next command may use that address. After renewalTimeout it fails, and the request stays pending.
+func (s *Scheduler) waitForRenewal(ctx context.Context, name string) error {
+	return wait.Retry(ctx, renewalTimeout, tickInterval, func() (bool, error) { return s.checkRenewal(name) })
 }
 
-func (s *Scheduler) isRenewalPending(name string) bool {
+// checkRenewal fails while a live server on the address of name has its removed ID.
+func (s *Scheduler) checkRenewal(name string) (isPending bool, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	named, err := s.findServer(name)
-	return err == nil && slices.ContainsFunc(s.registry.ListServers(), func(server *registry.Server) bool {
+	if err != nil {
+		return false, err
+	}
+	for _, server := range s.registry.ListServers() {
+		if server.Entry.Address != named.Entry.Address {
+			continue
+		}
+		if server.IsLive && server.IsRenewalRequested {
+			return true, errcode.Conflict.Errorf("server %s has not taken a new ID within %s, and stays drained until it does: "+
+				"upgrade it if it runs an earlier release than the masters, or else check its log", server.Entry.ID, renewalTimeout)
+		}
 		isRegistering := !server.IsLive && server.DownTime.IsZero()
-		return server.Entry.Address == named.Entry.Address && (isRegistering || server.IsLive && server.IsRenewalRequested)
-	})
+		isPending = isPending || isRegistering
+	}
+	return isPending, nil
 }

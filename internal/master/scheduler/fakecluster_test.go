@@ -166,7 +166,7 @@ func (c *fakeCluster) sendHeartbeat(ctx context.Context, server *fakeServer) {
 	}
 	c.executeProbes(server, response.Probes)
 	server.removedServers.MergeIDs(response.RemovedServers...)
-	if response.MustRenewID {
+	if response.MustRenewID && !server.ignoresRenewal {
 		c.renewID(server)
 		return
 	}

@@ -25,7 +25,9 @@ type fakeServer struct {
 	isDown, isPaused bool
 	// refusesConnections leaves the server's heartbeats intact.
 	refusesConnections bool
-	probeResults       []protocol.ProbeResult
+	// ignoresRenewal stands for f728bdf, which never takes a new ID.
+	ignoresRenewal bool
+	probeResults   []protocol.ProbeResult
 	// freeBytes is half of the capacity if it is zero.
 	freeBytes int64
 	// jobErr fails every job that installs a shard on this server.

@@ -28,7 +28,9 @@ func (s *Scheduler) StartOperation(ctx context.Context, request *protocol.Operat
 	status, err := s.commitOperation(request, func(current *batch, operation *masterstate.Operation) error {
 		return s.prepareOperation(current, operation, request, emptyVolumes)
 	})
-	s.waitForRenewal(ctx, request)
+	if err == nil && request.Kind == protocol.OperationCancelDrain {
+		err = s.waitForRenewal(ctx, request.Server)
+	}
 	return status, err
 }
 
