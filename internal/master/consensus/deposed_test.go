@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -87,26 +88,51 @@ func TestPollFollowersIgnoresRepliesFromBeforeAnElection(t *testing.T) {
 	require.Error(t, deposed.node.PollFollowers(t.Context()))
 }
 
+// retryCommand is applyCommand for a group whose leader may be deposed at any time. The command may commit more than once.
+func retryCommand(t *testing.T, group []*testMaster, command string) (leader *testMaster) {
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(group, func(master *testMaster) bool {
+			if leader = master; !master.isLeading.Load() {
+				return false
+			}
+			_, err := master.node.Apply([]byte(command))
+			return err == nil
+		})
+	}, testTimeout, pollInterval)
+	return leader
+}
+
 // The scheduler builds a command, and its goroutine is delayed while another leader commits.
 func TestDelayedCommandCannotCommitInALaterTerm(t *testing.T) {
 	group := startGroup(t, 3)
-	applyCommand(t, group, "first")
-	delayed := group[0]
+	retryCommand(t, group, "first")
+	var delayed atomic.Pointer[testMaster]
 	resumed, result := make(chan struct{}), make(chan error, 1)
 	resume := sync.OnceFunc(func() { close(resumed) })
 	defer resume()
-	delayed.afterTerm.Store(new(func() {
-		<-resumed
-		_, err := delayed.node.Apply([]byte("stale"))
-		result <- err
-	}))
-	require.NoError(t, delayed.node.raft.LeadershipTransfer().Error())
-	applyCommand(t, group[1:], "second")
-	_ = group[1].node.raft.LeadershipTransferToServer(raft.ServerID(delayed.address), raft.ServerAddress(delayed.address)).Error()
+	for _, master := range group {
+		master.afterTerm.Store(new(func() {
+			if delayed.CompareAndSwap(nil, master) {
+				<-resumed
+				_, err := master.node.Apply([]byte("stale"))
+				result <- err
+			}
+		}))
+	}
+	require.Eventually(t, func() bool {
+		for _, master := range group {
+			if delayed.Load() == nil && master.isLeading.Load() {
+				master.node.transferLeadership()
+			}
+		}
+		return delayed.Load() != nil
+	}, testTimeout, pollInterval)
+	// The candidacy of the delayed master raises its term, which deposes the leader.
+	retryCommand(t, group, "second").node.TransferLeadership(delayed.Load().address)
 	time.Sleep(electionTimeout)
 	resume()
 
 	require.Error(t, <-result, "a command of an earlier term has committed after those of another leader")
-	applyCommand(t, group, "third")
+	retryCommand(t, group, "third")
 	waitForCommands(t, group, recoveryCommand, "first", "second", "third")
 }

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,27 +29,39 @@ func (c *fakeCluster) relabelRacks(freeBytes int64) {
 	require.Equal(c.t, protocol.Degraded, tolerance.JudgeCluster(c.getStatus()).Health)
 }
 
-// requireRackTolerance counts the slots and logs of each placement, and compares that with the status.
+// requireRackTolerance checks the placements at the first healthy verdict, and again once no slot is moving.
 func (c *fakeCluster) requireRackTolerance() {
 	c.t.Helper()
 	c.waitUntil(3*time.Minute, "healthy verdict", func() bool { return tolerance.JudgeCluster(c.getStatus()).Health == protocol.Healthy })
+	c.checkRackSpread()
+	c.waitUntil(protocol.HeartbeatInterval, "end of the moves", func() bool { return !c.checkRackSpread() })
+}
+
+// checkRackSpread counts the slots and logs that the failure of each rack would lose. A slot whose
+// move target is in another rack survives it, and hasMovingSlot reports whether any volume depends on that.
+func (c *fakeCluster) checkRackSpread() (hasMovingSlot bool) {
 	racks := map[clustermap.ServerID]string{}
 	for _, server := range c.getStatus().Servers {
 		racks[server.ID] = server.Rack
 	}
-	requireAtMost := func(maxCount int, servers []clustermap.ServerID) {
-		counts := map[string]int{}
-		for _, server := range servers {
-			counts[racks[server]]++
-			require.LessOrEqual(c.t, counts[racks[server]], maxCount)
-		}
+	countInRack := func(rack string, servers []clustermap.ServerID) int {
+		return len(slices.DeleteFunc(slices.Clone(servers), func(server clustermap.ServerID) bool { return racks[server] != rack }))
 	}
 	for _, placement := range append(c.listPlacements(clustermap.Sealed), c.listPlacements(clustermap.Writable)...) {
-		requireAtMost(clustermap.ParityShardCount, placement.Members[:])
-		if placement.State == clustermap.Writable {
-			requireAtMost(clustermap.ReplicaCount-1, placement.Replicas)
+		for _, member := range placement.Members {
+			rack := racks[member]
+			slotCount := countInRack(rack, placement.Members[:])
+			isLeavingRack := placement.MoveTarget != 0 && racks[placement.Members[placement.MoveSlot]] == rack && racks[placement.MoveTarget] != rack
+			if slotCount > clustermap.ParityShardCount && isLeavingRack {
+				slotCount, hasMovingSlot = slotCount-1, true
+			}
+			require.LessOrEqual(c.t, slotCount, clustermap.ParityShardCount, "slots of rack %s in %+v", rack, placement)
+			if placement.State == clustermap.Writable {
+				require.Less(c.t, countInRack(rack, placement.Replicas), clustermap.ReplicaCount, "logs of rack %s in %+v", rack, placement)
+			}
 		}
 	}
+	return hasMovingSlot
 }
 
 func TestVolumesFromTheOutageOfARackAreSpreadAfterItsReturn(t *testing.T) {
