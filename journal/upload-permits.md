@@ -57,7 +57,7 @@ On real processes, with 3 masters and 14 servers:
 
 A permit needs a clock. The server checks the monotonic and the wall clock, because the first stops in a suspend and the second can be set back. Three replicas whose clocks both stood still,
 and that resume in a partition with 7 members, can still acknowledge uploads.
-The older rule covers that: a returning log stays until a salvage has read it. The case has no test, because the simulation has only one clock.
+The older rule covers that: a returning log stays until a salvage has read it. The simulation has only one clock, so in `permits-with-stopped-clocks` a stub on a master's address keeps the permits valid. If a discard record covers the absent servers, that scenario reports erased last copies.
 A copy of a replica could also confirm the revocation for its running original ([K550](K550-copy-confirms-for-its-original.md)).
 
 **Tests.** The scenarios `permits-*` of `wholecluster`. Without the leader's wait, the 4 that retire during valid permits fail. Without the replicas' check, the 4 others that were run fail.
