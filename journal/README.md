@@ -490,3 +490,9 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K565](K565-gateway-takes-missing-index-for-new.md) | a gateway took a missing index for a new one |
 | [K566](K566-deletions-queued-for-lost-volumes.md) | the gateway's deletions in lost volumes stayed in the queue |
 | [K570](K570-oracle-ignores-parity.md) | The simulation reported an erased last copy of a photo that parity still held |
+| [K580](K580-shard-erased-in-one-run.md) | a returned server lost its shard in one run of about 270 |
+| [K581](K581-cancellation-of-a-drain-reports-success.md) | `drain --cancel` reported success for a server that stayed drained |
+| [K582](K582-two-intermittent-tests.md) | two tests failed intermittently on correct behavior |
+| [K590](K590-one-rollback-makes-an-index-incomplete.md) | one rolled-back replica made an index incomplete |
+| [K591](K591-rolled-back-journals-return-a-delete.md) | journals that were rolled back across a start returned a deleted photo |
+| [K600](K600-rollbacks-block-new-volumes.md) | rollbacks that had long healed kept new volumes from taking uploads |

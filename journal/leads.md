@@ -4,8 +4,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Possible losses and wrong answers
 
-- A rollback across a start marks a server's logs as damaged, but not its journals (K500).
-- No test covers the permits of a deposed leader, or of replicas with stopped clocks.
+- A boot that one peer refuses may still catch up with 9 others that do not know of its missed boot, before the gossip loop has marked the rollback. It then counts as an undetected old disk, which matters only beyond the tolerance (K591).
 
 [settled-leads](settled-leads.md) has the verdicts on the earlier entries.
 
@@ -38,6 +37,8 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - A manifest's migration commits a wrong `--base`. Each file then fails until `manifest move` corrects the paths (K522).
 - A master that resumes from a pause after a recovery has replaced it may answer one `status` from its earlier state (K472).
 - Once, two paused servers vanished without a log line, as the shell that had started them exited. Six repeats did not show it.
+- A volume that never catches up keeps its server's rollback flag in `peers`, so that server's journals count as rolled back at each start (K591).
+- After a rollback, a volume with an upload mark whose only current log has never caught up needs `acknowledge` (K590).
 - Cut links between members that are not replicas lower the tolerance until they are repaired. No slot moves away from them.
 
 ## Cost that grows with real volumes
