@@ -5,7 +5,8 @@
 It found 5 slots in one rack under a healthy verdict, in 5 of 700 runs. The first guess was a placement that finds no space. But the verdict had come in time, and both logged placements had a move target.
 Once that target serves, its slot survives the loss of the source's rack, so the verdict was right. The test counted only the members, and sampled between the target's lease and the last epoch of the move.
 
-It now counts what the loss of each rack would cost at the first healthy verdict. It then requires at most 4 members per rack within one heartbeat interval.
+It now counts what the loss of each rack would cost at the first healthy verdict. A target counts only with its lease and shard. It then requires at most 4 members per rack within one heartbeat interval.
+That passed 1,500 runs, and no other test of the package failed in 300.
 
 ## `consensus.TestDelayedCommandCannotCommitInALaterTerm`
 

@@ -38,7 +38,7 @@ func (c *fakeCluster) requireRackTolerance() {
 }
 
 // checkRackSpread counts the slots and logs that the failure of each rack would lose. A slot whose
-// move target is in another rack survives it, and hasMovingSlot reports whether any volume depends on that.
+// move target serves in another rack survives it, and hasMovingSlot reports whether any volume depends on that.
 func (c *fakeCluster) checkRackSpread() (hasMovingSlot bool) {
 	racks := map[clustermap.ServerID]string{}
 	for _, server := range c.getStatus().Servers {
@@ -51,7 +51,7 @@ func (c *fakeCluster) checkRackSpread() (hasMovingSlot bool) {
 		for _, member := range placement.Members {
 			rack := racks[member]
 			slotCount := countInRack(rack, placement.Members[:])
-			isLeavingRack := placement.MoveTarget != 0 && racks[placement.Members[placement.MoveSlot]] == rack && racks[placement.MoveTarget] != rack
+			isLeavingRack := c.isMoveTargetServing(placement) && racks[placement.Members[placement.MoveSlot]] == rack && racks[placement.MoveTarget] != rack
 			if slotCount > clustermap.ParityShardCount && isLeavingRack {
 				slotCount, hasMovingSlot = slotCount-1, true
 			}
@@ -62,6 +62,20 @@ func (c *fakeCluster) checkRackSpread() (hasMovingSlot bool) {
 		}
 	}
 	return hasMovingSlot
+}
+
+// isMoveTargetServing reports whether placement has a move target with a lease and, after the seal, the intact shard of its slot.
+func (c *fakeCluster) isMoveTargetServing(placement *clustermap.Placement) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if placement.MoveTarget == 0 {
+		return false
+	}
+	volume := c.servers[placement.MoveTarget].volumes[placement.Volume]
+	return volume != nil && volume.LeaseEpoch != (clustermap.Epoch{}) &&
+		(placement.State != clustermap.Sealed || slices.ContainsFunc(volume.Shards, func(shard protocol.ShardReport) bool {
+			return shard.Generation == placement.Generation && shard.ShardIndex == int(placement.MoveSlot) && !shard.IsCorrupt
+		}))
 }
 
 func TestVolumesFromTheOutageOfARackAreSpreadAfterItsReturn(t *testing.T) {
