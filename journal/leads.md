@@ -5,6 +5,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 ## Possible losses and wrong answers
 
 - A boot that one peer refuses may still catch up with 9 others that do not know of its missed boot, before the gossip loop has marked the rollback. It then counts as an undetected old disk, which matters only beyond the tolerance (K591).
+- A manifest of 9004693 with absolute paths that is copied with its tree still names the original, so `put` of the copy uploads it (K522).
 
 [settled-leads](settled-leads.md) has the verdicts on the earlier entries.
 

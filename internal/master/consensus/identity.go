@@ -39,6 +39,8 @@ type identity struct {
 	RefusedPeers []string `cbor:"6,keyasint,omitempty"`
 	// Declaration is the command of Declare, until the next start appends it to the log.
 	Declaration []byte `cbor:"7,keyasint,omitempty"`
+	// AwaitsAdmission is set in a stored record without Own, to tell it from that of a release without admissions.
+	AwaitsAdmission bool `cbor:"8,keyasint,omitempty"`
 }
 
 // isAdmitted reports whether an operator or a leader has made the directory part of the cluster. No other master
@@ -53,8 +55,11 @@ func (s *storage) loadIdentity(config Config) (loaded identity, err error) {
 	if encoded := s.getRecord(identityKey); encoded != nil {
 		err = cbor.Unmarshal(encoded, &loaded)
 	} else if loaded, err = readIdentityFile(config.Directory); errors.Is(err, fs.ErrNotExist) || errors.Is(err, errcode.Corrupt) {
-		// Only a release without master sets has stored a log without the record.
-		loaded = identity{}
+		loaded, err = identity{}, nil
+	}
+	// An earlier release has stored a log without the record, or a cluster ID before its first master set.
+	isMigrated := s.getRecord(identityKey) == nil || !loaded.AwaitsAdmission && config.GetReplayedCluster() != 0
+	if err == nil && !loaded.isAdmitted() && isMigrated {
 		loaded.Own.Addresses, err = s.listStoredVoters(config)
 	}
 	if !loaded.isAdmitted() {
@@ -87,6 +92,7 @@ func (s *storage) listStoredVoters(config Config) ([]string, error) {
 
 // storeIdentity must not be called concurrently.
 func (s *storage) storeIdentity(next identity) error {
+	next.AwaitsAdmission = !next.isAdmitted()
 	encoded, err := cbor.Marshal(next)
 	if err != nil || bytes.Equal(encoded, s.encodedIdentity) {
 		return err

@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/hashicorp/raft"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
@@ -45,6 +47,27 @@ func TestIdentitySurvivesTheLossOfEitherCopy(t *testing.T) {
 		repaired, err := readIdentityFile(directory)
 		require.NoError(t, err)
 		assert.Equal(t, expected, repaired, name)
+	}
+}
+
+// f728bdf stored no master set before the cluster's first volume.
+func TestLogWithoutAMasterSetIsAdmittedOnlyIfAnEarlierReleaseStoredIt(t *testing.T) {
+	for _, isEarlierRelease := range []bool{true, false} {
+		config := newOfflineConfig(t.TempDir())
+		voters := raft.Configuration{Servers: []raft.Server{{ID: "a", Address: "a"}}}
+		require.NoError(t, runOffline(config, func(opened *storage, _ identity) error {
+			require.NoError(t, opened.SetUint64([]byte("CurrentTerm"), 1))
+			require.NoError(t, opened.StoreLog(&raft.Log{Index: 1, Term: 1, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(voters)}))
+			if isEarlierRelease {
+				return opened.Set([]byte(identityKey.key), []byte{0xa2, 1, 0xa0, 2, 0xa0})
+			}
+			return opened.storeIdentity(identity{Cluster: 3})
+		}))
+		config.GetReplayedCluster = func() clustermap.ClusterID { return 3 }
+		require.NoError(t, runOffline(config, func(_ *storage, loaded identity) error {
+			assert.Equal(t, isEarlierRelease, loaded.isAdmitted())
+			return nil
+		}))
 	}
 }
 
