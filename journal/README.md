@@ -133,6 +133,7 @@ A page describes the code of its time, with the names that it had then. [The man
 | [testing-identity-and-recovery](testing-identity-and-recovery.md) | A check of the cluster ID, recoveries and listings |
 | [server-fault-checks](server-fault-checks.md) | A check of permits, directory records and copies of servers, with recorded histories |
 | [tolerance-and-manifest-check](tolerance-and-manifest-check.md) | A check of the failure tolerance and of the manifests |
+| [rollback-checks](rollback-checks.md) | A check of the rollback rules and of the simulation's oracle |
 | [settled-leads](settled-leads.md) | The verdicts on the suspected losses and wrong answers of f728bdf |
 | [dependency-audit](dependency-audit.md) | The code's assumptions against its libraries and the kernel |
 

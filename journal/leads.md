@@ -6,6 +6,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 - A boot that one peer refuses may still catch up with 9 others that do not know of its missed boot, before the gossip loop has marked the rollback. It then counts as an undetected old disk, which matters only beyond the tolerance (K591).
 - A manifest of 9004693 with absolute paths that is copied with its tree still names the original, so `put` of the copy uploads it (K522).
+- In a recovery, a new leader may drop the cut links to servers that it does not know yet, but keep the verdict that all links are probed (K520).
 
 [settled-leads](settled-leads.md) has the verdicts on the earlier entries.
 
@@ -88,6 +89,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 ## Tests
 
+- The simulation's `recordCopies` does not decode parity, so a photo that only parity holds after a fault is not checked for an erased last copy. [rollback-checks](rollback-checks.md) has a fix that needs a full sweep.
 - No mutation removes the permit rules, or only the boot's comparison of locations. The protocol simulation has no volume of an earlier release.
 - Two planted bugs now need further planted faults to show: "a retained generation is not dropped" and "a volume without a lease counts as healthy".
 - The whole-cluster simulation stands in for an operator after a minute: it seals a volume that waits for an absent replica. It passes `--reclaim-id` to the original of a removed copy.
@@ -101,4 +103,6 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 - No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207, K390 to K393, K425 and K430 to K434, or the last parts of K415, K417 and K418.
   Those of K300, K388, K405 and K406 had only four comparisons with the build before them.
-- The systemd units, 14 of the 21 alerts in Prometheus, the renewal of own certificates, and the encode and rebuild of a shard over 4 GiB.
+- No independent tester has reviewed the fix of K600, or the second fix of K522. The fixes of K470 to K472, K520, K550 to K552, K581 and K583 were only read.
+- Recoveries of the masters with power losses or wrong clocks, and 403 replies in a mixed cluster.
+- The systemd units, most of the alerts in Prometheus, the renewal of own certificates, and the encode and rebuild of a shard over 4 GiB.

@@ -20,6 +20,9 @@ Two runs of 420 s, with 3 masters and 20 servers, had 30 kinds of rounds each, o
 15 came from idle clients without a leader, after every server had changed its address. One met a server that took a new ID.
 Each total power loss with wiped servers needed `acknowledge` for 4 volumes, and lost no photo.
 
+A third run, on 876fce7, had 4,822 acknowledged uploads, 3,486 deletes and 38,184 successful reads, with the same result. One promised read and one delete failed, both from idle clients with outdated addresses,
+and 15 deletes met a server that took a new ID. No promised read took over 2 s.
+
 ## The oracle
 
 [K570](K570-oracle-ignores-parity.md) excuses an erased copy only if it decodes the whole record. It still reports 5 erased shards, and 4 with a corrupt fifth.
