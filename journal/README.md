@@ -495,6 +495,7 @@ One page for each bug. The README lists [the open ones](../README.md#known-issue
 | [K581](K581-cancellation-of-a-drain-reports-success.md) | `drain --cancel` reported success for a server that stayed drained |
 | [K582](K582-two-intermittent-tests.md) | two tests failed intermittently on correct behavior |
 | [K583](K583-upgrade-before-the-first-master-set.md) | Masters that are upgraded before their first master set never lead |
+| [K584](K584-check-stop-asks-only-cut-witnesses.md) | `check-stop` is UNSAFE because only cut witnesses probed a server |
 | [K590](K590-one-rollback-makes-an-index-incomplete.md) | one rolled-back replica made an index incomplete |
 | [K591](K591-rolled-back-journals-return-a-delete.md) | journals that were rolled back across a start returned a deleted photo |
 | [K600](K600-rollbacks-block-new-volumes.md) | rollbacks that had long healed kept new volumes from taking uploads |

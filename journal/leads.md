@@ -38,7 +38,6 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 - A server whose disks are all full and have lost their reserve cannot store its boot. Without the host's state it then refuses to start, and with a new host name it later needs `--reclaim-id`.
 - A manifest's migration commits a wrong `--base`. Each file then fails until `manifest move` corrects the paths (K522).
 - A master that resumes from a pause after a recovery has replaced it may answer one `status` from its earlier state (K472).
-- Once, two paused servers vanished without a log line, as the shell that had started them exited. Six repeats did not show it.
 - A volume that never catches up keeps its server's rollback flag in `peers`, so that server's journals count as rolled back at each start (K591).
 - After a rollback, a volume with an upload mark whose only current log has never caught up needs `acknowledge` (K590).
 - Cut links between members that are not replicas lower the tolerance until they are repaired. No slot moves away from them.
@@ -90,6 +89,7 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 ## Tests
 
 - The simulation's `recordCopies` does not decode parity, so a photo that only parity holds after a fault is not checked for an erased last copy. [rollback-checks](rollback-checks.md) has a fix that needs a full sweep.
+- A paused process gets SIGHUP when the shell that started its test in the background exits, as a paused `sleep` confirmed. That probably ended a gateway of `s3.TestHistory` once, and two paused servers of a tester. Keep that shell open.
 - No mutation removes the permit rules, or only the boot's comparison of locations. The protocol simulation has no volume of an earlier release.
 - Two planted bugs now need further planted faults to show: "a retained generation is not dropped" and "a volume without a lease counts as healthy".
 - The whole-cluster simulation stands in for an operator after a minute: it seals a volume that waits for an absent replica. It passes `--reclaim-id` to the original of a removed copy.
@@ -103,6 +103,6 @@ Suspicions of testers and developers (models) that nobody has reproduced or refu
 
 - No independent tester has run the fixes of K9, K19, K20, K96, K98, K113, K116, K119, K120, K122, K144 to K146, K151, K158, K159, K207, K390 to K393, K425 and K430 to K434, or the last parts of K415, K417 and K418.
   Those of K300, K388, K405 and K406 had only four comparisons with the build before them.
-- No independent tester has reviewed the fix of K600, or the second fix of K522. The fixes of K470 to K472, K520, K550 to K552, K581 and K583 were only read.
+- No independent tester has reviewed the fixes of K584 and K600, or the second fix of K522. The fixes of K470 to K472, K520, K550 to K552, K581 and K583 were only read.
 - Recoveries of the masters with power losses or wrong clocks, and 403 replies in a mixed cluster.
 - The systemd units, most of the alerts in Prometheus, the renewal of own certificates, and the encode and rebuild of a shard over 4 GiB.

@@ -24,6 +24,8 @@ const (
 	maxVoteCount = 8 * decisiveMargin
 	// maxProbesPerHeartbeat lets the witnesses keep up while every verdict is in doubt.
 	maxProbesPerHeartbeat = 4
+	// requiredWitnessCount witnesses get a required probe without a delay. It exceeds the cut links that a member tolerates.
+	requiredWitnessCount = clustermap.ParityShardCount + 1
 	// maxWitnessIdleTime bounds the time until a server that reaches no peer has a failed probe.
 	maxWitnessIdleTime = 4 * probeInterval
 	// lateHeartbeatDelay is the time without a heartbeat from which peers are asked whether the server runs.
@@ -47,6 +49,10 @@ type reachability struct {
 	// requestTime is that of the last probe, and dueTime that of the next routine one.
 	requestTime, dueTime time.Time
 	isQueued             bool
+	// askedWitnesses have got a probe since RequireProbes, and get no second one before rotationEndTime. A probe over a
+	// cut link hangs and casts no vote, so the phases of the heartbeats could give every probe to that one witness.
+	askedWitnesses  []clustermap.ServerID
+	rotationEndTime time.Time
 
 	// The other fields describe the server as a witness. assignmentTime is when it last got a probe.
 	assignmentTime time.Time
@@ -76,7 +82,8 @@ func (s *Server) WasReached(startTime time.Time) bool {
 // RequireProbes makes the witnesses probe each live server until WasReached(now) is true.
 func (r *Registry) RequireProbes(now time.Time) {
 	for _, server := range r.servers {
-		server.reachability.requiredTime = now
+		state := &server.reachability
+		state.requiredTime, state.askedWitnesses, state.rotationEndTime = now, nil, now.Add(probeInterval)
 	}
 }
 
@@ -102,10 +109,18 @@ func (r *Registry) TakeProbes(witness clustermap.ServerID, now time.Time) (probe
 			return false
 		}
 		state := &target.reachability
+		state.isQueued = false
+		if now.Before(state.rotationEndTime) {
+			if state.isQueued = slices.Contains(state.askedWitnesses, witness); state.isQueued {
+				return false
+			}
+			state.askedWitnesses = append(state.askedWitnesses, witness)
+			state.isQueued = len(state.askedWitnesses) < requiredWitnessCount && !target.WasReached(state.requiredTime)
+		}
 		// The jitter keeps the phases of the heartbeats from selecting the same witness each time.
-		state.isQueued, state.requestTime, state.dueTime = false, now, now.Add(probeInterval/2+rand.N(probeInterval))
+		state.requestTime, state.dueTime = now, now.Add(probeInterval/2+rand.N(probeInterval))
 		addProbe(target)
-		return true
+		return !state.isQueued
 	})
 	state := &r.servers[witness].reachability
 	if len(probes) == 0 && now.Sub(state.assignmentTime) >= state.getMaxIdleTime() {

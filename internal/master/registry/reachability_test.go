@@ -92,6 +92,30 @@ func (c *probedCluster) replaceLeader() {
 	c.Registry = New(committed, c.now, func(clustermap.VolumeID) {})
 }
 
+func TestRequiredProbeGoesToMoreWitnessesThanCanBeCutFromAMember(t *testing.T) {
+	c := newProbedCluster(16)
+	c.RequireProbes(c.now)
+	witnesses := map[clustermap.ServerID]map[clustermap.ServerID]bool{}
+	// All heartbeats have one phase, and every probe hangs.
+	for range 2 {
+		c.now = c.now.Add(protocol.HeartbeatInterval)
+		c.ExpireServers(c.now)
+		for _, request := range c.requests {
+			for _, probe := range c.TakeProbes(request.Server.ID, c.now) {
+				if witnesses[probe.Target.ID] == nil {
+					witnesses[probe.Target.ID] = map[clustermap.ServerID]bool{}
+				}
+				if !probe.IsPooled {
+					witnesses[probe.Target.ID][request.Server.ID] = true
+				}
+			}
+		}
+	}
+	for _, request := range c.requests {
+		assert.Greater(t, len(witnesses[request.Server.ID]), clustermap.ParityShardCount, "server %s", request.Server.ID)
+	}
+}
+
 func TestOnlyTheServersBehindAFaultBecomeUnusable(t *testing.T) {
 	for name, test := range map[string]struct {
 		isBlocked     func(witness, target clustermap.ServerID) bool
