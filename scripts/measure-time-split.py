@@ -23,7 +23,7 @@ SAMPLE_SIZE = 30
 CATEGORIES = {
     "gc": r"gcBgMarkWorker|bgsweep|bgscavenge",
     "jobs": r"/shardjob",
-    "barrier": r"/journalsync|/rules/lease",
+    "barrier": r"/journalsync|/rules/readbarrier",
     "decode": r"/reconstruct|coordinateRead|SumRanges|handleSum",
     "sendfile": r"[sS]endfile",
     "upload": r"/replica\.|/needlelog",

@@ -20,8 +20,8 @@ const (
 
 	// Reconstruction gets a record from other servers.
 	Reconstruction
-	// UnleasedReconstruction is separate, because it is mostly attempted on volumes that are unreadable.
-	UnleasedReconstruction
+	// UnsyncedReconstruction is separate, because it is mostly attempted on volumes that are unreadable.
+	UnsyncedReconstruction
 
 	// Append writes one needle to a local log.
 	Append
@@ -72,7 +72,7 @@ func listPolicies(isClient bool, coreCount int) [Peer + 1]classPolicy {
 		Upload:                 {"upload", 0, 0, maxServerWait},
 		Delete:                 {"delete", deleteSlotCount, deleteSlotCount, maxServerWait},
 		Reconstruction:         {"reconstruction", minSlotCount, baseSlotCount, maxServerWait},
-		UnleasedReconstruction: {"reconstruction without a lease", minSlotCount, baseSlotCount, maxServerWait},
+		UnsyncedReconstruction: {"reconstruction without a lease", minSlotCount, baseSlotCount, maxServerWait},
 		Append:                 {"append", blockingSlotCount, blockingSlotCount, maxServerWait},
 		Lookup:                 {"lookup", blockingSlotCount, blockingSlotCount, maxServerWait},
 		Peer:                   {"peer", 0, 0, 0},

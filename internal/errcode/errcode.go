@@ -30,8 +30,8 @@ const (
 	WrongServer Code = "wrong_server"
 	// NotLeader means that the node is not the leading master. Error.Masters lists the candidates.
 	NotLeader Code = "not_leader"
-	// NoLease means that the member cannot prove that its deletion journal is current.
-	NoLease Code = "no_lease"
+	// NotSynced means that the member cannot prove that its deletion journal is current.
+	NotSynced Code = "no_lease"
 	// Corrupt means that stored or received bytes fail their checksum.
 	Corrupt Code = "corrupt"
 	// Conflict means that the request was built from an outdated epoch, incarnation or state.

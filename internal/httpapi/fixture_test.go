@@ -67,7 +67,7 @@ func (s *memoryStore) DeleteBatch(_ context.Context, ids []photoid.ID) []error {
 	errs := make([]error, len(ids))
 	for index, id := range ids {
 		if delete(s.photos, id); id.Volume != 1 {
-			errs[index] = errcode.NoLease.Errorf("volume %s has no quorum", id.Volume)
+			errs[index] = errcode.NotSynced.Errorf("volume %s has no quorum", id.Volume)
 		}
 	}
 	return errs

@@ -118,7 +118,7 @@ func TestNodeRoutes(t *testing.T) {
 
 func TestUnprovedAbsenceIsRetryable(t *testing.T) {
 	for code, expected := range map[errcode.Code]string{
-		errcode.Moved: "unavailable", errcode.NoLease: "unavailable", errcode.Corrupt: "unavailable",
+		errcode.Moved: "unavailable", errcode.NotSynced: "unavailable", errcode.Corrupt: "unavailable",
 		errcode.Overloaded: "overloaded", errcode.OutOfSpace: "out_of_space", errcode.Internal: "internal",
 	} {
 		recorder := httptest.NewRecorder()

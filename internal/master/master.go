@@ -18,8 +18,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master/scheduler"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -132,7 +132,7 @@ func (m *master) completeServers(servers []clustermap.Server) []clustermap.Serve
 func (m *master) runSchedulers(ctx context.Context, isRecovery bool) {
 	config := scheduler.Config{
 		Config: lifecycle.Config{
-			LeaseDuration: lease.Duration, RepairDelay: m.config.RepairDelay, ScrubInterval: m.config.ScrubInterval,
+			LeaseDuration: readbarrier.Duration, RepairDelay: m.config.RepairDelay, ScrubInterval: m.config.ScrubInterval,
 			GarbageThreshold: m.config.GarbageThreshold, MaxGarbageAge: m.config.MaxGarbageAge,
 		},
 		VolumeSize: m.config.VolumeSize, UploadPermitDuration: m.config.UploadPermitDuration, Samples: &m.samples, IsRecovery: isRecovery,

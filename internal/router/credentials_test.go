@@ -16,7 +16,7 @@ import (
 func refuseCredentials(servers []*servicetest.Server) {
 	refusal := errcode.Unauthorized.Errorf("the token has expired")
 	for _, server := range servers {
-		server.UpdateState(func(state *servicetest.State) { state.LeaseErr, state.UploadErr = refusal, refusal })
+		server.UpdateState(func(state *servicetest.State) { state.BarrierErr, state.UploadErr = refusal, refusal })
 		protocol.DeleteBatch.Handle(server.Node.Server, func(context.Context, *transport.Call, *protocol.DeleteBatchRequest) (*protocol.DeleteBatchResponse, error) {
 			return nil, refusal
 		})

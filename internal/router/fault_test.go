@@ -99,10 +99,10 @@ func TestLargePhotoIsHedgedOnlyIfItsOwnerStallsOrIsSilent(t *testing.T) {
 }
 
 // partitionServers leaves the servers reachable by the reader, but not by each other.
-func (f *fixture) partitionServers(leaseDelay time.Duration) {
+func (f *fixture) partitionServers(barrierDelay time.Duration) {
 	for _, server := range f.Servers {
 		server.Node.Client.Close()
-		server.UpdateState(func(state *servicetest.State) { state.LeaseErr, state.LeaseDelay = errcode.NoLease, leaseDelay })
+		server.UpdateState(func(state *servicetest.State) { state.BarrierErr, state.BarrierDelay = errcode.NotSynced, barrierDelay })
 	}
 }
 
@@ -150,7 +150,7 @@ func TestLeaseOutageDoesNotMultiplyRequests(t *testing.T) {
 func TestReadFindsTheLeaseBehindFiveMembersWithoutOne(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
-		updateStates(f.listInAttemptOrder()[:5], func(state *servicetest.State) { state.LeaseErr = errcode.NoLease })
+		updateStates(f.listInAttemptOrder()[:5], func(state *servicetest.State) { state.BarrierErr = errcode.NotSynced })
 		placement := *f.Master.Map.GetPlacement(servicetest.SealedVolume)
 		placement.Epoch.Counter++
 		f.PublishPlacement(placement, f.Servers[7:])
@@ -162,7 +162,7 @@ func TestReadFindsTheLeaseBehindFiveMembersWithoutOne(t *testing.T) {
 func TestOverloadNeverLeadsToClientReconstruction(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		f.partitionServers(0)
-		f.Servers[0].UpdateState(func(state *servicetest.State) { state.LeaseErr = errcode.Overloaded })
+		f.Servers[0].UpdateState(func(state *servicetest.State) { state.BarrierErr = errcode.Overloaded })
 		require.Error(t, f.readFirstPhoto())
 		require.Zero(t, f.reader.GetCounters().ReconstructionCount)
 
@@ -175,7 +175,7 @@ func TestOverloadNeverLeadsToClientReconstruction(t *testing.T) {
 
 func TestReadEndsWithItsContext(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
-		updateStates(f.Servers, func(state *servicetest.State) { state.LeaseDelay = time.Minute })
+		updateStates(f.Servers, func(state *servicetest.State) { state.BarrierDelay = time.Minute })
 		for _, timeout := range []time.Duration{0, 5 * time.Millisecond, 200 * time.Millisecond} {
 			ctx, cancel := context.WithCancel(t.Context())
 			time.AfterFunc(timeout, cancel)
@@ -191,7 +191,7 @@ func TestReadBypassesTwoReplicasThatAreKnownToBeSlow(t *testing.T) {
 		f.PublishPlacement(f.NewPlacement(2, 0, 1, 2), f.Servers)
 		photo := f.uploadPhoto()
 		for _, slow := range f.Servers[:2] {
-			slow.UpdateState(func(state *servicetest.State) { state.LeaseDelay = 2 * readDeadline })
+			slow.UpdateState(func(state *servicetest.State) { state.BarrierDelay = 2 * readDeadline })
 			f.reader.RecordDelay(f.reader.Routes().GetPeer(slow.Node.ID).Address, 10*readDeadline)
 		}
 		f.requirePhotos(photo)
@@ -208,7 +208,9 @@ func TestReadBypassesAMoveBetweenTwoSlowServers(t *testing.T) {
 		f.requirePhotos(f.photos...)
 		f.reader.RecordDelay(f.reader.Routes().GetPeer(f.Servers[1].Node.ID).Address, time.Millisecond)
 		for _, slow := range []*servicetest.Server{f.Servers[0], f.Servers[14]} {
-			slow.UpdateState(func(state *servicetest.State) { state.LeaseDelay, state.LeaseErr = readDeadline/4, errcode.Overloaded })
+			slow.UpdateState(func(state *servicetest.State) {
+				state.BarrierDelay, state.BarrierErr = readDeadline/4, errcode.Overloaded
+			})
 			f.reader.RecordDelay(f.reader.Routes().GetPeer(slow.Node.ID).Address, 4*readDeadline)
 		}
 		f.requirePhotos(f.photos[0])
@@ -220,8 +222,8 @@ func TestReadPassesAStallingOwnerAndFourCoordinatorsThatFail(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		servers := f.listInAttemptOrder()
 		stallErr := errcode.Unavailable.Errorf("the disk is stalled")
-		updateStates(servers[:1], func(state *servicetest.State) { state.LeaseDelay, state.LeaseErr = 750*time.Millisecond, stallErr })
-		updateStates(servers[1:1+failingCount], func(state *servicetest.State) { state.LeaseDelay, state.LeaseErr = 100*time.Millisecond, stallErr })
+		updateStates(servers[:1], func(state *servicetest.State) { state.BarrierDelay, state.BarrierErr = 750*time.Millisecond, stallErr })
+		updateStates(servers[1:1+failingCount], func(state *servicetest.State) { state.BarrierDelay, state.BarrierErr = 100*time.Millisecond, stallErr })
 		f.reader.RecordDelay(f.reader.Routes().GetPeer(servers[0].Node.ID).Address, readDeadline)
 		before := f.reader.GetCounters().RequestCount
 		f.requirePhotos(f.photos[0])
@@ -235,8 +237,8 @@ func TestDeclinedAttemptsDoNotBringBackAFailedSource(t *testing.T) {
 	const decliningCount = 2
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		servers := f.listInAttemptOrder()
-		updateStates(servers[:1], func(state *servicetest.State) { state.LeaseErr = errcode.Unavailable.Errorf("the disk is stalled") })
-		updateStates(servers[1:1+decliningCount], func(state *servicetest.State) { state.LeaseErr = errcode.Busy.Errorf("the coordinator is busy") })
+		updateStates(servers[:1], func(state *servicetest.State) { state.BarrierErr = errcode.Unavailable.Errorf("the disk is stalled") })
+		updateStates(servers[1:1+decliningCount], func(state *servicetest.State) { state.BarrierErr = errcode.Busy.Errorf("the coordinator is busy") })
 		f.reader.DrainHedgeBudget()
 		before := f.reader.GetCounters().RequestCount
 		f.requirePhotos(f.photos[0])
@@ -248,10 +250,10 @@ func TestReadReturnsToACoordinatorThatDeclinedAfterAnotherFails(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		servers := f.listInAttemptOrder()
 		stallErr := errcode.Unavailable.Errorf("the disk is stalled")
-		updateStates(servers[:1], func(state *servicetest.State) { state.LeaseErr = stallErr })
-		updateStates(servers[1:2], func(state *servicetest.State) { state.LeaseErr = errcode.Busy.Errorf("the coordinator is busy") })
-		updateStates(servers[2:], func(state *servicetest.State) { state.LeaseDelay, state.LeaseErr = 200*time.Millisecond, stallErr })
-		time.AfterFunc(100*time.Millisecond, func() { updateStates(servers[1:2], func(state *servicetest.State) { state.LeaseErr = nil }) })
+		updateStates(servers[:1], func(state *servicetest.State) { state.BarrierErr = stallErr })
+		updateStates(servers[1:2], func(state *servicetest.State) { state.BarrierErr = errcode.Busy.Errorf("the coordinator is busy") })
+		updateStates(servers[2:], func(state *servicetest.State) { state.BarrierDelay, state.BarrierErr = 200*time.Millisecond, stallErr })
+		time.AfterFunc(100*time.Millisecond, func() { updateStates(servers[1:2], func(state *servicetest.State) { state.BarrierErr = nil }) })
 		f.reader.DrainHedgeBudget()
 		before := f.reader.GetCounters().RequestCount
 		f.requirePhotos(f.photos[0])

@@ -83,7 +83,7 @@ func (o readOperation) listCoordinators(view resolver.View, sources []transport.
 func (o readOperation) rankCoordinators(view resolver.View, sources []transport.Peer, size int) []readOption {
 	options := o.listCoordinators(view, sources, size)
 	o.rankOptions(options, largeSizeFactor*o.getMeanSize(), negligibleEstimate, clustermap.DataShardCount)
-	o.unleasedServers.postponeOptions(options)
+	o.unsyncedServers.postponeOptions(options)
 	for _, member := range view.ListMembers() {
 		if slices.Contains(sources, member) {
 			options = append(options, o.newOption(coordinatorTarget, member, size))

@@ -45,7 +45,7 @@ func TestReadBypassesFourOverloadedMembersWithNoBudget(t *testing.T) {
 	t.Parallel()
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		f.reader.DrainHedgeBudget()
-		updateStates(f.listInAttemptOrder()[:4], func(state *servicetest.State) { state.LeaseErr = errcode.Overloaded })
+		updateStates(f.listInAttemptOrder()[:4], func(state *servicetest.State) { state.BarrierErr = errcode.Overloaded })
 		f.requirePhotos(f.photos[0])
 	})
 }

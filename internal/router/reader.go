@@ -50,7 +50,7 @@ type sharedState struct {
 	deleteQueue   *deleteQueue
 	// popularPhotos were reported as such by a server, or were added to latePhotos repeatedly.
 	popularPhotos, latePhotos photoSet
-	unleasedServers           unleasedServers
+	unsyncedServers           unsyncedServers
 	// meanSize is the moving average of the sizes of the records that were read.
 	meanSize atomic.Int64
 	// volumeProgress holds a *volumeProgress for each volume that was read.

@@ -177,7 +177,7 @@ func (r *recovery) shouldAttempt(view resolver.View) bool {
 func (r *recovery) canCoordinatorHelp(view resolver.View) bool {
 	return !r.hasCoordinatorError || slices.ContainsFunc(view.ListMembers(), func(member transport.Peer) bool {
 		return r.getCoordinatorRound(target{coordinatorTarget, member}) == 0 &&
-			!r.planner.Peers.IsSilent(member.Address) && !r.unleasedServers.hasServer(member.ID, time.Now())
+			!r.planner.Peers.IsSilent(member.Address) && !r.unsyncedServers.hasServer(member.ID, time.Now())
 	})
 }
 
@@ -269,13 +269,13 @@ func (r *recovery) recordResult(result readResult) (isDone bool) {
 	if outcome == attempt.Oversized {
 		return false
 	}
-	r.hasCoordinatorError = r.hasCoordinatorError || result.Key.kind == coordinatorTarget && (outcome == attempt.Failed || outcome == attempt.Unleased)
+	r.hasCoordinatorError = r.hasCoordinatorError || result.Key.kind == coordinatorTarget && (outcome == attempt.Failed || outcome == attempt.Unsynced)
 	if time.Since(result.Transfer.StartTime) >= attempt.StallTimeout {
 		r.stalledTargets = append(r.stalledTargets, result.Key)
 	}
-	if outcome == attempt.Unleased {
+	if outcome == attempt.Unsynced {
 		r.lacksLease = true
-		r.unleasedServers.addServer(result.Key.peer.ID)
+		r.unsyncedServers.addServer(result.Key.peer.ID)
 	}
 	// Only an overload explains a read better than an earlier error does, or than a later overload.
 	if r.failure == nil || outcome != attempt.Misrouted && (r.WasRefused() == (outcome == attempt.Refused)) {

@@ -15,13 +15,13 @@ import (
 
 const typicalPhotoSize = 300_000
 
-func setLeaseError(servers []*servicetest.Server, delay time.Duration, err error) {
-	updateStates(servers, func(state *servicetest.State) { state.LeaseDelay, state.LeaseErr = delay, err })
+func setBarrierError(servers []*servicetest.Server, delay time.Duration, err error) {
+	updateStates(servers, func(state *servicetest.State) { state.BarrierDelay, state.BarrierErr = delay, err })
 }
 
 func TestHighEstimatesDoNotKeepAReadFromIdleMembers(t *testing.T) {
 	for name, injectFault := range map[string]func(*servicetest.State){
-		"owner refuses": func(state *servicetest.State) { state.LeaseErr = errcode.Overloaded },
+		"owner refuses": func(state *servicetest.State) { state.BarrierErr = errcode.Overloaded },
 		"owner stalls":  func(state *servicetest.State) { state.DiskDelay = time.Minute },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -43,13 +43,13 @@ func TestHighEstimatesDoNotKeepAReadFromIdleMembers(t *testing.T) {
 func TestReadFindsNewAddressesAfterARefusal(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		time.Sleep(10 * time.Second)
-		setLeaseError(f.Servers, 0, errcode.Overloaded)
+		setBarrierError(f.Servers, 0, errcode.Overloaded)
 		time.AfterFunc(5*time.Millisecond, func() {
 			for _, server := range f.Servers {
 				server.Proxy.RejectConnections()
 				f.AnnounceAddress(server, server.DirectAddress)
 			}
-			setLeaseError(f.Servers, 0, nil)
+			setBarrierError(f.Servers, 0, nil)
 		})
 		f.requirePhotos(f.photos[0])
 	})
@@ -69,8 +69,8 @@ func TestRefusedReadAcceptsASlowReconstructionThatMeetsTheDeadline(t *testing.T)
 				server.Service.Reader().RecordDelay(slow[index%2].Proxy.Address, 2*diskDelay)
 			}
 		}
-		setLeaseError(f.Servers, 0, errcode.Overloaded)
-		time.AfterFunc(20*time.Millisecond, func() { setLeaseError(f.Servers, 0, nil) })
+		setBarrierError(f.Servers, 0, errcode.Overloaded)
+		time.AfterFunc(20*time.Millisecond, func() { setBarrierError(f.Servers, 0, nil) })
 		f.requirePhotos(f.photos[0])
 	})
 }
@@ -78,8 +78,8 @@ func TestRefusedReadAcceptsASlowReconstructionThatMeetsTheDeadline(t *testing.T)
 func TestReadPassesMembersWithoutALeaseWithNoBackoff(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
 		servers := f.listInAttemptOrder()
-		setLeaseError(servers[:1], 750*time.Millisecond, errcode.NoLease)
-		setLeaseError(servers[1:6], 250*time.Millisecond, errcode.NoLease)
+		setBarrierError(servers[:1], 750*time.Millisecond, errcode.NotSynced)
+		setBarrierError(servers[1:6], 250*time.Millisecond, errcode.NotSynced)
 		f.splitEpochs()
 		f.reader.DrainHedgeBudget()
 		f.requirePhotos(f.photos[0])
@@ -95,7 +95,7 @@ func (f *fixture) splitEpochs() {
 
 func TestReadPassesFiveMembersWhoseSyncsTimeOut(t *testing.T) {
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
-		setLeaseError(f.listInAttemptOrder()[:5], 750*time.Millisecond, errcode.NoLease)
+		setBarrierError(f.listInAttemptOrder()[:5], 750*time.Millisecond, errcode.NotSynced)
 		f.splitEpochs()
 		f.reader.DrainHedgeBudget()
 		f.requirePhotos(f.photos[0])
@@ -105,7 +105,7 @@ func TestReadPassesFiveMembersWhoseSyncsTimeOut(t *testing.T) {
 func TestLaterReadsAvoidCoordinatorsWithoutALease(t *testing.T) {
 	const refusalDelay = 300 * time.Millisecond
 	runWithFixture(t, 14, photoSize, func(t *testing.T, f *fixture) {
-		setLeaseError(f.listInAttemptOrder()[:4], refusalDelay, errcode.NoLease)
+		setBarrierError(f.listInAttemptOrder()[:4], refusalDelay, errcode.NotSynced)
 		f.splitEpochs()
 		f.reader.DrainHedgeBudget()
 		f.requirePhotos(f.photos[0])
@@ -179,7 +179,7 @@ func TestRefusedReadContinuesWhenTheMembersBecomeIdle(t *testing.T) {
 		}
 		recordDelays(time.Second)
 		f.reader.DrainHedgeBudget()
-		setLeaseError(f.Servers[:1], 0, errcode.Overloaded)
+		setBarrierError(f.Servers[:1], 0, errcode.Overloaded)
 		time.AfterFunc(time.Second, func() { recordDelays(time.Millisecond) })
 		f.requirePhotos(f.photos[0])
 	})

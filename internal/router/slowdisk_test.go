@@ -68,7 +68,7 @@ func compareWithDeadServers(t *testing.T, bugID string, slowFault func(*servicet
 
 func TestRefusedReadsAreReconstructedByBusyMembers(t *testing.T) {
 	const memberDelay, readCount = 300 * time.Millisecond, 64
-	refuseReads := func(state *servicetest.State) { state.LeaseErr, state.DiskDelay = errcode.Overloaded, time.Minute }
+	refuseReads := func(state *servicetest.State) { state.BarrierErr, state.DiskDelay = errcode.Overloaded, time.Minute }
 	compareWithDeadServers(t, "K440", refuseReads, func(f *fixture) error {
 		updateStates(f.Servers[clustermap.ParityShardCount:], func(state *servicetest.State) { state.DiskDelay = memberDelay })
 		recordServerDelays(f.reader, f.Servers, memberDelay)

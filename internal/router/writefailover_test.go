@@ -9,17 +9,17 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice/servicetest"
 )
 
 func cutFromQuorum(state *servicetest.State) {
-	state.IsCutFromQuorum, state.LeaseErr, state.LeaseDelay = true, errcode.NoLease, 750*time.Millisecond
+	state.IsCutFromQuorum, state.BarrierErr, state.BarrierDelay = true, errcode.NotSynced, 750*time.Millisecond
 }
 
 func failDeletesAfterTimeout(reason errcode.Reason) func(*servicetest.State) {
 	return func(state *servicetest.State) {
-		state.DeleteDelay, state.DeleteErr = lease.QuorumTimeout, &errcode.Error{Code: errcode.Unavailable, Reason: reason}
+		state.DeleteDelay, state.DeleteErr = readbarrier.QuorumTimeout, &errcode.Error{Code: errcode.Unavailable, Reason: reason}
 	}
 }
 
@@ -62,7 +62,7 @@ func TestDeletePassesCoordinatorsThatTurnSilentAfterTheRetryWindow(t *testing.T)
 				continue
 			}
 			server.UpdateState(func(state *servicetest.State) { state.DeleteDelay = time.Minute })
-			defer time.AfterFunc(lease.QuorumTimeout+time.Duration(index)*3*time.Second, server.Proxy.DiscardRequests).Stop()
+			defer time.AfterFunc(readbarrier.QuorumTimeout+time.Duration(index)*3*time.Second, server.Proxy.DiscardRequests).Stop()
 		}
 		require.NoError(t, f.reader.Delete(t.Context(), f.photos[0].ID))
 	})

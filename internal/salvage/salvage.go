@@ -12,7 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/server/shardjob"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
@@ -72,7 +72,7 @@ func (s *Salvager) SalvageVolume(ctx context.Context, volume clustermap.VolumeID
 		return nil, err
 	}
 	// A member that the fence did not reach serves reads until its lease expires.
-	if !wait.Sleep(ctx, lease.Duration) {
+	if !wait.Sleep(ctx, readbarrier.Duration) {
 		return nil, context.Cause(ctx)
 	}
 	self := &node.Node{Map: clustermap.NewMap(), Client: s.Client, Pacer: ioscheduler.NewServerPacer()}

@@ -140,7 +140,7 @@ func (s *Survivors) AddServer(server clustermap.Server, response *protocol.Expor
 		s.intactJournalCount++
 		record.HasCurrentJournal = true
 		// A journal that an earlier salvage has accepted was fenced then, and so has confirmed no later delete.
-		if report.LeaseEpoch == (clustermap.Epoch{}) && !wasIntact {
+		if report.SyncedEpoch == (clustermap.Epoch{}) && !wasIntact {
 			// Other members may make up for this journal now, and be gone in the next salvage.
 			record.HasCurrentJournal = s.TrustsRestartedMembers
 			s.restartedAddresses = append(s.restartedAddresses, server.Address)

@@ -30,16 +30,16 @@ func TestRestartedMembersCountOnlyInAQuorumOrIfTrusted(t *testing.T) {
 		placement.Members[index] = clustermap.ServerID(index + 1)
 	}
 	for _, test := range []struct {
-		leasedCount, restartedCount int
+		syncedCount, restartedCount int
 		isTrusted, isAccepted       bool
 	}{
 		{6, 0, false, true}, {5, 4, false, false}, {0, 9, false, false}, {0, 10, false, true}, {0, 6, true, true}, {0, 5, true, false},
 	} {
 		found := &Survivors{Placement: placement, TrustsRestartedMembers: test.isTrusted}
-		for index, id := range placement.Members[:test.leasedCount+test.restartedCount] {
+		for index, id := range placement.Members[:test.syncedCount+test.restartedCount] {
 			report := protocol.VolumeReport{Epoch: placement.Epoch}
-			if index < test.leasedCount {
-				report.LeaseEpoch = placement.Epoch
+			if index < test.syncedCount {
+				report.SyncedEpoch = placement.Epoch
 			}
 			found.AddServer(clustermap.Server{ID: id}, &protocol.ExportJournalResponse{Report: report, IsIntact: true}, nil)
 		}
@@ -61,7 +61,7 @@ func TestRepeatedSalvageCountsOnlyJournalsThatWereKnownToBeCurrent(t *testing.T)
 		for index, id := range placement.Members[:test.memberCount] {
 			report := protocol.VolumeReport{Epoch: placement.Epoch}
 			if index >= test.restartedCount {
-				report.LeaseEpoch = placement.Epoch
+				report.SyncedEpoch = placement.Epoch
 			}
 			first.AddServer(clustermap.Server{ID: id}, &protocol.ExportJournalResponse{Report: report, IsIntact: true}, nil)
 		}

@@ -20,6 +20,6 @@ func (s *server) handleCheckFiles(ctx context.Context, _ *transport.Call, reques
 	if err := errors.Join(s.replicas.CheckLoaded(), s.files.CheckDirectories(checkCtx)); err != nil {
 		return nil, err
 	}
-	unleasedVolumes := s.members.ListUnleasedVolumes(checkCtx, request.StoppedServers)
-	return &protocol.CheckFilesResponse{UnleasedVolumes: unleasedVolumes, CutPeers: <-cutPeers}, s.reporter.FlushReports(ctx)
+	unsyncedVolumes := s.members.ListUnsyncedVolumes(checkCtx, request.StoppedServers)
+	return &protocol.CheckFilesResponse{UnsyncedVolumes: unsyncedVolumes, CutPeers: <-cutPeers}, s.reporter.FlushReports(ctx)
 }

@@ -7,7 +7,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // This file stands for the boot checks of packages node, gossip and transport, and runs two processes with one ID.
@@ -25,7 +25,7 @@ func (s *server) startBoot() {
 	s.addressBook.MergeServers(s.disk.addresses...)
 	// All boots share one location, so each missed boot counts as a rollback.
 	self := clustermap.Server{ID: s.id, Address: s.host.advertisedAddress, Location: 1}
-	s.boot = lease.NewBoot(s.addressBook, self, s.bootID, s.readWallClock)
+	s.boot = readbarrier.NewBoot(s.addressBook, self, s.bootID, s.readWallClock)
 	s.disk.addresses = s.addressBook.ListServers()
 }
 
@@ -150,7 +150,7 @@ func (s *server) checkAbsence() {
 	if missing := s.history.listLivePhotos() &^ s.disk.logPhotos; missing != 0 && s.isLogCaughtUp {
 		s.markBranch("stale log checked absence", s.host)
 		s.startTask(func() {
-			if s.acquireLease() == nil && missing&s.history.listLivePhotos() != 0 {
+			if s.waitForBarrier() == nil && missing&s.history.listLivePhotos() != 0 {
 				s.reportViolation(FalseNotFound, "the log on %s proves the absence of photos %s", s.host, missing)
 			}
 		})

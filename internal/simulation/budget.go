@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 const (
@@ -74,7 +74,7 @@ func (s *simulation) renewLossBudget() {
 			budget.degradedTime = s.now + conditionPollInterval
 		case budget.losses == 0:
 			budget.areLogsObsolete = s.masters.getPlacement().State == clustermap.Sealed
-		case s.now > budget.degradedTime+lease.Duration:
+		case s.now > budget.degradedTime+readbarrier.Duration:
 			budget.losses, budget.repeatedLossCount = 0, 0
 			s.markBranch("loss budget renewed", nil)
 		}

@@ -2,7 +2,7 @@ package simulation
 
 import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // Clients reach every running server at once. An acknowledgement counts from the server's decision.
@@ -42,9 +42,9 @@ func (s *simulation) startDelete(h *host, key photoid.Key) {
 		s.logEvent("%s: deletes photo %d", h, key)
 		s.markBranch("delete started", h)
 		switch coordinator.coordinateDelete(placement, key, recordSize) {
-		case lease.ConfirmedByAll:
+		case readbarrier.ConfirmedByAll:
 			s.acknowledgeDelete(key, "delete confirmed by all", h)
-		case lease.LeasesExpired:
+		case readbarrier.LeasesExpired:
 			s.acknowledgeDelete(key, "delete waited for leases", h)
 		default:
 			s.markBranch("delete timed out", h)
@@ -81,7 +81,7 @@ func (s *simulation) startObservedRead(h *host, onAnswer func()) {
 		target.checkAbsence()
 		wasStale := deleted&^target.tombstones != 0
 		read, verdict := target.checkLease()
-		if verdict == lease.NotMember {
+		if verdict == readbarrier.NotMember {
 			return
 		}
 		target.startTask(func() {

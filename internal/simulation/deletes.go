@@ -4,17 +4,17 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
 // coordinateDelete advances the server's queue until the batch of key has ended.
-func (s *server) coordinateDelete(placement *clustermap.Placement, key photoid.Key, deletedBytes uint32) lease.Outcome {
-	batch := s.deleteQueue.AddDelete(placement, lease.DeleteTarget{ID: getPhotoID(key), RecordSize: deletedBytes})
+func (s *server) coordinateDelete(placement *clustermap.Placement, key photoid.Key, deletedBytes uint32) readbarrier.Outcome {
+	batch := s.deleteQueue.AddDelete(placement, readbarrier.DeleteTarget{ID: getPhotoID(key), RecordSize: deletedBytes})
 	if len(batch.Tombstones) > 1 {
 		s.markBranch("deletes shared a batch", s.host)
 	}
-	for batch.Outcome == lease.InProgress {
+	for batch.Outcome == readbarrier.InProgress {
 		step := s.deleteQueue.Advance(s.readClock())
 		for _, round := range step.Rounds {
 			s.sendRound(round)
@@ -22,14 +22,14 @@ func (s *server) coordinateDelete(placement *clustermap.Placement, key photoid.K
 		if len(step.Finished) > 0 {
 			s.deleteWakeup.notifyAll()
 		}
-		if batch.Outcome == lease.InProgress {
+		if batch.Outcome == readbarrier.InProgress {
 			s.waitForSignal(&s.deleteWakeup, step.WakeTime-s.readClock())
 		}
 	}
 	return batch.Outcome
 }
 
-func (s *server) sendRound(round lease.BatchRound) {
+func (s *server) sendRound(round readbarrier.BatchRound) {
 	tombstones := round.Batch.Tombstones
 	request := &protocol.TombstoneRequest{Route: buildRoute(round.Placement)}
 	handle := func(target *server, reply replyFunc[*protocol.TombstoneResponse]) {

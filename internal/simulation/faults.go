@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
@@ -20,7 +20,7 @@ func (p *process) pauseProcess(duration time.Duration, freezesClocks bool) {
 	p.resumeTime = p.now + duration
 	if freezesClocks {
 		p.frozenDuration += duration
-		p.frozenLeaseExpiry = p.resumeTime + lease.Duration
+		p.frozenLeaseExpiry = p.resumeTime + readbarrier.Duration
 		p.machine.wallClockError -= duration
 		p.driver.schedule(duration+clockCorrectionDelay, func() { p.machine.wallClockError = 0 })
 	}

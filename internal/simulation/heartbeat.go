@@ -96,7 +96,7 @@ func (s *server) buildHeartbeat(sequence, baseSequence uint64) *protocol.Heartbe
 func (s *server) buildReport() protocol.VolumeReport {
 	report := protocol.VolumeReport{Volume: volumeID, HasUploadMark: s.hasUploadMark(), Salvage: s.disk.salvage}
 	if status := s.member.GetStatus(volumeID); status.Placement != nil {
-		report.Epoch, report.LeaseEpoch, report.DeletedBytes = status.Placement.Epoch, status.LeaseEpoch, status.DeletedBytes
+		report.Epoch, report.SyncedEpoch, report.DeletedBytes = status.Placement.Epoch, status.SyncedEpoch, status.DeletedBytes
 	}
 	if s.disk.hasLog {
 		needleCount := s.disk.logPhotos.countPhotos()

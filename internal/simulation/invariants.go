@@ -57,9 +57,9 @@ func (s *server) checkEpochOrder() {
 	}
 }
 
-// checkLeaseEpoch fails if the server has had a lease under an epoch that no quorum has persisted.
-func (s *server) checkLeaseEpoch() {
-	epoch := s.member.GetStatus(volumeID).LeaseEpoch
+// checkSyncedEpoch fails if the server has had a lease under an epoch that no quorum has persisted.
+func (s *server) checkSyncedEpoch() {
+	epoch := s.member.GetStatus(volumeID).SyncedEpoch
 	if count := bits.OnesCount16(s.writes.epochSlots[epoch]); epoch != (clustermap.Epoch{}) && count < clustermap.QuorumSize {
 		s.reportBrokenInvariant("%s has a lease under epoch %s, which only %d slots have persisted", s.host, epoch, count)
 	}

@@ -6,8 +6,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/master/masterstate"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // masterState is the result of a prefix of the replicated log.
@@ -45,7 +45,7 @@ func (s *simulation) startMasters() {
 	}
 	placement.Replicas = placement.Members[:clustermap.ReplicaCount]
 	s.masters.config = lifecycle.Config{
-		LeaseDuration: lease.Duration, RepairDelay: drawElement(s, 0, 2*time.Second, 10*time.Second),
+		LeaseDuration: readbarrier.Duration, RepairDelay: drawElement(s, 0, 2*time.Second, 10*time.Second),
 		GarbageThreshold: 0.3, MaxGarbageAge: 2 * time.Minute, ScrubInterval: 30 * time.Second,
 	}
 	s.masters.log = []masterState{

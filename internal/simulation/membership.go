@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
@@ -18,8 +18,8 @@ const (
 )
 
 var (
-	tombstoneMethod = method{deleteTraffic, lease.QuorumTimeout}
-	errNoLease      = errors.New("no lease")
+	tombstoneMethod = method{deleteTraffic, readbarrier.QuorumTimeout}
+	errNotSynced    = errors.New("no lease")
 )
 
 func (s *server) persistReceived(route *clustermap.Route, tombstones []tombstone.Tombstone) {
@@ -66,7 +66,7 @@ func (s *server) performActions() {
 	}
 	if len(actions.ReportVolumes)+len(actions.ReportDeletes) > 0 {
 		s.markReportChanged()
-		s.checkLeaseEpoch()
+		s.checkSyncedEpoch()
 	}
 	if len(actions.MarkIntact) > 0 {
 		s.markBranch("damaged journal caught up", s.host)
@@ -74,36 +74,36 @@ func (s *server) performActions() {
 	}
 }
 
-func (s *server) checkLease() (lease.Read, lease.Verdict) {
+func (s *server) checkLease() (readbarrier.Read, readbarrier.Verdict) {
 	defer s.performActions()
 	return s.member.StartRead(volumeID, s.readClock())
 }
 
 // waitForSync takes the results of checkLease, and returns nil if the read is allowed.
-func (s *server) waitForSync(read lease.Read, verdict lease.Verdict) error {
-	if verdict == lease.Waiting {
-		s.schedule(lease.WidenDelay, func() {
+func (s *server) waitForSync(read readbarrier.Read, verdict readbarrier.Verdict) error {
+	if verdict == readbarrier.Waiting {
+		s.schedule(readbarrier.WidenDelay, func() {
 			s.member.WidenSync(read)
 			s.performActions()
 		})
 	}
-	for deadline := s.readClock() + syncWaitTimeout; verdict == lease.Waiting && s.readClock() < deadline; {
-		if verdict = s.member.CheckRead(read); verdict == lease.Waiting {
+	for deadline := s.readClock() + syncWaitTimeout; verdict == readbarrier.Waiting && s.readClock() < deadline; {
+		if verdict = s.member.CheckRead(read); verdict == readbarrier.Waiting {
 			s.waitForSignal(&s.readWakeup, deadline-s.readClock())
 		}
 	}
-	if verdict != lease.Allowed {
-		return errNoLease
+	if verdict != readbarrier.Allowed {
+		return errNotSynced
 	}
 	return nil
 }
 
-func (s *server) acquireLease() error { return s.waitForSync(s.checkLease()) }
+func (s *server) waitForBarrier() error { return s.waitForSync(s.checkLease()) }
 
-func (s *server) acquireUploadLease() error {
+func (s *server) waitForUploadBarrier() error {
 	hasLease := s.member.ReuseLease(volumeID, s.readClock())
 	if s.performActions(); hasLease {
 		return nil
 	}
-	return s.acquireLease()
+	return s.waitForBarrier()
 }

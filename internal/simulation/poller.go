@@ -3,11 +3,11 @@ package simulation
 import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
-var syncMethod = method{syncTraffic, lease.PollTimeout}
+var syncMethod = method{syncTraffic, readbarrier.PollTimeout}
 
 // poller polls one peer. Polls are most of a run's events, so it uses callbacks instead of a task.
 type poller struct {
@@ -58,7 +58,7 @@ func (s *server) restoreFence(response *protocol.SyncResponse) {
 }
 
 // endPoll takes a nil response for a poll that failed.
-func (p *poller) endPoll(poll *lease.Poll, response *protocol.SyncResponse) {
+func (p *poller) endPoll(poll *readbarrier.Poll, response *protocol.SyncResponse) {
 	if response != nil {
 		p.member.FinishPoll(poll, response, p.readClock())
 	} else {

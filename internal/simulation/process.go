@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxClockDrift keeps any two monotonic clocks within lease.Margin over a lease.
+	// maxClockDrift keeps any two monotonic clocks within readbarrier.Margin over a lease.
 	maxClockDrift = 0.05
 	// maxClockSkew bounds the error of a wall clock that counts as correct.
 	maxClockSkew = 50 * time.Millisecond

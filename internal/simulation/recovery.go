@@ -8,8 +8,8 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
@@ -72,7 +72,7 @@ func (s *simulation) sealVolume() {
 // requireReads requires each member in group to get a lease within a lease duration.
 func (s *simulation) requireReads(group addressSet) {
 	hasAnswered := map[*host]bool{}
-	s.requireWithin(lease.Duration, func() (problem string) {
+	s.requireWithin(readbarrier.Duration, func() (problem string) {
 		for _, h := range s.listHosts(group) {
 			if s.masters.getPlacement().HasMember(h.id) && (h.server == nil || !h.server.hasLease() || !hasAnswered[h]) {
 				s.startObservedRead(h, func() { hasAnswered[h] = true })
@@ -144,7 +144,7 @@ func (s *simulation) findMissingRedundancy() string {
 
 func (s *server) findMissingData(placement *clustermap.Placement, slot int) string {
 	switch {
-	case s.member.GetStatus(volumeID).LeaseEpoch != placement.Epoch:
+	case s.member.GetStatus(volumeID).SyncedEpoch != placement.Epoch:
 		return "has had no lease under the current epoch"
 	case s.listMissingTombstones() != 0:
 		return "lacks a tombstone"

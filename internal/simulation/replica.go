@@ -70,7 +70,7 @@ func (s *server) checkWritable() error {
 
 // storeUpload runs on the primary. It returns the photo that it acknowledges, or none.
 func (s *server) storeUpload() photoSet {
-	if s.checkWritable() != nil || s.acquireUploadLease() != nil || s.checkWritable() != nil || s.history.nextKey == maxPhotoCount {
+	if s.checkWritable() != nil || s.waitForUploadBarrier() != nil || s.checkWritable() != nil || s.history.nextKey == maxPhotoCount {
 		return 0
 	}
 	photo := newPhotoSet(s.history.nextKey)
@@ -150,7 +150,7 @@ func (s *server) GetListedPlacement() *clustermap.Placement {
 
 func (s *server) IsJournalCaughtUp() bool { return s.member.GetStatus(volumeID).IsCaughtUp }
 
-func (s *server) SyncJournal(context.Context) error { return s.acquireLease() }
+func (s *server) SyncJournal(context.Context) error { return s.waitForBarrier() }
 
 func (s *server) ConfirmBoots(_ context.Context, placement *clustermap.Placement) error {
 	return s.confirmBoots(placement)

@@ -7,8 +7,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 const (
@@ -181,7 +181,7 @@ func (s *simulation) readFromAll() {
 func (s *simulation) readRepeatedly() {
 	for range 4 {
 		s.readFromAll()
-		s.driver.sleep(lease.PollTimeout / 2)
+		s.driver.sleep(readbarrier.PollTimeout / 2)
 	}
 }
 
@@ -209,7 +209,7 @@ func (s *simulation) interruptMove(slot int) {
 	s.startMove(slot, targetAddress)
 	s.waitUntil(func() bool { return s.hosts[targetAddress].disk.journal.Placement != nil })
 	s.masters.leader.pauseProcess(taskDuration, false)
-	s.driver.sleep(2 * lease.Duration)
+	s.driver.sleep(2 * readbarrier.Duration)
 }
 
 // freezeOneMember commits the freeze, and lets only the host at address learn of it.

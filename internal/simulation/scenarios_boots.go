@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // uninformedMembers are as many as a later boot can do without.
@@ -26,7 +26,7 @@ func (s *simulation) uploadAndWait() {
 
 // runDeleteBesideATwin deletes a photo that all holders confirm, while the twin still has its lease.
 func runDeleteBesideATwin(s *simulation) {
-	s.driver.sleep(2 * lease.Duration)
+	s.driver.sleep(2 * readbarrier.Duration)
 	s.readFromAll()
 	s.cloneWithTwinIsolated(5)
 	s.driver.sleep(settleDuration)
@@ -35,25 +35,25 @@ func runDeleteBesideATwin(s *simulation) {
 
 // runDeleteBesideATwinAfterRestarts is runDeleteBesideATwin with members that have forgotten their grants to the twin.
 func runDeleteBesideATwinAfterRestarts(s *simulation) {
-	s.driver.sleep(2 * lease.Duration)
+	s.driver.sleep(2 * readbarrier.Duration)
 	s.readFromAll()
 	s.cloneWithTwinIsolated(5)
 	for _, h := range s.listHosts(selectAddresses(1, 13)) {
 		s.restartServer(h, 0)
 	}
-	s.driver.sleep(lease.Duration / 4)
+	s.driver.sleep(readbarrier.Duration / 4)
 	s.deleteAndWait(1)
 }
 
 // runDeleteConfirmedByATwin lets the twin confirm a delete whose coordinator has not heard of the later boot.
 func runDeleteConfirmedByATwin(s *simulation) {
 	cloned := s.hosts[5]
-	s.driver.sleep(2 * lease.Duration)
+	s.driver.sleep(2 * readbarrier.Duration)
 	s.dropMessages(1<<cloned.address, 1<<0, allTraffic)
 	s.dropMessages(allAddresses, 1<<cloned.address, deleteTraffic)
 	s.isolateAddresses(1<<twinAddress, allTraffic&^deleteTraffic)
 	s.cloneHost(cloned, cloned.disk, 0)
-	s.driver.sleep(2 * lease.Duration)
+	s.driver.sleep(2 * readbarrier.Duration)
 	s.readFromAll()
 	s.deleteAndWait(1)
 }

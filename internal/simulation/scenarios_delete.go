@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 const coordinatorAddresses addressSet = 1
@@ -14,7 +14,7 @@ func runDelayedFirstRound(s *simulation) {
 	s.dropMessages(coordinatorAddresses, staleMember, allTraffic)
 	s.isolateAddresses(coordinatorAddresses, syncTraffic)
 	s.startDelete(s.hosts[0], 1)
-	s.finishDelayedDelete(rounds, 2*lease.Duration)
+	s.finishDelayedDelete(rounds, 2*readbarrier.Duration)
 }
 
 // finishDelayedDelete delivers rounds after delay, just after the stale member has renewed its lease.
@@ -45,14 +45,14 @@ func runRollbacksBetweenRounds(s *simulation) {
 	requests.receivers = staleMember
 	rounds := s.bufferMessages(coordinatorAddresses, ^staleMember, deleteTraffic)
 	s.endPartitions(replies)
-	s.finishDelayedDelete(rounds, lease.Duration/2)
+	s.finishDelayedDelete(rounds, readbarrier.Duration/2)
 }
 
 // runDeletesBehindAStartedBatch adds two deletes and a retry while a batch waits for the lease of the stale member.
 func runDeletesBehindAStartedBatch(s *simulation) {
 	s.isolateAddresses(staleMember, deleteTraffic)
 	s.startDelete(s.hosts[0], 1)
-	s.driver.sleep(lease.Duration / 2)
+	s.driver.sleep(readbarrier.Duration / 2)
 	s.readFromAll()
 	s.driver.sleep(settleDuration)
 	s.isolateAddresses(staleMember, allTraffic)
@@ -67,7 +67,7 @@ func runDeletesBehindAStartedBatch(s *simulation) {
 func runOutdatedCoordinator(s *simulation) {
 	s.isolateAddresses(coordinatorAddresses, syncTraffic|orderTraffic)
 	s.moveAndWait(staleAddress)
-	s.driver.sleep(2 * lease.Duration)
+	s.driver.sleep(2 * readbarrier.Duration)
 	s.readFromAll()
 	s.startDelete(s.hosts[0], 1)
 	s.requireProgress("the delete is not acknowledged", func() bool { return s.history.deleted != 0 })
@@ -83,7 +83,7 @@ func runDeleteDuringMove(s *simulation) {
 
 // runDeleteAfterMove deletes a photo on all members while a former member still has its lease.
 func runDeleteAfterMove(s *simulation) {
-	s.driver.sleep(2 * lease.Duration) // Members that have just started confirm no quick delete.
+	s.driver.sleep(2 * readbarrier.Duration) // Members that have just started confirm no quick delete.
 	s.readFromAll()
 	s.isolateAddresses(staleMember, allTraffic)
 	s.moveAndWait(staleAddress)

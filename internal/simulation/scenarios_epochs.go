@@ -5,8 +5,8 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // scenarioStallDuration outlasts the faults of each scenario in this file.
@@ -69,7 +69,7 @@ func runPeersTwoEpochsBehind(s *simulation) {
 	s.isolateAddresses(minority, allTraffic&^heartbeatTraffic)
 	s.moveAndWait(3)
 	s.deleteAndWait(1)
-	s.driver.sleep(2 * lease.Duration)
+	s.driver.sleep(2 * readbarrier.Duration)
 	s.healNetwork()
 	s.stallPlacementWrites(minority&^staleMember, scenarioStallDuration)
 	s.isolateAddresses(quorumOverlap|minority, syncTraffic)

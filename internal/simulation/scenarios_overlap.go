@@ -6,8 +6,8 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // withholdNextEpoch buffers the orders with the next epoch that the leader issues. staleMember stays
@@ -114,6 +114,6 @@ func runSiblingMoves(s *simulation) {
 	s.healNetwork()
 	s.isolateAddresses(withoutTombstone|oldDisks|masterAddresses, allTraffic)
 	restoreDisks(oldDisks)
-	s.driver.sleep(lease.Duration)
+	s.driver.sleep(readbarrier.Duration)
 	s.readRepeatedly()
 }

@@ -5,8 +5,8 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // rollBackLogs leaves one needle in each log, because the upload mark would reveal the loss of all.
@@ -203,7 +203,7 @@ func runRollbackBetweenListings(s *simulation) {
 	lastListing.receivers = 0
 	s.endPartitions(merges)
 	s.requireProgress("the old logs have not caught up", func() bool { return s.hosts[0].server.isLogCaughtUp && s.hosts[1].server.isLogCaughtUp })
-	s.driver.sleep(2 * lease.Duration)
+	s.driver.sleep(2 * readbarrier.Duration)
 	merges = s.dropMessages(1<<2, replicaAddresses, transferTraffic)
 	s.rollBackLogs(1 << 2)
 	s.driver.sleep(settleDuration)

@@ -5,8 +5,8 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
@@ -17,16 +17,16 @@ type server struct {
 	disk   *disk
 	id     clustermap.ServerID
 	bootID clustermap.BootID
-	boot   *lease.Boot
+	boot   *readbarrier.Boot
 
 	journal    tombstone.Contents
 	tombstones photoSet
 	// droppedTombstones holds the deletes that were acknowledged when this process last dropped its journal.
 	droppedTombstones photoSet
-	member            *lease.Member
+	member            *readbarrier.Member
 	pollers           map[clustermap.ServerID]*poller
 	readWakeup        signal
-	deleteQueue       lease.DeleteQueue
+	deleteQueue       readbarrier.DeleteQueue
 	deleteWakeup      signal
 
 	logBootID           clustermap.BootID
@@ -76,7 +76,7 @@ func (s *simulation) startServer(h *host) {
 	}
 	h.server, started.checkState = started, started.checkDeletes
 	started.startBoot()
-	started.member = lease.NewMember(started.boot, buildRoute)
+	started.member = readbarrier.NewMember(started.boot, buildRoute)
 	started.member.LoadJournal(started.journal.State)
 	started.member.LoadJournal(tombstone.State{Placement: idlePlacement})
 	started.performActions()

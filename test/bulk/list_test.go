@@ -242,7 +242,7 @@ func TestEmptyVolumeWithoutReplicasIsListedInOnePass(t *testing.T) {
 	// A lease does not prove that the volume is still empty.
 	cluster.WaitUntil(fetchPage)
 	cluster.KillNodes(others[1:3]...)
-	require.ErrorIs(t, fetchPage(), errcode.NoLease)
+	require.ErrorIs(t, fetchPage(), errcode.NotSynced)
 }
 
 func TestListFileResumesAfterAFailureAndAKill(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/master/registry"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
@@ -161,7 +161,7 @@ func TestHungDiskLeavesOtherDirectoriesInService(t *testing.T) {
 		_, err := protocol.Read.Call(ctx, m.connections, transport.Peer{Address: server.Address}, &protocol.ReadRequest{ID: decodeID(v.listLivePhotos(0)[0])})
 		return err == nil || errors.Is(err, errcode.Moved)
 	}
-	for deadline := time.Now().Add(registry.HeartbeatTimeout + lease.Duration); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(registry.HeartbeatTimeout + readbarrier.Duration); time.Now().Before(deadline); {
 		require.False(t, hasLease(affected))
 		require.True(t, hasLease(unaffected))
 	}

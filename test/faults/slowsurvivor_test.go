@@ -9,7 +9,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
@@ -106,7 +106,7 @@ func TestReadsContinueWithFourMembersDownAndFourThatMissedAMove(t *testing.T) {
 	for _, server := range stopped {
 		stopServers(m.findMachine(server))
 	}
-	time.Sleep(3 * lease.Duration)
+	time.Sleep(3 * readbarrier.Duration)
 	stopReads()
 	resumeSyncs()
 	for _, server := range stopped {

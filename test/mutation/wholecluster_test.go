@@ -35,8 +35,8 @@ var diskBugs = []diskBug{
 	{
 		"a clone and its original both answer", "^(upload|delete)$/clone/stopped",
 		slices.Concat(
-			assumeFalse("rules/lease/boot.go", "b.isEstablished || hasOtherDisks"),
-			assumeTrue("rules/lease/boot.go", "isPreviousBoot || known.Address == b.entry.Address && !b.MayLackUploadsOf(known)"),
+			assumeFalse("rules/readbarrier/boot.go", "b.isEstablished || hasOtherDisks"),
+			assumeTrue("rules/readbarrier/boot.go", "isPreviousBoot || known.Address == b.entry.Address && !b.MayLackUploadsOf(known)"),
 			assumeFalse("rules/replication/recovery.go", "!r.hasConfirmedBoots"),
 		),
 	},
@@ -52,7 +52,7 @@ var diskBugs = []diskBug{
 		"a volume without a lease counts as healthy", "^upload$/^lose-file-journal$/stopped/all",
 		slices.Concat(assumeFalse("rules/lifecycle/inventory.go", "return «v.getReport(holder.Server).HasDamagedJournal» })"),
 			assumeFalse("rules/lifecycle/redundancy.go", "report.HasDamagedJournal"),
-			assumeTrue("rules/lifecycle/redundancy.go", "r.LeaseEpoch != (clustermap.Epoch{})"), assumeTrue("rules/lifecycle/redundancy.go", "r.Replica.IsCaughtUp")),
+			assumeTrue("rules/lifecycle/redundancy.go", "r.SyncedEpoch != (clustermap.Epoch{})"), assumeTrue("rules/lifecycle/redundancy.go", "r.Replica.IsCaughtUp")),
 	},
 	{
 		"an unreadable journal is replaced", "^start$/^EIO$/open-sealed.journal-1/all",

@@ -11,13 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
 	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
 // maxFailoverDuration is the documented 750 ms at one coordinator, the wait for the leases at the next, and a margin for the rounds.
-const maxFailoverDuration = 750*time.Millisecond + lease.Duration + 250*time.Millisecond
+const maxFailoverDuration = 750*time.Millisecond + readbarrier.Duration + 250*time.Millisecond
 
 // measureDeleteAfterLinkFault deletes a volume's photos, 5 s after injectFault has changed the link of their first coordinator.
 func measureDeleteAfterLinkFault(t *testing.T, injectFault func(*cluster, *server)) (duration time.Duration) {
@@ -44,7 +44,7 @@ func TestDeletePassesACoordinatorThatIsCutFromItsPeers(t *testing.T) {
 
 func TestDeletePassesACoordinatorWhoseLinkCarriesOnlyPolls(t *testing.T) {
 	duration := measureDeleteAfterLinkFault(t, func(_ *cluster, coordinator *server) { coordinator.machine.DropLargeSegments(1400) })
-	require.LessOrEqual(t, duration, lease.QuorumTimeout+maxFailoverDuration)
+	require.LessOrEqual(t, duration, readbarrier.QuorumTimeout+maxFailoverDuration)
 	knownbug.ExpectFailure(t, "K381", func() error {
 		if duration > maxFailoverDuration {
 			return fmt.Errorf("the delete took %v, expected at most %v", duration, maxFailoverDuration)

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
 )
 
@@ -122,7 +122,7 @@ func TestReaderSkipsAPausedOwnerThatOnlyPollsHaveFound(t *testing.T) {
 			return c.volumes[id.Volume].placement.Members[id.Key.ShardIndex()] == paused.node.ID
 		}
 		pauseServer(paused)
-		reads, endTime := c.newPhase(lease.Duration)
+		reads, endTime := c.newPhase(readbarrier.Duration)
 		for id := slices.DeleteFunc(slices.Clone(c.photos), hasPausedOwner)[0]; time.Now().Before(endTime); {
 			c.readPhoto(reads, source, id)
 		}

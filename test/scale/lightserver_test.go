@@ -202,7 +202,7 @@ func (s *lightServer) BuildReport(id clustermap.VolumeID) protocol.VolumeReport 
 	defer s.mutex.Unlock()
 	report := protocol.VolumeReport{Volume: id, Shards: s.volumes[id].shards}
 	if placement := s.volumes[id].placement; placement != nil {
-		report.Epoch, report.LeaseEpoch = placement.Epoch, placement.Epoch
+		report.Epoch, report.SyncedEpoch = placement.Epoch, placement.Epoch
 		if placement.HasReplica(s.entry.ID) {
 			report.Replica = &protocol.ReplicaReport{FileBytes: needleBytes, NeedleCount: 1, IsCaughtUp: true, NeedsSeal: s.volumes[id].isFull}
 		}

@@ -23,7 +23,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
@@ -155,7 +155,7 @@ func BenchmarkDeletes(b *testing.B) {
 	})
 	cluster.SealAll()
 	// A delete also waits for the leases of the previous epoch.
-	time.Sleep(lease.Duration)
+	time.Sleep(readbarrier.Duration)
 	photos := cluster.ListPhotos()
 	measureDeletes := func(name string, count, concurrency int) {
 		latencies, startTime := make([]time.Duration, count), time.Now()

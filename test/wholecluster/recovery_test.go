@@ -22,8 +22,8 @@ const (
 	pollInterval = 100 * time.Millisecond
 	// observationDuration is the time for which a cluster that need not recover is watched for wrong answers and drops.
 	observationDuration = 6 * time.Second
-	// logReleaseDelay is the time for which the cluster may recover without releaseLogsOfLostReplicas.
-	logReleaseDelay = time.Minute
+	// logRebarrierDelay is the time for which the cluster may recover without releaseLogsOfLostReplicas.
+	logRebarrierDelay = time.Minute
 )
 
 // The default exceeds the longest interval at which the leader repeats a step.
@@ -137,7 +137,7 @@ func (c *cluster) waitForRecovery() (placements []*clustermap.Placement) {
 	c.waitUntil("the cluster has full redundancy", func() (err error) {
 		if placements, err = c.checkRedundancy(); err != nil {
 			// By then every replica that can return has done so, and has had time to complete the index.
-			if time.Since(startTime) > logReleaseDelay {
+			if time.Since(startTime) > logRebarrierDelay {
 				c.releaseLogsOfLostReplicas()
 			}
 		}

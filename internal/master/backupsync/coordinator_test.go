@@ -59,7 +59,7 @@ func runCluster(t *testing.T, volumeCount int, test func(*testing.T, *fakeCluste
 			placement := &clustermap.Placement{Volume: volume + 1, Epoch: clustermap.Epoch{Counter: 1}, State: clustermap.Sealed, Generation: 1}
 			for slot := range placement.Members {
 				placement.Members[slot] = clustermap.ServerID(slot + 1)
-				report := protocol.VolumeReport{LeaseEpoch: placement.Epoch, JournalDigest: 1}
+				report := protocol.VolumeReport{SyncedEpoch: placement.Epoch, JournalDigest: 1}
 				c.reports[volume+1] = append(c.reports[volume+1], lifecycle.Report{Server: placement.Members[slot], VolumeReport: report})
 			}
 			state.Map.MergeRoute(&clustermap.Route{Placement: placement})

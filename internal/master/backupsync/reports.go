@@ -35,7 +35,7 @@ func findReport(reports []lifecycle.Report, server clustermap.ServerID) *lifecyc
 }
 
 func hasCaughtUp(report *lifecycle.Report, placement *clustermap.Placement) bool {
-	return report != nil && report.LeaseEpoch != (clustermap.Epoch{}) && !report.HasDamagedJournal && placement.HasMember(report.Server)
+	return report != nil && report.SyncedEpoch != (clustermap.Epoch{}) && !report.HasDamagedJournal && placement.HasMember(report.Server)
 }
 
 func hasCaughtUpLog(report *lifecycle.Report) bool {

@@ -25,7 +25,7 @@ func TestIsCopied(t *testing.T) {
 		"too few journals":                 {func(v *volume) { v.reports = v.reports[:5] }, false},
 		"another tombstone":                {func(v *volume) { v.reports[5].JournalDigest += 2 }, false},
 		"a server without a backup":        {func(v *volume) { v.reports[5].JournalDigest = 0 }, false},
-		"a journal that has not caught up": {func(v *volume) { v.reports[5].LeaseEpoch = clustermap.Epoch{} }, false},
+		"a journal that has not caught up": {func(v *volume) { v.reports[5].SyncedEpoch = clustermap.Epoch{} }, false},
 		"a former member":                  {func(v *volume) { v.placement.Members[5] = 99 }, false},
 		"an upload":                        {func(v *volume) { v.reports[0].Replica.NeedleCount++ }, false},
 		"a log that has not caught up":     {func(v *volume) { v.reports[0].Replica.IsCaughtUp = false }, false},
@@ -36,7 +36,7 @@ func TestIsCopied(t *testing.T) {
 			v.placement.Members[slot] = clustermap.ServerID(slot + 1)
 		}
 		for _, server := range v.placement.Members[:clustermap.MinIntactJournalCount] {
-			v.reports = append(v.reports, lifecycle.Report{Server: server, VolumeReport: protocol.VolumeReport{LeaseEpoch: clustermap.Epoch{Counter: 1}, JournalDigest: 3}})
+			v.reports = append(v.reports, lifecycle.Report{Server: server, VolumeReport: protocol.VolumeReport{SyncedEpoch: clustermap.Epoch{Counter: 1}, JournalDigest: 3}})
 		}
 		v.reports[0].Replica = &protocol.ReplicaReport{IsCaughtUp: true, NeedleCount: 4}
 		test.change(&v)

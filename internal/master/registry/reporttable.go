@@ -12,7 +12,7 @@ import (
 // pointers, which spares the garbage collector from scanning them.
 type packedReport struct {
 	server                                             clustermap.ServerID
-	epoch, leaseEpoch                                  clustermap.Epoch
+	epoch, syncedEpoch                                 clustermap.Epoch
 	deletedBytes, deletedCount, excludedCount          int64
 	surplusDeletedCount                                int64
 	generation                                         clustermap.Generation
@@ -36,7 +36,7 @@ func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packe
 		return packedReport{server: server, isOverflow: true}
 	}
 	return packedReport{
-		server: server, epoch: report.Epoch, leaseEpoch: report.LeaseEpoch, deletedBytes: report.DeletedBytes, hasUploadMark: report.HasUploadMark,
+		server: server, epoch: report.Epoch, syncedEpoch: report.SyncedEpoch, deletedBytes: report.DeletedBytes, hasUploadMark: report.HasUploadMark,
 		deletedCount: report.DeletedCount, generation: shard.Generation, shardIndex: uint8(shard.ShardIndex), installID: shard.InstallID,
 		fileBytes: shard.FileBytes, needleCount: shard.NeedleCount, needleBytes: shard.NeedleBytes, excludedBytes: shard.ExcludedBytes,
 		isCorrupt: shard.IsCorrupt, isIncomplete: shard.IsIncomplete, isVerified: shard.IsVerified, excludedCount: shard.ExcludedCount,
@@ -53,7 +53,7 @@ func (p *packedReport) unpackReport(volume clustermap.VolumeID, shards []protoco
 		IsCorrupt: p.isCorrupt, IsIncomplete: p.isIncomplete, IsVerified: p.isVerified, ExcludedCount: p.excludedCount,
 	}
 	return protocol.VolumeReport{
-		Volume: volume, Epoch: p.epoch, LeaseEpoch: p.leaseEpoch, DeletedBytes: p.deletedBytes, DeletedCount: p.deletedCount, HasUploadMark: p.hasUploadMark, Shards: shards,
+		Volume: volume, Epoch: p.epoch, SyncedEpoch: p.syncedEpoch, DeletedBytes: p.deletedBytes, DeletedCount: p.deletedCount, HasUploadMark: p.hasUploadMark, Shards: shards,
 		SurplusDeletedCount: p.surplusDeletedCount, IsSurplusUnknown: p.isSurplusUnknown, IsGarbageUnchecked: p.isGarbageUnchecked, JournalDigest: p.journalDigest,
 	}
 }

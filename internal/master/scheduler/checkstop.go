@@ -57,7 +57,7 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 			check, isChecked := checks[id]
 			state := getServer(id)
 			isLive := state.IsLive && !isStopped[id] && isReached[id] && isChecked
-			if check.isUnleased[record.Volume] {
+			if check.isUnsynced[record.Volume] {
 				// It serves no read, but its peers may owe their leases to its grants.
 				check.cutPeers = checkedServers
 			}
@@ -103,7 +103,7 @@ func (s *Scheduler) selectServers(request *protocol.CheckStopRequest) (map[clust
 
 // serverCheck is a protocol.CheckFilesResponse, prepared for lookups.
 type serverCheck struct {
-	isUnleased map[clustermap.VolumeID]bool
+	isUnsynced map[clustermap.VolumeID]bool
 	cutPeers   []clustermap.ServerID
 }
 
@@ -131,9 +131,9 @@ func (s *Scheduler) checkServers(ctx context.Context, isStopped map[clustermap.S
 			s.config.Logger.Warn("check-stop counts a server as stopped, because it has not confirmed its files", "server", reply.Item, "error", reply.Err)
 			continue
 		}
-		check := serverCheck{isUnleased: map[clustermap.VolumeID]bool{}, cutPeers: slices.Sorted(slices.Values(reply.Value.CutPeers))}
-		for _, volume := range reply.Value.UnleasedVolumes {
-			check.isUnleased[volume] = true
+		check := serverCheck{isUnsynced: map[clustermap.VolumeID]bool{}, cutPeers: slices.Sorted(slices.Values(reply.Value.CutPeers))}
+		for _, volume := range reply.Value.UnsyncedVolumes {
+			check.isUnsynced[volume] = true
 		}
 		checks[reply.Item] = check
 	}

@@ -32,20 +32,20 @@ func (c *fakeCluster) countMovesByServer() map[clustermap.ServerID]int {
 	return counts
 }
 
-func (c *fakeCluster) setLeaseDelay(delay time.Duration) {
+func (c *fakeCluster) setBarrierDelay(delay time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.leaseDelay = delay
+	c.barrierDelay = delay
 }
 
 // runWithQueuedMoves runs test while the leases of the first moves of operation are late.
-func runWithQueuedMoves(t *testing.T, leaseDelay time.Duration, test func(t *testing.T, c *fakeCluster, operation uint64)) {
+func runWithQueuedMoves(t *testing.T, barrierDelay time.Duration, test func(t *testing.T, c *fakeCluster, operation uint64)) {
 	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
 		for len(c.listPlacements(clustermap.Sealed)) < 6*maxEpochBacklog {
 			c.requireOperation(protocol.Operation{Kind: protocol.OperationSeal, All: true})
 		}
 		c.waitUntilClean(time.Minute)
-		c.setLeaseDelay(leaseDelay)
+		c.setBarrierDelay(barrierDelay)
 		operation := c.startOperation(protocol.Operation{Kind: protocol.OperationRebalance, Fraction: 0.2})
 		time.Sleep(time.Second)
 		test(t, c, operation)

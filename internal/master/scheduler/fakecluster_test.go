@@ -54,8 +54,8 @@ type fakeCluster struct {
 	mutex     sync.Mutex
 	servers   map[clustermap.ServerID]*fakeServer
 	jobCounts map[protocol.JobKind]int
-	// leaseDelay is the time from the write of a placement until its lease.
-	leaseDelay time.Duration
+	// barrierDelay is the time from the write of a placement until its lease.
+	barrierDelay time.Duration
 	// editShard, if set, changes the report of each shard that a job installs.
 	editShard func(*protocol.Job, *protocol.ShardReport)
 	// urgentJobCount counts the finished jobs that had IsUrgent set.
@@ -202,7 +202,7 @@ func (c *fakeCluster) restartServers(ids ...clustermap.ServerID) {
 			server.isDown, server.isPaused = false, false
 			server.bootID++
 			for _, volume := range server.volumes {
-				volume.LeaseEpoch = clustermap.Epoch{}
+				volume.SyncedEpoch = clustermap.Epoch{}
 				for index := range volume.Shards {
 					volume.Shards[index].IsVerified = false
 				}

@@ -128,11 +128,11 @@ func (c *fakeCluster) persistPlacement(server *fakeServer, placement *clustermap
 	if placement.State != clustermap.Sealed && placement.HasReplica(server.entry.ID) && volume.Replica == nil {
 		volume.Replica = &protocol.ReplicaReport{IsCaughtUp: true, NeedleCount: 10, FileBytes: 1000}
 	}
-	if c.leaseDelay == 0 {
+	if c.barrierDelay == 0 {
 		c.grantLeases(placement)
 		return
 	}
-	time.AfterFunc(c.leaseDelay, func() {
+	time.AfterFunc(c.barrierDelay, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.grantLeases(placement)
@@ -148,8 +148,8 @@ func (c *fakeCluster) grantLeases(placement *clustermap.Placement) {
 		}
 	}
 	for _, holder := range holders {
-		if len(slots) >= clustermap.QuorumSize && holder.volumes[placement.Volume].LeaseEpoch != placement.Epoch {
-			holder.editVolume(placement.Volume).LeaseEpoch = placement.Epoch
+		if len(slots) >= clustermap.QuorumSize && holder.volumes[placement.Volume].SyncedEpoch != placement.Epoch {
+			holder.editVolume(placement.Volume).SyncedEpoch = placement.Epoch
 		}
 	}
 }

@@ -72,7 +72,7 @@ func (c *fakeCluster) isMoveTargetServing(placement *clustermap.Placement) bool 
 		return false
 	}
 	volume := c.servers[placement.MoveTarget].volumes[placement.Volume]
-	return volume != nil && volume.LeaseEpoch != (clustermap.Epoch{}) &&
+	return volume != nil && volume.SyncedEpoch != (clustermap.Epoch{}) &&
 		(placement.State != clustermap.Sealed || slices.ContainsFunc(volume.Shards, func(shard protocol.ShardReport) bool {
 			return shard.Generation == placement.Generation && shard.ShardIndex == int(placement.MoveSlot) && !shard.IsCorrupt
 		}))

@@ -78,7 +78,7 @@ func (c *fakeCluster) addSealedVolumes(serverCount, volumeCount int) []byte {
 			}
 			placement.Members[slot] = member
 			c.editVolume(member, placement.Volume, func(volume *fakeVolume) {
-				volume.placement, volume.Epoch, volume.LeaseEpoch = placement, epoch, epoch
+				volume.placement, volume.Epoch, volume.SyncedEpoch = placement, epoch, epoch
 				volume.Shards = []protocol.ShardReport{{ShardCopy: protocol.ShardCopy{Generation: 1, ShardIndex: slot, InstallID: 1}}}
 			})
 		}

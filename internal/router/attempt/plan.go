@@ -112,8 +112,8 @@ const (
 	Succeeded Outcome = iota
 	// Misrouted means that the peer has failed or was the wrong one, so that another is the remedy.
 	Misrouted
-	// Unleased means that the peer has no lease, which says little of the others.
-	Unleased
+	// Unsynced means that the peer has no lease, which says little of the others.
+	Unsynced
 	// Refused means that the peer is overloaded. Further attempts are optional, except by Policy.CapsEstimates.
 	Refused
 	// Oversized means that a hedge has only learned the size of the reply, for which the next one is planned.
@@ -130,8 +130,8 @@ func Classify(err error) Outcome {
 	switch errcode.Classify(err) {
 	case errcode.Moved, errcode.Busy, errcode.WrongServer, errcode.Unreachable, errcode.Unauthorized:
 		return Misrouted
-	case errcode.NoLease:
-		return Unleased
+	case errcode.NotSynced:
+		return Unsynced
 	case errcode.Overloaded:
 		return Refused
 	case errcode.TooLarge:
@@ -213,7 +213,7 @@ func (p *Plan[Key]) RecordEnd(now time.Time, key Key, outcome Outcome) {
 	case p.Deadline.IsZero() || outcome == Misrouted && state.attemptCount == 1:
 		// Without retries, the number of options bounds the attempts, and nothing needs a backoff.
 		return
-	case outcome == Unleased && state.attemptCount == 1 && !p.WasRefused():
+	case outcome == Unsynced && state.attemptCount == 1 && !p.WasRefused():
 		p.hasErrorReply = true
 		return
 	case outcome == Refused && !p.WasRefused():

@@ -25,8 +25,8 @@ type CheckFilesRequest struct {
 
 // CheckFilesResponse holds what no VolumeReport shows.
 type CheckFilesResponse struct {
-	// UnleasedVolumes lists the volumes of which the server is a member that gets no lease without StoppedServers.
-	UnleasedVolumes []clustermap.VolumeID `cbor:"1,keyasint,omitempty"`
+	// UnsyncedVolumes lists the volumes of which the server is a member that gets no lease without StoppedServers.
+	UnsyncedVolumes []clustermap.VolumeID `cbor:"1,keyasint,omitempty"`
 	// CutPeers lists those of the request's Peers that the server cannot call.
 	CutPeers []clustermap.ServerID `cbor:"2,keyasint,omitempty"`
 }

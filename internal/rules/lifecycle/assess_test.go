@@ -17,7 +17,7 @@ func TestMissingLogsMatterOnlyAfterAnUpload(t *testing.T) {
 	getLiveServer := func(clustermap.ServerID) ServerState { return ServerState{IsLive: true} }
 	var reports []Report
 	for _, member := range placement.Members {
-		reports = append(reports, Report{member, protocol.VolumeReport{LeaseEpoch: clustermap.Epoch{Counter: 1}}})
+		reports = append(reports, Report{member, protocol.VolumeReport{SyncedEpoch: clustermap.Epoch{Counter: 1}}})
 	}
 	require.Equal(t, protocol.Healthy, assessVolume(placement, reports, getLiveServer).Health)
 

@@ -38,7 +38,7 @@ func (p *pass) listLaggingServers() (servers []clustermap.ServerID) {
 	hasAbsorbed := func(holder Holder) bool {
 		report := p.getReport(holder.Server)
 		if p.Now.Before(leaseDeadline) {
-			return !placement.Epoch.IsAfter(report.LeaseEpoch)
+			return !placement.Epoch.IsAfter(report.SyncedEpoch)
 		}
 		return !placement.Epoch.IsAfter(report.Epoch)
 	}

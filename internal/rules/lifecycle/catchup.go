@@ -16,7 +16,7 @@ func (p *pass) trackCatchUps() {
 		return
 	}
 	for _, member := range p.placement.Members {
-		if p.getReport(member).LeaseEpoch != (clustermap.Epoch{}) || !p.GetServer(member).IsLive {
+		if p.getReport(member).SyncedEpoch != (clustermap.Epoch{}) || !p.GetServer(member).IsLive {
 			continue
 		}
 		if p.catchUpStartTimes == nil {

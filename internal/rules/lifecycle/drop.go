@@ -33,7 +33,7 @@ func (p *pass) dropObsoleteFiles() (servers []clustermap.ServerID) {
 				servers = append(servers, report.Server)
 			}
 		}
-		if p.hasOwnEpoch() && p.requireLeaseQuorum() {
+		if p.hasOwnEpoch() && p.requireSyncQuorum() {
 			p.repeatOrder(order, interval)
 		}
 	}

@@ -165,8 +165,8 @@ func (p *pass) pushPlacement() {
 	}
 }
 
-// requireLeaseQuorum reports whether a quorum of slots has had a lease under the current epoch.
-func (p *pass) requireLeaseQuorum() bool {
+// requireSyncQuorum reports whether a quorum of slots has had a lease under the current epoch.
+func (p *pass) requireSyncQuorum() bool {
 	leaseCount := p.countSlots(p.hasLease)
 	if leaseCount < clustermap.QuorumSize {
 		p.waitFor("%d members report a lease under the current epoch, expected %d", leaseCount, clustermap.QuorumSize)
@@ -204,12 +204,12 @@ func (p *pass) requireOwnEpoch() bool {
 		p.issueEpoch()
 		return false
 	}
-	return p.requireLeaseQuorum()
+	return p.requireSyncQuorum()
 }
 
 // issueEpoch returns the placement of the next epoch for the caller to edit, or nil if it must wait.
 func (p *pass) issueEpoch() *clustermap.Placement {
-	if !p.requireFence() || !p.requireLeaseQuorum() || !p.requireEpochAdmission() {
+	if !p.requireFence() || !p.requireSyncQuorum() || !p.requireEpochAdmission() {
 		return nil
 	}
 	return p.advanceEpoch()

@@ -84,7 +84,7 @@ func (f *fixture) installShard(holder Holder, generation clustermap.Generation) 
 func (f *fixture) grantLeases(servers ...clustermap.ServerID) {
 	for _, server := range servers {
 		report := f.editReport(server)
-		report.Epoch, report.LeaseEpoch = f.record.Placement.Epoch, f.record.Placement.Epoch
+		report.Epoch, report.SyncedEpoch = f.record.Placement.Epoch, f.record.Placement.Epoch
 	}
 }
 

@@ -61,14 +61,14 @@ func (v *inventory) selectWitnesses() clustermap.SlotSet {
 func (v *inventory) checkWitnesses(witnesses clustermap.SlotSet, keepsHolders bool, request *protocol.Operation) error {
 	// A journal that has caught up since its server started is no undetected copy from a backup.
 	currentCount := v.countSlots(func(holder Holder) bool {
-		return witnesses.HasSlot(holder.Slot) && (request.TrustsRestartedMembers || v.getReport(holder.Server).LeaseEpoch != clustermap.Epoch{})
+		return witnesses.HasSlot(holder.Slot) && (request.TrustsRestartedMembers || v.getReport(holder.Server).SyncedEpoch != clustermap.Epoch{})
 	})
 	if request.Kind != protocol.OperationRestore && currentCount < clustermap.MinIntactJournalCount {
 		return fmt.Errorf("only %d of %d members with an intact journal have run since the loss, and %d must know the deletes: restore it from a backup, or pass --trust-restarted-members",
 			currentCount, witnesses.CountSlots(), clustermap.MinIntactJournalCount)
 	}
 	requiredCount := minWitnessCount
-	if !keepsHolders && !slices.ContainsFunc(v.allReports, func(report Report) bool { return report.LeaseEpoch == v.placement.Epoch }) {
+	if !keepsHolders && !slices.ContainsFunc(v.allReports, func(report Report) bool { return report.SyncedEpoch == v.placement.Epoch }) {
 		// The lost members may still be at the previous epoch, in which a former member is one more that is not fenced.
 		requiredCount++
 	}

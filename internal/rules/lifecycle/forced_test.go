@@ -33,7 +33,7 @@ func (f *fixture) forceEpoch(request protocol.Operation) error {
 
 func (f *fixture) restartMembers() {
 	for index := range f.reports {
-		f.reports[index].LeaseEpoch = clustermap.Epoch{}
+		f.reports[index].SyncedEpoch = clustermap.Epoch{}
 	}
 }
 

@@ -92,7 +92,7 @@ func (p *pass) finishIntents() bool {
 			p.waitFor("server %s still holds files that the volume needs", intent.Source)
 			isDone = false
 		}
-		if !isDone || p.isAwaitingDrop(intent) || !p.requireLeaseQuorum() {
+		if !isDone || p.isAwaitingDrop(intent) || !p.requireSyncQuorum() {
 			continue
 		}
 		if intent.Generation > p.record.AcknowledgedGeneration {

@@ -123,7 +123,7 @@ func (v *inventory) countIntactJournals() int {
 }
 
 func (v *inventory) hasLease(holder Holder) bool {
-	return v.getReport(holder.Server).LeaseEpoch == v.placement.Epoch
+	return v.getReport(holder.Server).SyncedEpoch == v.placement.Epoch
 }
 
 func (v *inventory) getMember(slot int) Holder { return Holder{v.placement.Members[slot], slot} }

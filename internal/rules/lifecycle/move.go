@@ -93,7 +93,7 @@ func (p *pass) resolveMoveTarget() bool {
 		return false
 	}
 	switch {
-	case !p.requireLeaseQuorum():
+	case !p.requireSyncQuorum():
 	case !p.GetServer(target.Server).IsLive:
 		p.abortMove(target, "is down")
 	case p.isSealed() && !p.hasIntactShard(target) && p.hasIntactShard(p.getMember(target.Slot)):

@@ -111,7 +111,7 @@ func TestMoveWaitsForEachLease(t *testing.T) {
 	f.grantLeases(spareServer)
 	assert.Nil(t, f.planAfter(0).Change, "the source and the target are one slot")
 	f.grantLeases(members[:]...)
-	f.editReport(spareServer).LeaseEpoch = clustermap.Epoch{}
+	f.editReport(spareServer).SyncedEpoch = clustermap.Epoch{}
 	assert.Nil(t, f.planAfter(0).Change, "the target has no lease")
 	f.grantLeases(spareServer)
 	f.editReport(spareServer).Shards[0].IsVerified = false

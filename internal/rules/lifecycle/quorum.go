@@ -16,7 +16,7 @@ func (p *pass) restoreQuorum() {
 		return
 	}
 	candidates := slices.DeleteFunc(intactCopies, func(target Holder) bool {
-		return p.GetServer(p.placement.Members[target.Slot]).IsLive || !p.canJoin(target.Server) || !p.haveOtherSlotsLeased(target.Slot)
+		return p.GetServer(p.placement.Members[target.Slot]).IsLive || !p.canJoin(target.Server) || !p.haveOtherSlotsSynced(target.Slot)
 	})
 	if len(candidates) == 0 {
 		return
@@ -30,12 +30,12 @@ func (p *pass) restoreQuorum() {
 	p.setMoveTarget(p.advanceEpoch(), candidates[index])
 }
 
-// haveOtherSlotsLeased reports whether 9 slots besides slot have had a lease under the current epoch, on servers that may be down now.
-// That is all that requireLeaseQuorum guarantees to an epoch which gives slot a second holder: the tenth lease may be that of slot.
-func (p *pass) haveOtherSlotsLeased(slot int) bool {
+// haveOtherSlotsSynced reports whether 9 slots besides slot have had a lease under the current epoch, on servers that may be down now.
+// That is all that requireSyncQuorum guarantees to an epoch which gives slot a second holder: the tenth lease may be that of slot.
+func (p *pass) haveOtherSlotsSynced(slot int) bool {
 	return p.countSlots(func(holder Holder) bool {
 		return holder.Slot != slot && slices.ContainsFunc(p.allReports, func(report Report) bool {
-			return report.Server == holder.Server && report.LeaseEpoch == p.placement.Epoch
+			return report.Server == holder.Server && report.SyncedEpoch == p.placement.Epoch
 		})
 	}) >= clustermap.QuorumSize-1
 }

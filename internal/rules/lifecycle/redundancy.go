@@ -9,7 +9,7 @@ import (
 )
 
 // isServing reports whether the server has caught up with the volume since its start, and can read its files.
-func (r *Report) isServing() bool { return r.LeaseEpoch != (clustermap.Epoch{}) && !r.HasStalledFile }
+func (r *Report) isServing() bool { return r.SyncedEpoch != (clustermap.Epoch{}) && !r.HasStalledFile }
 
 // hasCompleteLog reports whether the log alone could supply every acknowledged photo, also after a restart.
 func (r *Report) hasCompleteLog() bool {

@@ -51,7 +51,7 @@ func TestOnlyCompleteLogsCount(t *testing.T) {
 
 func TestShardCountsOnlyOnAServingMember(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
-	f.editReport(1).LeaseEpoch, f.editReport(2).HasStalledFile = clustermap.Epoch{}, true
+	f.editReport(1).SyncedEpoch, f.editReport(2).HasStalledFile = clustermap.Epoch{}, true
 	status := f.planAfter(0).Status
 	require.Equal(t, protocol.Degraded, status.Health)
 	require.Equal(t, 2, status.FailureTolerance)

@@ -49,13 +49,13 @@ func TestCatchUpIsOverdueOnlyAfterARepairDelayWithAQuorum(t *testing.T) {
 	const restarted = 6
 	f := newFixture(t, clustermap.Sealed)
 	for _, member := range f.record.Placement.Members {
-		f.editReport(member).LeaseEpoch = clustermap.Epoch{}
+		f.editReport(member).SyncedEpoch = clustermap.Epoch{}
 	}
 	f.planAfter(0)
 	assert.Nil(t, f.planAfter(2*f.environment.RepairDelay).Job)
 
 	f.grantLeases(f.record.Placement.Members[:]...)
-	f.editReport(restarted).LeaseEpoch = clustermap.Epoch{}
+	f.editReport(restarted).SyncedEpoch = clustermap.Epoch{}
 	assert.Nil(t, f.planAfter(0).Job)
 	assert.Nil(t, f.planAfter(f.environment.RepairDelay).Job)
 	f.planAfter(catchUpTimeout)

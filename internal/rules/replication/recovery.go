@@ -19,7 +19,7 @@ type Replica interface {
 	IsJournalCaughtUp() bool
 	// SyncJournal returns once a quorum has granted polls that started after the call.
 	SyncJournal(ctx context.Context) error
-	// ConfirmBoots completes a lease.BootQuery. The calls to superseded processes of the peers then fail.
+	// ConfirmBoots completes a readbarrier.BootQuery. The calls to superseded processes of the peers then fail.
 	ConfirmBoots(ctx context.Context, placement *clustermap.Placement) error
 	// ApplyFreezeMark persists the committed route of a peer, which may be nil.
 	ApplyFreezeMark(route *clustermap.Route) error

@@ -92,8 +92,8 @@ func (m *model) getMargin(servers serverSet) int {
 	return margin
 }
 
-// selectLeased returns the members that reach a read quorum.
-func (m *model) selectLeased(servers serverSet) (leased serverSet) {
+// selectSynced returns the members that reach a read quorum.
+func (m *model) selectSynced(servers serverSet) (leased serverSet) {
 	serving := servers & m.serving
 	for index := range serving.iterateIndexes() {
 		if m.countSlots(serving&^m.cutTargets[index]) >= m.readQuorumSize {
@@ -120,7 +120,7 @@ func (m *model) isCertainlyReadable(servers serverSet) bool {
 	if !m.hasCutLinks {
 		return m.getMargin(servers) >= 0
 	}
-	leased := m.selectLeased(servers)
+	leased := m.selectSynced(servers)
 	return m.getMargin(servers&^m.serving|leased) >= 0 && m.hasCoordinator(servers, leased)
 }
 

@@ -68,7 +68,7 @@ func (v *Volume) assessWithQuorum(readQuorumSize int) Assessment {
 	if model.applyCutLinks(); model.hasCutLinks {
 		assessment.FailureTolerance = model.searchTolerance(margin)
 		assessment.IsLimitedByLinks = assessment.FailureTolerance < margin
-		assessment.IsReadable = model.hasCoordinator(model.all, model.selectLeased(model.all))
+		assessment.IsReadable = model.hasCoordinator(model.all, model.selectSynced(model.all))
 	}
 	for unchecked := model.all; unchecked != 0 && !assessment.DependsOnRack; {
 		name := v.Servers[unchecked.getFirstIndex()].Rack

@@ -16,7 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -76,7 +76,7 @@ func Open(ctx context.Context, n *node.Node, masters *leaderclient.Client, addre
 	if last.SupersededVersion == 0 || reclaimsID {
 		n.StartBoot(address, rack, last.EarlierVersions...)
 	} else {
-		n.Boot = lease.NewSupersededBoot(n.Map, clustermap.Server{ID: n.ID, Address: address, Rack: rack, Version: last.SupersededVersion})
+		n.Boot = readbarrier.NewSupersededBoot(n.Map, clustermap.Server{ID: n.ID, Address: address, Rack: rack, Version: last.SupersededVersion})
 	}
 	if last.HasRolledBackJournals {
 		n.Boot.MarkRolledBack()

@@ -19,9 +19,9 @@ type storedPeers struct {
 	SupersededVersion uint64 `cbor:"4,keyasint,omitempty"`
 	// HasPredecessor is the result of Predecessor.MayHavePermits.
 	HasPredecessor bool `cbor:"5,keyasint,omitempty"`
-	// EarlierVersions is the result of lease.Boot.ListEarlierVersions.
+	// EarlierVersions is the result of readbarrier.Boot.ListEarlierVersions.
 	EarlierVersions []uint64 `cbor:"6,keyasint,omitempty"`
-	// HasRolledBackJournals is the result of lease.Boot.HasRolledBackJournals.
+	// HasRolledBackJournals is the result of readbarrier.Boot.HasRolledBackJournals.
 	HasRolledBackJournals bool `cbor:"7,keyasint,omitempty"`
 	// RemovedServers lets masters that have lost their log learn of the removals again.
 	RemovedServers []clustermap.ServerID `cbor:"10,keyasint,omitempty"`

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
@@ -16,11 +16,11 @@ func startDiskCluster(b *testing.B) *testCluster {
 	return startCluster(b, clustermap.ShardCount, func() vfs.FS { return vfs.OS })
 }
 
-func BenchmarkAcquireLease(b *testing.B) {
+func BenchmarkWaitForBarrier(b *testing.B) {
 	table := startDiskCluster(b).tables[0]
 	b.ReportAllocs()
 	for b.Loop() {
-		if err := table.AcquireLease(b.Context(), testVolume); err != nil || table.IsDeleted(testPhoto) {
+		if err := table.WaitForBarrier(b.Context(), testVolume); err != nil || table.IsDeleted(testPhoto) {
 			b.Fatal(err)
 		}
 	}
@@ -28,9 +28,9 @@ func BenchmarkAcquireLease(b *testing.B) {
 
 func BenchmarkDelete(b *testing.B) {
 	table := startDiskCluster(b).tables[0]
-	time.Sleep(lease.Duration)
+	time.Sleep(readbarrier.Duration)
 	for id := testPhoto; b.Loop(); id.Key++ {
-		require.NoError(b, table.Delete(b.Context(), testVolume, lease.DeleteTarget{ID: id, RecordSize: 1}))
+		require.NoError(b, table.Delete(b.Context(), testVolume, readbarrier.DeleteTarget{ID: id, RecordSize: 1}))
 	}
 }
 

@@ -89,13 +89,13 @@ func (c *testCluster) waitUntil(condition func() bool) {
 func (c *testCluster) waitForLeases(tables ...*Table) {
 	c.t.Helper()
 	for _, table := range tables {
-		c.waitUntil(func() bool { return table.getStatus(c.placement.Volume).LeaseEpoch == c.placement.Epoch })
+		c.waitUntil(func() bool { return table.getStatus(c.placement.Volume).SyncedEpoch == c.placement.Epoch })
 	}
 }
 
 // readIsDeleted retries until the server has a lease, and then checks its journal.
 func (c *testCluster) readIsDeleted(table *Table, id photoid.ID) bool {
 	c.t.Helper()
-	c.waitUntil(func() bool { return table.AcquireLease(c.t.Context(), id.Volume) == nil })
+	c.waitUntil(func() bool { return table.WaitForBarrier(c.t.Context(), id.Volume) == nil })
 	return table.IsDeleted(id)
 }

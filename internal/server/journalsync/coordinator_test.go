@@ -15,7 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
@@ -35,7 +35,7 @@ func TestCoordinatorWithoutADiskFollowsANewEpoch(t *testing.T) {
 			c.commitEpoch(func(*clustermap.Placement) {})
 			c.waitForLeases(c.tables[:clustermap.ShardCount-1]...)
 			c.waitUntil(func() bool { return coordinator.CheckQuorumIsReachable(t.Context(), testVolume) == nil })
-			require.NoError(t, coordinator.Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1}))
+			require.NoError(t, coordinator.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 1}))
 			require.True(t, c.readIsDeleted(c.tables[0], testPhoto))
 		})
 	}
@@ -50,10 +50,10 @@ func TestCoordinatorBlamesTheVolumeOnlyIfFiveMembersAnswer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startParallelTest(t)
 			stopServers(c.tables[test.answeringCount:]...)
-			err := c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1})
+			err := c.tables[0].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 1})
 			require.ErrorIs(t, err, errcode.Unavailable)
 			require.Equal(t, test.expectedReason, errcode.Convert(err).Reason)
-			require.ErrorIs(t, c.tables[0].CheckQuorumIsReachable(t.Context(), testVolume), errcode.NoLease)
+			require.ErrorIs(t, c.tables[0].CheckQuorumIsReachable(t.Context(), testVolume), errcode.NotSynced)
 		})
 	}
 }
@@ -105,7 +105,7 @@ func TestCoordinatorAddsToFailedDisksOnlyMembersThatOthersCannotReach(t *testing
 			}
 			failWrites(faulty[:test.failedDiskCount]...)
 			stopServers(faulty[test.failedDiskCount+test.cutCount:]...)
-			err := c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1})
+			err := c.tables[0].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 1})
 			require.ErrorIs(t, err, errcode.Unavailable)
 			require.Equal(t, test.expectedReason, errcode.Convert(err).Reason)
 		})
@@ -115,7 +115,7 @@ func TestCoordinatorAddsToFailedDisksOnlyMembersThatOthersCannotReach(t *testing
 func TestCoordinatorBlamesTheVolumeIfMostDisksFail(t *testing.T) {
 	c := startParallelTest(t)
 	failWrites(c.tables[clustermap.ParityShardCount:clustermap.ShardCount]...)
-	require.ErrorIs(t, c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.NoQuorum)
+	require.ErrorIs(t, c.tables[0].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.NoQuorum)
 }
 
 func TestCoordinatorTellsHungDisksFromLinksThatPassOnlyPolls(t *testing.T) {
@@ -137,7 +137,7 @@ func TestCoordinatorTellsHungDisksFromLinksThatPassOnlyPolls(t *testing.T) {
 				})
 			}
 			require.False(t, c.readIsDeleted(c.tables[0], testPhoto))
-			err := c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1})
+			err := c.tables[0].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 1})
 			require.ErrorIs(t, err, errcode.Unavailable)
 			require.Equal(t, expectedReason, errcode.Convert(err).Reason)
 		})
@@ -149,10 +149,10 @@ func TestRepeatedDeleteOutlastsTheBatchThatItJoins(t *testing.T) {
 	faulty := c.tables[clustermap.QuorumSize-1 : clustermap.ShardCount]
 	failWrites(faulty...)
 	deletePhoto := func() error {
-		return c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1})
+		return c.tables[0].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 1})
 	}
 	repeatResult := make(chan error, 1)
-	time.AfterFunc(lease.QuorumTimeout-time.Second, func() { repeatResult <- deletePhoto() })
+	time.AfterFunc(readbarrier.QuorumTimeout-time.Second, func() { repeatResult <- deletePhoto() })
 	require.ErrorIs(t, deletePhoto(), errcode.NoQuorum)
 	getFS(faulty[0]).SetHook(nil)
 	require.NoError(t, <-repeatResult)

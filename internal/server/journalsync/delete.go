@@ -9,7 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -19,18 +19,18 @@ const maxReplyAge = 250 * time.Millisecond
 
 var errClosed = errcode.Unavailable.Errorf("server is shutting down")
 
-// deleteCoordinator runs the lease.DeleteQueue of a server on one goroutine.
+// deleteCoordinator runs the readbarrier.DeleteQueue of a server on one goroutine.
 type deleteCoordinator struct {
 	added   wait.Signal
 	replies chan []roundReply
 
 	// mutex guards the fields below, and is never held during I/O.
 	mutex          sync.Mutex
-	queue          lease.DeleteQueue
-	batches        map[*lease.Batch]*pendingBatch
+	queue          readbarrier.DeleteQueue
+	batches        map[*readbarrier.Batch]*pendingBatch
 	silenceReports silenceReports
 	// errorReplyTimes holds the time at which each server last replied to a round with an error.
-	errorReplyTimes map[clustermap.ServerID]lease.Instant
+	errorReplyTimes map[clustermap.ServerID]readbarrier.Instant
 }
 
 // pendingBatch is shared by the deletes of a batch and their retries.
@@ -54,19 +54,19 @@ func (p *pendingBatch) closeStored() {
 
 func newDeleteCoordinator() *deleteCoordinator {
 	return &deleteCoordinator{
-		added: wait.NewSignal(), replies: make(chan []roundReply), batches: map[*lease.Batch]*pendingBatch{},
-		silenceReports: silenceReports{}, errorReplyTimes: map[clustermap.ServerID]lease.Instant{},
+		added: wait.NewSignal(), replies: make(chan []roundReply), batches: map[*readbarrier.Batch]*pendingBatch{},
+		silenceReports: silenceReports{}, errorReplyTimes: map[clustermap.ServerID]readbarrier.Instant{},
 	}
 }
 
 // Delete returns nil once no read can return any of targets, which are photos of volume. The caller has checked
 // whether each exists. A local tombstone overrides its RecordSize and IsAbsent. The deletes continue after
 // ctx ends, so that a retry can join them.
-func (t *Table) Delete(ctx context.Context, volume clustermap.VolumeID, targets ...lease.DeleteTarget) error {
+func (t *Table) Delete(ctx context.Context, volume clustermap.VolumeID, targets ...readbarrier.DeleteTarget) error {
 	return t.deleteUntil(ctx, volume, targets, func(pending *pendingBatch) chan struct{} { return pending.done })
 }
 
-// CheckQuorumIsReachable fails like AcquireLease, long before lease.QuorumTimeout, which leaves the caller of a delete
+// CheckQuorumIsReachable fails like WaitForBarrier, long before readbarrier.QuorumTimeout, which leaves the caller of a delete
 // time for other coordinators. The replies to a sync suffice without its lease, because a coordinator needs no working disk.
 func (t *Table) CheckQuorumIsReachable(ctx context.Context, volume clustermap.VolumeID) error {
 	startTime := t.readClock() - maxReplyAge
@@ -78,16 +78,16 @@ func (t *Table) CheckQuorumIsReachable(ctx context.Context, volume clustermap.Vo
 	if hasQuorumReplied() {
 		return nil
 	}
-	if err := t.AcquireLease(ctx, volume); err != nil && !hasQuorumReplied() {
+	if err := t.WaitForBarrier(ctx, volume); err != nil && !hasQuorumReplied() {
 		return err
 	}
 	return nil
 }
 
 // deleteUntil starts or joins the deletes of targets, and waits for one stage of each of their batches. If it has
-// joined a batch that times out, it repeats the deletes for the rest of its own lease.QuorumTimeout.
-func (t *Table) deleteUntil(ctx context.Context, volume clustermap.VolumeID, targets []lease.DeleteTarget, getStage func(*pendingBatch) chan struct{}) error {
-	deadline := t.readClock() + lease.QuorumTimeout
+// joined a batch that times out, it repeats the deletes for the rest of its own readbarrier.QuorumTimeout.
+func (t *Table) deleteUntil(ctx context.Context, volume clustermap.VolumeID, targets []readbarrier.DeleteTarget, getStage func(*pendingBatch) chan struct{}) error {
+	deadline := t.readClock() + readbarrier.QuorumTimeout
 	var timeoutErr error
 	for timeoutErr == nil || t.readClock() < deadline {
 		batches, err := t.startOrJoinDeletes(volume, targets)
@@ -105,7 +105,7 @@ func (t *Table) deleteUntil(ctx context.Context, volume clustermap.VolumeID, tar
 }
 
 // waitForQuorums reports whether each of batches has its quorum or its outcome before deadline.
-func (t *Table) waitForQuorums(ctx context.Context, batches map[*pendingBatch]bool, deadline lease.Instant) bool {
+func (t *Table) waitForQuorums(ctx context.Context, batches map[*pendingBatch]bool, deadline readbarrier.Instant) bool {
 	ctx, cancel := context.WithTimeout(ctx, deadline-t.readClock())
 	defer cancel()
 	for pending := range batches {
@@ -139,10 +139,10 @@ func (t *Table) waitForStage(
 
 // StartDelete makes one attempt, in the background, to delete a needle whose ID no caller has received.
 func (t *Table) StartDelete(id photoid.ID, recordSize uint32) {
-	_, _ = t.startOrJoinDeletes(id.Volume, []lease.DeleteTarget{{ID: id, RecordSize: recordSize}}) // No acknowledgement depends on the result.
+	_, _ = t.startOrJoinDeletes(id.Volume, []readbarrier.DeleteTarget{{ID: id, RecordSize: recordSize}}) // No acknowledgement depends on the result.
 }
 
-func (t *Table) startOrJoinDeletes(volume clustermap.VolumeID, targets []lease.DeleteTarget) (map[*pendingBatch]bool, error) {
+func (t *Table) startOrJoinDeletes(volume clustermap.VolumeID, targets []readbarrier.DeleteTarget) (map[*pendingBatch]bool, error) {
 	placement := t.GetPlacement(volume)
 	if placement == nil || !placement.HasMember(t.node.ID) {
 		return nil, t.newNotMemberError(volume)
@@ -167,7 +167,7 @@ func (t *Table) startOrJoinDeletes(volume clustermap.VolumeID, targets []lease.D
 }
 
 // addDelete is called with mutex held.
-func (d *deleteCoordinator) addDelete(placement *clustermap.Placement, target lease.DeleteTarget) *pendingBatch {
+func (d *deleteCoordinator) addDelete(placement *clustermap.Placement, target readbarrier.DeleteTarget) *pendingBatch {
 	batch := d.queue.AddDelete(placement, target)
 	if d.batches[batch] == nil {
 		d.batches[batch] = &pendingBatch{
@@ -181,7 +181,7 @@ func (d *deleteCoordinator) addDelete(placement *clustermap.Placement, target le
 
 // runDeletes returns when the table is closed.
 func (t *Table) runDeletes() {
-	timer := time.NewTimer(lease.Never)
+	timer := time.NewTimer(readbarrier.Never)
 	defer timer.Stop()
 	for {
 		var replies []roundReply
@@ -197,7 +197,7 @@ func (t *Table) runDeletes() {
 }
 
 // advanceDeletes records replies, starts the calls that are due, and returns its next wake time.
-func (t *Table) advanceDeletes(replies []roundReply) lease.Instant {
+func (t *Table) advanceDeletes(replies []roundReply) readbarrier.Instant {
 	d := t.deletes
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -232,7 +232,7 @@ func (t *Table) advanceDeletes(replies []roundReply) lease.Instant {
 	}
 	for _, batch := range step.Finished {
 		pending := d.batches[batch]
-		if batch.Outcome == lease.TimedOut {
+		if batch.Outcome == readbarrier.TimedOut {
 			pending.err = t.newTimeoutError(batch, pending)
 		}
 		t.metrics.deletes[batch.Outcome].Add(float64(len(batch.Tombstones)))

@@ -14,7 +14,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
@@ -55,7 +55,7 @@ func startWithSilentMember(t *testing.T) (coordinator *Table, countCalls func() 
 func TestDeleteBoundsItsCallsToSilentMembers(t *testing.T) {
 	const maxCallCount = 3
 	coordinator, countCalls := startWithSilentMember(t)
-	require.ErrorIs(t, coordinator.Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.Unavailable)
+	require.ErrorIs(t, coordinator.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.Unavailable)
 	require.LessOrEqual(t, countCalls(), maxCallCount+maxPollCount)
 }
 
@@ -74,10 +74,10 @@ func TestRepeatedRoundsWaitForTheReplyOfASlowMember(t *testing.T) {
 
 func TestOnlyAMemberThatHasNotConfirmedGetsARepeatAtOnce(t *testing.T) {
 	placement := &clustermap.Placement{Epoch: clustermap.Epoch{Counter: 1}}
-	first, repeat := lease.BatchRound{Round: &lease.Round{Placement: placement}}, lease.BatchRound{Round: &lease.Round{Placement: placement, IsRepeat: true}}
+	first, repeat := readbarrier.BatchRound{Round: &readbarrier.Round{Placement: placement}}, readbarrier.BatchRound{Round: &readbarrier.Round{Placement: placement, IsRepeat: true}}
 	for epoch, isExpectedDue := range map[clustermap.Epoch]bool{placement.Epoch: false, {}: true} {
-		calls := memberCalls{unsentRounds: []lease.BatchRound{repeat}, isInFlight: true, resendTime: time.Now().Add(time.Hour)}
-		calls.recordReply(roundReply{rounds: []lease.BatchRound{first}, response: &protocol.TombstoneResponse{Epoch: epoch}})
+		calls := memberCalls{unsentRounds: []readbarrier.BatchRound{repeat}, isInFlight: true, resendTime: time.Now().Add(time.Hour)}
+		calls.recordReply(roundReply{rounds: []readbarrier.BatchRound{first}, response: &protocol.TombstoneResponse{Epoch: epoch}})
 		require.Equal(t, isExpectedDue, calls.isCallDue())
 		calls.unsentRounds = append(calls.unsentRounds, first)
 		require.True(t, calls.isCallDue())
@@ -101,7 +101,7 @@ func TestBatchesOfAllVolumesShareTheCallsToAMember(t *testing.T) {
 		placement := new(*c.placement)
 		placement.Volume += volume
 		for key := range photoid.Key(deleteCount) {
-			d.addDelete(placement, lease.DeleteTarget{ID: photoid.ID{Volume: placement.Volume, Key: key}})
+			d.addDelete(placement, readbarrier.DeleteTarget{ID: photoid.ID{Volume: placement.Volume, Key: key}})
 		}
 	}
 	d.mutex.Unlock()
@@ -127,7 +127,7 @@ func TestHungVolumeFailsNoDeleteThatSharesItsCalls(t *testing.T) {
 	}
 	d := c.tables[0].deletes
 	d.mutex.Lock()
-	failing, succeeding := d.addDelete(c.placement, lease.DeleteTarget{ID: photoid.ID{Volume: hungVolume}}), d.addDelete(healthy, lease.DeleteTarget{ID: testPhoto})
+	failing, succeeding := d.addDelete(c.placement, readbarrier.DeleteTarget{ID: photoid.ID{Volume: hungVolume}}), d.addDelete(healthy, readbarrier.DeleteTarget{ID: testPhoto})
 	d.mutex.Unlock()
 	<-failing.done
 	require.ErrorIs(t, failing.err, errcode.Unavailable)

@@ -6,14 +6,14 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // silenceReports holds, for a member that does not reply to the coordinator, the time at which each other server
 // has last reported that it cannot reach that member either.
-type silenceReports map[clustermap.ServerID]map[clustermap.ServerID]lease.Instant
+type silenceReports map[clustermap.ServerID]map[clustermap.ServerID]readbarrier.Instant
 
-func (s silenceReports) recordReply(reply roundReply, now lease.Instant) {
+func (s silenceReports) recordReply(reply roundReply, now readbarrier.Instant) {
 	if reply.err != nil {
 		return
 	}
@@ -24,17 +24,17 @@ func (s silenceReports) recordReply(reply roundReply, now lease.Instant) {
 			continue
 		}
 		if s[member] == nil {
-			s[member] = map[clustermap.ServerID]lease.Instant{}
+			s[member] = map[clustermap.ServerID]readbarrier.Instant{}
 		}
 		s[member][reply.server] = now
 	}
 }
 
 // isDown reports whether more servers fail to reach member than may be faulty themselves.
-func (s silenceReports) isDown(member clustermap.ServerID, now lease.Instant) bool {
+func (s silenceReports) isDown(member clustermap.ServerID, now readbarrier.Instant) bool {
 	reportCount := 0
 	for _, reportTime := range s[member] {
-		if now < reportTime+lease.QuorumTimeout {
+		if now < reportTime+readbarrier.QuorumTimeout {
 			reportCount++
 		}
 	}
@@ -64,7 +64,7 @@ func (t *Table) probeMembers(members []clustermap.ServerID) (silent []clustermap
 }
 
 // newTimeoutError is called with deletes.mutex held.
-func (t *Table) newTimeoutError(batch *lease.Batch, pending *pendingBatch) error {
+func (t *Table) newTimeoutError(batch *readbarrier.Batch, pending *pendingBatch) error {
 	err := errcode.Convert(errcode.Unavailable.Errorf("fewer than %d slots confirmed the delete: %s", clustermap.QuorumSize, pending.lastFailure))
 	if t.isVolumeAtFault(batch, pending) {
 		err.Reason = errcode.NoQuorum
@@ -75,18 +75,18 @@ func (t *Table) newTimeoutError(batch *lease.Batch, pending *pendingBatch) error
 // isVolumeAtFault reports whether the members that refuse rounds and those that are down prevent a quorum.
 // Another coordinator may reach a member that only this server cannot.
 // A member that answers polls and no round counts for neither, because a slow or lossy link passes small messages.
-func (t *Table) isVolumeAtFault(batch *lease.Batch, pending *pendingBatch) bool {
+func (t *Table) isVolumeAtFault(batch *readbarrier.Batch, pending *pendingBatch) bool {
 	faultyCount := 0
 	for _, server := range batch.GetPlacement().Holders() {
 		var calls memberCalls
 		if sent := pending.members[server]; sent != nil {
 			calls = *sent
 		}
-		isReachable := calls.hasReplied || t.hasRepliedWithin(server, lease.Duration)
+		isReachable := calls.hasReplied || t.hasRepliedWithin(server, readbarrier.Duration)
 		// A batch that has waited for the window relies on the rounds of the others.
 		confirmsOthers := !calls.hasFinishedCall && batch.StalledServers != nil && !slices.Contains(batch.StalledServers, server)
 		errorTime, hasErrorReply := t.deletes.errorReplyTimes[server]
-		hasFailedOthers := hasErrorReply && t.readClock() < errorTime+lease.QuorumTimeout
+		hasFailedOthers := hasErrorReply && t.readClock() < errorTime+readbarrier.QuorumTimeout
 		switch {
 		case calls.isAnswering || isReachable && confirmsOthers:
 		case calls.hasReplied || server == t.node.ID || hasFailedOthers, !isReachable && t.deletes.silenceReports.isDown(server, t.readClock()):

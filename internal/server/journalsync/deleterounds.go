@@ -13,7 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -23,7 +23,7 @@ const (
 	// One call per round would keep a slow cluster slow.
 	resendInterval = 1500 * time.Millisecond
 	// stallReplyDelay is the wait of a request with ReportsStall. The reply must arrive before the call's timeout.
-	stallReplyDelay = lease.Duration * 3 / 4
+	stallReplyDelay = readbarrier.Duration * 3 / 4
 	// maxConcurrentAppendCount bounds the journal syncs of one call.
 	maxConcurrentAppendCount = 16
 )
@@ -34,7 +34,7 @@ var errWriteStalled = errcode.Unavailable.Errorf("the journal write has not fini
 type memberCalls struct {
 	// unsentRounds have one placement, and so one request. A single call delivers it for all of them,
 	// because a round needs a quorum by itself, and slow members would each skip different ones.
-	unsentRounds []lease.BatchRound
+	unsentRounds []readbarrier.BatchRound
 	isInFlight   bool
 	// resendTime is zero unless the member has confirmed the last call, or has yet to answer it.
 	resendTime time.Time
@@ -47,7 +47,7 @@ type memberCalls struct {
 }
 
 func (c *memberCalls) isCallDue() bool {
-	isNew := func(round lease.BatchRound) bool { return !round.IsRepeat }
+	isNew := func(round readbarrier.BatchRound) bool { return !round.IsRepeat }
 	return len(c.unsentRounds) > 0 && !c.isInFlight && (time.Until(c.resendTime) <= 0 || slices.ContainsFunc(c.unsentRounds, isNew))
 }
 
@@ -64,14 +64,14 @@ func (c *memberCalls) recordReply(reply roundReply) {
 
 // roundRequest is the part of a call that belongs to one batch.
 type roundRequest struct {
-	rounds            []lease.BatchRound
+	rounds            []readbarrier.BatchRound
 	encodedTombstones []byte
 	unanswered        []clustermap.ServerID
 	reportsStall      bool
 }
 
 type roundReply struct {
-	rounds   []lease.BatchRound
+	rounds   []readbarrier.BatchRound
 	server   clustermap.ServerID
 	response *protocol.TombstoneResponse
 	err      error
@@ -82,8 +82,8 @@ type roundReply struct {
 	unanswered []clustermap.ServerID
 }
 
-func (p *pendingBatch) queueRound(round lease.BatchRound) {
-	isObsolete := func(unsent lease.BatchRound) bool { return unsent.Placement != round.Placement }
+func (p *pendingBatch) queueRound(round readbarrier.BatchRound) {
+	isObsolete := func(unsent readbarrier.BatchRound) bool { return unsent.Placement != round.Placement }
 	for _, server := range round.Placement.Holders() {
 		if p.members[server] == nil {
 			p.members[server] = &memberCalls{hasTimedOut: round.HasStalledDirectory(server)}
@@ -170,7 +170,7 @@ func (t *Table) sendTombstones(server clustermap.ServerID, requests *[]protocol.
 	if server == t.node.ID {
 		return t.handleStoreTombstones(t.lifetime, nil, requests)
 	}
-	results, err := protocol.StoreTombstones.CallWithTimeout(t.lifetime, lease.Duration, t.node.Client, t.node.GetPeer(server), requests)
+	results, err := protocol.StoreTombstones.CallWithTimeout(t.lifetime, readbarrier.Duration, t.node.Client, t.node.GetPeer(server), requests)
 	if err == nil && len(*results) != len(*requests) {
 		err = errcode.Internal.Errorf("reply has %d results, expected %d", len(*results), len(*requests))
 	}

@@ -11,14 +11,14 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
 func TestHungDirectoryFailsNoWaitingDeleteInAnotherDirectory(t *testing.T) {
-	verifyDeleteBesideHungDirectory(t, 200, lease.QuorumTimeout+time.Second)
+	verifyDeleteBesideHungDirectory(t, 200, readbarrier.QuorumTimeout+time.Second)
 }
 
 // In the order of their arrival, the batches of the hung directory would take about 50 s.
@@ -55,7 +55,7 @@ func verifyDeleteBesideHungDirectory(t *testing.T, volumeCount int, hangDuration
 			workingID = id
 		}
 	}
-	require.Greater(t, len(hungIDs), volumeCount/3, "the hung volumes must fill the window for longer than lease.QuorumTimeout")
+	require.Greater(t, len(hungIDs), volumeCount/3, "the hung volumes must fill the window for longer than readbarrier.QuorumTimeout")
 	for _, table := range c.tables {
 		c.waitUntil(func() bool { return table.IsCaughtUp(workingID.Volume) })
 	}
@@ -73,6 +73,6 @@ func verifyDeleteBesideHungDirectory(t *testing.T, volumeCount int, hangDuration
 	for _, id := range hungIDs {
 		c.tables[0].StartDelete(id, 1)
 	}
-	require.NoError(t, c.tables[0].Delete(t.Context(), workingID.Volume, lease.DeleteTarget{ID: workingID, RecordSize: 1}))
+	require.NoError(t, c.tables[0].Delete(t.Context(), workingID.Volume, readbarrier.DeleteTarget{ID: workingID, RecordSize: 1}))
 	return time.Since(startTime)
 }

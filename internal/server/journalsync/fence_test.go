@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
@@ -51,8 +51,8 @@ func TestBlockedFenceDelaysOnlyTheCatchUp(t *testing.T) {
 			for _, table := range c.tables {
 				require.NoError(t, table.ApplyRoute(&clustermap.Route{Placement: &other}))
 			}
-			time.Sleep(lease.Duration)
-			require.NoError(t, slow.AcquireLease(t.Context(), testVolume), "a volume that had caught up has lost its lease")
+			time.Sleep(readbarrier.Duration)
+			require.NoError(t, slow.WaitForBarrier(t.Context(), testVolume), "a volume that had caught up has lost its lease")
 			require.False(t, slow.IsCaughtUp(other.Volume), "a volume has caught up before the fence is durable")
 			releaseFence()
 			c.waitUntil(func() bool { return slow.IsCaughtUp(other.Volume) })

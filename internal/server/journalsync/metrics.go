@@ -4,16 +4,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 type metrics struct {
-	polls, pollFailures       prometheus.Counter
-	receivedTombstones        prometheus.Counter
-	leaseWaits, leaseFailures prometheus.Counter
-	journalErrors             prometheus.Counter
-	deleteBatches             prometheus.Counter
-	deletes                   map[lease.Outcome]prometheus.Counter
+	polls, pollFailures           prometheus.Counter
+	receivedTombstones            prometheus.Counter
+	barrierWaits, barrierFailures prometheus.Counter
+	journalErrors                 prometheus.Counter
+	deleteBatches                 prometheus.Counter
+	deletes                       map[readbarrier.Outcome]prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -28,14 +28,14 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		polls:              newCounter("bellstore_sync_polls_total", "Polls sent to peers."),
 		pollFailures:       newCounter("bellstore_sync_poll_failures_total", "Polls that failed or timed out."),
 		receivedTombstones: newCounter("bellstore_sync_tombstones_total", "Tombstones received in replies to polls."),
-		leaseWaits:         newCounter("bellstore_lease_waits_total", "Lease checks that waited for a sync."),
-		leaseFailures:      newCounter("bellstore_lease_failures_total", "Lease checks that ended without a lease."),
+		barrierWaits:       newCounter("bellstore_lease_waits_total", "Lease checks that waited for a sync."),
+		barrierFailures:    newCounter("bellstore_lease_failures_total", "Lease checks that ended without a lease."),
 		journalErrors:      newCounter("bellstore_journal_write_errors_total", "Journal updates that could not be persisted."),
 		deleteBatches:      newCounter("bellstore_delete_batches_total", "Batches in which this server coordinated its deletes."),
-		deletes: map[lease.Outcome]prometheus.Counter{
-			lease.ConfirmedByAll: deletes.WithLabelValues("confirmed_by_all"),
-			lease.LeasesExpired:  deletes.WithLabelValues("leases_expired"),
-			lease.TimedOut:       deletes.WithLabelValues("timed_out"),
+		deletes: map[readbarrier.Outcome]prometheus.Counter{
+			readbarrier.ConfirmedByAll: deletes.WithLabelValues("confirmed_by_all"),
+			readbarrier.LeasesExpired:  deletes.WithLabelValues("leases_expired"),
+			readbarrier.TimedOut:       deletes.WithLabelValues("timed_out"),
 		},
 	}
 }

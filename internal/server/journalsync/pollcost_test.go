@@ -56,7 +56,7 @@ func (c *sharedCluster) keepLeasesWarm(ctx context.Context) {
 	for ctx.Err() == nil {
 		for index, members := range c.members {
 			for _, table := range members {
-				_ = table.AcquireLease(ctx, testVolume+1+clustermap.VolumeID(index)) // Only the renewals matter.
+				_ = table.WaitForBarrier(ctx, testVolume+1+clustermap.VolumeID(index)) // Only the renewals matter.
 			}
 		}
 		wait.Sleep(ctx, time.Second)
@@ -116,7 +116,7 @@ func BenchmarkReadsWithoutSenderTime(b *testing.B) {
 			for range readerCount {
 				readers.Go(func() {
 					for startedCount.Add(1) <= int64(b.N) {
-						assert.NoError(b, table.AcquireLease(b.Context(), volumes[rand.IntN(len(volumes))]))
+						assert.NoError(b, table.WaitForBarrier(b.Context(), volumes[rand.IntN(len(volumes))]))
 					}
 				})
 			}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -19,7 +19,7 @@ const (
 
 // callPeer repeats a late poll on another connection if reads have no other member to turn to. One lost packet
 // would stall them all. Any copy's reply is as good as the first's, because each is sent after the poll's start.
-func (t *Table) callPeer(ctx context.Context, peer transport.Peer, poll *lease.Poll) (*protocol.SyncResponse, error) {
+func (t *Table) callPeer(ctx context.Context, peer transport.Peer, poll *readbarrier.Poll) (*protocol.SyncResponse, error) {
 	if !poll.IsNeededForQuorum {
 		return protocol.Sync.Call(ctx, t.node.Client, peer, poll.Request)
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/test/knownbug"
 )
 
@@ -24,7 +24,7 @@ func startBareQuorum(t *testing.T, delayPoll func(context.Context)) *Table {
 	stopServers(c.tables[clustermap.QuorumSize:]...)
 	// The renewals after a read find the stopped members.
 	c.readIsDeleted(reader, testPhoto)
-	time.Sleep(lease.Duration)
+	time.Sleep(readbarrier.Duration)
 	protocol.Sync.Handle(peer.node.Server, func(ctx context.Context, call *transport.Call, request *protocol.SyncRequest) (*protocol.SyncResponse, error) {
 		isAwaited := slices.ContainsFunc(request.Queries, func(query protocol.JournalQuery) bool { return query.IsAwaited })
 		if request.Sender.ID == reader.node.ID && isAwaited {
@@ -39,7 +39,7 @@ func TestSyncWithoutASpareMemberOutlastsRepeatedRetransmissions(t *testing.T) {
 	reader := startBareQuorum(t, func(context.Context) { time.Sleep(1400 * time.Millisecond) })
 	knownbug.ExpectFailure(t, "K150", func() error {
 		// A renewal that happens to start after a read has arrived can answer one of them.
-		return errors.Join(reader.AcquireLease(t.Context(), testVolume), reader.AcquireLease(t.Context(), testVolume))
+		return errors.Join(reader.WaitForBarrier(t.Context(), testVolume), reader.WaitForBarrier(t.Context(), testVolume))
 	})
 }
 
@@ -51,6 +51,6 @@ func TestSyncWithoutASpareMemberSurvivesAStalledConnection(t *testing.T) {
 		}
 	})
 	for !hasStalled.Load() {
-		require.NoError(t, reader.AcquireLease(t.Context(), testVolume))
+		require.NoError(t, reader.WaitForBarrier(t.Context(), testVolume))
 	}
 }

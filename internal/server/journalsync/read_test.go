@@ -9,18 +9,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // startUnansweredRead returns a table without pollers, and a read that waits for its sync.
-func startUnansweredRead() (*Table, lease.Read) {
+func startUnansweredRead() (*Table, readbarrier.Read) {
 	placement := &clustermap.Placement{Volume: testVolume}
 	for slot := range placement.Members {
 		placement.Members[slot] = clustermap.ServerID(slot + 1)
 	}
-	member := lease.NewMember(lease.NewBoot(clustermap.NewMap(), clustermap.Server{ID: placement.Members[0]}, 1, time.Now().UnixNano), nil)
+	member := readbarrier.NewMember(readbarrier.NewBoot(clustermap.NewMap(), clustermap.Server{ID: placement.Members[0]}, 1, time.Now().UnixNano), nil)
 	member.LoadJournal(tombstone.State{Placement: placement})
 	read, _ := member.StartRead(testVolume, 0)
 	member.TakeActions()
@@ -53,7 +53,7 @@ func TestSyncWaitEndsEarlyOnlyIfWritesAreStalled(t *testing.T) {
 				}
 				time.Sleep(testCase.readDelay)
 				startTime := time.Now()
-				require.Equal(t, lease.Waiting, table.waitForSync(t.Context(), testVolume, read))
+				require.Equal(t, readbarrier.Waiting, table.waitForSync(t.Context(), testVolume, read))
 				require.Equal(t, testCase.expectedWait, time.Since(startTime))
 			})
 		})
@@ -74,7 +74,7 @@ func TestSyncWaitEndsAfterOneRetryOfAFailingQuorum(t *testing.T) {
 		startTime := time.Now()
 		read, _ := table.member.StartRead(testVolume, table.readClock())
 		table.member.TakeActions()
-		require.Equal(t, lease.Waiting, table.waitForSync(t.Context(), testVolume, read))
+		require.Equal(t, readbarrier.Waiting, table.waitForSync(t.Context(), testVolume, read))
 		require.Equal(t, 200*time.Millisecond, time.Since(startTime))
 	})
 }
@@ -86,7 +86,7 @@ func TestFailedWriteEndsOnlyTheSyncWaitsInProgress(t *testing.T) {
 		time.AfterFunc(time.Millisecond, func() { _ = table.runWrite(failingWrite) })
 		for _, expectedWait := range []time.Duration{stallCheckInterval, syncWaitTimeout} {
 			startTime := time.Now()
-			require.Equal(t, lease.Waiting, table.waitForSync(t.Context(), testVolume, read))
+			require.Equal(t, readbarrier.Waiting, table.waitForSync(t.Context(), testVolume, read))
 			require.Equal(t, expectedWait, time.Since(startTime))
 		}
 	})
@@ -99,9 +99,9 @@ func TestLeaseServesNoReadAfterASuspend(t *testing.T) {
 	require.False(t, c.readIsDeleted(suspended, testPhoto))
 	suspendTime := time.Now()
 	stopServers(suspended)
-	require.NoError(t, c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}))
+	require.NoError(t, c.tables[0].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 100}))
 	suspended.startTime = suspended.startTime.Add(time.Since(suspendTime))
 
-	err := suspended.AcquireLease(t.Context(), testVolume)
+	err := suspended.WaitForBarrier(t.Context(), testVolume)
 	require.True(t, err != nil || suspended.IsDeleted(testPhoto), "the server has a lease and lacks an acknowledged tombstone")
 }

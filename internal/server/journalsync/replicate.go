@@ -11,7 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -34,7 +34,7 @@ func (t *Table) ReplicateTombstones(ctx context.Context, volume clustermap.Volum
 	if len(pages) == 0 {
 		return nil
 	}
-	return wait.Retry(ctx, lease.QuorumTimeout, replicationRetryInterval, func() (bool, error) {
+	return wait.Retry(ctx, readbarrier.QuorumTimeout, replicationRetryInterval, func() (bool, error) {
 		placement := t.GetPlacement(volume)
 		if placement == nil || !placement.HasMember(t.node.ID) {
 			return false, t.newNotMemberError(volume)
@@ -48,7 +48,7 @@ func (t *Table) ReplicateTombstones(ctx context.Context, volume clustermap.Volum
 // the members that confirm under the epoch and the boot ID with which they stored pages.
 func (t *Table) runReplicationRounds(ctx context.Context, placement *clustermap.Placement, pages [][]byte) error {
 	// The clock of deletion stays at zero, so it starts another round only for a quorum or a newer epoch.
-	deletion := lease.NewDeletion(placement, 0)
+	deletion := readbarrier.NewDeletion(placement, 0)
 	firstRound := deletion.Advance(0).Round
 	lastFailure := "members are catching up or have another epoch"
 	for reply := range t.streamPages(ctx, placement, pages) {
@@ -85,7 +85,7 @@ func (t *Table) streamPages(ctx context.Context, placement *clustermap.Placement
 	return parallel.Stream(holders, func(server clustermap.ServerID) (last *protocol.TombstoneResponse, err error) {
 		for _, page := range pages {
 			// CallBlocking bounds the call to the local member, whose disk may hang.
-			callCtx, cancel := context.WithTimeout(ctx, lease.Duration)
+			callCtx, cancel := context.WithTimeout(ctx, readbarrier.Duration)
 			results, err := wait.CallBlocking(callCtx, 0, func() (*[]protocol.TombstoneResult, error) {
 				return t.sendTombstones(server, &[]protocol.TombstoneRequest{{Route: route, Tombstones: page}})
 			})

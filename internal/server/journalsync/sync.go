@@ -7,7 +7,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -35,8 +35,8 @@ func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
 	case <-t.lifetime.Done():
 	}
 	for t.lifetime.Err() == nil {
-		var poll *lease.Poll
-		var dueTime lease.Instant
+		var poll *readbarrier.Poll
+		var dueTime readbarrier.Instant
 		t.applyEvent(func() { poll, dueTime = t.member.StartPoll(peer, t.readClock()) })
 		if poll == nil {
 			signal.Wait(t.lifetime, dueTime-t.readClock())
@@ -55,8 +55,8 @@ func (t *Table) runPoller(peer clustermap.ServerID, signal wait.Signal) {
 }
 
 // sendPoll abandons the call and repeats it whenever the address of the peer changes.
-func (t *Table) sendPoll(id clustermap.ServerID, poll *lease.Poll) (*protocol.SyncResponse, error) {
-	deadline := time.Now().Add(lease.PollTimeout)
+func (t *Table) sendPoll(id clustermap.ServerID, poll *readbarrier.Poll) (*protocol.SyncResponse, error) {
+	deadline := time.Now().Add(readbarrier.PollTimeout)
 	for {
 		peer := t.node.GetPeer(id)
 		ctx, cancel := context.WithDeadline(t.lifetime, deadline)
@@ -90,7 +90,7 @@ func (t *Table) restoreFence(response *protocol.SyncResponse) {
 	}
 	t.startTask(func() {
 		for t.node.Directories.RaiseFence(fence) != nil {
-			if !wait.Sleep(t.lifetime, lease.PollTimeout) {
+			if !wait.Sleep(t.lifetime, readbarrier.PollTimeout) {
 				return
 			}
 		}
@@ -99,7 +99,7 @@ func (t *Table) restoreFence(response *protocol.SyncResponse) {
 }
 
 // finishPoll applies the deltas that are durable within pollWriteTimeout, and each other one when its write ends.
-func (t *Table) finishPoll(poll *lease.Poll, response *protocol.SyncResponse) {
+func (t *Table) finishPoll(poll *readbarrier.Poll, response *protocol.SyncResponse) {
 	var durable []protocol.JournalDelta
 	var writes []journalWrite
 	isFinished := false
@@ -172,7 +172,7 @@ func (t *Table) handleSync(_ context.Context, _ *transport.Call, request *protoc
 	for index := range response.Deltas {
 		delta := &response.Deltas[index]
 		// A failure after pollWriteTimeout is reported to the next poll, which an active volume sends within a lease duration.
-		delta.HasFailedWrite = !delta.IsCaughtUp && t.hasFailedWriteSince(delta.Volume, time.Now().Add(-lease.Duration))
+		delta.HasFailedWrite = !delta.IsCaughtUp && t.hasFailedWriteSince(delta.Volume, time.Now().Add(-readbarrier.Duration))
 	}
 	response.Fence = t.node.Directories.Fence()
 	return response, nil

@@ -1,4 +1,4 @@
-// Package journalsync runs the state machines of package lease on a server: it adds the journals,
+// Package journalsync runs the state machines of package readbarrier on a server: it adds the journals,
 // the RPCs, the timers and the locking.
 package journalsync
 
@@ -13,7 +13,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
@@ -47,7 +47,7 @@ type Table struct {
 
 	// mutex guards the fields below, and is never held during I/O.
 	mutex   sync.RWMutex
-	member  *lease.Member
+	member  *readbarrier.Member
 	pollers map[clustermap.ServerID]wait.Signal
 	// readWakeups holds a channel for each volume with waiting reads. Closing it wakes them all.
 	readWakeups     map[clustermap.VolumeID]chan struct{}
@@ -67,7 +67,7 @@ func Open(n *node.Node) (*Table, error) {
 		node: n, journals: journals, metrics: newMetrics(n.Metrics), startTime: time.Now(),
 		syncErrorLog:      rate.Sometimes{Interval: time.Minute},
 		started:           make(chan struct{}),
-		member:            lease.NewMember(n.Boot, n.Map.BuildRoute),
+		member:            readbarrier.NewMember(n.Boot, n.Map.BuildRoute),
 		pollers:           map[clustermap.ServerID]wait.Signal{},
 		readWakeups:       map[clustermap.VolumeID]chan struct{}{},
 		deletes:           newDeleteCoordinator(),
@@ -115,7 +115,7 @@ func (t *Table) Close() error {
 
 // readClock uses the runtime's monotonic clock, which needs no system call. It stops during a
 // suspend, which the protocol treats like any other frozen clock.
-func (t *Table) readClock() lease.Instant { return time.Since(t.startTime) }
+func (t *Table) readClock() readbarrier.Instant { return time.Since(t.startTime) }
 
 // startTask runs task in the background unless the table is closed. The caller holds mutex.
 func (t *Table) startTask(task func()) {
@@ -155,7 +155,7 @@ func (t *Table) applyEvent(event func()) {
 	}
 }
 
-func (t *Table) getStatus(volume clustermap.VolumeID) lease.Status {
+func (t *Table) getStatus(volume clustermap.VolumeID) readbarrier.Status {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.member.GetStatus(volume)
@@ -209,7 +209,7 @@ func (t *Table) HighestIncarnation() (incarnation uint64) {
 // FillReport sets the journal's fields of report.
 func (t *Table) FillReport(report *protocol.VolumeReport) {
 	if status := t.getStatus(report.Volume); status.Placement != nil {
-		report.Epoch, report.LeaseEpoch, report.DeletedBytes = status.Placement.Epoch, status.LeaseEpoch, status.DeletedBytes
+		report.Epoch, report.SyncedEpoch, report.DeletedBytes = status.Placement.Epoch, status.SyncedEpoch, status.DeletedBytes
 		report.DeletedCount, report.HasUploadMark, report.HasDamagedJournal = status.DeletedCount, t.HasUploadMark(report.Volume), status.IsDamaged
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
@@ -34,7 +34,7 @@ func TestDeleteSurvivesAPowerLossWithFourOldDisks(t *testing.T) {
 		disks = append(disks, getFS(table).Crash())
 	}
 	wasDeleted, _ := c.tables[5].SnapshotTombstones(testVolume)
-	require.NoError(t, c.tables[5].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}))
+	require.NoError(t, c.tables[5].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 100}))
 	require.False(t, wasDeleted(testPhoto))
 	for _, table := range c.tables[4:14] {
 		disks = append(disks, getFS(table).Crash())
@@ -52,7 +52,7 @@ func TestDeleteSurvivesAPowerLossWithFourOldDisks(t *testing.T) {
 		require.Zero(t, table.GetMemberEpoch(testVolume, slot+1))
 		report := protocol.VolumeReport{Volume: testVolume}
 		table.FillReport(&report)
-		require.Equal(t, protocol.VolumeReport{Volume: testVolume, Epoch: c.placement.Epoch, LeaseEpoch: c.placement.Epoch, DeletedBytes: 100, DeletedCount: 1}, report)
+		require.Equal(t, protocol.VolumeReport{Volume: testVolume, Epoch: c.placement.Epoch, SyncedEpoch: c.placement.Epoch, DeletedBytes: 100, DeletedCount: 1}, report)
 		isDeleted, log := table.SnapshotTombstones(testVolume)
 		require.True(t, isDeleted(testPhoto))
 		require.EqualValues(t, 100, log.DeletedBytes)
@@ -65,11 +65,11 @@ func TestRetryJoinsTheDeleteInProgress(t *testing.T) {
 	table, startTime := c.tables[0], time.Now()
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, table.Delete(canceled, testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}), errcode.Unavailable)
+	require.ErrorIs(t, table.Delete(canceled, testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 100}), errcode.Unavailable)
 	c.waitUntil(func() bool { return table.IsDeleted(testPhoto) })
-	require.NoError(t, table.Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 0}))
-	require.GreaterOrEqual(t, time.Since(startTime), lease.Duration)
-	require.EqualValues(t, 1, testutil.ToFloat64(table.metrics.deletes[lease.LeasesExpired]))
+	require.NoError(t, table.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 0}))
+	require.GreaterOrEqual(t, time.Since(startTime), readbarrier.Duration)
+	require.EqualValues(t, 1, testutil.ToFloat64(table.metrics.deletes[readbarrier.LeasesExpired]))
 }
 
 func TestNineMembersAnswerNoReadAndNoDeleteButBecomeReady(t *testing.T) {
@@ -77,9 +77,9 @@ func TestNineMembersAnswerNoReadAndNoDeleteButBecomeReady(t *testing.T) {
 	stopServers(c.tables[8:]...)
 	table := c.startServer(getFS(c.tables[8]).Crash())
 	require.False(t, table.IsReady())
-	require.ErrorIs(t, table.AcquireLease(t.Context(), testVolume), errcode.NoLease)
-	require.ErrorIs(t, c.tables[0].AcquireLease(t.Context(), testVolume), errcode.NoLease)
-	require.ErrorIs(t, c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}), errcode.Unavailable)
+	require.ErrorIs(t, table.WaitForBarrier(t.Context(), testVolume), errcode.NotSynced)
+	require.ErrorIs(t, c.tables[0].WaitForBarrier(t.Context(), testVolume), errcode.NotSynced)
+	require.ErrorIs(t, c.tables[0].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 100}), errcode.Unavailable)
 	c.waitUntil(table.IsReady)
 	require.False(t, table.IsCaughtUp(testVolume))
 }
@@ -93,9 +93,9 @@ func TestConcurrentDeletesStayDeletedAcrossEpochsAndAFullDisk(t *testing.T) {
 	for index := range 26 {
 		deletes.Go(func() {
 			id := photoid.ID{Volume: testVolume, Key: photoid.Key(index), Cookie: testPhoto.Cookie}
-			assert.NoError(t, c.tables[index%13].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: id, RecordSize: 1}))
+			assert.NoError(t, c.tables[index%13].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: id, RecordSize: 1}))
 			for _, table := range c.tables {
-				if table.AcquireLease(t.Context(), testVolume) == nil {
+				if table.WaitForBarrier(t.Context(), testVolume) == nil {
 					assert.True(t, table.IsDeleted(id))
 				}
 			}
@@ -106,14 +106,14 @@ func TestConcurrentDeletesStayDeletedAcrossEpochsAndAFullDisk(t *testing.T) {
 		}
 	}
 	deletes.Wait()
-	require.ErrorIs(t, full.AcquireLease(t.Context(), testVolume), errcode.NoLease)
+	require.ErrorIs(t, full.WaitForBarrier(t.Context(), testVolume), errcode.NotSynced)
 	getFS(full).SetCapacity(memfs.DefaultCapacity)
 	require.True(t, c.readIsDeleted(full, testPhoto))
 }
 
 func TestDamagedJournalCatchesUpFromPeers(t *testing.T) {
 	c := startParallelTest(t)
-	require.NoError(t, c.tables[0].Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 100}))
+	require.NoError(t, c.tables[0].Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 100}))
 	stopServers(c.tables[0])
 	disk := getFS(c.tables[0]).Crash()
 	require.NoError(t, vfs.ReplaceFile(disk, "/data/journals/00000001.journal", []byte("not a journal")))
@@ -143,8 +143,8 @@ func TestOldRouteDoesNotRestoreADroppedJournal(t *testing.T) {
 	require.Nil(t, source.GetPlacement(testVolume))
 	require.Empty(t, source.ListVolumes())
 	require.EqualValues(t, 3, source.HighestIncarnation())
-	require.ErrorIs(t, source.AcquireLease(t.Context(), testVolume), errcode.Moved)
-	require.ErrorIs(t, source.Delete(t.Context(), testVolume, lease.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.Moved)
+	require.ErrorIs(t, source.WaitForBarrier(t.Context(), testVolume), errcode.Moved)
+	require.ErrorIs(t, source.Delete(t.Context(), testVolume, readbarrier.DeleteTarget{ID: testPhoto, RecordSize: 1}), errcode.Moved)
 }
 
 func TestPollFollowsAnAddressChangeAwayFromASilentAddress(t *testing.T) {
@@ -156,7 +156,7 @@ func TestPollFollowsAnAddressChangeAwayFromASilentAddress(t *testing.T) {
 	sender.node.Map.MergeServers(clustermap.Server{ID: receiver.ID, Address: silent.Addr().String(), Version: receiver.Version + 1})
 	result := make(chan error)
 	go func() {
-		_, err := sender.sendPoll(receiver.ID, &lease.Poll{Request: &protocol.SyncRequest{Sender: sender.node.Self()}})
+		_, err := sender.sendPoll(receiver.ID, &readbarrier.Poll{Request: &protocol.SyncRequest{Sender: sender.node.Self()}})
 		result <- err
 	}()
 	connection, err := silent.Accept()

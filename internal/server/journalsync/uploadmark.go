@@ -5,7 +5,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // getUploadMark returns the ID whose tombstone records that a volume has acknowledged an upload. As a
@@ -19,7 +19,7 @@ func (t *Table) HasUploadMark(volume clustermap.VolumeID) bool {
 
 // StoreUploadMark returns nil once a quorum has the mark. It does not wait for the leases that lack it to expire.
 func (t *Table) StoreUploadMark(ctx context.Context, volume clustermap.VolumeID) error {
-	return t.deleteUntil(ctx, volume, []lease.DeleteTarget{{ID: getUploadMark(volume), IsUrgent: true}}, func(pending *pendingBatch) chan struct{} { return pending.stored })
+	return t.deleteUntil(ctx, volume, []readbarrier.DeleteTarget{{ID: getUploadMark(volume), IsUrgent: true}}, func(pending *pendingBatch) chan struct{} { return pending.stored })
 }
 
 // MustDelayFirstUpload reports whether an empty volume waits for members to catch up. They give no grant

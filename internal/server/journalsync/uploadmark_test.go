@@ -12,7 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
@@ -30,7 +30,7 @@ func TestMemberThatCannotCreateItsJournalDoesNotDelayTheFirstUpload(t *testing.T
 			c.commitEpoch(func(placement *clustermap.Placement) { placement.Volume++ })
 			primary, volume := c.tables[0], c.placement.Volume
 			c.waitUntil(func() bool {
-				return primary.AcquireLease(t.Context(), volume) == nil && !primary.MustDelayFirstUpload(volume)
+				return primary.WaitForBarrier(t.Context(), volume) == nil && !primary.MustDelayFirstUpload(volume)
 			})
 		})
 	}
@@ -57,17 +57,17 @@ func TestMembersThatAreCreatingTheirJournalsGiveGrantsAndConfirmNothing(t *testi
 	}
 	volume := c.createVolume()
 	c.waitUntil(func() bool {
-		return primary.AcquireLease(t.Context(), volume) == nil && !primary.MustDelayFirstUpload(volume)
+		return primary.WaitForBarrier(t.Context(), volume) == nil && !primary.MustDelayFirstUpload(volume)
 	})
 	require.NoError(t, primary.StoreUploadMark(t.Context(), volume))
 
 	stopServers(stopped...)
 	require.True(t, c.readIsDeleted(primary, getUploadMark(volume)), "the lease needs the grants of all hung members")
 	id := photoid.ID{Volume: volume, Key: testPhoto.Key}
-	require.Error(t, primary.Delete(t.Context(), volume, lease.DeleteTarget{ID: id, RecordSize: 1}), "only 6 members have a journal")
+	require.Error(t, primary.Delete(t.Context(), volume, readbarrier.DeleteTarget{ID: id, RecordSize: 1}), "only 6 members have a journal")
 	for _, table := range hung {
 		require.Nil(t, table.GetPlacement(volume))
-		require.ErrorIs(t, table.AcquireLease(t.Context(), volume), errcode.Moved)
+		require.ErrorIs(t, table.WaitForBarrier(t.Context(), volume), errcode.Moved)
 	}
 	endHang()
 	for _, table := range hung {
@@ -91,6 +91,6 @@ func TestTombstoneOfAPeerRepeatsAFailedJournalCreation(t *testing.T) {
 	require.NoError(t, primary.StoreUploadMark(t.Context(), volume))
 	isFull.Store(false)
 	// The reads of another volume make the server poll.
-	c.waitUntil(func() bool { return full.AcquireLease(t.Context(), testVolume) == nil && full.HasUploadMark(volume) })
+	c.waitUntil(func() bool { return full.WaitForBarrier(t.Context(), testVolume) == nil && full.HasUploadMark(volume) })
 	require.Equal(t, c.placement.Epoch, full.GetJournalState(volume).Placement.Epoch)
 }

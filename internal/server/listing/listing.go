@@ -59,14 +59,14 @@ func (s *Service) Register() {
 func (s *Service) listPage(ctx context.Context, request *protocol.ListPhotosRequest) (*protocol.ListPhotosResponse, error) {
 	volume := request.Start.Volume
 	dropCount := s.Members.CountJournalDrops(volume)
-	if err := s.Members.AcquireLease(ctx, volume); err != nil {
+	if err := s.Members.WaitForBarrier(ctx, volume); err != nil {
 		return nil, err
 	}
 	isGarbage, _ := s.Members.SnapshotTombstones(volume)
 	response := &protocol.ListPhotosResponse{HasUploadMark: s.Members.HasUploadMark(volume)}
 	placement := s.Node.Map.GetPlacement(volume)
 	if s.Members.CountJournalDrops(volume) != dropCount || placement == nil {
-		return nil, errcode.NoLease.Errorf("server %s dropped its journal of volume %s during the listing", s.Node.ID, volume)
+		return nil, errcode.NotSynced.Errorf("server %s dropped its journal of volume %s during the listing", s.Node.ID, volume)
 	}
 	slot, err := s.Node.Admission.Admit(ctx, admission.Lookup)
 	if err != nil {

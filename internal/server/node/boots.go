@@ -9,20 +9,20 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 )
 
 // bootQueryTimeout allows for a synced write on slow disks.
 const bootQueryTimeout = 5 * time.Second
 
 // StartBoot enters the node into Map with address, rack and a version above that of its known entry.
-// earlierVersions is that of lease.NewBoot.
+// earlierVersions is that of readbarrier.NewBoot.
 func (n *Node) StartBoot(address, rack string, earlierVersions ...uint64) {
 	self := clustermap.Server{ID: n.ID, Address: address, Rack: rack, Location: n.Directories.GetLocation()}
-	n.Boot = lease.NewBoot(n.Map, self, n.BootID, func() int64 { return time.Now().UnixNano() }, earlierVersions...)
+	n.Boot = readbarrier.NewBoot(n.Map, self, n.BootID, func() int64 { return time.Now().UnixNano() }, earlierVersions...)
 }
 
-// ConfirmBoots runs a lease.BootQuery. After it has succeeded, Client refuses the replies of a replica
+// ConfirmBoots runs a readbarrier.BootQuery. After it has succeeded, Client refuses the replies of a replica
 // whose successor may have taken uploads.
 func (n *Node) ConfirmBoots(ctx context.Context, placement *clustermap.Placement) error {
 	ctx, cancel := context.WithTimeout(ctx, bootQueryTimeout)

@@ -13,7 +13,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 )
@@ -23,7 +23,7 @@ type Node struct {
 	ID     clustermap.ServerID
 	BootID clustermap.BootID
 	// Boot is set by StartBoot.
-	Boot        *lease.Boot
+	Boot        *readbarrier.Boot
 	Directories *datadir.Set
 	// Map is the routing cache. Membership never follows from it.
 	Map       *clustermap.Map

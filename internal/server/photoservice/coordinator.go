@@ -26,15 +26,15 @@ const minTransferTimeout = 2 * time.Second
 var errBusy = errcode.Busy.Errorf("the coordinator is reconstructing another photo")
 
 // coordinateRead returns the verified record of a photo whose direct sources have failed the caller.
-// leaseErr is nil or errcode.NoLease.
-func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequest, view resolver.View, leaseErr error) (*buffer.Buffer, error) {
+// barrierErr is nil or errcode.NotSynced.
+func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequest, view resolver.View, barrierErr error) (*buffer.Buffer, error) {
 	id := request.ID
 	isUnknown := func(source transport.Peer) bool { return !slices.Contains(request.KnownSources, source) }
 	if len(request.KnownSources) > 0 && slices.ContainsFunc(view.AppendSources(nil, id.Key), isUnknown) {
 		return nil, errcode.Moved.Errorf("needle %s has a source that the caller has not tried", id.Redacted())
 	}
-	if leaseErr != nil {
-		return s.readWithoutLease(ctx, request, view, leaseErr)
+	if barrierErr != nil {
+		return s.readWithoutBarrier(ctx, request, view, barrierErr)
 	}
 	if contents := s.cache.findRecord(id); contents != nil {
 		if err := checkRecordSize(request, int64(len(contents.Bytes))); err != nil {
@@ -74,12 +74,12 @@ func (s *Service) checkOptionalRead(request *protocol.ReadRequest, fetch reconst
 	return s.reconstructor.CheckDuration(fetch, request.MaxDuration)
 }
 
-// readWithoutLease uses neither the cache nor another read's reconstruction: the journals of 10 members
+// readWithoutBarrier uses neither the cache nor another read's reconstruction: the journals of 10 members
 // must be checked after this request has arrived.
-func (s *Service) readWithoutLease(ctx context.Context, request *protocol.ReadRequest, view resolver.View, leaseErr error) (*buffer.Buffer, error) {
+func (s *Service) readWithoutBarrier(ctx context.Context, request *protocol.ReadRequest, view resolver.View, barrierErr error) (*buffer.Buffer, error) {
 	location, err := s.shards.Find(request.ID, view.Placement.Generation)
 	if err != nil {
-		return nil, leaseErr
+		return nil, barrierErr
 	}
 	fetch := reconstruct.Request{ID: request.ID, View: view, Location: location}
 	if err := checkRecordSize(request, int64(location.RecordSize)); err != nil {
@@ -90,7 +90,7 @@ func (s *Service) readWithoutLease(ctx context.Context, request *protocol.ReadRe
 	}
 	contents, err := s.reconstructRecord(ctx, fetch)
 	if errors.Is(err, errcode.Unavailable) {
-		return nil, leaseErr
+		return nil, barrierErr
 	}
 	return contents, err
 }
@@ -110,7 +110,7 @@ func getClass(fetch reconstruct.Request) admission.Class {
 	if fetch.HasLease {
 		return admission.Reconstruction
 	}
-	return admission.UnleasedReconstruction
+	return admission.UnsyncedReconstruction
 }
 
 // readVerifiedCopy verifies the server's own copy, because the caller may have rejected it already.

@@ -9,7 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
@@ -49,22 +49,22 @@ func (s *Service) deletePhotos(ctx context.Context, ids []photoid.ID) ([]error, 
 	}
 	checks := s.runExistenceChecks(ctx, ids, view)
 	// A deleted needle is also missing from a later index, and its tombstone may not be here until a sync.
-	var leaseErr error
+	var barrierErr error
 	dropCount := s.members.CountJournalDrops(volume)
 	if slices.ContainsFunc(checks, func(check existenceCheck) bool { return errors.Is(check.err, errcode.NotFound) }) {
-		leaseErr = s.members.AcquireLease(ctx, volume)
+		barrierErr = s.members.WaitForBarrier(ctx, volume)
 	}
 	errs := make([]error, len(ids))
-	var targets []lease.DeleteTarget
+	var targets []readbarrier.DeleteTarget
 	var deleteCount uint64
 	for index, check := range checks {
-		target := lease.DeleteTarget{ID: ids[index], RecordSize: check.recordSize}
+		target := readbarrier.DeleteTarget{ID: ids[index], RecordSize: check.recordSize}
 		switch {
 		case !errors.Is(check.err, errcode.NotFound):
-		case leaseErr != nil || s.members.IsDeleted(target.ID):
-			target.RecordSize, check.err = tombstone.UnknownRecordSize, leaseErr
+		case barrierErr != nil || s.members.IsDeleted(target.ID):
+			target.RecordSize, check.err = tombstone.UnknownRecordSize, barrierErr
 		case s.members.CountJournalDrops(volume) != dropCount:
-			check.err = errcode.NoLease.Errorf("server %s dropped its journal of volume %s during the delete", s.node.ID, volume)
+			check.err = errcode.NotSynced.Errorf("server %s dropped its journal of volume %s during the delete", s.node.ID, volume)
 		default:
 			target.IsAbsent, check.err = true, s.members.CheckAbsentCapacity(volume)
 		}

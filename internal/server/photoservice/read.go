@@ -100,23 +100,23 @@ func (s *Service) serveRead(ctx context.Context, request *protocol.ReadRequest) 
 // journal, both after the request has arrived.
 func (s *Service) findRecord(ctx context.Context, request *protocol.ReadRequest) (record, error) {
 	dropCount := s.members.CountJournalDrops(request.ID.Volume)
-	leaseErr := s.members.AcquireLease(ctx, request.ID.Volume)
+	barrierErr := s.members.WaitForBarrier(ctx, request.ID.Volume)
 	if err := s.checkJournal(request.ID); err != nil {
 		return record{}, err
 	}
 	// The lease vouches only for the journal that it was checked on, however long this read has stalled.
 	if s.members.CountJournalDrops(request.ID.Volume) != dropCount {
-		leaseErr = errcode.NoLease.Errorf("server %s dropped its journal of volume %s during the read", s.node.ID, request.ID.Volume)
+		barrierErr = errcode.NotSynced.Errorf("server %s dropped its journal of volume %s during the read", s.node.ID, request.ID.Volume)
 	}
 	view, err := s.getMemberView(request.ID.Volume)
 	switch {
 	case err != nil:
 		return record{}, err
-	case request.Reconstruct && (leaseErr == nil || errors.Is(leaseErr, errcode.NoLease)):
-		contents, err := s.coordinateRead(ctx, request, view, leaseErr)
+	case request.Reconstruct && (barrierErr == nil || errors.Is(barrierErr, errcode.NotSynced)):
+		contents, err := s.coordinateRead(ctx, request, view, barrierErr)
 		return record{contents: contents}, err
-	case leaseErr != nil:
-		return record{}, leaseErr
+	case barrierErr != nil:
+		return record{}, barrierErr
 	}
 	section, err := s.selectSection(ctx, request, view.Placement)
 	return record{section: section}, err

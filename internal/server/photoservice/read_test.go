@@ -19,7 +19,7 @@ func TestLeaseDoesNotCoverAJournalThatIsDroppedDuringTheRead(t *testing.T) {
 		owner.UpdateState(func(state *servicetest.State) { state.DropsJournalAfterLease = true })
 		request := &protocol.ReadRequest{ID: f.id}
 		_, _, err := protocol.Read.CallWithBody(t.Context(), f.Master.Client, f.Master.GetPeer(owner.Node.ID), request, transport.Body{})
-		require.ErrorIs(t, err, errcode.NoLease)
+		require.ErrorIs(t, err, errcode.NotSynced)
 	})
 }
 
@@ -30,6 +30,6 @@ func TestDeleteDeniesNoPhotoAfterItsJournalIsDropped(t *testing.T) {
 		f.coordinator.UpdateState(func(state *servicetest.State) { state.DropsJournalAfterLease = true })
 		response, err := f.requestDeletes(t.Context(), f.id)
 		require.NoError(t, err)
-		require.ErrorIs(t, response.Errors[0], errcode.NoLease)
+		require.ErrorIs(t, response.Errors[0], errcode.NotSynced)
 	})
 }

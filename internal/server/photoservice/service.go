@@ -15,19 +15,19 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 // Membership is the part of a journalsync.Table that the service uses.
 type Membership interface {
-	AcquireLease(ctx context.Context, volume clustermap.VolumeID) error
+	WaitForBarrier(ctx context.Context, volume clustermap.VolumeID) error
 	IsDeleted(id photoid.ID) bool
 	CountJournalDrops(volume clustermap.VolumeID) int
 	GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch
 	CheckQuorumIsReachable(ctx context.Context, volume clustermap.VolumeID) error
-	Delete(ctx context.Context, volume clustermap.VolumeID, targets ...lease.DeleteTarget) error
+	Delete(ctx context.Context, volume clustermap.VolumeID, targets ...readbarrier.DeleteTarget) error
 	CheckJournalCapacity(volume clustermap.VolumeID) error
 	CheckAbsentCapacity(volume clustermap.VolumeID) error
 	IsDeletedAsAbsent(id photoid.ID) bool

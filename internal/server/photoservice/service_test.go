@@ -73,11 +73,11 @@ func TestCachedPhotoNeedsLeaseAndJournal(t *testing.T) {
 		require.NoError(t, f.requestReconstruction(t.Context()))
 
 		f.addTombstones(f.Servers[:10]...)
-		f.coordinator.UpdateState(func(state *servicetest.State) { state.LeaseErr = errcode.NoLease })
+		f.coordinator.UpdateState(func(state *servicetest.State) { state.BarrierErr = errcode.NotSynced })
 		require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound, "the coordinator missed the delete")
 
 		f.addTombstones(f.coordinator)
-		f.coordinator.UpdateState(func(state *servicetest.State) { state.LeaseErr = nil })
+		f.coordinator.UpdateState(func(state *servicetest.State) { state.BarrierErr = nil })
 		require.ErrorIs(t, f.requestReconstruction(t.Context()), errcode.NotFound, "the coordinator has caught up")
 	})
 }

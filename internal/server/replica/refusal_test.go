@@ -8,7 +8,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 )
 
@@ -16,7 +16,7 @@ func TestSealMarkOfAnEarlierReleaseStopsUploads(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	c.uploadPhotos(1)
 	mark := tombstone.NewSealMark()
-	target := lease.DeleteTarget{ID: photoid.ID{Volume: testVolume, Key: mark.Key}}
+	target := readbarrier.DeleteTarget{ID: photoid.ID{Volume: testVolume, Key: mark.Key}}
 	require.NoError(t, c.getServer(0).members.Delete(t.Context(), testVolume, target))
 	_, err := c.uploadPhoto("late")
 	require.ErrorContains(t, err, "has a seal mark")
@@ -27,11 +27,11 @@ func TestUploadThatGetsAnAlreadyDeletedIDIsNotAcknowledged(t *testing.T) {
 	c := startCluster(t, largeSizeLimit)
 	request := buildUploadRequest("content")
 	request.Cookie = 5
-	var targets []lease.DeleteTarget
+	var targets []readbarrier.DeleteTarget
 	for shardIndex := range clustermap.DataShardCount {
 		for sequence := range uint32(3) {
 			id := photoid.ID{Volume: testVolume, Key: photoid.NewKey(shardIndex, sequence), Cookie: request.Cookie, Checksum: request.Checksum}
-			targets = append(targets, lease.DeleteTarget{ID: id, IsAbsent: true})
+			targets = append(targets, readbarrier.DeleteTarget{ID: id, IsAbsent: true})
 		}
 	}
 	require.NoError(t, c.getServer(0).members.Delete(t.Context(), testVolume, targets...))

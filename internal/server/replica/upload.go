@@ -168,7 +168,7 @@ func (s *Store) checkPrimary(ctx context.Context, id clustermap.VolumeID) ([]tra
 		return nil, errcode.Moved.Errorf("server %s is not the primary of volume %s", s.node.ID, id)
 	}
 	// The server's own time is enough here: if its clock was frozen, the secondaries still check their freeze marks.
-	if err := s.members.AcquireUploadLease(ctx, id); err != nil {
+	if err := s.members.WaitForUploadBarrier(ctx, id); err != nil {
 		return nil, err
 	}
 	if s.members.MustDelayFirstUpload(id) {

@@ -35,15 +35,15 @@ const firstSpare = clustermap.ShardCount
 // fakeJournal is a Membership whose state the test sets.
 type fakeJournal struct {
 	deleted        []shardtest.Needle
-	leaseErr       error
+	barrierErr     error
 	replicationErr error
 	isCorrupt      bool
 	// replicated is the argument of the last ReplicateTombstones.
 	replicated atomic.Pointer[[]tombstone.Tombstone]
 }
 
-func (j *fakeJournal) AcquireLease(context.Context, clustermap.VolumeID) error {
-	return j.leaseErr
+func (j *fakeJournal) WaitForBarrier(context.Context, clustermap.VolumeID) error {
+	return j.barrierErr
 }
 
 func (j *fakeJournal) ReplicateTombstones(_ context.Context, _ clustermap.VolumeID, tombstones []tombstone.Tombstone) error {

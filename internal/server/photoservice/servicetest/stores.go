@@ -10,7 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/rules/lease"
+	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -23,10 +23,10 @@ type State struct {
 	AbsentCapacityErr error
 	// DropsJournalAfterLease discards Tombstones at the end of every lease check.
 	DropsJournalAfterLease bool
-	// LeaseErr is returned by every lease check, after LeaseDelay.
-	LeaseErr   error
-	LeaseDelay time.Duration
-	// IsCutFromQuorum applies LeaseErr and LeaseDelay to the check that precedes a delete too.
+	// BarrierErr is returned by every lease check, after BarrierDelay.
+	BarrierErr   error
+	BarrierDelay time.Duration
+	// IsCutFromQuorum applies BarrierErr and BarrierDelay to the check that precedes a delete too.
 	IsCutFromQuorum bool
 	// DiskDelay delays every access to the shard.
 	DiskDelay time.Duration
@@ -98,10 +98,10 @@ func (s *store) newSection(contents []byte) vfs.Section {
 
 type fakeMembership struct{ *Server }
 
-func (m fakeMembership) AcquireLease(ctx context.Context, _ clustermap.VolumeID) error {
+func (m fakeMembership) WaitForBarrier(ctx context.Context, _ clustermap.VolumeID) error {
 	state := m.GetState()
-	if state.LeaseDelay > 0 {
-		wait.Sleep(ctx, state.LeaseDelay)
+	if state.BarrierDelay > 0 {
+		wait.Sleep(ctx, state.BarrierDelay)
 	}
 	if state.DropsJournalAfterLease {
 		m.UpdateState(func(state *State) {
@@ -109,14 +109,14 @@ func (m fakeMembership) AcquireLease(ctx context.Context, _ clustermap.VolumeID)
 			state.journalDropCount++
 		})
 	}
-	return state.LeaseErr
+	return state.BarrierErr
 }
 
 func (m fakeMembership) CheckQuorumIsReachable(ctx context.Context, volume clustermap.VolumeID) error {
 	if !m.GetState().IsCutFromQuorum {
 		return nil
 	}
-	return m.AcquireLease(ctx, volume)
+	return m.WaitForBarrier(ctx, volume)
 }
 
 func (m fakeMembership) IsDeleted(id photoid.ID) (isDeleted bool) {
@@ -144,7 +144,7 @@ func (m fakeMembership) GetMemberEpoch(volume clustermap.VolumeID, slot int) clu
 	return clustermap.Epoch{}
 }
 
-func (m fakeMembership) Delete(ctx context.Context, _ clustermap.VolumeID, targets ...lease.DeleteTarget) error {
+func (m fakeMembership) Delete(ctx context.Context, _ clustermap.VolumeID, targets ...readbarrier.DeleteTarget) error {
 	if !wait.Sleep(ctx, m.GetState().DeleteDelay) {
 		return ctx.Err()
 	}

@@ -1,0 +1,98 @@
+package readbarrier
+
+import (
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+)
+
+// maxTombstonesPerResponse limits the tombstones of one response to 256 KiB.
+const maxTombstonesPerResponse = 16384
+
+// AnswerPoll answers a poll, after the caller has merged its sender into the address book and tried to
+// persist the routes of its queries.
+func (m *Member) AnswerPoll(request *protocol.SyncRequest, now Instant) *protocol.SyncResponse {
+	response := new(protocol.SyncResponse)
+	if known, _ := m.boot.addressBook.GetServer(request.Sender.ID); known.Version > request.Sender.Version {
+		response.Successor = &known
+		return response
+	}
+	if p := m.peers[request.Sender.ID]; p != nil {
+		isEqual := p.digest == request.Digest
+		m.observePoll(p, request, isEqual)
+		p.recordPoller(request.BootID, now)
+		if isEqual && !p.hasUnsettledLink(func(l *link) bool { return !l.volume.isCaughtUp }) {
+			response.GrantsAll = true
+			return response
+		}
+	}
+	remainingCount := maxTombstonesPerResponse
+	for index := range min(len(request.Queries), maxQueriesPerPoll) {
+		delta := m.answerQuery(request.Sender.ID, &request.Queries[index], remainingCount)
+		remainingCount -= len(delta.Tombstones) / tombstone.EncodedSize
+		response.Deltas = append(response.Deltas, delta)
+	}
+	return response
+}
+
+// observePoll polls back if the request shows that the peer has returned, restarted or caught up.
+func (m *Member) observePoll(p *peer, request *protocol.SyncRequest, isEqual bool) {
+	// A peer that restarted on an old disk cannot ask for the volumes that it does not know.
+	mayLackVolumes := p.bootID != request.BootID && !isEqual
+	if mayLackVolumes {
+		for _, l := range p.links {
+			l.queueQuery()
+		}
+	}
+	if mayLackVolumes || p.isFailing {
+		m.actions.PollPeers = append(m.actions.PollPeers, p.id)
+	}
+	m.markAnswering(p)
+	for index := range request.Queries {
+		query := &request.Queries[index]
+		if query.IsAwaited {
+			m.observeWaitingRead(query)
+		}
+		if l := m.volumes[query.Volume].findLink(p.id); l != nil && query.IsCaughtUp && !l.isPeerCaughtUp {
+			l.isPeerCaughtUp = true
+			if l.priority != epochQuery {
+				m.raiseQueryPriority(l, firstGrantQuery)
+			}
+		}
+	}
+}
+
+// observeWaitingRead gives priority to the catch-up or the epoch that the sender's grant depends on.
+func (m *Member) observeWaitingRead(query *protocol.JournalQuery) {
+	v := m.volumes[query.Volume]
+	lacksEpoch := v == nil || query.Epoch.IsAfter(v.Placement.Epoch)
+	if lacksEpoch {
+		m.actions.ExpediteWrites = append(m.actions.ExpediteWrites, query.Volume)
+	}
+	if v != nil && (lacksEpoch || !v.isCaughtUp) {
+		v.isAwaitedByPeer = true
+	}
+}
+
+func (m *Member) answerQuery(sender clustermap.ServerID, query *protocol.JournalQuery, maxCount int) protocol.JournalDelta {
+	v := m.volumes[query.Volume]
+	delta := protocol.JournalDelta{Volume: query.Volume, Route: m.getNewerRoute(v, query.Epoch)}
+	if v.findLink(sender) == nil {
+		return delta
+	}
+	entries := v.Log.Entries
+	start := v.Log.FindCommonPrefix(int(query.TombstoneCount), query.PrefixDigests)
+	// A restart can reorder or shorten the log, and so can a drop between two epochs.
+	if query.Cursor.BootID == m.bootID && query.Epoch == v.Placement.Epoch {
+		start = max(start, min(int(query.Cursor.Index), len(entries)))
+	}
+	end := min(len(entries), start+maxCount)
+	delta.Epoch = v.Placement.Epoch
+	delta.Tombstones = tombstone.EncodeList(entries[start:end])
+	delta.Cursor = protocol.JournalCursor{BootID: m.bootID, Index: uint32(end)}
+	delta.IsTruncated = end < len(entries)
+	delta.IsCaughtUp = v.isCaughtUp
+	delta.IsDamaged = v.isDamaged()
+	delta.IsRolledBack = !v.isCaughtUp && m.boot.mayHaveRolledBack(v.id)
+	return delta
+}

@@ -1,0 +1,96 @@
+package readbarrier
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
+
+func TestBootWithASlowClockOvertakesItsPredecessor(t *testing.T) {
+	c := newCluster(t)
+	restarted := c.servers[3]
+	predecessor := clustermap.Server{ID: restarted.id, Version: 1 << 60}
+	for _, server := range c.servers {
+		server.boot.addressBook.MergeServers(predecessor)
+	}
+	c.restartServers(restarted)
+	c.deliverPolls()
+	require.NoError(t, restarted.boot.CheckCurrent())
+	require.Greater(t, restarted.boot.RefreshEntry().Version, predecessor.Version)
+	require.True(t, restarted.IsCaughtUp())
+}
+
+func TestEstablishedBootLeavesItsVolumesToALaterOne(t *testing.T) {
+	c := newCluster(t)
+	earlier := c.servers[3]
+	entry := earlier.boot.RefreshEntry()
+	c.servers[0].boot.addressBook.MergeServers(clustermap.Server{ID: entry.ID, Address: "later", Version: entry.Version + 1})
+	earlier.StartRead(testVolume, c.now)
+	c.deliverPolls()
+	require.ErrorContains(t, earlier.boot.CheckCurrent(), "superseded by a later start on later")
+	require.Equal(t, entry, earlier.boot.RefreshEntry())
+	_, verdict := earlier.StartRead(testVolume, c.now)
+	require.Equal(t, NotMember, verdict)
+}
+
+func TestBootsThatStartAtOneInstantAreOrdered(t *testing.T) {
+	readWallClock := func() int64 { return 1_800_000_000_000_000_000 }
+	for _, knownVersion := range []uint64{0, 1 << 62} {
+		var versions []uint64
+		for _, id := range []clustermap.BootID{7, 8} {
+			addressBook := clustermap.NewMap()
+			addressBook.MergeServers(clustermap.Server{ID: 1, Version: knownVersion})
+			versions = append(versions, NewBoot(addressBook, clustermap.Server{ID: 1}, id, readWallClock).RefreshEntry().Version)
+		}
+		require.NotEqual(t, versions[0], versions[1])
+		require.Greater(t, min(versions[0], versions[1]), knownVersion)
+	}
+}
+
+func TestBootReplacesOnlyALaterBootOfItsOwnDirectories(t *testing.T) {
+	const previousVersion, laterVersion = 5*versionSpread + 1, 9000*versionSpread + 2
+	for name, testCase := range map[string]struct {
+		later                   clustermap.Server
+		isRunning, isSuperseded bool
+	}{
+		"copy":                     {later: clustermap.Server{Address: "other", Location: 2, Version: laterVersion}, isSuperseded: true},
+		"copy on the same address": {later: clustermap.Server{Address: "own", Location: 2, Version: laterVersion}, isSuperseded: true},
+		"rollback":                 {later: clustermap.Server{Address: "own", Location: 1, Version: laterVersion}},
+		"rollback and new address": {later: clustermap.Server{Address: "other", Location: 1, Version: laterVersion}},
+		"running clone of a host":  {later: clustermap.Server{Address: "other", Location: 1, Version: laterVersion}, isRunning: true, isSuperseded: true},
+		"unstored establishment":   {later: clustermap.Server{Address: "other", Location: 2, Version: previousVersion + 9000*versionSpread}},
+	} {
+		addressBook := clustermap.NewMap()
+		addressBook.MergeServers(clustermap.Server{Version: previousVersion})
+		boot := NewBoot(addressBook, clustermap.Server{Address: "own", Location: 1}, 3, func() int64 { return 1_800_000_000_000_000_000 })
+		addressBook.MergeServers(testCase.later)
+		if missed, found := boot.FindMissedBoot(); found {
+			boot.ResolveMissedBoot(missed, testCase.isRunning)
+		}
+		require.Equal(t, testCase.isSuperseded, boot.CheckCurrent() != nil, name)
+		require.Equal(t, testCase.isSuperseded, boot.RefreshEntry().Version < testCase.later.Version, name)
+	}
+}
+
+func TestRollbackAffectsOnlyTheVolumesOfTheFirstCompleteMap(t *testing.T) {
+	const earlierVolume, newVolume = 1, 2
+	addressBook := clustermap.NewMap()
+	addVolume := func(volume clustermap.VolumeID) {
+		addressBook.ApplyDelta(&clustermap.Delta{
+			Cursor:     clustermap.Cursor{Incarnation: 1, Revision: uint64(volume)},
+			Placements: []*clustermap.Placement{{Volume: volume, Epoch: clustermap.Epoch{Incarnation: 1, Counter: 1}}},
+		})
+	}
+	boot := NewBoot(addressBook, clustermap.Server{ID: 1}, 1, nil)
+	boot.MarkRolledBack()
+	boot.RecordEarlierVolumes()
+	require.True(t, boot.mayHaveRolledBack(earlierVolume), "the map is incomplete")
+	for _, volume := range []clustermap.VolumeID{earlierVolume, newVolume} {
+		addVolume(volume)
+		boot.RecordEarlierVolumes()
+	}
+	require.True(t, boot.mayHaveRolledBack(earlierVolume))
+	require.False(t, boot.mayHaveRolledBack(newVolume))
+}

@@ -1,0 +1,224 @@
+package readbarrier
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
+)
+
+func TestIdleMembersSendOneEmptyPollPerPeerAndInterval(t *testing.T) {
+	c := newCluster(t)
+	c.pollCount, c.queryCount = 0, 0
+	c.advanceTime(idlePollInterval)
+	require.Equal(t, 14*13, c.pollCount)
+	require.Zero(t, c.queryCount)
+}
+
+func TestAllMembersRestartAndTransferNothing(t *testing.T) {
+	c := newCluster(t)
+	storeTombstones(c.servers[:14], 0, 1000)
+	c.restartServers(c.servers...)
+	require.False(t, c.servers[0].IsCaughtUp())
+	c.deliverPolls()
+	require.True(t, c.servers[0].IsCaughtUp())
+	c.requireSyncedEpoch(c.servers[:14])
+	require.Zero(t, c.tombstoneCount)
+}
+
+func TestDeletesInFlightCostSmallDeltasAndDelayNoGrant(t *testing.T) {
+	c := newCluster(t)
+	storeTombstones(c.servers[:14], 0, 1000)
+	for index := range 14 {
+		storeTombstones(c.servers[index:index+1], 2000+index, 1)
+	}
+	read, _ := c.servers[0].StartRead(testVolume, c.now)
+	c.servers[0].WidenSync(read)
+	deliverResults(c.sendPolls(c.servers[0]))
+	require.Equal(t, Allowed, c.servers[0].CheckRead(read))
+	require.Equal(t, 1014, c.servers[0].countTombstones())
+	require.Equal(t, 13, c.tombstoneCount)
+}
+
+func TestTruncatedDeltaIsNoGrant(t *testing.T) {
+	c := newCluster(t)
+	setIsolated(c.servers[10:], true)
+	server := c.servers[0]
+	storeTombstones(c.servers[:1], 0, 300)
+	storeTombstones(c.servers[1:2], 300, maxTombstonesPerResponse+1)
+	read, _ := server.StartRead(testVolume, c.now)
+	deliverResults(c.sendPolls(server))
+	require.Equal(t, Waiting, server.CheckRead(read))
+	deliverResults(c.sendPolls(server))
+	require.Equal(t, Allowed, server.CheckRead(read))
+	require.Equal(t, maxTombstonesPerResponse+301, server.countTombstones())
+}
+
+func TestCursorOfAnEarlierBootIsIgnored(t *testing.T) {
+	c := newCluster(t)
+	storeTombstones(c.servers[1:2], 0, 5)
+	c.servers[0].StartRead(testVolume, c.now)
+	deliverResults(c.sendPolls(c.servers[0]))
+	c.servers[1].journals[testVolume] = &tombstone.Contents{State: tombstone.State{Placement: c.placement}}
+	c.restartServers(c.servers[1])
+	storeTombstones(c.servers[1:2], 5, 5)
+	c.servers[0].StartRead(testVolume, c.now)
+	deliverResults(c.sendPolls(c.servers[0]))
+	require.Equal(t, 10, c.servers[0].countTombstones())
+}
+
+func TestPollFromBeforeADropDoesNotCountAfterARejoin(t *testing.T) {
+	c := newCluster(t)
+	storeTombstones(c.servers[:14], 0, 5)
+	server := c.servers[13]
+	read, _ := server.StartRead(testVolume, c.now)
+	server.WidenSync(read)
+	var delayed []*Poll
+	for _, receiver := range c.servers[:13] {
+		poll, _ := server.StartPoll(receiver.id, c.now)
+		delayed = append(delayed, poll)
+	}
+	c.replaceLastMember()
+	server.journals[testVolume] = &tombstone.Contents{State: tombstone.State{Placement: c.placement, Condition: tombstone.Dropped}}
+	server.ObserveJournal(server.journals[testVolume].State, c.now)
+	c.commitEpoch(func(p *clustermap.Placement) { p.Members[13] = server.id })
+	c.deliverPolls()
+	for index, poll := range delayed {
+		c.answerPoll(server, c.servers[index], poll)()
+	}
+	require.False(t, server.IsCaughtUp())
+	c.deliverPolls()
+	require.True(t, c.hasLease(server))
+	require.Equal(t, 5, server.countTombstones())
+	require.True(t, c.canRead(server))
+}
+
+func TestOldDiskLearnsManyMissingVolumesAtOnce(t *testing.T) {
+	c := newCluster(t)
+	const volumeCount = maxQueriesPerPoll + 10
+	for range volumeCount - 1 {
+		c.commitEpoch(func(p *clustermap.Placement) { p.Volume++ })
+	}
+	c.deliverPolls()
+	server := c.servers[5]
+	server.journals = map[clustermap.VolumeID]*tombstone.Contents{testVolume: server.journals[testVolume]}
+	c.restartServers(server)
+	c.deliverPolls()
+	for volume := testVolume; volume <= volumeCount; volume++ {
+		require.NotZero(t, server.GetStatus(volume).SyncedEpoch, "volume %d", volume)
+	}
+}
+
+func TestMemberGivesNoGrantBeforeCatchUp(t *testing.T) {
+	c := newCluster(t)
+	c.restartServers(c.servers[9:]...)
+	read, _ := c.servers[0].StartRead(testVolume, c.now)
+	deliverResults(c.sendPolls(c.servers[0]))
+	require.Equal(t, Waiting, c.servers[0].CheckRead(read))
+	c.deliverPolls()
+	require.Equal(t, Allowed, c.servers[0].CheckRead(read))
+}
+
+func TestCatchUpNeedsSixIntactSlots(t *testing.T) {
+	c := newCluster(t)
+	storeTombstones(c.servers[13:14], 0, 1)
+	for _, server := range c.servers[:8] {
+		server.journals[testVolume].Condition = tombstone.Damaged
+	}
+	c.servers[13].isIsolated = true
+	c.restartServers(c.servers...)
+	c.advanceTime(Duration)
+	for _, server := range c.servers[:14] {
+		require.False(t, server.IsCaughtUp())
+	}
+
+	c.servers[13].isIsolated = false
+	c.advanceTime(activeRetryInterval)
+	c.requireSyncedEpoch(c.servers[:14])
+	require.Equal(t, 1, c.servers[0].countTombstones())
+	require.Equal(t, []clustermap.VolumeID{testVolume}, c.servers[0].TakeActions().MarkIntact)
+}
+
+func TestDeltaOfAnOlderEpochIsNoGrant(t *testing.T) {
+	c := newCluster(t)
+	server, oldEpoch := c.servers[0], c.placement.Epoch
+	storeTombstones(c.servers[1:14], 0, 1)
+	server.StartRead(testVolume, c.now)
+	oldEpochReplies := c.sendPolls(server)
+	c.replaceLastMember()
+	deliverResults(oldEpochReplies)
+	require.Equal(t, 1, server.countTombstones())
+	require.Equal(t, oldEpoch, server.GetStatus(testVolume).SyncedEpoch)
+}
+
+func TestFailedPeerIsRetriedQuicklyOnlyForAWaitingRead(t *testing.T) {
+	c := newCluster(t)
+	server, failed := c.servers[0], c.placement.Members[13]
+	setIsolated(c.servers[13:], true)
+	read, _ := server.StartRead(testVolume, c.now)
+	server.WidenSync(read)
+	c.deliverPolls()
+	_, dueTime := server.StartPoll(failed, c.now)
+	require.Equal(t, c.now+minRenewalInterval, dueTime)
+	read, _ = server.StartRead(testVolume, c.now)
+	server.WidenSync(read)
+	require.Contains(t, server.TakeActions().PollPeers, failed)
+	_, dueTime = server.StartPoll(failed, c.now)
+	require.Equal(t, c.now+activeRetryInterval, dueTime)
+}
+
+func TestConcurrentPollsOfANewEpochAreNotRepeated(t *testing.T) {
+	c := newCluster(t)
+	c.pollCount = 0
+	c.commitEpoch(func(*clustermap.Placement) {})
+	var deliveries []func()
+	for _, server := range c.servers {
+		deliveries = append(deliveries, c.sendPolls(server)...)
+	}
+	deliverResults(deliveries)
+	c.deliverPolls()
+	c.requireSyncedEpoch(c.servers[:14])
+	require.Equal(t, 14*13, c.pollCount)
+}
+
+func TestPeerThatCatchesUpDuringAPollIsPolledAgain(t *testing.T) {
+	c := newCluster(t)
+	setIsolated(c.servers[9:13], true)
+	c.replaceLastMember()
+	repliesBeforeCatchUp := c.sendPolls(c.servers[0])
+	c.deliverPolls()
+	deliverResults(repliesBeforeCatchUp)
+	c.deliverPolls()
+	c.requireSyncedEpoch(c.servers[:1])
+}
+
+func TestMemberWithAStalledDiskIsJoiningUntilTheTimeout(t *testing.T) {
+	c := newCluster(t)
+	server := c.servers[0]
+	setIsolated(c.servers[1:2], true)
+	c.commitEpoch(func(*clustermap.Placement) {})
+	c.deliverPolls()
+	require.False(t, server.HasJoiningMembers(testVolume, c.now), "an unreachable member is not waited for")
+
+	stallDisks(c.servers[2:3])
+	c.commitEpoch(func(*clustermap.Placement) {})
+	c.deliverPolls()
+	c.advanceTime(joinTimeout - timeStep)
+	require.True(t, server.HasJoiningMembers(testVolume, c.now))
+	c.advanceTime(timeStep)
+	require.False(t, server.HasJoiningMembers(testVolume, c.now))
+}
+
+func TestPendingFenceDelaysNoVolumeThatItsLeaderHasCreated(t *testing.T) {
+	const fence = 5
+	c := newCluster(t)
+	server := c.servers[1]
+	server.SuspendCatchUp(fence)
+	for _, epoch := range []clustermap.Epoch{{Incarnation: fence - 1, Counter: 1}, {Incarnation: fence, Counter: 2}, {Incarnation: fence, Counter: 1}} {
+		c.commitEpoch(func(p *clustermap.Placement) { p.Volume, p.Epoch = p.Volume+1, epoch })
+		c.deliverPolls()
+		require.Equal(t, epoch == clustermap.Epoch{Incarnation: fence, Counter: 1}, server.GetStatus(c.placement.Volume).IsCaughtUp, "epoch %s", epoch)
+	}
+}
