@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// diskBug is a fixed bug, the edits that bring it back, and a -test.run pattern of the sweep's cases that find it.
+// diskBug is a fixed bug, the edits that bring it back, and a -test.run pattern of the whole-cluster cases that find it.
 type diskBug struct {
 	name, cases string
 	edits       []edit
@@ -16,24 +16,24 @@ type diskBug struct {
 
 var diskBugs = []diskBug{
 	{
-		"an unreadable log counts as empty", "on-old-replicas/persistent-EACCES/open-writable.log-1/primary",
+		"an unreadable log counts as empty", "TestSweep/on-old-replicas/persistent-EACCES/open-writable.log-1/primary",
 		assumeFalse("rules/replication/replication.go", "listing.IsMarked"),
 	},
 	{
-		"a restart forgets the damage of a log", "^scrub$/flip-log-first-(id|salt)/stopped/three",
+		"a restart forgets the damage of a log", "TestSweep/^scrub$/flip-log-first-(id|salt)/stopped/three",
 		assumeFalse("rules/replication/mark.go", "return «s.IsDamaged» ||"),
 	},
 	{
 		// Whether the loss of a whole directory shows this bug depends on the image, which repeats of a case share.
-		"a lost journal counts as empty", "^(upload|scrub)$/^lose-file-journal$/stopped/all",
+		"a lost journal counts as empty", "TestSweep/^(upload|scrub)$/^lose-file-journal$/stopped/all",
 		assumeTrue("storage/tombstone/copies.go", "len(copies) == 0 && «!expected.IsRecorded»"),
 	},
 	{
-		"an unmounted disk counts as wiped", "^upload$/^unmount$/stopped/(five|ten)",
+		"an unmounted disk counts as wiped", "TestSweep/^upload$/^unmount$/stopped/(five|ten)",
 		assumeFalse("storage/datadir/mounts.go", "len(expected) > len(current)"),
 	},
 	{
-		"a clone and its original both answer", "^(upload|delete)$/clone/stopped",
+		"a clone and its original both answer", "TestSweep/^(upload|delete)$/clone/stopped",
 		slices.Concat(
 			assumeFalse("rules/readbarrier/boot.go", "b.isEstablished || hasOtherDisks"),
 			assumeTrue("rules/readbarrier/boot.go", "isPreviousBoot || known.Address == b.entry.Address && !b.MayLackUploadsOf(known)"),
@@ -41,21 +41,21 @@ var diskBugs = []diskBug{
 		),
 	},
 	{
-		"a retirement erases unsalvaged shards", "^salvage$/^lose-file-peers$/stopped/first",
+		"a retirement erases unsalvaged shards", "TestSweep/^salvage$/^lose-file-peers$/stopped/first",
 		assumeTrue("rpc/protocol/salvage.go", "r != nil && (r.CoversAll || slices.Contains(r.Shards, shard))"),
 	},
 	{
-		"a delete with a wrong checksum erases the photo", "^seal$/^unmount(-log)?$/stopped/three",
+		"a delete with a wrong checksum erases the photo", "TestScenarios/^delete-beside-a-late-replica$",
 		assumeFalse("storage/tombstone/tombstone.go", "recordSize == UnknownRecordSize"),
 	},
 	{
-		"a volume without a lease counts as healthy", "^upload$/^lose-file-journal$/stopped/all",
+		"a volume without a lease counts as healthy", "TestSweep/^upload$/^lose-file-journal$/stopped/all",
 		slices.Concat(assumeFalse("rules/lifecycle/inventory.go", "return «v.getReport(holder.Server).HasDamagedJournal» })"),
 			assumeFalse("rules/lifecycle/redundancy.go", "report.HasDamagedJournal"),
 			assumeTrue("rules/lifecycle/redundancy.go", "r.SyncedEpoch != (clustermap.Epoch{})"), assumeTrue("rules/lifecycle/redundancy.go", "r.Replica.IsCaughtUp")),
 	},
 	{
-		"an unreadable journal is replaced", "^start$/^EIO$/open-sealed.journal-1/all",
+		"an unreadable journal is replaced", "TestSweep/^start$/^EIO$/open-sealed.journal-1/all",
 		// The second edit writes the replacement to the same directory. A random one spares half of the originals.
 		slices.Concat(assumeFalse("storage/tombstone/store.go", "if «!source.isSetAside()» {"), assumeTrue("storage/tombstone/store.go", "&& «stored.readErr == nil» &&")),
 	},
@@ -72,7 +72,7 @@ func TestSweepFindsEachDiskBug(t *testing.T) {
 	for _, bug := range diskBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			output, err := newMutantCommand(t, bug.name, binary, "-test.run", "TestSweep/"+bug.cases, "-test.parallel", "1", "-test.failfast",
+			output, err := newMutantCommand(t, bug.name, binary, "-test.run", bug.cases, "-test.parallel", "1", "-test.failfast",
 				"-sample-interval", "1", "-repeat-count", "3", "-recovery-timeout", "20s").CombinedOutput()
 			require.Error(t, err, "the sweep passes with the bug: %s", output)
 			require.Regexp(t, sweepViolationPattern, string(output))

@@ -8,6 +8,7 @@ import (
 )
 
 // deleteBesideLateReplica deletes a photo that only the log of a stopped replica has, while the placement lists that replica.
+// No index can verify an ID meanwhile, so the delete with a wrong checksum that deletePhoto sends is stored too.
 func (c *cluster) deleteBesideLateReplica(writable, _ roles) {
 	replicas := victimSelectors["three"](writable)
 	c.stopNodes(kill, replicas...)
