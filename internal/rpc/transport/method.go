@@ -50,6 +50,8 @@ type Body struct {
 	BeforeSend func() error
 	// ReplyTransfer, if set, follows the body of a request's reply, which is then a sample of the peer's rate.
 	ReplyTransfer *peertable.Transfer
+	// MaxReplySize, if nonzero, is the caller's bound on the body of the reply.
+	MaxReplySize int64
 	// Release, if set, is called once when the transport no longer needs the body, sent or not.
 	Release func()
 }
