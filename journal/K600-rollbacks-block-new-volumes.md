@@ -11,6 +11,8 @@
 | Exempt each volume with its first placement | A writable volume keeps that placement while it takes deletes |
 | Exempt the volumes that the first complete map lacks, once a leader answers (chosen) | The rollback precedes the start, and those volumes follow it. Only a leader creates volumes |
 
-**Limit.** That map may lack an earlier volume, if it is from masters in a recovery or from an isolated server. If the old disks lack that volume too, its rollback counts as undetected.
+**K601: the first fix took any map for complete.** A map from an isolated peer, a follower or masters in a recovery could lack an earlier volume, whose rollback then counted as undetected for the whole boot.
+That was found by reading, and needs over 4 old disks to return a delete. A rolled-back server now asks the leader for a position at which its map is complete, by the rule that proves an unknown volume, and waits until its own map is there.
+Until a recovery is confirmed, no volume is exempt.
 
-**Tests.** `wholecluster.TestScenarios/rollbacks-before-a-new-volume` fails without the fix. `lease.TestRollbackAffectsOnlyTheVolumesOfTheFirstCompleteMap` covers the volumes that stay affected.
+**Tests.** `wholecluster.TestScenarios/rollbacks-before-a-new-volume` fails without the fix. `readbarrier.TestRollbackAffectsOnlyTheVolumesOfTheFirstCompleteMap` covers the volumes that stay affected, and fails for K601.

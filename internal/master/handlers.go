@@ -100,8 +100,16 @@ func (m *master) handleHeartbeat(current *scheduler.Scheduler, ctx context.Conte
 		if permits := response.UploadPermits; permits != nil && len(permits.Durations) > 0 && m.consensus.PollFollowers(ctx) != nil {
 			response.UploadPermits = nil
 		}
+		if request.NeedsCompleteMap && m.isMapComplete(ctx, current) {
+			response.CompleteMapCursor = m.state.Map.Cursor()
+		}
 	}
 	return response, err
+}
+
+// isMapComplete must precede the read of the map. It confirms the leadership, because a deposed leader lacks the newest volumes.
+func (m *master) isMapComplete(ctx context.Context, current *scheduler.Scheduler) bool {
+	return current != nil && current.HasKnownAllVolumes() && m.consensus.PollFollowers(ctx) == nil
 }
 
 func (m *master) getLeaderStatus(current *scheduler.Scheduler, ctx context.Context, request *protocol.StatusRequest) (*protocol.ClusterStatus, error) {
@@ -125,9 +133,8 @@ func (m *master) getStatus(ctx context.Context, request *protocol.StatusRequest)
 // handleLookup needs no leader: the answer is a hint, and an old address book still leads to the servers.
 func (m *master) handleLookup(ctx context.Context, _ *transport.Call, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	m.metrics.lookupCount.Inc()
-	// The leadership is confirmed before the map is read, because a deposed leader lacks the newest volumes.
 	current := m.scheduler.Load()
-	isMapComplete := request.OmitsAddressBook && current != nil && current.HasKnownAllVolumes() && m.consensus.PollFollowers(ctx) == nil
+	isMapComplete := request.OmitsAddressBook && m.isMapComplete(ctx, current)
 	response := request.Select(m.state.Map)
 	response.Cluster, response.IsMapComplete = m.config.Cluster, isMapComplete
 	if !request.OmitsAddressBook {

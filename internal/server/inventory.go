@@ -25,7 +25,8 @@ func (s *server) DescribeServer() *protocol.HeartbeatRequest {
 		IsReady:     s.isReady(),
 		Info:        protocol.GetNodeInfo(s.Client),
 
-		HasPredecessor: s.gossip.Predecessor.MayHavePermits(),
+		HasPredecessor:   s.gossip.Predecessor.MayHavePermits(),
+		NeedsCompleteMap: s.Boot.NeedsCompleteMap(),
 	}
 }
 

@@ -197,7 +197,7 @@ func (s *server) applyHeartbeatResponse(response *protocol.HeartbeatResponse) {
 	s.Map.IsOutOfSpace.Store(response.IsOutOfSpace)
 	s.gossip.RemovedServers.MergeIDs(response.RemovedServers...)
 	s.gossip.Predecessor.RecordLeaderResponse()
-	s.Boot.RecordEarlierVolumes()
+	s.Boot.RecordEarlierVolumes(response.CompleteMapCursor)
 	if response.MustRenewID {
 		s.renewalRequests.Notify()
 	}

@@ -44,6 +44,8 @@ type HeartbeatRequest struct {
 	PermitToken uint64 `cbor:"36,keyasint,omitempty"`
 	// HasPredecessor is set while an earlier boot of the server may hold permits, for which PermitToken does not vouch.
 	HasPredecessor bool `cbor:"37,keyasint,omitempty"`
+	// NeedsCompleteMap asks for HeartbeatResponse.CompleteMapCursor.
+	NeedsCompleteMap bool `cbor:"38,keyasint,omitempty"`
 	// IsEmpty is set if the server has never had a volume.
 	IsEmpty bool `cbor:"22,keyasint,omitempty"`
 	// AddressBook is sent with the whole inventory.
@@ -81,6 +83,8 @@ type HeartbeatResponse struct {
 	IsOutOfSpace bool `cbor:"10,keyasint,omitempty"`
 	// UploadPermits is nil if the server keeps its permits.
 	UploadPermits *UploadPermits `cbor:"36,keyasint,omitempty"`
+	// CompleteMapCursor, unless zero, is a position at which the map has every volume that was created before the request.
+	CompleteMapCursor clustermap.Cursor `cbor:"38,keyasint,omitzero"`
 	// MasterSet is that of the leader.
 	MasterSet MasterSet `cbor:"21,keyasint,omitzero"`
 }

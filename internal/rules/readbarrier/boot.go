@@ -42,6 +42,8 @@ type Boot struct {
 
 	mutex sync.Mutex
 	entry clustermap.Server
+	// completeCursor is the position that the map must reach before earlierVolumes is stored.
+	completeCursor clustermap.Cursor
 	// isEstablished is set by the first catch-up. From then on the version is fixed, because the process
 	// holds state that a later boot can make stale.
 	isEstablished bool
@@ -120,10 +122,24 @@ func (b *Boot) MarkRolledBack() {
 	b.hasRolledBackJournals.Store(true)
 }
 
-// RecordEarlierVolumes must be called for each response of a leader. A volume that the first complete map after
-// MarkRolledBack lacks was created after the start of the process, so the disks have lost nothing of it.
-func (b *Boot) RecordEarlierVolumes() {
-	if !b.isRolledBack.Load() || b.earlierVolumes.Load() != nil || b.addressBook.Cursor() == (clustermap.Cursor{}) {
+// NeedsCompleteMap reports whether the next heartbeat must ask for the argument of RecordEarlierVolumes.
+func (b *Boot) NeedsCompleteMap() bool {
+	return b.isRolledBack.Load() && b.earlierVolumes.Load() == nil
+}
+
+// RecordEarlierVolumes takes the position at which a leader's map had every volume, after the start of this process, or zero.
+// A volume that the own map lacks at that position was created after the start, so the disks have lost nothing of it.
+func (b *Boot) RecordEarlierVolumes(complete clustermap.Cursor) {
+	if !b.NeedsCompleteMap() || complete == (clustermap.Cursor{}) {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	// The first position stays, because the own map may always be a little behind the latest.
+	if complete.Incarnation != b.completeCursor.Incarnation {
+		b.completeCursor = complete
+	}
+	if own := b.addressBook.Cursor(); own.Incarnation != b.completeCursor.Incarnation || b.completeCursor.IsAfter(own) {
 		return
 	}
 	volumes := map[clustermap.VolumeID]bool{}

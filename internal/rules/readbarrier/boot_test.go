@@ -75,7 +75,7 @@ func TestBootReplacesOnlyALaterBootOfItsOwnDirectories(t *testing.T) {
 }
 
 func TestRollbackAffectsOnlyTheVolumesOfTheFirstCompleteMap(t *testing.T) {
-	const earlierVolume, newVolume = 1, 2
+	const oldestVolume, earlierVolume, newVolume = 1, 2, 3
 	addressBook := clustermap.NewMap()
 	addVolume := func(volume clustermap.VolumeID) {
 		addressBook.ApplyDelta(&clustermap.Delta{
@@ -85,11 +85,14 @@ func TestRollbackAffectsOnlyTheVolumesOfTheFirstCompleteMap(t *testing.T) {
 	}
 	boot := NewBoot(addressBook, clustermap.Server{ID: 1}, 1, nil)
 	boot.MarkRolledBack()
-	boot.RecordEarlierVolumes()
-	require.True(t, boot.mayHaveRolledBack(earlierVolume), "the map is incomplete")
+	addVolume(oldestVolume)
+	for _, complete := range []clustermap.Cursor{{}, {Incarnation: 2, Revision: oldestVolume}, {Incarnation: 1, Revision: earlierVolume}} {
+		boot.RecordEarlierVolumes(complete)
+		require.True(t, boot.mayHaveRolledBack(earlierVolume), "the map has not reached %+v", complete)
+	}
 	for _, volume := range []clustermap.VolumeID{earlierVolume, newVolume} {
 		addVolume(volume)
-		boot.RecordEarlierVolumes()
+		boot.RecordEarlierVolumes(clustermap.Cursor{Incarnation: 1, Revision: uint64(volume) + 1})
 	}
 	require.True(t, boot.mayHaveRolledBack(earlierVolume))
 	require.False(t, boot.mayHaveRolledBack(newVolume))
