@@ -49,10 +49,10 @@ var bucketCount atomic.Int64
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// buildPrograms returns a directory with bellstore and bellstore-s3, built with the tag preview.
+// buildPrograms returns a directory with bellstore and bellstore-s3.
 var buildPrograms = sync.OnceValues(func() (string, error) {
-	directory := filepath.Join(filepath.Dir(harness.Binary), "preview") + "/"
-	output, err := exec.Command("go", "build", "-tags", "preview", "-o", directory, "../../cmd/bellstore", "../../cmd/bellstore-s3").CombinedOutput()
+	directory := filepath.Join(filepath.Dir(harness.Binary), "programs") + "/"
+	output, err := exec.Command("go", "build", "-o", directory, "../../cmd/bellstore", "../../cmd/bellstore-s3").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("%w\n%s", err, output)
 	}
@@ -75,6 +75,8 @@ type gateway struct {
 	arguments                       []string
 	httpClient                      *http.Client
 	process                         *exec.Cmd
+	// descriptorLimit is the open-file limit of the process, if it is not zero.
+	descriptorLimit int
 }
 
 func newGateway(t testing.TB, cluster *harness.Cluster, indexURL string, arguments ...string) *gateway {
@@ -111,6 +113,9 @@ func (g *gateway) enableTLS(config *tls.Config) {
 
 func (g *gateway) newCommand(arguments ...string) *exec.Cmd {
 	command := exec.Command(findProgram(g.t, "bellstore-s3"), arguments...)
+	if g.descriptorLimit != 0 {
+		command = exec.Command("prlimit", append([]string{fmt.Sprint("--nofile=", g.descriptorLimit)}, command.Args...)...)
+	}
 	command.Env = append(os.Environ(), "BELLSTORE_INDEX="+g.indexURL, "BELLSTORE_ENDPOINTS="+strings.Join(g.cluster.Endpoints(), ","),
 		"STATE_DIRECTORY="+filepath.Dir(g.logPath))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -53,6 +53,7 @@ func TestRecovery(t *testing.T) {
 	t.Run("missing index", func(t *testing.T) { testMissingIndex(t, cluster) })
 	t.Run("lost volume", func(t *testing.T) { testLostVolume(t, cluster) })
 	t.Run("another cluster", func(t *testing.T) { testAnotherCluster(t, cluster) })
+	t.Run("connection limit", func(t *testing.T) { testConnectionLimit(t, cluster) })
 	t.Run("outages", func(t *testing.T) { testOutages(t, cluster) })
 }
 
@@ -258,7 +259,7 @@ func testOutages(t *testing.T, cluster *harness.Cluster) {
 }
 
 func TestBellstoreLinksNoDependencyOfTheGateway(t *testing.T) {
-	packages, err := exec.Command("go", "list", "-tags", "preview", "-deps", "../../cmd/bellstore").Output()
+	packages, err := exec.Command("go", "list", "-deps", "../../cmd/bellstore").Output()
 	require.NoError(t, err)
 	assert.NotRegexp(t, `bellstore/internal/s3|github.com/aws/|github.com/jackc/|modernc.org/`, string(packages))
 }

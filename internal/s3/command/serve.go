@@ -89,7 +89,7 @@ func (f *serveFlags) runGateway(ctx context.Context, backend *backendFlags) erro
 	if err != nil {
 		return err
 	}
-	listener, err := f.openListener(tlsConfig)
+	listener, err := f.openListener(tlsConfig != nil)
 	if err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ func (f *serveFlags) runGateway(ctx context.Context, backend *backendFlags) erro
 		loops.Go(func() { store.RunExpiry(ctx, f.orphanDelay, f.uploadExpiry) })
 		store.Logger.Info("S3 gateway started", "address", listener.Addr().String(), "cluster_id", store.Index.GetClusterID())
 		s3Handler := api.NewHandler(api.Config{Store: store, Keys: keys, Domains: f.domains, Metrics: registry})
-		return serveHTTP(ctx, listener, routeRequests(s3Handler, httpapi.NewMux(registry, health.isReady.Load)), store.Logger)
+		return serveHTTP(ctx, listener, tlsConfig, routeRequests(s3Handler, httpapi.NewMux(registry, health.isReady.Load)), store.Logger)
 	})
 }
 
@@ -129,7 +129,7 @@ func loadKeys(path string) (signature.Keys, error) {
 	return keys, err
 }
 
-func (f *serveFlags) openListener(tlsConfig *tls.Config) (net.Listener, error) {
+func (f *serveFlags) openListener(isEncrypted bool) (*transport.LimitedListener, error) {
 	host, port, err := net.SplitHostPort(f.listen)
 	if err != nil {
 		return nil, fmt.Errorf("--listen is not HOST:PORT: %w", err)
@@ -137,15 +137,14 @@ func (f *serveFlags) openListener(tlsConfig *tls.Config) (net.Listener, error) {
 	address, err := net.ResolveTCPAddr("tcp", net.JoinHostPort(cmp.Or(host, "127.0.0.1"), port))
 	if err != nil {
 		return nil, err
-	} else if tlsConfig == nil && !f.allowsHTTP && !address.IP.IsLoopback() {
+	} else if !isEncrypted && !f.allowsHTTP && !address.IP.IsLoopback() {
 		return nil, fmt.Errorf("listen address %s is not a loopback address: pass --tls-cert and --tls-key, or --allow-http", f.listen)
 	}
-	listener, err := net.Listen("tcp", address.String())
-	if err != nil || tlsConfig == nil {
-		return listener, err
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, err
 	}
-	tlsConfig.MinVersion = tls.VersionTLS12 // S3 accepts it, so applications may have nothing newer.
-	return tls.NewListener(listener, tlsConfig), nil
+	return transport.NewLimitedListener(listener), nil
 }
 
 // routeRequests tells /metrics from the bucket "metrics" by the signature, which every S3 request has.
@@ -161,10 +160,15 @@ func routeRequests(s3Handler, statusHandler http.Handler) http.Handler {
 	})
 }
 
-// serveHTTP serves until ctx ends, then drains the requests in flight.
-func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler, logger *slog.Logger) error {
+// serveHTTP serves until ctx ends, then drains the requests in flight. tlsConfig may be nil.
+func serveHTTP(ctx context.Context, limited *transport.LimitedListener, tlsConfig *tls.Config, handler http.Handler, logger *slog.Logger) error {
+	var listener net.Listener = limited
+	if tlsConfig != nil {
+		tlsConfig.MinVersion = tls.VersionTLS12 // S3 accepts it, so applications may have nothing newer.
+		listener = tls.NewListener(listener, tlsConfig)
+	}
 	server := &http.Server{
-		Handler: handler,
+		Handler: handler, ConnState: limited.RecordState,
 		// Transfers of contents extend the read and write deadlines.
 		ReadTimeout: readTimeout, WriteTimeout: api.ResponseTimeout, IdleTimeout: idleTimeout,
 		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
