@@ -20,26 +20,13 @@ import (
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
-// reserveSeaweedPorts returns the first HTTP port. Its gRPC ports are reserved, and no reservation is as low as its HTTP ports.
-func reserveSeaweedPorts(t *testing.T) int {
-	const maxPort = 19_900
-	for {
-		grpcPort, reservation, err := localcluster.ReservePortBlock()
-		require.NoError(t, err)
-		t.Cleanup(func() { reservation.Close() })
-		if port := grpcPort - seaweed.GRPCPortOffset; port <= maxPort {
-			return port
-		}
-	}
-}
-
 func TestImportFromSeaweedFS(t *testing.T) {
 	binary, err := exec.LookPath("weed")
 	if err != nil {
 		t.Skip("weed is not on PATH")
 	}
 	t.Parallel()
-	port := reserveSeaweedPorts(t)
+	port := harness.ReserveSeaweedPorts(t)
 	source, err := seaweed.Start(t.Context(), seaweed.Config{Binary: binary, Directory: t.TempDir(), ServerCount: 3, RackCount: 3, VolumeCount: 2, BasePort: port})
 	require.NoError(t, err)
 	defer func() { assert.NoError(t, source.Close()) }()

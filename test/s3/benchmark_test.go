@@ -25,6 +25,7 @@ import (
 )
 
 var (
+	objectSize    = flag.Int("object-size", 20_000, "bytes of each object of BenchmarkPeers")
 	putCount      = flag.Int("put-count", 2000, "objects that BenchmarkPeers stores in each run")
 	getDuration   = flag.Duration("get-duration", 5*time.Second, "duration of each GET run of BenchmarkPeers")
 	concurrency   = flag.Int("concurrency", 64, "concurrent requests of BenchmarkPeers")
@@ -94,31 +95,40 @@ func (d dataset) measureRate(b *testing.B, target system, method string, urls []
 	return float64(requestCount.Load()) / time.Since(startTime).Seconds()
 }
 
-// compareRates alternates between the systems, prints every run and reports the medians.
-func (d dataset) compareRates(b *testing.B, systems []system, method string) {
-	rates := make([][]float64, len(systems))
+// measureRates alternates between the systems, and returns the rate of each run by system name.
+func (d dataset) measureRates(b *testing.B, systems []system, method string) map[string][]float64 {
+	rates, urls := map[string][]float64{}, map[string][]string{}
+	for _, target := range systems {
+		urls[target.name] = d.presignAll(b, target, method)
+	}
 	for run := range runCount {
-		for position, target := range systems {
-			urls := d.presignAll(b, target, method)
+		for _, target := range systems {
 			var putNumber atomic.Int64
 			deadline := time.Now().Add(*getDuration)
-			rates[position] = append(rates[position], d.measureRate(b, target, method, urls, func() (int, bool) {
+			rates[target.name] = append(rates[target.name], d.measureRate(b, target, method, urls[target.name], func() (int, bool) {
 				if method == http.MethodGet {
-					return rand.IntN(len(urls)), time.Now().Before(deadline)
+					return rand.IntN(runCount * *putCount), time.Now().Before(deadline)
 				}
 				number := int(putNumber.Add(1)) - 1
 				return run**putCount + number, number < *putCount
 			}))
 		}
 	}
-	for position, target := range systems {
-		fmt.Printf("%s of %d bytes on %-18s %.0f per second\n", method, d.size, target.name, rates[position])
-		b.ReportMetric(computeMedian(rates[position]), fmt.Sprintf("%s-%s-%dKB/s", target.name, method, d.size/1000))
+	for _, target := range systems {
+		fmt.Printf("%s of %d bytes on %-18s %.0f per second\n", method, d.size, target.name, rates[target.name])
+	}
+	return rates
+}
+
+func reportPeerRatios(b *testing.B, method string, rates map[string][]float64) {
+	peerRate := max(computeMedian(rates["minio"]), computeMedian(rates["seaweedfs"]))
+	for _, database := range []string{"postgres", "sqlite"} {
+		b.ReportMetric(computeMedian(rates["bellstore-"+database])/peerRate, database+"-"+method+"/faster-peer")
 	}
 }
 
-// BenchmarkPeers compares PUT rates, and GET rates of uniformly chosen, erasure-coded objects. Run it with -benchtime 1x,
-// under taskset, with minio and weed on PATH.
+// BenchmarkPeers compares PUT rates, and GET rates of uniformly chosen, erasure-coded objects, and reports the ratios of
+// the medians to the faster peer. Run it with -benchtime 1x, with minio and weed on PATH.
 func BenchmarkPeers(b *testing.B) {
 	cluster := harness.Start(b, localcluster.Config{MasterCount: 1})
 	systems := []system{
@@ -130,19 +140,14 @@ func BenchmarkPeers(b *testing.B) {
 		require.NoError(b, err)
 	}
 	systems = append(systems, startMinIO(b), startSeaweed(b))
-	source := harness.GenerateContent(300_000 + runCount**putCount)
-	datasets := []dataset{{source, 20_000}, {source, 300_000}}
-	for _, d := range datasets {
-		d.compareRates(b, systems, http.MethodPut)
-	}
+	objects := dataset{harness.GenerateContent(*objectSize + runCount**putCount), *objectSize}
+	reportPeerRatios(b, http.MethodPut, objects.measureRates(b, systems, http.MethodPut))
 	for _, target := range systems {
 		if target.encode != nil {
 			target.encode()
 		}
 	}
-	for _, d := range datasets {
-		d.compareRates(b, systems, http.MethodGet)
-	}
+	reportPeerRatios(b, http.MethodGet, objects.measureRates(b, systems, http.MethodGet))
 }
 
 // firstKeyNumber gives all keys of fillIndex one length.

@@ -61,7 +61,7 @@ func startMinIO(b *testing.B) system {
 // startSeaweed runs the gateway inside a filer with the embedded store, on 3 replicas with fsync.
 func startSeaweed(b *testing.B) system {
 	const serverCount = 16
-	weed, masterPort, directory := findTool(b, "weed"), reservePorts(b), b.TempDir()
+	weed, masterPort, directory := findTool(b, "weed"), harness.ReserveSeaweedPorts(b), b.TempDir()
 	cluster, err := seaweed.Start(b.Context(), seaweed.Config{Binary: weed, Directory: directory, ServerCount: serverCount, RackCount: 4, VolumeCount: 8, BasePort: masterPort})
 	require.NoError(b, err)
 	b.Cleanup(func() { assert.NoError(b, cluster.Close()) })
