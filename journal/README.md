@@ -103,7 +103,6 @@ A page describes the code of its time, with the names that it had then. [The man
 | [backup-fence](backup-fence.md) | The model of the restore of one lost volume |
 | [backup-manual-draft](backup-manual-draft.md), [backup-format-draft](backup-format-draft.md) | Its pages for the manual |
 | [s3](s3.md) | The S3 gateway: the decisions, the figures and the next steps |
-| [s3-manual-draft](s3-manual-draft.md) | Its page for the manual |
 | [backup-and-s3-check](backup-and-s3-check.md) | An independent check of both |
 
 ## Scale and benchmarks

@@ -1,7 +1,7 @@
 # The S3 gateway
 
 Applications and tools speak S3, a lost response leaves an orphan, and a browser cannot send a token. `bellstore-s3` answers all three as a layer above the Go client.
-[The draft of its manual](s3-manual-draft.md) has its behavior. All figures here are local and noisy: 4 cores of a 32-core virtual machine at a load average of 35 to 70, data in the page cache.
+[The manual](../docs/s3.md) has its behavior. All figures here are local and noisy: 4 cores of a 32-core virtual machine at a load average of 35 to 70, data in the page cache.
 
 | Package under `internal/s3` | Job |
 | --- | --- |

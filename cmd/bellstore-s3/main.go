@@ -1,5 +1,3 @@
-//go:build preview
-
 // Command bellstore-s3 serves the S3 API on top of a bellstore cluster.
 package main
 

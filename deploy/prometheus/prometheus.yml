@@ -1,10 +1,11 @@
-# Scrapes one cluster, and loads alerts.yml from this directory. List every master, server and gateway.
+# Scrapes one cluster, and loads the alert rules from this directory. List every master, server and gateway.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
 
 rule_files:
   - alerts.yml
+  - s3-alerts.yml
 
 scrape_configs:
   - job_name: bellstore
@@ -21,3 +22,8 @@ scrape_configs:
       # Only a gateway counts the reads that fail in it. One without --key-file listens on loopback, and needs a job with "scheme: http".
       - targets: [gateway1.example:9380]
         labels: {role: gateway}
+  # S3 gateways have certificates of their own.
+  #- job_name: bellstore-s3
+  #  scheme: https
+  #  static_configs:
+  #    - targets: [s3-1.example:9443]

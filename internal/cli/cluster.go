@@ -24,17 +24,6 @@ const (
 	processPollInterval    = 200 * time.Millisecond
 )
 
-// localS3 is the S3 gateway of a local cluster.
-type localS3 struct {
-	URL                string `json:"url"`
-	CredentialsFile    string `json:"credentials_file"`
-	AWSCredentialsFile string `json:"aws_credentials_file"`
-	process            *localcluster.Process
-}
-
-// s3Starter returns nil if no gateway was requested.
-type s3Starter func(ctx context.Context, cluster *localcluster.Cluster, binary string) (*localS3, error)
-
 func newClusterCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "cluster",
@@ -61,7 +50,7 @@ A node that exits is not restarted: DIR/cluster.json holds its command line.`,
 	layout := addLayoutFlags(flags)
 	var nodeFlagSet, masterFlagSet, serverFlagSet pflag.FlagSet
 	node := addNodeFlags(&nodeFlagSet)
-	startS3 := addS3Flag(flags, node)
+	hasS3 := flags.Bool("s3", false, "also start "+s3Program+" on the next port, with a SQLite index in DIR/s3")
 	var masterConfig master.Config
 	addBackupFlag(&nodeFlagSet, &masterConfig.Backup)
 	addMasterTuningFlags(&masterFlagSet, &masterConfig, defaultLocalVolumeSize)
@@ -83,6 +72,12 @@ A node that exits is not restarted: DIR/cluster.json holds its command line.`,
 		if err != nil {
 			return err
 		}
+		var s3Binary string
+		if *hasS3 {
+			if s3Binary, err = findS3Program(binary); err != nil {
+				return err
+			}
+		}
 		return runCluster(command.Context(), output, layout, localcluster.Config{
 			Binary:          binary,
 			Directory:       *directory,
@@ -95,7 +90,7 @@ A node that exits is not restarted: DIR/cluster.json holds its command line.`,
 			TLS:             security.TLS,
 			MasterArguments: listForwardedArguments(&masterFlagSet),
 			ServerArguments: listForwardedArguments(&serverFlagSet),
-		}, node, startS3)
+		}, node, s3Binary)
 	}
 	return command
 }
@@ -110,7 +105,8 @@ func listForwardedArguments(flags *pflag.FlagSet) (arguments []string) {
 	return arguments
 }
 
-func runCluster(ctx context.Context, output *printer, layout *clusterLayout, config localcluster.Config, node *nodeFlags, startS3 s3Starter) (err error) {
+// runCluster starts no S3 gateway if s3Binary is empty.
+func runCluster(ctx context.Context, output *printer, layout *clusterLayout, config localcluster.Config, node *nodeFlags, s3Binary string) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go cancelWhenGoRunExits(ctx, cancel)
@@ -126,10 +122,11 @@ func runCluster(ctx context.Context, output *printer, layout *clusterLayout, con
 	if err := layout.save(config.Directory); err != nil {
 		return err
 	}
-	gateway, err := startS3(ctx, cluster, config.Binary)
-	if err != nil {
-		return err
-	} else if gateway != nil {
+	var gateway *localS3
+	if s3Binary != "" {
+		if gateway, err = startLocalS3(ctx, cluster, s3Binary, node); err != nil {
+			return fmt.Errorf("start the S3 gateway: %w", err)
+		}
 		defer func() { err = errors.Join(err, gateway.process.Kill()) }()
 	}
 	if err := printBanner(output, cluster, config.Binary, node, gateway); err != nil {

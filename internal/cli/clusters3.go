@@ -1,5 +1,3 @@
-//go:build preview
-
 package cli
 
 import (
@@ -17,7 +15,6 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
-	"github.com/spf13/pflag"
 
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
@@ -28,26 +25,24 @@ const (
 	s3StartTimeout = 20 * time.Second
 )
 
-// addS3Flag returns the function that starts the gateway of a local cluster, if the flag is set.
-func addS3Flag(flags *pflag.FlagSet, node *nodeFlags) s3Starter {
-	isEnabled := flags.Bool("s3", false, "also start "+s3Program+" on the next port, with a SQLite index in DIR/s3")
-	return func(ctx context.Context, cluster *localcluster.Cluster, binary string) (*localS3, error) {
-		if !*isEnabled {
-			return nil, nil
-		}
-		gateway, err := startLocalS3(ctx, cluster, binary, node)
-		if err != nil {
-			return nil, fmt.Errorf("start the S3 gateway: %w", err)
-		}
-		return gateway, nil
-	}
+// localS3 is the S3 gateway of a local cluster.
+type localS3 struct {
+	URL                string `json:"url"`
+	CredentialsFile    string `json:"credentials_file"`
+	AWSCredentialsFile string `json:"aws_credentials_file"`
+	process            *localcluster.Process
 }
 
-func startLocalS3(ctx context.Context, cluster *localcluster.Cluster, binary string, node *nodeFlags) (*localS3, error) {
+// findS3Program ignores PATH, where the gateway could be of another version than binary.
+func findS3Program(binary string) (string, error) {
 	program, err := exec.LookPath(filepath.Join(filepath.Dir(binary), s3Program))
 	if err != nil {
-		return nil, fmt.Errorf("%s must be in the directory of bellstore: %w", s3Program, err)
+		return "", fmt.Errorf("--s3 needs %s in the directory of bellstore: %w\nInstall both from the release archive, or with 'go install ./cmd/...'", s3Program, err)
 	}
+	return program, nil
+}
+
+func startLocalS3(ctx context.Context, cluster *localcluster.Cluster, program string, node *nodeFlags) (*localS3, error) {
 	address, err := cluster.AllocateAddress()
 	if err != nil {
 		return nil, err

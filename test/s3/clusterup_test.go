@@ -47,8 +47,10 @@ func TestClusterUpPrintsWorkingCommands(t *testing.T) {
 	})
 }
 
-func TestReleaseBuildHasNoGateway(t *testing.T) {
-	usage, err := exec.Command(harness.Binary, "cluster", "up", "--help").Output()
-	require.NoError(t, err)
-	assert.NotContains(t, string(usage), "--s3")
+func TestClusterUpWithoutTheGatewayProgramStartsNoNode(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "cluster")
+	output, err := exec.Command(harness.Binary, "cluster", "up", "--s3", "--dir", directory).CombinedOutput()
+	assert.Error(t, err)
+	assert.Contains(t, string(output), "go install ./cmd/...")
+	assert.NoDirExists(t, directory)
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -283,4 +285,11 @@ func testMetrics(t *testing.T, g *gateway) {
 	metrics := string(g.send(t, newRequest(t, http.MethodGet, g.url+"/metrics", nil)).body)
 	assert.Contains(t, metrics, `bellstore_s3_request_duration_seconds_count{operation="ListObjects",status="404"}`)
 	assert.Contains(t, metrics, `bellstore_s3_backend_reachable{backend="index"} 1`)
+	alerts, err := os.ReadFile("../../deploy/prometheus/s3-alerts.yml")
+	require.NoError(t, err)
+	metricNames := regexp.MustCompile(`bellstore_\w+`).FindAllString(string(alerts), -1)
+	assert.NotEmpty(t, metricNames)
+	for _, name := range metricNames {
+		assert.Regexp(t, `(?m)^`+name+`[{ ]`, metrics)
+	}
 }
