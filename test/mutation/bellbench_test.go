@@ -22,7 +22,7 @@ type plantedBug struct {
 var plantedBugs = []plantedBug{
 	{
 		"no-lease-check",
-		skipCall("server/photoservice/read.go", "s.members.WaitForBarrier(ctx, request.ID.Volume)"),
+		assumeFalse("server/photoservice/barrier.go", "!r.hasPassedBarrier"),
 		func(verdict *history.Verdict) history.Violations { return verdict.ReturnedDeletes },
 	},
 	{

@@ -30,13 +30,13 @@ func GetMemoryPool(recordSize int) admission.Pool {
 
 // decodeStripes decodes a record of more than stripeSize bytes. All such records of a process take turns, one stripe
 // at a time. Admission counts requests, so their ranges would otherwise queue on every link ahead of all other reads.
-func (r *Reconstructor) decodeStripes(ctx context.Context, request Request, shouldVerify bool) (*buffer.Buffer, error) {
+func (r *Reconstructor) decodeStripes(ctx context.Context, request Request, shouldVerify bool) (sourcedBytes, error) {
 	defer r.stripedRecordCount.Add(-1)
 	r.stripedRecordCount.Add(1)
-	record, location := buffer.Get(int(request.Location.RecordSize)), request.Location
+	record, location := sourcedBytes{contents: buffer.Get(int(request.Location.RecordSize))}, request.Location
 	// A tree cannot replace a slow source, so one that has lost would also delay every later stripe.
 	mayUseTree := !shouldVerify
-	for output := record.Bytes; len(output) > 0; output = output[location.RecordSize:] {
+	for output := record.contents.Bytes; len(output) > 0; output = output[location.RecordSize:] {
 		releaseSlot, err := r.acquireStripeSlot(ctx)
 		if err != nil {
 			return record, err
@@ -48,8 +48,10 @@ func (r *Reconstructor) decodeStripes(ctx context.Context, request Request, shou
 			return record, err
 		}
 		mayUseTree = mayUseTree && !hasTreeLost
-		copy(output, stripe.Bytes)
-		stripe.Release()
+		// The witnesses of one stripe suffice.
+		record.witnesses = stripe.witnesses
+		copy(output, stripe.contents.Bytes)
+		stripe.release()
 		location.Offset += int64(location.RecordSize)
 	}
 	return record, nil

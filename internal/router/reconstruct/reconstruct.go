@@ -56,44 +56,52 @@ type Request struct {
 	ID       photoid.ID
 	View     resolver.View
 	Location protocol.NeedleLocation
-	// HasLease means that the caller has checked its lease and then its journal. Without it, the 10
-	// sources must be members at one epoch: they then intersect the quorum of every acknowledged delete.
-	HasLease bool
+	// isCoordinated is set by CoordinateRecord.
+	isCoordinated bool
 }
 
-// ReconstructRecord returns the verified needle record. A tombstone on any source is errcode.NotFound.
+// ReconstructRecord returns the verified needle record to a reader that has no journal and cannot check the boots of the
+// sources. It therefore needs clustermap.QuorumSize witnesses. A tombstone on any source is errcode.NotFound.
 func (r *Reconstructor) ReconstructRecord(ctx context.Context, request Request) (*buffer.Buffer, error) {
-	// When an overload has cost a cluster its leases, every read needs a reconstruction, and their ranges would
-	// delay the polls that restore the leases. A few slow sources are no sign of that, so the typical delay decides.
-	if delay := r.config.Planner.Peers.EstimateCompletion("", 0); !request.HasLease && delay > attempt.StallTimeout {
-		return nil, errcode.Unavailable.Errorf("most servers take over %v to reply, which is too busy for a reconstruction without a lease", delay)
+	// When an overload fails the barriers, every read needs a reconstruction, and their ranges would
+	// delay the polls further. A few slow sources are no sign of that, so the typical delay decides.
+	if delay := r.config.Planner.Peers.EstimateCompletion("", 0); delay > attempt.StallTimeout {
+		return nil, errcode.Unavailable.Errorf("most servers take over %v to reply, which is too busy for a reconstruction in the reader", delay)
 	}
-	// Sources skip their checksums at first, so that they can use sendfile.
-	record, isIntact, err := r.decodeRecord(ctx, request, false)
-	if err == nil && !isIntact {
-		record, isIntact, err = r.decodeRecord(ctx, request, true)
-	}
-	if err == nil && !isIntact {
-		err = errcode.Corrupt.Errorf("needle %s fails verification although 10 shards pass theirs", request.ID.Redacted())
-	}
-	return record, err
+	record, err := r.decodeIntactRecord(ctx, request)
+	return record.contents, err
 }
 
-// decodeRecord returns no record unless it is intact.
-func (r *Reconstructor) decodeRecord(ctx context.Context, request Request, shouldVerify bool) (record *buffer.Buffer, isIntact bool, err error) {
-	size := int(request.Location.RecordSize)
-	if size <= stripeSize {
-		record, _, err = r.decodeStripe(ctx, request, request.Location, shouldVerify, !shouldVerify)
-	} else {
-		record, err = r.decodeStripes(ctx, request, shouldVerify)
-	}
-	if err == nil {
-		if _, _, verifyErr := needle.Verify(request.ID, record.Bytes); verifyErr == nil {
-			return record, true, nil
+// CoordinateRecord is ReconstructRecord for a member, from any holders of the generation. isBarrier means that the ranges
+// were a read barrier for this photo, and for the reads that arrived before the call. Other reads need their own.
+func (r *Reconstructor) CoordinateRecord(ctx context.Context, request Request) (_ *buffer.Buffer, isBarrier bool, _ error) {
+	request.isCoordinated = true
+	record, err := r.decodeIntactRecord(ctx, request)
+	return record.contents, CountWitnessSlots(record.witnesses) >= clustermap.ReadQuorumSize, err
+}
+
+func (r *Reconstructor) decodeIntactRecord(ctx context.Context, request Request) (sourcedBytes, error) {
+	// Sources skip their checksums at first, so that they can use sendfile.
+	for _, shouldVerify := range []bool{false, true} {
+		record, err := r.decodeRecord(ctx, request, shouldVerify)
+		if err != nil {
+			record.release()
+			return sourcedBytes{}, err
 		}
+		if _, _, err := needle.Verify(request.ID, record.contents.Bytes); err == nil {
+			return record, nil
+		}
+		record.release()
 	}
-	record.Release()
-	return nil, false, err
+	return sourcedBytes{}, errcode.Corrupt.Errorf("needle %s fails verification although 10 shards pass theirs", request.ID.Redacted())
+}
+
+func (r *Reconstructor) decodeRecord(ctx context.Context, request Request, shouldVerify bool) (sourcedBytes, error) {
+	if request.Location.RecordSize > stripeSize {
+		return r.decodeStripes(ctx, request, shouldVerify)
+	}
+	record, _, err := r.decodeStripe(ctx, request, request.Location, shouldVerify, !shouldVerify)
+	return record, err
 }
 
 // FindNeedle asks the other members and replicas for the location of id. If needsIndex is set, it

@@ -18,15 +18,18 @@ import (
 
 var errNoSource = errors.New("the other members are unreachable or hold no shard")
 
-type rangeReply struct {
-	response *protocol.ReadRangeResponse
-	contents *buffer.Buffer
+// sourcedBytes is a range, a sum of ranges or a decoded stripe, with the sources of those ranges.
+type sourcedBytes struct {
+	contents  *buffer.Buffer
+	witnesses []protocol.Witness
 }
+
+func (s sourcedBytes) release() { s.contents.Release() }
 
 // decodeStripe returns the bytes of the needle's shard at location. Each stripe has its own 10 sources.
 func (r *Reconstructor) decodeStripe(
 	ctx context.Context, request Request, location protocol.NeedleLocation, shouldVerify, mayUseTree bool,
-) (stripe *buffer.Buffer, hasTreeLost bool, err error) {
+) (stripe sourcedBytes, hasTreeLost bool, err error) {
 	if mayUseTree {
 		if sum, estimate := r.planTree(request, location); sum != nil {
 			return r.decodeWithTree(ctx, request, sum, estimate)
@@ -37,27 +40,31 @@ func (r *Reconstructor) decodeStripe(
 }
 
 // collectRanges decodes a stripe from 10 ranges that this process receives itself.
-func (r *Reconstructor) collectRanges(ctx context.Context, request Request, location protocol.NeedleLocation, shouldVerify bool) (*buffer.Buffer, error) {
+func (r *Reconstructor) collectRanges(ctx context.Context, request Request, location protocol.NeedleLocation, shouldVerify bool) (sourcedBytes, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	size := int(location.RecordSize)
-	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[source]) (rangeReply, error) {
+	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[source]) (sourcedBytes, error) {
 		return r.fetchRange(ctx, started.Key.peer, &started.Transfer, &protocol.ReadRangeRequest{ID: request.ID, ShardIndex: started.Key.shardIndex, Location: location, Verify: shouldVerify})
 	})
-	race.Discard = func(unused rangeReply) { unused.contents.Release() }
+	race.Discard = sourcedBytes.release
 	demand := attempt.Demand[source]{Window: getWindow(size, r.config.Planner.Peers.EstimateBytesInFlight()), Options: slices.Values(r.rankSources(request, size))}
-	received := make([]Range, 0, clustermap.DataShardCount)
+	var ranges [clustermap.ShardCount][]byte
+	var receivedSlots clustermap.SlotSet
+	witnesses := make([]protocol.Witness, 0, clustermap.DataShardCount)
 	var failure error
 	for ctx.Err() == nil {
-		ranges, rangeCount := SelectRanges(received, request.HasLease)
-		if demand.Count = clustermap.DataShardCount - rangeCount; demand.Count <= 0 {
+		if demand.Count = clustermap.DataShardCount - receivedSlots.CountSlots(); !request.isCoordinated {
+			demand.Count = clustermap.QuorumSize - CountWitnessSlots(witnesses)
+		}
+		if demand.Count <= 0 {
 			var outputs [clustermap.ShardCount][]byte
 			output := buffer.Get(size)
 			outputs[request.ID.Key.ShardIndex()] = output.Bytes
-			return output, erasure.Reconstruct(&ranges, &outputs)
+			return sourcedBytes{output, witnesses}, erasure.Reconstruct(&ranges, &outputs)
 		}
 		if race.Advance(demand).IsBlocked {
-			return nil, describeFailure(request, failure)
+			return sourcedBytes{}, describeFailure(request, failure)
 		}
 		result, hasResult := race.Wait(nil)
 		if !hasResult {
@@ -66,24 +73,29 @@ func (r *Reconstructor) collectRanges(ctx context.Context, request Request, loca
 		race.Finish(result.Attempt, attempt.Classify(result.Err))
 		switch {
 		case result.Err == nil:
-			defer result.Value.contents.Release()
-			received = append(received, Range{result.Key.shardIndex, result.Value.response.MemberEpoch, result.Value.contents.Bytes})
+			defer result.Value.release()
+			ranges[result.Key.shardIndex], witnesses = result.Value.contents.Bytes, append(witnesses, result.Value.witnesses...)
+			receivedSlots.AddSlot(result.Key.shardIndex)
 		case errors.Is(result.Err, errcode.NotFound):
-			return nil, result.Err
+			return sourcedBytes{}, result.Err
 		case failure == nil || errors.Is(result.Err, errcode.Overloaded):
 			failure = result.Err
 		}
 	}
-	return nil, ctx.Err()
+	return sourcedBytes{}, ctx.Err()
 }
 
-func (r *Reconstructor) fetchRange(ctx context.Context, peer transport.Peer, transfer *peertable.Transfer, request *protocol.ReadRangeRequest) (reply rangeReply, err error) {
+func (r *Reconstructor) fetchRange(ctx context.Context, peer transport.Peer, transfer *peertable.Transfer, request *protocol.ReadRangeRequest) (reply sourcedBytes, err error) {
+	var response *protocol.ReadRangeResponse
 	if peer.ID == r.config.ServerID {
-		reply.response, reply.contents, err = r.config.ReadLocalRange(ctx, request)
+		response, reply.contents, err = r.config.ReadLocalRange(ctx, request)
 	} else {
-		reply.response, reply.contents, err = protocol.ReadRange.CallWithBody(ctx, r.config.Transport, peer, request, transport.Body{ReplyTransfer: transfer})
+		response, reply.contents, err = protocol.ReadRange.CallWithBody(ctx, r.config.Transport, peer, request, transport.Body{ReplyTransfer: transfer})
 	}
-	return reply, checkSize(reply.contents, request.Location, err)
+	if err = checkSize(reply.contents, request.Location, err); err == nil {
+		reply.witnesses = []protocol.Witness{{ShardIndex: request.ShardIndex, MemberEpoch: response.MemberEpoch}}
+	}
+	return reply, err
 }
 
 // checkSize returns callErr, or an error if contents does not fill location.

@@ -22,11 +22,11 @@ const (
 	minTreeTransferTime = 20 * time.Millisecond
 )
 
-// planTree returns the sum of the 10 best sources, or nil if one decoder is the better choice. Only a lease
-// holder may use a tree, because a sum does not show the epochs of its sources. estimate is the duration of one decoder.
+// planTree returns the sum of the 10 best sources, or nil if one decoder is the better choice. Only a
+// coordinator may use a tree, because SumRanges needs the cluster key. estimate is the duration of one decoder.
 func (r *Reconstructor) planTree(request Request, location protocol.NeedleLocation) (sum *protocol.SumRangesRequest, estimate time.Duration) {
 	peers, size := r.config.Planner.Peers, int(location.RecordSize)
-	if !request.HasLease || peers.EstimateCompletion("", clustermap.DataShardCount*size)-peers.EstimateCompletion("", 0) < minTreeTransferTime {
+	if !request.isCoordinated || peers.EstimateCompletion("", clustermap.DataShardCount*size)-peers.EstimateCompletion("", 0) < minTreeTransferTime {
 		return nil, 0
 	}
 	// A tree cannot replace a source, and servers fail together. So each source must have replied well after the owner did.
@@ -54,9 +54,15 @@ func (r *Reconstructor) planTree(request Request, location protocol.NeedleLocati
 	return sum, EstimateDuration(estimate, size)
 }
 
-// SumRanges returns the sum that request describes. It reads its own range, and deals the other terms into
+// SumRanges returns the sum that request describes, and its sources.
+func (r *Reconstructor) SumRanges(ctx context.Context, request *protocol.SumRangesRequest) (*protocol.SumRangesResponse, *buffer.Buffer, error) {
+	sum, err := r.computeSum(ctx, request)
+	return &protocol.SumRangesResponse{Witnesses: sum.witnesses}, sum.contents, err
+}
+
+// computeSum reads its own range, and deals the other terms into
 // TreeFanOut groups. The first source of a group, which has the best rank, adds that group. A tombstone on any source is errcode.NotFound.
-func (r *Reconstructor) SumRanges(ctx context.Context, request *protocol.SumRangesRequest) (*buffer.Buffer, error) {
+func (r *Reconstructor) computeSum(ctx context.Context, request *protocol.SumRangesRequest) (sourcedBytes, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	size := int(request.Location.RecordSize)
@@ -81,60 +87,63 @@ func (r *Reconstructor) SumRanges(ctx context.Context, request *protocol.SumRang
 			options = append(options, option)
 		}
 	}
-	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[int]) (*buffer.Buffer, error) {
+	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[int]) (sourcedBytes, error) {
 		return r.fetchGroup(ctx, started, request, groups[started.Key])
 	})
-	race.Discard = (*buffer.Buffer).Release
-	sum := buffer.Get(size)
-	clear(sum.Bytes)
+	race.Discard = sourcedBytes.release
+	sum := sourcedBytes{contents: buffer.Get(size)}
+	clear(sum.contents.Bytes)
 	for demand := (attempt.Demand[int]{Count: len(options), Options: slices.Values(options)}); demand.Count > 0; {
 		if race.Advance(demand).IsBlocked || ctx.Err() != nil {
-			sum.Release()
-			return nil, errcode.Unavailable.Errorf("a source of needle %s is silent, or its sum is no longer needed", request.ID.Redacted())
+			sum.release()
+			return sourcedBytes{}, errcode.Unavailable.Errorf("a source of needle %s is silent, or its sum is no longer needed", request.ID.Redacted())
 		}
 		result, hasResult := race.Wait(nil)
 		if !hasResult {
 			continue
 		}
 		if race.Finish(result.Attempt, attempt.Classify(result.Err)); result.Err != nil {
-			sum.Release()
-			return nil, result.Err
+			sum.release()
+			return sourcedBytes{}, result.Err
 		}
 		coefficient := byte(1)
 		if group := groups[result.Key]; len(group) == 1 {
 			coefficient = group[0].Coefficient
 		}
-		erasure.AddProduct(sum.Bytes, coefficient, result.Value.Bytes)
-		result.Value.Release()
+		erasure.AddProduct(sum.contents.Bytes, coefficient, result.Value.contents.Bytes)
+		sum.witnesses = append(sum.witnesses, result.Value.witnesses...)
+		result.Value.release()
 		demand.Count--
 	}
 	return sum, nil
 }
 
 // fetchGroup returns the range of a single term, or the sum of several.
-func (r *Reconstructor) fetchGroup(ctx context.Context, started *attempt.Attempt[int], request *protocol.SumRangesRequest, group []protocol.Term) (*buffer.Buffer, error) {
+func (r *Reconstructor) fetchGroup(ctx context.Context, started *attempt.Attempt[int], request *protocol.SumRangesRequest, group []protocol.Term) (sourcedBytes, error) {
 	if len(group) == 1 {
-		reply, err := r.fetchRange(ctx, group[0].Source, &started.Transfer, &protocol.ReadRangeRequest{ID: request.ID, ShardIndex: group[0].ShardIndex, Location: request.Location})
-		return reply.contents, err
+		return r.fetchRange(ctx, group[0].Source, &started.Transfer, &protocol.ReadRangeRequest{ID: request.ID, ShardIndex: group[0].ShardIndex, Location: request.Location})
 	}
-	_, contents, err := protocol.SumRanges.CallWithBody(ctx, r.config.Transport, group[0].Source,
+	response, contents, err := protocol.SumRanges.CallWithBody(ctx, r.config.Transport, group[0].Source,
 		&protocol.SumRangesRequest{ID: request.ID, Location: request.Location, Terms: group}, transport.Body{ReplyTransfer: &started.Transfer})
-	return contents, checkSize(contents, request.Location, err)
+	if err = checkSize(contents, request.Location, err); err != nil {
+		return sourcedBytes{}, err
+	}
+	return sourcedBytes{contents, response.Witnesses}, nil
 }
 
 // decodeWithTree prefers a tree, and falls back to one decoder, which can replace single sources, if the tree fails or stalls.
 func (r *Reconstructor) decodeWithTree(
 	ctx context.Context, request Request, sum *protocol.SumRangesRequest, estimate time.Duration,
-) (stripe *buffer.Buffer, hasTreeLost bool, err error) {
+) (stripe sourcedBytes, hasTreeLost bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[bool]) (*buffer.Buffer, error) {
+	race := attempt.NewRace(ctx, r.config.Planner, attempt.Policy{}, func(ctx context.Context, started *attempt.Attempt[bool]) (sourcedBytes, error) {
 		if isTree := started.Key; isTree {
-			return r.SumRanges(ctx, sum)
+			return r.computeSum(ctx, sum)
 		}
 		return r.collectRanges(ctx, request, sum.Location, false)
 	})
-	race.Discard = (*buffer.Buffer).Release
+	race.Discard = sourcedBytes.release
 	// That cost exceeds every budget. A tree that is only late waits for links, whose load a second decode would double.
 	demand := attempt.Demand[bool]{Count: 1, Options: slices.Values([]attempt.Option[bool]{{Key: true}, {Key: false, Estimate: estimate, Cost: attempt.MaxCost + 1}})}
 	for ctx.Err() == nil {
@@ -147,5 +156,5 @@ func (r *Reconstructor) decodeWithTree(
 			}
 		}
 	}
-	return nil, false, ctx.Err()
+	return sourcedBytes{}, false, ctx.Err()
 }

@@ -27,19 +27,33 @@ type ReadRangeRequest struct {
 // ReadRangeResponse precedes the bytes of a range.
 type ReadRangeResponse struct {
 	// MemberEpoch is the source's committed epoch if the source holds the slot of the shard under it and
-	// its journal is intact. Otherwise it is zero, and only a lease holder may use the bytes.
+	// its journal is intact. Otherwise it is zero, and the range does not count toward a read barrier.
 	MemberEpoch clustermap.Epoch
 }
 
 // SumRanges replies with the sum of the ranges of several shards, each times its coefficient, as its body.
 // A tombstone on any source is errcode.NotFound.
-var SumRanges = transport.Method[SumRangesRequest, Empty]{ID: 19, Name: "SumRanges", Scope: auth.ScopeNode}
+var SumRanges = transport.Method[SumRangesRequest, SumRangesResponse]{ID: 19, Name: "SumRanges", Scope: auth.ScopeNode}
 
 // SumRangesRequest describes a part of the reconstruction of a needle.
 type SumRangesRequest struct {
 	ID       photoid.ID     `cbor:"1,keyasint"`
 	Location NeedleLocation `cbor:"2,keyasint"`
 	Terms    []Term         `cbor:"3,keyasint"`
+}
+
+// SumRangesResponse precedes a sum.
+type SumRangesResponse struct {
+	// Witnesses has an element for each term whose source has reported an epoch to the sender.
+	Witnesses []Witness `cbor:"1,keyasint,omitempty"`
+}
+
+// Witness is the source of a range, which had no tombstone for the needle after it received the request.
+type Witness struct {
+	_          struct{} `cbor:",toarray"`
+	ShardIndex int
+	// MemberEpoch is that of ReadRangeResponse.
+	MemberEpoch clustermap.Epoch
 }
 
 // Term is one product of a sum.

@@ -19,9 +19,9 @@ func newSectionError(section vfs.Section, cause error, isPartial bool) *sendErro
 	return &sendError{code.Errorf("read %d bytes at file offset %d: %v", section.Length, section.Offset, cause), isPartial}
 }
 
-// loadSection waits for the disk before the header is sent, so that the caller sees a slow disk as delay, and a
+// LoadSection waits for the disk before the header is sent, so that the caller sees a slow disk as delay, and a
 // refusal or an unreadable sector as an error.
-func loadSection(ctx context.Context, section vfs.Section) error {
+func LoadSection(ctx context.Context, section vfs.Section) error {
 	err := section.Load(ctx)
 	if err != nil && ctx.Err() == nil && errcode.Classify(err) == errcode.Internal {
 		return newSectionError(section, err, false).error

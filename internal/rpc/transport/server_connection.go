@@ -121,7 +121,7 @@ func (c *serverConnection) answerRequest(ctx context.Context, request incomingRe
 	defer request.call.Body.Release()
 	defer request.call.Reply.release()
 	if err == nil {
-		err = loadSection(ctx, request.call.Reply.Section)
+		err = LoadSection(ctx, request.call.Reply.Section)
 	}
 	if err != nil {
 		return c.writeError(request.header, err)

@@ -2,13 +2,14 @@ package photoservice
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
@@ -20,18 +21,22 @@ const minSketchSize = 1024
 // their size from the page cache, because the garbage collector's headroom grows with the heap.
 const recordExpiry = 30 * time.Second
 
+var errLoadPanicked = errcode.Unavailable.Errorf("the shared reconstruction has panicked")
+
 // recordCache keeps and shares the records that a coordinator gets from other servers. They may be
-// deleted by now, so only a read that has checked its lease and then the journal may use it.
+// deleted by now, so a read that uses one needs its own barrier.
 type recordCache struct {
 	// entries is nil if the cache's size is zero. Each entry holds one reference.
 	entries *otter.Cache[photoid.ID, *buffer.Shared]
 	size    int64
-	loads   singleflight.Group
 	hits    prometheus.Counter
+
+	mutex sync.Mutex
+	loads map[photoid.ID]*sharedLoad
 }
 
 func newRecordCache(size int64, hits prometheus.Counter) *recordCache {
-	cache := &recordCache{size: size, hits: hits}
+	cache := &recordCache{size: size, hits: hits, loads: map[photoid.ID]*sharedLoad{}}
 	if size > 0 {
 		cache.entries = otter.Must(&otter.Options[photoid.ID, *buffer.Shared]{
 			InitialCapacity:  minSketchSize,
@@ -66,37 +71,73 @@ func (c *recordCache) findRecord(id photoid.ID) *buffer.Buffer {
 	return record.AcquireView()
 }
 
-// loadRecord calls load once for all concurrent callers, and caches its result. load outlives ctx.
-func (c *recordCache) loadRecord(ctx context.Context, id photoid.ID, load func() (*buffer.Buffer, error)) (*buffer.Buffer, error) {
-	results := c.loads.DoChan(id.String(), func() (any, error) {
+// loadedRecord is the result of one load.
+type loadedRecord struct {
+	contents *buffer.Buffer
+	// isBarrier means that the load was a read barrier for the read that started it.
+	isBarrier bool
+}
+
+// sharedLoad is a load in progress. Its result is set before done is closed.
+type sharedLoad struct {
+	done chan struct{}
+	// views has an element for each caller that has joined.
+	views []*buffer.Buffer
+	err   error
+}
+
+// loadRecord calls load once for all concurrent callers, and caches its result. The first caller runs load on its own
+// goroutine, whether or not ctx ends. The others call onJoin, and never get isBarrier: the load began before they arrived.
+func (c *recordCache) loadRecord(ctx context.Context, id photoid.ID, onJoin func(), load func() (loadedRecord, error)) (loadedRecord, error) {
+	c.mutex.Lock()
+	running := c.loads[id]
+	if running == nil {
 		// A load that finished after the caller's own check has filled the cache.
 		if view := c.findRecord(id); view != nil {
-			return buffer.Share(view), nil
+			c.mutex.Unlock()
+			return loadedRecord{contents: view}, nil
 		}
-		contents, err := load()
-		if err != nil {
-			return nil, err
-		}
-		record := buffer.Share(contents)
-		if c.entries != nil {
-			c.entries.Set(id, buffer.Share(record.AcquireView()))
-		}
-		return record, nil
-	})
-	select {
-	case result := <-results:
-		if result.Err != nil {
-			return nil, result.Err
-		}
-		record := result.Val.(*buffer.Shared)
-		// No caller knows that it is the last of several, so their record is left to the garbage collector.
-		if !result.Shared {
-			defer record.Release()
-		}
-		return record.AcquireView(), nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+		running = &sharedLoad{done: make(chan struct{}), err: errLoadPanicked}
+		c.loads[id] = running
+		c.mutex.Unlock()
+		return c.runLoad(id, running, load)
 	}
+	index := len(running.views)
+	running.views = append(running.views, nil)
+	c.mutex.Unlock()
+	onJoin()
+	select {
+	case <-running.done:
+		return loadedRecord{contents: running.views[index]}, running.err
+	case <-ctx.Done():
+		// The view that is never released leaves the record to the garbage collector.
+		return loadedRecord{}, ctx.Err()
+	}
+}
+
+func (c *recordCache) runLoad(id photoid.ID, running *sharedLoad, load func() (loadedRecord, error)) (loaded loadedRecord, err error) {
+	var record *buffer.Shared
+	defer func() {
+		c.mutex.Lock()
+		delete(c.loads, id)
+		c.mutex.Unlock()
+		if record != nil {
+			for index := range running.views {
+				running.views[index] = record.AcquireView()
+			}
+			record.Release()
+		}
+		close(running.done)
+	}()
+	loaded, err = load()
+	if running.err = err; err != nil {
+		return loadedRecord{}, err
+	}
+	record = buffer.Share(loaded.contents)
+	if c.entries != nil {
+		c.entries.Set(id, buffer.Share(record.AcquireView()))
+	}
+	return loadedRecord{record.AcquireView(), loaded.isBarrier}, nil
 }
 
 func (c *recordCache) removeRecord(id photoid.ID) {

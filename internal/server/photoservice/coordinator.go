@@ -26,44 +26,53 @@ const minTransferTimeout = 2 * time.Second
 var errBusy = errcode.Busy.Errorf("the coordinator is reconstructing another photo")
 
 // coordinateRead returns the verified record of a photo whose direct sources have failed the caller.
-// barrierErr is nil or errcode.NotSynced.
-func (s *Service) coordinateRead(ctx context.Context, request *protocol.ReadRequest, view resolver.View, barrierErr error) (*buffer.Buffer, error) {
-	id := request.ID
+func (r *photoRead) coordinateRead(ctx context.Context, view resolver.View) (*buffer.Buffer, error) {
+	request, id := r.request, r.request.ID
 	isUnknown := func(source transport.Peer) bool { return !slices.Contains(request.KnownSources, source) }
 	if len(request.KnownSources) > 0 && slices.ContainsFunc(view.AppendSources(nil, id.Key), isUnknown) {
 		return nil, errcode.Moved.Errorf("needle %s has a source that the caller has not tried", id.Redacted())
 	}
-	if barrierErr != nil {
-		return s.readWithoutBarrier(ctx, request, view, barrierErr)
-	}
-	if contents := s.cache.findRecord(id); contents != nil {
+	if contents := r.cache.findRecord(id); contents != nil {
 		if err := checkRecordSize(request, int64(len(contents.Bytes))); err != nil {
 			contents.Release()
 			return nil, err
 		}
 		return contents, nil
 	}
-	if contents, err := s.readVerifiedCopy(ctx, request, view.Placement); err == nil {
+	if contents, err := r.readVerifiedCopy(ctx, view.Placement); err == nil {
 		return contents, nil
 	}
-	location, err := s.findNeedle(ctx, id, view)
-	fetch := reconstruct.Request{ID: id, View: view, Location: location, HasLease: true}
+	location, err := r.findNeedle(ctx, id, view)
+	fetch := reconstruct.Request{ID: id, View: view, Location: location}
 	if err == nil {
-		err = s.checkOptionalRead(request, fetch)
-	}
-	if err == nil {
-		err = s.reserveReply(ctx, request, fetch)
+		err = r.admitFetch(ctx, fetch)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return s.cache.loadRecord(ctx, id, func() (*buffer.Buffer, error) {
-		defer s.fetchCount.Add(-1)
-		if s.fetchCount.Add(1) > 1 && request.MayDecline {
-			return nil, errBusy
+	loaded, err := r.cache.loadRecord(ctx, id, r.startBarrier, func() (loadedRecord, error) {
+		defer r.fetchCount.Add(-1)
+		if r.fetchCount.Add(1) > 1 && request.MayDecline {
+			return loadedRecord{}, errBusy
 		}
-		return s.fetchRecord(fetch)
+		return r.fetchRecord(fetch)
 	})
+	r.hasPassedBarrier = r.hasPassedBarrier || loaded.isBarrier
+	return loaded.contents, err
+}
+
+// admitFetch runs before fetch, so that no finished reconstruction waits for memory. It also refuses an optional
+// one that would queue, before any required read can share it.
+func (r *photoRead) admitFetch(ctx context.Context, fetch reconstruct.Request) error {
+	if err := r.checkOptionalRead(r.request, fetch); err != nil {
+		return err
+	}
+	if r.request.MaxDuration > 0 {
+		if err := r.node.Admission.CheckSpareCapacity(admission.Reconstruction, 0); err != nil {
+			return err
+		}
+	}
+	return admission.ReserveBuffer(ctx, int64(fetch.Location.RecordSize))
 }
 
 // checkOptionalRead refuses an optional read that is larger or slower than its caller has planned for.
@@ -74,70 +83,55 @@ func (s *Service) checkOptionalRead(request *protocol.ReadRequest, fetch reconst
 	return s.reconstructor.CheckDuration(fetch, request.MaxDuration)
 }
 
-// readWithoutBarrier uses neither the cache nor another read's reconstruction: the journals of 10 members
-// must be checked after this request has arrived.
-func (s *Service) readWithoutBarrier(ctx context.Context, request *protocol.ReadRequest, view resolver.View, barrierErr error) (*buffer.Buffer, error) {
-	location, err := s.shards.Find(request.ID, view.Placement.Generation)
+// reconstructAsBarrier follows barrierErr, which it returns unless ranges can replace the barrier. It uses neither the
+// cache nor another read's reconstruction.
+func (r *photoRead) reconstructAsBarrier(ctx context.Context, barrierErr error) (*buffer.Buffer, error) {
+	view, err := r.getMemberView(r.request.ID.Volume)
+	if err != nil {
+		return nil, err
+	}
+	location, err := r.shards.Find(r.request.ID, view.Placement.Generation)
 	if err != nil {
 		return nil, barrierErr
 	}
-	fetch := reconstruct.Request{ID: request.ID, View: view, Location: location}
-	if err := checkRecordSize(request, int64(location.RecordSize)); err != nil {
+	fetch := reconstruct.Request{ID: r.request.ID, View: view, Location: location}
+	if err := r.admitFetch(ctx, fetch); err != nil {
 		return nil, err
 	}
-	if err := s.reserveReply(ctx, request, fetch); err != nil {
-		return nil, err
-	}
-	contents, err := s.reconstructRecord(ctx, fetch)
-	if errors.Is(err, errcode.Unavailable) {
+	loaded, err := r.reconstructRecord(ctx, fetch)
+	if errors.Is(err, errcode.Unavailable) || err == nil && !loaded.isBarrier {
+		loaded.contents.Release()
 		return nil, barrierErr
 	}
-	return contents, err
-}
-
-// reserveReply runs before fetch, so that no finished reconstruction waits for memory. It also refuses an optional
-// one that would queue, before any required read can share it.
-func (s *Service) reserveReply(ctx context.Context, request *protocol.ReadRequest, fetch reconstruct.Request) error {
-	if request.MaxDuration > 0 {
-		if err := s.node.Admission.CheckSpareCapacity(getClass(fetch), 0); err != nil {
-			return err
-		}
-	}
-	return admission.ReserveBuffer(ctx, int64(fetch.Location.RecordSize))
-}
-
-func getClass(fetch reconstruct.Request) admission.Class {
-	if fetch.HasLease {
-		return admission.Reconstruction
-	}
-	return admission.UnsyncedReconstruction
+	return loaded.contents, err
 }
 
 // readVerifiedCopy verifies the server's own copy, because the caller may have rejected it already.
-func (s *Service) readVerifiedCopy(ctx context.Context, request *protocol.ReadRequest, placement *clustermap.Placement) (*buffer.Buffer, error) {
-	section, err := s.selectSection(ctx, request, placement)
+func (r *photoRead) readVerifiedCopy(ctx context.Context, placement *clustermap.Placement) (*buffer.Buffer, error) {
+	section, err := r.loadSection(ctx, placement)
 	if err == nil {
 		err = admission.ReserveBuffer(ctx, section.Length)
 	}
 	if err != nil {
 		return nil, err
 	}
-	contents, err := section.LoadAndRead(ctx)
+	contents, err := section.Read()
 	if err != nil {
 		return nil, err
 	}
-	return verifyContents(request.ID, contents)
+	return verifyContents(r.request.ID, contents)
 }
 
-// fetchRecord gets a record from the other servers. It belongs to no single request.
-func (s *Service) fetchRecord(request reconstruct.Request) (contents *buffer.Buffer, err error) {
+// fetchRecord gets a record from the other servers. It ignores the end of the read, which others may have joined.
+func (r *photoRead) fetchRecord(request reconstruct.Request) (loaded loadedRecord, err error) {
 	if request.Location.Generation != 0 {
-		contents, err = s.reconstructRecord(s.ctx, request)
+		loaded, err = r.reconstructRecord(r.ctx, request)
 	}
 	if request.Location.Generation == 0 || errors.Is(err, errcode.Unavailable) && len(request.View.Placement.Replicas) > 0 {
-		contents, err = s.fetchFromReplicas(request)
+		r.startBarrier()
+		loaded.contents, err = r.fetchFromReplicas(request)
 	}
-	return contents, err
+	return loaded, err
 }
 
 // admitTransfer bounds the concurrency, the memory and the time of receiving copyCount ranges, which hold memorySize bytes.
@@ -148,7 +142,7 @@ func (s *Service) admitTransfer(ctx context.Context, request reconstruct.Request
 		// The server's own reader must not take this for its own lack of memory: another coordinator may succeed.
 		return nil, nil, errcode.Overloaded.Errorf("reconstruct needle %s: %v", request.ID.Redacted(), err)
 	}
-	slot, err := s.node.Admission.Admit(ctx, getClass(request))
+	slot, err := s.node.Admission.Admit(ctx, admission.Reconstruction)
 	if err != nil {
 		reservation.Release()
 		return nil, nil, err
@@ -158,22 +152,22 @@ func (s *Service) admitTransfer(ctx context.Context, request reconstruct.Request
 	return ctx, func() { cancel(); slot.Release(); reservation.Release() }, nil
 }
 
-func (s *Service) reconstructRecord(ctx context.Context, request reconstruct.Request) (*buffer.Buffer, error) {
-	ctx, finish, err := s.admitTransfer(ctx, request, clustermap.DataShardCount, reconstruct.GetMemorySize(int(request.Location.RecordSize)))
+func (r *photoRead) reconstructRecord(ctx context.Context, request reconstruct.Request) (loaded loadedRecord, err error) {
+	ctx, finish, err := r.admitTransfer(ctx, request, clustermap.DataShardCount, reconstruct.GetMemorySize(int(request.Location.RecordSize)))
 	if err != nil {
-		return nil, err
+		return loaded, err
 	}
 	defer finish()
-	contents, err := s.reconstructor.ReconstructRecord(ctx, request)
-	if err != nil {
-		return nil, err
+	r.hasRequestedRanges = true
+	if loaded.contents, loaded.isBarrier, err = r.reconstructor.CoordinateRecord(ctx, request); err == nil {
+		r.traffic.recordReconstruction(request.ID.Volume)
 	}
-	s.traffic.recordReconstruction(request.ID.Volume)
-	return contents, nil
+	r.isVetoed = errors.Is(err, errcode.NotFound)
+	return loaded, err
 }
 
-// fetchFromReplicas serves the bytes of a replica that cannot answer reads itself, because it has no
-// lease or is no longer a member, or that the caller cannot reach.
+// fetchFromReplicas serves the bytes of a replica that cannot answer reads itself, because it fails
+// its barriers or is no longer a member, or that the caller cannot reach.
 func (s *Service) fetchFromReplicas(request reconstruct.Request) (*buffer.Buffer, error) {
 	ctx, finish, err := s.admitTransfer(s.ctx, request, clustermap.ReplicaCount, clustermap.ReplicaCount*int64(request.Location.RecordSize))
 	if err != nil {

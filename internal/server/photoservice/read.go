@@ -3,7 +3,6 @@ package photoservice
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"time"
 
@@ -32,7 +31,8 @@ func (r record) getSize() int64 {
 	return r.section.Length
 }
 
-func (s *Service) handleRead(ctx context.Context, call *transport.Call, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
+// HandleRead is the handler of protocol.Read.
+func (s *Service) HandleRead(ctx context.Context, call *transport.Call, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
 	found, err := s.admitRead(ctx, call, request)
 	if err != nil {
 		return nil, err
@@ -65,7 +65,7 @@ func (s *Service) admitRead(ctx context.Context, call *transport.Call, request *
 	return s.serveRead(ctx, request)
 }
 
-// readLocal is handleRead for the server's own reader.
+// readLocal is HandleRead for the server's own reader.
 func (s *Service) readLocal(ctx context.Context, request *protocol.ReadRequest) (*buffer.Buffer, error) {
 	found, err := s.serveRead(ctx, request)
 	if err == nil {
@@ -78,7 +78,7 @@ func (s *Service) readLocal(ctx context.Context, request *protocol.ReadRequest) 
 	if found.contents != nil {
 		return found.contents, nil
 	}
-	contents, err := found.section.LoadAndRead(ctx)
+	contents, err := found.section.Read()
 	if err != nil && errcode.Classify(err) == errcode.Internal {
 		// This class makes the reader request a check of the file.
 		return nil, errcode.Corrupt.Errorf("read needle %s: %v", request.ID.Redacted(), err)
@@ -88,7 +88,8 @@ func (s *Service) readLocal(ctx context.Context, request *protocol.ReadRequest) 
 
 func (s *Service) serveRead(ctx context.Context, request *protocol.ReadRequest) (record, error) {
 	startTime := time.Now()
-	found, err := s.findRecord(ctx, request)
+	read := photoRead{Service: s, request: request}
+	found, err := read.findRecord(ctx)
 	s.traffic.recordRead(ctx, request, time.Since(startTime), found.getSize(), err)
 	if err != nil {
 		return record{}, s.node.AttachRoute(request.ID.Volume, err)
@@ -96,39 +97,31 @@ func (s *Service) serveRead(ctx context.Context, request *protocol.ReadRequest) 
 	return found, nil
 }
 
-// findRecord is the one entry to every path that returns a photo. It checks the lease and then the
-// journal, both after the request has arrived.
-func (s *Service) findRecord(ctx context.Context, request *protocol.ReadRequest) (record, error) {
-	dropCount := s.members.CountJournalDrops(request.ID.Volume)
-	barrierErr := s.members.WaitForBarrier(ctx, request.ID.Volume)
-	if err := s.checkJournal(request.ID); err != nil {
+// selectRecord finds or decodes the record, which may be deleted.
+func (r *photoRead) selectRecord(ctx context.Context) (record, error) {
+	if err := r.checkJournal(r.request.ID); err != nil {
 		return record{}, err
 	}
-	// The lease vouches only for the journal that it was checked on, however long this read has stalled.
-	if s.members.CountJournalDrops(request.ID.Volume) != dropCount {
-		barrierErr = errcode.NotSynced.Errorf("server %s dropped its journal of volume %s during the read", s.node.ID, request.ID.Volume)
-	}
-	view, err := s.getMemberView(request.ID.Volume)
-	switch {
-	case err != nil:
+	view, err := r.getMemberView(r.request.ID.Volume)
+	if err != nil {
 		return record{}, err
-	case request.Reconstruct && (barrierErr == nil || errors.Is(barrierErr, errcode.NotSynced)):
-		contents, err := s.coordinateRead(ctx, request, view, barrierErr)
+	}
+	if r.request.Reconstruct {
+		contents, err := r.coordinateRead(ctx, view)
 		return record{contents: contents}, err
-	case barrierErr != nil:
-		return record{}, barrierErr
 	}
-	section, err := s.selectSection(ctx, request, view.Placement)
+	section, err := r.loadSection(ctx, view.Placement)
 	return record{section: section}, err
 }
 
-// selectSection returns the part of the server's own copy that request needs.
-func (s *Service) selectSection(ctx context.Context, request *protocol.ReadRequest, placement *clustermap.Placement) (vfs.Section, error) {
+// loadSection returns the part of the server's own copy that the request needs, once it is in the page cache.
+func (r *photoRead) loadSection(ctx context.Context, placement *clustermap.Placement) (vfs.Section, error) {
+	request := r.request
 	isHeaderOnly, maxLoadSize := request.IsHeaderOnly && !request.Reconstruct, int64(cmp.Or(request.MaxRecordSize, math.MaxInt))
 	if isHeaderOnly {
 		maxLoadSize = needle.MaxHeaderSize
 	}
-	section, err := s.findCopy(ctx, request.ID, placement, maxLoadSize)
+	section, err := r.findCopy(ctx, request.ID, placement, maxLoadSize)
 	if err != nil {
 		return vfs.Section{}, err
 	}
@@ -138,7 +131,11 @@ func (s *Service) selectSection(ctx context.Context, request *protocol.ReadReque
 	if err := checkRecordSize(request, section.Length); err != nil {
 		return vfs.Section{}, err
 	}
-	s.traffic.shardReadBytes.Add(float64(section.Length))
+	r.traffic.shardReadBytes.Add(float64(section.Length))
+	if err := transport.LoadSection(ctx, section); err != nil {
+		return vfs.Section{}, err
+	}
+	section.IsLoaded = true
 	return section, nil
 }
 

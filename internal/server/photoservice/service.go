@@ -91,7 +91,7 @@ func New(n *node.Node, members Membership, replicas Replicas, shards Shards, con
 	})
 	s.reconstructor = reconstruct.New(reconstruct.Config{Transport: n.Client, Planner: s.reader.Planner(), ServerID: n.ID, ReadLocalRange: s.readLocalRange})
 
-	protocol.Read.Handle(n.Server, s.handleRead)
+	protocol.Read.Handle(n.Server, s.HandleRead)
 	protocol.ReadRange.Handle(n.Server, s.handleReadRange)
 	protocol.SumRanges.Handle(n.Server, s.handleSumRanges)
 	handlePhotoMethod(s, protocol.Stat, s.statPhoto)

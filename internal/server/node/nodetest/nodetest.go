@@ -50,13 +50,15 @@ func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.
 	require.NoError(t, directories.JoinCluster(Cluster))
 	pacer := ioscheduler.NewServerPacer()
 	controller := admission.New(admission.Config{RecordForeground: pacer.RecordForeground})
+	// Only a reply with a nonzero version reaches clientConfig.CheckBoot.
+	getBoot := func() (version uint64, isSuperseded bool) { return 1, false }
 	started := &node.Node{
 		ID:          directories.ServerID(),
 		BootID:      clustermap.NewRandomID[clustermap.BootID](),
 		Directories: directories,
 		Map:         clusterMap,
 		Client:      transport.NewClient(clientConfig),
-		Server:      transport.NewServer(transport.ServerConfig{ID: directories.ServerID(), MaxBodySize: 65 << 20, Admission: controller, Logger: logger}),
+		Server:      transport.NewServer(transport.ServerConfig{ID: directories.ServerID(), GetBoot: getBoot, MaxBodySize: 65 << 20, Admission: controller, Logger: logger}),
 		Admission:   controller,
 		Pacer:       pacer,
 		Logger:      logger,

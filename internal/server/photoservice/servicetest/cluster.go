@@ -4,6 +4,8 @@ package servicetest
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
@@ -23,6 +26,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/server/photoservice"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 const cacheSize = 1 << 20
@@ -34,6 +38,8 @@ type Cluster struct {
 	Master *node.Node
 	// MasterLookupCount counts the lookups that Master has answered.
 	MasterLookupCount atomic.Int64
+	// SupersededServers has the IDs of the servers whose replies fail the boot check of every node.
+	SupersededServers sync.Map
 
 	t             testing.TB
 	newHost       func() host
@@ -75,7 +81,14 @@ func startCluster(t testing.TB, serverCount int, newHost func() host) *Cluster {
 
 func (c *Cluster) startNode() *node.Node {
 	added := c.newHost()
-	return nodetest.StartOnNetwork(c.t, added.listener, transport.ClientConfig{DialContext: added.dial}, memfs.New(), clustermap.NewMap())
+	return nodetest.StartOnNetwork(c.t, added.listener, transport.ClientConfig{DialContext: added.dial, CheckBoot: c.checkBoot}, memfs.New(), clustermap.NewMap())
+}
+
+func (c *Cluster) checkBoot(server clustermap.ServerID, _ uint64) error {
+	if _, isSuperseded := c.SupersededServers.Load(server); isSuperseded {
+		return fmt.Errorf("server %s has a later boot", server)
+	}
+	return nil
 }
 
 // StartServer returns a server that is not in the address book, and knows only itself.
@@ -92,6 +105,7 @@ func (c *Cluster) StartServer() *Server {
 		return request.Select(started.Map), nil
 	})
 	protocol.GetMap.Handle(started.Server, maptransfer.NewSender(started.Map).HandleRequest)
+	protocol.Read.Handle(started.Server, server.handleRead)
 	protocol.Upload.Handle(started.Server, server.handleUpload)
 	protocol.CancelUpload.Handle(started.Server, func(context.Context, *transport.Call, *protocol.CancelUploadRequest) (*protocol.Empty, error) {
 		return &protocol.Empty{}, nil
@@ -101,6 +115,19 @@ func (c *Cluster) StartServer() *Server {
 		return nil, err
 	})
 	return server
+}
+
+// handleRead applies the barrier's faults to a coordinator, unless they stand for failed polls, which it does not need.
+func (s *Server) handleRead(ctx context.Context, call *transport.Call, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
+	if state := s.GetState(); request.Reconstruct && !errors.Is(state.BarrierErr, errcode.NotSynced) {
+		if state.BarrierDelay > 0 {
+			wait.Sleep(ctx, state.BarrierDelay)
+		}
+		if state.BarrierErr != nil {
+			return nil, s.Node.AttachRoute(request.ID.Volume, state.BarrierErr)
+		}
+	}
+	return s.Service.HandleRead(ctx, call, request)
 }
 
 func (s *Server) handleUpload(_ context.Context, call *transport.Call, request *protocol.UploadRequest) (*protocol.UploadResponse, error) {

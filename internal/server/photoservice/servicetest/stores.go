@@ -21,11 +21,16 @@ type State struct {
 	Tombstones, AbsentIDs map[photoid.ID]bool
 	// AbsentCapacityErr is the result of CheckAbsentCapacity.
 	AbsentCapacityErr error
-	// DropsJournalAfterLease discards Tombstones at the end of every lease check.
+	// DropsJournalAfterLease discards Tombstones at the end of every barrier.
 	DropsJournalAfterLease bool
-	// BarrierErr is returned by every lease check, after BarrierDelay.
+	// BarrierErr is returned by every barrier, after BarrierDelay. Unless it is errcode.NotSynced, the two
+	// stand for a refusing or slow server, and also apply to the reconstructions that it is asked for.
 	BarrierErr   error
 	BarrierDelay time.Duration
+	// PolledTombstones are added to Tombstones by every barrier that succeeds.
+	PolledTombstones []photoid.ID
+	// MemberEpoch, if not nil, replaces the epoch that the server reports with its ranges.
+	MemberEpoch *clustermap.Epoch
 	// IsCutFromQuorum applies BarrierErr and BarrierDelay to the check that precedes a delete too.
 	IsCutFromQuorum bool
 	// DiskDelay delays every access to the shard.
@@ -44,6 +49,8 @@ type State struct {
 	DeleteDelay time.Duration
 	DeleteErr   error
 
+	// BarrierCount counts the barriers that were awaited.
+	BarrierCount int
 	// UploadCount counts the upload requests, failed ones too.
 	UploadCount int
 	// IndexLookupCount counts the lookups in the index that have started.
@@ -103,6 +110,12 @@ func (m fakeMembership) WaitForBarrier(ctx context.Context, _ clustermap.VolumeI
 	if state.BarrierDelay > 0 {
 		wait.Sleep(ctx, state.BarrierDelay)
 	}
+	m.UpdateState(func(state *State) {
+		state.BarrierCount++
+		for _, id := range state.PolledTombstones {
+			state.Tombstones[id] = state.Tombstones[id] || state.BarrierErr == nil
+		}
+	})
 	if state.DropsJournalAfterLease {
 		m.UpdateState(func(state *State) {
 			clear(state.Tombstones)
@@ -138,6 +151,9 @@ func (m fakeMembership) CountJournalDrops(clustermap.VolumeID) int {
 }
 
 func (m fakeMembership) GetMemberEpoch(volume clustermap.VolumeID, slot int) clustermap.Epoch {
+	if epoch := m.GetState().MemberEpoch; epoch != nil {
+		return *epoch
+	}
 	if placement := m.Node.Map.GetPlacement(volume); placement != nil && placement.Members[slot] == m.Node.ID {
 		return placement.Epoch
 	}

@@ -1,0 +1,74 @@
+package photoservice
+
+import (
+	"context"
+	"errors"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+)
+
+// photoRead is the state of one read. One goroutine uses it.
+type photoRead struct {
+	*Service
+	request *protocol.ReadRequest
+	// journalDropCount is from before the barrier, which vouches only for the journal that it has synced.
+	journalDropCount int
+	// hasPassedBarrier is set once polls, or the ranges of this read's own reconstruction, have reached a read quorum.
+	hasPassedBarrier bool
+	// hasRequestedRanges is set by this read's own reconstruction, and isVetoed if one of its sources has a tombstone.
+	hasRequestedRanges, isVetoed bool
+}
+
+// findRecord is the one entry to every path that returns a photo. It reads the disk or the sources while the barrier
+// runs, but answers only after the barrier, and then after a check of the journal.
+func (r *photoRead) findRecord(ctx context.Context) (record, error) {
+	volume := r.request.ID.Volume
+	r.journalDropCount = r.members.CountJournalDrops(volume)
+	if !r.request.Reconstruct {
+		r.startBarrier()
+	}
+	placement := r.node.Map.GetPlacement(volume)
+	found, err := r.selectRecord(ctx)
+	if r.isVetoed || isRefusal(err) {
+		return record{}, err
+	}
+	if barrierErr := r.passBarrier(ctx); barrierErr != nil {
+		found.contents.Release()
+		if r.request.Reconstruct && !r.hasRequestedRanges && errors.Is(barrierErr, errcode.NotSynced) {
+			contents, err := r.reconstructAsBarrier(ctx, barrierErr)
+			return record{contents: contents}, err
+		}
+		return record{}, barrierErr
+	}
+	// The barrier may have brought a newer placement, and only a lookup after it proves an absence.
+	if err != nil && (errors.Is(err, errcode.NotFound) || r.node.Map.GetPlacement(volume) != placement) {
+		return r.selectRecord(ctx)
+	}
+	return found, err
+}
+
+// isRefusal reports whether err says nothing of the photo or its route, and so needs no barrier.
+func isRefusal(err error) bool {
+	return errors.Is(err, errcode.Overloaded) || errors.Is(err, errcode.Busy) || errors.Is(err, errcode.TooLarge)
+}
+
+// startBarrier sends the polls for which passBarrier waits.
+func (r *photoRead) startBarrier() {}
+
+// passBarrier returns nil if no delete of the photo was acknowledged before the read arrived. Its errors are
+// errcode.NotFound, errcode.Moved and errcode.NotSynced.
+func (r *photoRead) passBarrier(ctx context.Context) (barrierErr error) {
+	id := r.request.ID
+	if !r.hasPassedBarrier {
+		barrierErr = r.members.WaitForBarrier(ctx, id.Volume)
+	}
+	if err := r.checkJournal(id); err != nil {
+		return err
+	}
+	if r.members.CountJournalDrops(id.Volume) != r.journalDropCount {
+		return errcode.NotSynced.Errorf("server %s dropped its journal of volume %s during the read", r.node.ID, id.Volume)
+	}
+	r.hasPassedBarrier = barrierErr == nil
+	return barrierErr
+}
