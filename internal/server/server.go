@@ -15,6 +15,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/httpapi"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/datagram"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -99,6 +100,7 @@ func runBoot(ctx context.Context, config Config) (err error) {
 	if err := s.openNode(&config, directories); err != nil {
 		return err
 	}
+	s.openDatagrams(&config, listener)
 	if s.gossip, err = gossip.Open(ctx, s.Node, s.masters, config.Advertise, config.Rack, config.ReclaimsID); err != nil {
 		return err
 	}
@@ -154,6 +156,21 @@ func (s *server) openNode(config *Config, directories *datadir.Set) error {
 		HasUploadPermit: s.reporter.HasUploadPermit,
 	}
 	return nil
+}
+
+// openDatagrams does not fail, because polls also work over TCP.
+func (s *server) openDatagrams(config *Config, listener net.Listener) {
+	socket, err := config.Network.ListenForDatagrams(listener)
+	if err != nil {
+		s.Logger.Warn("cannot open the UDP port of the listen address, so polls use TCP and reads cost more CPU", "error", err)
+	}
+	if socket != nil {
+		s.Datagrams = datagram.NewEndpoint(datagram.Config{
+			Socket: socket, Keys: config.Security.Keys, Cluster: s.Directories.Cluster(), ID: s.ID,
+			GetBoot: func() (uint64, bool) { return s.Boot.GetVersion() },
+		})
+		s.closers = append(s.closers, adaptCloser(s.Datagrams.Close))
+	}
 }
 
 func joinCluster(directories *datadir.Set, config *Config) error {

@@ -3,6 +3,7 @@ package memnet
 import (
 	"context"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -17,6 +18,7 @@ const handshakeRoundTripCount = 3
 type Machine struct {
 	network        *Network
 	address        string
+	ipAddress      netip.AddrPort
 	bytesPerSecond int
 	isPaused       atomic.Bool
 	// connections has a *connection key for each stream whose end the machine has not sent.
@@ -24,6 +26,7 @@ type Machine struct {
 
 	idleTime time.Time
 	listener *listener
+	socket   *datagramSocket
 	// maxSegmentSize is zero for no limit.
 	maxSegmentSize int
 }
@@ -111,7 +114,7 @@ func (m *Machine) sendSegment(receiver *Machine, size int, onDelivered func()) {
 	m.network.transmitSegment(segment{m, receiver, size, onDelivered})
 }
 
-func (m *Machine) getAddress() net.Addr { return &net.UnixAddr{Name: m.address} }
+func (m *Machine) getAddress() net.Addr { return machineAddress{m} }
 
 type listener struct {
 	machine   *Machine

@@ -2,6 +2,7 @@
 package memnet
 
 import (
+	"net/netip"
 	"sync"
 	"time"
 )
@@ -11,10 +12,11 @@ const packetCost = 80 * time.Microsecond
 
 // Network maps addresses to machines. It is safe for concurrent use.
 type Network struct {
-	// mutex guards the fields below, and each machine's idleTime, listener and maxSegmentSize.
-	mutex     sync.Mutex
-	machines  map[string]*Machine
-	isBlocked func(sender, receiver string) bool
+	// mutex guards the fields below, and each machine's idleTime, listener, socket and maxSegmentSize.
+	mutex                     sync.Mutex
+	machines                  map[string]*Machine
+	machinesByIP              map[netip.AddrPort]*Machine
+	isBlocked, isDatagramLost func(sender, receiver string) bool
 	// blockedSegments is in the order of sending.
 	blockedSegments []segment
 	latency         time.Duration
@@ -27,14 +29,21 @@ type segment struct {
 }
 
 // New returns a network without machines.
-func New() *Network { return &Network{machines: map[string]*Machine{}} }
+func New() *Network {
+	return &Network{machines: map[string]*Machine{}, machinesByIP: map[netip.AddrPort]*Machine{}}
+}
 
 // AddMachine gives address to a new machine. The previous one keeps its connections.
 func (n *Network) AddMachine(address string, bytesPerSecond int) *Machine {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.machines[address] = &Machine{network: n, address: address, bytesPerSecond: bytesPerSecond}
-	return n.machines[address]
+	ipAddress := netip.AddrPortFrom(netip.IPv6Loopback(), uint16(len(n.machines)+1))
+	if previous := n.machines[address]; previous != nil {
+		ipAddress = previous.ipAddress
+	}
+	added := &Machine{network: n, address: address, ipAddress: ipAddress, bytesPerSecond: bytesPerSecond}
+	n.machines[address], n.machinesByIP[ipAddress] = added, added
+	return added
 }
 
 // SetPartition delays the segments between two addresses until isBlocked is replaced. Nil blocks none.

@@ -209,7 +209,7 @@ func (c *cluster) startNodes(nodes ...*node) {
 }
 
 func (c *cluster) prepareProcess(started *node) (run func(context.Context) error) {
-	network := transport.Network{OpenListener: started.machine.Listen, DialContext: started.machine.Dial}
+	network := transport.Network{OpenListener: started.machine.Listen, DialContext: started.machine.Dial, OpenDatagramSocket: started.machine.OpenDatagramSocket}
 	logger, clusterID := c.logger.With("node", started.name), cmp.Or(started.foreignCluster, c.id)
 	if started.fs == nil {
 		config := master.Config{

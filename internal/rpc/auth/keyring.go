@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -19,9 +20,10 @@ const (
 )
 
 type clusterKey struct {
-	id        string
-	secret    []byte
-	authority *authority
+	id             string
+	secret         []byte
+	authority      *authority
+	datagramCipher cipher.AEAD
 }
 
 // keySet is the immutable result of one read of the key file. It holds at least one key.
@@ -64,7 +66,7 @@ func readKeyFile(path string, knownKeys []clusterKey) ([]clusterKey, error) {
 				path, index+1, hex.EncodedLen(keySize))
 		}
 		digest := sha256.Sum256(secret)
-		key := clusterKey{id: hex.EncodeToString(digest[:keyIDSize]), secret: secret}
+		key := clusterKey{id: hex.EncodeToString(digest[:keyIDSize]), secret: secret, datagramCipher: deriveDatagramCipher(secret)}
 		if known, isKnown := findKey(knownKeys, key.id); isKnown {
 			key = known
 		} else if key.authority, err = deriveAuthority(secret); err != nil {

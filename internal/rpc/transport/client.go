@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -151,6 +152,16 @@ func (c *Client) DialStream(ctx context.Context, address string) (net.Conn, erro
 
 // RefreshHost starts a lookup of the host name of address, after a successful reply has shown that another node answers there.
 func (c *Client) RefreshHost(address string) { c.getOrCreateEndpoint(address).host.startLookup() }
+
+// GetIPAddress returns the IP address and the port of the latest connection to address, or the zero value.
+func (c *Client) GetIPAddress(address string) netip.AddrPort {
+	if target := c.findEndpoint(address); target != nil && target.remoteAddress.Load() != nil {
+		if remote, isIP := (*target.remoteAddress.Load()).(interface{ AddrPort() netip.AddrPort }); isIP {
+			return remote.AddrPort()
+		}
+	}
+	return netip.AddrPort{}
+}
 
 func (c *Client) executeCall(ctx context.Context, call *outgoingCall) error {
 	if c.ctx.Err() != nil {

@@ -86,6 +86,7 @@ func (c *Client) dialInPhases(connectCtx, ctx context.Context, address string, i
 	}
 	connectDuration := time.Since(startTime)
 	if target := c.findEndpoint(address); target != nil {
+		target.remoteAddress.Store(new(socket.RemoteAddr()))
 		target.handshakeCount.Add(1)
 		defer target.handshakeCount.Add(-1)
 	}

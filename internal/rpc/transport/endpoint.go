@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -37,6 +38,8 @@ var errReplyTooLargeToDrain = errors.New("the reply to an abandoned call costs m
 type endpoint struct {
 	// host is nil unless the address has a host name.
 	host *hostRecord
+	// remoteAddress is that of the latest connection.
+	remoteAddress atomic.Pointer[net.Addr]
 	// wasDialFast is set if the last dial succeeded within slowDialDuration.
 	wasDialFast atomic.Bool
 	// wasDialQueued is set if the last dial failed, or took slowDialDuration longer than the distance explains.

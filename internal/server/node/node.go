@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/datagram"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rules/readbarrier"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
@@ -26,9 +27,11 @@ type Node struct {
 	Boot        *readbarrier.Boot
 	Directories *datadir.Set
 	// Map is the routing cache. Membership never follows from it.
-	Map       *clustermap.Map
-	Client    *transport.Client
-	Server    *transport.Server
+	Map    *clustermap.Map
+	Client *transport.Client
+	Server *transport.Server
+	// Datagrams is nil if the server has no UDP socket.
+	Datagrams *datagram.Endpoint
 	Admission *admission.Controller
 	// Pacer shares the CPU and the links between foreground work and the jobs that the server executes.
 	Pacer   *ioscheduler.Pacer

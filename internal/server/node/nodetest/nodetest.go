@@ -13,6 +13,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/datagram"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport/sockettest"
@@ -69,6 +70,14 @@ func StartOnNetwork(t testing.TB, listener net.Listener, clientConfig transport.
 		HasUploadPermit: func(clustermap.VolumeID) bool { return true },
 	}
 	started.StartBoot(listener.Addr().String(), "")
+	network := transport.Network{DialContext: clientConfig.DialContext}
+	if simulated, isSimulated := listener.(interface{ OpenDatagramSocket() datagram.Socket }); isSimulated {
+		network.OpenDatagramSocket = simulated.OpenDatagramSocket
+	}
+	// As in a server, polls use TCP if another process has the UDP port.
+	if socket, _ := network.ListenForDatagrams(listener); socket != nil {
+		started.Datagrams = datagram.NewEndpoint(datagram.Config{Socket: socket, Cluster: Cluster, ID: started.ID, GetBoot: started.Boot.GetVersion})
+	}
 	protocol.ConfirmBoots.Handle(started.Server, func(_ context.Context, _ *transport.Call, request *protocol.BootRequest) (*protocol.BootResponse, error) {
 		return started.Boot.AnswerQuery(request), nil
 	})
@@ -83,5 +92,6 @@ func Stop(stopped *node.Node) {
 	cancel()
 	_ = stopped.Server.Shutdown(ctx)
 	stopped.Client.Close()
+	stopped.Datagrams.Close()
 	_ = stopped.Directories.Close()
 }
