@@ -19,7 +19,7 @@ import (
 )
 
 func addBackupCommands(root *cobra.Command, output *printer) {
-	addCommandGroup(root, "Backup:", newBackupCommand(output), newRestoreCommand(output), newSalvageInPlaceCommand(output))
+	addCommandGroup(root, "Backup:", newBackupCommand(output), newRestoreCommand(output))
 }
 
 func newBackupCommand(output *printer) *cobra.Command {
@@ -166,28 +166,6 @@ func verifyBackup(ctx context.Context, output *printer, location objectstore.Loc
 		return exitFailure
 	}
 	return opened.CheckComplete(checkpoint)
-}
-
-func addDestroyedFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("old-members-destroyed", false, "state that the members that are down will never run again; otherwise they may return deleted photos")
-}
-
-func newSalvageInPlaceCommand(output *printer) *cobra.Command {
-	command := &cobra.Command{
-		Use:   string(protocol.OperationSalvageInPlace) + " VOLUME... [--old-members-destroyed] [--wait]",
-		Short: "Serve the surviving photos of unreadable volumes again, with the same photo IDs",
-		Long: `Give unreadable volumes new members in place of those that are down, and encode what survives again.
-
-The photos keep their IDs. A lost one gives 503, and is recovered if its servers return.`,
-		Args: cobra.MinimumNArgs(1),
-	}
-	areDestroyed := addDestroyedFlag(command)
-	trustsRestarted := command.Flags().Bool("trust-restarted-members", false, "state that no live member was restored from a copy of its disks; otherwise deleted photos may return")
-	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) (err error) {
-		request.AreOldMembersDestroyed, request.TrustsRestartedMembers = *areDestroyed, *trustsRestarted
-		request.Volumes, err = parseVolumeIDs(arguments)
-		return err
-	})
 }
 
 func newRestoreCommand(output *printer) *cobra.Command {

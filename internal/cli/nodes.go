@@ -93,7 +93,7 @@ func addMasterTuningFlags(flags *pflag.FlagSet, config *master.Config, defaultVo
 	addDurationFlag(flags, &config.RepairDelay, "repair-delay", master.DefaultRepairDelay, "grace period before the shards of an unreachable server are rebuilt")
 	flags.Float64Var(&config.GarbageThreshold, "garbage-threshold", master.DefaultGarbageThreshold, "deleted fraction of a sealed volume that starts its compaction")
 	addDurationFlag(flags, &config.MaxGarbageAge, "max-garbage-age", master.DefaultMaxGarbageAge, "age of a deleted photo at which its volume is compacted")
-	addDurationFlag(flags, &config.UploadPermitDuration, "upload-permit-duration", permit.MaxDuration, "time for which a new volume accepts uploads without a master, and which its salvage may wait")
+	addDurationFlag(flags, &config.UploadPermitDuration, "upload-permit-duration", permit.MaxDuration, "time for which a new volume accepts uploads without a master, and which its retirement may wait")
 	addDurationFlag(flags, &config.ScrubInterval, "scrub-interval", master.DefaultScrubInterval, "time between background scrubs of a volume")
 }
 

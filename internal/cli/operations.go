@@ -98,8 +98,8 @@ func newDrainCommand(output *printer) *cobra.Command {
 }
 
 func newRetireCommand(output *printer) *cobra.Command {
-	command := &cobra.Command{Use: "retire VOLUME...", Short: "Delete the files whose photos a salvage has saved", Args: cobra.MinimumNArgs(1)}
-	isForced := command.Flags().Bool("discard-unsalvaged", false, "also delete the files that no salvage has read, and lose their photos")
+	command := &cobra.Command{Use: "retire VOLUME... --discard-unsalvaged", Short: "Give up volumes that can be neither restored nor salvaged, and delete their files", Args: cobra.MinimumNArgs(1)}
+	isForced := command.Flags().Bool("discard-unsalvaged", false, "state that every photo of the volumes is lost for good")
 	return attachOperation(command, output, func(request *protocol.Operation, arguments []string) (err error) {
 		request.IsForced = *isForced
 		request.Volumes, err = parseVolumeIDs(arguments)
@@ -136,7 +136,7 @@ func attachOperation(command *cobra.Command, output *printer, parse operationPar
 		defer closeLeader()
 		var status *protocol.OperationStatus
 		if request.Kind == protocol.OperationRetire && request.IsForced {
-			status, err = newSalvager(output, leader, connection).DiscardVolumes(command.Context(), request)
+			status, err = newDiscarder(output, leader, connection).DiscardVolumes(command.Context(), request)
 		} else {
 			status, err = runRequest(command.Context(), connection, func(ctx context.Context) (*protocol.OperationStatus, error) {
 				return leaderclient.StartOperation(ctx, leader, request)

@@ -44,7 +44,7 @@ func callCoordinator[Request, Response any](m *master, method func(*backupsync.C
 }
 
 func (m *master) startOperation(current *scheduler.Scheduler, ctx context.Context, request *protocol.Operation) (*protocol.OperationStatus, error) {
-	if request.Kind == protocol.OperationRestore || request.Kind == protocol.OperationSalvageInPlace {
+	if request.Kind == protocol.OperationRestore || request.Kind == protocol.OperationSalvage {
 		if err := m.checkNodesCanImport(ctx, current); err != nil {
 			return nil, err
 		}

@@ -59,8 +59,8 @@ func (s *server) handleExportJournal(_ context.Context, _ *transport.Call, route
 	report := s.BuildReport(route.Placement.Volume)
 	journal := s.members.GetJournalState(report.Volume)
 	return &protocol.ExportJournalResponse{
-		Report: report, BootID: s.BootID, IsIntact: journal.Placement != nil && journal.Condition == tombstone.Intact,
-		IsRolledBack: s.Boot.HasRolledBackJournals(), Tombstones: tombstone.EncodeList(journal.Log.Entries),
+		Report: report, IsIntact: journal.Placement != nil && journal.Condition == tombstone.Intact,
+		Tombstones: tombstone.EncodeList(journal.Log.Entries),
 	}, nil
 }
 

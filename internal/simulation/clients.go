@@ -56,7 +56,6 @@ func (s *simulation) acknowledgeDelete(key photoid.Key, branch string, coordinat
 	s.history.deleted |= newPhotoSet(key)
 	s.logEvent("delete of photo %d is acknowledged", key)
 	s.markBranch(branch, coordinator)
-	s.checkSalvagedPhotos()
 	for _, h := range s.listRunningHosts() {
 		if h.server != nil && h.server.listMissingTombstones() != 0 {
 			s.startRead(h)

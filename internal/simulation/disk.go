@@ -80,7 +80,7 @@ type disk struct {
 	logPhotos photoSet
 	logState  replication.LogState
 	shards    []shardFile
-	salvage   *protocol.SalvageRecord
+	discard   *protocol.DiscardRecord
 	addresses []clustermap.Server
 }
 

@@ -19,8 +19,6 @@ type history struct {
 	uploaded, deleted, mayBeDeleted photoSet
 	// mayBeLost holds the photos that a scenario has destroyed, or that an operator has retired.
 	mayBeLost photoSet
-	// salvaged holds the photos that any salvage may have saved.
-	salvaged photoSet
 	// generations holds the generation of every placement that a leader has committed.
 	generations []clustermap.Generation
 	// staleRanges holds, by photo, every range that a server would have returned since its delete.

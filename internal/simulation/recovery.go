@@ -46,10 +46,9 @@ func (s *simulation) stopFaults() {
 func (s *simulation) waitForRecovery() {
 	s.driver.sleep(conditionPollInterval)
 	if placement := s.masters.getPlacement(); placement != nil && placement.IsFenced() {
-		// The leader rightly refuses to finish a salvage during which a server has returned.
 		s.requireWithin(recoveryTimeout, s.findStoppedHost)
 		s.driver.sleep(2 * protocol.HeartbeatInterval)
-		s.retireVolume()
+		s.discardVolume()
 	}
 	s.requireWithin(recoveryTimeout, s.findUnfinishedWork)
 	if s.masters.getPlacement().State == clustermap.Writable {

@@ -126,13 +126,9 @@ var Directed = []Scenario{
 	{"wrong-master", runWrongMaster},
 	{"crossed-drop-orders", runCrossedDropOrders},
 	{"delayed-log-drop", runDelayedLogDrop},
-	{"retirement-after-servers-return", runRetirementAfterServersReturn},
+	{"retirement-without-a-record", runRetirementWithoutRecord},
 
-	{"salvage-with-lost-journals", runSalvageWithLostJournals},
-	{"salvage-with-former-members", runSalvageWithFormerMembers},
-	{"premature-salvage", runPrematureSalvage},
-	{"salvage-under-random-faults", runSalvageUnderRandomFaults},
-	{"salvage-under-random-losses", runSalvageUnderRandomLosses},
+	{"premature-retirement", runPrematureRetirement},
 }
 
 // selectAddresses returns the addresses from first to last, inclusive.

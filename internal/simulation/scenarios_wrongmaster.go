@@ -162,25 +162,16 @@ func (s *simulation) listStoredPhotos() (photos photoSet) {
 	return photos
 }
 
-// runRetirementAfterServersReturn retires a volume although 5 servers have returned since its salvage.
-func runRetirementAfterServersReturn(s *simulation) {
+// runRetirementWithoutRecord commits a retirement of which no operator tells the servers.
+func runRetirementWithoutRecord(s *simulation) {
 	s.sealVolume()
 	s.history.mayBeLost = ^photoSet(0)
-	s.salvageFrom(selectAddresses(5, clustermap.ShardCount-1))
-	if s.drawBool(0.5) {
-		s.requestFence(protocol.OperationRetire, clustermap.Retired)
-	}
-	wasRetired := s.masters.getPlacement().State == clustermap.Retired
+	s.isolateAddresses(selectAddresses(0, 4), allTraffic)
+	s.requireProgress("the volume is not retired", func() bool { return s.requestRetirement(true) })
 	s.healNetwork()
-	s.driver.sleep(taskDuration)
-	s.requestFence(protocol.OperationRetire, clustermap.Retired)
-	s.driver.sleep(taskDuration)
-	expected := selectAddresses(0, clustermap.ShardCount-1)
-	if wasRetired {
-		expected = selectAddresses(0, 4)
-	}
-	if slices.ContainsFunc(s.listHosts(expected), func(h *host) bool { return len(h.disk.shards) == 0 }) {
-		s.reportViolation(LostUpload, "a shard is dropped that holds or decodes photos which no salvage has saved")
+	s.driver.sleep(2 * taskDuration)
+	if slices.ContainsFunc(s.listHosts(selectAddresses(0, clustermap.ShardCount-1)), func(h *host) bool { return len(h.disk.shards) == 0 }) {
+		s.reportViolation(LostUpload, "a shard is dropped that no operator has given up")
 	}
 }
 

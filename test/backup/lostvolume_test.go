@@ -169,7 +169,7 @@ func TestSalvageKeepsIDsAndRecoversThePhotosOfReturningServers(t *testing.T) {
 	}
 	c.replaceServers(lost)
 
-	c.checkCommandFails("the others are salvaged with their IDs", append([]string{"salvage-in-place", "--wait"}, listVolumes(photos)...)...)
+	c.checkCommandFails("the others are salvaged with their IDs", append([]string{"salvage", "--wait"}, listVolumes(photos)...)...)
 	c.checkPhotos(slices.Concat(photos[:10], surviving))
 	// A range past the end of another lost shard is still decodable.
 	counts := c.countStatuses(omitted)

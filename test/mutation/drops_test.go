@@ -11,8 +11,6 @@ const (
 var trustingServer = replaceValue("simulation/drops.go", "verification.SelectFiles(context.Background(), s)",
 	"dropcheck.Verdict{Approved: *order, LogNeedleCount: len(s.ListLogNeedles())}")
 
-var uncheckedSalvageRecords = assumeFalse("rules/lifecycle/fenced.go", "!report.Salvage.CoversPhotos(&files)")
-
 // withTrustingServer removes a rule that the server's verification would otherwise make up for.
 func withTrustingServer(edits ...[]edit) []edit {
 	return slices.Concat(append(edits, trustingServer)...)
@@ -28,7 +26,6 @@ var dropRules = []rule{
 	{"an incomplete index replaces no shard with further photos", "wrong-master", assumeTrue(dropFilesPath, "!c.witnesses[0].shard.IsIncomplete")},
 	{"a decodable generation is not discarded", "wrong-master", assumeTrue(dropFilesPath, "!c.isDecodable(shard.Generation)")},
 	{"a server compares its log with the index", "delayed-log-drop", assumeFalse(dropFilesPath, "err == nil && «len(missing) > 0»")},
-	{"a retired volume drops only the shards of a salvage record", "retirement-after-servers-return", assumeTrue(dropFilesPath, "record.CoversShard(shard)")},
-	{"a volume with unread files is not retired", "retirement-after-servers-return", uncheckedSalvageRecords},
-	{"a server accepts the exhaustive salvage record of a peer", "premature-salvage", assumeFalse(dropQuorumPath, "record.CoversPeers()")},
+	{"a retired volume drops only discarded files", "retirement-without-a-record", assumeFalse(dropFilesPath, "!v.isDiscarded()")},
+	{"a server accepts the discard record of a peer", "premature-retirement", assumeFalse(dropQuorumPath, "evidence.Report.Discard.ReleasesAllFiles(v.placement)")},
 }

@@ -147,17 +147,10 @@ var masterRecoveryRules = []rule{
 }
 
 var salvageRules = []rule{
-	{"a volume with a quorum is not salvaged", "premature-salvage", assumeFalse("rules/lifecycle/fenced.go", "liveCount >= clustermap.QuorumSize")},
-	{"a fenced volume has no members", "premature-salvage", assumeFalse("clustermap/placement.go", "if «p.IsFenced()» {")},
-	{"a salvage needs six journals", "salvage-with-lost-journals", assumeFalse("salvage/survivors.go", "s.intactJournalCount < clustermap.MinIntactJournalCount")},
-	{"a salvage does not count a damaged journal", "salvage-with-lost-journals", assumeTrue("salvage/survivors.go", "response.IsIntact")},
-	{"a salvage does not count a recreated journal", "salvage-with-lost-journals", replaceValue("salvage/survivors.go", "&& «!wasIntact»", "!wasIntact && len(report.Shards) > 0")},
-	{"a salvage does not count a former member", "salvage-with-former-members", assumeTrue("salvage/survivors.go", "slices.Contains(s.Placement.Members[:], server.ID)")},
-	{"a salvage merges the journals", "salvage-with-former-members", replaceValue("salvage/survivors.go", "Tombstones: «tombstones»", "nil")},
-	{"only a started salvage can finish", "premature-salvage", withTrustingServer(assumeFalse("rules/lifecycle/fenced.go", "placement.State != clustermap.Salvaging"), uncheckedSalvageRecords)},
-	{"only a salvaged volume is retired", "premature-salvage", assumeFalse("rules/lifecycle/fenced.go", "placement.State != clustermap.Salvaged")},
-	{"files stay until the volume is retired", "premature-salvage", withTrustingServer(replaceValue("rules/lifecycle/fenced.go", "switch «state» {", "clustermap.Retired"))},
-	{"a retired volume drops its files", "premature-salvage", assumeFalse("rules/lifecycle/pass.go", "p.placement.IsFenced()")},
+	{"a volume with a quorum is not retired", "premature-retirement", assumeFalse("rules/lifecycle/fenced.go", "view.liveSlotCount >= clustermap.QuorumSize")},
+	{"a fenced volume has no members", "premature-retirement", assumeFalse("clustermap/placement.go", "if «p.IsFenced()» {")},
+	{"a retirement needs its flag", "premature-retirement", assumeFalse("rules/lifecycle/fenced.go", "!request.IsForced")},
+	{"a retired volume drops its files", "premature-retirement", assumeFalse("rules/lifecycle/pass.go", "p.placement.IsFenced()")},
 }
 
 // invariantRules are backed by other rules, so the simulation finds only a broken invariant without one.

@@ -41,10 +41,6 @@ var diskBugs = []diskBug{
 		),
 	},
 	{
-		"a retirement erases unsalvaged shards", "TestSweep/^salvage$/^lose-file-peers$/stopped/first",
-		assumeTrue("rpc/protocol/salvage.go", "r != nil && (r.CoversAll || slices.Contains(r.Shards, shard))"),
-	},
-	{
 		"a delete with a wrong checksum erases the photo", "TestScenarios/^delete-beside-a-late-replica$",
 		assumeFalse("storage/tombstone/tombstone.go", "recordSize == UnknownRecordSize"),
 	},

@@ -58,5 +58,5 @@ func TestMembersThatReturnAfterAForcedRetirementTakeNoUploadAndKeepTheirLogs(t *
 		}
 		return nil
 	})
-	require.Empty(t, f.salvageVolume("--trust-restarted-members").Lost)
+	require.Len(t, listVolumeFiles(t, f.volume, lost...), clustermap.ReplicaCount)
 }

@@ -1,11 +1,8 @@
 package operations
 
 import (
-	"encoding/json"
 	"fmt"
-	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -16,24 +13,24 @@ import (
 	"github.com/bellhaven-photos/bellstore/client"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/salvage"
 	"github.com/bellhaven-photos/bellstore/test/harness"
 )
 
 // salvageFixture is one volume of a cluster with a key and 14 servers, so that no slot can be repaired.
 type salvageFixture struct {
 	*harness.Cluster
-	volume, keyFile, outputDirectory string
-	undeleted, deleted               []*harness.Photo
+	volume             string
+	undeleted, deleted []*harness.Photo
 	// members starts with the owner of the first undeleted photo.
 	members []*localcluster.Node
 }
 
 func startSalvageFixture(t *testing.T) *salvageFixture {
 	t.Parallel()
-	f := &salvageFixture{keyFile: generateKeyFile(t), outputDirectory: filepath.Join(t.TempDir(), "saved photos")}
-	f.Cluster = harness.Start(t, localcluster.Config{MasterCount: 1, ServerCount: 14, KeyFile: f.keyFile, MasterArguments: []string{"--upload-permit-duration=5s"}})
+	f := &salvageFixture{}
+	f.Cluster = harness.Start(t, localcluster.Config{MasterCount: 1, ServerCount: 14, KeyFile: generateKeyFile(t), MasterArguments: []string{"--upload-permit-duration=5s"}})
 	large, err := f.TryUpload(3 << 20)
 	require.NoError(t, err)
 	f.volume, f.members = f.Locate(large).Volume, f.ListMembers(large)
@@ -57,130 +54,106 @@ func (f *salvageFixture) waitForMemberCount(expected int) {
 	})
 }
 
-// waitForOtherVolumes waits until every volume but f.volume has 10 members and is readable.
-func (f *salvageFixture) waitForOtherVolumes() {
-	f.WaitUntil(func() error {
-		for _, volume := range getStatus(f.Cluster).Volumes {
-			hasRecovered := volume.MemberCount == clustermap.QuorumSize && volume.Health != protocol.Unreadable
-			if hasRecovered == (volume.Volume.String() == f.volume) {
-				return fmt.Errorf("volume %s was salvaged, and found the status %+v", f.volume, volume)
-			}
-		}
-		return nil
-	})
-}
-
 func (f *salvageFixture) requireFailure(expectedMessage string, arguments ...string) {
 	f.T.Helper()
 	_, err := f.TryCommand(append(arguments, f.volume)...)
 	require.ErrorContains(f.T, err, expectedMessage)
 }
 
-func (f *salvageFixture) listSalvageArguments() []string {
-	return []string{"salvage", "--json", "--key-file", f.keyFile, "--output", f.outputDirectory}
+// addServers returns once the leader counts 14 servers as live.
+func (f *salvageFixture) addServers(count int) {
+	for range count {
+		_, err := f.AddServer(f.T.Context(), "spare")
+		require.NoError(f.T, err)
+	}
+	f.WaitUntil(func() error {
+		if live := slices.DeleteFunc(getStatus(f.Cluster).Servers, func(server protocol.ServerStatus) bool { return !server.IsLive }); len(live) < clustermap.ShardCount {
+			return fmt.Errorf("%d servers are live, expected %d", len(live), clustermap.ShardCount)
+		}
+		return nil
+	})
 }
 
-// salvageVolume checks that each undeleted photo is either saved exactly or reported, and that no other is saved.
-func (f *salvageFixture) salvageVolume(flags ...string) (result salvage.Result) {
-	require.NoError(f.T, json.Unmarshal([]byte(f.RunCommand(slices.Concat(f.listSalvageArguments(), flags, []string{f.volume})...)), &result))
-	for _, photo := range f.undeleted {
-		if !slices.Contains(result.Lost, photo.ID.Redacted()) {
-			content, err := os.ReadFile(filepath.Join(f.outputDirectory, f.volume, photo.ID.String()+".jpeg"))
-			require.NoError(f.T, err)
-			require.True(f.T, slices.Equal(photo.Content, content))
+// salvageVolume returns the undeleted photos that give 503 afterwards. It requires the bytes of the others, and no deleted one.
+func (f *salvageFixture) salvageVolume(flags ...string) (lost []*harness.Photo) {
+	_, err := f.TryCommand(slices.Concat([]string{"salvage", "--wait", f.volume}, flags)...)
+	if err != nil {
+		require.ErrorContains(f.T, err, "the others are salvaged with their IDs")
+	}
+	reader, photos := f.NewClient(f.Endpoints()...), slices.Concat(f.undeleted, f.deleted)
+	errs := parallel.Map(photos, func(photo *harness.Photo) error {
+		read, err := reader.Get(f.T.Context(), photo.ID)
+		assert.True(f.T, err != nil || slices.Equal(photo.Content, read.Content))
+		return err
+	})
+	for index, readErr := range errs {
+		if index >= len(f.undeleted) {
+			require.ErrorIs(f.T, readErr, client.ErrNotFound)
+		} else if readErr != nil {
+			require.ErrorIs(f.T, readErr, client.ErrUnavailable)
+			lost = append(lost, photos[index])
 		}
 	}
-	files, err := os.ReadDir(filepath.Join(f.outputDirectory, f.volume))
-	require.NoError(f.T, err)
-	assert.Len(f.T, files, result.SavedCount)
-	for _, photo := range f.deleted {
-		assert.NotContains(f.T, fmt.Sprint(files), photo.ID.String())
-		assert.NotContains(f.T, result.Lost, photo.ID.Redacted())
-	}
-	assert.False(f.T, result.IsIncomplete)
-	return result
+	require.Equal(f.T, len(lost) > 0, err != nil, "the command returned %v", err)
+	return lost
 }
 
-func (f *salvageFixture) verifyOldIDsAreUnavailable() {
-	for _, through := range []*client.Client{f.Client, f.NewClient(f.Endpoints()...)} {
-		_, err := through.Get(f.T.Context(), f.undeleted[0].ID)
-		require.ErrorIs(f.T, err, client.ErrUnavailable)
-		require.ErrorContains(f.T, err, "has a new ID")
-		require.ErrorIs(f.T, through.Delete(f.T.Context(), f.undeleted[1].ID), client.ErrUnavailable)
+// requireLostOwners requires that each photo of lost was in one of the data shards of shardIndexes.
+func (f *salvageFixture) requireLostOwners(lost []*harness.Photo, shardIndexes []int) {
+	for _, photo := range lost {
+		require.Contains(f.T, shardIndexes, f.Locate(photo).ShardIndex)
 	}
-	status, _, err := f.SendRequest(f.members[13], http.MethodGet, f.undeleted[0].Path(), nil)
-	require.NoError(f.T, err)
-	assert.Equal(f.T, http.StatusServiceUnavailable, status)
 }
 
-func TestSealedVolumeIsSalvagedAndRetired(t *testing.T) {
+func (f *salvageFixture) listShardIndexes(members []*localcluster.Node) (indexes []int) {
+	for _, member := range f.Locate(f.undeleted[0]).Members {
+		if slices.Contains(members, f.FindServer(member.Server)) {
+			indexes = append(indexes, member.ShardIndex)
+		}
+	}
+	return indexes
+}
+
+func TestSealedVolumeIsSalvagedFromSixMembers(t *testing.T) {
 	f := startSalvageFixture(t)
 	f.SealAll()
-	f.requireFailure("still has a quorum", f.listSalvageArguments()...)
+	f.requireFailure("repairs it by itself", "salvage")
 	f.requireFailure("still has a quorum", "retire", "--discard-unsalvaged")
+	lostIndexes := f.listShardIndexes(f.members[2:10])
 	// Four of the six survivors miss the deletes.
 	f.KillNodes(f.members[10:]...)
 	f.DeletePhotos(f.deleted...)
 	f.KillNodes(f.members[2:10]...)
 	f.waitForMemberCount(2)
-	f.requireFailure("needs the journals of 6", f.listSalvageArguments()...)
+	f.requireFailure("6 must know the deletes", "salvage", "--trust-restarted-members", "--old-members-destroyed")
 	f.Apply(f.Restart, f.members[10:]...)
 	f.waitForMemberCount(6)
-	f.requireFailure("needs the cluster key", "salvage", "--output", f.outputDirectory)
-	f.requireFailure("is not salvaged", "retire")
+	f.requireFailure("--discard-unsalvaged", "retire")
+	f.requireFailure("--trust-restarted-members", "salvage")
+	f.requireFailure("--old-members-destroyed", "salvage", "--trust-restarted-members")
+	f.requireFailure("add servers", "salvage", "--trust-restarted-members", "--old-members-destroyed")
 
-	f.requireFailure("--trust-restarted-members", f.listSalvageArguments()...)
-	result := f.salvageVolume("--trust-restarted-members")
-	for _, photo := range f.undeleted {
-		placement := f.Locate(photo)
-		isOwnerLost := !f.IsRunning(f.FindServer(placement.Members[placement.ShardIndex].Server))
-		assert.Equal(t, isOwnerLost, slices.Contains(result.Lost, photo.ID.Redacted()))
-	}
-	assert.NotEmpty(t, result.Lost)
-	f.verifyOldIDsAreUnavailable()
-
-	// The fence outlasts the return of a quorum, with which a second run decodes the lost photos.
-	f.RestartNodes(f.members[6:10]...)
-	f.waitForOtherVolumes()
-	f.verifyOldIDsAreUnavailable()
-	assert.Empty(t, f.salvageVolume().Lost)
-
-	f.RunCommand("retire", f.volume, "--wait")
-	assert.Len(t, listVolumeFiles(t, f.volume, f.members...), 4)
-	f.RestartNodes(f.members[2:6]...)
-	waitForSuccess(f.Cluster, "status")
-	f.RunCommand("retire", f.volume, "--wait")
-	assert.Empty(t, listVolumeFiles(t, f.volume, f.members...))
-	f.verifyOldIDsAreUnavailable()
-	f.requireFailure("is retired", f.listSalvageArguments()...)
-
-	for line := range strings.Lines(f.RunCommand("put", f.outputDirectory)) {
-		newID, path, _ := strings.Cut(strings.TrimSpace(line), "\t")
-		f.undeleted = slices.DeleteFunc(f.undeleted, func(photo *harness.Photo) bool {
-			return strings.Contains(path, photo.ID.String()) && f.RunCommand("get", newID) == string(photo.Content)
-		})
-	}
-	assert.Zero(t, len(f.undeleted), "photos without a new ID") //nolint:testifylint // Empty would print their content.
+	f.addServers(len(lostIndexes))
+	lost := f.salvageVolume("--trust-restarted-members", "--old-members-destroyed")
+	assert.NotEmpty(t, lost)
+	f.requireLostOwners(lost, lostIndexes)
 }
 
-func TestCorruptPhotoIsReportedAsLost(t *testing.T) {
+func TestSalvageOmitsOnlyTheCorruptPhotoOfAShard(t *testing.T) {
 	f := startSalvageFixture(t)
 	f.SealAll()
 	f.DeletePhotos(f.deleted...)
-	path := listVolumeFiles(t, f.volume, f.members[0])[0]
+	path, lostIndexes := listVolumeFiles(t, f.volume, f.members[0])[0], f.listShardIndexes(f.members[1:6])
 	// Only the first block is certain to be undecodable: the zero padding of a lost shard needs no server.
 	original := string(f.undeleted[0].Content[1<<10:][:64])
 	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(readFile(t, path), original, strings.Repeat("x", len(original)), 1)), 0o600))
 	f.KillNodes(f.members[1:6]...)
 	f.waitForMemberCount(9)
+	f.addServers(len(lostIndexes))
 
-	result, shardIndex := f.salvageVolume(), f.Locate(f.undeleted[0]).ShardIndex
-	assert.Contains(t, result.Lost, f.undeleted[0].ID.Redacted())
-	for _, photo := range f.undeleted[1:] {
-		if f.Locate(photo).ShardIndex == shardIndex {
-			assert.NotContains(t, result.Lost, photo.ID.Redacted())
-		}
-	}
+	lost := f.salvageVolume()
+	require.Same(t, f.undeleted[0], lost[0])
+	f.requireLostOwners(lost[1:], lostIndexes)
 }
 
 func TestWritableVolumeIsSalvagedFromOneReplica(t *testing.T) {
@@ -191,20 +164,20 @@ func TestWritableVolumeIsSalvagedFromOneReplica(t *testing.T) {
 	slices.SortFunc(f.members, func(a, b *localcluster.Node) int { return ranks[a.Address] - ranks[b.Address] })
 	f.KillNodes(f.members[:5]...)
 	f.waitForMemberCount(9)
+	f.addServers(5)
+	assert.Zero(t, len(f.salvageVolume())) //nolint:testifylint // Empty would print their content.
+}
 
-	assert.Empty(t, f.salvageVolume().Lost)
-	f.verifyOldIDsAreUnavailable()
-
-	// New masters learn of the fence from the servers.
-	wipeNodes(f.Cluster, f.Masters()...)
-	f.RecoverMasters()
-	f.RunCommand("retire", f.volume, "--wait")
+func TestRetiredVolumesLeaveTheDisksAndTheStatus(t *testing.T) {
+	f := startSalvageFixture(t)
+	f.KillNodes(f.members[:5]...)
+	f.waitForMemberCount(9)
 	for _, volume := range getStatus(f.Cluster).Volumes {
 		f.RunCommand("retire", volume.Volume.String(), "--discard-unsalvaged", "--wait")
 	}
-	// They learn of the killed servers from the address books.
-	status, _ := f.TryCommand("status")
-	assert.Contains(t, status, "all data has full redundancy, but the cluster has 5 unusable servers")
+	_, err := f.Client.Get(t.Context(), f.undeleted[0].ID)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	f.requireFailure("never serves again", "salvage")
 	assert.Empty(t, getStatus(f.Cluster).Volumes)
 	assert.Empty(t, listVolumeFiles(t, "", f.members[5:]...))
 }

@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
-	"github.com/google/renameio/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
@@ -31,22 +29,13 @@ func TestSalvageSavesNoDeletedPhotoFromMembersOnBackups(t *testing.T) {
 	}
 	f.Apply(f.Restart, f.members[8:]...)
 	f.waitForMemberCount(6)
-	f.requireFailure("--trust-restarted-members", f.listSalvageArguments()...)
-	require.NoDirExists(t, filepath.Join(f.outputDirectory, f.volume))
+	f.requireFailure("--trust-restarted-members", "salvage", "--old-members-destroyed")
 
-	// The operator's statement is false. A repeat with a member that has the tombstones removes those files.
-	f.RunCommand(append(f.listSalvageArguments(), f.volume, "--trust-restarted-members")...)
-	require.NoError(t, os.WriteFile(filepath.Join(f.outputDirectory, f.volume, f.deleted[0].ID.String()+".jpeg"), f.deleted[0].Content, 0o600))
+	// The operator's statement is false, but one member has the tombstones.
 	f.Apply(f.Restart, f.members[0])
-	f.WaitUntil(func() error {
-		for _, server := range getStatus(f.Cluster).Servers {
-			if server.Address == f.members[0].Address && server.IsLive {
-				return nil
-			}
-		}
-		return errors.New("the restarted member is not live")
-	})
-	f.salvageVolume()
+	f.waitForMemberCount(7)
+	f.addServers(7)
+	f.salvageVolume("--trust-restarted-members", "--old-members-destroyed")
 }
 
 func TestSalvageCountsATrustedMemberThatMissedTheSeal(t *testing.T) {
@@ -67,22 +56,7 @@ func TestSalvageCountsATrustedMemberThatMissedTheSeal(t *testing.T) {
 	f.waitForMemberCount(5)
 	f.Apply(f.Restart, others[0])
 	f.waitForMemberCount(6)
-	f.requireFailure("--trust-restarted-members", f.listSalvageArguments()...)
-	require.Empty(t, f.salvageVolume("--trust-restarted-members").Lost)
-}
-
-func TestSalvageRemovesTheTemporaryFilesOfAKilledRun(t *testing.T) {
-	f := startSalvageFixture(t)
-	f.DeletePhotos(f.deleted...)
-	f.SealAll()
-	f.KillNodes(f.members[9:]...)
-	f.waitForMemberCount(9)
-	directory := filepath.Join(f.outputDirectory, f.volume)
-	require.NoError(t, os.MkdirAll(directory, 0o700))
-	for _, extension := range []string{"", ".jpeg"} {
-		file, err := renameio.NewPendingFile(filepath.Join(directory, f.undeleted[0].ID.String()+extension), renameio.WithTempDir(directory))
-		require.NoError(t, err)
-		require.NoError(t, file.Close())
-	}
-	f.salvageVolume() // It compares the number of files with that of the saved photos.
+	f.requireFailure("--trust-restarted-members", "salvage", "--old-members-destroyed")
+	f.addServers(8)
+	require.Empty(t, f.salvageVolume("--trust-restarted-members", "--old-members-destroyed"))
 }

@@ -1,8 +1,8 @@
 package operations
 
 import (
+	"errors"
 	"os"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,14 +21,11 @@ func TestVolumeWithFiveLostShardsIsSalvagedWhileAllMembersRun(t *testing.T) {
 	}
 	f.RestartNodes(shardless...)
 	f.waitForMemberCount(clustermap.ShardCount)
-	waitForSuccess(f.Cluster, append(f.listSalvageArguments(), f.volume)...)
-
-	result := f.salvageVolume()
-	for _, photo := range f.undeleted {
-		placement := f.Locate(photo)
-		isOwnerLost := slices.Contains(shardless, f.FindServer(placement.Members[placement.ShardIndex].Server))
-		require.True(t, isOwnerLost || !slices.Contains(result.Lost, photo.ID.Redacted()))
-	}
-	f.RunCommand("retire", f.volume, "--wait")
-	waitForSuccess(f.Cluster, "status")
+	f.WaitUntil(func() error {
+		if getStatus(f.Cluster).VolumeCounts.Unreadable != 1 {
+			return errors.New("the leader has not noticed the lost shards")
+		}
+		return nil
+	})
+	f.requireLostOwners(f.salvageVolume(), f.listShardIndexes(shardless))
 }

@@ -2,17 +2,14 @@ package wholecluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/salvage"
 )
 
 // operationTimeout ends the wait for an operation that a fault blocks. The leader continues it.
@@ -126,33 +123,21 @@ func (c *cluster) repairShard(roles roles) error {
 	return fmt.Errorf("%s has no shard after %s", victim.name, operationTimeout)
 }
 
-// salvageVolume salvages a volume while 5 members are down, and again after their return. It then retires it.
+// salvageVolume gives a volume new members while 5 are down. Those then return with the photos that it has omitted.
 func (c *cluster) salvageVolume(roles roles) error {
 	const downDetectionDuration = 3500 * time.Millisecond
 	absent := roles.members[clustermap.QuorumSize-clustermap.ParityShardCount-1:][:clustermap.ParityShardCount+1]
 	c.runLocked(func() { c.salvagedVolume = roles.volume })
+	c.addServers(len(absent))
 	c.stopNodes(kill, absent...)
 	time.Sleep(downDetectionDuration)
 	c.recordCopies()
-	err := c.savePhotos(roles.volume)
+	err := c.runOnVolume(protocol.OperationSalvage, roles.volume)
 	c.startNodes(absent...)
 	time.Sleep(time.Second)
-	// The members that have returned hold photos that were not saved, so this must erase nothing.
-	_ = c.runOnVolume(protocol.OperationRetire, roles.volume)
 	c.checkCopies()
-	return errors.Join(err, c.savePhotos(roles.volume), c.runOnVolume(protocol.OperationRetire, roles.volume))
-}
-
-func (c *cluster) savePhotos(volume clustermap.VolumeID) error {
-	ctx, cancel := context.WithTimeout(c.ctx, operationTimeout)
-	defer cancel()
-	salvager := salvage.Salvager{Client: c.connections, Leader: c.leader, OutputDirectory: c.t.TempDir(), Timeout: requestTimeout, OnProgress: func(_, _ int64) {}}
-	deleted := c.listDeletedPhotos()
-	result, err := salvager.SalvageVolume(ctx, volume)
-	c.logger.Info("simulation: salvage", "result", result, "error", err)
-	c.checkSalvagedPhotos(filepath.Join(salvager.OutputDirectory, volume.String()), deleted)
-	if err == nil && result.SavedCount == 0 {
-		return errors.New("the salvage saved no photo")
+	if err != nil && strings.Contains(err.Error(), "the others are salvaged") {
+		return nil
 	}
 	return err
 }
@@ -168,27 +153,4 @@ func (c *cluster) acknowledgeLoss(roles roles) error {
 	}
 	c.runLocked(func() { c.acknowledgedVolume = roles.volume })
 	return c.runOperation(protocol.Operation{Kind: protocol.OperationAcknowledge, Volumes: []clustermap.VolumeID{roles.volume}, IsForced: true})
-}
-
-func (c *cluster) listDeletedPhotos() []*photo {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.photos), func(listed *photo) bool { return !listed.isDeleted })
-}
-
-// checkSalvagedPhotos treats each file as the result of a read. The store may erase the photos that were saved.
-func (c *cluster) checkSalvagedPhotos(directory string, deleted []*photo) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, checked := range c.photos {
-		paths, _ := filepath.Glob(filepath.Join(directory, checked.id.String()+"*")) // The pattern is valid.
-		for _, path := range paths {
-			checked.isReleased = true
-			if content, err := os.ReadFile(path); err != nil || !slices.Equal(content, checked.content) {
-				c.reportViolation("wrong bytes: salvaged photo %s: %v", checked.id.Redacted(), err)
-			} else if slices.Contains(deleted, checked) && !c.mayForgetDeletes() {
-				c.reportViolation("returned delete: salvaged photo %s", checked.id.Redacted())
-			}
-		}
-	}
 }

@@ -45,7 +45,7 @@ type photo struct {
 	replicas []*node
 	// hasCopy is set if content was on a disk after the latest fault that exceeded the tolerance.
 	hasCopy bool
-	// isReleased is set once the store may erase the photo, because of a salvage.
+	// isReleased is set once the store may erase the photo, because an operator has discarded its volume.
 	isReleased bool
 }
 

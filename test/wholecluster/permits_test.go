@@ -60,19 +60,13 @@ func (c *cluster) startDiscard(volume clustermap.VolumeID) <-chan error {
 	return result
 }
 
-// requireSalvageOfReturnedLogs requires that the logs of a discarded volume stay until a salvage has saved every photo.
-func (c *cluster) requireSalvageOfReturnedLogs(writable roles) {
+// requireReturnedLogsStay requires that the logs of a discarded volume stay until the operator gives them up too.
+func (c *cluster) requireReturnedLogsStay(writable roles) {
 	time.Sleep(observationDuration)
-	c.checkCopies()
-	require.Contains(c.t, c.fetchVolumeStatus(writable.volume).WaitReason, "no salvage has read")
-	require.NoError(c.t, c.savePhotos(writable.volume))
-	c.runLocked(func() {
-		for _, saved := range c.listLivePhotos(writable.volume) {
-			require.True(c.t, saved.isReleased, "the salvage has saved the upload")
-		}
-	})
-	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, writable.volume))
-	require.False(c.t, c.hasFile(writable.members[0], logKind, writable.volume))
+	require.True(c.t, c.hasFile(writable.members[clustermap.ReplicaCount-1], logKind, writable.volume))
+	require.Contains(c.t, c.fetchVolumeStatus(writable.volume).WaitReason, "no operator has given up")
+	require.NoError(c.t, c.discardVolume(writable.volume))
+	require.False(c.t, c.hasFile(writable.members[clustermap.ReplicaCount-1], logKind, writable.volume))
 }
 
 func (c *cluster) uploadWithoutMaster(writable, _ roles) {
@@ -119,7 +113,7 @@ func (c *cluster) uploadAfterForcedRetirement(writable, _ roles) {
 	c.startNodes(quorum...)
 	c.requireRefusedUploads(writable.volume)
 	c.startNodes(others...)
-	c.requireSalvageOfReturnedLogs(writable)
+	c.requireReturnedLogsStay(writable)
 }
 
 // uploadBesideSurvivorsOfRetirement needs a survivor for the quorum, while no master leads.
@@ -134,7 +128,7 @@ func (c *cluster) uploadBesideSurvivorsOfRetirement(writable, _ roles) {
 	}
 	c.startNodes(slices.Concat(c.masters, quorum[len(quorum)-1:])...)
 	c.waitForServer(quorum[0])
-	c.requireSalvageOfReturnedLogs(writable)
+	c.requireReturnedLogsStay(writable)
 }
 
 // retireInPartition retires a volume whose quorum runs with its permits, and is cut from all other nodes.
@@ -162,12 +156,12 @@ func (c *cluster) retireInPartition(writable roles, changesLeader bool) {
 	require.NoError(c.t, <-result)
 	require.NotZero(c.t, acknowledgedCount, "the command has started while the permits were valid")
 	c.requireRefusedUploads(writable.volume)
-	// A delete needs no permit, and the salvage must not save its photo.
+	// A delete needs no permit.
 	c.waitUntil("a delete succeeds", func() error { return c.deletePhoto(writable.volume) })
 	c.recordCopies()
 	c.blockLinks(nil, nil)
 	c.waitForServer(quorum[0])
-	c.requireSalvageOfReturnedLogs(writable)
+	c.requireReturnedLogsStay(writable)
 }
 
 func (c *cluster) returnQuorumDuringRetirement(writable, _ roles) {
@@ -192,7 +186,7 @@ func (c *cluster) returnReplicaDuringRetirement(writable, _ roles) {
 	require.True(c.t, c.hasFile(quorum[0], logKind, writable.volume))
 	c.startNodes(quorum[1:]...)
 	c.waitForServer(quorum[1])
-	c.requireSalvageOfReturnedLogs(writable)
+	c.requireReturnedLogsStay(writable)
 }
 
 // retireBesideLiveReplica needs no expiry, because that replica confirms the revocation of its permit.
@@ -207,7 +201,7 @@ func (c *cluster) retireBesideLiveReplica(writable, _ roles) {
 	require.False(c.t, c.hasFile(writable.members[0], logKind, writable.volume))
 	c.startNodes(absent...)
 	c.waitForServer(absent[0])
-	c.requireSalvageOfReturnedLogs(writable)
+	c.requireReturnedLogsStay(writable)
 }
 
 // uploadAfterUndeliveredRetirement commits a fence that the fifth member fails to write, and that reaches no other member of a quorum.

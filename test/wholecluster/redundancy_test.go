@@ -135,17 +135,3 @@ func (c *cluster) checkStatusWithCorruptLogs(writable, _ roles) {
 	require.Equal(c.t, protocol.Degraded, status.Health)
 	require.True(c.t, status.MayLackPhotos)
 }
-
-func (c *cluster) checkStopAfterPartialSalvage(_, sealed roles) {
-	lost := c.salvageWithoutFiveMembers(sealed)
-	require.NotContains(c.t, c.checkStop(sealed.members[len(lost)]), sealed.volume, "the salvage has read its shard")
-	c.startNodes(lost...)
-	for _, server := range lost {
-		c.waitForServer(server)
-	}
-	require.Contains(c.t, c.checkStop(lost[0]), sealed.volume)
-	require.Contains(c.t, c.checkStop(sealed.members[len(lost)]), sealed.volume, "its shard decodes photos with the unread ones")
-	require.NoError(c.t, c.savePhotos(sealed.volume))
-	require.NotContains(c.t, c.checkStop(lost[0]), sealed.volume)
-	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
-}

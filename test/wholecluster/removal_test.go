@@ -7,16 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 func init() {
 	maps.Copy(scenarios, map[string]func(c *cluster, writable, sealed roles){
-		"drain-of-a-returned-server-after-a-lost-log": func(c *cluster, _, sealed roles) { c.drainForgottenSalvageSource(sealed, false) },
-		"drain-of-a-returned-server-after-a-restore":  func(c *cluster, _, sealed roles) { c.drainForgottenSalvageSource(sealed, true) },
-		"removal-survives-a-lost-log":                 (*cluster).loseMastersAfterRemovals,
-		"removed-server-returns-with-its-files":       (*cluster).returnRemovedServerWithFiles,
+		"removal-survives-a-lost-log":           (*cluster).loseMastersAfterRemovals,
+		"removed-server-returns-with-its-files": (*cluster).returnRemovedServerWithFiles,
 	})
 }
 
@@ -30,43 +27,6 @@ func (c *cluster) findServerStatus(server *node) protocol.ServerStatus {
 
 func (c *cluster) runOnServer(kind protocol.OperationKind, server *node) error {
 	return c.runUntilEnd(protocol.Operation{Kind: kind, Server: server.address})
-}
-
-// drainForgottenSalvageSource drains a server that has returned with an unsalvaged shard, which the log no longer records (K443).
-func (c *cluster) drainForgottenSalvageSource(sealed roles, usesBackup bool) {
-	lost := victimSelectors["five"](sealed)
-	c.addServers(len(lost))
-	c.waitForRecovery()
-	c.runLocked(func() { c.salvagedVolume = sealed.volume })
-	c.stopNodes(kill, lost...)
-	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return status.MemberCount < clustermap.QuorumSize })
-	require.NoError(c.t, c.savePhotos(sealed.volume))
-	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
-	var backups []map[string][]byte
-	for _, source := range c.masters {
-		backups = append(backups, c.readMasterFiles(source))
-	}
-
-	// The other volumes regain their quorum, so that only the retired one can fail a drain.
-	c.startNodes(lost...)
-	time.Sleep(10 * time.Second)
-	c.stopNodes(kill, lost...)
-	if usesBackup {
-		c.stopNodes(shutDown, c.masters...)
-		for index, files := range backups {
-			c.writeMasterFiles(c.masters[index], files)
-		}
-		c.startNodes(c.masters...)
-	} else {
-		c.loseMasters()
-	}
-	time.Sleep(20 * time.Second)
-	require.ErrorContains(c.t, c.runOnServer(protocol.OperationDrain, lost[0]), "the next salvage may need a file")
-
-	require.NoError(c.t, c.discardVolume(sealed.volume))
-	c.startNodes(lost[1:]...)
-	time.Sleep(10 * time.Second)
-	require.NoError(c.t, c.runOnServer(protocol.OperationDrain, lost[0]))
 }
 
 // loseMastersAfterRemovals restarts every server too, so that only their disks have the removals.

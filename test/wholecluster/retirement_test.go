@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/discard"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/salvage"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
@@ -42,11 +42,16 @@ func (c *cluster) waitForMemberCount(volume clustermap.VolumeID, expected int) {
 // discardVolume stands for retire --discard-unsalvaged --wait.
 func (c *cluster) discardVolume(volume clustermap.VolumeID) error {
 	request := &protocol.Operation{Kind: protocol.OperationRetire, Volumes: []clustermap.VolumeID{volume}, IsForced: true}
-	salvager := salvage.Salvager{Client: c.connections, Leader: c.leader, Timeout: requestTimeout}
-	if _, err := salvager.DiscardVolumes(c.ctx, request); err != nil {
+	discarder := discard.Discarder{Leader: c.leader, Timeout: requestTimeout}
+	if _, err := discarder.DiscardVolumes(c.ctx, request); err != nil {
 		return err
 	}
-	c.runLocked(func() { c.salvagedVolume = volume })
+	c.runLocked(func() {
+		c.salvagedVolume = volume
+		for _, discarded := range c.listLivePhotos(volume) {
+			discarded.isReleased = true
+		}
+	})
 	ctx, cancel := context.WithTimeout(c.ctx, operationTimeout)
 	defer cancel()
 	_, err := leaderclient.WaitForOperation(ctx, c.leader, request, nil)
@@ -67,7 +72,10 @@ func (c *cluster) requireReadableAndListed(uploaded *photo) {
 // restoreMastersAfterRetirement leaves the retirement only in the dropped journals of the last members.
 func (c *cluster) restoreMastersAfterRetirement(sealed roles, restoreMasters func(backups []map[string][]byte)) {
 	backups := c.backUpMasters()
-	require.NoError(c.t, c.salvageVolume(sealed))
+	lost := c.stopFiveMembers(sealed)
+	require.NoError(c.t, c.discardVolume(sealed.volume))
+	c.startNodes(lost...)
+	time.Sleep(observationDuration)
 	restoreMasters(backups)
 	c.waitUntil("the masters have adopted the retirement", func() error {
 		route, err := c.fetchPlacement(sealed.volume)
@@ -76,30 +84,6 @@ func (c *cluster) restoreMastersAfterRetirement(sealed roles, restoreMasters fun
 		}
 		return err
 	})
-}
-
-func (c *cluster) retireAndStartFiveMembers(sealed roles) (returned []*node) {
-	returned = c.salvageWithoutFiveMembers(sealed)
-	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
-	c.startNodes(returned...)
-	for _, server := range returned {
-		c.waitForServer(server)
-	}
-	return returned
-}
-
-func (c *cluster) loseMastersAfterRepeatedSalvage(_, sealed roles) {
-	returned := c.retireAndStartFiveMembers(sealed)
-	require.NoError(c.t, c.savePhotos(sealed.volume))
-	c.loseMasters()
-	time.Sleep(2 * time.Minute) // The leader repeats the orders for kept files every minute.
-	for _, server := range returned {
-		require.True(c.t, c.hasFile(server, shardKind, sealed.volume))
-	}
-	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
-	for _, server := range returned {
-		require.False(c.t, c.hasFile(server, shardKind, sealed.volume))
-	}
 }
 
 // loseReplicasAfterUncommittedEncode loses the masters during an encode, and the replicas after it.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
@@ -25,7 +24,7 @@ func init() {
 // retireBesideFailingStart starts the holder of a tenth shard, on newAddress unless that is empty. failOpen precedes
 // each open, which vfs.FS makes for writing.
 func (c *cluster) retireBesideFailingStart(sealed roles, newAddress string, failOpen func() error) {
-	lost := c.salvageWithoutFiveMembers(sealed)
+	lost := c.stopFiveMembers(sealed)
 	c.setDiskHook(func(server *node, operation memfs.Operation, _ string) error {
 		if server == lost[0] && (operation == memfs.Create || operation == memfs.Open) {
 			return failOpen()
@@ -37,11 +36,9 @@ func (c *cluster) retireBesideFailingStart(sealed roles, newAddress string, fail
 	}
 	c.startNodes(lost[0])
 	time.Sleep(observationDuration)
-	require.ErrorContains(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume), "is out of service")
+	require.ErrorContains(c.t, c.discardVolume(sealed.volume), "is out of service")
 	require.True(c.t, c.hasFile(sealed.members[len(lost)], shardKind, sealed.volume))
 	c.diskHook.Store(nil)
 	c.waitForServer(lost[0])
-	require.NoError(c.t, c.savePhotos(sealed.volume))
-	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
 	c.restartNodes(kill, lost...)
 }

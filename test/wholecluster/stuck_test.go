@@ -101,47 +101,11 @@ func (c *cluster) drainWithRetainedFiles(_, sealed roles) {
 }
 
 func (c *cluster) drainAfterRetirement(_, sealed roles) {
-	lost := victimSelectors["five"](sealed)
-	c.runLocked(func() { c.salvagedVolume = sealed.volume })
-	c.stopNodes(kill, lost...)
-	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return status.MemberCount < clustermap.QuorumSize })
-	require.NoError(c.t, c.savePhotos(sealed.volume))
-	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
-	// Their files, which no salvage has read, must not delay the drain of another server.
+	lost := c.stopFiveMembers(sealed)
+	require.NoError(c.t, c.discardVolume(sealed.volume))
 	c.startNodes(lost...)
 	time.Sleep(3 * time.Second)
 	require.NoError(c.t, c.runUntilEnd(protocol.Operation{Kind: protocol.OperationDrain, Server: sealed.members[len(lost)].address}))
-}
-
-// drainStoppedSalvageSources drains stopped servers before a retirement, and after one of them has returned with an unsalvaged shard.
-func (c *cluster) drainStoppedSalvageSources(_, sealed roles) {
-	drainServer := func(server *node) error {
-		return c.runUntilEnd(protocol.Operation{Kind: protocol.OperationDrain, Server: server.address})
-	}
-	lost := victimSelectors["five"](sealed)
-	c.addServers(len(lost))
-	c.runLocked(func() { c.salvagedVolume = sealed.volume })
-	c.stopNodes(kill, lost...)
-	c.waitForVolume(sealed.volume, func(status protocol.VolumeStatus) bool { return status.MemberCount < clustermap.QuorumSize })
-	require.NoError(c.t, c.savePhotos(sealed.volume))
-	// The other volumes regain their quorum, so that only the salvaged one can fail a drain.
-	c.startNodes(lost[1:]...)
-	time.Sleep(3 * time.Second)
-	require.ErrorContains(c.t, drainServer(lost[0]), "the volume is salvaged")
-	c.stopNodes(kill, lost[1:]...)
-	time.Sleep(10 * time.Second)
-	require.NoError(c.t, c.runOnVolume(protocol.OperationRetire, sealed.volume))
-
-	c.startNodes(lost...)
-	time.Sleep(10 * time.Second)
-	c.stopNodes(kill, append([]*node{lost[0]}, c.masters...)...)
-	c.startNodes(c.masters...)
-	time.Sleep(20 * time.Second)
-	require.ErrorContains(c.t, drainServer(lost[0]), "the next salvage may need a file")
-	// The retirement ends only after the discard, because running servers hold unsalvaged shards.
-	require.NoError(c.t, c.discardVolume(sealed.volume))
-	time.Sleep(10 * time.Second)
-	require.NoError(c.t, drainServer(lost[0]))
 }
 
 func (c *cluster) drainReusedAddress(_, sealed roles) {

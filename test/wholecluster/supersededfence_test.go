@@ -7,21 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
 
 func init() {
-	scenarios["salvage-after-a-superseded-discard"] = (*cluster).salvageAfterSupersededDiscard
+	scenarios["retire-after-a-superseded-discard"] = (*cluster).retireAfterSupersededDiscard
 }
 
-// salvageAfterSupersededDiscard lets recovered masters put a discarded volume back in service, while only stopped servers know of
-// its fence. Their records cover every file, and must not release the shards that a later, partial salvage has not read.
-func (c *cluster) salvageAfterSupersededDiscard(writable, _ roles) {
-	// The padding of an empty shard would let 9 others decode every photo.
-	for hasPhoto := (map[int]bool{}); len(hasPhoto) < clustermap.DataShardCount; {
-		c.waitForUpload(writable.volume)
-		hasPhoto[c.photos[len(c.photos)-1].id.Key.ShardIndex()] = true
-	}
+// retireAfterSupersededDiscard lets recovered masters put a discarded volume back in service, while only stopped servers know of
+// its fence. Their records cover every file, and must not release a shard under a later fence, of which no operator tells the servers.
+func (c *cluster) retireAfterSupersededDiscard(writable, _ roles) {
 	require.NoError(c.t, c.runOnVolume(protocol.OperationSeal, writable.volume))
 	volume := c.fetchRoles(writable.volume)
 	absent, survivors := volume.members[:clustermap.QuorumSize], volume.members[clustermap.QuorumSize:]
@@ -45,9 +41,13 @@ func (c *cluster) salvageAfterSupersededDiscard(writable, _ roles) {
 	c.stopNodes(kill, slices.Concat(c.masters, victimSelectors["five"](volume))...)
 	c.startNodes(c.masters...)
 	c.waitForServer(volume.members[clustermap.ShardCount-1])
-	returned := c.retireAndStartFiveMembers(volume)
+	returned := c.stopFiveMembers(volume)
+	_, err := leaderclient.StartOperation(c.ctx, c.leader, &protocol.Operation{Kind: protocol.OperationRetire, Volumes: []clustermap.VolumeID{volume.volume}, IsForced: true})
+	require.NoError(c.t, err)
+	c.startNodes(returned...)
 	time.Sleep(2 * time.Minute) // The leader repeats the orders for kept files every minute.
 	for _, server := range returned {
 		require.True(c.t, c.hasFile(server, shardKind, volume.volume))
 	}
+	require.NoError(c.t, c.discardVolume(volume.volume))
 }

@@ -14,11 +14,11 @@ func TestRemovalAndRecoveryGoldenBytes(t *testing.T) {
 	entry := clustermap.Server{ID: 3}
 	data, err := (&Command{
 		Servers:  []Server{{Entry: entry, IsDraining: true, IsRemoved: true, IsRenewalRequested: true, MergedIncarnation: 2, IsRenewed: true}},
-		Volumes:  []*lifecycle.Record{{Volume: 4, UnsalvagedServers: []clustermap.ServerID{3}, UnsalvagedIncarnation: 2}},
+		Volumes:  []*lifecycle.Record{{Volume: 4}},
 		Recovery: &Recovery{Version: 5, Servers: []clustermap.Server{entry}, IsConfirmed: true},
 	}).Encode()
 	require.NoError(t, err)
-	const servers, volumes, recovery = "0381a601a20103026003f508f509f50a020bf5", "0481a301040e81030f02", "15a301050281a20103026003f5"
+	const servers, volumes, recovery = "0381a601a20103026003f508f509f50a020bf5", "0481a10104", "15a301050281a20103026003f5"
 	require.Equal(t, "01a3"+servers+volumes+recovery, hex.EncodeToString(data))
 }
 

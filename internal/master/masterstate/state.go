@@ -124,7 +124,7 @@ func (c *contents) addLoad(placement *clustermap.Placement, increment int) {
 	}
 }
 
-// addFileCounts includes the former members of a volume that is being salvaged, whose files a second salvage can use.
+// addFileCounts includes the former members of a fenced volume until it is retired, because they keep their files.
 func (c *contents) addFileCounts(placement *clustermap.Placement, increment int) {
 	if placement.State == clustermap.Retired {
 		return

@@ -27,7 +27,7 @@ type packedReport struct {
 }
 
 func packReport(server clustermap.ServerID, report *protocol.VolumeReport) packedReport {
-	if len(report.Shards) != 1 || report.Replica != nil || report.Salvage != nil || report.HasUnreadableLog || report.HasDamagedJournal || report.HasStalledFile {
+	if len(report.Shards) != 1 || report.Replica != nil || report.Discard != nil || report.HasUnreadableLog || report.HasDamagedJournal || report.HasStalledFile {
 		return packedReport{server: server, isOverflow: true}
 	}
 	shard := &report.Shards[0]

@@ -89,27 +89,3 @@ func TestLaterLossDoesNotRelistADrainedServer(t *testing.T) {
 		assert.False(t, c.isServerListed(stopped))
 	})
 }
-
-func TestDrainedServerThatReturnsWithUnsalvagedPhotosIsNotShownAsDrained(t *testing.T) {
-	runWithSealedVolumes(t, func(t *testing.T, c *fakeCluster) {
-		returned := c.stopAndReplaceMember(c.listPlacements(clustermap.Sealed)[0])
-		c.requireOperation(protocol.Operation{Kind: protocol.OperationDrain, Server: returned.String()})
-		require.False(t, c.isServerListed(returned))
-		leader, volume := c.leader.Load(), c.listPlacements(clustermap.Sealed)[0].Volume
-		c.killServers(c.getPlacement(volume).Members[:]...)
-		_, err := leader.commitBatch(func(current *batch) error {
-			record := *leader.state.GetRecord(volume)
-			record.Placement = new(*record.Placement)
-			record.Placement.Epoch.Counter++
-			record.Placement.State, record.UnsalvagedServers = clustermap.Retired, []clustermap.ServerID{returned}
-			current.records[volume] = &record
-			return nil
-		})
-		require.NoError(t, err)
-		time.Sleep(5 * time.Second)
-		servers := c.getStatus().Servers
-		index := slices.IndexFunc(servers, func(server protocol.ServerStatus) bool { return server.ID == returned })
-		require.GreaterOrEqual(t, index, 0)
-		assert.False(t, servers[index].IsDrained)
-	})
-}

@@ -51,8 +51,7 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 		return state
 	}
 	checkedServers := slices.Sorted(maps.Keys(checks))
-	beforeStop := &lifecycle.Environment{GetServer: getServer, FindFailedDirectory: s.registry.FindFailedDirectory}
-	for _, record := range s.state.ListRecords() {
+	for _, record := range s.listUnfencedRecords() {
 		environment.GetServer = func(id clustermap.ServerID) lifecycle.ServerState {
 			check, isChecked := checks[id]
 			state := getServer(id)
@@ -63,12 +62,7 @@ func (s *Scheduler) CheckStop(ctx context.Context, request *protocol.CheckStopRe
 			}
 			return lifecycle.ServerState{IsLive: isLive, HasUnknownFiles: state.HasUnknownFiles, CutPeers: check.cutPeers}
 		}
-		reports, tolerance := s.registry.GetReports(record.Volume), -1
-		if !record.Placement.IsFenced() {
-			tolerance = s.getVolume(record.Volume).planner.GetToleranceAfterStop(environment, record, reports, isStopped)
-		} else if !lifecycle.IsNeededForSalvage(beforeStop, record, reports, isStopped) {
-			continue
-		}
+		tolerance := s.getVolume(record.Volume).planner.GetToleranceAfterStop(environment, record, s.registry.GetReports(record.Volume), isStopped)
 		response.FailureTolerance = min(response.FailureTolerance, tolerance)
 		if tolerance < 0 {
 			response.UnreadableVolumes = append(response.UnreadableVolumes, record.Volume)

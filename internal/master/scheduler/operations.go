@@ -101,9 +101,9 @@ func (s *Scheduler) prepareOperation(current *batch, operation *masterstate.Oper
 		return nil
 	case protocol.OperationRebalance:
 		return s.prepareRebalance(operation, request)
-	case protocol.OperationSalvage, protocol.OperationFinishSalvage, protocol.OperationRetire:
-		return s.fenceVolumes(current, operation, request)
-	case protocol.OperationSalvageInPlace:
+	case protocol.OperationRetire:
+		return s.retireVolumes(current, operation, request)
+	case protocol.OperationSalvage:
 		return s.recoverVolumes(current, operation, request)
 	case protocol.OperationAcknowledge:
 		return s.acknowledgeVolumes(current, operation, request)

@@ -40,7 +40,7 @@ func (s *Scheduler) describeOutage(entry *volume) volumeOutage {
 		hasLiveLog := status.ReplicaCount > 0 || status.NeedleCount > 0 && outage.missingCount > 0
 		outage.needsReplica = !hasLiveLog && (!hasLiveReplica || outage.missingCount == 0)
 	default:
-		// No server's return brings back a volume that is being salvaged.
+		// No server's return brings back a fenced volume.
 		outage.missingCount = len(outage.members) + 1
 	}
 	return outage

@@ -160,10 +160,7 @@ func (s *Scheduler) needsAbsentShards(record *lifecycle.Record) bool {
 
 // needsServerFiles reports whether the volume may depend on a file of server that no drain can move.
 func (s *Scheduler) needsServerFiles(record *lifecycle.Record, server *registry.Server) bool {
-	if record.Placement.IsFenced() {
-		return lifecycle.MayHoldSalvageSource(record, server.Entry.ID, s.registry.GetReports(record.Volume), s.registry.GetServerState)
-	}
-	return s.needsAbsentShards(record) && s.registry.GetServerState(server.Entry.ID).MayHoldAbsentShard(server.HasReportOf(record.Volume))
+	return !record.Placement.IsFenced() && s.needsAbsentShards(record) && s.registry.GetServerState(server.Entry.ID).MayHoldAbsentShard(server.HasReportOf(record.Volume))
 }
 
 // addRandomIntents moves distinct random shards. The planner chooses each target when the move starts.

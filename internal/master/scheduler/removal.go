@@ -52,7 +52,7 @@ func (s *Scheduler) removeEmptyServers(current *batch) {
 func (s *Scheduler) isServerNeeded(server *registry.Server) bool {
 	id := server.Entry.ID
 	return s.state.GetLoad(id).SlotCount > 0 || slices.ContainsFunc(s.state.ListRecords(), func(record *lifecycle.Record) bool {
-		return slices.Contains(record.UnsalvagedServers, id) || slices.Contains(s.listIrreplaceableReplicas(record), id) || s.needsServerFiles(record, server)
+		return slices.Contains(s.listIrreplaceableReplicas(record), id) || s.needsServerFiles(record, server)
 	})
 }
 

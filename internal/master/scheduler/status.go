@@ -108,24 +108,21 @@ func getSeverity(health protocol.Health) int {
 }
 
 func (s *Scheduler) listServerStatuses(operations []protocol.OperationProgress) []protocol.ServerStatus {
-	hasNeededLog, hasUnsalvagedPhotos := map[clustermap.ServerID]bool{}, map[clustermap.ServerID]bool{}
+	hasNeededLog := map[clustermap.ServerID]bool{}
 	var damagedRecords []*lifecycle.Record
 	for _, record := range s.state.ListRecords() {
-		if s.needsAbsentShards(record) || record.Placement.IsFenced() {
+		if s.needsAbsentShards(record) {
 			damagedRecords = append(damagedRecords, record)
 		}
 		for _, replica := range s.listIrreplaceableReplicas(record) {
 			hasNeededLog[replica] = true
-		}
-		for _, server := range record.UnsalvagedServers {
-			hasUnsalvagedPhotos[server] = true
 		}
 	}
 	targets := slices.DeleteFunc(s.registry.ListServers(), func(server *registry.Server) bool { return !server.IsLive || server.IsDraining })
 	statuses, hasAllVolumes := []protocol.ServerStatus{}, s.hasAllVolumes()
 	for _, server := range slices.Concat(s.registry.ListServers(), s.listUnregisteredServers()) {
 		load := s.state.GetLoad(server.Entry.ID)
-		isEmpty := load.SlotCount == 0 && !hasNeededLog[server.Entry.ID] && !hasUnsalvagedPhotos[server.Entry.ID]
+		isEmpty := load.SlotCount == 0 && !hasNeededLog[server.Entry.ID]
 		// A drain ends only after the server has dropped its files, and succeeds only if no volume needs a shard of it.
 		isDrained := server.IsDraining && isEmpty &&
 			!slices.ContainsFunc(operations, func(operation protocol.OperationProgress) bool { return operation.Server == server.Entry.ID })

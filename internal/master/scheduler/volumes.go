@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"sync"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
@@ -96,7 +95,7 @@ func (s *Scheduler) planDirtyVolumes(current *batch) {
 	environment := &lifecycle.Environment{
 		Config: s.config.Config, Now: current.now, Incarnation: s.state.Incarnation(), RepairHoldTime: s.registry.RepairHoldTime,
 		Random: s.random, GetServer: s.registry.GetServerState, AdmitsEpoch: s.admitsUnqueuedEpoch,
-		FindFailedDirectory: s.registry.FindFailedDirectory, ListAbsentServers: sync.OnceValue(s.listAbsentServers),
+		FindFailedDirectory: s.registry.FindFailedDirectory,
 		ChooseTarget: func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error) {
 			return s.getPolicy(current.now).ChooseTarget(placement, slot, excluded...)
 		},
@@ -119,7 +118,7 @@ func (s *Scheduler) planVolume(current *batch, environment *lifecycle.Environmen
 	}
 	decision := entry.planner.Plan(environment, record, reports)
 	entry.isDirty, entry.placement, entry.isAdopting = false, record.Placement, decision.IsAdopting
-	if decision.Status.State == clustermap.Retired && !lifecycle.HasUnsalvagedPhotos(record, reports, environment.GetServer) {
+	if decision.Status.State == clustermap.Retired && !lifecycle.HasUndiscardedPhotos(record.Placement, reports, environment.GetServer) {
 		entry.placement = nil
 	}
 	entry.status = decision.Status

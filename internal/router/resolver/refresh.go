@@ -18,7 +18,7 @@ var ErrUnknownVolume = errcode.Unavailable.Errorf("no server that answered knows
 
 // ErrFencedVolume means that the volume will never have members again. Its photos were not deleted, so
 // its class is errcode.Unavailable.
-var ErrFencedVolume = errcode.Unavailable.Errorf("it lost its quorum, and any photo that was saved has a new ID")
+var ErrFencedVolume = errcode.Unavailable.Errorf("it lost its quorum, and an operator has given it up")
 
 // StartRefresh searches for a route of volume that differs from the cached one, which has failed or is
 // missing. It joins the search in flight, if there is one. The task succeeds if the cache has changed.

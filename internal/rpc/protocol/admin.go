@@ -41,10 +41,8 @@ const (
 const (
 	// OperationCancelDrain ends the drains of a server, and lets it take slots again, under a new ID if a drain has finished.
 	OperationCancelDrain OperationKind = "cancel-drain"
-	// OperationFinishSalvage records that the surviving photos are saved, which allows OperationRetire.
-	OperationFinishSalvage OperationKind = "finish-salvage"
-	// OperationSalvageInPlace encodes the surviving photos of a lost volume again, under their IDs.
-	OperationSalvageInPlace OperationKind = "salvage-in-place"
+	// operationFinishSalvage occurs only in the stored operations of earlier releases.
+	operationFinishSalvage OperationKind = "finish-salvage"
 )
 
 // Operation is an operator's request. It survives a leader change.
@@ -60,10 +58,10 @@ type Operation struct {
 	Server string
 	// Fraction is the share of all shards that a rebalance moves. Zero moves as many as balance needs.
 	Fraction float64
-	// IsForced allows the retirement of a volume without a quorum that is not salvaged, and lets an
+	// IsForced allows the retirement of a volume without a quorum, and lets an
 	// acknowledgement drop damaged files.
 	IsForced bool
-	// AreOldMembersDestroyed and TrustsRestartedMembers are an operator's statements for a restore or a salvage in place.
+	// AreOldMembersDestroyed and TrustsRestartedMembers are an operator's statements for a restore or a salvage.
 	AreOldMembersDestroyed bool `cbor:",omitempty"`
 	TrustsRestartedMembers bool `cbor:",omitempty"`
 }

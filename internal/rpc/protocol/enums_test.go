@@ -27,7 +27,7 @@ func TestUnknownEnumValuesFailToDecode(t *testing.T) {
 	}
 	require.NoError(t, reencodeMessage(t, Job{Kind: JobCheckRetained}))
 	require.ErrorContains(t, reencodeMessage(t, Job{Kind: "encodd"}), `invalid protocol.JobKind "encodd"`)
-	require.NoError(t, reencodeMessage(t, Operation{Kind: OperationFinishSalvage}))
+	require.NoError(t, reencodeMessage(t, Operation{Kind: operationFinishSalvage}))
 	require.ErrorContains(t, reencodeMessage(t, Operation{Kind: "retird"}), `invalid protocol.OperationKind "retird"`)
 	require.NoError(t, reencodeMessage(t, FaultIsolated))
 	require.ErrorContains(t, reencodeMessage(t, ServerFault("dowm")), `invalid protocol.ServerFault "dowm"`)

@@ -124,8 +124,8 @@ type VolumeReport struct {
 	AcknowledgedGeneration *clustermap.Generation `cbor:"60,keyasint,omitempty"`
 	// JournalDigest is the result of backup.GetJournalDigest on a server with a backup, and otherwise zero.
 	JournalDigest uint64 `cbor:"17,keyasint,omitempty"`
-	// Salvage is nil unless an operator's command has stored a record on the server.
-	Salvage *SalvageRecord `cbor:"20,keyasint,omitempty"`
+	// Discard is nil unless an operator's command has stored a record on the server.
+	Discard *DiscardRecord `cbor:"20,keyasint,omitempty"`
 }
 
 // IsEmpty reports whether the server stores nothing of the volume.

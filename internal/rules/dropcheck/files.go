@@ -56,7 +56,7 @@ func (d *Verdict) approveFile(name string, refusal error) bool {
 func (v *Verification) SelectFiles(ctx context.Context, server Server) Verdict {
 	verdict := Verdict{Approved: protocol.DropOrder{Order: v.order.Order}}
 	if v.placement.IsFenced() {
-		v.selectSalvagedFiles(&verdict, server)
+		v.selectDiscardedFiles(&verdict, server)
 		return verdict
 	}
 	check := fileCheck{v, server, v.listWitnesses()}
@@ -98,28 +98,14 @@ func (v *Verification) listOrderedShards() (shards []protocol.ShardCopy) {
 	return shards
 }
 
-// selectSalvagedFiles keeps the journal until a record covers every file, because a later salvage needs its tombstones.
-func (v *Verification) selectSalvagedFiles(verdict *Verdict, server Server) {
-	record, approved := v.findSalvageRecord(), &verdict.Approved
-	if v.placement.State != clustermap.Retired {
-		verdict.Refusal = errcode.Conflict.Errorf("volume %s is %s, expected %s", v.placement.Volume, v.placement.State, clustermap.Retired)
+func (v *Verification) selectDiscardedFiles(verdict *Verdict, server Server) {
+	if !v.isDiscarded() {
+		verdict.Refusal = errcode.Conflict.Errorf("volume %s is %s, and no operator has discarded the files of this server", v.placement.Volume, v.placement.State)
 		return
 	}
-	approveCoveredFile := func(name string, isCovered bool) bool {
-		if isCovered {
-			return true
-		}
-		return verdict.approveFile(name, errcode.Conflict.Errorf("no salvage record covers it"))
-	}
-	for _, shard := range v.listOrderedShards() {
-		if approveCoveredFile(describeShard(shard), record.CoversShard(shard)) {
-			approved.Shards = append(approved.Shards, shard)
-		}
-	}
-	verdict.LogNeedleCount = len(server.ListLogNeedles())
-	approved.Replica = v.order.Replica && v.report.Replica != nil && approveCoveredFile("the log", record.CoversLog(v.report.Replica))
-	approved.UnreadableLog = v.order.UnreadableLog && v.report.HasUnreadableLog && approveCoveredFile("the unreadable log", record.CoversVolume())
-	approved.Journal = v.order.Journal && approveCoveredFile("the journal", record.CoversVolume())
+	approved := &verdict.Approved
+	approved.Shards, approved.Journal, verdict.LogNeedleCount = v.listOrderedShards(), v.order.Journal, len(server.ListLogNeedles())
+	approved.Replica, approved.UnreadableLog = v.order.Replica && v.report.Replica != nil, v.order.UnreadableLog && v.report.HasUnreadableLog
 }
 
 // fileCheck checks single files against a quorum of witnesses.

@@ -60,7 +60,7 @@ func (v *Verification) AddEvidence(server clustermap.ServerID, evidence *protoco
 // HasEnoughEvidence reports whether SelectFiles need not wait for the servers that have not replied.
 func (v *Verification) HasEnoughEvidence() bool {
 	if v.placement.IsFenced() {
-		return v.findSalvageRecord().CoversVolume()
+		return v.isDiscarded()
 	}
 	witnesses := v.listWitnesses()
 	needsOtherWitness := func(dropped protocol.ShardCopy) bool {
@@ -137,17 +137,14 @@ func (v *Verification) isDecodable(generation clustermap.Generation) bool {
 	return len(shardIndexes) >= clustermap.DataShardCount
 }
 
-// findSalvageRecord returns a record that covers every file, from any server, or else the local one, which may be nil.
-func (v *Verification) findSalvageRecord() *protocol.SalvageRecord {
+// isDiscarded reports whether a record on this server or on a peer releases the files of this server.
+func (v *Verification) isDiscarded() bool {
 	for _, evidence := range v.evidence {
-		if record := evidence.Report.Salvage; record.CoversPeers() && record.ReleasesFilesUnder(v.placement) {
-			return record
+		if evidence.Report.Discard.ReleasesAllFiles(v.placement) {
+			return true
 		}
 	}
-	if !v.report.Salvage.ReleasesFilesUnder(v.placement) {
-		return nil
-	}
-	return v.report.Salvage
+	return v.report.Discard.ReleasesOwnFiles(v.placement)
 }
 
 // ClassifyNeedles builds the reply to protocol.FindMissingNeedles. stored is sorted by photoid.Compare.

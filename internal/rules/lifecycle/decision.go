@@ -60,8 +60,6 @@ type Environment struct {
 	GetServer      func(clustermap.ServerID) ServerState
 	// FindFailedDirectory describes a data directory of any running server that is out of service, or returns "". Nil finds none.
 	FindFailedDirectory func() string
-	// ListAbsentServers returns the servers that are not removed, and have not reported under Incarnation. Nil lists none.
-	ListAbsentServers func() []clustermap.ServerID
 	// AdmitsEpoch reports whether the successor of placement may be issued now. Nil admits every epoch.
 	AdmitsEpoch func(placement *clustermap.Placement, priority Priority) bool
 	// ChooseTarget returns a live non-member for slot.

@@ -19,7 +19,7 @@ func (v *inventory) describeMissingEvidence(environment *Environment) string {
 		}
 	}
 	for _, report := range slices.Concat(v.sourceReports, v.unreachableReports) {
-		if report.hasUnsalvagedPhotos() {
+		if (report.hasStoredNeedles() || report.HasUnreadableLog) && !v.isDiscarded(report) {
 			return fmt.Sprintf("server %s is %s, and holds its photos: repair the network, or stop that server", report.Server, environment.GetServer(report.Server).Fault)
 		}
 	}
@@ -31,14 +31,8 @@ func (v *inventory) listRunningReports() []*Report {
 	return slices.Concat(v.reports, v.sourceReports, v.unreachableReports)
 }
 
-// hasUnsalvagedPhotos reports whether the server has a shard or a nonempty log that no salvage record covers.
-func (r *Report) hasUnsalvagedPhotos() bool {
-	files := r.VolumeReport
-	if !r.hasNeedles() {
-		files.Replica = nil
-	}
-	return !r.Salvage.CoversPhotos(&files)
-}
+// hasStoredNeedles reports whether the server has a shard or a nonempty log.
+func (r *Report) hasStoredNeedles() bool { return len(r.Shards) > 0 || r.hasNeedles() }
 
 // refuseDiscard fails an acknowledge intent that would erase shards of another generation while evidence is missing.
 // Logs need no such rule: an intact copy of a needle does not depend on the corrupt ones.
@@ -57,12 +51,10 @@ func (p *pass) refuseDiscard() bool {
 	return reason != ""
 }
 
-// CheckEvidence refuses a request that fences a volume or releases its files while evidence is missing.
-// A repeated salvage does neither.
+// CheckEvidence refuses a retirement that would give up files while evidence is missing.
 func CheckEvidence(environment *Environment, current *clustermap.Placement, request *protocol.Operation, reports []Report) error {
 	view := newInventory(current, reports, environment.GetServer)
-	releasesFiles := request.Kind == protocol.OperationRetire && (request.IsForced || current.State != clustermap.Retired)
-	if current.IsFenced() && (!releasesFiles || view.isSalvageExhaustive()) {
+	if !request.IsForced || view.areAllFilesDiscarded() {
 		return nil
 	}
 	if reason := view.describeMissingEvidence(environment); reason != "" {

@@ -43,8 +43,7 @@ func TestDiscardIsRefusedWhileEvidenceIsMissing(t *testing.T) {
 	}
 }
 
-func TestFenceAndRetirementAreRefusedWhileEvidenceIsMissing(t *testing.T) {
-	salvage, retire := protocol.Operation{Kind: protocol.OperationSalvage}, protocol.Operation{Kind: protocol.OperationRetire}
+func TestRetirementIsRefusedWhileEvidenceIsMissing(t *testing.T) {
 	discard := protocol.Operation{Kind: protocol.OperationRetire, IsForced: true}
 	for name, test := range evidenceCases {
 		f := newFixture(t, clustermap.Sealed)
@@ -54,43 +53,10 @@ func TestFenceAndRetirementAreRefusedWhileEvidenceIsMissing(t *testing.T) {
 			f.record.Placement.State = state
 			return CheckEvidence(&f.environment, f.record.Placement, &request, f.reports) != nil
 		}
-		require.Equal(t, test.isMissing, isRefused(clustermap.Sealed, salvage), name)
-		require.Equal(t, test.isMissing, isRefused(clustermap.Salvaged, retire), name)
 		for _, state := range []clustermap.State{clustermap.Sealed, clustermap.Salvaging, clustermap.Salvaged, clustermap.Retired} {
 			require.Equal(t, test.isMissing, isRefused(state, discard), "%s, %s", name, state)
 		}
-		require.False(t, isRefused(clustermap.Salvaging, salvage), name)
-		require.False(t, isRefused(clustermap.Salvaging, protocol.Operation{Kind: protocol.OperationFinishSalvage}), name)
-		f.editReport(1).Salvage = &protocol.SalvageRecord{CoversAll: true}
-		require.False(t, isRefused(clustermap.Salvaged, retire), "%s: the salvage has lost no photo", name)
-	}
-}
-
-func TestStopOfASourceOfTheNextSalvageIsUnsafe(t *testing.T) {
-	const shardHolder, journalHolder = 1, 2
-	for _, state := range []clustermap.State{clustermap.Salvaged, clustermap.Retired} {
-		for name, test := range evidenceCases {
-			f := newFixture(t, clustermap.Sealed)
-			f.record.Placement.State = state
-			f.stopServers(f.record.Placement.Members[clustermap.MinIntactJournalCount+1:]...)
-			for index := range f.reports {
-				report := &f.reports[index]
-				if report.Salvage = (&protocol.SalvageRecord{Shards: []protocol.ShardCopy{report.Shards[0].ShardCopy}}); report.Server != shardHolder {
-					report.Shards = nil
-				}
-			}
-			if name != "failed directory" {
-				f.installShard(Holder{spareServer, 0}, f.record.Placement.Generation)
-			}
-			test.addFault(f)
-			isNeeded := func(server clustermap.ServerID) bool {
-				return IsNeededForSalvage(&f.environment, f.record, f.reports, map[clustermap.ServerID]bool{server: true})
-			}
-			awaitsSalvage := name == "live" || test.isMissing && (state == clustermap.Salvaged || name != "failed directory")
-			require.Equal(t, awaitsSalvage, isNeeded(shardHolder), "%s, %s", state, name)
-			require.False(t, isNeeded(journalHolder), "%s, %s: 6 journals remain", state, name)
-			f.editReport(journalHolder + 1).HasDamagedJournal = true
-			require.Equal(t, awaitsSalvage, isNeeded(journalHolder), "%s, %s: 5 intact journals remain", state, name)
-		}
+		f.editReport(1).Discard = &protocol.DiscardRecord{CoversAll: true}
+		require.False(t, isRefused(clustermap.Retired, discard), "%s: every file is discarded", name)
 	}
 }

@@ -27,7 +27,7 @@ func ForcePlacement(environment *Environment, record *Record, request *protocol.
 	hasQuorum := view.liveSlotCount >= clustermap.QuorumSize
 	switch {
 	case current.IsFenced():
-		return nil, errcode.InvalidArgument.Errorf("volume %s is %s, and its surviving photos get new IDs", current.Volume, current.State)
+		return nil, errcode.InvalidArgument.Errorf("volume %s is %s, and never serves again", current.Volume, current.State)
 	case status.Health != protocol.Unreadable && status.IsIncomplete && request.Kind == protocol.OperationRestore:
 		return current, nil
 	case status.Health != protocol.Unreadable:

@@ -13,7 +13,7 @@ import (
 var (
 	restoreRequest   = protocol.Operation{Kind: protocol.OperationRestore}
 	destroyedRequest = protocol.Operation{Kind: protocol.OperationRestore, AreOldMembersDestroyed: true}
-	salvageRequest   = protocol.Operation{Kind: protocol.OperationSalvageInPlace, AreOldMembersDestroyed: true}
+	salvageRequest   = protocol.Operation{Kind: protocol.OperationSalvage, AreOldMembersDestroyed: true}
 )
 
 // newLostFixture returns a sealed volume whose first lostCount members are down.
@@ -57,7 +57,7 @@ func TestForcedEpochNeedsEnoughWitnesses(t *testing.T) {
 		"no lease under the epoch":                       {5, func(f *fixture) { f.record.Placement.Epoch.Counter++ }, restoreRequest, "expected 10"},
 		"no lease under an epoch that keeps the holders": {5, func(f *fixture) { f.record.Placement.Epoch.Counter++; f.record.KeepsHolders = true }, restoreRequest, ""},
 		"a member still runs":                            {6, func(f *fixture) { f.setFault(1, protocol.FaultIsolated) }, destroyedRequest, "is not destroyed"},
-		"an earlier salvage":                             {5, func(f *fixture) { f.record.Placement.State = clustermap.Salvaged }, destroyedRequest, "new IDs"},
+		"an earlier salvage":                             {5, func(f *fixture) { f.record.Placement.State = clustermap.Salvaged }, destroyedRequest, "never serves again"},
 		"salvage from 6":                                 {8, nil, salvageRequest, ""},
 		"salvage from 5":                                 {9, nil, salvageRequest, "must know the deletes"},
 		"salvage after a restart":                        {5, (*fixture).restartMembers, salvageRequest, "--trust-restarted-members"},

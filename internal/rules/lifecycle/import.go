@@ -11,7 +11,7 @@ import (
 
 // isRecovery reports whether the intent ends with a generation that has whatever survives of the volume.
 func (i Intent) isRecovery() bool {
-	return (i.Kind == protocol.OperationRestore || i.Kind == protocol.OperationSalvageInPlace) && !i.IsCommitted
+	return (i.Kind == protocol.OperationRestore || i.Kind == protocol.OperationSalvage) && !i.IsCommitted
 }
 
 // resetFailuresForRecovery lets an operator who has repaired the cause see the result of a new attempt, without its delay.

@@ -112,32 +112,6 @@ func TestToleranceCoversPhotosThatOnlyALogHolds(t *testing.T) {
 	require.Equal(t, clustermap.ParityShardCount, f.planAfter(0).Status.FailureTolerance)
 }
 
-func TestStopOfAServerWithUnsalvagedFilesIsUnsafe(t *testing.T) {
-	for _, state := range []clustermap.State{clustermap.Salvaging, clustermap.Salvaged, clustermap.Retired} {
-		t.Run(state.String(), func(t *testing.T) {
-			f := newFixture(t, clustermap.Writable)
-			f.record.Placement.State = state
-			isNeeded := func(server clustermap.ServerID) bool {
-				return IsNeededForSalvage(&f.environment, f.record, f.reports, map[clustermap.ServerID]bool{server: true})
-			}
-			require.Equal(t, state == clustermap.Salvaging, isNeeded(clustermap.ShardCount), "the member has only a journal")
-			holder := f.editReport(spareServer)
-			holder.Replica = &protocol.ReplicaReport{}
-			require.False(t, isNeeded(spareServer), "the log is empty")
-			holder.Replica.NeedleCount = 10
-			require.True(t, isNeeded(spareServer))
-			holder.Salvage = &protocol.SalvageRecord{LogNeedleCount: 10}
-			require.False(t, isNeeded(spareServer), "a salvage has read the log")
-			holder.Replica.NeedleCount++
-			require.True(t, isNeeded(spareServer), "the log has grown since")
-			f.stopServers(spareServer)
-			require.Equal(t, state != clustermap.Retired, isNeeded(spareServer), "the server is down")
-			f.editReport(1).Salvage = &protocol.SalvageRecord{CoversAll: true}
-			require.False(t, isNeeded(spareServer), "a salvage has saved every photo")
-		})
-	}
-}
-
 func TestStopOfAServerWithOnlyUnacknowledgedNeedlesIsSafe(t *testing.T) {
 	f := newFixture(t, clustermap.Sealed)
 	for _, member := range f.record.Placement.Members {

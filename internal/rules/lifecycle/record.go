@@ -11,6 +11,8 @@ import (
 
 // Record is the committed state of a volume. It is immutable once shared: change a copy.
 type Record struct {
+	// Keys 9, 14 and 15 stay unused, because earlier releases have stored them.
+
 	Volume    clustermap.VolumeID   `cbor:"1,keyasint"`
 	Placement *clustermap.Placement `cbor:"2,keyasint,omitempty"`
 	Intents   []Intent              `cbor:"3,keyasint,omitempty"`
@@ -25,14 +27,8 @@ type Record struct {
 	AbsentReplicas []clustermap.ServerID `cbor:"8,keyasint,omitempty"`
 	// KeepsHolders is set if Placement is known to have every holder of the previous epoch.
 	KeepsHolders bool `cbor:"20,keyasint,omitempty"`
-	// AwaitsRetirement is set from a salvage of a retired volume until the next retirement. Its files stay meanwhile.
-	AwaitsRetirement bool `cbor:"9,keyasint,omitempty"`
 	// LateReplicaWait is the time for which leaders have kept the logs for a late replica.
 	LateReplicaWait time.Duration `cbor:"17,keyasint,omitempty"`
-	// UnsalvagedServers lists the servers that have reported unsalvaged photos since the last retirement, also while they are down.
-	UnsalvagedServers []clustermap.ServerID `cbor:"14,keyasint,omitempty"`
-	// UnsalvagedIncarnation is the incarnation under which UnsalvagedServers is complete.
-	UnsalvagedIncarnation uint64 `cbor:"15,keyasint,omitempty"`
 }
 
 // Intent is requested work on one volume. It stays in the record until it has an Outcome.

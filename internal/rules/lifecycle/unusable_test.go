@@ -270,25 +270,3 @@ func TestIncompleteIndexKeepsEveryLogWhileALiveOneCannotBeChecked(t *testing.T) 
 	assert.NotEmpty(t, f.record.Placement.Replicas)
 	assert.True(t, f.editReport(1).hasLog() && f.editReport(2).hasLog())
 }
-
-// A salvage skips an unusable server, whose parity shard decodes photos only with the shards that a retirement drops.
-func TestRetirementIsRefusedWhileAnUnusableServerReportsUnsalvagedShards(t *testing.T) {
-	const parityHolder = clustermap.ShardCount
-	for fault, isRefused := range map[protocol.ServerFault]bool{protocol.FaultUnreachable: true, protocol.FaultIsolated: true, protocol.FaultDown: false} {
-		f := newFixture(t, clustermap.Sealed)
-		f.stopServers(1, 2, 3, 4)
-		f.setFault(parityHolder, fault)
-		for index := range f.reports {
-			if report := &f.reports[index]; report.Server != parityHolder {
-				report.Salvage = &protocol.SalvageRecord{Shards: []protocol.ShardCopy{report.Shards[0].ShardCopy}}
-			}
-		}
-		f.record.Placement.State = clustermap.Salvaged
-		checkOperation := func(operation protocol.Operation) error {
-			return CheckSalvageRecords(f.record.Placement, &operation, f.reports, f.environment.GetServer)
-		}
-		assert.Equal(t, isRefused, checkOperation(protocol.Operation{Kind: protocol.OperationRetire}) != nil, fault)
-		assert.NoError(t, checkOperation(protocol.Operation{Kind: protocol.OperationRetire, IsForced: true}), fault)
-		assert.NoError(t, checkOperation(protocol.Operation{Kind: protocol.OperationFinishSalvage}), fault)
-	}
-}

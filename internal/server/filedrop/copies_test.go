@@ -1,26 +1,30 @@
 package filedrop
 
 import (
+	"bytes"
+	"encoding/hex"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bellhaven-photos/bellstore/internal/checksum"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/server/node/nodetest"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
 )
 
-func TestReturningDirectoryUndoesNoSalvageRecord(t *testing.T) {
+func TestReturningDirectoryUndoesNoDiscardRecord(t *testing.T) {
 	disk := memfs.New()
 	// runServer stores a record of volume in paths, and returns the number of records.
 	runServer := func(volume clustermap.VolumeID, paths ...string) int {
 		disk = disk.Crash()
 		n := nodetest.Start(t, disk, clustermap.NewMap(), paths...)
 		defer nodetest.Stop(n)
-		var records salvageRecords
+		var records discardRecords
 		records.load(n)
-		require.NoError(t, records.storeRecord(n.Directories, volume, &protocol.SalvageRecord{CoversAll: true}))
+		require.NoError(t, records.storeRecord(n.Directories, volume, &protocol.DiscardRecord{CoversAll: true}))
 		return len(records.stored.Load().Records)
 	}
 	runServer(1, "/a", "/b")
@@ -32,14 +36,14 @@ func TestReturningDirectoryUndoesNoSalvageRecord(t *testing.T) {
 }
 
 // storeAndReload stores first in two directories and second in only one, and returns the record of a start with both.
-func storeAndReload(t *testing.T, first, second *protocol.SalvageRecord, secondPath string) *protocol.SalvageRecord {
+func storeAndReload(t *testing.T, first, second *protocol.DiscardRecord, secondPath string) *protocol.DiscardRecord {
 	const volume = 7
 	disk := memfs.New()
-	runServer := func(record *protocol.SalvageRecord, paths ...string) *protocol.SalvageRecord {
+	runServer := func(record *protocol.DiscardRecord, paths ...string) *protocol.DiscardRecord {
 		disk = disk.Crash()
 		n := nodetest.Start(t, disk, clustermap.NewMap(), paths...)
 		defer nodetest.Stop(n)
-		var records salvageRecords
+		var records discardRecords
 		records.load(n)
 		if record != nil {
 			require.NoError(t, records.storeRecord(n.Directories, volume, record))
@@ -51,20 +55,30 @@ func storeAndReload(t *testing.T, first, second *protocol.SalvageRecord, secondP
 	return runServer(nil, "/a", "/b")
 }
 
-func TestDirectoryThatMissedASalvageCoversNoFileAgain(t *testing.T) {
-	intact, failed, log := protocol.ShardCopy{ShardIndex: 1}, protocol.ShardCopy{ShardIndex: 2}, &protocol.ReplicaReport{NeedleCount: 3}
-	retiredEpoch := clustermap.Epoch{Incarnation: 1, Counter: 9}
+func TestDirectoryThatMissedADiscardRestoresNoEarlierRecord(t *testing.T) {
+	epoch := clustermap.Epoch{Incarnation: 1, Counter: 9}
+	current := &protocol.DiscardRecord{CoversAll: true, FenceEpoch: epoch}
 	for _, path := range []string{"/a", "/b"} {
-		first := &protocol.SalvageRecord{Shards: []protocol.ShardCopy{intact, failed}, LogNeedleCount: 3, IsLogChecked: true}
-		require.True(t, storeAndReload(t, first, nil, path).CoversLog(log))
-		second := &protocol.SalvageRecord{Shards: []protocol.ShardCopy{intact}, LogNeedleCount: 3, IsLogChecked: true, HasDamagedLog: true, RetiredEpoch: retiredEpoch}
-		require.Equal(t, second, storeAndReload(t, first, second, path))
-
-		superseded, current := &protocol.SalvageRecord{CoversAll: true}, &protocol.SalvageRecord{FenceEpoch: retiredEpoch, IsLogChecked: true}
-		require.Equal(t, current, storeAndReload(t, superseded, current, path))
+		for _, earlier := range []*protocol.DiscardRecord{{CoversAll: true}, {FenceEpoch: epoch}, {CoversAll: true, FenceEpoch: epoch, RetiredEpoch: epoch}} {
+			require.Equal(t, current, storeAndReload(t, earlier, current, path))
+		}
 	}
 }
 
-func TestPartialRecordOfAnEarlierReleaseCoversNoLog(t *testing.T) {
-	require.False(t, storeAndReload(t, &protocol.SalvageRecord{LogNeedleCount: 3}, nil, "/a").CoversLog(&protocol.ReplicaReport{NeedleCount: 3}))
+func TestDiscardFileGoldenBytes(t *testing.T) {
+	fields := discardFields{Records: map[clustermap.VolumeID]*protocol.DiscardRecord{7: {CoversAll: true, FenceEpoch: clustermap.Epoch{Incarnation: 1, Counter: 2}}}}
+	encoded, err := datadir.SalvageFile.Format.Encode(fields)
+	require.NoError(t, err)
+	require.Equal(t, "42454c4c53414c56"+"00000001"+"0000000d"+"a101a107a2"+"04f5"+"0ea201010202", hex.EncodeToString(encoded[:len(encoded)-checksum.Size]))
+}
+
+func TestRecordsOfAnEarlierReleaseOpen(t *testing.T) {
+	encoded, err := datadir.SalvageFile.Format.Encode(map[int]map[int]map[int]any{1: {
+		7: {2: 9, 3: true, 4: true}, 8: {1: []protocol.ShardCopy{{Generation: 5}}, 2: 9, 10: true, 15: true},
+	}})
+	require.NoError(t, err)
+	var decoded discardFields
+	_, err = datadir.SalvageFile.Format.Decode(bytes.NewReader(encoded), &decoded)
+	require.NoError(t, err)
+	require.Equal(t, map[clustermap.VolumeID]*protocol.DiscardRecord{7: {CoversAll: true}, 8: {}}, decoded.Records)
 }

@@ -37,21 +37,21 @@ type Config struct {
 // Service is safe for concurrent use.
 type Service struct {
 	Config
-	salvages      salvageRecords
+	discards      discardRecords
 	verifications *verificationLimiter
 	// erasures maps the ID of a volume whose files are being erased to the *clustermap.Placement of the order.
 	erasures sync.Map
 }
 
-// Open loads the salvage records and registers the RPC handlers.
+// Open loads the discard records and registers the RPC handlers.
 func Open(config Config) *Service {
 	s := &Service{Config: config, verifications: newVerificationLimiter()}
-	s.salvages.load(config.Node)
+	s.discards.load(config.Node)
 	protocol.Drop.Handle(s.Node.Server, s.handleDrop)
 	protocol.GetDropEvidence.Handle(s.Node.Server, s.handleGetDropEvidence)
 	protocol.FindMissingNeedles.Handle(s.Node.Server, s.handleFindMissingNeedles)
 	protocol.MergeTombstones.Handle(s.Node.Server, s.handleMergeTombstones)
-	protocol.RecordSalvage.Handle(s.Node.Server, s.handleRecordSalvage)
+	protocol.RecordDiscard.Handle(s.Node.Server, s.handleRecordDiscard)
 	return s
 }
 
@@ -64,10 +64,10 @@ func (s *Service) BuildReport(volume clustermap.VolumeID) protocol.VolumeReport 
 
 // buildReportWithoutLogs need not wait for the scan of the logs.
 func (s *Service) buildReportWithoutLogs(volume clustermap.VolumeID) protocol.VolumeReport {
-	report := protocol.VolumeReport{Volume: volume, Salvage: s.salvages.getRecord(volume)}
-	if report.Salvage != nil {
-		if placement := s.Members.GetJournalState(volume).Placement; placement != nil && !report.Salvage.BelongsTo(placement) {
-			report.Salvage = nil
+	report := protocol.VolumeReport{Volume: volume, Discard: s.discards.getRecord(volume)}
+	if report.Discard != nil {
+		if placement := s.Members.GetJournalState(volume).Placement; placement != nil && !report.Discard.BelongsTo(placement) {
+			report.Discard = nil
 		}
 	}
 	s.Members.FillReport(&report)

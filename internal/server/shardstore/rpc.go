@@ -9,7 +9,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
-	"github.com/bellhaven-photos/bellstore/internal/server/node"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
@@ -175,6 +174,3 @@ func (t *Transfer) annotateError(err error) error {
 	}
 	return fmt.Errorf("transfer shard %d to server %s: %w", t.Header.ShardIndex, t.Server, err)
 }
-
-// NewRemote returns a store without files, for a process that only fetches from servers.
-func NewRemote(n *node.Node) *Store { return &Store{node: n} }

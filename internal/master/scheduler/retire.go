@@ -11,8 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 )
 
-// fenceVolumes commits the state of request's kind.
-func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operation, request *protocol.Operation) error {
+func (s *Scheduler) retireVolumes(current *batch, operation *masterstate.Operation, request *protocol.Operation) error {
 	records, err := s.selectRecords(request)
 	if err != nil {
 		return err
@@ -25,24 +24,12 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 			return err
 		}
 		next := *record
-		next.AwaitsRetirement = lifecycle.AwaitsRetirementAfter(record, request, s.registry.GetReports(record.Volume), s.registry.GetServerState)
-		if request.Kind == protocol.OperationRetire && (request.IsForced || record.AwaitsRetirement) {
-			// The operator gives up the servers that are down. The planner lists the running ones again.
-			next.UnsalvagedServers = nil
-		}
-		if next.AwaitsRetirement != record.AwaitsRetirement || len(next.UnsalvagedServers) != len(record.UnsalvagedServers) {
-			current.records[record.Volume] = &next
-		}
 		if placement != record.Placement {
 			permitErr = cmp.Or(permitErr, s.checkPermitsExpired(record, current.now))
-			next.Placement, next.UnsalvagedIncarnation, current.records[record.Volume] = placement, s.state.Incarnation(), &next
+			next.Placement, current.records[record.Volume] = placement, &next
 			current.addEvent(string(request.Kind), record.Volume, "the volume is "+placement.State.String(), "operator request")
 		}
-		if request.Kind == protocol.OperationRetire {
-			current.addIntent(operation, record.Volume, lifecycle.Intent{})
-		} else {
-			operation.DoneCount++
-		}
+		current.addIntent(operation, record.Volume, lifecycle.Intent{})
 	}
 	return permitErr
 }
@@ -51,14 +38,11 @@ func (s *Scheduler) fenceVolumes(current *batch, operation *masterstate.Operatio
 func (s *Scheduler) planFence(record *lifecycle.Record, request *protocol.Operation) (*clustermap.Placement, error) {
 	environment := &lifecycle.Environment{GetServer: s.registry.GetServerState, FindFailedDirectory: s.registry.FindFailedDirectory}
 	reports := s.registry.GetReports(record.Volume)
-	placement, err := lifecycle.FencePlacement(record.GetPlacementBefore(request), request, s.state.Incarnation(), reports, environment.GetServer)
+	placement, err := lifecycle.FencePlacement(record.Placement, request, s.state.Incarnation(), reports, environment.GetServer)
 	if err != nil {
 		return nil, err
 	}
-	if err := lifecycle.CheckEvidence(environment, record.GetEffectivePlacement(), request, reports); err != nil {
-		return nil, err
-	}
-	if err := lifecycle.CheckSalvageRecords(record.GetEffectivePlacement(), request, reports, environment.GetServer); err != nil {
+	if err := lifecycle.CheckEvidence(environment, record.Placement, request, reports); err != nil {
 		return nil, err
 	}
 	if placement != record.Placement && s.getVolume(record.Volume).isAdopting {

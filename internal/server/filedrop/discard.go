@@ -16,46 +16,45 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-// salvageFields is the contents of datadir.SalvageFile.
-type salvageFields struct {
-	Records map[clustermap.VolumeID]*protocol.SalvageRecord `cbor:"1,keyasint"`
+// discardFields is the contents of datadir.SalvageFile.
+type discardFields struct {
+	Records map[clustermap.VolumeID]*protocol.DiscardRecord `cbor:"1,keyasint"`
 }
 
-// salvageRecords holds the durable salvage records of a server. A record that is lost only keeps files.
-type salvageRecords struct {
+// discardRecords holds the durable discard records of a server. A record that is lost only keeps files.
+type discardRecords struct {
 	// writeMutex serializes the changes of stored, whose value is immutable.
 	writeMutex sync.Mutex
-	stored     atomic.Pointer[salvageFields]
+	stored     atomic.Pointer[discardFields]
 }
 
-func (r *salvageRecords) load(n *node.Node) {
-	fields := &salvageFields{Records: map[clustermap.VolumeID]*protocol.SalvageRecord{}}
-	copies := datadir.DecodeInitialCopies[salvageFields](n.Directories, datadir.SalvageFile)
+func (r *discardRecords) load(n *node.Node) {
+	fields := &discardFields{Records: map[clustermap.VolumeID]*protocol.DiscardRecord{}}
+	copies := datadir.DecodeInitialCopies[discardFields](n.Directories, datadir.SalvageFile)
 	for _, stored := range copies {
 		for volume, record := range stored.Records {
-			record.HasDamagedLog = record.HasDamagedLog || !record.IsLogChecked
-			fields.Records[volume] = fields.Records[volume].MergeCopy(record)
+			fields.Records[volume] = fields.Records[volume].SelectLater(record)
 		}
 	}
 	if len(copies) > 1 {
 		if err := n.Directories.WriteState(datadir.SalvageFile, fields); err != nil {
-			n.Logger.Warn("cannot persist the merged salvage records", "error", err)
+			n.Logger.Warn("cannot persist the merged discard records", "error", err)
 		}
 	}
 	r.stored.Store(fields)
 }
 
-func (r *salvageRecords) getRecord(volume clustermap.VolumeID) *protocol.SalvageRecord {
+func (r *discardRecords) getRecord(volume clustermap.VolumeID) *protocol.DiscardRecord {
 	return r.stored.Load().Records[volume]
 }
 
-func (r *salvageRecords) storeRecord(directories *datadir.Set, volume clustermap.VolumeID, record *protocol.SalvageRecord) error {
+func (r *discardRecords) storeRecord(directories *datadir.Set, volume clustermap.VolumeID, record *protocol.DiscardRecord) error {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	if current := r.getRecord(volume); current.CoversVolume() && !record.FenceEpoch.IsAfter(current.FenceEpoch) {
+	if current := r.getRecord(volume); current.SelectLater(record) == current {
 		return nil
 	}
-	next := &salvageFields{Records: map[clustermap.VolumeID]*protocol.SalvageRecord{}}
+	next := &discardFields{Records: map[clustermap.VolumeID]*protocol.DiscardRecord{}}
 	maps.Copy(next.Records, r.stored.Load().Records)
 	next.Records[volume] = record
 	if err := directories.WriteState(datadir.SalvageFile, next); err != nil {
@@ -75,16 +74,12 @@ func (s *Service) waitUntilFenced(ctx context.Context, volume clustermap.VolumeI
 	})
 }
 
-func (s *Service) handleRecordSalvage(ctx context.Context, _ *transport.Call, request *protocol.RecordSalvageRequest) (*protocol.Empty, error) {
+func (s *Service) handleRecordDiscard(ctx context.Context, _ *transport.Call, request *protocol.RecordDiscardRequest) (*protocol.Empty, error) {
 	if err := s.Replicas.LoadLogs(); err != nil {
 		return nil, err
 	}
-	report := s.BuildReport(request.Volume)
-	if report.IsEmpty() {
+	if report := s.BuildReport(request.Volume); report.IsEmpty() {
 		return nil, nil
-	}
-	if !request.Record.CoversAll && request.BootID != 0 && request.BootID != s.Node.BootID {
-		return nil, errcode.Unavailable.Errorf("server %s has restarted during the salvage, and may now be able to read the lost photos", s.Node.ID)
 	}
 	if placement := s.Members.GetPlacement(request.Volume); placement != nil && placement.Generation != 0 {
 		request.Record.IsLocal = false
@@ -94,8 +89,6 @@ func (s *Service) handleRecordSalvage(ctx context.Context, _ *transport.Call, re
 			return nil, err
 		}
 	}
-	request.Record.ExcludeFailedShards(report.Shards)
-	request.Record.IsLogChecked, request.Record.HasDamagedLog = true, report.Replica != nil && report.Replica.IsDamaged
 	defer s.Node.MarkChanged(request.Volume)
-	return nil, s.salvages.storeRecord(s.Node.Directories, request.Volume, &request.Record)
+	return nil, s.discards.storeRecord(s.Node.Directories, request.Volume, &request.Record)
 }
