@@ -169,6 +169,10 @@ func (p *pass) shouldCancelJob() bool {
 	if isDown(Holder{Server: job.Executor}) || slices.ContainsFunc(job.Targets, isDown) {
 		return true
 	}
+	// A job from before a forced epoch waits for members that are replaced.
+	if p.placement.NeedsTombstones && job.Placement.Epoch != p.placement.Epoch {
+		return true
+	}
 	isUnreadable := func(holder Holder) bool { return !p.GetServer(holder.Server).canBeRead() }
 	if job.Kind != protocol.JobRebuild && slices.ContainsFunc(job.Sources, isUnreadable) {
 		return true
