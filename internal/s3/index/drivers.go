@@ -54,10 +54,12 @@ func openSQLite(path string) (*Index, error) {
 		return nil, err
 	}
 	// A transaction locks the whole database, so it needs no row locks.
-	return &Index{reader: limitPool(reader, runtime.NumCPU()), writer: limitPool(writer, 1), dialect: strings.NewReplacer(
+	index := &Index{reader: limitPool(reader, runtime.NumCPU()), writer: limitPool(writer, 1), dialect: strings.NewReplacer(
 		"{now}", "CAST(unixepoch('subsec') * 1000 AS BIGINT)", "{clustered}", "WITHOUT ROWID",
 		"{lock}", "", "{share}", "", "{skip locked}", "",
-	)}, nil
+	)}
+	index.committer = startGroupCommitter(index)
+	return index, nil
 }
 
 func openPostgres(indexURL string) (*Index, error) {

@@ -45,6 +45,8 @@ type Index struct {
 	// dialect replaces the placeholders in braces.
 	dialect   *strings.Replacer
 	isolation sql.IsolationLevel
+	// committer runs every write on SQLite, and is nil on PostgreSQL.
+	committer *groupCommitter
 	// clusterID is the cluster to which this process sends photos.
 	clusterID string
 }
@@ -96,7 +98,12 @@ func (x *Index) loadSettings(ctx context.Context) error {
 }
 
 // Close closes the connections.
-func (x *Index) Close() error { return errors.Join(x.reader.Close(), x.writer.Close()) }
+func (x *Index) Close() error {
+	if x.committer != nil {
+		x.committer.stop()
+	}
+	return errors.Join(x.reader.Close(), x.writer.Close())
+}
 
 // GetClusterID returns the cluster that has the photos of the index, or "" before the first BindCluster.
 func (x *Index) GetClusterID() string { return x.clusterID }

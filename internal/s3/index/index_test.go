@@ -47,7 +47,7 @@ func TestIndex(t *testing.T) {
 			createDatabase := start(t)
 			for caseName, run := range map[string]func(*testing.T, *fixture){
 				"concurrent writes": testConcurrentWrites, "commit or expiry": testCommitOrExpiry, "idle time": testIdleTime, "bucket deletion": testBucketDeletion,
-				"queue": testQueue, "upload expiry": testUploadExpiry, "restore": testRestore, "listings": testListings,
+				"competing creations": testCompetingCreations, "queue": testQueue, "upload expiry": testUploadExpiry, "restore": testRestore, "listings": testListings,
 			} {
 				t.Run(caseName, func(t *testing.T) { run(t, newFixture(t, createDatabase(t))) })
 			}
@@ -123,6 +123,37 @@ func testConcurrentWrites(t *testing.T, f *fixture) {
 	}
 	writers.Wait()
 	assert.ElementsMatch(t, photoIDs, f.claimGarbage(time.Hour))
+}
+
+// testCompetingCreations also mixes failed and successful writes in the groups of SQLite.
+func testCompetingCreations(t *testing.T, f *fixture) {
+	requireAbsence := func(current *index.Content) error {
+		if current != nil {
+			return s3error.PreconditionFailed
+		}
+		return nil
+	}
+	for round := range 20 {
+		name := index.Name{Bucket: objectName.Bucket, Key: fmt.Sprint(round)}
+		writeIDs, errs := make([]string, 8), make([]error, 8)
+		var puts []func()
+		for position := range writeIDs {
+			content, write := f.recordContent()
+			writeIDs[position] = write.ID
+			puts = append(puts, func() { errs[position] = f.PutObject(t.Context(), name, content, write, requireAbsence) })
+		}
+		runConcurrently(puts...)
+		stored, err := f.other.GetObject(t.Context(), name)
+		require.NoError(t, err)
+		winner := slices.Index(writeIDs, stored.Photos[0].ID.String())
+		require.NoError(t, errs[winner])
+		for _, err := range slices.Delete(errs, winner, winner+1) {
+			require.ErrorIs(t, err, s3error.PreconditionFailed)
+		}
+		_, err = f.ExpireWrites(t.Context(), 0)
+		require.NoError(t, err)
+		require.ElementsMatch(t, slices.Delete(writeIDs, winner, winner+1), f.claimGarbage(time.Hour))
+	}
 }
 
 func testCommitOrExpiry(t *testing.T, f *fixture) {

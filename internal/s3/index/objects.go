@@ -6,10 +6,16 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/bellhaven-photos/bellstore/internal/s3/s3error"
 )
 
-const selectObject = `SELECT ` + contentColumns + ` FROM objects WHERE bucket = $1 AND key = $2`
+const (
+	selectObject = `SELECT ` + contentColumns + ` FROM objects WHERE bucket = $1 AND key = $2`
+	// uniqueViolationCode is an SQLSTATE.
+	uniqueViolationCode = "23505"
+)
 
 // Name identifies an object.
 type Name struct{ Bucket, Key string }
@@ -31,6 +37,11 @@ func (x *Index) GetObject(ctx context.Context, name Name) (content *Content, err
 
 // PutObject makes content, whose photos write has stored, the object of name.
 func (x *Index) PutObject(ctx context.Context, name Name, content *Content, write Write, check Precondition) error {
+	if isPostgres := x.committer == nil; isPostgres && len(write.Attempts) == 1 && check(nil) == nil {
+		if wasInserted, err := x.insertNewObject(ctx, name, content, write); wasInserted || err != nil {
+			return err
+		}
+	}
 	return x.write(ctx, func(s session) error {
 		if err := s.lockBucket(name.Bucket); err != nil {
 			return err
@@ -40,6 +51,21 @@ func (x *Index) PutObject(ctx context.Context, name Name, content *Content, writ
 		}
 		return s.replaceObject(name, content, check)
 	})
+}
+
+// insertNewObject commits the usual put, of one photo under a new key, in one round trip to PostgreSQL instead of six.
+// It takes the locks in the order of PutObject's transaction, and changes nothing unless it inserts the row.
+func (x *Index) insertNewObject(ctx context.Context, name Name, content *Content, write Write) (wasInserted bool, err error) {
+	rowCount, err := x.writeStatement(ctx, `WITH committed AS (
+			DELETE FROM attempts WHERE write_id = $8 AND attempt = $9
+			AND EXISTS (SELECT 1 FROM buckets WHERE name = $1 {share})
+			AND NOT EXISTS (SELECT 1 FROM objects WHERE bucket = $1 AND key = $2) RETURNING 1)
+		INSERT INTO objects SELECT $1, $2, $3, $4, $5, $6, $7 FROM committed`,
+		append(content.listValues(name.Bucket, []byte(name.Key)), write.ID, string(write.Attempts[0]))...)
+	if failure, isServerError := errors.AsType[*pgconn.PgError](err); isServerError && failure.Code == uniqueViolationCode {
+		return false, nil // A concurrent put has inserted the key, and the whole statement is rolled back.
+	}
+	return rowCount == 1, err
 }
 
 func (s session) replaceObject(name Name, content *Content, check Precondition) error {

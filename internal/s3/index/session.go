@@ -36,6 +36,13 @@ func (x *Index) read(ctx context.Context, run func(session) error) error {
 func (x *Index) write(ctx context.Context, run func(session) error) error {
 	ctx, cancel := detachContext(ctx, transactionTimeout)
 	defer cancel()
+	if x.committer != nil {
+		return x.committer.submitWrite(ctx, run)
+	}
+	return x.runTransaction(ctx, run)
+}
+
+func (x *Index) runTransaction(ctx context.Context, run func(session) error) error {
 	transaction, err := x.writer.BeginTx(ctx, &sql.TxOptions{Isolation: x.isolation})
 	if err != nil {
 		return err
@@ -49,6 +56,13 @@ func (x *Index) write(ctx context.Context, run func(session) error) error {
 
 // writeStatement is write for one statement, in one round trip. It returns the number of changed rows.
 func (x *Index) writeStatement(ctx context.Context, statement string, arguments ...any) (rowCount int64, err error) {
+	if x.committer != nil {
+		err = x.write(ctx, func(s session) (err error) {
+			rowCount, err = s.execute(statement, arguments...)
+			return err
+		})
+		return rowCount, err
+	}
 	ctx, cancel := detachContext(ctx, transactionTimeout)
 	defer cancel()
 	return session{x, ctx, x.writer}.execute(statement, arguments...)
