@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
@@ -78,7 +80,7 @@ var (
 	// with another manifest.
 	BeginTransfer = transport.Method[BeginTransferRequest, Empty]{ID: 23, Name: "BeginTransfer", Scope: auth.ScopeNode}
 	// WriteBlocks takes blocks as its body. An empty body only postpones the expiry of the transfer.
-	WriteBlocks = transport.Method[WriteBlocksRequest, Empty]{ID: 24, Name: "WriteBlocks", Scope: auth.ScopeNode}
+	WriteBlocks = transport.Method[WriteBlocksRequest, WriteBlocksResponse]{ID: 24, Name: "WriteBlocks", Scope: auth.ScopeNode}
 	// CommitTransfer durably installs the file if it has every block, and ends the transfer in any case.
 	CommitTransfer = transport.Method[TransferRequest, Empty]{ID: 25, Name: "CommitTransfer", Scope: auth.ScopeNode}
 	// AbortTransfer removes the temporary file.
@@ -110,6 +112,8 @@ type ReadBlocksRequest struct {
 type ReadBlocksResponse struct {
 	// Checksums are those stored in the file. The caller verifies the blocks against them.
 	Checksums []byte `cbor:"1,keyasint"`
+	// DiskWait is the time that the request has waited for the disk, which the job does not count as its own cost.
+	DiskWait time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
 // BeginTransferRequest describes a new shard file.
@@ -125,6 +129,12 @@ type WriteBlocksRequest struct {
 	Offset    int64                `cbor:"2,keyasint"`
 	Checksums []byte               `cbor:"3,keyasint"`
 	Class     ioscheduler.Class    `cbor:"4,keyasint"`
+}
+
+// WriteBlocksResponse acknowledges blocks.
+type WriteBlocksResponse struct {
+	// DiskWait is as in ReadBlocksResponse.
+	DiskWait time.Duration `cbor:"2,keyasint,omitempty"`
 }
 
 // TransferRequest names a transfer.

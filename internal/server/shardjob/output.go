@@ -69,11 +69,6 @@ func (e *execution) installShards(ctx context.Context, out *output) (err error) 
 	if len(e.job.Targets) == 0 {
 		return errcode.InvalidArgument.Errorf("job %d has no targets", e.job.ID)
 	}
-	release, err := e.reserveMemory(ctx, maxStripesInFlight*clustermap.ShardCount*shard.ChunkSize)
-	if err != nil {
-		return err
-	}
-	defer release()
 	e.progress.DoneBytes.Store(0)
 	e.progress.TotalBytes.Store(0)
 	var transfers []*shardstore.Transfer
@@ -139,7 +134,9 @@ func (e *execution) sendStripes(ctx context.Context, transfers []*shardstore.Tra
 		length, finishStep, err := e.startStep(ctx, size-offset)
 		current := &stripe{offset: offset, length: length}
 		if err == nil && out.startStripe != nil {
-			err = out.startStripe(ctx, current)
+			if err = out.startStripe(ctx, current); err != nil {
+				finishStep()
+			}
 		}
 		if err != nil {
 			return cmp.Or(pipeline.Wait(), err)
@@ -161,10 +158,20 @@ func (e *execution) sendStripes(ctx context.Context, transfers []*shardstore.Tra
 	return pipeline.Wait()
 }
 
-// startStep waits for the next step of the job, and returns how many of the remaining bytes of a shard it covers.
+// startStep waits for the next step of the job and for the memory of its stripe, and returns how many of the remaining
+// bytes of a shard it covers. Paced stripes are small, so many jobs fit into the memory of a few unpaced ones.
 func (e *execution) startStep(ctx context.Context, remainingSize int64) (length int64, finish func(), err error) {
-	finish, err = e.node.Pacer.StartStep(ctx, ioscheduler.GetJobClass(ctx))
-	return min(e.node.Pacer.GetStepSize(shard.ChunkSize), remainingSize), finish, err
+	finishStep, err := e.node.Pacer.StartStep(ctx, ioscheduler.GetJobClass(ctx))
+	if err != nil {
+		return 0, nil, err
+	}
+	length = min(e.node.Pacer.GetStepSize(shard.ChunkSize), remainingSize)
+	release, err := e.reserveMemory(ctx, clustermap.ShardCount*length)
+	if err != nil {
+		finishStep()
+		return 0, nil, err
+	}
+	return length, func() { release(); finishStep() }, nil
 }
 
 // sendChunks writes one chunk to each transfer.

@@ -150,7 +150,7 @@ func (q *query[Reply]) callWithRetries(ctx context.Context, sent *request) (Repl
 		q.demotion.Notify()
 	}
 	for delay := minRetryDelay; ; delay = min(2*delay, sourceTimeout) {
-		timer := time.AfterFunc(sourceTimeout, demoteSource)
+		timer := time.AfterFunc(sent.timeout, demoteSource)
 		reply, err := q.sendRequest(ctx, sent.source)
 		timer.Stop()
 		if ctx.Err() != nil {

@@ -64,7 +64,7 @@ func TestJobsDoNotWaitForUnneededPausedServers(t *testing.T) {
 
 func TestOverloadedSourceIsPreferredAgainAfterItsDemotion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		sources := []*source{{shardIndex: 0}, {shardIndex: 1}}
+		sources := []*source{{shardIndex: 0, timeout: sourceTimeout}, {shardIndex: 1, timeout: sourceTimeout}}
 		var hasRefused atomic.Bool
 		queryShardIndex := func() int {
 			shardIndex, err := queryAnySource(t.Context(), sources, false, func(_ context.Context, from *source) (int, error) {

@@ -16,6 +16,8 @@ const demotionDuration = time.Minute
 type source struct {
 	server     clustermap.ServerID
 	shardIndex int
+	// timeout is sourceTimeout at the job share with which the job has started.
+	timeout time.Duration
 	// isSpare is set for a member that the master has not listed. It may be down.
 	isSpare bool
 	// demotionTime is set while the last request is overdue, or has failed for another reason than a corrupt range.
@@ -36,7 +38,7 @@ func (e *execution) listSources(holders []protocol.ShardHolder) (sources []*sour
 		if slices.ContainsFunc(sources, func(other *source) bool { return other.server == server && other.shardIndex == shardIndex }) {
 			return
 		}
-		added := &source{server: server, shardIndex: shardIndex, isSpare: isSpare}
+		added := &source{server: server, shardIndex: shardIndex, isSpare: isSpare, timeout: e.node.Pacer.ExtendTimeout(sourceTimeout)}
 		if server == e.node.ID {
 			sources = slices.Insert(sources, 0, added)
 			return

@@ -29,12 +29,15 @@ func (s *Store) registerHandlers() {
 			}
 			return &protocol.ReadBlocksResponse{}, err
 		}
+		ctx = ioscheduler.WithJobClass(ctx, request.Class)
 		blocks, checksums, err := s.getBlocks(ctx, request)
 		call.Reply.Section = blocks
-		return &protocol.ReadBlocksResponse{Checksums: checksums}, err
+		return &protocol.ReadBlocksResponse{Checksums: checksums, DiskWait: ioscheduler.GetDiskWait(ctx)}, err
 	})
-	protocol.WriteBlocks.Handle(server, func(ctx context.Context, call *transport.Call, request *protocol.WriteBlocksRequest) (*protocol.Empty, error) {
-		return nil, s.writeBlocks(ctx, request, call.GetBodyBytes())
+	protocol.WriteBlocks.Handle(server, func(ctx context.Context, call *transport.Call, request *protocol.WriteBlocksRequest) (*protocol.WriteBlocksResponse, error) {
+		ctx = ioscheduler.WithJobClass(ctx, request.Class)
+		err := s.writeBlocks(ctx, request, call.GetBodyBytes())
+		return &protocol.WriteBlocksResponse{DiskWait: ioscheduler.GetDiskWait(ctx)}, err
 	})
 }
 
@@ -112,6 +115,7 @@ func (s *Store) readBlocks(ctx context.Context, server clustermap.ServerID, requ
 	if err != nil {
 		return nil, nil, err
 	}
+	ioscheduler.AddDiskWait(ctx, response.DiskWait)
 	return blocks, response.Checksums, nil
 }
 
@@ -151,8 +155,10 @@ func (t *Transfer) WriteBlocks(ctx context.Context, offset int64, blocks []byte)
 		})
 		return t.annotateError(err)
 	}
-	_, reply, err := protocol.WriteBlocks.CallWithBody(ctx, n.Client, n.GetPeer(t.Server), request, transport.Body{Parts: [][]byte{blocks}})
-	reply.Release()
+	response, reply, err := protocol.WriteBlocks.CallWithBody(ctx, n.Client, n.GetPeer(t.Server), request, transport.Body{Parts: [][]byte{blocks}})
+	if reply.Release(); err == nil {
+		ioscheduler.AddDiskWait(ctx, response.DiskWait)
+	}
 	return t.annotateError(err)
 }
 

@@ -3,6 +3,7 @@ package shardstore
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
@@ -13,6 +14,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
+
+const verifiedBytesPerCPUSecond = 1e9
 
 // Scrub reads back every copy of volume, and returns the number that are corrupt.
 func (s *Store) Scrub(ctx context.Context, volume clustermap.VolumeID, counter *progress.Counter) (corruptFileCount int, err error) {
@@ -121,15 +124,20 @@ func (s *Store) verifyBody(ctx context.Context, stored *storedCopy, file *shard.
 	bodySize := file.Header.GetBodySize(stored.name.ShardIndex)
 	counter.TotalBytes.Add(bodySize)
 	class := ioscheduler.GetJobClass(ctx)
-	for offset := int64(0); offset < bodySize; offset += shard.ChunkSize {
-		length := min(shard.ChunkSize, bodySize-offset)
+	disk := stored.directory.Scheduler
+	for nextOffset := int64(0); nextOffset < bodySize; {
+		offset, length := nextOffset, min(disk.GetJobOperationSize(), bodySize-nextOffset)
+		nextOffset += length
 		finishStep, err := s.node.Pacer.StartStep(ctx, class)
 		if err != nil {
 			return err
 		}
-		err = stored.directory.Scheduler.Run(ctx, class, func() error {
+		startTime := time.Now()
+		err = disk.Run(ctx, class, func() error {
 			return stored.directory.RunOperation(func() error { return file.VerifyBlocks(offset, length) })
 		})
+		// One call reads and checks the blocks, so its time on the CPU can only be estimated.
+		ioscheduler.AddDiskWait(ctx, time.Since(startTime)-time.Duration(length)*time.Second/verifiedBytesPerCPUSecond)
 		if finishStep(); err != nil {
 			return s.recordError(stored, err)
 		}

@@ -2,7 +2,11 @@
 // docs/lifecycle.md.
 package ioscheduler
 
-import "context"
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
 
 // Class is a kind of work. Requests between servers carry its value.
 type Class uint8
@@ -48,17 +52,37 @@ func (c Class) getRank() int {
 	}
 }
 
-type classKey struct{}
+type jobKey struct{}
+
+type jobState struct {
+	class    Class
+	diskWait atomic.Int64
+}
 
 // WithJobClass returns a context for the steps of a job of class.
 func WithJobClass(ctx context.Context, class Class) context.Context {
-	return context.WithValue(ctx, classKey{}, class)
+	return context.WithValue(ctx, jobKey{}, &jobState{class: class})
 }
 
 // GetJobClass returns the class that WithJobClass has set, or Repair.
 func GetJobClass(ctx context.Context) Class {
-	if class, found := ctx.Value(classKey{}).(Class); found {
-		return class
+	if job, found := ctx.Value(jobKey{}).(*jobState); found {
+		return job.class
 	}
 	return Repair
+}
+
+// AddDiskWait records that the job of ctx, if any, has waited for a disk of any server.
+func AddDiskWait(ctx context.Context, duration time.Duration) {
+	if job, found := ctx.Value(jobKey{}).(*jobState); found && duration > 0 {
+		job.diskWait.Add(int64(duration))
+	}
+}
+
+// GetDiskWait returns the sum of AddDiskWait.
+func GetDiskWait(ctx context.Context) time.Duration {
+	if job, found := ctx.Value(jobKey{}).(*jobState); found {
+		return time.Duration(job.diskWait.Load())
+	}
+	return 0
 }

@@ -1,6 +1,7 @@
 package ioscheduler
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -10,49 +11,88 @@ import (
 
 const (
 	// foregroundWindow is how long jobs are paced after a foreground request.
-	foregroundWindow = time.Second
+	foregroundWindow    = time.Second
+	defaultSharePercent = 100
 	// pacedStepSize counts the bytes of one shard. A seal or a repair transfers 10 to 14 times as many, which
 	// is still less than the reconstruction of an average photo.
 	pacedStepSize = 128 << 10
-	// The limits of the cost of a step give each class its minimum rate. A step of a disk has up to 1 MiB.
+	// A step of a server that costs shortStepCost gets the share of serverFactors. A cheaper one of a repair gets up to
+	// maxShortStepGain times as much, and any dearer one up to maxLongStepLoss times less.
+	shortStepCost                     = 4 * time.Millisecond
+	maxShortStepGain, maxLongStepLoss = 2, 2
+)
+
+// The interval from the start of a step to the start of the next is its cost times the factor of its class. The
+// limits of the cost give each class its minimum rate.
+var (
+	serverFactors = [classCount]time.Duration{UrgentRepair: 4, Repair: 8, Seal: 10, Move: 16, Overdue: 2, Scrub: 16}
+	diskFactors   = [classCount]time.Duration{UrgentRepair: 3, Repair: 6, Seal: 10, Move: 16, Overdue: 2, Scrub: 16}
+)
+
+const (
 	maxServerStepCost = 50 * time.Millisecond
 	maxDiskStepCost   = 100 * time.Millisecond
 )
 
-// intervalFactors holds the time from the start of a step to the start of the next, in multiples of its cost.
-var intervalFactors = [classCount]time.Duration{UrgentRepair: 4, Repair: 8, Seal: 10, Move: 16, Overdue: 2, Scrub: 16}
+func getDiskInterval(class Class, cost time.Duration) time.Duration {
+	return diskFactors[class] * min(cost, maxDiskStepCost)
+}
 
-// Pacer gives each class of jobs a share of a resource while foreground work uses it too. The cost of a step is its
-// duration plus the current delay of the foreground, so the share falls as that delay rises.
+// getServerInterval grows with the square of cost, as does the delay that a step adds to the reads behind it. So a repair
+// uses idle cores and fast links, and every job yields early on busy ones.
+func getServerInterval(class Class, cost time.Duration) time.Duration {
+	cost = min(cost, maxServerStepCost)
+	minCost := cost
+	if class <= Repair {
+		minCost /= maxShortStepGain
+	}
+	return serverFactors[class] * min(max(cost*cost/shortStepCost, minCost), cost*maxLongStepLoss, maxServerStepCost)
+}
+
+// Pacer gives each class of jobs a share of a resource while foreground work uses it too. The cost of a step is the
+// recent duration of its class's steps plus the delay of the foreground, so the share falls as that delay rises.
 type Pacer struct {
-	maxStepCost time.Duration
+	getInterval func(class Class, cost time.Duration) time.Duration
 	startTime   time.Time
 	// foregroundEnd is the time after startTime until which jobs are paced.
-	foregroundEnd atomic.Int64
-	// foregroundDelay is a moving average. Concurrent updates may lose a sample.
-	foregroundDelay atomic.Int64
+	foregroundEnd   atomic.Int64
+	foregroundDelay movingAverage
+	sharePercent    atomic.Int64
 	// nextSteps is held, for each class, from the start of a step until the next may start.
-	nextSteps [classCount]*semaphore.Weighted
+	nextSteps     [classCount]*semaphore.Weighted
+	stepDurations [classCount]movingAverage
 }
 
 // NewServerPacer returns the pacer of the CPU and the links of a server, for the jobs that it executes.
-func NewServerPacer() *Pacer { return newPacer(maxServerStepCost) }
+func NewServerPacer() *Pacer { return newPacer(getServerInterval) }
 
-func newPacer(maxStepCost time.Duration) *Pacer {
-	pacer := &Pacer{maxStepCost: maxStepCost, startTime: time.Now()}
+func newPacer(getInterval func(Class, time.Duration) time.Duration) *Pacer {
+	pacer := &Pacer{getInterval: getInterval, startTime: time.Now()}
+	pacer.sharePercent.Store(defaultSharePercent)
 	for class := range pacer.nextSteps {
 		pacer.nextSteps[class] = semaphore.NewWeighted(1)
 	}
 	return pacer
 }
 
+// SetSharePercent scales the share of every class. Zero restores the default.
+func (p *Pacer) SetSharePercent(percent int) {
+	p.sharePercent.Store(int64(cmp.Or(max(percent, 0), defaultSharePercent)))
+}
+
+// ExtendTimeout returns timeout, scaled with the longer waits of a lowered share.
+func (p *Pacer) ExtendTimeout(timeout time.Duration) time.Duration {
+	return max(timeout, p.divideByShare(timeout))
+}
+
+func (p *Pacer) divideByShare(duration time.Duration) time.Duration {
+	return duration * defaultSharePercent / time.Duration(p.sharePercent.Load())
+}
+
 // RecordForeground is called for each foreground request, with the time that it has waited for the resource.
 func (p *Pacer) RecordForeground(delay time.Duration) {
 	p.extendForegroundWindow()
-	average := p.foregroundDelay.Load()
-	if change := (int64(delay) - average) / 16; change != 0 {
-		p.foregroundDelay.Store(average + change)
-	}
+	p.foregroundDelay.addSample(delay)
 }
 
 func (p *Pacer) extendForegroundWindow() {
@@ -75,14 +115,31 @@ func (p *Pacer) GetStepSize(maxSize int64) int64 {
 	return maxSize
 }
 
-// StartStep waits until the next step of a class of jobs may start, and fails only if ctx ends. The steps of a class
-// start in arrival order. The caller calls finish when the step has ended; until then it has the maximum cost.
-//
-// A step that has waited for half of the time to its deadline starts anyway, because a timeout restarts its whole job.
+// StartStep waits until the next step of a class of jobs may start, and fails only if ctx ends. The caller calls finish
+// when the step has ended. Its duration excludes what AddDiskWait adds to ctx meanwhile, because each disk paces itself.
 func (p *Pacer) StartStep(ctx context.Context, class Class) (finish func(), err error) {
 	if !p.hasForegroundWork() {
 		return func() {}, ctx.Err()
 	}
+	if err := p.waitForTurn(ctx, class); err != nil {
+		return func() {}, err
+	}
+	startTime, initialDiskWait := time.Now(), GetDiskWait(ctx)
+	return func() {
+		// Concurrent waits can add up to more than the step, which then tells nothing.
+		if duration := time.Since(startTime) - (GetDiskWait(ctx) - initialDiskWait); duration >= 0 {
+			p.recordStep(class, min(duration, maxServerStepCost))
+		}
+	}, nil
+}
+
+func (p *Pacer) recordStep(class Class, duration time.Duration) {
+	p.stepDurations[min(class, Scrub)].addSample(duration)
+}
+
+// waitForTurn starts the steps of a class in arrival order. A step that has waited for half of the time to its deadline
+// starts anyway, because a timeout restarts its whole job.
+func (p *Pacer) waitForTurn(ctx context.Context, class Class) error {
 	queueCtx := ctx
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		var cancel context.CancelFunc
@@ -90,16 +147,11 @@ func (p *Pacer) StartStep(ctx context.Context, class Class) (finish func(), err 
 		defer cancel()
 	}
 	class = min(class, Scrub)
-	nextStep, factor := p.nextSteps[class], intervalFactors[class]
+	nextStep := p.nextSteps[class]
 	if nextStep.Acquire(queueCtx, 1) != nil {
-		return func() {}, ctx.Err()
+		return ctx.Err()
 	}
-	startTime := time.Now()
-	timer := time.AfterFunc(factor*p.maxStepCost, func() { nextStep.Release(1) })
-	return func() {
-		duration := time.Since(startTime)
-		if cost := duration + time.Duration(p.foregroundDelay.Load()); cost < p.maxStepCost && timer.Stop() {
-			timer.Reset(factor*cost - duration)
-		}
-	}, nil
+	interval := p.getInterval(class, p.stepDurations[class].getAverage()+p.foregroundDelay.getAverage())
+	time.AfterFunc(p.divideByShare(interval), func() { nextStep.Release(1) })
+	return nil
 }

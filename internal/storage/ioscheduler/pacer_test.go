@@ -9,34 +9,57 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// measureInterval returns the time between the starts of two steps.
-func measureInterval(t *testing.T, pacer *Pacer, class Class, stepDuration time.Duration) time.Duration {
-	finish, err := pacer.StartStep(t.Context(), class)
+// measureInterval returns the time between the starts of the second and the third step, each of which waits for diskWait too.
+func measureInterval(t *testing.T, pacer *Pacer, class Class, stepDuration, diskWait time.Duration) time.Duration {
+	ctx := WithJobClass(t.Context(), class)
+	finish, err := pacer.StartStep(ctx, class)
+	require.NoError(t, err)
+	time.Sleep(stepDuration + diskWait)
+	AddDiskWait(ctx, diskWait)
+	finish()
+	_, err = pacer.StartStep(ctx, class)
 	require.NoError(t, err)
 	startTime := time.Now()
-	time.AfterFunc(stepDuration, finish)
-	_, err = pacer.StartStep(t.Context(), class)
+	_, err = pacer.StartStep(ctx, class)
 	require.NoError(t, err)
 	return time.Since(startTime)
 }
 
 func TestIntervalFollowsStepDurationAndForegroundDelay(t *testing.T) {
-	for _, test := range []struct{ stepDuration, foregroundDelay, expectedCost time.Duration }{
-		{time.Millisecond, 0, time.Millisecond},
-		{time.Millisecond, 3 * time.Millisecond, 4 * time.Millisecond},
-		{time.Millisecond, time.Second, maxServerStepCost},
-		{time.Hour, 0, maxServerStepCost},
+	const short = shortStepCost
+	for _, test := range []struct{ stepDuration, foregroundDelay, expectedRepairCost, expectedCost time.Duration }{
+		{short / 16, 0, short / 16 / maxShortStepGain, short / 16},
+		{short * 3 / 4, 0, short * 9 / 16, short * 3 / 4},
+		{short / 4, short * 3 / 4, short, short},
+		{short * 3 / 2, 0, short * 9 / 4, short * 9 / 4},
+		{short * 4, 0, short * 4 * maxLongStepLoss, short * 4 * maxLongStepLoss},
+		{short, time.Second, maxServerStepCost, maxServerStepCost},
+		{foregroundWindow / 2, 0, maxServerStepCost, maxServerStepCost},
 	} {
 		for class := UrgentRepair; class <= classCount; class++ {
 			synctest.Test(t, func(t *testing.T) {
 				pacer := NewServerPacer()
-				for range 1000 {
-					pacer.RecordForeground(test.foregroundDelay)
+				pacer.RecordForeground(test.foregroundDelay)
+				// The first step would otherwise wait until the foreground work has ended.
+				pacer.foregroundEnd.Store(int64(time.Hour))
+				expectedCost := test.expectedCost
+				if class <= Repair {
+					expectedCost = test.expectedRepairCost
 				}
-				expected := intervalFactors[min(class, Scrub)] * test.expectedCost
-				require.InEpsilon(t, expected, measureInterval(t, pacer, class, test.stepDuration), 0.001)
+				require.InEpsilon(t, serverFactors[min(class, Scrub)]*expectedCost, measureInterval(t, pacer, class, test.stepDuration, 0), 0.001)
 			})
 		}
+	}
+}
+
+func TestIntervalFollowsTheShareButNoWaitForADisk(t *testing.T) {
+	for percent, expected := range map[int]time.Duration{0: 16 * shortStepCost, 25: 64 * shortStepCost, 400: 4 * shortStepCost} {
+		synctest.Test(t, func(t *testing.T) {
+			pacer := NewServerPacer()
+			pacer.SetSharePercent(percent)
+			pacer.RecordForeground(0)
+			require.Equal(t, expected, measureInterval(t, pacer, Move, shortStepCost, 100*time.Millisecond))
+		})
 	}
 }
 
@@ -48,15 +71,15 @@ func TestJobsRunAtFullSpeedWithoutForegroundWork(t *testing.T) {
 		require.EqualValues(t, pacedStepSize, pacer.GetStepSize(maxSize))
 		time.Sleep(foregroundWindow)
 		require.EqualValues(t, maxSize, pacer.GetStepSize(maxSize))
-		require.Zero(t, measureInterval(t, pacer, Move, time.Millisecond))
+		require.Zero(t, measureInterval(t, pacer, Move, time.Millisecond, 0))
 	})
 }
 
 func TestQueuedStepsStartBeforeTheirDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stepCount = 100
-		pacer := newPacer(maxDiskStepCost)
-		pacer.RecordForeground(0)
+		pacer := newPacer(getDiskInterval)
+		pacer.RecordForeground(maxDiskStepCost)
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
 		results := make(chan error)

@@ -16,6 +16,8 @@ const (
 	// is targetDuration. The others wait in the scheduler, where they can be reordered and cancelled.
 	minDepth, maxDepth = 4, 64
 	targetDuration     = 25 * time.Millisecond
+	// maxIdleWaitReadCount bounds the wait of a job for an idle device, in durations of a read.
+	maxIdleWaitReadCount = 10
 	// queueTimeout is the longest wait. A client's read is then refused, and any other operation starts.
 	queueTimeout = 500 * time.Millisecond
 	// LateReadDuration is a time within which a disk that is only busy completes or refuses a client's small read.
@@ -38,20 +40,25 @@ type Scheduler struct {
 	// runningCount includes runningOtherCount, the operations that are not clients' reads.
 	runningCount, runningOtherCount int
 	completionCount                 uint64
+	sizer                           operationSizer
 	// waiters is sorted by dueTime.
 	waiters []*waiter
 }
 
 type waiter struct {
-	ctx     context.Context
-	class   Class
-	dueTime time.Time
+	ctx         context.Context
+	class       Class
+	arrivalTime time.Time
+	dueTime     time.Time
 	// started is closed when the waiter leaves the queue and counts as running.
 	started chan struct{}
 }
 
 // New returns the scheduler of an idle disk.
-func New() *Scheduler { return &Scheduler{pacer: newPacer(maxDiskStepCost), depth: minDepth} }
+func New() *Scheduler { return &Scheduler{pacer: newPacer(getDiskInterval), depth: minDepth} }
+
+// SetSharePercent is that of Pacer.
+func (s *Scheduler) SetSharePercent(percent int) { s.pacer.SetSharePercent(percent) }
 
 // IsServingClients reports whether a client's read has used the device lately.
 func (s *Scheduler) IsServingClients() bool { return s.pacer.hasForegroundWork() }
@@ -64,13 +71,11 @@ func (s *Scheduler) Run(ctx context.Context, class Class, operation func() error
 	case class.isClientRead():
 		arrivalTime := time.Now()
 		s.pacer.extendForegroundWindow()
-		defer func() { s.pacer.RecordForeground(time.Since(arrivalTime)) }()
-	case class.IsJob():
-		finishStep, err := s.pacer.StartStep(ctx, class)
-		if err != nil {
+		defer func() { s.pacer.RecordForeground(max(time.Since(arrivalTime)-s.sizer.readDuration.getEstimate(), 0)) }()
+	case class.IsJob() && s.IsServingClients():
+		if err := s.pacer.waitForTurn(ctx, class); err != nil {
 			return err
 		}
-		defer finishStep()
 	}
 	if err := ctx.Err(); err != nil {
 		return err
@@ -87,9 +92,9 @@ func (s *Scheduler) Run(ctx context.Context, class Class, operation func() error
 
 // waitForDevice counts the caller as running, unless it returns an error.
 func (s *Scheduler) waitForDevice(ctx context.Context, class Class) error {
-	queued := &waiter{ctx: ctx, class: class, started: make(chan struct{})}
+	queued := &waiter{ctx: ctx, class: class, arrivalTime: time.Now(), started: make(chan struct{})}
 	// A rank postpones an operation by a bounded time, so no class can starve another.
-	queued.dueTime = time.Now().Add(time.Duration(class.getRank()) * targetDuration)
+	queued.dueTime = queued.arrivalTime.Add(time.Duration(class.getRank()) * targetDuration)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := sort.Search(len(s.waiters), func(index int) bool { return s.waiters[index].dueTime.After(queued.dueTime) })
@@ -125,7 +130,7 @@ func (s *Scheduler) waitForDevice(ctx context.Context, class Class) error {
 func (s *Scheduler) startWaiters() {
 	for index := 0; index < len(s.waiters) && s.runningCount < int(s.depth); {
 		next := s.waiters[index]
-		if next.ctx.Err() != nil || !next.class.isClientRead() && s.runningOtherCount >= int(s.depth)/2 {
+		if next.ctx.Err() != nil || !next.class.isClientRead() && s.runningOtherCount >= int(s.depth)/2 || s.awaitsIdleDevice(next) {
 			index++
 			continue
 		}
@@ -133,6 +138,12 @@ func (s *Scheduler) startWaiters() {
 		s.addRunning(next.class, 1)
 		close(next.started)
 	}
+}
+
+// awaitsIdleDevice reports whether queued is a job that still waits for a gap between the reads. A long operation then
+// delays only the reads that arrive during it, and its duration is that of the device alone.
+func (s *Scheduler) awaitsIdleDevice(queued *waiter) bool {
+	return queued.class.IsJob() && s.runningCount > s.runningOtherCount && time.Since(queued.arrivalTime) < maxIdleWaitReadCount*s.sizer.readDuration.getEstimate()
 }
 
 func (s *Scheduler) addRunning(class Class, count int) {
@@ -143,10 +154,15 @@ func (s *Scheduler) addRunning(class Class, count int) {
 }
 
 func (s *Scheduler) finishOperation(class Class, startTime time.Time) {
-	headroom := 1 - float64(time.Since(startTime))/float64(targetDuration)
+	duration := time.Since(startTime)
+	if class.IsJob() {
+		s.pacer.recordStep(class, min(duration, maxDiskStepCost))
+	}
+	headroom := 1 - float64(duration)/float64(targetDuration)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.completionCount++
+	s.sizer.recordOperation(class, duration)
 	s.addRunning(class, -1)
 	// A short operation is evidence for a greater depth only if the depth is in use.
 	if headroom < 0 || len(s.waiters) > 0 {

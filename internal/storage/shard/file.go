@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -167,6 +168,10 @@ func (f *File) GetBlocks(offset, length int64) (blocks vfs.Section, checksums []
 	if err := f.Header.checkBlockRange(offset, length); err != nil {
 		return vfs.Section{}, nil, err
 	}
+	return f.locateBlocks(offset, length)
+}
+
+func (f *File) locateBlocks(offset, length int64) (blocks vfs.Section, checksums []byte, err error) {
 	checksums = make([]byte, getChecksumsSize(length))
 	if _, err := f.file.ReadAt(checksums, f.checksumsOffset+getChecksumsSize(offset)); err != nil {
 		return vfs.Section{}, nil, err
@@ -174,9 +179,12 @@ func (f *File) GetBlocks(offset, length int64) (blocks vfs.Section, checksums []
 	return vfs.Section{File: f.file, Offset: f.bodyOffset + offset, Length: length}, checksums, nil
 }
 
-// VerifyBlocks checks at most ChunkSize bytes of whole blocks of the body.
+// VerifyBlocks checks whole blocks of the body with one read, for which it allocates length bytes.
 func (f *File) VerifyBlocks(offset, length int64) error {
-	section, checksums, err := f.GetBlocks(offset, length)
+	if err := cmp.Or(f.Header.checkBlockRange(offset, length%ChunkSize), checkRange(offset, length, f.Header.GetBodySize(f.Header.ShardIndex))); err != nil {
+		return err
+	}
+	section, checksums, err := f.locateBlocks(offset, length)
 	if err != nil {
 		return err
 	}

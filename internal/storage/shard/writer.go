@@ -16,9 +16,10 @@ const bitsPerWord = 64
 // Writer fills a temporary file with blocks in any order, and installs it once it has them all.
 // Calls of WriteBlocks and WriteBack may overlap each other, but not Install or Abort.
 type Writer struct {
-	fs   vfs.FS
-	path string
-	file *File
+	scheduler *ioscheduler.Scheduler
+	fs        vfs.FS
+	path      string
+	file      *File
 	// writtenBlocks is a bitmap, so that a repeated write does not count twice.
 	writtenBlocks     []atomic.Uint64
 	missingBlockCount atomic.Int64
@@ -37,7 +38,7 @@ func Create(fs vfs.FS, path string, header *Header) (*Writer, error) {
 		return nil, err
 	}
 	blockCount := header.GetBodySize(header.ShardIndex) / BlockSize
-	writer := &Writer{
+	writer := &Writer{scheduler: fs.GetScheduler(path + vfs.TemporarySuffix),
 		fs:            fs,
 		path:          path,
 		file:          newFile(file, header, int64(len(encoded))),
@@ -77,14 +78,15 @@ func (w *Writer) WriteBlocks(offset int64, blocks, checksums []byte) error {
 	return nil
 }
 
-// WriteBack follows WriteBlocks. If the range reaches the end of a chunk, it sends the file up to there to the device,
+// WriteBack follows WriteBlocks. If the range completes an operation of the disk, it sends the file up to there to the device,
 // so that small steps share one operation and Install has little left to write.
 func (w *Writer) WriteBack(ctx context.Context, class ioscheduler.Class, offset, length int64) error {
-	chunkEnd := (offset + length) / ChunkSize * ChunkSize
-	if chunkEnd <= offset {
+	size := w.scheduler.GetJobOperationSize()
+	endOffset := (offset + length) / size * size
+	if endOffset <= offset {
 		return nil
 	}
-	err := w.file.file.WriteBack(ctx, class, w.file.bodyOffset+chunkEnd)
+	err := w.file.file.WriteBack(ctx, class, w.file.bodyOffset+endOffset)
 	if err != nil {
 		w.writeBackErr.Store(&err)
 	}

@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 )
 
 var pageSize = int64(os.Getpagesize())
@@ -75,7 +77,10 @@ func (f *osFile) fillCache(offset, end, readaheadEnd int64) error {
 	}
 	for ; missing.count > 0 && missing.start < end; missing = f.findMissingPages(missing.start+pageSize, end) {
 		// Without the advice, the kernel takes adjacent photos for a sequential scan, and reads far past them.
-		f.sendAdvice(missing.start, readaheadEnd-missing.start, unix.FADV_WILLNEED)
+		// It shortens each advice to the device's largest request.
+		for start, size := missing.start, max(end-missing.start, ioscheduler.MinJobOperationSize); start < readaheadEnd; start += size {
+			f.sendAdvice(start, min(readaheadEnd-start, size), unix.FADV_WILLNEED)
+		}
 		// One byte waits for its whole operation. A page that is read here and again for the reply would
 		// count as popular, and displace those that are.
 		if _, err := f.File.ReadAt([]byte{0}, missing.start); err != nil {

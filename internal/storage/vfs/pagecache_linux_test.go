@@ -41,7 +41,7 @@ func TestCachedPagesDoNotSplitLoad(t *testing.T) {
 		expectedBytes := 12 * pageSize
 		section := Section{File: file, Length: expectedBytes, Class: class}
 		if class.IsJob() {
-			expectedBytes = jobReadaheadSize
+			expectedBytes = ioscheduler.MinJobOperationSize
 		}
 		_, deviceBytes := measureLoad(t, section)
 		require.GreaterOrEqual(t, deviceBytes, expectedBytes, "class %d has skipped the cached pages", class)

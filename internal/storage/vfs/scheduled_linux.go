@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -30,12 +31,17 @@ func getScheduler(info os.FileInfo, statErr error) *ioscheduler.Scheduler {
 	return scheduler.(*ioscheduler.Scheduler)
 }
 
+func addDiskWait(ctx context.Context, startTime time.Time) {
+	ioscheduler.AddDiskWait(ctx, time.Since(startTime))
+}
+
 func (f *osFile) Load(ctx context.Context, class ioscheduler.Class, offset, length int64) error {
 	if length == 0 || f.isCached(offset, length) {
 		return nil
 	}
-	loadSize := length
+	end, readaheadEnd := offset+length, offset+length
 	if class.IsJob() {
+		defer addDiskWait(ctx, time.Now())
 		// Consecutive steps miss together. The first reads ahead for the others, which then use none of the job's share.
 		if err := f.jobLoad.Acquire(ctx, 1); err != nil {
 			return err
@@ -44,12 +50,19 @@ func (f *osFile) Load(ctx context.Context, class ioscheduler.Class, offset, leng
 		if f.isCached(offset, length) {
 			return nil
 		}
-		loadSize = max(length, jobReadaheadSize)
+		// With aligned ends, the 10 sources of a rebuild miss in the same step, and wait for their disks together.
+		size := f.scheduler.GetJobOperationSize()
+		readaheadEnd = (end + size - 1) / size * size
 	}
 	return f.scheduler.Run(ctx, class, func() error {
 		f.loadCount.Add(1)
 		defer f.loadCount.Add(-1)
-		return f.fillCache(offset, offset+length, offset+loadSize)
+		err := f.fillCache(offset, end, readaheadEnd)
+		if err == nil && readaheadEnd > end && f.scheduler.IsServingClients() {
+			// The operation lasts until the device has read ahead. An error there belongs to a later step.
+			_, _ = f.File.ReadAt([]byte{0}, readaheadEnd-1)
+		}
+		return err
 	})
 }
 
@@ -75,6 +88,7 @@ func (f *osFile) Sync() error {
 }
 
 func (f *osFile) WriteBack(ctx context.Context, class ioscheduler.Class, endOffset int64) error {
+	defer addDiskWait(ctx, time.Now())
 	err := f.scheduler.Run(ctx, class, func() error {
 		flags := unix.SYNC_FILE_RANGE_WRITE
 		if f.scheduler.IsServingClients() {

@@ -51,5 +51,5 @@ func TestOnlyJobsReadAhead(t *testing.T) {
 	}
 	require.NoError(t, Section{File: file, Offset: 4 * length, Length: length, Class: ioscheduler.Repair}.Load(t.Context()))
 	require.True(t, file.isCached(5*length, 1))
-	require.False(t, file.isCached(4*length+jobReadaheadSize, 1))
+	require.False(t, file.isCached(ioscheduler.MinJobOperationSize, 1))
 }

@@ -7,13 +7,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 )
 
-const (
-	// MaxLoadSize bounds the time for which one read of a large photo occupies the device.
-	MaxLoadSize = 2 << 20
-	// jobReadaheadSize lets several small steps of a job share one operation of the device. It is under the
-	// 254 pages at which a virtio disk splits a request.
-	jobReadaheadSize = 896 << 10
-)
+// MaxLoadSize bounds the time for which one read of a large photo occupies the device.
+const MaxLoadSize = 2 << 20
 
 // Section is a byte range of an open file. Reading it fails if the file is closed first.
 type Section struct {
