@@ -80,6 +80,14 @@ groups:
           summary: "Seals, repairs, compactions or drops of {{ $value }} volumes make no progress."
           description: "'bellstore status' lists what each volume is waiting for."
 
+      - alert: BellstoreMaintenanceOverdue
+        expr: max(bellstore_master_erasure_overdue_volumes + bellstore_master_scrub_overdue_volumes) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} compactions or scrubs have missed --max-garbage-age or --scrub-interval."
+          description: "Raise 'bellstore job-share', or set the periods that docs/scaling.md calculates."
+
       - alert: BellstoreServersUnusable
         expr: max(bellstore_master_unusable_servers) > 0
         for: 10m

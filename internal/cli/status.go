@@ -103,8 +103,8 @@ func formatSummary(status *protocol.ClusterStatus) string {
 		{"Uploads", uploads},
 		{"Photos", describePhotos(status)},
 		{"Disks", fmt.Sprintf("%s stored, %s of raw space free", formatBytes(storedBytes), formatBytes(status.FreeBytes))},
-		{"Tasks", fmt.Sprintf("%d running or queued", status.TaskCount)},
-	}, listBackupRows(status.Backup)...))
+		{"Tasks", describeTasks(status)},
+	}, slices.Concat(listRepairRows(status.Repair), listBackupRows(status.Backup))...))
 }
 
 func describeServerState(server protocol.ServerStatus) string {

@@ -48,6 +48,7 @@ func (m *master) registerMethods(processCtx context.Context) {
 	handleOnLeader(m, protocol.GetStatus, m.getLeaderStatus)
 	handleOnLeader(m, protocol.StartOperation, m.startOperation)
 	handleOnLeader(m, protocol.WaitForOperation, (*scheduler.Scheduler).WaitForOperation)
+	handleOnLeader(m, protocol.SetJobShare, (*scheduler.Scheduler).SetJobShare)
 	handleOnLeader(m, protocol.CheckStop, (*scheduler.Scheduler).CheckStop)
 	m.registerBackupMethods()
 }

@@ -212,6 +212,10 @@ func (s *server) openServices(config *Config) (err error) {
 
 func (s *server) applyHeartbeatResponse(response *protocol.HeartbeatResponse) {
 	s.Map.IsOutOfSpace.Store(response.IsOutOfSpace)
+	s.Pacer.SetSharePercent(response.JobSharePercent)
+	for _, directory := range s.Directories.List() {
+		directory.Scheduler.SetSharePercent(response.JobSharePercent)
+	}
 	s.gossip.RemovedServers.MergeIDs(response.RemovedServers...)
 	s.gossip.Predecessor.RecordLeaderResponse()
 	s.Boot.RecordEarlierVolumes(response.CompleteMapCursor)

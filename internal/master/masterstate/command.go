@@ -34,11 +34,14 @@ type Command struct {
 	// Recovery is ignored if the state has a later one.
 	Recovery *Recovery `cbor:"21,keyasint,omitempty"`
 	Backup   Backup    `cbor:"30,keyasint,omitzero"`
+	// JobSharePercent is the setting of protocol.SetJobShare.
+	JobSharePercent int `cbor:"50,keyasint,omitempty"`
 }
 
 // IsEmpty reports whether c changes nothing.
 func (c *Command) IsEmpty() bool {
-	return c.Cluster == 0 && c.Incarnation == 0 && c.ConfirmedIncarnation == 0 && c.Recovery == nil && c.Backup == Backup{} && len(c.Servers)+len(c.Volumes)+len(c.Operations)+len(c.Events) == 0
+	return c.Cluster == 0 && c.Incarnation == 0 && c.ConfirmedIncarnation == 0 && c.Recovery == nil && c.JobSharePercent == 0 &&
+		c.Backup == Backup{} && len(c.Servers)+len(c.Volumes)+len(c.Operations)+len(c.Events) == 0
 }
 
 // Server is the committed state of a server.

@@ -50,6 +50,8 @@ type contents struct {
 	removedServers *clustermap.RemovedServers
 	recovery       *Recovery
 	backup         Backup
+	// jobSharePercent is zero until an operator sets it.
+	jobSharePercent int
 }
 
 func newContents() contents {
@@ -72,6 +74,7 @@ func (c *contents) applyCommand(command *Command, revision uint64) *clustermap.D
 	}
 	c.incarnation = max(c.incarnation, command.Incarnation)
 	c.backup = cmp.Or(command.Backup, c.backup)
+	c.jobSharePercent = cmp.Or(command.JobSharePercent, c.jobSharePercent)
 	if command.Recovery.supersedes(c.recovery) {
 		c.recovery = command.Recovery
 	}
@@ -170,6 +173,13 @@ func (s *State) Incarnation() uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.incarnation
+}
+
+// GetJobSharePercent returns the setting of protocol.SetJobShare.
+func (s *State) GetJobSharePercent() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return cmp.Or(s.jobSharePercent, protocol.DefaultJobSharePercent)
 }
 
 // GetRecord returns the record of volume, or nil.

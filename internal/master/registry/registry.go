@@ -130,6 +130,7 @@ func (r *Registry) GetServerState(id clustermap.ServerID) lifecycle.ServerState 
 	state := lifecycle.ServerState{IsLive: server.IsLive, IsDraining: server.IsDraining, IsReplaced: server.IsReplaced, DownTime: server.DownTime, FreeBytes: server.maxFileBytes}
 	state.Rack, state.Fault, state.ReportTime = server.Entry.Rack, server.Fault, server.reportTime
 	state.HasUnknownFiles, state.CutPeers = !server.HasReported(), server.links.cutPeers
+	state.DirectoryCount = len(server.Directories)
 	state.HasFailedDirectory = slices.ContainsFunc(server.Directories, func(directory clustermap.DirectoryReport) bool { return directory.Failure != "" })
 	if state.DownTime.IsZero() {
 		state.DownTime = server.heartbeatTime

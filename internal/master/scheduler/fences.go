@@ -28,7 +28,7 @@ func (s *Scheduler) enqueueFence(ctx context.Context, order *lifecycle.Order) {
 		return
 	}
 	s.pendingFences[server] = fenceBatch{order.Volume: order}
-	delay := min(time.Duration(len(s.jobs.running)+len(s.dirtyVolumes))*fenceDelayPerVolume, maxFenceDelay)
+	delay := min(time.Duration(s.jobs.others.runningCount+len(s.dirtyVolumes))*fenceDelayPerVolume, maxFenceDelay)
 	s.workers.Go(func() {
 		wait.Sleep(ctx, delay)
 		for orders := s.takeFences(server); len(orders) > 0; orders = s.takeFences(server) {

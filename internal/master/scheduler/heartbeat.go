@@ -46,6 +46,7 @@ func (s *Scheduler) applyHeartbeat(request *protocol.HeartbeatRequest) *protocol
 		}
 	}
 	response := &protocol.HeartbeatResponse{Cluster: s.config.Cluster, NeedsInventory: needsInventory, UploadPermits: s.issuePermits(request)}
+	response.JobSharePercent = s.state.GetJobSharePercent()
 	// A new leader waits for the inventories.
 	if !needsInventory {
 		response.MinGap = time.Duration(s.pool.liveServerCount) * heartbeatGapPerServer

@@ -63,7 +63,7 @@ func (s *Scheduler) runTask(ctx context.Context, running *task) {
 	status, err := s.pollJob(ctx, running.job.Executor, s.buildJobRequest(running.job), func(status *protocol.JobStatus) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		running.status.DoneBytes, running.status.TotalBytes = status.DoneBytes, status.TotalBytes
+		s.recordProgress(running, status)
 	})
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
@@ -73,6 +73,9 @@ func (s *Scheduler) runTask(ctx context.Context, running *task) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if err == nil {
+		s.recordProgress(running, status)
+	}
 	s.jobs.finishTask(running)
 	running.volume.task = nil
 	running.volume.planner.FinishJob(status, err, time.Now())

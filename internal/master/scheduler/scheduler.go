@@ -86,6 +86,7 @@ type Scheduler struct {
 	// sleepingVolumes holds the volumes with a wake time. Timers would start a goroutine for each at once.
 	sleepingVolumes indexedHeap[*volume]
 	jobs            jobQueue
+	repairRate      rateMeter
 	outboxes        map[clustermap.ServerID]*outbox
 	pool            pool
 	startup         startup
@@ -165,7 +166,7 @@ func (s *Scheduler) getCycleGap() time.Duration {
 	if len(s.dirtyVolumes) >= maxBatchVolumeCount {
 		return 0
 	}
-	return time.Duration(len(s.jobs.running)) * cycleGapPerJob
+	return time.Duration(s.jobs.others.runningCount) * cycleGapPerJob
 }
 
 func (s *Scheduler) stop() {

@@ -30,6 +30,7 @@ func (s *Scheduler) buildStatus(request *protocol.StatusRequest) (status *protoc
 		Events: s.state.ListEvents(request.MaxEventCount), Samples: s.config.Samples.ListSamples(request.MaxSampleCount),
 	}
 	status.Servers, status.FailedOperations = s.listServerStatuses(status.Operations), s.listFailedOperations(time.Now())
+	status.Repair, status.JobSharePercent = s.describeRepair(time.Now()), s.state.GetJobSharePercent()
 	status.RawSpace = sumLiveSpace(status.Servers)
 	if err := s.checkServersAreKnown(); err != nil {
 		status.ListingFailure = err.Error()
@@ -81,6 +82,12 @@ func addVolumeTotals(status *protocol.ClusterStatus, volume *protocol.VolumeStat
 	}
 	if volume.IsStalled {
 		counts.Stalled++
+	}
+	if volume.IsErasureOverdue {
+		counts.ErasureOverdue++
+	}
+	if volume.IsScrubOverdue {
+		counts.ScrubOverdue++
 	}
 	if volume.IsSizeUnknown {
 		counts.UnknownSize++

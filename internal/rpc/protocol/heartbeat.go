@@ -85,6 +85,8 @@ type HeartbeatResponse struct {
 	UploadPermits *UploadPermits `cbor:"36,keyasint,omitempty"`
 	// CompleteMapCursor, unless zero, is a position at which the map has every volume that was created before the request.
 	CompleteMapCursor clustermap.Cursor `cbor:"38,keyasint,omitzero"`
+	// JobSharePercent scales the share of the time that jobs get beside foreground work.
+	JobSharePercent int `cbor:"50,keyasint,omitempty"`
 	// MasterSet is that of the leader.
 	MasterSet MasterSet `cbor:"21,keyasint,omitzero"`
 }
@@ -164,6 +166,8 @@ type ShardReport struct {
 	AwaitsReadBack bool `cbor:"14,keyasint,omitempty"`
 	// IsIrreplaceable is set once the server has refused to drop the file, because it may hold photos that the members lack.
 	IsIrreplaceable bool `cbor:"12,keyasint,omitempty"`
+	// DirectoryIndex is the position of the file's directory in HeartbeatRequest.Directories.
+	DirectoryIndex uint16 `cbor:"20,keyasint,omitempty"`
 }
 
 // ReplicaReport describes a needle log.

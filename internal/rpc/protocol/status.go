@@ -89,6 +89,9 @@ type ClusterStatus struct {
 	Operations []OperationProgress `json:"operations"`
 	// FailedOperations lists the recent failures, unless the same kind of operation has been started again for the same server.
 	FailedOperations []OperationProgress `json:"failed_operations,omitempty"`
+	Repair           RepairStatus        `json:"repair"`
+	// JobSharePercent is the setting of SetJobShare.
+	JobSharePercent int `json:"job_share_percent"`
 	// TaskCount counts running and queued tasks. Tasks lists running ones.
 	TaskCount int          `json:"task_count"`
 	Tasks     []TaskStatus `json:"tasks"`
@@ -134,6 +137,10 @@ type VolumeCounts struct {
 	MayLackPhotos int `json:"may_lack_photos"`
 	// Stalled counts the volumes with VolumeStatus.IsStalled, whatever their health.
 	Stalled int `json:"stalled"`
+	// ErasureOverdue counts the volumes that still store a deleted photo well after the maximum garbage age, and
+	// ScrubOverdue those whose last scrub ended well over the scrub interval ago.
+	ErasureOverdue int `json:"erasure_overdue"`
+	ScrubOverdue   int `json:"scrub_overdue"`
 	// UnreadableEmpty is the part of Unreadable that is known to hold no photo.
 	UnreadableEmpty int `json:"unreadable_empty"`
 	// UnknownSize counts the volumes with VolumeStatus.IsSizeUnknown.
@@ -207,6 +214,9 @@ type VolumeStatus struct {
 	WaitReason string `json:"wait_reason,omitempty"`
 	// IsStalled is set while that work keeps failing or cannot start.
 	IsStalled bool `json:"stalled,omitempty"`
+	// IsErasureOverdue and IsScrubOverdue are counted by VolumeCounts.
+	IsErasureOverdue bool `json:"erasure_overdue,omitempty"`
+	IsScrubOverdue   bool `json:"scrub_overdue,omitempty"`
 	// Members, in shard order, and Replicas are set only in ClusterStatus.Volumes.
 	Members  []clustermap.ServerID `json:"members,omitempty"`
 	Replicas []clustermap.ServerID `json:"replicas,omitempty"`

@@ -39,7 +39,9 @@ type ServerState struct {
 	ReportTime time.Time
 	// FreeBytes is the size of the largest file that the server can store.
 	FreeBytes int64
-	Rack      string
+	// DirectoryCount is the number of data directories.
+	DirectoryCount int
+	Rack           string
 	// CutPeers is the sorted list of the servers that it could not call when both were last live.
 	CutPeers []clustermap.ServerID
 }
@@ -62,6 +64,8 @@ type Environment struct {
 	FindFailedDirectory func() string
 	// AdmitsEpoch reports whether the successor of placement may be issued now. Nil admits every epoch.
 	AdmitsEpoch func(placement *clustermap.Placement, priority Priority) bool
+	// IsBusyTarget reports whether a server has more than its share of the pending rebuilds. Nil finds none.
+	IsBusyTarget func(clustermap.ServerID) bool
 	// ChooseTarget returns a live non-member for slot.
 	ChooseTarget func(placement *clustermap.Placement, slot int, excluded ...clustermap.ServerID) (clustermap.ServerID, error)
 }
@@ -171,6 +175,8 @@ type Job struct {
 	Generation  clustermap.Generation
 	Sources     []Holder
 	Targets     []Holder
+	// DirectoryIndex is that of the shard that a scrub verifies, or of the first source of a copy.
+	DirectoryIndex int
 	// ShardHolders lists the shard files of any generation on live servers.
 	ShardHolders []Holder
 	// UncommittedGenerations lists those from which an encode adds the decodable photos that an incomplete index lacks.

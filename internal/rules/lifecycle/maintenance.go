@@ -118,6 +118,14 @@ func (p *pass) reportFailedScrubs() {
 	}
 }
 
+// getDirectoryIndex returns the disk that a job on the server's files mostly reads.
+func (r *Report) getDirectoryIndex() int {
+	if len(r.Shards) == 0 {
+		return 0
+	}
+	return int(r.Shards[0].DirectoryIndex)
+}
+
 // scrubVolume verifies the files of each live member in turn. Repairs run between its jobs.
 func (p *pass) scrubVolume() {
 	intent, isRequested := p.findIntent(protocol.OperationScrub)
@@ -142,6 +150,7 @@ func (p *pass) scrubVolume() {
 	}
 	if len(remaining) > 0 {
 		job.Executor = p.chooseExecutor(nil, remaining)
+		job.DirectoryIndex = p.getReport(job.Executor).getDirectoryIndex()
 		p.proposeJob(job)
 		return
 	}

@@ -62,7 +62,11 @@ func (p *pass) blockMove(intent Intent, reason string) {
 // proposeCopy proposes a job that leaves a verified shard with a new install ID on target.
 func (p *pass) proposeCopy(target Holder, priority Priority, reason string) {
 	sources := slices.DeleteFunc(p.listIntactCopies(target.Slot), func(source Holder) bool { return source == target })
-	p.proposeJob(Job{Kind: protocol.JobCopy, Executor: target.Server, Sources: sources, Targets: []Holder{target}, Priority: priority, Reason: reason})
+	job := Job{Kind: protocol.JobCopy, Executor: target.Server, Sources: sources, Targets: []Holder{target}, Priority: priority, Reason: reason}
+	if len(sources) > 0 {
+		job.DirectoryIndex = p.getReport(sources[0].Server).getDirectoryIndex()
+	}
+	p.proposeJob(job)
 }
 
 // isUsefulCopy reports whether the prepared copy on target can and should still take its slot.

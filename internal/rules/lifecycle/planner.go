@@ -142,6 +142,7 @@ func (p *Planner) Plan(environment *Environment, record *Record, reports []Repor
 	current.trackCatchUps()
 	if current.planVolume(); record.Placement != nil {
 		current.reportStall()
+		current.reportMissedDeadlines()
 		current.reportFailedScrubs()
 		current.explainUncountedCopies()
 		current.reportTolerance()

@@ -152,14 +152,26 @@ func countDistinctSlots(holders []Holder) int {
 	return slots.CountSlots()
 }
 
-// findRepairTarget prefers the member itself. chosen holds the targets of the other slots.
+// shouldSpreadRebuild reports whether the shard of a usable member is better rebuilt elsewhere, as are most of those of
+// a failed disk. A member keeps its slot if it has any file that reads or the rebuild may use, and after a failure.
+func (p *pass) shouldSpreadRebuild(member clustermap.ServerID) bool {
+	report := p.getReport(member)
+	return len(report.Shards) == 0 && !report.hasLog() && !p.placement.HasReplica(member) && p.failures.count == 0 && p.isBusyTarget(member)
+}
+
+func (p *pass) isBusyTarget(server clustermap.ServerID) bool {
+	return p.IsBusyTarget != nil && p.IsBusyTarget(server)
+}
+
+// findRepairTarget prefers the member itself, which needs no epoch. chosen holds the targets of the other slots.
 func (p *pass) findRepairTarget(slot int, chosen []Holder) (target Holder, found bool) {
 	member := p.getMember(slot)
-	if p.isPreferredTarget(member.Server) {
+	isMemberPreferred := p.isPreferredTarget(member.Server)
+	if isMemberPreferred && !p.shouldSpreadRebuild(member.Server) {
 		return member, true
 	}
 	target, err := p.chooseNewMember(slot, chosen)
-	if err == nil {
+	if err == nil && (!isMemberPreferred || p.hasIntactShard(target) || !p.isBusyTarget(target.Server) && p.keepsRackTolerance(target, chosen...)) {
 		return target, true
 	}
 	if p.canStoreShard(member.Server) {

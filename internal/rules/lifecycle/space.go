@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 )
@@ -64,10 +65,15 @@ func (p *pass) replaceUnusableMember(requiredCount int, priority Priority) bool 
 }
 
 // keepsRackTolerance reports whether a move to target stays in its rack, or leaves the new rack with
-// no more shards than the volume can lose, or only swaps the shard counts of the two racks.
-func (p *pass) keepsRackTolerance(target Holder) bool {
+// no more shards than the volume can lose, or only swaps the shard counts of the two racks. It assumes the earlier moves.
+func (p *pass) keepsRackTolerance(target Holder, earlierMoves ...Holder) bool {
 	countRackSlots := func(rack string) int {
-		return p.countSlots(func(holder Holder) bool { return p.GetServer(holder.Server).Rack == rack })
+		return p.countSlots(func(holder Holder) bool {
+			if index := slices.IndexFunc(earlierMoves, func(move Holder) bool { return move.Slot == holder.Slot }); index >= 0 {
+				holder = earlierMoves[index]
+			}
+			return p.GetServer(holder.Server).Rack == rack
+		})
 	}
 	oldRack, newRack := p.GetServer(p.getMember(target.Slot).Server).Rack, p.GetServer(target.Server).Rack
 	newCount := countRackSlots(newRack) + 1

@@ -13,16 +13,30 @@ const (
 	stallTimeout = time.Minute
 	// maxSealDelay is the time from the freeze after which an encode that has not started is overdue.
 	maxSealDelay = time.Hour
-	// A scrub is overdue once it is late by the scrub interval over scrubDelayDivisor.
-	scrubDelayDivisor = 10
+	// A scrub or an erasure starts at the end of its period, and has the period over deadlineDivisor to finish.
+	deadlineDivisor = 10
 )
+
+// hasMissedDeadline reports whether the work that was due a period after storedTime has had its time, and at least minDelay.
+func (p *pass) hasMissedDeadline(storedTime time.Time, period, minDelay time.Duration) bool {
+	return p.hasReached(p.toMonotonic(storedTime).Add(period).Add(max(period/deadlineDivisor, minDelay)))
+}
 
 func (p *pass) isOverdue(kind protocol.JobKind) bool {
 	if kind == protocol.JobScrub {
 		// A scrub that keeps failing gains nothing from a larger share.
-		return len(p.scrubErrors) == 0 && p.hasReached(p.toMonotonic(p.record.ScrubTime).Add(p.ScrubInterval).Add(p.ScrubInterval/scrubDelayDivisor))
+		return len(p.scrubErrors) == 0 && p.hasMissedDeadline(p.record.ScrubTime, p.ScrubInterval, 0)
 	}
 	return kind == protocol.JobEncode && !p.isSealed() && p.hasReached(p.freezeTime.Add(maxSealDelay))
+}
+
+func (p *pass) reportMissedDeadlines() {
+	if p.placement.IsFenced() {
+		return
+	}
+	status, record := &p.decision.Status, p.record
+	status.IsErasureOverdue = !record.GarbageTime.IsZero() && p.hasMissedDeadline(record.GarbageTime, p.MaxGarbageAge, stallTimeout)
+	status.IsScrubOverdue = p.hasMissedDeadline(record.ScrubTime, p.ScrubInterval, stallTimeout)
 }
 
 // reportStall marks a volume whose job keeps failing, whose encode lacks targets, or whose obsolete files stay.

@@ -56,6 +56,12 @@ func JudgeCluster(status *protocol.ClusterStatus) Verdict {
 	if count := status.CountServersWithUnknownLinks(); count > 0 {
 		verdict.Notes = append(verdict.Notes, fmt.Sprintf("The links of %s are not all probed yet. The failure tolerance assumes that they work.", formatCount(count, "server")))
 	}
+	if count := counts.ErasureOverdue; count > 0 {
+		verdict.Notes = append(verdict.Notes, fmt.Sprintf("The erasure of deleted photos has missed --max-garbage-age in %s.", formatCount(count, "volume")))
+	}
+	if count := counts.ScrubOverdue; count > 0 {
+		verdict.Notes = append(verdict.Notes, fmt.Sprintf("The scrub has missed --scrub-interval in %s.", formatCount(count, "volume")))
+	}
 	if status.Backup != nil && status.Backup.Failure != "" {
 		verdict.Notes = append(verdict.Notes, "The backup is not current.")
 	}

@@ -32,6 +32,8 @@ const probeFileName = "probe"
 // Directory is one data directory, usually a disk.
 type Directory struct {
 	Path string
+	// Index is the position among the directories of the set.
+	Index int
 	// Scheduler is set if the directory was ever in service.
 	Scheduler *ioscheduler.Scheduler
 

@@ -75,7 +75,7 @@ func (o Options) Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, err
 	checkedFS := &CheckedFS{FS: fs}
 	set := &Set{FS: checkedFS, checkedFS: checkedFS, logger: logger, expected: expectationStore{version: 1, filesVersion: 1}}
 	for _, path := range paths {
-		set.directories = append(set.directories, &Directory{Path: path, set: set, failed: make(chan struct{})})
+		set.directories = append(set.directories, &Directory{Path: path, Index: len(set.directories), set: set, failed: make(chan struct{})})
 	}
 	admitDirectories := func() error { return set.admitDirectories(o.AcceptsMissingDirectories) }
 	for _, runStep := range []func() error{set.computeLocation, set.openDirectories, set.loadIdentity, set.checkAliases, set.loadExpectations, admitDirectories, set.claimSubdirectories} {
