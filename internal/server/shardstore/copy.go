@@ -44,7 +44,7 @@ func (c *storedCopy) closeFile() {
 func (c *storedCopy) buildReport() protocol.ShardReport {
 	report := protocol.ShardReport{
 		ShardCopy: protocol.ShardCopy{Generation: c.name.Generation, ShardIndex: c.name.ShardIndex, InstallID: c.name.InstallID},
-		IsCorrupt: c.isCorrupt.Load(), IsIrreplaceable: c.isIrreplaceable.Load(),
+		IsCorrupt: c.isCorrupt.Load(), IsIrreplaceable: c.isIrreplaceable.Load(), DirectoryIndex: uint16(c.directory.Index),
 	}
 	if c.file == nil {
 		return report
