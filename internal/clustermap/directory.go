@@ -9,4 +9,11 @@ type DirectoryReport struct {
 	Failure string `cbor:"4,keyasint,omitempty" json:"failure,omitempty"`
 	// FileSystem is equal for the directories, of any servers, that share their free space. It is empty if unknown.
 	FileSystem string `cbor:"5,keyasint,omitempty" json:"file_system,omitempty"`
+	// IsLog is set for the directory of a server's logs and journals, which takes no shards.
+	IsLog bool `cbor:"6,keyasint,omitempty" json:"log,omitempty"`
+	// IsDraining is set while the directory is in service, but takes no new file.
+	IsDraining bool `cbor:"7,keyasint,omitempty" json:"draining,omitempty"`
 }
+
+// AcceptsShards reports whether the space of the directory counts as capacity.
+func (r DirectoryReport) AcceptsShards() bool { return r.Failure == "" && !r.IsLog && !r.IsDraining }

@@ -24,6 +24,8 @@ const (
 type Config struct {
 	// Directories are the data directories, one per disk.
 	Directories []string
+	// LogDirectory is the option of datadir.Options.
+	LogDirectory string
 	// Cluster may be zero if Directories hold the ID.
 	Cluster clustermap.ClusterID
 	// FS holds the directories. It defaults to vfs.OS.

@@ -33,7 +33,8 @@ func openDirectories(ctx context.Context, config *Config, listener net.Listener)
 			reportStartFailure(openCtx, config)
 		}
 	})
-	directories, err := datadir.Options{AcceptsMissingDirectories: config.AcceptsMissingDirectories}.Open(config.FS, config.Directories, config.Logger)
+	options := datadir.Options{AcceptsMissingDirectories: config.AcceptsMissingDirectories, LogDirectory: config.LogDirectory}
+	directories, err := options.Open(config.FS, config.Directories, config.Logger)
 	stopReports()
 	reports.Wait()
 	if lacksDirectory(err) {

@@ -29,6 +29,8 @@ type Candidate struct {
 	// StoredBytes is the size of the shards and logs.
 	StoredBytes    int64
 	DirectoryCount int
+	// LogDirectory is zero unless the server has one that takes its new logs. The other sizes exclude it.
+	LogDirectory clustermap.DirectoryReport
 	// SlotCount, DataSlotCount and ReplicaCount are the numbers that the server is assigned now.
 	SlotCount     int
 	DataSlotCount int
@@ -41,6 +43,8 @@ type Candidate struct {
 	rackIndex int
 	// Policy.PlanSpace sets spareBytes, which moves may take, and its part headroom, which new volumes may take.
 	spareBytes, headroom int64
+	// logHeadroom is the space of LogDirectory that new logs may take.
+	logHeadroom int64
 }
 
 func (c *Candidate) canStore() bool { return c.IsLive && c.FreeBytes >= MinFreeBytes }

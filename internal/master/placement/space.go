@@ -12,6 +12,8 @@ const (
 	// largest server. Smaller ones would multiply the volumes of a full cluster for little space.
 	minSizeDivisor         = 16
 	minSizeCapacityDivisor = 256
+	// journalReserveDivisor keeps a part of a log directory free for the growth of the journals.
+	journalReserveDivisor = 20
 )
 
 // VolumeUsage is the size of an existing volume.
@@ -59,6 +61,7 @@ func (p *Policy) PlanSpace(volumes []VolumeUsage) {
 		compactionBytes := int64(candidate.DirectoryCount+1) * estimateShardSize(largestSize)
 		candidate.spareBytes = candidate.FreeBytes - MinFreeBytes - compactionBytes
 		candidate.headroom = candidate.spareBytes - int64(repairFraction*float64(candidate.CapacityBytes))
+		candidate.logHeadroom = candidate.LogDirectory.FreeBytes - MinFreeBytes - candidate.LogDirectory.CapacityBytes/journalReserveDivisor
 	}
 	for _, volume := range volumes {
 		p.reserveSpace(volume)
@@ -75,14 +78,23 @@ func (p *Policy) reserveSpace(volume VolumeUsage) {
 	for _, id := range volume.Placement.Members {
 		if member := p.byID[id]; member != nil {
 			if member.headroom -= estimateShardSize(finalSize); volume.Placement.HasReplica(id) {
-				member.headroom -= finalSize - volume.NeedleBytes
+				*member.getLogHeadroom() -= finalSize - volume.NeedleBytes
 			}
 		}
 	}
 }
 
+// getLogHeadroom returns the field that the logs of c draw on.
+func (c *Candidate) getLogHeadroom() *int64 {
+	if c.LogDirectory.IsLog {
+		return &c.logHeadroom
+	}
+	return &c.headroom
+}
+
+// hasRoomForLog also needs room for a shard, because a replica is a member.
 func (c *Candidate) hasRoomForLog(volumeSize int64) bool {
-	return c.IsLive && c.headroom/replicaHeadroomDivisor >= volumeSize
+	return c.hasRoomForShard(volumeSize) && *c.getLogHeadroom()/replicaHeadroomDivisor >= volumeSize
 }
 
 func (c *Candidate) hasRoomForShard(volumeSize int64) bool {

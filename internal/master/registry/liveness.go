@@ -99,7 +99,7 @@ func (r *Registry) registerServer(request *protocol.HeartbeatRequest, now time.T
 func (r *Registry) applyDirectories(server *Server, directories []clustermap.DirectoryReport, now time.Time) {
 	server.maxFileBytes = 0
 	for _, directory := range directories {
-		if directory.Failure == "" {
+		if directory.AcceptsShards() {
 			server.maxFileBytes = max(server.maxFileBytes, directory.FreeBytes)
 		}
 		wasInService := func(old clustermap.DirectoryReport) bool { return old.Path == directory.Path && old.Failure == "" }

@@ -12,7 +12,7 @@ import (
 
 // findFault returns why a server that sends heartbeats is unusable. A full disk is no fault.
 func (s *Server) findFault() (fault protocol.ServerFault, reason string) {
-	isInService := func(directory clustermap.DirectoryReport) bool { return directory.Failure == "" }
+	isInService := func(directory clustermap.DirectoryReport) bool { return directory.Failure == "" && !directory.IsLog }
 	switch {
 	case len(s.Directories) > 0 && !slices.ContainsFunc(s.Directories, isInService):
 		return protocol.FaultUnwritable, "no data directory is in service: " + s.Directories[0].Failure

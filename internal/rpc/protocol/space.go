@@ -8,11 +8,11 @@ type RawSpace struct {
 	FreeBytes     int64 `json:"free_bytes"`
 }
 
-// SumRawSpace totals the directories that are in service, and counts a shared file system once.
+// SumRawSpace totals the directories that accept shards, and counts a shared file system once.
 func SumRawSpace(directories []clustermap.DirectoryReport) (space RawSpace) {
 	isCounted := map[string]bool{}
 	for _, directory := range directories {
-		if directory.Failure == "" && !isCounted[directory.FileSystem] {
+		if directory.AcceptsShards() && !isCounted[directory.FileSystem] {
 			isCounted[directory.FileSystem] = directory.FileSystem != ""
 			space.CapacityBytes += directory.CapacityBytes
 			space.FreeBytes += directory.FreeBytes

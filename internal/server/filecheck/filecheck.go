@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
+
+// BatchSize is the number of files of one store and one directory whose sizes are checked in each checkInterval.
+const BatchSize = 128
 
 const (
 	checkInterval = 2 * time.Second
@@ -47,14 +51,37 @@ type Checker struct {
 // Run checks each directory periodically, and maintains Node.StalledDirectories, until ctx ends.
 func (c *Checker) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, directory := range c.Node.Directories.List() {
-		loops.Go(func() {
-			for wait.Sleep(ctx, checkInterval) && !directory.IsFailed() {
-				c.watchCheck(ctx, directory, c.startCheck(directory, 0))
+	defer loops.Wait()
+	var watched []*datadir.Directory
+	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, checkInterval) {
+		directories := c.Node.Directories.List()
+		for _, directory := range directories {
+			if !slices.Contains(watched, directory) {
+				loops.Go(func() { c.watchDirectory(ctx, directory) })
 			}
-		})
+		}
+		watched = directories
 	}
-	loops.Wait()
+}
+
+// watchDirectory checks the files in turn, so that the cost of an interval does not depend on their number.
+func (c *Checker) watchDirectory(ctx context.Context, directory *datadir.Directory) {
+	uncheckedFiles := make([][]File, len(c.Stores))
+	checkBatch := func() {
+		for index, files := range uncheckedFiles {
+			if len(files) == 0 {
+				files = c.Stores[index].ListFiles(directory)
+			}
+			count := min(len(files), BatchSize)
+			for _, file := range files[:count] {
+				file.CheckSize()
+			}
+			uncheckedFiles[index] = files[count:]
+		}
+	}
+	for wait.Sleep(ctx, checkInterval) && !directory.IsFailed() {
+		c.watchCheck(ctx, directory, startCheck(directory, checkBatch))
+	}
 }
 
 // watchCheck adds up short waits, so that a pause of the process does not count as a stall.
@@ -92,7 +119,7 @@ func (c *Checker) CheckDirectories(ctx context.Context) error {
 		// Each further check of a stalled directory would block a thread.
 		if !c.Node.IsStalled(directory) {
 			select {
-			case err := <-c.startCheck(directory, headerReadDuration):
+			case err := <-startCheck(directory, func() { c.checkAllFiles(directory) }):
 				return err
 			case <-ctx.Done():
 			}
@@ -101,17 +128,21 @@ func (c *Checker) CheckDirectories(ctx context.Context) error {
 	})...)
 }
 
-// startCheck reads the headers of random files for readDuration. A check that hangs takes directory out of service.
-func (c *Checker) startCheck(directory *datadir.Directory, readDuration time.Duration) <-chan error {
+func (c *Checker) checkAllFiles(directory *datadir.Directory) {
+	files, deadline := c.listFiles(directory), time.Now().Add(headerReadDuration)
+	for _, index := range rand.Perm(len(files)) {
+		if files[index].CheckSize(); time.Now().Before(deadline) {
+			files[index].CheckHeader()
+		}
+	}
+}
+
+// startCheck runs checkFiles, and then reads from the device. A check that hangs takes directory out of service.
+func startCheck(directory *datadir.Directory, checkFiles func()) <-chan error {
 	result := make(chan error, 1)
 	go func() {
 		result <- directory.RunOperation(func() error {
-			files, deadline := c.listFiles(directory), time.Now().Add(readDuration)
-			for _, index := range rand.Perm(len(files)) {
-				if files[index].CheckSize(); time.Now().Before(deadline) {
-					files[index].CheckHeader()
-				}
-			}
+			checkFiles()
 			return directory.ProbeRead()
 		})
 	}()

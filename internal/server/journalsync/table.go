@@ -85,7 +85,7 @@ func Open(n *node.Node) (*Table, error) {
 	n.Directories.OnFailure(func(*datadir.Directory) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.startTask(journals.LeaveFailedDirectories)
+		t.startTask(t.RelocateJournals)
 	})
 	protocol.Sync.Handle(n.Server, t.handleSync)
 	protocol.StoreTombstones.Handle(n.Server, t.handleStoreTombstones)

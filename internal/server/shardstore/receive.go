@@ -12,6 +12,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
@@ -48,7 +49,7 @@ func (s *Store) beginTransfer(request *protocol.BeginTransferRequest) (*protocol
 	if cluster := s.node.Directories.Cluster(); header.Cluster != cluster {
 		return nil, errcode.Conflict.Errorf("shard belongs to cluster %s, expected %s", header.Cluster, cluster)
 	}
-	directory, err := s.node.Directories.Choose(header.GetBodySize(header.ShardIndex))
+	directory, err := s.node.Directories.Choose(datadir.Shards, header.GetBodySize(header.ShardIndex))
 	if err != nil {
 		return nil, err
 	}

@@ -31,6 +31,17 @@ func (d *Directory) acquireLock(path string) error {
 	return d.set.checkedFS.recordIdentity(path)
 }
 
+func (d *Directory) releaseLocks() (err error) {
+	d.set.mutex.Lock()
+	locks := d.locks
+	d.locks = nil
+	d.set.mutex.Unlock()
+	for _, lock := range locks {
+		err = errors.Join(err, lock.Close())
+	}
+	return err
+}
+
 // claimSubdirectory fails if a file of subdirectory may have a second path in any data directory. The two paths would
 // count as two copies, and the removal of the surplus one would erase both.
 func (d *Directory) claimSubdirectory(subdirectory Subdirectory) error {
@@ -56,8 +67,7 @@ func (d *Directory) claimSubdirectory(subdirectory Subdirectory) error {
 
 // checkAliases fails if a new file of one directory appears in another. Unlike a lock, that finds a view with its own
 // inodes, as of FUSE or NFS. It skips a subdirectory that takes no file.
-func (s *Set) checkAliases() error {
-	directories := s.List()
+func (s *Set) checkAliases(directories []*Directory) error {
 	if len(directories) < 2 {
 		return nil
 	}

@@ -28,7 +28,7 @@ func (fs *CheckedFS) recordIdentity(path string) error {
 func (fs *CheckedFS) checkIdentity(path string) error {
 	if expected, found := fs.identities.Load(filepath.Clean(path)); found {
 		if actual, err := fs.IdentifyDirectory(path); err == nil && actual != expected {
-			return fmt.Errorf("directory or mount point %s was unmounted or replaced since the start: restore it, and restart the server", path)
+			return fmt.Errorf("directory or mount point %s was unmounted or replaced while in service", path)
 		}
 	}
 	return nil
@@ -50,7 +50,7 @@ func (fs *CheckedFS) Open(path string) (vfs.File, error) {
 	return fs.FS.Open(path)
 }
 
-// checkPaths fails if d or a subdirectory is no longer the one that the start has locked.
+// checkPaths fails if d or a subdirectory is no longer the one that is locked.
 func (d *Directory) checkPaths() error {
 	for _, subdirectory := range append([]Subdirectory{""}, subdirectories...) {
 		if err := d.set.checkedFS.checkIdentity(d.Join(subdirectory, "")); err != nil {

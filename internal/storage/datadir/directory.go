@@ -1,8 +1,10 @@
 package datadir
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -29,19 +31,38 @@ var subdirectories = []Subdirectory{Journals, Replicas, Shards}
 
 const probeFileName = "probe"
 
-// Directory is one data directory, usually a disk.
-type Directory struct {
+// configuration is what a Directory passes on to its replacement.
+type configuration struct {
 	Path string
-	// Index is the position among the directories of the set.
+	// Index is the position in Set.ListAll, which stays the same until the server stops.
 	Index int
+	// IsLog is set for Options.LogDirectory.
+	IsLog bool
+
+	absolutePath string
+	// isConfigured is set if the path is an argument of Open.
+	isConfigured bool
+	// operationCount is the number of operations that are running at the path, for any Directory.
+	operationCount *atomic.Int64
+}
+
+// Directory is one data directory, usually a disk. It never returns to service: a new disk at its path gets another Directory.
+type Directory struct {
+	configuration
+	// IsNew is set if the directory has entered service empty, after Open.
+	IsNew bool
 	// Scheduler is set if the directory was ever in service.
 	Scheduler *ioscheduler.Scheduler
 
 	set *Set
 	// locks is guarded by the mutex of set.
 	locks []io.Closer
-	// failure is set once: a failed directory stays out of service until the next start.
-	failure atomic.Pointer[error]
+	// failure is set once, also by the end of a drain.
+	failure               atomic.Pointer[error]
+	isDraining, isDrained atomic.Bool
+	// replacementErr is the reason why the latest attempt to use a new disk at the path has failed.
+	replacementErr atomic.Pointer[error]
+	ioErrorCount   atomic.Int64
 	// failed is closed when failure is set.
 	failed    chan struct{}
 	isProbing atomic.Bool
@@ -72,6 +93,11 @@ type Directory struct {
 	expectedWriteCount atomic.Int64
 }
 
+func (s *Set) newDirectory(config configuration) *Directory {
+	config.operationCount = cmp.Or(config.operationCount, new(atomic.Int64))
+	return &Directory{configuration: config, set: s, failed: make(chan struct{})}
+}
+
 // Join returns the path of a file in a subdirectory.
 func (d *Directory) Join(subdirectory Subdirectory, name string) string {
 	return filepath.Join(d.Path, string(subdirectory), name)
@@ -90,11 +116,15 @@ func (d *Directory) IsFailed() bool { return d.failure.Load() != nil }
 // probe fails too. One bad file or a full disk therefore does not cost the directory's other files.
 func (d *Directory) ReportError(err error) {
 	if isDeviceError(err) {
+		d.ioErrorCount.Add(1)
 		d.startProbe()
 	} else if isSpaceError(err) {
 		d.hasSpaceError.Store(true)
 	}
 }
+
+// CountIOErrors returns the number of errors for which ReportError has suspected the device.
+func (d *Directory) CountIOErrors() int64 { return d.ioErrorCount.Load() }
 
 func (d *Directory) startProbe() {
 	if d.IsFailed() || !d.isProbing.CompareAndSwap(false, true) {
@@ -131,6 +161,16 @@ func (d *Directory) probe() error {
 	if err := d.verifyStateFiles(new(atomic.Int64)); err != nil {
 		return err
 	}
+	if err := d.probeWrites(); err != nil {
+		return err
+	}
+	if err := d.fillReserve(); err != nil {
+		return err
+	}
+	return d.createStateFiles()
+}
+
+func (d *Directory) probeWrites() error {
 	for _, subdirectory := range subdirectories {
 		if err := d.probeSubdirectory(subdirectory); err != nil {
 			return err
@@ -140,13 +180,7 @@ func (d *Directory) probe() error {
 	if err := vfs.ReplaceFile(d.set.FS, path, []byte(probeFileName)); err != nil {
 		return err
 	}
-	if err := d.set.FS.Remove(path); err != nil {
-		return err
-	}
-	if err := d.fillReserve(); err != nil {
-		return err
-	}
-	return d.createStateFiles()
+	return d.set.FS.Remove(path)
 }
 
 // probeSubdirectory checks that subdirectory can be listed and accepts a new file.
@@ -168,21 +202,36 @@ func (d *Directory) updateUsage() error {
 	return err
 }
 
-// mayHaveVolumeFiles reports whether a subdirectory has a file or cannot be listed.
-func (d *Directory) mayHaveVolumeFiles() bool {
-	return slices.ContainsFunc(subdirectories, func(subdirectory Subdirectory) bool {
-		names, err := d.ListFiles(subdirectory)
-		return err != nil || len(names) > 0
-	})
+// FindVolumeFile returns the path of any file in a subdirectory, or "".
+func (d *Directory) FindVolumeFile() (string, error) {
+	for _, subdirectory := range subdirectories {
+		if names, err := d.ListFiles(subdirectory); len(names) > 0 {
+			return d.Join(subdirectory, names[0]), nil
+		} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return "", err
+		}
+	}
+	return "", nil
 }
 
-// MarkFailed takes the directory out of service until the next start.
+// mayHaveVolumeFiles reports whether a subdirectory has a file or cannot be listed.
+func (d *Directory) mayHaveVolumeFiles() bool {
+	path, err := d.FindVolumeFile()
+	return path != "" || err != nil
+}
+
+// MarkFailed takes the directory out of service.
 func (d *Directory) MarkFailed(err error) {
 	if !d.failure.CompareAndSwap(nil, &err) {
 		return
 	}
 	close(d.failed)
-	d.set.logger.Error("data directory is out of service", "path", d.Path, "error", err)
+	if !slices.Contains(d.set.ListAll(), d) {
+		return
+	}
+	if !d.IsDrained() {
+		d.set.logger.Error("data directory is out of service", "path", d.Path, "error", err)
+	}
 	d.set.mutex.Lock()
 	handlers := d.set.failureHandlers
 	d.set.mutex.Unlock()
@@ -191,13 +240,10 @@ func (d *Directory) MarkFailed(err error) {
 	}
 }
 
-// prepareSubdirectories creates the subdirectories and removes the files of interrupted installs. It syncs
+// prepareSubdirectories locks the subdirectories and removes the files of interrupted installs. It syncs
 // them, because a process that was killed after a rename leaves a name that is visible but not durable.
 func (d *Directory) prepareSubdirectories() error {
 	for _, subdirectory := range subdirectories {
-		if err := d.set.FS.CreateDirectory(d.Join(subdirectory, "")); err != nil {
-			return err
-		}
 		if err := d.claimSubdirectory(subdirectory); err != nil {
 			return err
 		}
@@ -211,19 +257,31 @@ func (d *Directory) prepareSubdirectories() error {
 			return err
 		}
 	}
-	return d.set.FS.SyncDirectory(d.Path)
+	return errors.Join(d.set.FS.SyncDirectory(d.Path), d.updateUsage())
 }
 
-func (d *Directory) open() error {
-	if err := d.checkUnidentified(); err != nil {
+// open creates only a configured directory. The path of an added one may be that of another machine.
+func (d *Directory) open(mounts expectedMounts) error {
+	if err := d.checkMount(mounts); err != nil {
 		return err
 	}
-	if err := d.set.FS.CreateDirectory(d.Path); err != nil {
-		return err
+	if d.isConfigured {
+		if err := d.set.FS.CreateDirectory(d.Path); err != nil {
+			return err
+		}
 	}
-	d.Scheduler = d.set.FS.GetScheduler(d.Path)
 	if err := d.acquireLock(d.Path); err != nil {
 		return err
 	}
-	return errors.Join(d.prepareSubdirectories(), d.updateUsage())
+	return d.createSubdirectories()
+}
+
+func (d *Directory) createSubdirectories() error {
+	d.Scheduler = d.set.FS.GetScheduler(d.Path)
+	for _, subdirectory := range subdirectories {
+		if err := d.set.FS.CreateDirectory(d.Join(subdirectory, "")); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -43,7 +43,7 @@ func TestDirectoryThatRefusesWritesForLackOfSpaceReportsNoFreeSpace(t *testing.T
 		require.False(t, exhausted.IsFailed())
 		require.Zero(t, set.Inspect()[0].FreeBytes)
 		for range 50 {
-			chosen, err := set.Choose(0)
+			chosen, err := set.Choose(Shards, 0)
 			require.NoError(t, err)
 			require.Equal(t, "/other", chosen.Path)
 		}

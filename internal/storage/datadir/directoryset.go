@@ -25,7 +25,7 @@ func (s *Set) admitDirectories(acceptsMissing bool) error {
 		if err := s.mergeLegacyHostCopy(); err != nil {
 			return err
 		}
-		if len(s.directories) == 1 && host.Token == 0 {
+		if len(s.ListAll()) == 1 && host.Token == 0 {
 			return s.storeIdentity()
 		}
 	}
@@ -34,7 +34,7 @@ func (s *Set) admitDirectories(acceptsMissing bool) error {
 		if len(directories) == 0 {
 			return s.wrapFailures(ErrNoUsableDirectory)
 		}
-		plan := planStart(present, host, func() uint64 { return uint64(clustermap.NewRandomID[directoryID]()) })
+		plan := planStart(present, host, newRandomValue)
 		if !plan.isProved || s.hasMissedFirstRecords(host) {
 			if !acceptsMissing {
 				return s.wrapFailures(ErrMissingDirectories)
@@ -63,15 +63,17 @@ func (s *Set) admitDirectories(acceptsMissing bool) error {
 	}
 }
 
+func newRandomValue() uint64 { return uint64(clustermap.NewRandomID[directoryID]()) }
+
 func (s *Set) hasRecord() bool {
-	return slices.ContainsFunc(s.directories, func(d *Directory) bool { return s.expected.getRecord(d).ID != 0 })
+	return slices.ContainsFunc(s.ListAll(), func(d *Directory) bool { return s.expected.getRecord(d).ID != 0 })
 }
 
 // hasMissedFirstRecords reports whether the directories lack records because they were absent from the start that wrote
 // host. A complete set of several directories has instead been rolled back as a whole, which makes them old disks.
 func (s *Set) hasMissedFirstRecords(host directorySet) bool {
 	isAbsent := func(d *Directory) bool { return d.IsFailed() || !d.hadIdentity() }
-	return host.Token != 0 && !s.hasRecord() && (len(s.directories) == 1 || slices.ContainsFunc(s.directories, isAbsent))
+	return host.Token != 0 && !s.hasRecord() && (len(s.ListAll()) == 1 || slices.ContainsFunc(s.ListAll(), isAbsent))
 }
 
 // loadRecords ignores the records of a first start that ended before it had stored the identity.
@@ -108,8 +110,8 @@ func (s *Set) listRecords() (directories []*Directory, records []directoryRecord
 }
 
 func (s *Set) wrapFailures(err error) error {
-	for _, directory := range s.directories {
-		if failure := directory.failure.Load(); failure != nil {
+	for _, directory := range s.ListAll() {
+		if failure := directory.failure.Load(); failure != nil && !directory.IsDrained() {
 			err = fmt.Errorf("%w: %w", err, *failure)
 		}
 	}
@@ -145,7 +147,7 @@ func (s *Set) storeRequiredRecords(directories []*Directory, present []directory
 // failed one. It returns the version that has the new sets.
 func (s *Set) removeFailedDirectories() (version uint64) {
 	var failedIDs []directoryID
-	for _, directory := range s.directories {
+	for _, directory := range s.ListAll() {
 		if directory.IsFailed() {
 			failedIDs = append(failedIDs, s.expected.getRecord(directory).ID)
 		}
@@ -153,5 +155,5 @@ func (s *Set) removeFailedDirectories() (version uint64) {
 	if len(failedIDs) > 0 {
 		s.updateHostRecord() // A host that still named a failed directory would let it start alone.
 	}
-	return s.expected.removeIDs(s.directories, failedIDs)
+	return s.expected.removeIDs(s.ListAll(), failedIDs)
 }

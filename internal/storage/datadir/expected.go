@@ -88,6 +88,12 @@ func (s *expectationStore) addEntries(added expectations) (filesVersion uint64) 
 	return s.filesVersion
 }
 
+func (s *expectationStore) listMountPoints() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.merged.MountPoints)
+}
+
 func (s *expectationStore) getRecord(directory *Directory) directoryRecord {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -135,7 +141,7 @@ func (s *expectationStore) compareCopy(directory *Directory, stored stateCopy) (
 
 // loadExpectations merges the copies, and finds those that lack no entry.
 func (s *Set) loadExpectations() error {
-	for _, directory := range s.directories {
+	for _, directory := range s.ListAll() {
 		// A directory that is out of service may be the only one to know that the files of another are outdated.
 		if owner, err := decodeIdentity(directory.getInitialState); directory.IsFailed() && (err != nil || owner.Server != s.ServerID()) {
 			continue
@@ -186,7 +192,7 @@ func (s *Set) RecordFiles(subdirectory Subdirectory, revisions Revisions) {
 
 func (s *Set) writeExpectations(version uint64) {
 	var writes []chan struct{}
-	for _, directory := range s.directories {
+	for _, directory := range s.ListAll() {
 		if directory.IsFailed() || directory.expectedVersion.Load() >= version {
 			continue
 		}

@@ -57,6 +57,12 @@ func (h *hostRecord) enable(token uint64) {
 	h.token = token
 }
 
+func (h *hostRecord) getToken() uint64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.token
+}
+
 func (h *hostRecord) requireVersion(version uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -68,8 +74,8 @@ func (s *Set) getHostFileName(file StateFile) string {
 }
 
 // readHostFile leaves fields unchanged unless the host has an intact copy of file. Its error fails the start.
-func (s *Set) readHostFile(file StateFile, fields any) error {
-	name, stored := s.getHostFileName(file), stateCopy{file: file}
+func (s *Set) readHostFile(name string, file StateFile, fields any) error {
+	stored := stateCopy{file: file}
 	ctx, cancel := context.WithTimeout(context.Background(), hangTimeout)
 	defer cancel()
 	stored.contents, stored.err = wait.CallBlocking(ctx, StallTimeout, func() ([]byte, error) { return s.FS.ReadHostFile(name) })
@@ -85,13 +91,13 @@ func (s *Set) readHostFile(file StateFile, fields any) error {
 // mergeLegacyHostCopy migrates the copy of expectedFile that f728bdf kept on the host.
 func (s *Set) mergeLegacyHostCopy() error {
 	var fields expectations
-	err := s.readHostFile(expectedFile, &fields)
+	err := s.readHostFile(s.getHostFileName(expectedFile), expectedFile, &fields)
 	s.expected.addEntries(fields)
 	return err
 }
 
 func (s *Set) readHostRecord() (stored directorySet, err error) {
-	err = s.readHostFile(hostRecordFile, &stored)
+	err = s.readHostFile(s.getHostFileName(hostRecordFile), hostRecordFile, &stored)
 	done := make(chan struct{})
 	close(done)
 	s.host.latestWrite, s.host.warnings.Interval = &hostWrite{set: stored, done: done}, time.Hour

@@ -108,7 +108,7 @@ func TestSlowDirectoryReturnsToTheRecordOfTheHost(t *testing.T) {
 func TestDirectoryThatFailedWhileRunningIsNotNeededOnAnotherHost(t *testing.T) {
 	fs := memfs.New()
 	set := openSet(t, fs, "/a", "/b")
-	set.directories[0].MarkFailed(syscall.EIO)
+	set.ListAll()[0].MarkFailed(syscall.EIO)
 	set.RecordFiles(Journals, nil)
 	openSet(t, hostWithoutState{fs.Crash()}, "/b")
 	_, err := Open(fs.Crash(), []string{"/a"}, logger)

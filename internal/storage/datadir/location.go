@@ -1,14 +1,13 @@
 package datadir
 
 import (
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/checksum"
 )
 
-// GetLocation returns a nonzero digest of the host name and the paths of the directories. A rollback keeps it, and a
+// GetLocation returns a nonzero digest of the host name and the configured paths. A rollback keeps it, and a
 // copy that can run beside its original has another.
 func (s *Set) GetLocation() uint32 { return s.location }
 
@@ -17,11 +16,9 @@ func (s *Set) computeLocation() error {
 	if err != nil {
 		return err
 	}
-	paths := make([]string, len(s.directories))
-	for index, directory := range s.directories {
-		if paths[index], err = filepath.Abs(directory.Path); err != nil {
-			return err
-		}
+	var paths []string
+	for _, directory := range s.ListAll() {
+		paths = append(paths, directory.absolutePath)
 	}
 	slices.Sort(paths)
 	s.location = max(checksum.Compute([]byte(strings.Join(append(paths, hostName), "\x00"))), 1)

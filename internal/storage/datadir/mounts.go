@@ -16,26 +16,30 @@ const overrideFileName = "allow-unmounted"
 // volumeFilePattern matches the name of a journal, a log or a shard. Its first group is the volume ID.
 var volumeFilePattern = regexp.MustCompile(`^([0-9a-f]{8})(-[0-9a-f]+)*\.(journal|log|shard)$`)
 
-// readMountPoints returns, for each directory, the mount points that its copy of expectedFile lists.
-// It writes nothing, because a directory may be the empty mount point of its disk.
-func (s *Set) readMountPoints() (map[*Directory][]string, error) {
+// expectedMounts lists the mount points that may have to hold a directory.
+type expectedMounts struct {
+	// host and hostErr are the result of ListExpectedMountPoints.
+	host    []string
+	hostErr error
+	// stored has the list in the expectedFile of each directory.
+	stored map[*Directory][]string
+}
+
+// readHostMounts leaves stored empty.
+func (s *Set) readHostMounts() (mounts expectedMounts, err error) {
+	mounts.host, mounts.hostErr = s.FS.ListExpectedMountPoints()
+	return mounts, s.checkMountsError(mounts.hostErr)
+}
+
+func (s *Set) listStoredMountPoints() map[*Directory][]string {
 	mountPoints := map[*Directory][]string{}
-	for _, directory := range s.directories {
-		if err := directory.loadStateFiles(); err != nil {
-			return nil, err
-		}
+	for _, directory := range s.ListAll() {
 		var stored expectations
 		if directory.getInitialState(expectedFile).decodeFields(&stored) == nil {
 			mountPoints[directory] = stored.MountPoints
 		}
 	}
-	return mountPoints, nil
-}
-
-// readHostMountPoints runs outside the operations of the data directories, which a slow host would make look hung.
-func (s *Set) readHostMountPoints() error {
-	s.hostMountPoints, s.hostMountsErr = s.FS.ListExpectedMountPoints()
-	return s.checkMountsError(s.hostMountsErr)
+	return mountPoints
 }
 
 // checkMountsError returns err only if it must end the start.
@@ -50,23 +54,23 @@ func (s *Set) checkMountsError(err error) error {
 
 // checkUnidentified keeps a directory without an identity out of service while the host's list of mount points hangs.
 // Only that list may tell an unmounted disk from a wiped one.
-func (d *Directory) checkUnidentified() error {
-	if !errors.Is(d.set.hostMountsErr, vfs.ErrHostTimeout) {
+func (d *Directory) checkUnidentified(hostErr error) error {
+	if !errors.Is(hostErr, vfs.ErrHostTimeout) {
 		return nil
 	}
 	if names, _ := d.set.FS.ListDirectory(d.Path); slices.Contains(names, identityFile.Name) || slices.Contains(names, overrideFileName) {
 		return nil
 	}
-	return fmt.Errorf("data directory %s has no %s file and may be an unmounted disk: %w", d.Path, identityFile.Name, d.set.hostMountsErr)
+	return fmt.Errorf("data directory %s has no %s file and may be an unmounted disk: %w", d.Path, identityFile.Name, hostErr)
 }
 
 // checkMount tells an unmounted disk from a wiped one. It fails if the host or another directory expects a mount
 // point on the path of d or of a subdirectory that is not mounted. Otherwise it records those that are.
-func (d *Directory) checkMount(storedMountPoints map[*Directory][]string) error {
+func (d *Directory) checkMount(mounts expectedMounts) error {
 	var mountPoints []string
 	var rootMountPoint string
 	for _, subdirectory := range append([]Subdirectory{""}, subdirectories...) {
-		current, expected, err := d.findMountPoints(d.Join(subdirectory, ""), storedMountPoints)
+		current, expected, err := d.findMountPoints(d.Join(subdirectory, ""), mounts)
 		if err != nil {
 			return err
 		}
@@ -77,7 +81,7 @@ func (d *Directory) checkMount(storedMountPoints map[*Directory][]string) error 
 		// A directory that lists the mount point itself holds the data of that disk, as after a copy. A subdirectory has no such list.
 		isCopy := func() bool {
 			if expected == rootMountPoint {
-				return slices.Contains(storedMountPoints[d], expected)
+				return slices.Contains(mounts.stored[d], expected)
 			}
 			names, _ := d.ListFiles(subdirectory)
 			return slices.ContainsFunc(names, volumeFilePattern.MatchString)
@@ -90,7 +94,7 @@ func (d *Directory) checkMount(storedMountPoints map[*Directory][]string) error 
 	for _, mountPoint := range slices.Compact(mountPoints) {
 		d.recordMountPoint(mountPoint)
 	}
-	return nil
+	return d.checkUnidentified(mounts.hostErr)
 }
 
 func (d *Directory) hasOverrideFile() bool {
@@ -99,13 +103,13 @@ func (d *Directory) hasOverrideFile() bool {
 }
 
 // findMountPoints returns the mount point that holds path, and the one that is expected to hold it.
-func (d *Directory) findMountPoints(path string, storedMountPoints map[*Directory][]string) (current, expected string, err error) {
+func (d *Directory) findMountPoints(path string, known expectedMounts) (current, expected string, err error) {
 	mounts, err := d.set.FS.GetMounts(path)
 	if err := d.set.checkMountsError(err); err != nil {
 		return "", "", err
 	}
-	candidates := slices.Clone(d.set.hostMountPoints)
-	for _, mountPoints := range storedMountPoints {
+	candidates := slices.Clone(known.host)
+	for _, mountPoints := range known.stored {
 		candidates = append(candidates, mountPoints...)
 	}
 	return mounts.FindMountPoint(mounts.Mounted), mounts.FindMountPoint(candidates), nil

@@ -112,7 +112,7 @@ func TestUnmountOfASubdirectoryTakesItsDirectoryOutOfService(t *testing.T) {
 		set := openSet(t, fs, "/data")
 
 		fs.SetMounted("/unrelated", false)
-		require.NoError(t, set.directories[0].probe())
+		require.NoError(t, set.ListAll()[0].probe())
 
 		fs.SetMounted(mountPoint, false)
 		set.Inspect()
@@ -127,7 +127,7 @@ func TestNoFileIsCreatedBeforeAnUnmountIsDetected(t *testing.T) {
 		fs, mountPoint := memfs.New(), "/data/"+string(subdirectory)
 		fs.SetMounted(mountPoint, true)
 		set := openSet(t, fs, "/data")
-		path := set.directories[0].Join(subdirectory, volumeFileNames[subdirectory])
+		path := set.ListAll()[0].Join(subdirectory, volumeFileNames[subdirectory])
 		require.NoError(t, vfs.ReplaceFile(set.FS, path, nil))
 
 		fs.SetMounted(mountPoint, false)
@@ -141,7 +141,7 @@ func TestOldCopyUnderAMountPointTakesNoFile(t *testing.T) {
 	parent := t.TempDir()
 	path, copyPath := filepath.Join(parent, "data"), filepath.Join(parent, "copy")
 	set := openSet(t, vfs.OS, path)
-	journalPath := set.directories[0].Join(Journals, volumeFileNames[Journals])
+	journalPath := set.ListAll()[0].Join(Journals, volumeFileNames[Journals])
 	require.NoError(t, vfs.ReplaceFile(set.FS, journalPath, nil))
 	require.NoError(t, os.CopyFS(copyPath, os.DirFS(path)))
 	require.NoError(t, errors.Join(os.Rename(path, filepath.Join(parent, "detached")), os.Rename(copyPath, path)))

@@ -20,12 +20,7 @@ func isOwnerFile(name string) bool { return strings.HasPrefix(name, ownerFilePre
 // It skips a subdirectory that takes no file.
 func (s *Set) claimSubdirectories() error {
 	err := errors.Join(parallel.Map(s.List(), func(d *Directory) error {
-		return d.RunOperation(func() (err error) {
-			for _, subdirectory := range subdirectories {
-				err = errors.Join(err, d.createOwnerFile(subdirectory))
-			}
-			return err
-		})
+		return d.RunOperation(d.createOwnerFiles)
 	})...)
 	if errors.Is(err, errOtherOwner) {
 		return err
@@ -33,8 +28,17 @@ func (s *Set) claimSubdirectories() error {
 	return nil
 }
 
+func (s *Set) getOwnerFileName() string { return ownerFilePrefix + s.ServerID().String() }
+
+func (d *Directory) createOwnerFiles() (err error) {
+	for _, subdirectory := range subdirectories {
+		err = errors.Join(err, d.createOwnerFile(subdirectory))
+	}
+	return err
+}
+
 func (d *Directory) createOwnerFile(subdirectory Subdirectory) error {
-	ownName := ownerFilePrefix + d.set.ServerID().String()
+	ownName := d.set.getOwnerFileName()
 	checkOwners := func() (hasOwnFile bool, err error) {
 		names, err := d.set.FS.ListDirectory(d.Join(subdirectory, ""))
 		if index := slices.IndexFunc(names, func(name string) bool { return isOwnerFile(name) && name != ownName }); index >= 0 {

@@ -19,7 +19,7 @@ func replaceDirectory(t *testing.T, path, replacementPath string) {
 }
 
 func requireOutOfService(t *testing.T, set *Set) {
-	set.directories[0].startProbe()
+	set.ListAll()[0].startProbe()
 	set.probes.Wait()
 	require.Empty(t, set.List())
 	require.NoError(t, set.Close())
@@ -51,7 +51,7 @@ func TestDiskOfAnotherServerKeepsItsIdentity(t *testing.T) {
 func TestDirectoryWithoutASubdirectoryLeavesService(t *testing.T) {
 	for _, subdirectory := range []Subdirectory{Journals, Replicas, Shards} {
 		set := openSet(t, vfs.OS, t.TempDir())
-		require.NoError(t, os.RemoveAll(set.directories[0].Join(subdirectory, "")))
+		require.NoError(t, os.RemoveAll(set.ListAll()[0].Join(subdirectory, "")))
 		requireOutOfService(t, set)
 	}
 }
@@ -60,7 +60,7 @@ func TestRunningServerReplacesADamagedIdentity(t *testing.T) {
 	fs := memfs.New()
 	set := openSet(t, fs, "/a")
 	require.NoError(t, vfs.ReplaceFile(fs, "/a/identity", []byte("damaged")))
-	require.NoError(t, set.directories[0].probe())
+	require.NoError(t, set.ListAll()[0].probe())
 	require.NoError(t, set.RaiseFence(7))
 	require.Equal(t, set.ServerID(), openSet(t, fs.Crash(), "/a").ServerID())
 }

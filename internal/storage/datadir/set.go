@@ -2,19 +2,19 @@
 package datadir
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -27,16 +27,19 @@ type Set struct {
 	// FS is checkedFS.
 	FS vfs.FS
 
-	checkedFS   *CheckedFS
-	directories []*Directory
+	checkedFS *CheckedFS
+	// directories is replaced with changeMutex held. A stored slice is immutable.
+	directories atomic.Pointer[[]*Directory]
 	logger      *slog.Logger
+	// changeMutex serializes the additions, replacements and drains, and guards diskList.
+	changeMutex sync.Mutex
+	diskList    diskList
+	// hostListMutex serializes the writes of the host's diskListFile, which may outlive their callers.
+	hostListMutex sync.Mutex
 	// probes also holds the writes of expectedFile.
 	probes   sync.WaitGroup
 	expected expectationStore
 	host     hostRecord
-	// hostMountPoints and hostMountsErr are the result of ListExpectedMountPoints at the start.
-	hostMountPoints []string
-	hostMountsErr   error
 	// location is constant after Open.
 	location uint32
 	// states maps a StateFile other than expectedFile to its latest contents.
@@ -60,6 +63,8 @@ type Set struct {
 type Options struct {
 	// AcceptsMissingDirectories replaces ErrMissingDirectories by MarkFilesOutdated.
 	AcceptsMissingDirectories bool
+	// LogDirectory takes the logs and journals, and no shards. It is optional.
+	LogDirectory string
 }
 
 // Open is Options.Open with the defaults.
@@ -67,18 +72,22 @@ func Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 	return Options{}.Open(fs, paths, logger)
 }
 
-// Open creates and locks the directories. One that cannot be used, or whose disk is not mounted, is left out of service.
+// Open creates and locks the directories at paths, and those that AddDirectory has recorded. One that cannot be used,
+// or whose disk is not mounted, is left out of service.
 func (o Options) Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, error) {
 	if len(paths) == 0 || slices.Contains(paths, "") {
 		return nil, errors.New("a server needs at least one data directory, and no path may be empty")
 	}
 	checkedFS := &CheckedFS{FS: fs}
 	set := &Set{FS: checkedFS, checkedFS: checkedFS, logger: logger, expected: expectationStore{version: 1, filesVersion: 1}}
-	for _, path := range paths {
-		set.directories = append(set.directories, &Directory{Path: path, Index: len(set.directories), set: set, failed: make(chan struct{})})
+	if err := set.configureDirectories(paths, o.LogDirectory); err != nil {
+		return nil, err
 	}
 	admitDirectories := func() error { return set.admitDirectories(o.AcceptsMissingDirectories) }
-	for _, runStep := range []func() error{set.computeLocation, set.openDirectories, set.loadIdentity, set.checkAliases, set.loadExpectations, admitDirectories, set.claimSubdirectories} {
+	for _, runStep := range []func() error{
+		set.computeLocation, set.openDirectories, set.loadIdentity, func() error { return set.checkAliases(set.List()) }, set.loadExpectations,
+		admitDirectories, set.claimSubdirectories, set.restoreDiskList,
+	} {
 		if err := runStep(); err != nil {
 			return nil, errors.Join(err, set.Close())
 		}
@@ -88,30 +97,57 @@ func (o Options) Open(fs vfs.FS, paths []string, logger *slog.Logger) (*Set, err
 	return set, nil
 }
 
+func (s *Set) configureDirectories(paths []string, logPath string) error {
+	if logPath != "" {
+		paths = append(slices.Clip(paths), logPath)
+	}
+	directories := make([]*Directory, len(paths))
+	for index, path := range paths {
+		absolutePath, err := filepath.Abs(path)
+		if err != nil {
+			return err
+		}
+		isLog := logPath != "" && index == len(paths)-1
+		if isLog && slices.ContainsFunc(directories[:index], func(d *Directory) bool { return d.absolutePath == absolutePath }) {
+			return fmt.Errorf("log directory %s is also a data directory, and must be separate", path)
+		}
+		directories[index] = s.newDirectory(configuration{Path: path, Index: index, IsLog: isLog, absolutePath: absolutePath, isConfigured: true})
+	}
+	s.directories.Store(&directories)
+	return nil
+}
+
 func (s *Set) openDirectories() error {
-	mountPoints, err := s.readMountPoints()
+	// The host is read outside the operations of the directories, which a slow host would make look hung.
+	mounts, err := s.readHostMounts()
 	if err != nil {
 		return err
 	}
-	if err := s.readHostMountPoints(); err != nil {
+	// These steps write nothing, because a directory may be the empty mount point of its disk.
+	if err := errors.Join(parallel.Map(s.ListAll(), (*Directory).loadStateFiles)...); err != nil {
 		return err
 	}
-	for _, directory := range s.directories {
-		err := directory.RunOperation(func() error {
-			if err := directory.checkMount(mountPoints); err != nil {
-				return err
-			}
-			return directory.open()
-		})
-		if errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, errSymbolicLink) || errors.Is(err, errMountPoint) || IsResourceError(err) {
-			return err
-		} else if err != nil {
-			directory.MarkFailed(err)
-		}
-		// The previous owner of the lock may have written since the first read.
-		if err := directory.loadStateFiles(); err != nil {
+	if err := s.loadDiskList(mounts); err != nil {
+		return err
+	}
+	mounts.stored = s.listStoredMountPoints()
+	// A subdirectory may be a view of another, so all exist before the first is listed.
+	for _, runStep := range []func(*Directory) error{func(d *Directory) error { return d.open(mounts) }, (*Directory).prepareSubdirectories} {
+		if err := cmp.Or(parallel.Map(s.List(), func(d *Directory) error { return d.runStartStep(runStep) })...); err != nil {
 			return err
 		}
+	}
+	// The previous owner of a lock may have written since the first read.
+	return errors.Join(parallel.Map(s.ListAll(), (*Directory).loadStateFiles)...)
+}
+
+// runStartStep returns an error that must end the start. Any other takes d out of service.
+func (d *Directory) runStartStep(runStep func(*Directory) error) error {
+	err := d.RunOperation(func() error { return runStep(d) })
+	if errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, errSymbolicLink) || errors.Is(err, errMountPoint) || IsResourceError(err) {
+		return err
+	} else if err != nil {
+		d.MarkFailed(err)
 	}
 	return nil
 }
@@ -126,10 +162,12 @@ func (s *Set) startTask(task func()) (isStarted bool) {
 	return !s.isClosed
 }
 
-// Run probes the directories until ctx ends. A probe finds a device that hangs, and refills the reserve.
+// Run probes the directories, and looks for new disks at the paths of those out of service, until ctx ends. A probe
+// finds a device that hangs, and refills the reserve.
 func (s *Set) Run(ctx context.Context) {
+	s.startTask(func() { s.watchReplacements(ctx) })
 	for isRunning := true; isRunning; isRunning = wait.Sleep(ctx, probeInterval) {
-		for _, directory := range s.directories {
+		for _, directory := range s.ListAll() {
 			directory.startProbe()
 		}
 		s.RecordFiles(Journals, nil) // It repeats the failed writes.
@@ -142,25 +180,20 @@ func (s *Set) Close() error {
 	s.isClosed = true
 	s.mutex.Unlock()
 	s.probes.Wait()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var err error
-	for _, directory := range s.directories {
-		for _, lock := range directory.locks {
-			err = errors.Join(err, lock.Close())
-		}
-	}
-	return err
+	return errors.Join(parallel.Map(s.ListAll(), (*Directory).releaseLocks)...)
 }
+
+// ListAll includes the directories that are failed or drained. The caller must not change the result.
+func (s *Set) ListAll() []*Directory { return *s.directories.Load() }
 
 // List returns the directories in service.
 func (s *Set) List() []*Directory {
-	return slices.DeleteFunc(slices.Clone(s.directories), (*Directory).IsFailed)
+	return slices.DeleteFunc(slices.Clone(s.ListAll()), (*Directory).IsFailed)
 }
 
-// HasFailedDirectory reports whether List omits a directory.
+// HasFailedDirectory reports whether List omits a directory that is not drained.
 func (s *Set) HasFailedDirectory() bool {
-	return slices.ContainsFunc(s.directories, (*Directory).IsFailed)
+	return slices.ContainsFunc(s.ListAll(), func(d *Directory) bool { return d.IsFailed() && !d.IsDrained() })
 }
 
 // WalkFiles calls visit for each file in subdirectory of the directories in service. A failed listing is an error
@@ -192,61 +225,9 @@ func (s *Set) OnFailure(handler func(*Directory)) {
 	s.mutex.Lock()
 	s.failureHandlers = append(s.failureHandlers, handler)
 	s.mutex.Unlock()
-	for _, directory := range s.directories {
+	for _, directory := range s.ListAll() {
 		if directory.IsFailed() {
 			handler(directory)
 		}
 	}
-}
-
-// Choose returns a random directory with room for a file of size bytes, weighted by free space.
-// A stalled or exhausted directory has the lowest weight.
-func (s *Set) Choose(size int64) (*Directory, error) {
-	var chosen *Directory
-	var totalWeight int64
-	for _, directory := range s.List() {
-		directory.RunCheck(func() { directory.ReportError(directory.updateUsage()) })
-		weight := directory.usage.Load().FreeBytes - size
-		if directory.isStalled() || directory.isExhausted.Load() {
-			weight = min(weight, 1)
-		}
-		if weight > 0 {
-			totalWeight += weight
-			if rand.N(totalWeight) < weight {
-				chosen = directory
-			}
-		}
-	}
-	if chosen == nil {
-		return nil, errcode.OutOfSpace.Errorf("no data directory in service has more than %d free bytes", size)
-	}
-	return chosen, nil
-}
-
-// Inspect checks that each directory is still present, and returns its space or its failure.
-func (s *Set) Inspect() []clustermap.DirectoryReport {
-	reports := make([]clustermap.DirectoryReport, len(s.directories))
-	for index, directory := range s.directories {
-		reports[index].Path = directory.Path
-		if failure := directory.failure.Load(); failure != nil {
-			reports[index].Failure = (*failure).Error()
-			continue
-		}
-		// Overlapping slow appends keep a directory stalled, while it fills or is unmounted.
-		if directory.isInspecting.CompareAndSwap(false, true) {
-			directory.RunUntilStalled(func() {
-				defer directory.isInspecting.Store(false)
-				directory.ReportError(errors.Join(directory.updateUsage(), directory.checkPresence()))
-			})
-		}
-		usage := directory.usage.Load()
-		reports[index].CapacityBytes, reports[index].FreeBytes, reports[index].FileSystem = usage.CapacityBytes, usage.FreeBytes, usage.FileSystem
-		if directory.isExhausted.Load() {
-			reports[index].FreeBytes = 0
-		}
-		if directory.hasSpaceError.Swap(false) || directory.isExhausted.Load() {
-			directory.startProbe()
-		}
-	}
-	return reports
 }

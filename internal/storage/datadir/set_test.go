@@ -83,10 +83,10 @@ func TestOnlyAFailedProbeTakesADirectoryOutOfService(t *testing.T) {
 	require.Len(t, set.List(), 2)
 	require.Equal(t, "/failed", <-failedPaths)
 	require.NotEmpty(t, set.Inspect()[2].Failure)
-	chosen, err := set.Choose(1)
+	chosen, err := set.Choose(Shards, 1)
 	require.NoError(t, err)
 	require.Equal(t, "/healthy", chosen.Path)
-	_, err = set.Choose(1 << 62)
+	_, err = set.Choose(Shards, 1<<62)
 	require.ErrorIs(t, err, errcode.OutOfSpace)
 }
 

@@ -29,10 +29,16 @@ func (d *Directory) RunLongOperation(operation func() error) error {
 }
 
 func (d *Directory) waitForOperation(start func(func()) <-chan struct{}, operation func() error) error {
-	if !d.IsFailed() {
+	// The count rises before the check, so a replacement of a failed directory misses no operation.
+	if d.operationCount.Add(1); d.IsFailed() {
+		d.operationCount.Add(-1)
+	} else {
 		var err error
 		select {
-		case <-start(func() { err = operation() }):
+		case <-start(func() {
+			defer d.operationCount.Add(-1)
+			err = operation()
+		}):
 			return err
 		case <-d.failed:
 		}
@@ -49,7 +55,12 @@ func (d *Directory) RunCheck(check func()) {
 
 // RunUntilStalled always starts operation. It waits up to StallTimeout, or not at all if the directory is stalled.
 func (d *Directory) RunUntilStalled(operation func()) {
-	if done := d.startOperation(operation); !d.isStalled() {
+	d.operationCount.Add(1)
+	done := d.startOperation(func() {
+		defer d.operationCount.Add(-1)
+		operation()
+	})
+	if !d.isStalled() {
 		select {
 		case <-done:
 		case <-time.After(StallTimeout):
@@ -61,7 +72,7 @@ func (d *Directory) isStalled() bool { return d.stalledCount.Load() > 0 }
 
 // HasResponsiveDirectory reports whether a directory is in service and not stalled.
 func (s *Set) HasResponsiveDirectory() bool {
-	return slices.ContainsFunc(s.directories, func(d *Directory) bool { return !d.IsFailed() && !d.isStalled() })
+	return slices.ContainsFunc(s.ListAll(), func(d *Directory) bool { return !d.IsFailed() && !d.isStalled() })
 }
 
 // startGoroutine returns a channel that is closed when operation has returned.

@@ -28,7 +28,7 @@ func TestHungDirectoryIsAvoidedAndThenLeavesService(t *testing.T) {
 			synctest.Wait()
 			require.Empty(t, report.Failure)
 			require.Positive(t, report.FreeBytes)
-			chosen, err := set.Choose(1)
+			chosen, err := set.Choose(Shards, 1)
 			require.NoError(t, err)
 			require.Equal(t, "/healthy", chosen.Path)
 		}

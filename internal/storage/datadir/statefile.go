@@ -27,7 +27,7 @@ var (
 	SalvageFile = StateFile{Name: "salvage", Format: fileheader.Format{Magic: "BELLSALV", Version: 1}}
 )
 
-var stateFiles = []StateFile{identityBackupFile, identityFile, expectedFile, PeersFile, SalvageFile}
+var stateFiles = []StateFile{identityBackupFile, identityFile, expectedFile, diskListFile, PeersFile, SalvageFile}
 
 // stateCopy is the result of reading one copy of a state file. It is intact if err is nil.
 type stateCopy struct {
@@ -95,7 +95,7 @@ func (d *Directory) getInitialState(file StateFile) stateCopy {
 // until that package has merged them, because each may hold fields that the others lack.
 func (s *Set) selectStates() {
 	s.initialCopies = map[StateFile][]stateCopy{}
-	for _, directory := range s.directories {
+	for _, directory := range s.ListAll() {
 		for _, file := range []StateFile{PeersFile, SalvageFile} {
 			stored := directory.getInitialState(file)
 			isDuplicate := slices.ContainsFunc(s.initialCopies[file], func(other stateCopy) bool { return bytes.Equal(other.contents, stored.contents) })

@@ -40,7 +40,7 @@ func TestScrubAndProbeRestoreEveryStateFile(t *testing.T) {
 			original := fs.ReadFiles()
 			for _, name := range stateFileNames {
 				if damageFile(fs, "/a/"+name); isProbe {
-					require.NoError(t, set.directories[0].probe())
+					require.NoError(t, set.ListAll()[0].probe())
 				} else {
 					corruptFileCount, err := set.VerifyStateFiles()
 					require.NoError(t, err)
@@ -77,7 +77,7 @@ func TestStateFileOfAnUnknownVersionIsKept(t *testing.T) {
 
 		set.RecordFiles(Journals, Revisions{1: 3})
 		require.NoError(t, errors.Join(set.RaiseFence(8), set.WriteState(PeersFile, struct{}{}), set.WriteState(SalvageFile, struct{}{})))
-		require.ErrorIs(t, set.directories[1].probe(), fileheader.ErrUnsupportedVersion)
+		require.ErrorIs(t, set.ListAll()[1].probe(), fileheader.ErrUnsupportedVersion)
 		require.Equal(t, contents, fs.ReadFiles()[path], name)
 	}
 }
@@ -111,8 +111,8 @@ func TestOpenLeavesOutADirectoryThatHangsAtAnyCall(t *testing.T) {
 			set := openSet(t, fs, "/hung", "/healthy")
 			require.NoError(t, set.WalkFiles(Shards, func(*Directory, string) {}))
 			hasHung = callCount.Load() > callIndex
-			require.Equal(t, hasHung, set.directories[0].IsFailed())
-			require.False(t, set.directories[1].IsFailed())
+			require.Equal(t, hasHung, set.ListAll()[0].IsFailed())
+			require.False(t, set.ListAll()[1].IsFailed())
 		})
 	}
 }

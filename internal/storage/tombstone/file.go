@@ -158,16 +158,24 @@ func (f *journalFile) writeRecords(records []byte, expectedSize int64) (err erro
 
 // replaceContents atomically replaces the file, in another directory if its own is failed or full.
 func (f *journalFile) replaceContents(oldState, state State) (err error) {
-	previous := f.directory
-	if previous != nil && !previous.IsFailed() {
-		if err = f.writeCopy(previous, oldState, state); err == nil {
+	if f.directory != nil && !f.directory.IsFailed() {
+		if err = f.writeCopy(f.directory, oldState, state); err == nil {
 			return nil
 		}
 	}
-	chosen, chooseErr := f.directories.Choose(int64(len(state.Log.Entries) * tombstoneRecordSize))
+	chosen, chooseErr := f.chooseDirectory(state)
 	if chooseErr != nil {
 		return errors.Join(err, chooseErr)
 	}
+	return f.moveContents(chosen, oldState, state)
+}
+
+func (f *journalFile) chooseDirectory(state State) (*datadir.Directory, error) {
+	return f.directories.Choose(datadir.Journals, int64(len(state.Log.Entries)*tombstoneRecordSize))
+}
+
+func (f *journalFile) moveContents(chosen *datadir.Directory, oldState, state State) error {
+	previous := f.directory
 	if err := f.writeCopy(chosen, oldState, state); err != nil {
 		return err
 	}

@@ -207,13 +207,3 @@ func (j *Journal) CountDrops() int {
 	defer j.mutex.RUnlock()
 	return j.dropCount
 }
-
-// leaveFailedDirectory moves the file if its directory is out of service.
-func (j *Journal) leaveFailedDirectory() error {
-	j.writeMutex.Lock()
-	defer j.writeMutex.Unlock()
-	if j.file.directory == nil || !j.file.directory.IsFailed() {
-		return nil
-	}
-	return j.restoreFile()
-}

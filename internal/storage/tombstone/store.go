@@ -14,7 +14,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 )
 
-const maxConcurrentLoads = 8
+// loadsPerDirectory journals are read at once for each directory.
+const loadsPerDirectory = 8
 
 // Store holds the journals of a server. It is safe for concurrent use.
 type Store struct {
@@ -39,7 +40,7 @@ func Open(directories *datadir.Set, logger *slog.Logger) (*Store, error) {
 		}
 	}
 	var loads errgroup.Group
-	loads.SetLimit(maxConcurrentLoads)
+	loads.SetLimit(loadsPerDirectory * len(directories.ListAll()))
 	for volume, locations := range files {
 		revision, isRecorded := revisions[volume]
 		loads.Go(func() error { return store.loadJournal(volume, locations, Expectation{isRecorded, revision}) })
@@ -167,16 +168,6 @@ func (s *Store) ListVolumesInSameDirectory(volume clustermap.VolumeID) (volumes 
 		}
 	}
 	return volumes
-}
-
-// LeaveFailedDirectories rewrites the journals of failed directories in other directories.
-func (s *Store) LeaveFailedDirectories() {
-	for _, journal := range s.List() {
-		if err := journal.leaveFailedDirectory(); err != nil {
-			s.logger.Error("cannot move a journal out of a failed directory", "error", err)
-		}
-	}
-	s.recordRevisions(s.List())
 }
 
 // RecordJournals makes a later loss of journals, or of their latest tombstones, detectable. It waits as datadir.Set.RecordFiles does.

@@ -182,7 +182,7 @@ func TestJournalLeavesAFailedDirectoryAndMergesItsOldCopy(t *testing.T) {
 	})
 	first.ReportError(syscall.EIO)
 	require.Eventually(t, first.IsFailed, time.Minute, time.Millisecond)
-	store.LeaveFailedDirectories()
+	require.NoError(t, store.RelocateJournals(t.Context()))
 	require.Equal(t, "/second", journal.file.directory.Path)
 	require.NoError(t, journal.Append(Update{Placement: newPlacement(2), Tombstones: newTombstones(3, 1)}))
 

@@ -125,6 +125,6 @@ func TestFailureOfADirectorySyncsNoJournalOfAnother(t *testing.T) {
 			assert.False(t, operation == memfs.Sync && path == testPath)
 			return nil
 		})
-		store.LeaveFailedDirectories()
+		require.NoError(t, store.RelocateJournals(t.Context()))
 	})
 }

@@ -1,0 +1,266 @@
+package datadir
+
+import (
+	"context"
+	"encoding/hex"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs/memfs"
+)
+
+func newMountedDisks(t *testing.T, paths ...string) *memfs.FS {
+	fs := memfs.New()
+	for _, path := range paths {
+		require.NoError(t, fs.CreateDirectory(path))
+		fs.SetMounted(path, true)
+	}
+	return fs
+}
+
+// runSet needs a synctest bubble.
+func runSet(t *testing.T, fs vfs.FS, paths ...string) *Set {
+	set := openSet(t, fs, paths...)
+	ctx, cancel := context.WithCancel(t.Context())
+	t.Cleanup(cancel)
+	go set.Run(ctx)
+	synctest.Wait()
+	return set
+}
+
+func listPaths(set *Set) (paths []string) {
+	for _, directory := range set.List() {
+		paths = append(paths, directory.Path)
+	}
+	return paths
+}
+
+// waitForReplacements lets the set notice a change, and check each path twice.
+func waitForReplacements(set *Set) {
+	set.Inspect()
+	time.Sleep(2*replacementInterval + StallTimeout)
+}
+
+func listFilesUnder(fs *memfs.FS, directory string) (paths []string) {
+	for _, path := range fs.ListPaths() {
+		if strings.HasPrefix(path, directory+"/") {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+func drainDirectory(t *testing.T, set *Set, path string) {
+	directory, err := set.Find(path)
+	require.NoError(t, err)
+	require.NoError(t, set.StartDrain(directory))
+	remainingPath, err := set.FinishDrain(directory)
+	require.NoError(t, err)
+	require.Empty(t, remainingPath)
+}
+
+func TestUnmountedDiskStaysOutOfServiceUntilANewOneIsMounted(t *testing.T) {
+	for _, paths := range [][]string{{"/a", "/b"}, {"/a"}} {
+		synctest.Test(t, func(t *testing.T) {
+			fs := newMountedDisks(t, paths...)
+			set := runSet(t, fs, paths...)
+			set.RecordFiles(Journals, Revisions{7: 1})
+			fs.MoveDirectory("/a", "/detached")
+			fs.SetMounted("/a", false)
+			waitForReplacements(set)
+			require.Equal(t, paths[1:], append([]string{}, listPaths(set)...))
+			require.ErrorContains(t, set.ListAll()[0].GetReplacementError(), "is not mounted")
+			_, err := set.AddDirectory("/a")
+			require.ErrorContains(t, err, "is not mounted")
+			require.Empty(t, listFilesUnder(fs, "/a"))
+
+			fs.SetMounted("/a", true)
+			waitForReplacements(set)
+			require.Equal(t, paths, listPaths(set))
+			require.False(t, set.HasFailedDirectory())
+			reopened := openSet(t, fs.Crash(), "/a")
+			require.Equal(t, set.ServerID(), reopened.ServerID())
+			require.Equal(t, Revisions{7: 1}, reopened.ListExpectedFiles(Journals))
+			_, err = Open(fs.Crash(), []string{"/detached"}, logger)
+			require.ErrorIs(t, err, ErrMissingDirectories, "the old disk starts alone")
+		})
+	}
+}
+
+func TestFailedDiskWithFilesIsUnlockedButNotUsedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := newMountedDisks(t, "/a", "/b")
+		set := runSet(t, fs, "/a", "/b")
+		require.NoError(t, vfs.ReplaceFile(fs, "/a/journals/00000007.journal", nil))
+		set.List()[0].MarkFailed(syscall.EIO)
+		waitForReplacements(set)
+		require.Equal(t, []string{"/b"}, listPaths(set))
+		require.ErrorIs(t, set.ListAll()[0].GetReplacementError(), errOwnFiles)
+		_, err := fs.LockDirectory("/a")
+		require.NoError(t, err, "a lock keeps the disk from being unmounted")
+	})
+}
+
+func TestReplacementWaitsForTheOperationsOnTheOldDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs, release := newMountedDisks(t, "/a", "/b"), make(chan struct{})
+		set := runSet(t, fs, "/a", "/b")
+		require.Error(t, set.List()[0].RunOperation(func() error { <-release; return nil }))
+		fs.MoveDirectory("/a", "/detached")
+		waitForReplacements(set)
+		require.Equal(t, []string{"/b"}, listPaths(set))
+		close(release)
+		waitForReplacements(set)
+		require.Equal(t, []string{"/a", "/b"}, listPaths(set))
+	})
+}
+
+func TestAddRefusesUnsuitablePathsAndChangesNothing(t *testing.T) {
+	fs := newMountedDisks(t, "/a", "/home", "/foreign", "/a/nested", "/read-only")
+	require.NoError(t, vfs.ReplaceFile(fs, "/home/notes.txt", nil))
+	require.NoError(t, openSet(t, fs, "/foreign").Close())
+	set := openSet(t, fs, "/a")
+	fs.SetHook(func(operation memfs.Operation, path string) error {
+		if operation == memfs.Create && strings.HasPrefix(path, "/read-only") {
+			return syscall.EROFS
+		}
+		return nil
+	})
+	files := fs.ReadFiles()
+	for path, message := range map[string]string{
+		"": "is relative", "disk": "is relative", "/absent": "create the directory", "/home": "is not empty", "/foreign": "belongs to server",
+		"/a/nested": "is inside", "/read-only": "read-only",
+	} {
+		_, err := set.AddDirectory(path)
+		require.ErrorContains(t, err, message, path)
+	}
+	require.Len(t, set.ListAll(), 1)
+	require.Equal(t, files, fs.ReadFiles())
+}
+
+func TestAddedDirectoryOutlastsEveryConfiguredOne(t *testing.T) {
+	fs := newMountedDisks(t, "/a", "/b", "/c")
+	set := openSet(t, fs, "/a")
+	for _, path := range []string{"/b", "/c", "/c/"} {
+		_, err := set.AddDirectory(path)
+		require.NoError(t, err)
+	}
+	require.Equal(t, []string{"/a", "/b", "/c"}, listPaths(openSet(t, hostWithoutState{fs.Crash()}, "/a")))
+	wiped := fs.Crash()
+	wiped.MoveDirectory("/a", "/detached")
+	require.Equal(t, set.ServerID(), openSet(t, wiped, "/a").ServerID())
+
+	drainDirectory(t, set, "/a")
+	require.Equal(t, []string{"/a/disks"}, listFilesUnder(fs, "/a"))
+	pulled := fs.Crash()
+	pulled.MoveDirectory("/a", "/detached")
+	pulled.SetMounted("/a", false)
+	for _, restarted := range []vfs.FS{fs.Crash(), hostWithoutState{fs.Crash()}, pulled} {
+		reopened := openSet(t, restarted, "/a")
+		require.Equal(t, []string{"/b", "/c"}, listPaths(reopened))
+		require.Equal(t, set.GetLocation(), reopened.GetLocation())
+		require.False(t, reopened.HasFailedDirectory())
+		require.Len(t, reopened.Inspect(), 2)
+	}
+}
+
+func TestUnmountedAddedDirectoryMakesNoNewServerButAWipedOneDoes(t *testing.T) {
+	fs := newMountedDisks(t, "/a", "/b")
+	set := openSet(t, fs, "/a")
+	_, err := set.AddDirectory("/b")
+	require.NoError(t, err)
+	drainDirectory(t, set, "/a")
+	fs = fs.Crash()
+	fs.MoveDirectory("/a", "/detached")
+	fs.MoveDirectory("/b", "/detached")
+	require.Equal(t, []string{"/a"}, listPaths(openSet(t, fs.Crash(), "/a")))
+	fs.SetMounted("/b", false)
+	_, err = Open(fs, []string{"/a"}, logger)
+	require.ErrorIs(t, err, ErrNoUsableDirectory)
+}
+
+func TestDrainedPathIsUsedAgainOnlyWithANewDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := newMountedDisks(t, "/a", "/b")
+		set := runSet(t, fs, "/a", "/b")
+		drainDirectory(t, set, "/a")
+		waitForReplacements(set)
+		fs.MoveDirectory("/a", "/detached")
+		fs.SetMounted("/a", false)
+		waitForReplacements(set)
+		require.Equal(t, []string{"/b"}, listPaths(set))
+		require.False(t, set.HasFailedDirectory())
+		fs.SetMounted("/a", true)
+		waitForReplacements(set)
+		require.Equal(t, []string{"/a", "/b"}, listPaths(set))
+		require.Equal(t, []string{"/a", "/b"}, listPaths(openSet(t, fs.Crash(), "/a", "/b")))
+	})
+}
+
+func TestDrainSurvivesARestartKeepsItsFilesAndCanBeCanceled(t *testing.T) {
+	fs := newMountedDisks(t, "/a", "/b")
+	set := openSet(t, fs, "/a", "/b")
+	require.NoError(t, vfs.ReplaceFile(fs, "/a/shards/file", nil))
+	require.NoError(t, set.StartDrain(set.List()[0]))
+	require.ErrorContains(t, set.StartDrain(set.List()[1]), "no other data directory")
+	fs = fs.Crash()
+	set = openSet(t, fs, "/a", "/b")
+	for range 20 {
+		chosen, err := set.Choose(Journals, 0)
+		require.NoError(t, err)
+		require.Equal(t, "/b", chosen.Path)
+	}
+	remainingPath, err := set.FinishDrain(set.List()[0])
+	require.NoError(t, err)
+	require.Equal(t, "/a/shards/file", remainingPath)
+	_, err = set.AddDirectory("/a")
+	require.NoError(t, err)
+	require.True(t, openSet(t, fs.Crash(), "/a", "/b").List()[0].Accepts(Shards))
+}
+
+func TestFailedDirectoryThatWasGivenUpCanReturnWithItsFiles(t *testing.T) {
+	fs := newMountedDisks(t, "/a", "/b")
+	set := openSet(t, fs, "/a", "/b")
+	require.NoError(t, vfs.ReplaceFile(fs, "/a/shards/file", nil))
+	failed := set.List()[0]
+	failed.MarkFailed(syscall.EIO)
+	require.NoError(t, set.StartDrain(failed))
+	require.False(t, set.HasFailedDirectory())
+	require.Equal(t, []string{"/b"}, listPaths(openSet(t, fs.Crash(), "/a", "/b")))
+	_, err := set.AddDirectory("/a")
+	require.ErrorIs(t, err, errOwnFiles)
+	require.Equal(t, []string{"/a", "/b"}, listPaths(openSet(t, fs.Crash(), "/a", "/b")))
+}
+
+func TestLogDirectoryTakesLogsAndJournalsWhileItIsInService(t *testing.T) {
+	set, err := Options{LogDirectory: "/log"}.Open(memfs.New(), []string{"/a"}, logger)
+	require.NoError(t, err)
+	requireChoices := func(expectedPaths map[Subdirectory]string) {
+		for range 20 {
+			for subdirectory, path := range expectedPaths {
+				chosen, err := set.Choose(subdirectory, 1)
+				require.NoError(t, err)
+				require.Equal(t, path, chosen.Path)
+			}
+		}
+	}
+	requireChoices(map[Subdirectory]string{Journals: "/log", Replicas: "/log", Shards: "/a"})
+	require.True(t, set.List()[0].IsMisplaced())
+	set.GetLogDirectory().MarkFailed(syscall.EIO)
+	requireChoices(map[Subdirectory]string{Journals: "/a", Replicas: "/a", Shards: "/a"})
+	require.False(t, set.List()[0].IsMisplaced())
+	_, err = Options{LogDirectory: "/a/"}.Open(memfs.New(), []string{"/a"}, logger)
+	require.ErrorContains(t, err, "also a data directory")
+}
+
+func TestDiskListFormatIsStable(t *testing.T) {
+	encoded, err := diskListFile.Format.Encode(diskList{Server: 5, Entries: map[string]diskEntry{"/a": {State: diskDrained, Version: 2}}})
+	require.NoError(t, err)
+	require.Equal(t, "42454c4c4449534b"+"00000001"+"0000000d"+"a2010502a1622f61"+"a201030202", hex.EncodeToString(encoded[:len(encoded)-4]))
+}
