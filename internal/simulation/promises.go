@@ -7,10 +7,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 )
-
-// rangeBytes stands for the content of every range.
-var rangeBytes = []byte{0}
 
 // history is what the checks know beyond the state of the servers.
 type history struct {
@@ -22,7 +20,7 @@ type history struct {
 	// generations holds the generation of every placement that a leader has committed.
 	generations []clustermap.Generation
 	// staleRanges holds, by photo, every range that a server would have returned since its delete.
-	staleRanges [maxPhotoCount][]reconstruct.Range
+	staleRanges [maxPhotoCount][]protocol.Witness
 	// needsUploadCheck is set by each change that checkUploads depends on.
 	needsUploadCheck bool
 	// hasWrongPlacements ends the checks after each event.
@@ -65,21 +63,19 @@ func (s *server) checkDeletes() {
 	for _, file := range s.disk.shards {
 		epoch := s.member.GetStatus(volumeID).GetMemberEpoch(s.id, file.shardIndex)
 		for key := range (missing & file.photos).listKeys() {
-			s.checkReconstruction(key, reconstruct.Range{ShardIndex: file.shardIndex, MemberEpoch: epoch, Bytes: rangeBytes})
+			s.checkReconstruction(key, protocol.Witness{ShardIndex: file.shardIndex, MemberEpoch: epoch})
 		}
 	}
 }
 
-// checkReconstruction plays a reader without a lease that keeps every range that it can ever get.
-func (s *simulation) checkReconstruction(key photoid.Key, received reconstruct.Range) {
+// checkReconstruction plays a coordinator that sends no poll, and that keeps every range that it can ever get.
+func (s *simulation) checkReconstruction(key photoid.Key, received protocol.Witness) {
 	ranges := &s.history.staleRanges[key]
-	if slices.ContainsFunc(*ranges, func(known reconstruct.Range) bool {
-		return known.ShardIndex == received.ShardIndex && known.MemberEpoch == received.MemberEpoch
-	}) {
+	if slices.Contains(*ranges, received) {
 		return
 	}
 	*ranges = append(*ranges, received)
-	if _, count := reconstruct.SelectRanges(*ranges, false); count >= clustermap.DataShardCount {
+	if reconstruct.CountWitnessSlots(*ranges) >= clustermap.ReadQuorumSize {
 		s.reportViolation(ReturnedDelete, "photo %d can be reconstructed from the ranges %v", key, *ranges)
 	}
 }

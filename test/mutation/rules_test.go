@@ -29,8 +29,8 @@ var leaseRules = []rule{
 	{"equal digests are a grant only after the catch-up", "six-old-disks", assumeFalse("rules/readbarrier/answer.go", "!l.volume.isCaughtUp")},
 	{"a member vouches for a range only after its catch-up", "six-old-disks", replaceValue("rules/readbarrier/member.go", "s.IsCaughtUp", "s.Placement != nil && s.Placement.HasMember(self)")},
 	{"a member vouches only for the shard of its slot", "ten-shards-on-one-member", assumeTrue("rules/readbarrier/member.go", "heldSlot == slot")},
-	{"a reconstruction without a lease uses only members", "six-former-members", assumeTrue("router/reconstruct/ranges.go", "if «hasLease» {")},
-	{"a reconstruction without a lease uses one epoch", "six-former-members", replaceValue("router/reconstruct/ranges.go", "epoch == candidate.MemberEpoch", "epoch != clustermap.Epoch{}")},
+	{"only members are witnesses of a reconstruction", "six-former-members", assumeFalse("router/reconstruct/witnesses.go", "candidate.MemberEpoch == (clustermap.Epoch{})")},
+	{"the witnesses of a reconstruction have one epoch", "six-former-members", replaceValue("router/reconstruct/witnesses.go", "witness.MemberEpoch == candidate.MemberEpoch", "witness.MemberEpoch != clustermap.Epoch{}")},
 }
 
 const isOlderEpoch = "l.volume.Placement.Epoch.IsAfter(delta.Epoch)"
