@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
@@ -64,6 +65,7 @@ type photoAPI struct {
 	photoHeaders http.Header
 	durations    *prometheus.HistogramVec
 	errorCounts  *prometheus.CounterVec
+	requestLog   *requesttrace.Log
 }
 
 // Register adds the photo API to mux.
@@ -73,6 +75,7 @@ func Register(mux *http.ServeMux, config Config) {
 	api := &photoAPI{
 		Config:       config,
 		photoHeaders: buildPhotoHeaders(config),
+		requestLog:   requesttrace.NewLog(config.Logger, "request"),
 		durations: metrics.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "bellstore_http_request_duration_seconds",
 			Help:    "Duration of photo API requests, including the transfer.",
@@ -103,23 +106,23 @@ func Register(mux *http.ServeMux, config Config) {
 	rejectOtherMethods(mux, placementPath, "GET, HEAD")
 }
 
-// wrapHandler adds authorization, metrics and error responses to handle, which must not fail after it has written.
-func (a *photoAPI) wrapHandler(operation string, scope auth.Scope, handle func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+// wrapHandler adds authorization, metrics, a trace and error responses to handle, which must not fail after it has written.
+func (a *photoAPI) wrapHandler(operation string, scope auth.Scope, handle func(*exchange) error) http.HandlerFunc {
 	duration := a.durations.WithLabelValues(operation)
 	return func(writer http.ResponseWriter, request *http.Request) {
-		startTime := time.Now()
+		startTime, e := time.Now(), startExchange(writer, request)
 		defer func() { duration.Observe(time.Since(startTime).Seconds()) }()
 		err := a.Authorize(request, scope)
 		if err == nil {
-			err = handle(writer, request)
+			err = handle(e)
 		}
 		if err == nil {
+			a.logExchange(e, operation, nil)
 			return
 		}
+		e.setServerTiming()
+		a.logExchange(e, operation, err)
 		code := errcode.Classify(err)
-		if code == errcode.Internal {
-			a.Logger.Error("HTTP request failed", "operation", operation, "error", err)
-		}
 		a.errorCounts.WithLabelValues(operation, string(code)).Inc()
 		if operation == readOperation && a.OnReadError != nil {
 			a.OnReadError(time.Since(startTime), err)
@@ -139,41 +142,43 @@ func trimExtension(name string) string {
 	return name
 }
 
-func withPhotoID(handle func(http.ResponseWriter, *http.Request, photoid.ID) error) func(http.ResponseWriter, *http.Request) error {
-	return func(writer http.ResponseWriter, request *http.Request) error {
-		id, err := photoid.Parse(trimExtension(request.PathValue("id")))
+func withPhotoID(handle func(*exchange, photoid.ID) error) func(*exchange) error {
+	return func(e *exchange) error {
+		id, err := photoid.Parse(trimExtension(e.request.PathValue("id")))
 		if err != nil {
 			return err
 		}
-		return handle(writer, request, id)
+		e.volume = id.Volume
+		return handle(e, id)
 	}
 }
 
 // callStore runs call with the default timeout, which does not include the transfer to or from the client.
-func callStore(ctx context.Context, call func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, admission.DefaultTimeout)
+func (e *exchange) callStore(call func(context.Context) error) error {
+	defer e.setServerTiming()
+	ctx, cancel := context.WithTimeout(requesttrace.NewContext(e.request.Context(), e.trace), admission.DefaultTimeout)
 	defer cancel()
 	return call(router.WithDeferredCancellation(ctx))
 }
 
 // admitCall is callStore in a slot of class.
-func (a *photoAPI) admitCall(ctx context.Context, class admission.Class, call func(context.Context) error) error {
-	slot, err := a.Admission.Admit(ctx, class)
+func (a *photoAPI) admitCall(e *exchange, class admission.Class, call func(context.Context) error) error {
+	slot, err := a.Admission.Admit(e.request.Context(), class)
 	if err != nil {
 		return err
 	}
 	defer slot.Release()
-	return callStore(ctx, call)
+	return e.callStore(call)
 }
 
-func (a *photoAPI) handleLocate(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
+func (a *photoAPI) handleLocate(e *exchange, id photoid.ID) error {
 	var placement *router.Placement
-	err := a.admitCall(request.Context(), admission.RoutedLookup, func(ctx context.Context) (err error) {
+	err := a.admitCall(e, admission.RoutedLookup, func(ctx context.Context) (err error) {
 		placement, err = a.Store.Locate(ctx, id)
 		return err
 	})
 	if err == nil {
-		WriteJSON(writer, http.StatusOK, placement)
+		WriteJSON(e.writer, http.StatusOK, placement)
 	}
 	return err
 }

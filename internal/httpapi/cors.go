@@ -44,7 +44,7 @@ func AllowOrigins(handler http.Handler, origins []string) http.Handler {
 		AllowedOrigins: origins,
 		AllowedMethods: []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodDelete},
 		AllowedHeaders: []string{"*"},
-		ExposedHeaders: []string{"Accept-Ranges", "Content-Range", "ETag", "Location", "Retry-After"},
+		ExposedHeaders: []string{"Accept-Ranges", "Content-Range", "ETag", "Location", "Retry-After", requestIDHeader, serverTimingHeader},
 		MaxAge:         preflightMaxAgeSeconds,
 	}).Handler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// By these fields, a node without a key refuses the uploads and deletes of other origins. Only a named one is exempt.

@@ -54,19 +54,20 @@ type deleteResult struct {
 	Message string `json:"message,omitempty"`
 }
 
-func (a *photoAPI) handleDelete(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
-	errs, err := a.deletePhotos(request, []photoid.ID{id})
+func (a *photoAPI) handleDelete(e *exchange, id photoid.ID) error {
+	errs, err := a.deletePhotos(e, []photoid.ID{id})
 	if err != nil {
 		return err
 	}
 	if errs[0] == nil {
-		writer.WriteHeader(http.StatusNoContent)
+		e.writer.WriteHeader(http.StatusNoContent)
 	}
 	return errs[0]
 }
 
-func (a *photoAPI) handleDeletes(writer http.ResponseWriter, request *http.Request) error {
-	texts, err := readDeletesRequest(writer, request)
+func (a *photoAPI) handleDeletes(e *exchange) error {
+	texts, err := readDeletesRequest(e.writer, e.request)
+	e.trace.Restart()
 	if err != nil {
 		return err
 	}
@@ -80,23 +81,23 @@ func (a *photoAPI) handleDeletes(writer http.ResponseWriter, request *http.Reque
 			ids, indexes = append(ids, id), append(indexes, index)
 		}
 	}
-	errs, err := a.deletePhotos(request, ids)
+	errs, err := a.deletePhotos(e, ids)
 	if err != nil {
 		return err
 	}
 	for position, index := range indexes {
 		results[index] = newDeleteResult(texts[index], errs[position])
 	}
-	WriteJSON(writer, http.StatusOK, deletesResponse{results})
+	WriteJSON(e.writer, http.StatusOK, deletesResponse{results})
 	return nil
 }
 
 // deletePhotos returns a result for each of ids, or one error if it has started no delete.
-func (a *photoAPI) deletePhotos(request *http.Request, ids []photoid.ID) (errs []error, err error) {
-	if err := deleteFieldRules.checkHeader(request.Header); err != nil {
+func (a *photoAPI) deletePhotos(e *exchange, ids []photoid.ID) (errs []error, err error) {
+	if err := deleteFieldRules.checkHeader(e.request.Header); err != nil {
 		return nil, err
 	}
-	err = a.admitCall(request.Context(), admission.RoutedDelete, func(ctx context.Context) error {
+	err = a.admitCall(e, admission.RoutedDelete, func(ctx context.Context) error {
 		errs = a.Store.DeleteBatch(ctx, ids)
 		return nil
 	})

@@ -39,12 +39,13 @@ func buildPhotoHeaders(config Config) http.Header {
 
 // handleRead asks the store for every request, so that no response confirms a deleted photo. A response
 // without a body needs only the needle header. For a range, the whole photo is verified.
-func (a *photoAPI) handleRead(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
+func (a *photoAPI) handleRead(e *exchange, id photoid.ID) error {
+	request := e.request
 	if request.Method != http.MethodHead && request.Header["If-None-Match"] == nil {
-		return a.servePhoto(writer, request, id)
+		return a.servePhoto(e, id)
 	}
 	var header needle.Header
-	err := callStore(request.Context(), func(ctx context.Context) (err error) {
+	err := e.callStore(func(ctx context.Context) (err error) {
 		header, err = a.Store.ReadHeader(ctx, id)
 		return err
 	})
@@ -52,9 +53,9 @@ func (a *photoAPI) handleRead(writer http.ResponseWriter, request *http.Request,
 		return err
 	}
 	if request.Method != http.MethodHead && !isCachedByCaller(request, header) {
-		return a.servePhoto(writer, request, id)
+		return a.servePhoto(e, id)
 	}
-	a.writePhoto(writer, request, header, nil)
+	a.writePhoto(e.writer, request, header, nil)
 	return nil
 }
 
@@ -68,11 +69,11 @@ func isCachedByCaller(request *http.Request, photo needle.Header) bool {
 	return condition == "*" || strings.TrimPrefix(condition, "W/") == formatETag(photo)
 }
 
-func (a *photoAPI) servePhoto(writer http.ResponseWriter, request *http.Request, id photoid.ID) error {
-	reservation := a.Admission.NewReservation(admission.DownloadPool)
+func (a *photoAPI) servePhoto(e *exchange, id photoid.ID) error {
+	request, reservation := e.request, a.Admission.NewReservation(admission.DownloadPool)
 	defer reservation.Release()
 	var photo *router.Photo
-	err := callStore(request.Context(), func(ctx context.Context) error {
+	err := e.callStore(func(ctx context.Context) error {
 		return reservation.RunCharged(ctx, func(ctx context.Context) (err error) {
 			photo, err = a.Store.Read(ctx, id)
 			return err
@@ -88,7 +89,7 @@ func (a *photoAPI) servePhoto(writer http.ResponseWriter, request *http.Request,
 	if err := reservation.GrowTo(request.Context(), int64(len(photo.Content))); err != nil {
 		return err
 	}
-	a.writePhoto(StartDownload(writer, reservation), request, needle.Header{ID: id, ContentSize: uint32(len(photo.Content)), ContentType: photo.ContentType}, photo.Content)
+	a.writePhoto(StartDownload(e.writer, reservation), request, needle.Header{ID: id, ContentSize: uint32(len(photo.Content)), ContentType: photo.ContentType}, photo.Content)
 	return nil
 }
 

@@ -38,24 +38,25 @@ type upload struct {
 }
 
 // handleUpload calls the Store only after the whole request has arrived, so an interrupted upload stores nothing.
-func (a *photoAPI) handleUpload(writer http.ResponseWriter, request *http.Request) error {
+func (a *photoAPI) handleUpload(e *exchange) error {
 	photo := &upload{maxSize: a.MaxPhotoSize, reservation: a.Admission.NewReservation(admission.UploadPool)}
 	defer photo.release()
-	readErr := photo.readRequest(writer, request)
+	readErr := photo.readRequest(e.writer, e.request)
+	e.trace.Restart()
 	// An eviction interrupts the read with a timeout, which is not the client's error.
 	if err := cmp.Or(photo.reservation.FinishTransfer(), readErr); err != nil {
 		return photo.classifyReadError(err)
 	}
 	var id photoid.ID
-	err := callStore(request.Context(), func(ctx context.Context) (err error) {
+	err := e.callStore(func(ctx context.Context) (err error) {
 		id, err = a.Store.Upload(ctx, photo.content.Bytes, photo.contentType)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	writer.Header().Set("Location", photosPath+"/"+id.String())
-	WriteJSON(writer, http.StatusCreated, uploadResponse{ID: id.String(), Size: len(photo.content.Bytes)})
+	e.writer.Header().Set("Location", photosPath+"/"+id.String())
+	WriteJSON(e.writer, http.StatusCreated, uploadResponse{ID: id.String(), Size: len(photo.content.Bytes)})
 	return nil
 }
 

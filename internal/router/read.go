@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
@@ -129,7 +130,7 @@ func (s *sharedState) getMeanSize() int { return int(s.meanSize.Load()) }
 // runAttempt returns a verified photo.
 func (o readOperation) runAttempt(ctx context.Context, started *readAttempt, route readState) (result reply, err error) {
 	result.placement = route.view.Placement
-	request := &protocol.ReadRequest{ID: o.id, IsHeaderOnly: o.isHeaderOnly, MaxDuration: started.MaxDuration}
+	request := &protocol.ReadRequest{ID: o.id, RequestID: requesttrace.FromContext(ctx).GetID(), IsHeaderOnly: o.isHeaderOnly, MaxDuration: started.MaxDuration}
 	if started.IsHedge {
 		if o.hedgeCount.Add(1); route.recordSize == 0 {
 			request.MaxRecordSize = attempt.MaxCost / clustermap.DataShardCount

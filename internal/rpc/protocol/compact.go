@@ -3,6 +3,7 @@ package protocol
 import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
@@ -24,7 +25,7 @@ func codePeer(c *transport.FieldCoder, peer *transport.Peer) {
 // CodeFields encodes or decodes r.
 func (r *ReadRequest) CodeFields(c *transport.FieldCoder) {
 	codePhotoID(c, &r.ID)
-	transport.CodeInteger(c, new(int64)) // Reserved: sent as zero, and ignored.
+	transport.CodeInteger(c, &r.RequestID)
 	transport.CodeInteger(c, &r.MaxDuration)
 	transport.CodeInteger(c, &r.MaxRecordSize)
 	c.CodeFlags(&r.Reconstruct, &r.MayDecline, &r.IsHeaderOnly)
@@ -38,6 +39,14 @@ func (r *ReadResponse) CodeFields(c *transport.FieldCoder) {
 	transport.CodeInteger(c, &r.VolumeCount)
 	c.CodeFlags(&r.IsPopular)
 	transport.CodeList(c, &r.LatePeers, transport.CodeInteger)
+	transport.CodeOptional(c, &r.Timing, codeTiming)
+}
+
+func codeTiming(c *transport.FieldCoder, timing *requesttrace.Timing) {
+	transport.CodeInteger(c, &timing.Queue)
+	transport.CodeInteger(c, &timing.Barrier)
+	transport.CodeInteger(c, &timing.Disk)
+	transport.CodeInteger(c, &timing.Reconstruction)
 }
 
 // CodeFields encodes or decodes r.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -41,6 +42,8 @@ type PhotoRequest struct {
 // ReadRequest asks for one photo.
 type ReadRequest struct {
 	ID photoid.ID
+	// RequestID, if it is set, appears in the server's log, and asks for ReadResponse.Timing.
+	RequestID requesttrace.ID
 	// Reconstruct asks a member that lacks the photo to act as its reconstruction coordinator.
 	Reconstruct bool
 	// KnownSources lists the owners and replicas that the caller has tried or skipped. A coordinator
@@ -69,7 +72,12 @@ type ReadResponse struct {
 	IsPopular bool
 	// LatePeers lists servers that have yet to answer a poll. The caller may probe them before it needs them.
 	LatePeers []clustermap.ServerID
+	// Timing is nil unless ReadRequest.RequestID is set, because a reader that sends none refuses surplus bytes.
+	Timing *requesttrace.Timing
 }
+
+// GetTiming lets the transport add r.Timing to the trace of the call.
+func (r *ReadResponse) GetTiming() *requesttrace.Timing { return r.Timing }
 
 // UploadRequest precedes the content of a photo.
 type UploadRequest struct {

@@ -67,6 +67,16 @@ func CodeList[Element any](c *FieldCoder, list *[]Element, codeElement func(*Fie
 	}
 }
 
+// CodeOptional codes *value, unless it is nil, as the last field of a message.
+func CodeOptional[Value any](c *FieldCoder, value **Value, codeValue func(*FieldCoder, *Value)) {
+	if c.isDecoding && len(c.encoded) > 0 {
+		*value = new(Value)
+	}
+	if *value != nil {
+		codeValue(c, *value)
+	}
+}
+
 // codeLength never decodes more than the number of unread bytes.
 func (c *FieldCoder) codeLength(length int) int {
 	if CodeInteger(c, &length); c.isDecoding && uint(length) > uint(len(c.encoded)) {

@@ -8,6 +8,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
@@ -126,8 +127,15 @@ func (m Method[Request, Response]) CallWithBody(ctx context.Context, client *Cli
 		methodID: m.ID, methodName: m.Name, isUrgent: m.IsUrgent, isPrompt: m.IsPrompt, skipsFailureMark: m.SkipsFailureMark,
 		negotiatesCluster: m.NegotiatesCluster, peer: peer, request: request, body: body, response: response,
 	}
+	traced := requesttrace.FromContext(ctx).StartCall(m.Name, peer.Address)
 	if err := client.executeCall(ctx, &call); err != nil {
+		traced.Finish(nil, err)
 		return nil, nil, err
 	}
+	var timing *requesttrace.Timing
+	if timed, isTimed := any(response).(interface{ GetTiming() *requesttrace.Timing }); isTimed {
+		timing = timed.GetTiming()
+	}
+	traced.Finish(timing, nil)
 	return response, call.replyBody, nil
 }

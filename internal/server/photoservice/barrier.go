@@ -3,9 +3,13 @@ package photoservice
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
 // photoRead is the state of one read. One goroutine uses it.
@@ -18,6 +22,15 @@ type photoRead struct {
 	hasPassedBarrier bool
 	// hasRequestedRanges is set by this read's own reconstruction, and isVetoed if one of its sources has a tombstone.
 	hasRequestedRanges, isVetoed bool
+
+	// The other fields explain a slow read.
+	timing requesttrace.Timing
+	// file holds the server's own copy.
+	file vfs.File
+	// sourceTrace has the calls of this read's own reconstruction.
+	sourceTrace *requesttrace.Trace
+	// awaitedPeers had not answered when a slow or failed barrier ended.
+	awaitedPeers []clustermap.ServerID
 }
 
 // findRecord is the one entry to every path that returns a photo. It reads the disk or the sources while the barrier
@@ -61,7 +74,11 @@ func (r *photoRead) startBarrier() {}
 func (r *photoRead) passBarrier(ctx context.Context) (barrierErr error) {
 	id := r.request.ID
 	if !r.hasPassedBarrier {
+		startTime := time.Now()
 		barrierErr = r.members.WaitForBarrier(ctx, id.Volume)
+		if r.timing.Barrier = time.Since(startTime); barrierErr != nil || r.timing.Barrier >= requesttrace.SlowDuration/4 {
+			r.awaitedPeers = r.members.ListLatePeers()
+		}
 	}
 	if err := r.checkJournal(id); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/router/attempt"
 	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
@@ -42,7 +43,9 @@ func (r *photoRead) coordinateRead(ctx context.Context, view resolver.View) (*bu
 	if contents, err := r.readVerifiedCopy(ctx, view.Placement); err == nil {
 		return contents, nil
 	}
+	lookupTime := time.Now()
 	location, err := r.findNeedle(ctx, id, view)
+	addElapsedTime(&r.timing.Disk, lookupTime)
 	fetch := reconstruct.Request{ID: id, View: view, Location: location}
 	if err == nil {
 		err = r.admitFetch(ctx, fetch)
@@ -50,6 +53,7 @@ func (r *photoRead) coordinateRead(ctx context.Context, view resolver.View) (*bu
 	if err != nil {
 		return nil, err
 	}
+	defer addElapsedTime(&r.timing.Reconstruction, time.Now())
 	loaded, err := r.cache.loadRecord(ctx, id, r.startBarrier, func() (loadedRecord, error) {
 		defer r.fetchCount.Add(-1)
 		if r.fetchCount.Add(1) > 1 && request.MayDecline {
@@ -98,6 +102,7 @@ func (r *photoRead) reconstructAsBarrier(ctx context.Context, barrierErr error) 
 	if err := r.admitFetch(ctx, fetch); err != nil {
 		return nil, err
 	}
+	defer addElapsedTime(&r.timing.Reconstruction, time.Now())
 	loaded, err := r.reconstructRecord(ctx, fetch)
 	if errors.Is(err, errcode.Unavailable) || err == nil && !loaded.isBarrier {
 		loaded.contents.Release()
@@ -135,20 +140,23 @@ func (r *photoRead) fetchRecord(request reconstruct.Request) (loaded loadedRecor
 }
 
 // admitTransfer bounds the concurrency, the memory and the time of receiving copyCount ranges, which hold memorySize bytes.
-func (s *Service) admitTransfer(ctx context.Context, request reconstruct.Request, copyCount, memorySize int64) (_ context.Context, finish func(), err error) {
+func (r *photoRead) admitTransfer(ctx context.Context, request reconstruct.Request, copyCount, memorySize int64) (_ context.Context, finish func(), err error) {
 	// The memory comes first, so that large photos that wait for it hold no slots.
-	reservation := s.node.Admission.NewReservation(reconstruct.GetMemoryPool(int(request.Location.RecordSize)))
+	reservation := r.node.Admission.NewReservation(reconstruct.GetMemoryPool(int(request.Location.RecordSize)))
 	if err := reservation.GrowTo(ctx, memorySize); err != nil {
 		// The server's own reader must not take this for its own lack of memory: another coordinator may succeed.
 		return nil, nil, errcode.Overloaded.Errorf("reconstruct needle %s: %v", request.ID.Redacted(), err)
 	}
-	slot, err := s.node.Admission.Admit(ctx, admission.Reconstruction)
+	slot, err := r.node.Admission.Admit(ctx, admission.Reconstruction)
 	if err != nil {
 		reservation.Release()
 		return nil, nil, err
 	}
 	size := int64(request.Location.RecordSize) * copyCount
-	ctx, cancel := context.WithTimeout(ctx, minTransferTimeout+time.Duration(size/admission.MinTransferRate)*time.Second)
+	if r.sourceTrace == nil {
+		r.sourceTrace = requesttrace.New()
+	}
+	ctx, cancel := context.WithTimeout(requesttrace.NewContext(ctx, r.sourceTrace), minTransferTimeout+time.Duration(size/admission.MinTransferRate)*time.Second)
 	return ctx, func() { cancel(); slot.Release(); reservation.Release() }, nil
 }
 
@@ -168,24 +176,24 @@ func (r *photoRead) reconstructRecord(ctx context.Context, request reconstruct.R
 
 // fetchFromReplicas serves the bytes of a replica that cannot answer reads itself, because it fails
 // its barriers or is no longer a member, or that the caller cannot reach.
-func (s *Service) fetchFromReplicas(request reconstruct.Request) (*buffer.Buffer, error) {
-	ctx, finish, err := s.admitTransfer(s.ctx, request, clustermap.ReplicaCount, clustermap.ReplicaCount*int64(request.Location.RecordSize))
+func (r *photoRead) fetchFromReplicas(request reconstruct.Request) (*buffer.Buffer, error) {
+	ctx, finish, err := r.admitTransfer(r.ctx, request, clustermap.ReplicaCount, clustermap.ReplicaCount*int64(request.Location.RecordSize))
 	if err != nil {
 		return nil, err
 	}
 	defer finish()
 	replicas := slices.DeleteFunc(request.View.ListReplicas(), func(peer transport.Peer) bool {
-		return peer.ID == s.node.ID || s.node.Client.Peers.IsSilent(peer.Address)
+		return peer.ID == r.node.ID || r.node.Client.Peers.IsSilent(peer.Address)
 	})
 	fetchNeedle := func(ctx context.Context, peer transport.Peer, transfer *peertable.Transfer) (*buffer.Buffer, error) {
-		_, contents, err := protocol.FetchNeedle.CallWithBody(ctx, s.node.Client, peer, &protocol.FetchNeedleRequest{ID: request.ID}, transport.Body{ReplyTransfer: transfer})
+		_, contents, err := protocol.FetchNeedle.CallWithBody(ctx, r.node.Client, peer, &protocol.FetchNeedleRequest{ID: request.ID}, transport.Body{ReplyTransfer: transfer})
 		if err != nil {
 			return nil, err
 		}
-		s.traffic.shardReadBytes.Add(float64(len(contents.Bytes)))
+		r.traffic.shardReadBytes.Add(float64(len(contents.Bytes)))
 		return verifyContents(request.ID, contents)
 	}
-	for contents, err := range attempt.FanOut(ctx, s.reader.Planner(), slices.Values(replicas), int(request.Location.RecordSize), fetchNeedle) {
+	for contents, err := range attempt.FanOut(ctx, r.reader.Planner(), slices.Values(replicas), int(request.Location.RecordSize), fetchNeedle) {
 		if err == nil {
 			return contents, nil
 		}

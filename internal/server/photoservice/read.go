@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
@@ -33,7 +34,8 @@ func (r record) getSize() int64 {
 
 // HandleRead is the handler of protocol.Read.
 func (s *Service) HandleRead(ctx context.Context, call *transport.Call, request *protocol.ReadRequest) (*protocol.ReadResponse, error) {
-	found, err := s.admitRead(ctx, call, request)
+	read := &photoRead{Service: s, request: request, timing: requesttrace.Timing{Queue: call.QueueDelay}}
+	found, err := read.admitRead(ctx, call)
 	if err != nil {
 		return nil, err
 	}
@@ -41,33 +43,39 @@ func (s *Service) HandleRead(ctx context.Context, call *transport.Call, request 
 		call.Reply.Parts, call.Reply.Release = [][]byte{found.contents.Bytes}, found.contents.Release
 	}
 	isPopular := request.Reconstruct || !request.IsHeaderOnly && s.popularity.recordRead(request.ID)
-	return &protocol.ReadResponse{
+	response := &protocol.ReadResponse{
 		MapCursor: s.node.Map.Cursor(), VolumeCount: s.node.Map.CountVolumes(), IsPopular: isPopular && s.cache.canRetain(found.getSize()),
 		LatePeers: s.members.ListLatePeers(),
-	}, nil
+	}
+	if request.RequestID.IsSet() {
+		response.Timing = &read.timing
+	}
+	return response, nil
 }
 
 // admitRead is serveRead within the memory of the reply. Optional reads are shed first, and never wait for memory.
-func (s *Service) admitRead(ctx context.Context, call *transport.Call, request *protocol.ReadRequest) (found record, err error) {
+func (r *photoRead) admitRead(ctx context.Context, call *transport.Call) (found record, err error) {
 	switch {
-	case request.MaxDuration > 0:
-		if err := s.node.Admission.CheckSpareCapacity(admission.Read, call.QueueDelay); err != nil {
+	case r.request.MaxDuration > 0:
+		if err := r.node.Admission.CheckSpareCapacity(admission.Read, call.QueueDelay); err != nil {
 			return record{}, err
 		}
-		return s.serveRead(admission.WithReservation(ctx, call.GetReplyReservation()), request)
-	case request.Reconstruct:
+		return r.serveRead(admission.WithReservation(ctx, call.GetReplyReservation()))
+	case r.request.Reconstruct:
 		err = call.GetReplyReservation().RunCharged(ctx, func(ctx context.Context) (err error) {
-			found, err = s.serveRead(ctx, request)
+			found, err = r.serveRead(ctx)
 			return err
 		})
 		return found, err
 	}
-	return s.serveRead(ctx, request)
+	return r.serveRead(ctx)
 }
 
 // readLocal is HandleRead for the server's own reader.
-func (s *Service) readLocal(ctx context.Context, request *protocol.ReadRequest) (*buffer.Buffer, error) {
-	found, err := s.serveRead(ctx, request)
+func (s *Service) readLocal(ctx context.Context, request *protocol.ReadRequest) (_ *buffer.Buffer, err error) {
+	read, traced := &photoRead{Service: s, request: request}, requesttrace.FromContext(ctx).StartCall(protocol.Read.Name, requesttrace.LocalAddress)
+	defer func() { traced.Finish(&read.timing, err) }()
+	found, err := read.serveRead(ctx)
 	if err == nil {
 		err = admission.ReserveBuffer(ctx, found.getSize())
 	}
@@ -86,13 +94,18 @@ func (s *Service) readLocal(ctx context.Context, request *protocol.ReadRequest) 
 	return contents, err
 }
 
-func (s *Service) serveRead(ctx context.Context, request *protocol.ReadRequest) (record, error) {
+func (r *photoRead) serveRead(ctx context.Context) (record, error) {
 	startTime := time.Now()
-	read := photoRead{Service: s, request: request}
-	found, err := read.findRecord(ctx)
-	s.traffic.recordRead(ctx, request, time.Since(startTime), found.getSize(), err)
+	found, err := r.findRecord(ctx)
+	duration, failure := time.Since(startTime), selectFailure(ctx, err)
+	// A reader does not depend on an optional attempt.
+	if r.request.MaxDuration > 0 {
+		failure = nil
+	}
+	r.traffic.recordRead(r.request, duration, found.getSize(), err, failure != nil)
+	r.readLog.RecordRequest(r.timing.Queue+duration, failure, r.describeRead)
 	if err != nil {
-		return record{}, s.node.AttachRoute(request.ID.Volume, err)
+		return record{}, r.node.AttachRoute(r.request.ID.Volume, err)
 	}
 	return found, nil
 }
@@ -121,11 +134,12 @@ func (r *photoRead) loadSection(ctx context.Context, placement *clustermap.Place
 	if isHeaderOnly {
 		maxLoadSize = needle.MaxHeaderSize
 	}
+	defer addElapsedTime(&r.timing.Disk, time.Now())
 	section, err := r.findCopy(ctx, request.ID, placement, maxLoadSize)
 	if err != nil {
 		return vfs.Section{}, err
 	}
-	if isHeaderOnly {
+	if r.file = section.File; isHeaderOnly {
 		section.Length = min(section.Length, needle.MaxHeaderSize)
 	}
 	if err := checkRecordSize(request, section.Length); err != nil {

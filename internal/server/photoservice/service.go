@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/router"
 	"github.com/bellhaven-photos/bellstore/internal/router/reconstruct"
 	"github.com/bellhaven-photos/bellstore/internal/router/resolver"
@@ -67,6 +68,8 @@ type Service struct {
 	reader        *router.Reader
 	reconstructor *reconstruct.Reconstructor
 	traffic       *traffic
+	// readLog and rangeLog have separate rate limits.
+	readLog, rangeLog *requesttrace.Log
 
 	cache      *recordCache
 	popularity majorityVote
@@ -85,6 +88,7 @@ func New(n *node.Node, members Membership, replicas Replicas, shards Shards, con
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.traffic = newTraffic(n.Metrics)
+	s.readLog, s.rangeLog = requesttrace.NewLog(n.Logger, "read"), requesttrace.NewLog(n.Logger, "range read")
 	s.cache = newRecordCache(config.ReconstructionCacheSize, s.traffic.cacheHits)
 	s.reader = router.New(router.Config{
 		Transport: n.Client, Bootstrap: config.GetMasters, ServerID: n.ID, Map: n.Map, Admission: n.Admission, ReadLocal: s.readLocal,

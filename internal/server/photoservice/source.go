@@ -2,27 +2,46 @@ package photoservice
 
 import (
 	"context"
+	"log/slog"
+	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
+	"github.com/bellhaven-photos/bellstore/internal/requesttrace"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
-func (s *Service) handleReadRange(_ context.Context, call *transport.Call, request *protocol.ReadRangeRequest) (response *protocol.ReadRangeResponse, err error) {
-	response, call.Reply.Section, err = s.findRange(request)
+func (s *Service) handleReadRange(ctx context.Context, call *transport.Call, request *protocol.ReadRangeRequest) (response *protocol.ReadRangeResponse, err error) {
+	response, call.Reply.Section, err = s.loadRange(ctx, request)
 	return response, s.node.AttachRoute(request.ID.Volume, err)
 }
 
 // readLocalRange is handleReadRange for the server's own reconstructions, which are already admitted.
-func (s *Service) readLocalRange(ctx context.Context, request *protocol.ReadRangeRequest) (*protocol.ReadRangeResponse, *buffer.Buffer, error) {
-	response, section, err := s.findRange(request)
+func (s *Service) readLocalRange(ctx context.Context, request *protocol.ReadRangeRequest) (_ *protocol.ReadRangeResponse, _ *buffer.Buffer, err error) {
+	traced := requesttrace.FromContext(ctx).StartCall(protocol.ReadRange.Name, requesttrace.LocalAddress)
+	defer func() { traced.Finish(nil, err) }()
+	response, section, err := s.loadRange(ctx, request)
 	if err != nil {
 		return nil, nil, err
 	}
-	contents, err := section.LoadAndRead(ctx)
+	contents, err := section.Read()
 	return response, contents, err
+}
+
+// loadRange returns a section that is in the page cache.
+func (s *Service) loadRange(ctx context.Context, request *protocol.ReadRangeRequest) (*protocol.ReadRangeResponse, vfs.Section, error) {
+	startTime := time.Now()
+	response, section, err := s.findRange(request)
+	if err == nil {
+		err = transport.LoadSection(ctx, section)
+		section.IsLoaded = true
+	}
+	s.rangeLog.RecordRequest(time.Since(startTime), selectFailure(ctx, err), func() []slog.Attr {
+		return []slog.Attr{slog.String("volume", request.ID.Volume.String()), describeDirectory(section.File)}
+	})
+	return response, section, err
 }
 
 func (s *Service) findRange(request *protocol.ReadRangeRequest) (*protocol.ReadRangeResponse, vfs.Section, error) {

@@ -1,7 +1,6 @@
 package photoservice
 
 import (
-	"context"
 	"errors"
 	"math/bits"
 	"sync"
@@ -82,14 +81,13 @@ func newTraffic(registerer prometheus.Registerer) *traffic {
 }
 
 // recordRead counts one reply to request, with a record of size bytes or with err.
-func (t *traffic) recordRead(ctx context.Context, request *protocol.ReadRequest, duration time.Duration, size int64, err error) {
+func (t *traffic) recordRead(request *protocol.ReadRequest, duration time.Duration, size int64, err error, isFailure bool) {
 	isDegraded := request.Reconstruct && request.MaxDuration == 0 && !errors.Is(err, errcode.Busy)
 	if isDegraded {
 		t.degradedReads.Inc()
 	}
 	if err != nil {
-		// A reader cancels its other attempts when one succeeds, and does not depend on an optional one.
-		if httpapi.IsReadFailure(err) && request.MaxDuration == 0 && !errors.Is(ctx.Err(), context.Canceled) {
+		if isFailure {
 			t.failedAttempts.recordFailure(duration)
 		}
 		return

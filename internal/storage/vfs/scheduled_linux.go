@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"syscall"
@@ -54,7 +55,7 @@ func (f *osFile) Load(ctx context.Context, class ioscheduler.Class, offset, leng
 		size := f.scheduler.GetJobOperationSize()
 		readaheadEnd = (end + size - 1) / size * size
 	}
-	return f.scheduler.Run(ctx, class, func() error {
+	err := f.scheduler.Run(ctx, class, func() error {
 		f.loadCount.Add(1)
 		defer f.loadCount.Add(-1)
 		err := f.fillCache(offset, end, readaheadEnd)
@@ -64,6 +65,10 @@ func (f *osFile) Load(ctx context.Context, class ioscheduler.Class, offset, leng
 		}
 		return err
 	})
+	if err != nil {
+		return fmt.Errorf("read in %s: %w", GetDirectory(f), err)
+	}
+	return nil
 }
 
 func (f *osFile) ReadAt(destination []byte, offset int64) (count int, err error) {

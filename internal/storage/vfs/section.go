@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"path/filepath"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
@@ -19,6 +20,14 @@ type Section struct {
 	Class ioscheduler.Class
 	// IsLoaded means that Load has just succeeded, so that a further call does nothing.
 	IsLoaded bool
+}
+
+// GetDirectory returns the directory of a file of the operating system, and the empty string for any other or nil.
+func GetDirectory(file File) string {
+	if named, isNamed := file.(interface{ Name() string }); isNamed {
+		return filepath.Dir(named.Name())
+	}
+	return ""
 }
 
 // loader is a File that has a page cache.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -96,6 +97,7 @@ func (c *Cluster) StartServer() *Server {
 	started := c.startNode()
 	server := &Server{Node: started, Proxy: c.StartProxy(), DirectAddress: started.Self().Address, cluster: c}
 	server.state.Tombstones, server.state.AbsentIDs = map[photoid.ID]bool{}, map[photoid.ID]bool{}
+	started.Logger = slog.New(slog.NewTextHandler(logWriter{server}, nil))
 	var err error
 	server.Service, err = photoservice.New(started, fakeMembership{server}, fakeReplicas{server}, fakeShards{server},
 		photoservice.Config{ReconstructionCacheSize: cacheSize, GetMasters: c.ListMasters})
@@ -115,6 +117,13 @@ func (c *Cluster) StartServer() *Server {
 		return nil, err
 	})
 	return server
+}
+
+type logWriter struct{ *Server }
+
+func (w logWriter) Write(line []byte) (int, error) {
+	w.UpdateState(func(state *State) { state.Log += string(line) })
+	return len(line), nil
 }
 
 // handleRead applies the barrier's faults to a coordinator, unless they stand for failed polls, which it does not need.

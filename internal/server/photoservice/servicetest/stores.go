@@ -49,6 +49,8 @@ type State struct {
 	DeleteDelay time.Duration
 	DeleteErr   error
 
+	// Log is what the service has logged, as text.
+	Log string
 	// BarrierCount counts the barriers that were awaited.
 	BarrierCount int
 	// UploadCount counts the upload requests, failed ones too.
@@ -83,6 +85,9 @@ func (s *store) GetState() (copied State) {
 	return copied
 }
 
+// Directory holds the files of every server.
+const Directory = "/disk1"
+
 var errNoFile = errcode.Moved.Errorf("the server has no such file")
 
 // memoryFile is the part of a file that a section needs.
@@ -102,6 +107,9 @@ func (f memoryFile) ReadAt(destination []byte, offset int64) (int, error) {
 func (s *store) newSection(contents []byte) vfs.Section {
 	return vfs.Section{File: memoryFile{contents: contents, rate: s.GetState().DiskRate}, Length: int64(len(contents))}
 }
+
+// Name gives the file a directory.
+func (memoryFile) Name() string { return Directory + "/file" }
 
 type fakeMembership struct{ *Server }
 
