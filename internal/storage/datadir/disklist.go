@@ -61,7 +61,7 @@ func (s *Set) getHostListName() string { return fmt.Sprintf("%s-%08x", diskListF
 
 // getInitialList returns a zero list unless d has an intact one.
 func (d *Directory) getInitialList() (list diskList) {
-	if d.getInitialState(diskListFile).decodeFields(&list) != nil {
+	if stored, isLoaded := d.initialStates[diskListFile]; !isLoaded || stored.decodeFields(&list) != nil {
 		return diskList{}
 	}
 	return list
