@@ -16,14 +16,14 @@ type MapMethod = transport.Method[clustermap.Cursor, Empty]
 var (
 	// Lookup is answered from the local map by servers and by every master. A master counts it in
 	// bellstore_master_lookups_total.
-	Lookup = transport.Method[LookupRequest, LookupResponse]{ID: 10, Name: "Lookup", Scope: auth.ScopeRead, IsPrompt: true}
+	Lookup = transport.Method[LookupRequest, LookupResponse]{ID: 10, Name: "Lookup", Scope: auth.ScopeRead, IsPrompt: true, IsMultiplexed: true}
 	// GetMap returns a server's map changes after a cursor, without waiting.
 	GetMap = MapMethod{ID: 11, Name: "GetMap", Scope: auth.ScopeRead}
 	// WatchMap is the map stream: a master that follows a leader, or is one, replies when it has changes
 	// after the cursor, or with an empty delta after WatchMapTimeout.
 	WatchMap = MapMethod{ID: 12, Name: "WatchMap", Scope: auth.ScopeNode}
 	// ExchangeAddresses merges address book entries between a server and another node.
-	ExchangeAddresses = transport.Method[AddressExchange, AddressExchange]{ID: 13, Name: "ExchangeAddresses", Scope: auth.ScopeNode, SkipsFailureMark: true}
+	ExchangeAddresses = transport.Method[AddressExchange, AddressExchange]{ID: 13, Name: "ExchangeAddresses", Scope: auth.ScopeNode, SkipsFailureMark: true, IsMultiplexed: true}
 )
 
 // WatchMapTimeout is the longest time that a master holds a WatchMap request.

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/admission"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // getClass returns the class of the methods of scope. Handshakes, probes and ranges count as calls of peers,
@@ -35,8 +36,13 @@ func (c *serverConnection) measureQueueDelay() time.Duration {
 	return 0
 }
 
+var errStartedLate = errcode.Overloaded.Errorf("the server is overloaded: the request has waited beyond its start deadline")
+
 // runHandler holds the request's slot only while the handler runs, so that a slow client occupies none.
 func (c *serverConnection) runHandler(ctx context.Context, request incomingRequest) (response any, err error) {
+	if request.header.startTimeout != 0 && time.Now().After(wait.GetStartDeadline(ctx)) {
+		return nil, errStartedLate
+	}
 	slot, err := c.server.config.Admission.AdmitAfter(ctx, getClass(request.handler.scope), request.call.QueueDelay)
 	if err != nil {
 		return nil, err
@@ -91,25 +97,24 @@ func (c *Call) GetReplyReservation() *admission.Reservation {
 }
 
 // admitReply reserves the memory that a client can hold by reading the reply of call slowly, and makes it evictable.
-func (c *serverConnection) admitReply(ctx context.Context, call *Call) error {
+// It returns nil if the reply holds none.
+func (c *serverConnection) admitReply(ctx context.Context, call *Call) (*admission.Reservation, error) {
 	size := sumLengths(call.Reply.Parts)
 	if _, isPlain := c.Conn.(*tcpSocket); !isPlain {
 		size += min(call.Reply.Section.Length, progressSize) // The buffer of writeWithCopy.
 	}
 	if size == 0 || call.scope == auth.ScopeNode {
-		return nil
+		return nil, nil
 	}
 	if err := call.GetReplyReservation().GrowTo(ctx, size); err != nil {
-		return err
+		return nil, err
 	}
-	c.replyReservation = call.replyReservation
-	c.replyReservation.StartTransfer(c.startAbort)
-	return nil
+	call.replyReservation.StartTransfer(c.startAbort)
+	return call.replyReservation, nil
 }
 
-func (c *serverConnection) finishReply(call *Call) {
-	if call.replyReservation != nil {
-		call.replyReservation.Release()
-		c.replyReservation = nil
+func (c *Call) releaseReservation() {
+	if c.replyReservation != nil {
+		c.replyReservation.Release()
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
 // callContext is the context of a handler. Most handlers never wait, so it starts its timer and registers
@@ -12,6 +14,8 @@ type callContext struct {
 	parent context.Context
 	// deadline is zero if neither the caller nor parent has one.
 	deadline time.Time
+	// startDeadline is the value of wait.StartDeadlineKey.
+	startDeadline time.Time
 
 	mutex sync.Mutex
 	// current is parent until the context is started or cancelled.
@@ -42,7 +46,12 @@ func (c *callContext) Err() error {
 	return c.getCurrent(!c.deadline.IsZero() && time.Until(c.deadline) <= 0).Err()
 }
 
-func (c *callContext) Value(key any) any { return c.getCurrent(false).Value(key) }
+func (c *callContext) Value(key any) any {
+	if key == (wait.StartDeadlineKey{}) {
+		return c.startDeadline
+	}
+	return c.getCurrent(false).Value(key)
+}
 
 func (c *callContext) getCurrent(mustStart bool) context.Context {
 	c.mutex.Lock()

@@ -163,11 +163,11 @@ func TestUnusedAddressExpires(t *testing.T) {
 	require.NoError(t, server.Shutdown(t.Context()))
 	target := client.findEndpoint(address)
 	client.Peers.MarkFailed(address)
-	for range 3 {
-		require.True(t, client.Peers.IsSilent(address))
-		client.removeEndpoints((*endpoint).expireIdle)
-	}
-	require.Nil(t, target.takeConnection("", false))
+	target.idle[0].returnTime = time.Now().Add(-lastConnectionLifetime)
+	require.True(t, client.Peers.IsSilent(address))
+	client.removeEndpoints((*endpoint).expireIdle)
+	require.Nil(t, target.takeConnection(""))
+	require.Eventually(t, func() bool { return target.expireIdle() }, testTimeout, pollInterval)
 	client.removeEndpoints((*endpoint).expireIdle)
 	require.Nil(t, client.findEndpoint(address))
 }

@@ -21,8 +21,11 @@ import (
 const (
 	// expiryInterval is the least time after which an unused connection or address is dropped.
 	expiryInterval = 30 * time.Second
-	// keepAliveDelay exceeds the lifetime of an idle connection, so that a pool sends no TCP keep-alives.
-	keepAliveDelay = 3 * expiryInterval
+	// lastConnectionLifetime replaces it for the multiplexer of an address and for its last pooled connection. One of 50,000
+	// clients reads from a server every 2 minutes, and a TLS dial costs five reads. See journal/connection-model.md.
+	lastConnectionLifetime = 10 * time.Minute
+	// keepAliveDelay keeps the state of such a connection in a firewall.
+	keepAliveDelay = 3 * time.Minute
 )
 
 // ClientConfig configures a Client. A client with Keys authenticates as a node and ignores Token.
@@ -73,10 +76,6 @@ func NewClient(config ClientConfig) *Client {
 			client.removeEndpoints((*endpoint).expireIdle)
 		}
 	}()
-	// Without a key, all peers are on loopback and a dial has no handshake.
-	if config.Keys != nil {
-		go client.maintainSpares()
-	}
 	return client
 }
 
@@ -129,7 +128,8 @@ func (c *Client) Probe(ctx context.Context, address string, timeout time.Duratio
 // sendProbe does not count as use of the peer's entry, so the probes of an unused address end when it expires.
 func (c *Client) sendProbe(ctx context.Context, address string) error {
 	target := c.getOrCreateEndpoint(address)
-	call := c.newProbeCall(address)
+	call := probeMethod.newCall(Peer{Address: address}, nil, new(struct{}))
+	call.entry = c.Peers.GetProbedPeer(address)
 	if err := c.sendCall(ctx, target, &call); err != nil {
 		return classifyFailure(ctx, probeMethod.Name, address, err)
 	}
@@ -137,13 +137,12 @@ func (c *Client) sendProbe(ctx context.Context, address string) error {
 	return nil
 }
 
-func (c *Client) newProbeCall(address string) outgoingCall {
-	return outgoingCall{methodID: probeMethod.ID, peer: Peer{Address: address}, entry: c.Peers.GetProbedPeer(address), response: new(struct{})}
-}
-
 // DialStream opens a raw stream to the StreamListener of the node on address.
 func (c *Client) DialStream(ctx context.Context, address string) (net.Conn, error) {
-	stream, err := c.dialConnection(ctx, address, true)
+	stream, err := c.dialAndNegotiate(ctx, c.config.DialContext, address, func(ctx context.Context, dialed *clientConnection) error {
+		_, err := openStreamMethod.callOnConnection(ctx, dialed, &openStreamRequest{Address: address})
+		return err
+	})
 	if err != nil {
 		return nil, classifyFailure(ctx, openStreamMethod.Name, address, err)
 	}
@@ -206,16 +205,26 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 		}
 		defer call.entry.ReleaseSlot()
 	}
+	if call.isMultiplexed && !target.lacksMultiplexing.Load() {
+		if err := c.sendMultiplexed(ctx, target, call); !errors.Is(err, errNoMultiplexing) {
+			return err
+		}
+	}
+	return c.sendPooled(ctx, target, call)
+}
+
+// sendPooled repeats call once if a connection from the pool fails before the reply starts.
+func (c *Client) sendPooled(ctx context.Context, target *endpoint, call *outgoingCall) error {
 	acquired, isPooled, err := c.acquireConnection(ctx, target, call)
 	if err != nil {
 		return err
 	}
 	startTime := time.Now()
 	if isPooled {
-		acquired.liveness.watchReuse()
+		acquired.liveness.watchAcknowledgement()
 	}
 	err = target.exchangeFrames(ctx, acquired, call)
-	if _, isLocal := errors.AsType[*sendError](err); err == nil || !isPooled || isLocal || call.hasReplyStarted || ctx.Err() != nil {
+	if !isPooled || !call.mayRepeat(ctx, err) {
 		return err
 	}
 	// If the peer restarted or evicted the connection, the rest of the pool has been idle for longer.
@@ -223,7 +232,7 @@ func (c *Client) sendCall(ctx context.Context, target *endpoint, call *outgoingC
 	if !wasUnacknowledged {
 		target.closeIdle()
 	}
-	dialed, err := c.dialConnection(ctx, call.peer.Address, false)
+	dialed, err := c.dialConnection(ctx, call.peer.Address)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/admission"
@@ -13,27 +14,37 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
-// dialTimeout bounds the TCP, TLS and authentication handshakes together.
-const dialTimeout = 5 * time.Second
+const (
+	// dialTimeout bounds the TCP, TLS and authentication handshakes together.
+	dialTimeout = 5 * time.Second
+	// minStartTimeout lets the further calls of work that has started outlast its start deadline, unless they queue.
+	minStartTimeout = 100 * time.Millisecond
+)
 
-// outgoingCall holds the arguments and the results of one call.
-type outgoingCall struct {
+// replyExpectation is what the check of a reply needs of its call, also after the caller has left.
+type replyExpectation struct {
 	methodID          uint8
-	methodName        string
-	isUrgent          bool
-	isPrompt          bool
-	skipsFailureMark  bool
 	negotiatesCluster bool
 	peer              Peer
-	request           any
-	body              Body
-
 	// entry is nil in a handshake.
 	entry *peertable.Peer
 	// sendTime is the result of peertable.Peer.RecordRequest, or zero.
 	sendTime time.Duration
+}
+
+// outgoingCall holds the arguments and the results of one call.
+type outgoingCall struct {
+	replyExpectation
+	methodName       string
+	isMultiplexed    bool
+	isPrompt         bool
+	skipsFailureMark bool
+	request          any
+	body             Body
+
 	// isAbandoned means that the caller has stopped waiting for the reply.
 	isAbandoned     bool
 	hasReplyStarted bool
@@ -49,46 +60,44 @@ type clientConnection struct {
 	credentialID string
 	// credential is set if both sides have proved a cluster key.
 	credential auth.Credential
-	liveness   livenessMonitor
+	liveness   *livenessMonitor
 	getCluster ClusterFunc
 	checkBoot  func(clustermap.ServerID, uint64) error
 	// connectDuration is that of the TCP handshake, which does not wait for the peer's process.
 	connectDuration time.Duration
 	// dialTime is the end of the handshakes, and returnTime that of the last complete call.
 	dialTime, returnTime time.Time
-	// isUrgent reserves the connection for urgent methods.
-	isUrgent bool
+	// hasReply is set by the first reply, which also sets acceptsExtension.
+	hasReply, acceptsExtension bool
+	// unreadBodySize is the rest of a reply whose caller has left during its body.
+	unreadBodySize int64
+	// interrupted is notified when the context of a call has set a deadline in the past.
+	interrupted wait.Signal
 	// isBroken means that a request was not sent completely.
 	isBroken bool
 	// isTokenReplyPending means that the next reply is that of PresentToken.
 	isTokenReplyPending bool
-	// isExpiring is guarded by the mutex of the pool.
-	isExpiring bool
 }
 
-func (c *Client) dialConnection(ctx context.Context, address string, isStream bool) (*clientConnection, error) {
-	return c.dialInPhases(ctx, ctx, address, isStream)
+func (c *Client) dialConnection(ctx context.Context, address string) (*clientConnection, error) {
+	return c.dialAndNegotiate(ctx, c.config.DialContext, address, nil)
 }
 
-// dialInPhases runs the TCP handshake under connectCtx, and the others under ctx.
-func (c *Client) dialInPhases(connectCtx, ctx context.Context, address string, isStream bool) (*clientConnection, error) {
+// dialAndNegotiate calls negotiate, unless it is nil, after the authentication.
+func (c *Client) dialAndNegotiate(ctx context.Context, connect dialFunc, address string, negotiate func(context.Context, *clientConnection) error) (*clientConnection, error) {
 	startTime := time.Now()
-	connectCtx, cancelConnect := context.WithTimeout(connectCtx, dialTimeout)
-	defer cancelConnect()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	// If the key or the token changes during the handshakes, the pool must discard the connection.
 	dialer := c.dialer.Load()
 	credentialID := dialer.getCredentialID()
-	socket, err := c.config.DialContext(connectCtx, "tcp", address)
+	socket, err := connect(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	connectDuration := time.Since(startTime)
 	if target := c.findEndpoint(address); target != nil {
 		target.remoteAddress.Store(new(socket.RemoteAddr()))
-		target.handshakeCount.Add(1)
-		defer target.handshakeCount.Add(-1)
 	}
 	socket = wrapSocket(socket)
 	shortenRetransmissions(socket)
@@ -96,12 +105,12 @@ func (c *Client) dialInPhases(connectCtx, ctx context.Context, address string, i
 	if err != nil {
 		return nil, err
 	}
-	dialed := &clientConnection{connection: newConnection(stream, socket), credentialID: credentialID, liveness: newLivenessMonitor(socket)}
+	dialed := &clientConnection{connection: newConnection(stream, socket), credentialID: credentialID, liveness: newLivenessMonitor(socket), interrupted: wait.NewSignal()}
 	dialed.getCluster, dialed.checkBoot, dialed.connectDuration = c.GetCluster, c.config.CheckBoot, connectDuration
 	stopAbort := context.AfterFunc(ctx, dialed.abort)
 	err = dialed.authenticate(ctx, dialer.config)
-	if err == nil && isStream {
-		_, err = openStreamMethod.callOnConnection(ctx, dialed, &openStreamRequest{Address: address})
+	if err == nil && negotiate != nil {
+		err = negotiate(ctx, dialed)
 	}
 	if !stopAbort() || err != nil {
 		dialed.abort()
@@ -114,24 +123,31 @@ func (c *Client) dialInPhases(connectCtx, ctx context.Context, address string, i
 // callOnConnection makes a call that is part of the handshake of dialed.
 func (m Method[Request, Response]) callOnConnection(ctx context.Context, dialed *clientConnection, request *Request) (*Response, error) {
 	response := new(Response)
-	call := outgoingCall{methodID: m.ID, negotiatesCluster: m.NegotiatesCluster, request: request, response: response}
+	call := m.newCall(Peer{}, request, response)
 	err := dialed.exchangeFrames(ctx, &call)
 	call.replyBody.Release()
 	return response, cmp.Or(err, call.replyErr)
 }
 
-// exchangeFrames returns nil if call received a complete reply.
-func (c *clientConnection) exchangeFrames(ctx context.Context, call *outgoingCall) error {
+func (c *clientConnection) newRequestHeader(ctx context.Context, call *outgoingCall) frameHeader {
 	header := frameHeader{kind: kindRequest, methodID: call.methodID, target: call.peer.ID, cluster: c.getCluster.getCluster()}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		header.timeout = max(time.Until(deadline), time.Nanosecond)
 	}
+	if deadline := wait.GetStartDeadline(ctx); !deadline.IsZero() && c.acceptsExtension {
+		header.startTimeout = max(time.Until(deadline), minStartTimeout)
+	}
+	return header
+}
+
+// exchangeFrames returns nil if call received a complete reply.
+func (c *clientConnection) exchangeFrames(ctx context.Context, call *outgoingCall) error {
 	if call.body.BeforeSend != nil {
 		if err := call.body.BeforeSend(); err != nil {
 			return &sendError{error: err}
 		}
 	}
-	err := c.writeFrame(header, call.request, call.body)
+	err := c.writeFrame(c.newRequestHeader(ctx, call), call.request, call.body)
 	if _, isLocal := errors.AsType[*sendError](err); isLocal {
 		return err
 	}
@@ -141,7 +157,7 @@ func (c *clientConnection) exchangeFrames(ctx context.Context, call *outgoingCal
 }
 
 // checkReplier runs when the reply arrives, so it applies what the caller has learned during the call.
-func (c *clientConnection) checkReplier(call *outgoingCall, reply frameHeader) error {
+func (c *clientConnection) checkReplier(call *replyExpectation, reply frameHeader) error {
 	if err := CheckCluster(c.getCluster.getCluster(), reply.cluster); err != nil && !call.negotiatesCluster {
 		return err
 	}
@@ -151,10 +167,28 @@ func (c *clientConnection) checkReplier(call *outgoingCall, reply frameHeader) e
 	return c.checkBoot(call.peer.ID, reply.bootVersion)
 }
 
+// acceptReplyHeader reports a valid header to the peer table.
+func (c *clientConnection) acceptReplyHeader(call *replyExpectation, header frameHeader) error {
+	if err := c.checkReplier(call, header); err != nil {
+		return err
+	}
+	isValidKind := header.kind == kindResponse || header.kind == kindError && header.bodySize == 0
+	if !isValidKind || header.methodID != call.methodID || max(header.messageSize, header.bodySize) > maxPayloadSize {
+		return fmt.Errorf("reply header %+v is invalid for method %d", header, call.methodID)
+	}
+	if c.entry = call.entry; call.entry != nil {
+		call.entry.RecordReply()
+	}
+	if call.sendTime != 0 {
+		call.entry.RecordDelay(call.sendTime)
+	}
+	return nil
+}
+
 func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) error {
 	if c.isTokenReplyPending {
 		c.isTokenReplyPending = false
-		tokenCall := outgoingCall{methodID: presentTokenMethod.ID, response: new(struct{})}
+		tokenCall := presentTokenMethod.newCall(Peer{}, nil, new(struct{}))
 		err := c.readReply(ctx, &tokenCall)
 		if tokenCall.replyBody.Release(); err != nil || tokenCall.replyErr != nil {
 			return cmp.Or(err, tokenCall.replyErr)
@@ -165,33 +199,20 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 		return err
 	}
 	call.hasReplyStarted, call.replyCluster = true, header.cluster
-	if err := c.checkReplier(call, header); err != nil {
+	c.hasReply, c.acceptsExtension = true, header.timeout == acceptsExtensionFlag
+	if err := c.acceptReplyHeader(&call.replyExpectation, header); err != nil {
 		return err
-	}
-	if call.entry != nil {
-		call.entry.RecordReply()
-	}
-	if call.sendTime != 0 {
-		call.entry.RecordDelay(call.sendTime)
 	}
 	if call.isAbandoned && header.messageSize+header.bodySize > maxDrainSize {
 		return errReplyTooLargeToDrain
-	}
-	if header.kind == kindRequest || header.methodID != call.methodID || max(header.messageSize, header.bodySize) > maxPayloadSize ||
-		header.kind == kindError && header.bodySize != 0 {
-		return fmt.Errorf("reply header %+v is invalid for method %d", header, call.methodID)
 	}
 	message, err := c.readMessage(header)
 	if err != nil {
 		return err
 	}
 	defer message.Release()
-	if header.kind == kindError {
-		call.replyErr = &errcode.Error{Code: errcode.Internal}
-		return unmarshalMessage(message.Bytes, call.replyErr)
-	}
 	if !call.isAbandoned {
-		if err := unmarshalMessage(message.Bytes, call.response); err != nil {
+		if err := call.decodeReply(header, message.Bytes); err != nil || header.kind == kindError {
 			return err
 		}
 	}
@@ -200,15 +221,39 @@ func (c *clientConnection) readReply(ctx context.Context, call *outgoingCall) er
 			return err
 		}
 	}
-	if c.transfer = call.body.ReplyTransfer; c.transfer != nil {
-		c.transfer.RecordStart(header.bodySize)
-		// It may share an allocation with the caller's photo, which a pooled connection would retain.
-		defer func(startTime time.Time) {
-			if c.transfer = nil; err == nil {
-				call.entry.RecordBody(header.bodySize, time.Since(startTime))
-			}
-		}(time.Now())
-	}
-	call.replyBody, err = c.readBuffer(header.bodySize)
+	call.replyBody, err = c.readReplyBody(header.bodySize, call.body.ReplyTransfer)
 	return err
+}
+
+// decodeReply sets call.response or call.replyErr.
+func (call *outgoingCall) decodeReply(header frameHeader, message []byte) error {
+	if header.kind == kindError {
+		call.replyErr = &errcode.Error{Code: errcode.Internal}
+		return unmarshalMessage(message, call.replyErr)
+	}
+	return unmarshalMessage(message, call.response)
+}
+
+// mayRepeat reports whether err is a failure of the connection before the reply to call started.
+func (call *outgoingCall) mayRepeat(ctx context.Context, err error) bool {
+	_, isLocal := errors.AsType[*sendError](err)
+	return err != nil && !isLocal && !call.hasReplyStarted && ctx.Err() == nil
+}
+
+// readReplyBody reports its progress to transfer, unless that is nil.
+func (c *clientConnection) readReplyBody(size int64, transfer *peertable.Transfer) (*buffer.Buffer, error) {
+	startTime, body := time.Now(), buffer.Get(int(size))
+	if c.transfer = transfer; transfer != nil {
+		transfer.RecordStart(size)
+	}
+	count, err := io.ReadFull(&c.connection, body.Bytes)
+	// The transfer may share an allocation with the caller's photo, which the connection would retain.
+	if c.transfer, c.unreadBodySize = nil, size-int64(count); err != nil {
+		body.Release()
+		return nil, err
+	}
+	if transfer != nil {
+		c.entry.RecordBody(size, time.Since(startTime))
+	}
+	return body, nil
 }

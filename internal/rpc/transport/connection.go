@@ -24,10 +24,10 @@ const (
 	lingerTimeout = 2 * time.Second
 )
 
-// connection reads and writes frames. One goroutine uses it at a time; any goroutine may call abort.
+// connection reads and writes frames. One goroutine at a time reads, and one writes; any goroutine may call abort.
 type connection struct {
 	// headerScratch spares readMessage an allocation.
-	headerScratch [headerSize]byte
+	headerScratch [headerSize + extensionSize]byte
 
 	// Conn is socket, or the TLS connection on it.
 	net.Conn
@@ -98,8 +98,13 @@ func (c *connection) readHeader() (frameHeader, error) {
 		return frameHeader{}, err
 	}
 	header, err := parseHeader((*[headerSize]byte)(encoded))
+	if err == nil && encoded[1] == extendedVersion {
+		if encoded, err = c.reader.Peek(headerSize + extensionSize); err == nil {
+			err = header.parseExtension(encoded[headerSize:])
+		}
+	}
 	if err == nil {
-		_, err = c.reader.Discard(headerSize)
+		_, err = c.reader.Discard(len(encoded))
 	}
 	return header, err
 }

@@ -193,7 +193,7 @@ func TestFurtherDialsOfEachAddressResumeItsSession(t *testing.T) {
 	servers := []testServer{startServer(t, ServerConfig{Security: client.config.Security}), startServer(t, ServerConfig{Security: client.config.Security})}
 	for _, isResumed := range []bool{false, true} {
 		for _, server := range servers {
-			dialed, err := client.dialConnection(t.Context(), server.peer.Address, false)
+			dialed, err := client.dialConnection(t.Context(), server.peer.Address)
 			require.NoError(t, err)
 			require.Equal(t, isResumed, dialed.Conn.(*tls.Conn).ConnectionState().DidResume)
 			dialed.abort()

@@ -27,9 +27,9 @@ const (
 	// A connection outlives an abandoned call if the reply arrives within drainTimeout and has at most
 	// maxDrainSize bytes. Otherwise each timeout would cost a server that is already late a handshake.
 	drainTimeout = 5 * time.Second
-	maxDrainSize = 64 << 10
+	maxDrainSize = MaxMultiplexedReplySize
 	// maxDrainCount bounds the connections to one address that wait for such a reply.
-	maxDrainCount = 8
+	maxDrainCount = 32
 )
 
 var errReplyTooLargeToDrain = errors.New("the reply to an abandoned call costs more than a new connection")
@@ -40,38 +40,35 @@ type endpoint struct {
 	host *hostRecord
 	// remoteAddress is that of the latest connection.
 	remoteAddress atomic.Pointer[net.Addr]
-	// wasDialFast is set if the last dial succeeded within slowDialDuration.
-	wasDialFast atomic.Bool
 	// wasDialQueued is set if the last dial failed, or took slowDialDuration longer than the distance explains.
 	wasDialQueued atomic.Bool
 	// wasUsed is cleared once per expiryInterval.
 	wasUsed    atomic.Bool
 	drainCount atomic.Int64
-	// handshakeCount is the number of dials that the peer's kernel has accepted, and that wait for its process.
-	handshakeCount atomic.Int64
+	// multiplexer is nil before its first call, and after its failure.
+	multiplexer atomic.Pointer[multiplexer]
+	// lacksMultiplexing follows the latest reply on a pooled connection.
+	lacksMultiplexing atomic.Bool
 
 	dialSlots chan struct{}
-	// singleDialSlot replaces dialSlots while the address is silent. In an overload, every client
-	// finds most servers silent at once, and its searches then call all of them. A node also uses it unless
-	// wasDialFast. A client does only if wasDialQueued, because its slow dials may be distance.
+	// singleDialSlot replaces dialSlots while the address is silent, or if wasDialQueued. In an overload, every
+	// client finds most servers silent at once, and its searches then call all of them.
 	singleDialSlot chan struct{}
-	// priorityDialSlots serves urgent calls and probes. One that waited behind the dials of an outage would
-	// detect its end late.
-	priorityDialSlots chan struct{}
-	// connectionReturned wakes one call that is not urgent and is waiting for a dial slot.
+	// connectionReturned wakes one call that is waiting for a dial slot.
 	connectionReturned wait.Signal
 
 	mutex sync.Mutex
 	// idle is a stack, so the connections that a burst added stay unused and expire.
-	idle     []*clientConnection
-	isClosed bool
+	idle            []*clientConnection
+	multiplexerDial *multiplexerDial
+	isClosed        bool
 }
 
 func newEndpoint(host *hostRecord) *endpoint {
 	return &endpoint{
 		host:               host,
 		connectionReturned: wait.NewSignal(),
-		dialSlots:          make(chan struct{}, maxDialCount), singleDialSlot: make(chan struct{}, 1), priorityDialSlots: make(chan struct{}, maxDialCount),
+		dialSlots:          make(chan struct{}, maxDialCount), singleDialSlot: make(chan struct{}, 1),
 	}
 }
 
@@ -80,18 +77,21 @@ func newEndpoint(host *hostRecord) *endpoint {
 func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *outgoingCall) (_ *clientConnection, isPooled bool, _ error) {
 	var timeout <-chan time.Time
 	for {
-		if pooled := target.takeConnection(c.dialer.Load().getCredentialID(), call.isUrgent); pooled != nil {
+		if pooled := target.takeConnection(c.dialer.Load().getCredentialID()); pooled != nil {
 			return pooled, true, nil
 		}
 		if timeout == nil {
 			timeout = time.After(dialTimeout)
 		}
-		slots, returned := target.selectDialSlots(call, c.config.Keys != nil)
+		slots := target.dialSlots
+		if call.entry.IsSilent() || target.wasDialQueued.Load() {
+			slots = target.singleDialSlot
+		}
 		select {
 		case slots <- struct{}{}:
 			dialed, err := c.dialInSlot(ctx, target, call, slots)
 			return dialed, false, err
-		case <-returned:
+		case <-target.connectionReturned:
 		case <-timeout:
 			return nil, false, fmt.Errorf("no connection became available within %v", dialTimeout)
 		case <-ctx.Done():
@@ -100,41 +100,30 @@ func (c *Client) acquireConnection(ctx context.Context, target *endpoint, call *
 	}
 }
 
-// selectDialSlots also returns the signal of a connection that call can use, or nil.
-func (e *endpoint) selectDialSlots(call *outgoingCall, isNode bool) (slots chan struct{}, returned wait.Signal) {
-	switch {
-	case call.isUrgent:
-		return e.priorityDialSlots, nil
-	// Further connections cannot find a paused process sooner, and their handshakes would delay it when it resumes.
-	case call.methodID == probeMethod.ID && (!call.entry.IsSilent() || e.handshakeCount.Load() == 0):
-		return e.priorityDialSlots, e.connectionReturned
-	case call.entry.IsSilent(), e.wasDialQueued.Load(), isNode && !e.wasDialFast.Load():
-		return e.singleDialSlot, e.connectionReturned
-	}
-	return e.dialSlots, e.connectionReturned
-}
-
 // dialInSlot dials the peer of call, and frees an element of slots when the dial ends. If ctx ends first, the dial
 // continues and its connection joins the pool: the server pays for an abandoned dial too, so callers with
 // short timeouts would otherwise dial faster than it accepts.
 func (c *Client) dialInSlot(ctx context.Context, target *endpoint, call *outgoingCall, slots <-chan struct{}) (*clientConnection, error) {
 	var dialed *clientConnection
-	result, connectCtx := make(chan error), context.WithoutCancel(ctx)
+	result, connect := make(chan error), c.config.DialContext
 	// At the end of a partition, all the dials that it has delayed would otherwise start their handshakes.
 	if c.Peers.GetProbedPeer(call.peer.Address).IsSilent() {
-		connectCtx = ctx
+		connect = func(dialCtx context.Context, network, address string) (net.Conn, error) {
+			dialCtx, cancel := context.WithCancel(dialCtx)
+			defer cancel()
+			defer context.AfterFunc(ctx, cancel)()
+			return c.config.DialContext(dialCtx, network, address)
+		}
 	}
 	go func() {
 		var err error
 		startTime := time.Now()
-		dialed, err = c.dialInPhases(connectCtx, context.WithoutCancel(ctx), call.peer.Address, false)
+		dialed, err = c.dialAndNegotiate(context.WithoutCancel(ctx), connect, call.peer.Address, nil)
 		target.wasDialQueued.Store(err != nil || time.Since(startTime) > slowDialDuration+dialRoundTripCount*dialed.connectDuration)
-		target.wasDialFast.Store(err == nil && time.Since(startTime) < slowDialDuration)
 		select {
 		case result <- err:
 		case <-ctx.Done():
 			if err == nil {
-				dialed.isUrgent = call.isUrgent
 				target.returnConnection(dialed)
 			}
 		}
@@ -148,18 +137,18 @@ func (c *Client) dialInSlot(ctx context.Context, target *endpoint, call *outgoin
 	}
 }
 
-// takeConnection returns an idle connection, or nil. It discards those that authenticated with another
-// credential, because a key rotation is about to revoke it, or it is about to expire. It also discards those to a
-// former IP address of the host.
-func (e *endpoint) takeConnection(credentialID string, isUrgent bool) *clientConnection {
+// isCurrent is false for a connection that authenticated with another credential, because a key rotation is about to revoke
+// it, or it is about to expire. It is also false for one to a former IP address of the host.
+func (e *endpoint) isCurrent(open *clientConnection, credentialID string) bool {
+	return open.credentialID == credentialID && !e.host.isOutdated(open.RemoteAddr())
+}
+
+// takeConnection returns an idle connection, or nil.
+func (e *endpoint) takeConnection(credentialID string) *clientConnection {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for index, pooled := range slices.Backward(e.idle) {
-		if pooled.isUrgent != isUrgent {
-			continue
-		}
-		e.idle = slices.Delete(e.idle, index, index+1)
-		if pooled.credentialID == credentialID && !e.host.isOutdated(pooled.RemoteAddr()) {
+		if e.idle = slices.Delete(e.idle, index, index+1); e.isCurrent(pooled, credentialID) {
 			return pooled
 		}
 		pooled.abort()
@@ -170,63 +159,88 @@ func (e *endpoint) takeConnection(credentialID string, isUrgent bool) *clientCon
 func (e *endpoint) returnConnection(used *clientConnection) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.isClosed || len(e.idle) >= maxIdleConnectionCount && !used.isUrgent {
+	if e.isClosed || len(e.idle) >= maxIdleConnectionCount {
 		used.abort()
 		return
 	}
-	used.isExpiring, used.returnTime = false, time.Now()
+	if used.returnTime = time.Now(); used.hasReply {
+		e.lacksMultiplexing.Store(!used.acceptsExtension)
+	}
 	e.idle = append(e.idle, used)
 	e.connectionReturned.Notify()
 }
 
 // exchangeFrames runs call on active, and then returns active to the pool or closes it.
 func (e *endpoint) exchangeFrames(ctx context.Context, active *clientConnection, call *outgoingCall) error {
-	stopInterrupt := context.AfterFunc(ctx, func() { _ = active.SetDeadline(time.Unix(0, 1)) })
-	active.entry, active.isUrgent = call.entry, call.isUrgent
+	stopInterrupt := context.AfterFunc(ctx, func() {
+		_ = active.SetDeadline(time.Unix(0, 1))
+		active.interrupted.Notify()
+	})
+	active.entry = call.entry
 	if call.isPrompt {
 		call.sendTime = call.entry.RecordRequest()
 	}
 	active.liveness.startCall()
 	err := active.exchangeFrames(ctx, call)
 	active.liveness.finishCall()
+	isComplete, isInterrupted := err == nil, !stopInterrupt()
+	mayDrain := errors.Is(err, os.ErrDeadlineExceeded) && (!call.hasReplyStarted || active.unreadBodySize > 0 && active.unreadBodySize <= maxDrainSize)
 	switch {
-	case stopInterrupt() && err == nil && !active.isBroken:
+	case active.isBroken:
+		active.abort()
+	case isComplete && !isInterrupted:
 		e.returnConnection(active)
-	case errors.Is(err, os.ErrDeadlineExceeded) && !active.isBroken && !call.hasReplyStarted:
-		go e.drainReply(active, *call)
+	case isInterrupted && (isComplete || mayDrain):
+		go e.drainReply(active, outgoingCall{replyExpectation: call.replyExpectation, isAbandoned: true, hasReplyStarted: call.hasReplyStarted})
 	default:
 		active.abort()
 	}
 	return err
 }
 
-// drainReply discards the reply to call, and then returns active to the pool or closes it.
+// drainReply discards what remains of the reply to call, and then returns active to the pool or closes it.
 func (e *endpoint) drainReply(active *clientConnection, call outgoingCall) {
 	defer e.drainCount.Add(-1)
-	call.isAbandoned, call.response, call.body = true, nil, Body{}
-	active.setReadTimeout(drainTimeout)
-	if e.drainCount.Add(1) > maxDrainCount || active.readReply(context.Background(), &call) != nil {
+	if e.drainCount.Add(1) > maxDrainCount {
 		active.abort()
-	} else {
-		call.replyBody.Release()
-		active.clearDeadlines()
-		e.returnConnection(active)
+		return
 	}
+	<-active.interrupted
+	active.setReadTimeout(drainTimeout)
+	var err error
+	if call.hasReplyStarted {
+		call.replyBody, err = active.readReplyBody(active.unreadBodySize, nil)
+	} else {
+		err = active.readReply(context.Background(), &call)
+	}
+	if call.replyBody.Release(); err != nil {
+		active.abort()
+		return
+	}
+	active.clearDeadlines()
+	e.returnConnection(active)
 }
 
-// expireIdle closes the connections that have been idle since its last call, and reports whether the
-// address has been unused for as long.
+// expireIdle closes the connections that have been idle for too long, and reports whether the address has none
+// left, and has been unused since its last call.
 func (e *endpoint) expireIdle() (isUnused bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.idle = slices.DeleteFunc(e.idle, func(pooled *clientConnection) bool {
-		isExpired := pooled.isExpiring
-		if pooled.isExpiring = true; isExpired {
-			pooled.abort()
+	if open := e.multiplexer.Load(); open != nil && open.getIdleDuration() >= lastConnectionLifetime {
+		e.multiplexer.Swap(nil).retire()
+	}
+	for len(e.idle) > 0 {
+		lifetime := expiryInterval
+		if len(e.idle) == 1 {
+			lifetime = lastConnectionLifetime
 		}
-		return isExpired
-	})
-	return !e.wasUsed.Swap(false) && len(e.idle) == 0
+		if time.Since(e.idle[0].returnTime) < lifetime {
+			break
+		}
+		e.idle[0].abort()
+		e.idle = slices.Delete(e.idle, 0, 1)
+	}
+	return !e.wasUsed.Swap(false) && len(e.idle) == 0 && e.multiplexer.Load() == nil && e.multiplexerDial == nil
 }
 
 // hasSurvivor reports whether an idle connection that existed at startTime has completed a call after endTime.
@@ -252,5 +266,6 @@ func (e *endpoint) close() {
 	e.mutex.Lock()
 	e.isClosed = true
 	e.mutex.Unlock()
+	e.multiplexer.Swap(nil).retire()
 	e.closeIdle()
 }

@@ -17,29 +17,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/peertable"
 )
 
-func TestUrgentMethodsAndProbesHaveTheirOwnDialSlots(t *testing.T) {
-	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
-	for range maxDialCount {
-		client.getOrCreateEndpoint(server.peer.Address).dialSlots <- struct{}{}
-	}
-	urgentMethod := echoMethod
-	urgentMethod.IsUrgent = true
-	for range 2 {
-		_, err := urgentMethod.Call(t.Context(), client, server.peer, new("text"))
-		require.NoError(t, err)
-	}
-
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	require.ErrorIs(t, server.callEcho(ctx, client), context.DeadlineExceeded, "the idle connection is reserved")
-
-	result := make(chan error, 1)
-	go func() { result <- server.callEcho(t.Context(), client) }()
-	require.NoError(t, client.Probe(t.Context(), server.peer.Address, testTimeout))
-	require.NoError(t, <-result, "the waiting call takes the connection of the probe")
-	require.Equal(t, 2, server.connections.countConnections())
-}
-
 func TestOnlyTransfersWaitForTheCongestionWindow(t *testing.T) {
 	server, client := startServer(t, ServerConfig{}), newTestClient(t, ClientConfig{})
 	entry := client.Peers.GetPeer(server.peer.Address)
@@ -75,18 +52,16 @@ func TestAbandonedDialJoinsPool(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	target.dialSlots <- struct{}{}
-	_, err := client.dialInSlot(ctx, target, &outgoingCall{peer: server.peer}, target.dialSlots)
+	_, err := client.dialInSlot(ctx, target, new(echoMethod.newCall(server.peer, nil, nil)), target.dialSlots)
 	require.ErrorIs(t, err, context.Canceled)
 
 	require.Eventually(t, func() bool { return len(target.dialSlots) == 0 }, testTimeout, time.Millisecond)
-	require.NotNil(t, target.takeConnection(client.config.getSigningKeyID(), false))
+	require.NotNil(t, target.takeConnection(client.config.getSigningKeyID()))
 }
 
 // holdProbes marks address as silent, and keeps the probes that would clear the mark from dialing.
 func holdProbes(client *Client, address string) {
-	for range maxDialCount {
-		client.getOrCreateEndpoint(address).priorityDialSlots <- struct{}{}
-	}
+	client.getOrCreateEndpoint(address).multiplexerDial = &multiplexerDial{done: make(chan struct{})}
 	client.Peers.MarkFailed(address)
 }
 
@@ -102,26 +77,6 @@ func TestSilentAddressHasOneDialSlot(t *testing.T) {
 
 	<-target.singleDialSlot
 	require.NoError(t, server.callEcho(t.Context(), client))
-}
-
-func TestNodeHasOneDialSlotUnlessItsLastDialWasFast(t *testing.T) {
-	security := Security{Keys: createKeyring(t)}
-	server := startServer(t, ServerConfig{Security: security})
-	client := newTestClient(t, ClientConfig{Security: security, DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-		time.Sleep(slowDialDuration)
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}})
-	target := client.getOrCreateEndpoint(server.peer.Address)
-	countSlots := func(isNode bool) int {
-		slots, _ := target.selectDialSlots(&outgoingCall{methodID: echoMethod.ID, entry: client.Peers.GetPeer(server.peer.Address)}, isNode)
-		return cap(slots)
-	}
-	require.Equal(t, 1, countSlots(true))
-	require.Equal(t, maxDialCount, countSlots(false))
-	target.wasDialFast.Store(true)
-	require.Equal(t, maxDialCount, countSlots(true))
-	require.NoError(t, server.callEcho(t.Context(), client))
-	require.Equal(t, 1, countSlots(true))
 }
 
 func TestLateReplyKeepsItsConnectionAndClearsTheMark(t *testing.T) {

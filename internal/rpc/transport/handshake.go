@@ -11,7 +11,7 @@ import (
 
 // The transport's own methods.
 var (
-	probeMethod        = Method[struct{}, struct{}]{ID: 0, Name: "Probe", Scope: auth.ScopePublic}
+	probeMethod        = Method[struct{}, struct{}]{ID: 0, Name: "Probe", Scope: auth.ScopePublic, IsMultiplexed: true}
 	presentTokenMethod = Method[string, struct{}]{ID: 252, Name: "PresentToken", Scope: auth.ScopePublic}
 	getChallengeMethod = Method[auth.Nonce, auth.Nonce]{ID: 253, Name: "GetChallenge", Scope: auth.ScopePublic, NegotiatesCluster: true}
 	proveKeyMethod     = Method[[]byte, []byte]{ID: 254, Name: "ProveKey", Scope: auth.ScopePublic, NegotiatesCluster: true}

@@ -36,7 +36,9 @@ func (c *Client) IdentifyCluster(ctx context.Context, endpoints []string) (clust
 	addressesByCluster := map[clustermap.ClusterID][]string{}
 	var failure error
 	for result := range parallel.Stream(endpoints, func(address string) (answer, error) {
-		call := outgoingCall{methodID: probeMethod.ID, methodName: probeMethod.Name, peer: Peer{Address: address}, response: new(struct{})}
+		call := probeMethod.newCall(Peer{Address: address}, nil, new(struct{}))
+		// A multiplexer would cost another round trip.
+		call.isMultiplexed = false
 		err := c.executeCall(probeCtx, &call)
 		call.replyBody.Release()
 		return answer{address, call.replyCluster}, err

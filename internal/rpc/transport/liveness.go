@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,11 +23,13 @@ type livenessMonitor struct {
 	// socket is nil if the connection is not TCP.
 	socket           *tcpSocket
 	timer, lossTimer *time.Timer
+	// isWatching is set while lossTimer runs for a write that no reply has followed.
+	isWatching atomic.Bool
 }
 
-func newLivenessMonitor(socket net.Conn) livenessMonitor {
+func newLivenessMonitor(socket net.Conn) *livenessMonitor {
 	plain, _ := socket.(*tcpSocket)
-	return livenessMonitor{socket: plain}
+	return &livenessMonitor{socket: plain}
 }
 
 func (m *livenessMonitor) startCall() {
@@ -37,10 +40,10 @@ func (m *livenessMonitor) startCall() {
 	}
 }
 
-// watchReuse closes the connection if the peer's kernel acknowledges neither the next request nor its retransmission.
+// watchAcknowledgement closes the connection if the peer's kernel acknowledges neither the next request nor its retransmission.
 // A firewall may have dropped its state while it was in the pool, and the caller then dials a new one.
-func (m *livenessMonitor) watchReuse() {
-	if m.socket == nil {
+func (m *livenessMonitor) watchAcknowledgement() {
+	if m.socket == nil || m.isWatching.Swap(true) {
 		return
 	}
 	if m.lossTimer == nil {
@@ -49,29 +52,37 @@ func (m *livenessMonitor) watchReuse() {
 	m.lossTimer.Reset(lossCheckInterval)
 }
 
+// recordAcknowledgement makes the next write start a new period.
+func (m *livenessMonitor) recordAcknowledgement() { m.isWatching.Store(false) }
+
 func (m *livenessMonitor) closeIfLost() {
 	switch quietDuration, hasTimedOut := m.socket.getAcknowledgementDelay(); {
 	case hasTimedOut && quietDuration >= lossCheckInterval*9/10: // The kernel's clock is coarse.
 		_ = m.socket.Close()
 	case quietDuration > 0:
 		m.lossTimer.Reset(lossCheckInterval)
+	default:
+		m.recordAcknowledgement()
 	}
 }
 
-// finishCall may overtake the timer's function. The idle connection then sends needless keep-alives until it expires.
+// finishCall may overtake the timer's function. The idle connection then sends needless keep-alives until its next slow call, or its expiry.
 func (m *livenessMonitor) finishCall() {
 	if m.lossTimer != nil {
 		m.lossTimer.Stop()
+		m.recordAcknowledgement()
 	}
 	if !m.timer.Stop() {
 		m.setKeepAlive(false)
 	}
 }
 
-func (m *livenessMonitor) setKeepAlive(isEnabled bool) {
+func (m *livenessMonitor) setKeepAlive(isInCall bool) {
+	config := net.KeepAliveConfig{Enable: true, Idle: keepAliveDelay, Interval: keepAliveInterval, Count: int(acknowledgementTimeout/keepAliveInterval) - 1}
+	if isInCall {
+		config.Idle = keepAliveInterval
+	}
 	if m.socket != nil {
-		m.socket.setKeepAlive(net.KeepAliveConfig{
-			Enable: isEnabled, Idle: keepAliveInterval, Interval: keepAliveInterval, Count: int(acknowledgementTimeout/keepAliveInterval) - 1,
-		})
+		m.socket.setKeepAlive(config)
 	}
 }

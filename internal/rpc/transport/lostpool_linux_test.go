@@ -33,14 +33,12 @@ func TestPoolSurvivesAPartition(t *testing.T) {
 		}
 		return dialer.DialContext(ctx, network, address)
 	}})
-	// No probe takes the connection of an urgent method.
-	urgentMethod := echoMethod
-	urgentMethod.IsUrgent = true
-	_, err := urgentMethod.Call(t.Context(), client, server.peer, new("text"))
-	require.NoError(t, err)
+	unblock, result := server.startBlockedCall(t.Context(), client, Body{})
 	require.NoError(t, server.callEcho(t.Context(), client))
+	close(unblock)
+	require.NoError(t, <-result)
 	isPartitioned.Store(true)
 	dialer.DropPackets(t, server.peer.Address)
 	require.Error(t, server.callEcho(t.Context(), client))
-	require.NotNil(t, client.findEndpoint(server.peer.Address).takeConnection("", true))
+	require.NotNil(t, client.findEndpoint(server.peer.Address).takeConnection(""))
 }

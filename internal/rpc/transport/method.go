@@ -20,8 +20,8 @@ type Method[Request, Response any] struct {
 	ID    uint8
 	Name  string
 	Scope auth.Scope
-	// IsUrgent gives the method connections and dial slots that no other method can occupy.
-	IsUrgent bool
+	// IsMultiplexed is for a method with small messages and no bodies. Its calls share one connection to each address.
+	IsMultiplexed bool
 	// IsPrompt means that an idle server replies at once, so that the delay of a reply measures its load.
 	// That delay limits the calls in flight that have a Body.ReplyTransfer. Polls and lookups must not wait behind those.
 	IsPrompt bool
@@ -51,11 +51,18 @@ type Body struct {
 	BeforeSend func() error
 	// ReplyTransfer, if set, follows the body of a request's reply, which is then a sample of the peer's rate.
 	ReplyTransfer *peertable.Transfer
-	// MaxReplySize, if nonzero, is the caller's bound on the body of the reply.
+	// MaxReplySize, if nonzero, is the caller's bound on the body of the reply. Up to MaxMultiplexedReplySize, it
+	// multiplexes a request without a body.
 	MaxReplySize int64
 	// Release, if set, is called once when the transport no longer needs the body, sent or not.
 	Release func()
 }
+
+func (b Body) allowsMultiplexing() bool {
+	return b.MaxReplySize > 0 && b.MaxReplySize <= MaxMultiplexedReplySize && b.isEmpty() && b.BeforeSend == nil
+}
+
+func (b Body) isEmpty() bool { return len(b.Parts) == 0 && b.Section.Length == 0 }
 
 func (b Body) release() {
 	if b.Release != nil {
@@ -88,7 +95,8 @@ func (c *Call) GetBodyBytes() []byte {
 }
 
 // Handle registers handler for m, also while server is serving. The handler's context has the
-// caller's deadline and ends when the handler returns. A nil response is sent as the zero value.
+// caller's deadline and ends when the handler returns, or when the caller cancels a multiplexed call.
+// A nil response is sent as the zero value.
 func (m Method[Request, Response]) Handle(server *Server, handler func(ctx context.Context, call *Call, request *Request) (*Response, error)) {
 	invoke := func(ctx context.Context, call *Call, message []byte) (any, error) {
 		request := new(Request)
@@ -102,6 +110,14 @@ func (m Method[Request, Response]) Handle(server *Server, handler func(ctx conte
 		return response, err
 	}
 	server.handlers[m.ID].Store(&methodHandler{name: m.Name, scope: m.Scope, negotiatesCluster: m.NegotiatesCluster, invoke: invoke})
+}
+
+func (m Method[Request, Response]) newCall(peer Peer, request *Request, response *Response) outgoingCall {
+	return outgoingCall{
+		replyExpectation: replyExpectation{methodID: m.ID, negotiatesCluster: m.NegotiatesCluster, peer: peer},
+		methodName:       m.Name, isMultiplexed: m.IsMultiplexed, isPrompt: m.IsPrompt, skipsFailureMark: m.SkipsFailureMark,
+		request: request, response: response,
+	}
 }
 
 // Call sends request to peer and returns the response.
@@ -123,10 +139,8 @@ func (m Method[Request, Response]) CallWithTimeout(ctx context.Context, timeout 
 func (m Method[Request, Response]) CallWithBody(ctx context.Context, client *Client, peer Peer, request *Request, body Body) (*Response, *buffer.Buffer, error) {
 	defer body.release()
 	response := new(Response)
-	call := outgoingCall{
-		methodID: m.ID, methodName: m.Name, isUrgent: m.IsUrgent, isPrompt: m.IsPrompt, skipsFailureMark: m.SkipsFailureMark,
-		negotiatesCluster: m.NegotiatesCluster, peer: peer, request: request, body: body, response: response,
-	}
+	call := m.newCall(peer, request, response)
+	call.body, call.isMultiplexed = body, m.IsMultiplexed || body.allowsMultiplexing()
 	traced := requesttrace.FromContext(ctx).StartCall(m.Name, peer.Address)
 	if err := client.executeCall(ctx, &call); err != nil {
 		traced.Finish(nil, err)

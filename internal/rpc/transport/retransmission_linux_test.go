@@ -86,29 +86,26 @@ func TestOnlyNearRPCConnectionsHaveShortRetransmissionTimeouts(t *testing.T) {
 func TestPoolSurvivesTheLossOfOneConnection(t *testing.T) {
 	t.Parallel()
 	server, lossyDialer := startServer(t, ServerConfig{}), new(sockettest.Dialer)
-	urgentMethod := echoMethod
-	urgentMethod.IsUrgent = true
 	var client *Client
 	var dialCount atomic.Int64
-	callUrgent := func() error {
-		_, err := urgentMethod.Call(t.Context(), client, server.peer, new("text"))
-		return err
-	}
+	var unblock chan struct{}
+	var result chan error
 	client = newTestClient(t, ClientConfig{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		switch dialCount.Add(1) {
 		case 2:
 			return lossyDialer.DialContext(ctx, network, address)
 		case 3:
-			// The lost call dials again.
-			if err := callUrgent(); err != nil {
+			// The lost call dials again, and the first connection completes its call meanwhile.
+			close(unblock)
+			if err := <-result; err != nil {
 				return nil, err
 			}
 		}
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}})
-	require.NoError(t, callUrgent())
+	unblock, result = server.startBlockedCall(t.Context(), client, Body{})
 	require.NoError(t, server.callEcho(t.Context(), client))
 	lossyDialer.DropPackets(t, server.peer.Address)
 	require.NoError(t, server.callEcho(t.Context(), client))
-	require.NotNil(t, client.findEndpoint(server.peer.Address).takeConnection("", true))
+	require.Len(t, client.findEndpoint(server.peer.Address).idle, 2)
 }

@@ -24,7 +24,8 @@ const (
 	// defaultProgressTimeout bounds a handshake, a request header, and each progressSize bytes of a frame.
 	defaultProgressTimeout = 15 * time.Second
 	// idleTimeout exceeds the lifetime of a client's idle connection, so the client closes first.
-	idleTimeout       = 4 * expiryInterval
+	idleTimeout       = lastConnectionLifetime + 2*expiryInterval
+	httpIdleTimeout   = 2 * time.Minute
 	maxHTTPHeaderSize = 32 << 10
 	acceptRetryDelay  = 20 * time.Millisecond
 	// shutdownTimeout bounds the wait of Drain for requests in flight.
@@ -57,6 +58,8 @@ type Server struct {
 	progressTimeout time.Duration
 	handlers        [math.MaxUint8 + 1]atomic.Pointer[methodHandler]
 	connections     *connectionSet
+	// clientCallCount is the number of running multiplexed calls, apart from the methods of nodes.
+	clientCallCount atomic.Int64
 
 	listener       atomic.Pointer[net.Listener]
 	httpQueue      *connectionQueue
@@ -163,8 +166,8 @@ func (s *Server) serveHTTP(handler http.Handler) {
 		Handler: limitHeaderSize(mergeSlashes(handler)),
 		// Handlers that transfer photos or profiles extend the read and write deadlines.
 		ReadTimeout:    s.progressTimeout,
-		WriteTimeout:   idleTimeout,
-		IdleTimeout:    idleTimeout,
+		WriteTimeout:   httpIdleTimeout,
+		IdleTimeout:    httpIdleTimeout,
 		MaxHeaderBytes: maxHTTPHeaderSize,
 		ErrorLog:       slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
 		BaseContext:    func(net.Listener) context.Context { return s.handlerCtx },

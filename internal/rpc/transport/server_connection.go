@@ -31,6 +31,8 @@ type serverConnection struct {
 	challenge *auth.Challenge
 	// stream is set by OpenStream.
 	stream *checkedStream
+	// multiplexed is set by the first frame with a call ID.
+	multiplexed *multiplexedCalls
 }
 
 // serve selects the protocol by the first byte.
@@ -60,15 +62,18 @@ func (c *serverConnection) serveCalls() error {
 	// A parent per connection keeps the contexts of calls from contending for one lock.
 	ctx, cancel := context.WithCancel(c.server.handlerCtx)
 	defer cancel()
-	for c.stream == nil && c.server.acceptCtx.Err() == nil {
+	// Shutdown closes a multiplexed connection once it is idle.
+	for c.stream == nil && (c.server.acceptCtx.Err() == nil || c.multiplexed != nil) {
 		header, err := c.readHeader()
-		if err != nil {
+		if err = cmp.Or(err, c.checkMultiplexing(header)); err != nil {
 			return err
 		}
 		if err := c.serveCall(ctx, header); err != nil {
 			return err
 		}
-		c.server.connections.setState(c, stateIdle)
+		if c.multiplexed == nil {
+			c.server.connections.setState(c, stateIdle)
+		}
 		c.replyTime = time.Now()
 		c.setReadTimeout(idleTimeout)
 	}
@@ -77,22 +82,26 @@ func (c *serverConnection) serveCalls() error {
 
 // serveCall answers the request that starts with header. It returns an error if c is no longer usable.
 func (c *serverConnection) serveCall(parent context.Context, header frameHeader) error {
+	if header.kind == kindCancel && header.callID != 0 {
+		message, err := c.readMessage(header)
+		if message.Release(); err == nil {
+			c.multiplexed.cancelCall(header.callID)
+		}
+		return err
+	}
 	handler, err := c.server.selectHandler(header, c.identity)
 	if err != nil {
 		return c.refuseRequest(header, header.messageSize+header.bodySize, err)
 	}
-	state := stateClientRequest
-	if handler.scope == auth.ScopeNode {
-		state = stateNodeRequest
+	if header.callID == 0 {
+		state := stateClientRequest
+		if handler.scope == auth.ScopeNode {
+			state = stateNodeRequest
+		}
+		c.server.connections.setState(c, state)
 	}
-	c.server.connections.setState(c, state)
-	call, timeout := &Call{connection: c, cluster: header.cluster, scope: handler.scope}, header.timeout
-	if getClass(handler.scope) != admission.Peer {
-		call.QueueDelay = c.measureQueueDelay()
-		timeout = max(cmp.Or(timeout, admission.DefaultTimeout)-call.QueueDelay, time.Nanosecond)
-	}
-	ctx := newCallContext(parent, timeout)
-	defer ctx.cancel()
+	call := &Call{connection: c, cluster: header.cluster, scope: handler.scope}
+	ctx := c.newContext(parent, header, call)
 	if header.messageSize+header.bodySize > int64(c.reader.Buffered()) {
 		c.setReadTimeout(c.progressTimeout)
 	}
@@ -100,12 +109,30 @@ func (c *serverConnection) serveCall(parent context.Context, header frameHeader)
 	if err != nil {
 		return err
 	}
-	defer message.Release()
 	request := incomingRequest{header: header, handler: handler, message: message.Bytes, call: call}
+	if header.callID != 0 {
+		return c.startMultiplexed(ctx, request, message)
+	}
+	defer ctx.cancel()
+	defer message.Release()
 	if header.bodySize > 0 {
 		return c.answerWithBody(ctx, request)
 	}
 	return c.answerRequest(ctx, request)
+}
+
+// newContext sets call.QueueDelay, and subtracts it from the timeouts of header.
+func (c *serverConnection) newContext(parent context.Context, header frameHeader, call *Call) *callContext {
+	timeout := header.timeout
+	if getClass(call.scope) != admission.Peer {
+		call.QueueDelay = c.measureQueueDelay()
+		timeout = max(cmp.Or(timeout, admission.DefaultTimeout)-call.QueueDelay, time.Nanosecond)
+	}
+	ctx := newCallContext(parent, timeout)
+	if header.startTimeout != 0 {
+		ctx.startDeadline = time.Now().Add(header.startTimeout - call.QueueDelay)
+	}
+	return ctx
 }
 
 type incomingRequest struct {
@@ -116,7 +143,7 @@ type incomingRequest struct {
 }
 
 func (c *serverConnection) answerRequest(ctx context.Context, request incomingRequest) error {
-	defer c.finishReply(request.call)
+	defer request.call.releaseReservation()
 	response, err := c.runHandler(ctx, request)
 	defer request.call.Body.Release()
 	defer request.call.Reply.release()
@@ -126,10 +153,18 @@ func (c *serverConnection) answerRequest(ctx context.Context, request incomingRe
 	if err != nil {
 		return c.writeError(request.header, err)
 	}
-	if err := c.admitReply(ctx, request.call); err != nil {
+	reservation, err := c.admitReply(ctx, request.call)
+	if err != nil {
 		return c.writeError(request.header, err)
 	}
-	err = c.writeFrame(c.newReplyHeader(kindResponse, request.header), response, request.call.Reply)
+	if c.multiplexed != nil && !request.call.Reply.isEmpty() {
+		releaseSlot, err := c.acquireBodySlot(ctx, &request.call.Reply)
+		if err != nil {
+			return c.writeError(request.header, err)
+		}
+		defer releaseSlot()
+	}
+	err = c.writeReply(c.newReplyHeader(kindResponse, request.header), response, request.call.Reply, reservation)
 	local, isLocal := errors.AsType[*sendError](err)
 	if isLocal && !local.isPartial {
 		return c.writeError(request.header, local.error)
@@ -152,7 +187,18 @@ func (c *serverConnection) refuseRequest(header frameHeader, unreadSize int64, c
 }
 
 func (c *serverConnection) writeError(request frameHeader, cause error) error {
-	return c.writeFrame(c.newReplyHeader(kindError, request), c.server.convertError(request, cause), Body{})
+	return c.writeReply(c.newReplyHeader(kindError, request), c.server.convertError(request, cause), Body{}, nil)
+}
+
+// writeReply reports its progress to reservation, unless that is nil.
+func (c *serverConnection) writeReply(header frameHeader, message any, body Body, reservation *admission.Reservation) error {
+	if c.multiplexed != nil {
+		c.multiplexed.writeMutex.Lock()
+		defer c.multiplexed.writeMutex.Unlock()
+	}
+	c.replyReservation = reservation
+	defer func() { c.replyReservation = nil }()
+	return c.writeFrame(header, message, body)
 }
 
 func (s *Server) convertError(request frameHeader, cause error) *errcode.Error {
@@ -165,7 +211,7 @@ func (s *Server) convertError(request frameHeader, cause error) *errcode.Error {
 }
 
 func (c *serverConnection) newReplyHeader(kind frameKind, request frameHeader) frameHeader {
-	reply := frameHeader{kind: kind, methodID: request.methodID, cluster: c.server.config.GetCluster.getCluster()}
+	reply := frameHeader{kind: kind, methodID: request.methodID, callID: request.callID, timeout: acceptsExtensionFlag, cluster: c.server.config.GetCluster.getCluster()}
 	if request.target != 0 && request.target == c.server.config.ID {
 		reply.bootVersion, _ = c.server.getBoot()
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"sync"
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 )
@@ -15,7 +16,9 @@ type tlsSocket struct {
 	net.Conn
 	// unread holds the bytes that a server has received before it recognized TLS.
 	unread []byte
-	batch  *buffer.Buffer
+	// mutex guards batch, because the reader of a multiplexed connection may send an alert during a reply.
+	mutex sync.Mutex
+	batch *buffer.Buffer
 }
 
 func (s *tlsSocket) Read(destination []byte) (int, error) {
@@ -28,11 +31,15 @@ func (s *tlsSocket) Read(destination []byte) (int, error) {
 }
 
 func (s *tlsSocket) startBatch() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.batch = buffer.Get(maxRecordBatchSize)
 	s.batch.Bytes = s.batch.Bytes[:0]
 }
 
 func (s *tlsSocket) Write(record []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.batch == nil {
 		return s.Conn.Write(record)
 	}
@@ -52,6 +59,8 @@ func (s *tlsSocket) flushBatch() error {
 }
 
 func (s *tlsSocket) finishBatch() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	err := s.flushBatch()
 	s.batch.Release()
 	s.batch = nil

@@ -1,0 +1,119 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"time"
+)
+
+// connectInterval is the time after which an unanswered TCP handshake gets another beside it. The kernel's own
+// retransmissions, after 1, 3 and 7 s, would notice the end of a partition late.
+const connectInterval = 500 * time.Millisecond
+
+// errNoMultiplexing means that the node is of commit f728bdf, so a call needs a pooled connection.
+var errNoMultiplexing = errors.New("the node does not multiplex calls")
+
+// multiplexerDial is the one dial for which all multiplexed calls to an address wait.
+type multiplexerDial struct {
+	// done is closed once multiplexer or err is set.
+	done        chan struct{}
+	multiplexer *multiplexer
+	err         error
+}
+
+// sendMultiplexed repeats call once if a connection that it found open fails before the reply starts.
+func (c *Client) sendMultiplexed(ctx context.Context, target *endpoint, call *outgoingCall) error {
+	if open := target.multiplexer.Load(); open != nil {
+		if target.isCurrent(open.clientConnection, c.dialer.Load().getCredentialID()) {
+			if err := open.exchangeFrames(ctx, call); !call.mayRepeat(ctx, err) {
+				return err
+			}
+		}
+		open.retire()
+		target.multiplexer.CompareAndSwap(open, nil)
+	}
+	dial := c.joinMultiplexerDial(target, call.peer.Address)
+	select {
+	case <-dial.done:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if dial.err != nil {
+		return dial.err
+	}
+	return dial.multiplexer.exchangeFrames(ctx, call)
+}
+
+// joinMultiplexerDial starts a dial unless one is running or has just succeeded. It outlasts its callers.
+func (c *Client) joinMultiplexerDial(target *endpoint, address string) *multiplexerDial {
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	if target.multiplexerDial != nil {
+		return target.multiplexerDial
+	}
+	dial := &multiplexerDial{done: make(chan struct{}), multiplexer: target.multiplexer.Load()}
+	if dial.multiplexer != nil {
+		close(dial.done)
+		return dial
+	}
+	target.multiplexerDial = dial
+	go func() {
+		defer close(dial.done)
+		dial.multiplexer, dial.err = c.dialMultiplexer(target, address)
+		target.mutex.Lock()
+		defer target.mutex.Unlock()
+		target.multiplexerDial = nil
+		if target.multiplexer.Store(dial.multiplexer); target.isClosed {
+			dial.multiplexer.retire()
+		}
+	}()
+	return dial
+}
+
+func (c *Client) dialMultiplexer(target *endpoint, address string) (*multiplexer, error) {
+	dialed, err := c.dialAndNegotiate(c.ctx, c.connectRepeatedly, address, func(ctx context.Context, dialed *clientConnection) (err error) {
+		// Any reply tells whether the node reads extended headers, and a key proof has had one.
+		if !dialed.hasReply {
+			_, err = probeMethod.callOnConnection(ctx, dialed, nil)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !dialed.acceptsExtension {
+		target.returnConnection(dialed)
+		return nil, errNoMultiplexing
+	}
+	return newMultiplexer(dialed), nil
+}
+
+// connectRepeatedly returns the first result of TCP handshakes that start connectInterval apart.
+func (c *Client) connectRepeatedly(ctx context.Context, network, address string) (net.Conn, error) {
+	type result struct {
+		socket net.Conn
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, isFinished := make(chan result), make(chan struct{})
+	defer close(isFinished)
+	for ticks := time.Tick(connectInterval); ; {
+		go func() {
+			socket, err := c.config.DialContext(ctx, network, address)
+			select {
+			case results <- result{socket, err}:
+			case <-isFinished:
+				if err == nil {
+					_ = socket.Close()
+				}
+			}
+		}()
+		select {
+		case first := <-results:
+			return first.socket, first.err
+		case <-ticks:
+		}
+	}
+}
