@@ -16,6 +16,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/bench/traffic"
 	"github.com/bellhaven-photos/bellstore/internal/bench/workload"
 	"github.com/bellhaven-photos/bellstore/internal/localcluster"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 )
 
 // runner holds the state that the phases share.
@@ -84,6 +85,12 @@ func (r *runner) runLocal(ctx context.Context) (report *Report, err error) {
 		defer os.RemoveAll(r.Directory)
 	}
 	clusterConfig := r.buildClusterConfig()
+	if r.Workload.Cluster.UsesTLS {
+		clusterConfig.KeyFile = filepath.Join(r.Directory, "cluster.key")
+		if err := auth.GenerateKeyFile(clusterConfig.KeyFile); err != nil {
+			return nil, err
+		}
+	}
 	if r.limits, err = resources.Limit(r.Workload.Cluster, &clusterConfig); err != nil {
 		return nil, err
 	}
@@ -93,7 +100,7 @@ func (r *runner) runLocal(ctx context.Context) (report *Report, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.cluster.Close()) }()
-	if r.connection, err = target.ConnectLocal(r.cluster); err != nil {
+	if r.connection, err = target.ConnectLocal(ctx, r.cluster); err != nil {
 		return nil, err
 	}
 	defer r.connection.Close()

@@ -43,7 +43,7 @@ func (s *bellstoreSystem) startCluster(ctx context.Context, config localcluster.
 	if err != nil {
 		return err
 	}
-	if s.Connection, err = target.ConnectLocal(cluster); err != nil {
+	if s.Connection, err = target.ConnectLocal(ctx, cluster); err != nil {
 		return errors.Join(err, cluster.Close())
 	}
 	s.cluster = cluster

@@ -26,6 +26,7 @@ type Connection struct {
 	// Photos is the Go client of which each logical reader is a clone.
 	Photos *client.Client
 
+	config    client.Config
 	transport *transport.Client
 	leader    *leaderclient.Client
 	http      *httpstore.Client
@@ -45,6 +46,7 @@ func Connect(config client.Config) (*Connection, error) {
 	transportConfig := transport.ClientConfig{Security: transport.Security{TLS: config.TLS, InsecureCleartext: config.InsecureCleartext}, Token: config.Token}
 	c := &Connection{
 		Photos:    photos,
+		config:    config,
 		transport: transport.NewClient(transportConfig),
 		http: httpstore.NewClient(httpstore.Config{
 			Token: config.Token, DialContext: transport.NewDialer(transportConfig).DialContext, ReadFailoverTimeout: readFailoverTimeout,
@@ -56,12 +58,27 @@ func Connect(config client.Config) (*Connection, error) {
 }
 
 // ConnectLocal connects to a cluster of child processes.
-func ConnectLocal(cluster *localcluster.Cluster) (*Connection, error) {
-	c, err := Connect(client.Config{Endpoints: cluster.Endpoints()})
+func ConnectLocal(ctx context.Context, cluster *localcluster.Cluster) (*Connection, error) {
+	token, err := cluster.IssueToken(ctx, "admin")
+	if err != nil {
+		return nil, err
+	}
+	c, err := Connect(client.Config{Endpoints: cluster.Endpoints(), Token: token})
 	if err == nil {
 		c.SetNodes(cluster)
 	}
 	return c, err
+}
+
+// newReader returns a client that works until c is closed.
+func (c *Connection) newReader(isIndependent bool) *client.Client {
+	if !isIndependent {
+		return c.Photos.Clone()
+	}
+	// Connect has validated the configuration.
+	reader, _ := client.New(c.config)
+	context.AfterFunc(c.transport.GetContext(), func() { _ = reader.Close() })
+	return reader
 }
 
 // Close closes every client.

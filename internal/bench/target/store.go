@@ -24,7 +24,7 @@ func (c *Connection) OpenStore(settings workload.Traffic) traffic.Store {
 	}
 	store := &clientStore{rangeStore: httpStore}
 	for range settings.ReaderCount {
-		store.readers = append(store.readers, c.Photos.Clone())
+		store.readers = append(store.readers, c.newReader(settings.HasIndependentReaders))
 	}
 	return store
 }

@@ -37,6 +37,8 @@ type Cluster struct {
 	ServerCount int   `json:"servers"`
 	RackCount   int   `json:"racks"`
 	VolumeMiB   int64 `json:"volume_mib"`
+	// UsesTLS gives the cluster a key, so that all nodes and clients authenticate and encrypt.
+	UsesTLS bool `json:"tls"`
 	// RepairDelay keeps the master's default when zero.
 	RepairDelay Seconds `json:"repair_delay_s"`
 	// CacheFraction, unless zero, is the share of the dataset that all reconstruction caches hold together.
@@ -86,7 +88,9 @@ type Traffic struct {
 	// MinDuration, unless zero, ends the traffic at that time or when its last job ends, if that is before Duration.
 	MinDuration Seconds `json:"min_duration_s"`
 	ReaderCount int     `json:"readers"`
-	Interface   string  `json:"interface"`
+	// HasIndependentReaders gives each reader its own connections and peer table, as a separate process has.
+	HasIndependentReaders bool   `json:"independent_readers"`
+	Interface             string `json:"interface"`
 	// HasTimeHeader adds Bellstore-Time to HTTP reads, as a reverse proxy does.
 	HasTimeHeader bool `json:"time_header"`
 	// UsesOneServer sends every HTTP request to the first server.
