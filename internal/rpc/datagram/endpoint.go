@@ -71,7 +71,7 @@ type Config struct {
 	GetBoot func() (version uint64, isSuperseded bool)
 }
 
-// Endpoint sends and receives the datagrams of one server. It is safe for concurrent use.
+// Endpoint sends and receives the datagrams of one server. It is safe for concurrent use. A nil endpoint reaches no peer.
 type Endpoint struct {
 	config     Config
 	requestIDs requestIDSet
@@ -85,7 +85,7 @@ func NewEndpoint(config Config) *Endpoint {
 	return &Endpoint{config: config, paths: map[clustermap.ServerID]*path{}}
 }
 
-// Close closes the socket, and may be called again. It does nothing if e is nil.
+// Close closes the socket, and may be called again.
 func (e *Endpoint) Close() {
 	if e != nil {
 		_ = e.config.Socket.Close()
@@ -94,6 +94,9 @@ func (e *Endpoint) Close() {
 
 // Serve passes the authentic messages for e to handler, until Close. It answers probes itself.
 func (e *Endpoint) Serve(handler Handler) {
+	if e == nil {
+		return
+	}
 	var replies []Message
 	var message Message
 	var plaintexts []byte

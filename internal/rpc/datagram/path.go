@@ -31,6 +31,9 @@ func (p *path) isOpen(now time.Time) bool {
 
 // RecordAddress is called when peer has answered over TCP on address. It sends a probe unless peer answers datagrams there.
 func (e *Endpoint) RecordAddress(peer clustermap.ServerID, address netip.AddrPort) {
+	if e == nil {
+		return
+	}
 	probes, now := e.NewBatch(), time.Now()
 	defer probes.Send()
 	e.mutex.Lock()
@@ -48,6 +51,9 @@ func (e *Endpoint) RecordAddress(peer clustermap.ServerID, address netip.AddrPor
 
 // startRequest returns the address of peer if it answers datagrams.
 func (e *Endpoint) startRequest(peer clustermap.ServerID, now time.Time) (_ netip.AddrPort, isOpen bool) {
+	if e == nil {
+		return netip.AddrPort{}, false
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	known := e.paths[peer]

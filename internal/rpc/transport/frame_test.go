@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,12 +33,23 @@ func TestFrameGoldenBytes(t *testing.T) {
 	require.NoError(t, sender.writeFrame(header, "hi", Body{Parts: [][]byte{{0xaa}, {0xbb}}}))
 	expected := "b5020002" + "dc050000" + "0807060504030201" + "03000000" + "02000000" + "1817161514131211" + "9a6b43fb" + "626869" + "aabb"
 	require.Equal(t, expected, hex.EncodeToString(stream.output.Bytes()))
+
+	stream.output.Reset()
+	require.NoError(t, sender.writeFrame(frameHeader{methodID: 2, callID: 7, startTimeout: time.Second}, "hi", Body{}))
+	expected = "b5030002" + "00000000" + "0000000000000000" + "03000000" + "00000000" + "0000000000000000" + "a6b4a42b" + "07000000" + "e8030000" + "626869"
+	require.Equal(t, expected, hex.EncodeToString(stream.output.Bytes()))
+	require.Equal(t, "b5030300"+strings.Repeat("00", 28)+"f625b294"+"07000000"+"00000000", hex.EncodeToString(encodeCancelFrame(7)))
 }
 
 func TestEveryFlippedBitOfHeaderOrMessageIsDetected(t *testing.T) {
+	checkFlippedBits(t, 0)
+	checkFlippedBits(t, 1)
+}
+
+func checkFlippedBits(t *testing.T, callID uint32) {
 	sent := new(memoryConn)
 	sender := newConnection(sent, sent)
-	require.NoError(t, sender.writeFrame(frameHeader{methodID: 54, target: 7}, map[string]bool{"Journal": false}, Body{}))
+	require.NoError(t, sender.writeFrame(frameHeader{methodID: 54, target: 7, callID: callID}, map[string]bool{"Journal": false}, Body{}))
 	readFrame := func(frame []byte) error {
 		stream := &memoryConn{input: bytes.NewReader(frame)}
 		receiver := newConnection(stream, stream)
@@ -62,7 +74,7 @@ func FuzzParseHeader(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var encoded [headerSize]byte
 		copy(encoded[:], input)
-		if header, err := parseHeader(&encoded); err == nil {
+		if header, err := parseHeader(&encoded); err == nil && encoded[1] == wireVersion {
 			require.Equal(t, encoded[:], header.appendTo(nil))
 		}
 	})
