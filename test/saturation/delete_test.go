@@ -77,7 +77,7 @@ func TestDeletePassesACoordinatorThatIsPausedRepeatedly(t *testing.T) {
 			maxDuration = max(maxDuration, time.Since(startTime))
 		}
 	})
-	knownbug.ExpectFailure(t, "K410", func() error {
+	knownbug.ExpectIntermittentFailure(t, "K410", func() error {
 		if maxDuration > maxFailoverDuration {
 			return fmt.Errorf("the slowest delete took %v, expected at most %v", maxDuration, maxFailoverDuration)
 		}
