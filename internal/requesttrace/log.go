@@ -63,7 +63,7 @@ func (l *Log) RecordRequest(duration time.Duration, failure error, describe func
 		limit.omittedCount.Add(1)
 		return
 	}
-	attributes := append([]slog.Attr{slog.Duration("duration", round(duration))}, describe()...)
+	attributes := append([]slog.Attr{slog.String("duration", round(duration).String())}, describe()...)
 	attributes = slices.DeleteFunc(attributes, func(attribute slog.Attr) bool { return attribute.Value.String() == "" })
 	if failure != nil {
 		attributes = append(attributes, slog.String("error", photoPattern.ReplaceAllString(failure.Error(), "in volume $1")))
