@@ -175,7 +175,7 @@ func (h *history) requireLinearizable() {
 // fault is injected, and then ended by the function that it returns.
 type fault func() (end func())
 
-func listFaults(random *rand.Rand, gateways []*gateway, database *indextest.Postgres) (gatewayFaults, databaseFaults, serverFaults []fault) {
+func listFaults(random *rand.Rand, gateways []*gateway) (gatewayFaults, serverFaults []fault) {
 	cluster := gateways[0].cluster
 	for _, g := range gateways {
 		gatewayFaults = append(gatewayFaults, func() func() {
@@ -186,13 +186,6 @@ func listFaults(random *rand.Rand, gateways []*gateway, database *indextest.Post
 			return func() { g.sendSignal(syscall.SIGCONT) }
 		})
 	}
-	databaseFaults = []fault{func() func() {
-		database.Kill()
-		return database.Start
-	}, func() func() {
-		database.Signal(syscall.SIGSTOP)
-		return func() { database.Signal(syscall.SIGCONT) }
-	}}
 	selectServers := func() []*localcluster.Node {
 		servers := slices.Clone(cluster.Servers())
 		random.Shuffle(len(servers), func(a, b int) { servers[a], servers[b] = servers[b], servers[a] })
@@ -207,17 +200,33 @@ func listFaults(random *rand.Rand, gateways []*gateway, database *indextest.Post
 		cluster.Apply(cluster.Pause, servers...)
 		return func() { cluster.Apply(cluster.Resume, servers...) }
 	}}
-	return gatewayFaults, databaseFaults, serverFaults
+	return gatewayFaults, serverFaults
 }
 
-// TestHistory runs clients through two gateways on PostgreSQL. While 4 servers are down, the database and a gateway
-// fail in turn, for longer than the orphan delay.
 func TestHistory(t *testing.T) {
 	t.Parallel()
+	t.Run("postgres", func(t *testing.T) {
+		t.Parallel()
+		database := indextest.StartPostgres(t)
+		checkHistory(t, database.CreateDatabase(t), func() func() {
+			database.Kill()
+			return database.Start
+		}, func() func() {
+			database.Signal(syscall.SIGSTOP)
+			return func() { database.Signal(syscall.SIGCONT) }
+		})
+	})
+	t.Run("sqlite", func(t *testing.T) {
+		t.Parallel()
+		checkHistory(t, indextest.NewSQLiteURL(t))
+	})
+}
+
+// checkHistory runs clients through two gateways. While 4 servers are down, the database and a gateway
+// fail in turn, for longer than the orphan delay.
+func checkHistory(t *testing.T, indexURL string, databaseFaults ...fault) {
 	cluster := harness.Start(t, localcluster.Config{MasterCount: 1})
 	foreignPhoto := cluster.UploadPhotos(1)[0]
-	database := indextest.StartPostgres(t)
-	indexURL := database.CreateDatabase(t)
 	gateways := []*gateway{startGateway(t, cluster, indexURL, "--orphan-delay", "1s"), startGateway(t, cluster, indexURL, "--orphan-delay", "1s")}
 	h := &history{t: t, bucket: gateways[0].createBucket(t), startTime: time.Now(), operations: map[string][]porcupine.Operation{}, resultCounts: map[string]int{}}
 	ctx, stopClients := context.WithCancel(t.Context())
@@ -229,14 +238,14 @@ func TestHistory(t *testing.T) {
 	}
 
 	random := rand.New(rand.NewPCG(*historySeed, 0))
-	gatewayFaults, databaseFaults, serverFaults := listFaults(random, gateways, database)
+	gatewayFaults, serverFaults := listFaults(random, gateways)
 	for range *historyRoundCount {
 		others := slices.Concat(gatewayFaults, databaseFaults)
 		random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
 		for position, serverFault := range serverFaults {
 			time.Sleep(time.Second)
 			endServerFault := serverFault()
-			for _, otherFault := range others[3*position:][:3] {
+			for _, otherFault := range others[position*len(others)/2:][:len(others)/2] {
 				time.Sleep(time.Second)
 				end := otherFault()
 				time.Sleep(time.Second + time.Duration(random.Int64N(int64(1500*time.Millisecond))))
