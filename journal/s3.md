@@ -1,7 +1,7 @@
 # The S3 gateway
 
 Applications and tools speak S3, a lost response leaves an orphan, and a browser cannot send a token. `bellstore-s3` answers all three as a layer above the Go client.
-[The manual](../docs/s3.md) has its behavior. All figures here are local and noisy: 4 cores of a 32-core virtual machine at a load average of 35 to 70, data in the page cache.
+[The manual](../docs/s3.md) has its behavior. All figures here are local and noisy: unless stated, 4 cores of a 32-core virtual machine at a load average of 35 to 70, data in the page cache.
 
 | Package under `internal/s3` | Job |
 | --- | --- |
@@ -79,7 +79,7 @@ A copy stores the bytes again. Shared photos would need reference counts, and wo
 
 ## The index
 
-One text of SQL serves both databases, with five placeholders. Keys are `BYTEA`, which sorts by bytes under any collation and allows NUL; the tests run PostgreSQL with an ICU collation.
+One text of SQL serves both databases, with five placeholders and [one exception](#cheaper-puts). Keys are `BYTEA`, which sorts by bytes under any collation and allows NUL; the tests run PostgreSQL with an ICU collation.
 An overwrite locks and updates the row. `DELETE ... RETURNING` and an insert would be shorter, but under read committed a second writer would find the key absent, which breaks `If-Match`.
 
 `go test ./test/s3 -run '^$' -bench IndexSize -benchtime 1x`, medians of 500 alternating single requests:
@@ -91,12 +91,25 @@ An overwrite locks and updates the row. `DELETE ... RETURNING` and an insert wou
 | Page of 1,000 common prefixes, of one key each | 2.79, 3.23 | 3.73, 3.84 |
 | Bytes per key, of 37 bytes, with a content type and a CRC | 383 | 292 |
 
-The target of at most twice the time is met in memory. Keys were loaded in order, and random inserts fill a B-tree less. Extrapolated to 3 billion keys, PostgreSQL holds at least 1.15 TB.
-A GET is one query, which took 66 to 75 µs of its CPU, so 120,000 reads a second need about 9 cores, and a disk read for each uncached page. A put is a query and two commits: 16,000 commits a second at 8,000 uploads.
+The target of at most twice the time is met in memory. A later run on 2 cores gave ratios of 0.99 to 1.10.
+
+### 3 billion keys
+
+That benchmark loads keys in order, so we loaded 10 million into PostgreSQL 15 in random order, with the attributes that the AWS CLI stores.
+**Wrong guess: that the order would matter much.** The leaves are 69% full, but the primary key is under a quarter of the size.
+
+| Measured | For 3 billion keys |
+| --- | --- |
+| 303 bytes a key in the table, and 89 in the primary key | 0.91 + 0.27 TB |
+| 1,333 inner pages for 107,760 leaves | 3.3 GB that must stay cached |
+| 6.4 KB of log per random insert after a checkpoint, nearly all of it the leaf's page image | 51 MB/s at 8,000 puts a second. With 32 million leaves, almost every put is the first on its leaf since a checkpoint. The rows of `attempts` are not included |
+| 66 to 85 µs of CPU per cached GET | 8 to 10 cores for 120,000 a second |
+
+Not measured: reads from disk, and vacuum at that size. 16,000 transaction IDs a second reach the default freeze age in 3.5 hours, and concurrent puts to one bucket create multixacts with their lock on its row.
 
 ## Rates
 
-`taskset -c CORES go test ./test/s3 -run '^$' -bench Peers -benchtime 1x -timeout 30m`, with `minio` and `weed` on `PATH`. Every system and the driver share the cores. This run had
+`taskset -c CORES go test ./test/s3 -run '^$' -bench Peers -benchtime 1x -object-size BYTES`, with `minio` and `weed` on `PATH`. Every system and the driver share the cores. This run had
 `-put-count 1000 -get-duration 3s`, 64 clients and verified bytes:
 
 | Per second, three alternating runs | On PostgreSQL | On SQLite | MinIO | SeaweedFS 4.18 |
@@ -112,10 +125,42 @@ SeaweedFS is configured with `fsync`, but we did not check that its S3 path and 
 With `wrk` at 4,300 to 4,900 GETs a second, one took 215 to 250 µs in the gateway, 66 to 75 in PostgreSQL, and 437 to 521 in the 16 servers. So a free gateway would still miss the target here.
 Our guess is that at 300 reads a second per server, leases and wake-ups are shared by few reads. The gateway's profile is flat: the query 25%, the store's client 21%, the signature 12%, the response 11%.
 
+### Cheaper puts
+
+A profile on 8 cores, with nothing else on them but a shared disk, put 20 KB at 1,480 µs in the servers, 570 in the gateway and 670 in PostgreSQL, with 2 cores idle.
+A put made 8 round trips to PostgreSQL. On SQLite it made two syncs that no other put shared.
+
+| Option | Decision |
+| --- | --- |
+| PostgreSQL: commit a new key of one photo in one statement, with a `DELETE` in a `WITH` clause | Chosen: 3 round trips. An overwrite finds that it changed nothing and runs the transaction, so it makes 9 |
+| PostgreSQL: commit the puts of several keys in one transaction | Not built. One row that a paused gateway has locked would delay every put for 5 s |
+| SQLite: one transaction for up to 64 waiting writes, with a savepoint each | Chosen. The lock covers the database anyway |
+| Drop the early check of the bucket | No: a client would send up to 5 GiB before it learns of a typo |
+
+Each change affects one database, so each row is its gain alone. Before and after are two runs of the benchmark, minutes apart, under `perf`. A timed PUT run lasts about 1 s, and a GET run 1 s:
+
+| 20 KB per second, three runs | Before | After | Median against the faster peer |
+| --- | --- | --- | --- |
+| PUT on PostgreSQL | 2,237, 2,064, 2,039 | 2,602, 2,788, 1,903 | 0.67, then 0.86 |
+| PUT on SQLite | 791, 865, 911 | 2,521, 3,162, 2,828 | 0.28, then 0.94 |
+| PUT on SeaweedFS | 2,599, 3,060, 3,092 | 3,020, 2,790, 3,059 | |
+| GET on PostgreSQL, unchanged | 6,864, 7,178, 7,159 | 6,091, 7,526, 7,861 | 1.2 |
+| GET on SQLite, unchanged | 8,083, 8,824, 8,480 | 8,102, 10,101, 9,507 | 1.4, 1.5 |
+
+**Both targets are still missed at 20 KB.** The gain on PostgreSQL is within the spread of its runs. A put waits for three syncs in sequence: its attempt, its replicas and its row.
+A GET took about 475 µs in the servers, 280 in the gateway and 85 in PostgreSQL. We left it alone: the largest items of the gateway are the store's client (23%) and the query (22%),
+so batching the lookups of concurrent requests could save about a sixth of the total.
+
+## Connections
+
+Silent connections could use up the descriptors, and a new client then waited for their 30 s timeout. `netutil.LimitListener` would bound them but keep that wait.
+The nodes' `transport.Server` evicts instead, but it also serves RPC and merges the slashes of a path, which are significant in a key. So `transport.LimitedListener` applies only its connection set to a plain `http.Server`.
+With 800 silent connections and 400 descriptors, a put succeeds; without the limit it timed out after 10 s.
+
 ## Checks
 
-`TestHistory` runs 12 clients through two gateways on PostgreSQL, with an orphan delay of 1 s. Gateways and the database are killed and paused while 4 servers are killed or paused. porcupine checks each key,
-and the store must end with exactly the index's photos and one foreign photo. With `-history-seed 2 -history-rounds 6` it passed with 42,233 completed operations on 231 keys, and 1,666 writes of unknown outcome.
+`TestHistory` runs 12 clients through two gateways on each database, with an orphan delay of 1 s. Gateways and the database are killed and paused while 4 servers are killed or paused. porcupine checks each key,
+and the store must end with exactly the index's photos and one foreign photo. With `-history-seed 2 -history-rounds 6` it passed on PostgreSQL with 42,233 completed operations on 231 keys, and 1,666 writes of unknown outcome.
 
 Each of these planted bugs failed a test:
 
@@ -124,6 +169,8 @@ Each of these planted bugs failed a test:
 | Rows cached for 5 ms | `TestHistory`: not linearizable |
 | The collector skips cancellations | `TestHistory`: 6 orphans |
 | No row lock, no bucket lock, a commit that ignores a missing attempt, no seek past a common prefix | `TestIndex` |
+| The single statement without the bucket lock, or without the retry after a unique violation; a group that keeps a failed write | `TestIndex` |
+| A failed group that acknowledges its writes | `TestRolledBackGroupAcknowledgesAndStoresNoWrite` |
 | No second lookup; no postponement | `TestAPI` |
 | `confirm-restore` forgets nothing | `TestRecovery` |
 
@@ -139,14 +186,14 @@ old version was a correct result. The test now waits for an acknowledgement. The
 The manual has the counts of Ceph's s3-tests. They ran on PostgreSQL with botocore's own signer. The fixture's cleanup was replaced, because it lists versions, and a case counts as `NotImplemented` if the gateway
 sent a 501 during it. The first run found two deviations that are fixed: the prefix of a version 1 listing was URL-encoded, and a form's checksum needed a condition in the policy.
 
-## State
+We followed the manual's restore by hand, with a real backup: 200 keys, an index that was older by one delete and one overwrite, and a new cluster. `check` named exactly those two keys, the other 198 were exact, and the queue drained.
+[An independent test](backup-and-s3-check.md) covered the promises, the signatures and the restore. `systemd-analyze verify` accepts the unit, which has not run under systemd.
 
-Everything in the manual's draft is built. [An independent test](backup-and-s3-check.md) covered the promises, the signatures and the restore. `cmd/bellstore-s3` and `cluster up --s3` need the build tag `preview`. The client's three new methods are public.
+With a synchronous standby that was absent, an overwrite and a new put each failed after 10 s. A second later the old version was still current, and no deletion was queued.
+If such a commit is canceled, it becomes visible before the standby has it. Its deletion is still safe by our reading: the collector's claim is a later commit, which must reach the standby first.
 
-## Next steps
+## Open
 
-1. Salvage gives the photos of a lost volume new IDs, and nothing rewrites the rows. Their keys give 503. This needs a command that applies salvage's mapping.
-2. Run both benchmarks on a quiet machine. For small puts, batch the statements of a transaction, and commit concurrent writes together on SQLite. For small reads, find the servers' cost at low rates first.
-3. Unchecked: a distributed PostgreSQL, a connection pooler, and synchronous replication. With the last, a commit that is canceled while it waits for the standby becomes visible, and so does its queued deletion.
-4. The gateway has no connection limit, and sends nothing during a long copy, so a client may time out on one of several GiB. Rows have no checksum of their own.
-5. To release it: remove the build tags, move the draft to `docs/s3.md` and the unit to `deploy/systemd`, add the program to the release archive, and add alerts for its metrics.
+- Unchecked: a distributed PostgreSQL, a connection pooler, and a failover.
+- The gateway sends nothing during a copy, so a client may time out on one of several GiB.
+- Rows have no checksum of their own, and rely on `data_checksums`. SQLite has none.
