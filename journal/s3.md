@@ -151,6 +151,13 @@ Each change affects one database, so each row is its gain alone. Before and afte
 A GET took about 475 µs in the servers, 280 in the gateway and 85 in PostgreSQL. We left it alone: the largest items of the gateway are the store's client (23%) and the query (22%),
 so batching the lookups of concurrent requests could save about a sixth of the total.
 
+| 300 KB per second, after the changes | On PostgreSQL | On SQLite | MinIO | SeaweedFS | Against the faster peer |
+| --- | --- | --- | --- | --- | --- |
+| PUT | 1,271, 1,159, 1,131 | 1,157, 1,153, 1,083 | 446, 369, 298 | 831, 812, 711 | 1.4 and 1.4 |
+| GET | 4,065, 4,941, 4,821 | 5,349, 5,927, 5,801 | 1,831, 2,756, 3,152 | 2,255, 2,516, 2,496 | 1.7 and 2.1 |
+
+So on 8 cores PostgreSQL also misses the GET target at 300 KB.
+
 ## Connections
 
 Silent connections could use up the descriptors, and a new client then waited for their 30 s timeout. `netutil.LimitListener` would bound them but keep that wait.
