@@ -16,5 +16,4 @@ issues:
   max-issues-per-linter: 0
   max-same-issues: 0
 run:
-  build-tags: [preview]
   allow-parallel-runners: true

@@ -1,4 +1,4 @@
-// Package backup reads and writes the objects of a backup. See journal/backup-format-draft.md.
+// Package backup reads and writes the objects of a backup. See docs/formats/backup.md.
 package backup
 
 import (

@@ -1,7 +1,7 @@
 package backup
 
 import (
-	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,7 +41,7 @@ func TestInitializeResumesAfterTheMarker(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, "checkpoints")))
 	require.Error(t, Initialize(t.Context(), f.getLocation(), testCluster+1))
 	require.NoError(t, Initialize(t.Context(), f.getLocation(), testCluster))
-	assert.ErrorContains(t, f.CheckComplete(f.readCheckpoint()), "is incomplete")
+	assert.ErrorContains(t, CheckComplete("", f.readCheckpoint().CoveredTime), "is incomplete")
 }
 
 func TestOpenRefusesAMissingOrAnotherBackup(t *testing.T) {
@@ -184,7 +184,7 @@ func TestDamagedSegmentCostsOnlyItsLostNeedles(t *testing.T) {
 
 	writer := f.openWriter()
 	writer.AddTombstones([]tombstone.Tombstone{tombstone.New(photos[1].ID, 2), tombstone.New(photos[4].ID, 2)})
-	isDone, err := writer.RemoveGarbage(t.Context(), runEveryStep)
+	isDone, err := writer.RemoveGarbage(t.Context(), RunEveryStep)
 	assert.False(t, isDone)
 	assert.ErrorIs(t, err, errcode.Corrupt)
 	f.commit(writer)
@@ -198,15 +198,16 @@ func (f *fixture) findDamage() error {
 		return err
 	}
 	defer b.Close()
-	checkpoint, err := b.ReadCheckpoint(f.t.Context())
+	summary, err := b.Summarize(f.t.Context())
 	if err != nil {
 		return err
 	}
-	common, err := b.VerifyCheckpoint(f.t.Context())
+	result, err := b.VerifyVolume(f.t.Context(), summary.Volumes[0], metadata.Verification{}, RunEveryStep)
 	require.NoError(f.t, err)
-	result, err := b.VerifyVolume(f.t.Context(), checkpoint.GetVolume(testVolume))
-	require.NoError(f.t, err)
-	return errors.Join(append(common.Damage, result.Damage...)...)
+	if messages := slices.AppendSeq(slices.Collect(maps.Values(result.Damage)), maps.Values(summary.Verification.Damage)); len(messages) > 0 {
+		return errcode.Corrupt.Errorf("%q", messages)
+	}
+	return nil
 }
 
 func TestEveryDamageIsDetectedAndOnlyThatOfASegmentLosesPhotos(t *testing.T) {
@@ -228,10 +229,7 @@ func TestEveryDamageIsDetectedAndOnlyThatOfASegmentLosesPhotos(t *testing.T) {
 			f.checkRead(f.openSource().NewReader(), photos[1], nil)
 		}
 		require.NoError(t, os.Remove(path))
-		// A leader may stop between the two copies of a checkpoint.
-		if !strings.Contains(path, "/checkpoints/") || !strings.HasSuffix(path, copySuffix) {
-			require.ErrorContains(t, f.findDamage(), "missing", path)
-		}
+		require.ErrorContains(t, f.findDamage(), "missing", path)
 		if !strings.HasSuffix(path, ".segment") {
 			f.checkRead(f.openSource().NewReader(), photos[1], nil)
 		}

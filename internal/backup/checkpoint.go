@@ -56,6 +56,11 @@ func (c *Checkpoint) GetVolume(volume clustermap.VolumeID) metadata.VolumeRecord
 // ListVolumes returns the records in the order of their IDs.
 func (c *Checkpoint) ListVolumes() []metadata.VolumeRecord { return sortRecords(c.volumes) }
 
+// ListUnretiredVolumes returns the records of the volumes that a restore creates.
+func (c *Checkpoint) ListUnretiredVolumes() []metadata.VolumeRecord {
+	return slices.DeleteFunc(c.ListVolumes(), func(record metadata.VolumeRecord) bool { return record.IsRetired })
+}
+
 func sortRecords(records map[clustermap.VolumeID]metadata.VolumeRecord) []metadata.VolumeRecord {
 	return slices.SortedFunc(maps.Values(records), func(a, b metadata.VolumeRecord) int { return cmp.Compare(a.Volume, b.Volume) })
 }
@@ -179,10 +184,20 @@ func (b *Backup) CheckOwner(checkpoint *Checkpoint, cluster clustermap.ClusterID
 	return nil
 }
 
-// CheckComplete fails if the backup may lack whole volumes.
-func (b *Backup) CheckComplete(checkpoint *Checkpoint) error {
-	if checkpoint.CoveredTime.IsZero() {
-		return errcode.Conflict.Errorf("the backup at %s is incomplete: its first copy of every volume has not finished", b.url)
+// CheckReader fails unless the newest checkpoint is expected, or a later one. An earlier one would lack deletes.
+func (b *Backup) CheckReader(ctx context.Context, expected metadata.CheckpointID) error {
+	return b.readCheckpointBody(ctx, func(number uint64, _ *checkpointBody) error {
+		if number < expected.Number {
+			return b.newOtherCopyError(number, expected)
+		}
+		return nil
+	})
+}
+
+// CheckComplete fails if the backup at url, whose checkpoint has coveredTime, may lack whole volumes.
+func CheckComplete(url string, coveredTime time.Time) error {
+	if coveredTime.IsZero() {
+		return errcode.Conflict.Errorf("the backup at %s is incomplete: its first copy of every volume has not finished", url)
 	}
 	return nil
 }

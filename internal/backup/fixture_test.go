@@ -103,17 +103,12 @@ func (f *fixture) addPhotos(photos ...testPhoto) {
 	f.commit(writer)
 }
 
-func runEveryStep(_ int64, step func()) bool {
-	step()
-	return true
-}
-
 func (f *fixture) erasePhotos(photos ...testPhoto) {
 	writer := f.openWriter()
 	for _, photo := range photos {
 		writer.AddTombstones([]tombstone.Tombstone{tombstone.New(photo.ID, photo.RecordSize)})
 	}
-	isDone, err := writer.RemoveGarbage(f.t.Context(), runEveryStep)
+	isDone, err := writer.RemoveGarbage(f.t.Context(), RunEveryStep)
 	require.NoError(f.t, err)
 	require.True(f.t, isDone)
 	f.commit(writer)
@@ -147,7 +142,7 @@ func (f *fixture) checkContents(photos ...testPhoto) {
 	for _, photo := range photos {
 		f.checkRead(reader, photo, nil)
 	}
-	result, err := f.VerifyVolume(f.t.Context(), f.record)
+	result, err := f.VerifyVolume(f.t.Context(), f.record, metadata.Verification{}, RunEveryStep)
 	require.NoError(f.t, err)
 	assert.Empty(f.t, result.Damage)
 	assert.EqualValues(f.t, len(photos), result.PhotoCount)

@@ -56,6 +56,8 @@ type sourceVolume struct {
 // layout is a snapshot with the location of each needle. It is immutable.
 type layout struct {
 	*snapshot
+	// needles has each needle once, although a repair lists it in two segments.
+	needles   []volumesource.Needle
 	locations map[photoid.ID]needleLocation
 }
 
@@ -74,7 +76,13 @@ func newLayout(current *snapshot) *layout {
 				location.runEnd, shardIndex = location.offset, needle.ID.Key.ShardIndex()
 			}
 			location.offset -= int64(needle.RecordSize)
-			result.locations[needle.ID] = location
+			_, isListed := result.locations[needle.ID]
+			if !isListed {
+				result.needles = append(result.needles, needle)
+			}
+			if !isListed || !stored.IsDamaged {
+				result.locations[needle.ID] = location
+			}
 		}
 	}
 	return result
@@ -117,7 +125,7 @@ func (v *sourceVolume) refreshLayout(ctx context.Context, outdated *layout) (*la
 }
 
 func (v *sourceVolume) ListNeedles() ([]volumesource.Needle, bool) {
-	return v.first.listNeedles(), v.first.IsFinal
+	return slices.Clone(v.first.needles), v.first.IsFinal
 }
 
 func (v *sourceVolume) ListTombstones() []tombstone.Tombstone {

@@ -4,29 +4,20 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
+	"strings"
 
 	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
-	"github.com/bellhaven-photos/bellstore/internal/parallel"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/fileheader"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 )
 
-// maxConcurrentVerificationCount bounds the volumes that are read at once, each with one segment in memory.
-const maxConcurrentVerificationCount = 16
-
-// Verification describes a volume, or the objects that belong to none.
-type Verification struct {
-	// PhotoCount and NeedleBytes total the undeleted needles of the intact segments.
-	PhotoCount, NeedleBytes int64
-	// Damage has an errcode.Corrupt for each damaged object.
-	Damage []error
-}
-
 // verifier checks the objects of one sequence. It starts again with each later commit that replaces one of them.
 type verifier struct {
 	*Backup
-	Verification
+	metadata.Verification
 	// damage holds the result of each object that has been read, which is nil if it is intact.
 	damage map[string]error
 	// err is the first failure that proves no damage, or else fs.ErrNotExist if an object is newly missing.
@@ -35,7 +26,9 @@ type verifier struct {
 
 func (b *Backup) newVerifier() *verifier { return &verifier{Backup: b, damage: map[string]error{}} }
 
-func (v *verifier) startCommit() { v.Verification, v.err = Verification{}, nil }
+func (v *verifier) startCommit() {
+	v.Verification, v.err = metadata.Verification{Damage: map[string]string{}}, nil
+}
 
 // checkObject calls read unless the object has been read before, and reports whether it is intact.
 func (v *verifier) checkObject(ctx context.Context, name string, read func() error) bool {
@@ -54,7 +47,7 @@ func (v *verifier) checkObject(ctx context.Context, name string, read func() err
 		v.damage[name] = damage
 	}
 	if damage != nil {
-		v.Damage = append(v.Damage, damage)
+		v.Damage[name] = damage.Error()
 	}
 	return damage == nil
 }
@@ -77,42 +70,59 @@ func (v *verifier) checkData(ctx context.Context, owner sequence, format filehea
 }
 
 // finish takes the result of the read of the sequence.
-func (v *verifier) finish(err error) (Verification, error) {
+func (v *verifier) finish(err error) (metadata.Verification, error) {
 	if !errors.Is(err, errcode.Corrupt) {
 		return v.Verification, err
 	}
 	if len(v.Damage) == 0 {
-		v.Damage = []error{err}
+		v.Damage = map[string]string{"": err.Error()}
 	}
 	return v.Verification, nil
 }
 
-// VerifyCheckpoint reads both copies of the marker, of the newest checkpoint and of its lists. An error means that it could not finish.
-func (b *Backup) VerifyCheckpoint(ctx context.Context) (Verification, error) {
+// Summarize reads the newest checkpoint, and verifies both copies of the objects that belong to no volume.
+func (b *Backup) Summarize(ctx context.Context) (*metadata.Summary, error) {
+	checkpoint, err := b.ReadCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	summary := &metadata.Summary{
+		URL: b.url, Checkpoint: b.GetCheckpointID(checkpoint), Owner: checkpoint.Owner, CoveredTime: checkpoint.CoveredTime, Volumes: checkpoint.ListUnretiredVolumes(),
+	}
+	summary.Verification, err = b.verifyCheckpoint(ctx)
+	return summary, err
+}
+
+func (b *Backup) verifyCheckpoint(ctx context.Context) (metadata.Verification, error) {
 	v, checkpoints := b.newVerifier(), b.getCheckpoints()
 	return v.finish(b.readCheckpointBody(ctx, func(number uint64, body *checkpointBody) error {
+		// A writer removes the previous commit only after it has created both copies.
+		_, names, err := checkpoints.findNewest(ctx)
+		if err != nil {
+			return err
+		}
+		needsCopy := number > 1 && !slices.ContainsFunc(names, func(name string) bool { return parseNumber(name) == number-1 })
 		v.startCommit()
 		v.checkCopies(ctx, markerName, true, b.newMarkerDecoder(new(marker)))
-		v.checkCopies(ctx, checkpoints.getCommitName(number), false, b.newDecoder(checkpointFormat, checkpoints.getCommitName(number), nil))
+		v.checkCopies(ctx, checkpoints.getCommitName(number), needsCopy, b.newDecoder(checkpointFormat, checkpoints.getCommitName(number), nil))
 		v.checkData(ctx, checkpoints, volumeListFormat, body.ListName)
 		v.checkData(ctx, checkpoints, volumeListFormat, body.ChangesName)
 		return v.err
 	}))
 }
 
-// VerifyVolumes reads every object of checkpoint's volumes, and calls onVolume, concurrently, with the result of each.
-func (b *Backup) VerifyVolumes(ctx context.Context, checkpoint *Checkpoint, onVolume func(Verification)) error {
-	return parallel.RunUntilError(ctx, checkpoint.ListVolumes(), maxConcurrentVerificationCount, func(ctx context.Context, record metadata.VolumeRecord) error {
-		result, err := b.VerifyVolume(ctx, record)
-		if err == nil {
-			onVolume(result)
-		}
-		return err
-	})
+// StepRunner calls step, which moves size bytes, and reports whether it has. It lets the caller pace the work, and end it.
+type StepRunner func(size int64, step func()) bool
+
+// RunEveryStep is a StepRunner without pacing or a time limit.
+func RunEveryStep(_ int64, step func()) bool {
+	step()
+	return true
 }
 
-// VerifyVolume reads every object of a volume, also while its owner writes. An error means that it could not finish.
-func (b *Backup) VerifyVolume(ctx context.Context, record metadata.VolumeRecord) (Verification, error) {
+// VerifyVolume reads the objects of a volume, also while its owner writes. It continues previous, which is zero at first, and
+// sets the cursor if runStep refuses a segment. An error means that it could not read an object.
+func (b *Backup) VerifyVolume(ctx context.Context, record metadata.VolumeRecord, previous metadata.Verification, runStep StepRunner) (metadata.Verification, error) {
 	v := b.newVerifier()
 	return v.finish(b.readVolume(ctx, record, func(current *snapshot) error {
 		if v.startCommit(); current.number == 0 {
@@ -124,20 +134,38 @@ func (b *Backup) VerifyVolume(ctx context.Context, record metadata.VolumeRecord)
 		name := current.sequence.getCommitName(current.number)
 		v.checkCopies(ctx, name, current.number == record.CatalogNumber, b.newDecoder(catalogFormat, name, nil))
 		v.checkData(ctx, current.sequence, indexFormat, current.IndexName)
-		for _, stored := range current.segments {
-			if v.checkObject(ctx, current.sequence.getDataName(stored.Name), func() error { return current.verifySegment(ctx, stored) }) {
-				v.countNeedles(current, stored)
-			}
-		}
+		v.checkSegments(ctx, current, previous, runStep)
 		return v.err
 	}))
 }
 
-func (v *Verification) countNeedles(current *snapshot, stored segment) {
-	for _, listed := range stored.Needles {
-		if !current.tombstones.IsGarbage(listed.ID) {
-			v.PhotoCount++
-			v.NeedleBytes += int64(listed.RecordSize)
+// checkSegments takes the segments in the order of their names, in which those of a later commit follow any cursor.
+func (v *verifier) checkSegments(ctx context.Context, current *snapshot, previous metadata.Verification, runStep StepRunner) {
+	slices.SortFunc(current.segments, func(a, b segment) int { return strings.Compare(a.Name, b.Name) })
+	cursor, isCounted := previous.Cursor, map[photoid.ID]bool{}
+	for _, stored := range current.segments {
+		name := current.sequence.getDataName(stored.Name)
+		message, wasDamaged := previous.Damage[name]
+		isIntact := !wasDamaged
+		check := func() {
+			isIntact = v.checkObject(ctx, name, func() error { return current.verifySegment(ctx, stored) })
+		}
+		switch {
+		case wasDamaged:
+			v.Damage[name] = message
+		case stored.Name <= previous.Cursor:
+		case !runStep(min(stored.getSize(), MaxSegmentSize), check):
+			// The cursor is not empty, also if a later commit has replaced the segments that were read.
+			v.Cursor = max(cursor, "0")
+			return
+		}
+		cursor = max(cursor, stored.Name)
+		for _, listed := range stored.Needles {
+			if isIntact && !isCounted[listed.ID] && !current.tombstones.IsGarbage(listed.ID) {
+				isCounted[listed.ID] = true
+				v.PhotoCount++
+				v.NeedleBytes += int64(listed.RecordSize)
+			}
 		}
 	}
 }

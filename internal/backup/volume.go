@@ -37,6 +37,8 @@ type catalog struct {
 type segment struct {
 	Name    string                `cbor:"1,keyasint"`
 	Needles []volumesource.Needle `cbor:"2,keyasint"`
+	// IsDamaged is set from the start of a repair until other segments have each of its undeleted needles. The object may not exist.
+	IsDamaged bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (s *segment) getSize() (size int64) {
@@ -100,13 +102,6 @@ func (s *snapshot) readIndex(ctx context.Context) error {
 		return nil
 	}
 	return s.sequence.readObject(ctx, indexFormat, s.sequence.getDataName(s.IndexName), &s.segments)
-}
-
-func (s *snapshot) listNeedles() (needles []volumesource.Needle) {
-	for _, stored := range s.segments {
-		needles = append(needles, stored.Needles...)
-	}
-	return needles
 }
 
 // readSegment checks only the size of the object.

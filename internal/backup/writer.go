@@ -11,6 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/storage/tombstone"
 	"github.com/bellhaven-photos/bellstore/internal/volumesource"
 )
@@ -29,6 +30,8 @@ type Writer struct {
 	hasIndex bool
 	// isChanged covers the catalog. needsCleanup is set if objects that no commit refers to must be searched for.
 	isChanged, needsCleanup bool
+	// hasLostIndex is set from the start of a rebuild until ExpectNeedles.
+	hasLostIndex bool
 
 	// mutex guards segments and isIndexChanged.
 	mutex          sync.Mutex
@@ -52,8 +55,16 @@ func (b *Backup) OpenWriter(ctx context.Context, record metadata.VolumeRecord, n
 // GetCopiedGeneration returns the argument of the last MarkCopied of any writer, or zero.
 func (w *Writer) GetCopiedGeneration() clustermap.Generation { return w.Generation }
 
-// ListNeedles returns the stored needles, deleted ones included.
-func (w *Writer) ListNeedles() []volumesource.Needle { return w.listNeedles() }
+// CollectIntactNeedles returns the IDs in the segments that no repair is replacing, deleted ones included.
+func (w *Writer) CollectIntactNeedles() map[photoid.ID]bool {
+	isIntact := map[photoid.ID]bool{}
+	for _, stored := range w.segments {
+		for _, needle := range stored.Needles {
+			isIntact[needle.ID] = isIntact[needle.ID] || !stored.IsDamaged
+		}
+	}
+	return isIntact
+}
 
 // SelectMissingTombstones returns those that AddTombstones would add. The upload mark and the seal mark are never stored.
 func (w *Writer) SelectMissingTombstones(tombstones []tombstone.Tombstone) []tombstone.Tombstone {
@@ -76,10 +87,14 @@ func (w *Writer) IsDeleted(needle volumesource.Needle) bool { return w.tombstone
 
 // WriteSegment stores records, which are those of needles. No reader sees them before Commit.
 func (w *Writer) WriteSegment(ctx context.Context, needles []volumesource.Needle, records []byte) error {
-	if len(needles) == 0 {
+	return w.addSegment(ctx, segment{Needles: needles}, records)
+}
+
+func (w *Writer) addSegment(ctx context.Context, written segment, records []byte) error {
+	if len(written.Needles) == 0 {
 		return nil
 	}
-	written := segment{Name: newDataName(w.number+1, ".segment"), Needles: needles}
+	written.Name = newDataName(w.number+1, ".segment")
 	if err := w.sequence.store.Create(ctx, w.sequence.getDataName(written.Name), records); err != nil {
 		return fmt.Errorf("write to the backup at %s: %w", w.sequence.url, err)
 	}
@@ -93,17 +108,20 @@ func (w *Writer) WriteSegment(ctx context.Context, needles []volumesource.Needle
 func (w *Writer) MarkCopied(generation clustermap.Generation, isComplete bool) {
 	if generation != w.Generation {
 		w.Generation, w.IsFinal, w.isChanged, w.needsCleanup = generation, w.IsFinal || isComplete, true, true
+		// Any needle that a complete generation lacks is deleted, or was never acknowledged.
+		w.removeSegments(func(stored segment) bool { return isComplete && stored.IsDamaged })
 	}
 }
 
 // RemoveGarbage rewrites the segments that have deleted needles, each inside a call of runStep, until that returns false.
 // It reports whether none is left. A damaged segment gives errcode.Corrupt after the others, and Commit may follow any error.
-func (w *Writer) RemoveGarbage(ctx context.Context, runStep func(size int64, step func()) bool) (isDone bool, err error) {
+func (w *Writer) RemoveGarbage(ctx context.Context, runStep StepRunner) (isDone bool, err error) {
 	// An interrupted job may have left deleted bytes outside the index, under a number that only a commit releases.
 	w.isChanged, w.needsCleanup = true, true
+	w.removeRepairedSegments()
 	for _, stored := range slices.Clone(w.segments) {
 		var stepErr error
-		if w.hasGarbage(stored) && !runStep(stored.getSize(), func() { stepErr = w.rewriteSegment(ctx, stored) }) {
+		if w.hasGarbage(stored) && !runStep(min(stored.getSize(), MaxSegmentSize), func() { stepErr = w.rewriteSegment(ctx, stored) }) {
 			return false, err
 		}
 		if stepErr != nil && !errors.Is(stepErr, errcode.Corrupt) {
@@ -120,7 +138,9 @@ func (w *Writer) RemoveGarbage(ctx context.Context, runStep func(size int64, ste
 func (w *Writer) rewriteSegment(ctx context.Context, stored segment) error {
 	if needles := slices.DeleteFunc(slices.Clone(stored.Needles), w.IsDeleted); len(needles) > 0 {
 		records, err := w.readSegment(ctx, stored)
-		if errors.Is(err, fs.ErrNotExist) {
+		if errors.Is(err, fs.ErrNotExist) && stored.IsDamaged {
+			return nil
+		} else if errors.Is(err, fs.ErrNotExist) {
 			return w.sequence.newDamageError(w.sequence.getDataName(stored.Name), "is missing")
 		} else if err != nil {
 			return err
@@ -132,25 +152,35 @@ func (w *Writer) rewriteSegment(ctx context.Context, stored segment) error {
 			}
 			records = records[needle.RecordSize:]
 		}
-		if err := w.WriteSegment(ctx, needles, kept); err != nil {
+		if err := w.addSegment(ctx, segment{Needles: needles, IsDamaged: stored.IsDamaged}, kept); err != nil {
 			return err
 		}
 	}
-	w.segments, w.isIndexChanged = slices.DeleteFunc(w.segments, func(other segment) bool { return other.Name == stored.Name }), true
+	w.removeSegments(func(other segment) bool { return other.Name == stored.Name })
 	return nil
+}
+
+func (w *Writer) removeSegments(isRemoved func(segment) bool) {
+	if slices.ContainsFunc(w.segments, isRemoved) {
+		w.segments, w.isIndexChanged, w.needsCleanup = slices.DeleteFunc(w.segments, isRemoved), true, true
+	}
 }
 
 // Commit stores the changes, if any, and removes what they replace. It returns the record of OpenWriter with the fields that
 // describe the catalog, or errcode.Conflict if another writer has committed since. It ends the use of w.
 func (w *Writer) Commit(ctx context.Context) (metadata.VolumeRecord, error) {
+	if w.hasLostIndex {
+		return metadata.VolumeRecord{}, errors.New("the index is lost, and the needles of the cluster could not be listed")
+	}
+	w.removeRepairedSegments()
 	if !w.hasIndex && (w.isIndexChanged || w.needsCleanup) {
 		return metadata.VolumeRecord{}, errors.New("a writer that has not read the index would remove its segments")
 	}
 	previousIndexName := w.IndexName
 	if w.isIndexChanged {
 		w.IndexName, w.NeedleBytes = newDataName(w.number+1, ".index"), 0
-		for _, stored := range w.segments {
-			w.NeedleBytes += stored.getSize()
+		for _, needle := range newLayout(w.snapshot).needles {
+			w.NeedleBytes += int64(needle.RecordSize)
 		}
 		if err := w.sequence.createObject(ctx, indexFormat, w.sequence.getDataName(w.IndexName), w.segments); err != nil {
 			return metadata.VolumeRecord{}, fmt.Errorf("write to the backup at %s: %w", w.sequence.url, err)
@@ -168,12 +198,28 @@ func (w *Writer) Commit(ctx context.Context) (metadata.VolumeRecord, error) {
 
 // removeReplacedObjects lists the data objects only if it must, because a volume has thousands.
 func (w *Writer) removeReplacedObjects(ctx context.Context, previousIndexName string) error {
-	isReferenced := map[string]bool{w.IndexName: true}
-	if !w.needsCleanup {
-		return w.sequence.removeObjects(ctx, w.sequence.dataDirectory, []string{previousIndexName, previousIndexName + copySuffix}, w.number, isReferenced)
+	if w.needsCleanup {
+		return w.removeOrphans(ctx)
 	}
-	for _, stored := range w.segments {
+	return w.sequence.removeObjects(ctx, w.sequence.dataDirectory, []string{previousIndexName, previousIndexName + copySuffix}, w.number, map[string]bool{w.IndexName: true})
+}
+
+// removeOrphans needs the index. No later commit can refer to what it removes.
+func (s *snapshot) removeOrphans(ctx context.Context) error {
+	isReferenced := map[string]bool{s.IndexName: true}
+	for _, stored := range s.segments {
 		isReferenced[stored.Name] = true
 	}
-	return w.sequence.removeUnreferenced(ctx, w.number, isReferenced)
+	return s.sequence.removeUnreferenced(ctx, s.number, isReferenced)
+}
+
+// RemoveOrphans follows a job that has failed. If that was paused, it may have stored deleted needles after the
+// garbage removal of another job, and no later one is then due.
+func (b *Backup) RemoveOrphans(ctx context.Context, record metadata.VolumeRecord) error {
+	return b.readVolume(ctx, record, func(newest *snapshot) error {
+		if err := newest.readIndex(ctx); err != nil {
+			return err
+		}
+		return newest.removeOrphans(ctx)
+	})
 }

@@ -1,18 +1,10 @@
-//go:build preview
-
 package cli
 
 import (
 	"context"
-	"fmt"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/bellhaven-photos/bellstore/internal/backup"
-	"github.com/bellhaven-photos/bellstore/internal/backup/objectstore"
-	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
@@ -79,93 +71,6 @@ func flushBackup(ctx context.Context, output *printer, connection *connectionFla
 		point, totalCount = response.Point, max(totalCount, response.Status.PendingVolumeCount)
 		progress.setProgress(int64(totalCount-response.Status.PendingVolumeCount), int64(totalCount))
 	}
-}
-
-type verificationSummary struct {
-	URL          string               `json:"url"`
-	Cluster      clustermap.ClusterID `json:"cluster_id"`
-	CoveredTime  time.Time            `json:"covered_time,omitzero"`
-	VolumeCount  int64                `json:"volume_count"`
-	PhotoCount   int64                `json:"photo_count"`
-	NeedleBytes  int64                `json:"needle_bytes"`
-	DamagedCount int                  `json:"damaged_object_count"`
-}
-
-func newVerifyBackupCommand(output *printer) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "verify",
-		Short: "Read every object of the backup, and check its checksums",
-		Long: `Read every object of the backup on this machine, and check its checksums.
-
-With --backup-url it needs no cluster. Otherwise it asks the leader for the URL.`,
-		Args: cobra.NoArgs,
-	}
-	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
-	var location objectstore.Location
-	addBackupFlag(command.Flags(), &location)
-
-	command.RunE = func(*cobra.Command, []string) error {
-		if location == nil {
-			status, err := callLeader(command.Context(), connection, protocol.GetStatus, &protocol.StatusRequest{})
-			if err != nil {
-				return err
-			}
-			if status.Backup == nil {
-				return errcode.InvalidArgument.Errorf("the leading master %s has no --backup-url", status.Leader)
-			}
-			if location, err = parseLocation(status.Backup.URL); err != nil {
-				return err
-			}
-		}
-		return verifyBackup(command.Context(), output, location)
-	}
-	return command
-}
-
-func verifyBackup(ctx context.Context, output *printer, location objectstore.Location) error {
-	opened, err := backup.Open(ctx, location, 0)
-	if err != nil {
-		return err
-	}
-	defer opened.Close()
-	checkpoint, err := opened.ReadCheckpoint(ctx)
-	if err != nil {
-		return err
-	}
-	summary, totalCount := verificationSummary{URL: location.String(), Cluster: checkpoint.Owner, CoveredTime: checkpoint.CoveredTime}, int64(len(checkpoint.ListVolumes()))
-	addResult := func(result backup.Verification) {
-		for _, damage := range result.Damage {
-			output.printError(damage)
-		}
-		summary.PhotoCount += result.PhotoCount
-		summary.NeedleBytes += result.NeedleBytes
-		summary.DamagedCount += len(result.Damage)
-	}
-	result, err := opened.VerifyCheckpoint(ctx)
-	if addResult(result); err != nil {
-		return err
-	}
-	var mutex sync.Mutex
-	progress := output.startProgress("verify")
-	err = opened.VerifyVolumes(ctx, checkpoint, func(result backup.Verification) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		addResult(result)
-		summary.VolumeCount++
-		progress.setProgress(summary.VolumeCount, totalCount)
-	})
-	if progress.removeBar(); err != nil {
-		return err
-	}
-	text := fmt.Sprintf("Read %s: %s of %s are intact, and %s found. The backup belongs to cluster %s, and covers %s.", formatCount(summary.VolumeCount, "volume"),
-		formatCount(summary.PhotoCount, "photo"), formatBytes(summary.NeedleBytes), formatCount(summary.DamagedCount, "damaged object"), summary.Cluster, formatCoveredTime(summary.CoveredTime))
-	if err := output.printResult(summary, text); err != nil {
-		return err
-	}
-	if summary.DamagedCount > 0 {
-		return exitFailure
-	}
-	return opened.CheckComplete(checkpoint)
 }
 
 func newRestoreCommand(output *printer) *cobra.Command {

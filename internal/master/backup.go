@@ -27,6 +27,8 @@ func (m *master) runBackup(ctx context.Context, current *scheduler.Scheduler) {
 func (m *master) registerBackupMethods() {
 	handleOnLeader(m, protocol.InitializeBackup, callCoordinator(m, (*backupsync.Coordinator).Initialize))
 	handleOnLeader(m, protocol.FlushBackup, callCoordinator(m, (*backupsync.Coordinator).Flush))
+	handleOnLeader(m, protocol.SummarizeBackup, callCoordinator(m, (*backupsync.Coordinator).Summarize))
+	handleOnLeader(m, protocol.RepairBackup, callCoordinator(m, (*backupsync.Coordinator).QueueRepair))
 }
 
 // callCoordinator returns the argument of handleOnLeader for a method of the coordinator.

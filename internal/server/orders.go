@@ -16,6 +16,7 @@ func (s *server) registerOrders() {
 	protocol.Fence.Handle(s.Server, s.handleFence)
 	protocol.ApplyPlacements.Handle(s.Server, s.handlePlacements)
 	protocol.ExportJournal.Handle(s.Server, s.handleExportJournal)
+	protocol.VerifyBackupVolume.Handle(s.Server, s.jobs.VerifyBackupVolume)
 	protocol.CheckFiles.Handle(s.Server, s.handleCheckFiles)
 	// A job only adds files, so it may outlast a fence.
 	protocol.RunJob.Handle(s.Server, func(ctx context.Context, _ *transport.Call, job *protocol.Job) (*protocol.JobStatus, error) {

@@ -37,7 +37,7 @@ func TestInterruptedAndConcurrentBackupsLoseNothing(t *testing.T) {
 	source.RunCommand("backup", "--initialize")
 	source.WaitUntil(proxy.checkIsHolding)
 	source.destroy()
-	source.checkCommandFails("is incomplete", "backup", "verify")
+	source.checkCommandFails("is incomplete", "backup", "verify", "--backup-url", bucketURL)
 	target := startCluster(t, bucketURL, localcluster.Config{Environment: proxy.environment})
 	target.checkCommandFails("is incomplete", restoreArguments...)
 
@@ -123,7 +123,7 @@ func TestServersWithAnOutdatedCopyOfTheBackupChangeNoResult(t *testing.T) {
 	photos = append(photos, second.UploadPhotos(40)...)
 	second.RunCommand("backup", "--wait")
 	second.destroy()
-	assert.Contains(t, second.RunCommand("backup", "verify"), "71 photos")
+	assert.Contains(t, second.RunCommand("backup", "verify", "--backup-url", "file://"+directory), "71 photos")
 	assert.Equal(t, copiedObjects, listCopiedObjects(), "no server writes to the copy")
 
 	third := startCluster(t, "file://"+directory, config)
@@ -158,7 +158,7 @@ func TestUnmountedBackupIsNotTakenForEmpty(t *testing.T) {
 	assert.NotContains(t, source.RunCommand("backup", "--wait"), "FAILING")
 	assert.Contains(t, source.RunCommand("backup", "verify"), "19 photos")
 
-	// A catalog whose copies are both damaged stays as it is, and stops the covered time.
+	// A catalog whose copies are both damaged stays as it is, and stops the covered time, until its repair.
 	catalogs, err := filepath.Glob(filepath.Join(mountPoint, "volumes", getVolume(photos[1]), "catalogs", "*"))
 	require.NoError(t, err)
 	require.Len(t, catalogs, 2)
@@ -170,6 +170,9 @@ func TestUnmountedBackupIsNotTakenForEmpty(t *testing.T) {
 	contents, err := os.ReadFile(catalogs[0])
 	require.NoError(t, err)
 	assert.Equal(t, "damaged", string(contents))
+
+	assert.Contains(t, source.RunCommand("backup", "verify", "--repair"), "18 photos")
+	assert.NotContains(t, source.RunCommand("backup", "--wait"), "FAILING")
 
 	require.NoError(t, os.Rename(mountPoint, unmounted))
 	source.RunCommand("backup", "--initialize", "--previous-is-lost", "--wait")
@@ -195,9 +198,9 @@ func TestDeletedBytesLeaveTheBackupByTheMaximumAge(t *testing.T) {
 
 	_, metrics, err := source.SendRequest(source.Masters()[0], http.MethodGet, "/metrics", nil)
 	require.NoError(t, err)
-	alerts, err := os.ReadFile("testdata/alerts.yml")
+	alerts, err := os.ReadFile("../../deploy/prometheus/alerts.yml")
 	require.NoError(t, err)
-	for _, name := range regexp.MustCompile(`bellstore_\w+`).FindAllString(string(alerts), -1) {
+	for _, name := range regexp.MustCompile(`bellstore_master_backup_\w+`).FindAllString(string(alerts), -1) {
 		assert.Regexp(t, `(?m)^`+name+` \d\d?$`, string(metrics))
 	}
 	assert.Contains(t, source.RunCommand("status"), "file://"+directory+" covers everything before")

@@ -1,4 +1,4 @@
-// Package backup_test checks the backup and the restore on real processes of a program with the build tag preview.
+// Package backup_test checks the backup and the restore on real processes.
 package backup_test
 
 import (
@@ -22,12 +22,7 @@ import (
 
 const volumeSize = 2 << 20
 
-func TestMain(m *testing.M) {
-	if err := os.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" -tags=preview"); err != nil {
-		panic(err)
-	}
-	harness.Main(m)
-}
+func TestMain(m *testing.M) { harness.Main(m) }
 
 // cluster has a backup URL.
 type cluster struct{ *harness.Cluster }

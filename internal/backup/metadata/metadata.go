@@ -1,7 +1,11 @@
 // Package metadata holds the types of a backup that messages carry too. Unlike package backup, it builds on every platform of the client.
 package metadata
 
-import "github.com/bellhaven-photos/bellstore/internal/clustermap"
+import (
+	"time"
+
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+)
 
 // ID identifies a backup, whatever its URL.
 type ID uint64
@@ -19,7 +23,7 @@ type VolumeRecord struct {
 	Version Version `cbor:"6,keyasint,omitzero"`
 	// GarbageTime, in Unix seconds, precedes each delete whose bytes may remain. It is zero without one.
 	GarbageTime int64 `cbor:"7,keyasint,omitempty"`
-	// IsRetired is set once the cluster has given the volume's IDs up. A restore of all volumes skips it.
+	// IsRetired is set once the cluster has given the volume's IDs up. A restore of all volumes skips it, and its needles are garbage.
 	IsRetired bool `cbor:"8,keyasint,omitempty"`
 }
 
@@ -39,4 +43,28 @@ type CheckpointID struct {
 	Backup  ID     `cbor:"1,keyasint"`
 	Number  uint64 `cbor:"2,keyasint"`
 	Session uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Verification is the result of reading the objects of a volume, or those that belong to none.
+type Verification struct {
+	// Cursor is the name of the last segment that was read, if further ones remain. The counts are then partial.
+	Cursor string `cbor:"1,keyasint,omitempty"`
+	// PhotoCount and NeedleBytes total the undeleted needles of the intact segments.
+	PhotoCount  int64 `cbor:"2,keyasint,omitempty"`
+	NeedleBytes int64 `cbor:"3,keyasint,omitempty"`
+	// Damage has the message of each damaged object by its name. It has the empty name if no catalog or index is readable.
+	Damage map[string]string `cbor:"4,keyasint,omitempty"`
+}
+
+// Summary describes the newest checkpoint of a backup.
+type Summary struct {
+	URL        string               `cbor:"1,keyasint"`
+	Checkpoint CheckpointID         `cbor:"2,keyasint"`
+	Owner      clustermap.ClusterID `cbor:"3,keyasint"`
+	// CoveredTime is zero while the backup is incomplete.
+	CoveredTime time.Time `cbor:"4,keyasint,omitzero"`
+	// Volumes omits the retired ones.
+	Volumes []VolumeRecord `cbor:"5,keyasint,omitempty"`
+	// Verification is that of the marker, the checkpoint and its lists.
+	Verification Verification `cbor:"6,keyasint"`
 }

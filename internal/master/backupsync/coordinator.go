@@ -69,6 +69,8 @@ type Coordinator struct {
 	coveredTime time.Time
 	// flushTime is the latest time that a caller waits for.
 	flushTime time.Time
+	// repairs holds the requests that no session has taken yet.
+	repairs map[clustermap.VolumeID]*protocol.BackupRepair
 	// published is closed and replaced after each change of status.
 	published chan struct{}
 }

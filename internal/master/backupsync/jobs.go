@@ -69,20 +69,24 @@ func (s *session) hasExpiredGarbage(record metadata.VolumeRecord) bool {
 }
 
 // addExpiredGarbage reads all records only when the garbage of one has expired.
-func (s *session) addExpiredGarbage() {
+func (s *session) addExpiredGarbage(ctx context.Context) {
 	if time.Now().Before(s.garbageCheckTime) {
 		return
 	}
 	s.garbageCheckTime = time.Now().Add(s.MaxGarbageAge)
+	var retired []metadata.VolumeRecord
 	for _, record := range s.checkpoint.ListVolumes() {
-		switch placement := s.State.Map.GetPlacement(record.Volume); {
-		case record.GarbageTime == 0 || placement == nil || placement.IsFenced():
-		case s.hasExpiredGarbage(record):
-			s.getPending(record.Volume)
-		default:
+		switch {
+		case record.GarbageTime == 0:
+		case !s.hasExpiredGarbage(record):
 			s.garbageCheckTime = getEarlier(s.garbageCheckTime, s.getGarbageExpiryTime(record))
+		case record.IsRetired:
+			retired = append(retired, record)
+		case s.State.Map.GetPlacement(record.Volume) != nil:
+			s.getPending(record.Volume)
 		}
 	}
+	s.startErasure(ctx, retired)
 }
 
 // startJobs serves the changes before the bulk copies, whose number is that of all volumes at first.
@@ -93,7 +97,7 @@ func (s *session) startJobs(ctx context.Context, flushTime time.Time) {
 	}
 	var due []*pendingVolume
 	for _, volume := range s.pending {
-		isReady := !volume.isRunning && !volume.isUnlisted && !now.Before(volume.failure.getRetryTime())
+		isReady := !volume.isRunning && !volume.isUnlisted && !s.erasure.hasVolume(volume.id) && !now.Before(volume.failure.getRetryTime())
 		if isReady && (isCopyDue(volume) || s.hasExpiredGarbage(s.checkpoint.GetVolume(volume.id))) {
 			due = append(due, volume)
 		}
@@ -158,7 +162,7 @@ func (s *session) planJob(volume *pendingVolume, placement *clustermap.Placement
 			Sources: logs, ShardHolders: listShardHolders(placement, reports), Priority: lifecycle.PriorityBackground,
 			IsOverdue: !needsBulkSlot && (!removesGarbage || !isSealed),
 		},
-		request: protocol.BackupJob{Record: record, RemovesGarbage: removesGarbage},
+		request: protocol.BackupJob{Record: record, RemovesGarbage: removesGarbage, Repair: volume.repair},
 	}
 }
 
@@ -170,10 +174,14 @@ func (s *session) countJob(counted *job, increment int) {
 	s.serverLoads[counted.Executor] = load
 }
 
+func (s *session) getCheckpointID() metadata.CheckpointID {
+	return metadata.CheckpointID{Backup: s.backupID, Number: s.checkpoint.Number, Session: s.checkpoint.Session}
+}
+
 func (s *session) startJob(ctx context.Context, volume *pendingVolume, started *job) {
 	volume.isRunning, started.startTime = true, time.Now()
 	s.countJob(started, 1)
-	checkpoint := metadata.CheckpointID{Backup: s.backupID, Number: s.checkpoint.Number, Session: s.checkpoint.Session}
+	checkpoint := s.getCheckpointID()
 	s.jobs.Go(func() {
 		started.result, started.err = s.Scheduler.RunBackupJob(ctx, &started.Job, checkpoint, &started.request)
 		if started.err == nil && started.result.Record.CatalogNumber != started.request.Record.CatalogNumber {
@@ -237,7 +245,10 @@ func (s *session) recordResult(volume *pendingVolume, finished *job) {
 		s.garbageCheckTime = getEarlier(s.garbageCheckTime, s.getGarbageExpiryTime(record))
 	}
 	s.checkpoint.SetVolume(record)
-	if volume.hasBacklog = !result.IsCopied; result.IsCopied {
+	if volume.repair == finished.request.Repair {
+		volume.repair = nil
+	}
+	if volume.hasBacklog = !result.IsCopied || volume.repair != nil; !volume.hasBacklog {
 		volume.coveredTime = finished.startTime
 	}
 }

@@ -68,7 +68,7 @@ func (c *Coordinator) checkTakeover(id metadata.ID, checkpoint *backup.Checkpoin
 		return refusal
 	case restored.Number != checkpoint.Number:
 		return fmt.Errorf("%w: the owner has written to it since the restore started", refusal)
-	case slices.ContainsFunc(listUnretiredVolumes(checkpoint), isUnrestored):
+	case slices.ContainsFunc(checkpoint.ListUnretiredVolumes(), isUnrestored):
 		return errcode.Conflict.Errorf("the backup at %s continues once every volume is restored", c.Location)
 	case time.Since(c.foreign.firstReadTime) < takeoverDelay:
 		return errTakeoverPending

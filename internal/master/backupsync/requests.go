@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/backup"
@@ -87,7 +86,7 @@ func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operat
 	var volumes []metadata.VolumeRecord
 	source, checkpoint, err := c.readCheckpoint(ctx)
 	if err == nil {
-		volumes, err = selectVolumes(source, checkpoint, request)
+		volumes, err = c.selectVolumes(checkpoint, request)
 	}
 	if err != nil {
 		return nil, describeRefusal(fmt.Errorf("nothing was restored: %w", err))
@@ -95,20 +94,16 @@ func (c *Coordinator) StartRestore(ctx context.Context, request *protocol.Operat
 	return c.Scheduler.StartRestore(ctx, request, masterstate.Restore{Checkpoint: source.GetCheckpointID(checkpoint), CoveredTime: checkpoint.CoveredTime}, volumes)
 }
 
-func selectVolumes(source *backup.Backup, checkpoint *backup.Checkpoint, request *protocol.Operation) (volumes []metadata.VolumeRecord, err error) {
+func (c *Coordinator) selectVolumes(checkpoint *backup.Checkpoint, request *protocol.Operation) (volumes []metadata.VolumeRecord, err error) {
 	if request.All {
-		return listUnretiredVolumes(checkpoint), source.CheckComplete(checkpoint)
+		return checkpoint.ListUnretiredVolumes(), backup.CheckComplete(c.Location.String(), checkpoint.CoveredTime)
 	}
 	for _, id := range request.Volumes {
 		record := checkpoint.GetVolume(id)
-		if record.Volume == 0 {
+		if record.Volume == 0 || record.IsRetired {
 			return nil, fmt.Errorf("the backup has no volume %s", id)
 		}
 		volumes = append(volumes, record)
 	}
 	return volumes, nil
-}
-
-func listUnretiredVolumes(checkpoint *backup.Checkpoint) []metadata.VolumeRecord {
-	return slices.DeleteFunc(checkpoint.ListVolumes(), func(record metadata.VolumeRecord) bool { return record.IsRetired })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/backup"
 	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rules/lifecycle"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
@@ -45,6 +46,12 @@ type session struct {
 	// garbageCheckTime is the earliest time at which the garbage of a volume that is not pending expires.
 	garbageCheckTime time.Time
 
+	// erasure is nil unless one is running.
+	erasure        *erasure
+	erasureFailure failure
+	// repairsCommonObjects applies to the next commit.
+	repairsCommonObjects bool
+
 	serverLoads map[clustermap.ServerID]serverLoad
 	jobs        sync.WaitGroup
 	// finishedMutex guards finishedJobs.
@@ -62,7 +69,9 @@ type pendingVolume struct {
 	isRunning  bool
 	// hasBacklog is set if the last job has not copied everything.
 	hasBacklog bool
-	failure    failure
+	// repair is set until a job has marked its segments in the index.
+	repair  *protocol.BackupRepair
+	failure failure
 	// failedExecutor ran the last job that has failed.
 	failedExecutor clustermap.ServerID
 }
@@ -81,13 +90,15 @@ func (s *session) run(ctx context.Context) error {
 	defer cancel()
 	for {
 		s.recordFinishedJobs()
+		s.recordFinishedErasure()
 		s.observeChanges()
+		s.takeRepairs()
 		flushTime := s.getFlushTime()
 		if s.isCommitDue(flushTime) {
 			if err := s.commitCheckpoint(ctx); err != nil {
 				return err
 			}
-			s.addExpiredGarbage()
+			s.addExpiredGarbage(ctx)
 		}
 		startTime := time.Now()
 		s.startJobs(ctx, flushTime)
@@ -155,12 +166,14 @@ func (s *session) observeVolume(placement *clustermap.Placement, reports []lifec
 	record := s.checkpoint.GetVolume(placement.Volume)
 	isNew := record.Volume == 0
 	if placement.IsFenced() {
-		// No job can read the volume, so the backup may lack its last deletes. Later ones name the new IDs of its photos.
-		if record.IsRetired = true; !isNew {
-			s.checkpoint.SetVolume(record)
-		}
+		s.retireVolume(record)
 		delete(s.pending, placement.Volume)
 		return
+	}
+	if record.IsRetired {
+		// Recovered masters that did not learn of the retirement have put the volume back in service.
+		record.IsRetired = false
+		s.checkpoint.SetVolume(record)
 	}
 	if isNew {
 		s.checkpoint.SetVolume(metadata.VolumeRecord{Volume: placement.Volume, Origin: placement.GetOrigin(s.checkpoint.Owner)})
@@ -170,7 +183,7 @@ func (s *session) observeVolume(placement *clustermap.Placement, reports []lifec
 	case isStale && (volume == nil || !volume.isStale):
 		volume = s.getPending(placement.Volume)
 		volume.isStale, volume.coveredTime, volume.isUnlisted = true, s.observedTime, isNew
-	case !isStale && volume != nil:
+	case !isStale && volume != nil && volume.repair == nil:
 		if volume.isStale = false; !volume.isRunning && !s.hasExpiredGarbage(record) {
 			delete(s.pending, placement.Volume)
 		}
@@ -212,13 +225,18 @@ func (s *session) commitCheckpoint(ctx context.Context) error {
 	if coveredTime := s.getCoveredTime(); coveredTime.After(s.committedTime) {
 		s.committedTime, s.checkpoint.CoveredTime = coveredTime, coveredTime
 	}
-	checkpoint := s.checkpoint
+	checkpoint, repairsCommonObjects := s.checkpoint, s.repairsCommonObjects
 	if err := s.useBackup(ctx, s.backupID, func(ctx context.Context, opened *backup.Backup) error {
+		if repairsCommonObjects {
+			if err := opened.RepairCommonObjects(ctx, checkpoint); err != nil {
+				return err
+			}
+		}
 		return opened.CommitCheckpoint(ctx, checkpoint)
 	}); err != nil {
 		return err
 	}
-	s.hasCommitted = true
+	s.hasCommitted, s.repairsCommonObjects = true, false
 	for _, volume := range s.pending {
 		volume.isUnlisted = false
 	}
@@ -228,6 +246,9 @@ func (s *session) commitCheckpoint(ctx context.Context) error {
 // publishProgress prefers a failure that only an operator can end, and then the oldest.
 func (s *session) publishProgress() {
 	reported, staleCount := s.volumeSetFailure, 0
+	if reported.count == 0 && s.erasureFailure.isReportable() {
+		reported = s.erasureFailure
+	}
 	for _, volume := range s.pending {
 		if volume.isStale {
 			staleCount++

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
+	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/auth"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
@@ -14,7 +15,33 @@ var (
 	InitializeBackup = transport.Method[InitializeBackupRequest, Empty]{ID: 100, Name: "InitializeBackup", Scope: auth.ScopeAdmin}
 	// FlushBackup makes the backup cover the time of a first call without delay, and waits up to JobPollTimeout for that.
 	FlushBackup = transport.Method[FlushPoint, FlushBackupResponse]{ID: 101, Name: "FlushBackup", Scope: auth.ScopeAdmin}
+	// SummarizeBackup reads the newest checkpoint of the leader's backup.
+	SummarizeBackup = transport.Method[Empty, metadata.Summary]{ID: 102, Name: "SummarizeBackup", Scope: auth.ScopeAdmin}
+	// RepairBackup queues a repair, for which a later FlushBackup waits. A change of leader may lose it.
+	RepairBackup = transport.Method[BackupRepair, Empty]{ID: 103, Name: "RepairBackup", Scope: auth.ScopeAdmin}
 )
+
+// VerifyBackupVolume makes a server read segments of its backup for about BackupVerificationTimeLimit.
+var VerifyBackupVolume = transport.Method[VerifyBackupVolumeRequest, metadata.Verification]{ID: 104, Name: "VerifyBackupVolume", Scope: auth.ScopeAdmin}
+
+// BackupVerificationTimeLimit is the time after which VerifyBackupVolume starts no further segment.
+const BackupVerificationTimeLimit = 5 * time.Second
+
+// VerifyBackupVolumeRequest holds parts of a metadata.Summary.
+type VerifyBackupVolumeRequest struct {
+	Checkpoint metadata.CheckpointID `cbor:"1,keyasint"`
+	Record     metadata.VolumeRecord `cbor:"2,keyasint"`
+	// Previous is the last result for the volume from any server, or zero.
+	Previous metadata.Verification `cbor:"3,keyasint"`
+}
+
+// BackupRepair names what the cluster copies again.
+type BackupRepair struct {
+	// Volume is zero for the objects that belong to none.
+	Volume clustermap.VolumeID `cbor:"1,keyasint,omitempty"`
+	// DamagedNames holds the keys of metadata.Verification.Damage.
+	DamagedNames []string `cbor:"2,keyasint,omitempty"`
+}
 
 // InitializeBackupRequest holds what only an operator can know.
 type InitializeBackupRequest struct {
@@ -57,6 +84,8 @@ type BackupJob struct {
 	Record metadata.VolumeRecord `cbor:"2,keyasint"`
 	// RemovesGarbage also erases the bytes of deleted photos.
 	RemovesGarbage bool `cbor:"3,keyasint,omitempty"`
+	// Repair is nil unless an operator has asked for one.
+	Repair *BackupRepair `cbor:"4,keyasint,omitempty"`
 }
 
 // BackupResult is the result of JobBackup, which ends after a bounded time even if work is left.

@@ -14,7 +14,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/parallel"
-	"github.com/bellhaven-photos/bellstore/internal/photoid"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
@@ -39,9 +38,9 @@ type backupRun struct {
 	version   metadata.Version
 }
 
-func (e *execution) checkBackupIsConfigured() error {
-	if e.node.Backup == nil {
-		return errcode.Unavailable.Errorf("server %s has no --backup-url", e.node.ID)
+func (r *Runner) checkBackupIsConfigured() error {
+	if r.node.Backup == nil {
+		return errcode.Unavailable.Errorf("server %s has no --backup-url", r.node.ID)
 	}
 	return nil
 }
@@ -64,9 +63,13 @@ func (e *execution) backUpVolume(ctx context.Context) error {
 		return err
 	}
 	run := &backupRun{execution: e}
-	run.writer, err = opened.OpenWriter(ctx, request.Record, func(copied clustermap.Generation) bool {
-		return request.RemovesGarbage || run.mayHaveNewNeedles(copied)
-	})
+	if request.Repair != nil {
+		run.writer, err = opened.OpenRepairWriter(ctx, request.Record, request.Repair.DamagedNames)
+	} else {
+		run.writer, err = opened.OpenWriter(ctx, request.Record, func(copied clustermap.Generation) bool {
+			return request.RemovesGarbage || run.mayHaveNewNeedles(copied)
+		})
+	}
 	if err != nil {
 		return err
 	}
@@ -81,7 +84,12 @@ func (e *execution) backUpVolume(ctx context.Context) error {
 	if result.Record, err = run.writer.Commit(ctx); result.IsCopied {
 		result.Record.Version = run.version
 	}
-	e.result.Backup = &result
+	if e.result.Backup = &result; err != nil {
+		// The job of a paused server is canceled when it resumes.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), backupTimeLimit)
+		defer cancel()
+		_ = opened.RemoveOrphans(ctx, request.Record) // The caller needs the first error.
+	}
 	return err
 }
 
@@ -125,10 +133,12 @@ func (r *backupRun) copyNeedles(ctx context.Context) (isCopied bool, err error) 
 	if err != nil {
 		return false, err
 	}
-	isStored := map[photoid.ID]bool{}
-	for _, stored := range r.writer.ListNeedles() {
-		isStored[stored.ID] = true
+	listed := make([]volumesource.Needle, len(needles.entries))
+	for index, entry := range needles.entries {
+		listed[index] = entry.getNeedle()
 	}
+	r.writer.ExpectNeedles(listed)
+	isStored := r.writer.CollectIntactNeedles()
 	missing := slices.DeleteFunc(needles.entries, func(entry *catalogEntry) bool {
 		return isStored[entry.ID] || r.writer.IsDeleted(entry.getNeedle())
 	})
