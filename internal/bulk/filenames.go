@@ -11,7 +11,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
 )
 
-// parseFileName returns the ID in a name that "get --output-directory" or "salvage" has given to a file.
+// parseFileName returns the ID in a name that "get --output-directory" or the "salvage" of an earlier release has given to a file.
 func parseFileName(name string) (photoid.ID, error) {
 	text, _, _ := strings.Cut(name, ".")
 	return photoid.Parse(text)

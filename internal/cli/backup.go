@@ -11,7 +11,7 @@ import (
 )
 
 func addBackupCommands(root *cobra.Command, output *printer) {
-	addCommandGroup(root, "Backup:", newBackupCommand(output), newRestoreCommand(output))
+	addCommandGroup(root, "Backup:", newBackupCommand(output), newRestoreCommand(output), newReconcileCommand(output))
 }
 
 func newBackupCommand(output *printer) *cobra.Command {

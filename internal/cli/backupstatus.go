@@ -34,6 +34,9 @@ func listBackupRows(status *protocol.BackupStatus) [][]any {
 }
 
 func formatBackupStatus(status *protocol.BackupStatus) string {
+	if status.WaitReason != "" {
+		return quoteIfNeeded(status.URL) + ": " + status.WaitReason
+	}
 	text := fmt.Sprintf("%s covers %s", quoteIfNeeded(status.URL), formatCoveredTime(status.CoveredTime))
 	if !status.CoveredTime.IsZero() {
 		text += fmt.Sprintf(" (age %s)", time.Duration(status.AgeSeconds)*time.Second)

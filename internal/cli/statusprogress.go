@@ -19,7 +19,7 @@ func findServerAddress(servers []protocol.ServerStatus, id clustermap.ServerID) 
 }
 
 func formatRecoverySteps(status *protocol.ClusterStatus, maxRowCount int) string {
-	if status.Health != protocol.Unreadable {
+	if status.VolumeCounts.Unreadable == status.VolumeCounts.Unrestored {
 		return ""
 	}
 	warning := "Do not erase or replace the disks of unusable servers: they hold the only copies of the missing shards.\n"

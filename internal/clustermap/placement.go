@@ -49,9 +49,8 @@ const (
 	Writable State = iota
 	Sealing
 	Sealed
-	// Salvaging means that the volume lost its quorum and an operator has fenced it for good.
+	// Salvaging and Salvaged are stored only by earlier releases, whose salvage fenced a volume and gave its photos new IDs.
 	Salvaging
-	// Salvaged means that a salvage has saved the photos that survive.
 	Salvaged
 	// Retired means that every file of the volume is obsolete.
 	Retired

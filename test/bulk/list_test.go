@@ -177,7 +177,7 @@ func TestListFailsForAMarkedLogAndAnIncompleteIndexUntilItIsAcknowledged(t *test
 	// The acknowledgement covers the next generation too.
 	cluster.RunCommand("compact", volume, "--wait")
 	directory := t.TempDir()
-	require.NoError(t, runDocumentedScript(cluster, directory, "Back up"))
+	require.NoError(t, runDocumentedScript(cluster, directory, "Export"))
 	require.Equal(t, string(photos[0].Content), readFile(t, directory, "photos", photos[0].ID.String()))
 
 	connections := transport.NewClient(transport.ClientConfig{})

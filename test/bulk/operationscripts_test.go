@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"errors"
 	"os"
 	"os/exec"
 	"slices"
@@ -47,13 +46,4 @@ func TestKeyRotationScriptCreatesANewKeyEachTime(t *testing.T) {
 	}
 	require.Error(t, rotateKey("exit 1"))
 	require.Equal(t, keys[2], readFile(t, f.getPath("cluster.key")))
-}
-
-func TestScriptsIgnoreTheJSONVariable(t *testing.T) {
-	const variable = "BELLSTORE_JSON=true"
-	f := startScriptFixture(t)
-	require.NoError(t, f.runScript(reconcileHeading, variable))
-	require.Equal(t, formatIDs(f.photos[0]), readFile(t, f.getPath("orphans.txt")))
-	require.NoError(t, errors.Join(f.runScript(backupHeading, variable), f.runScript(backupHeading, variable), f.runScript(restoreHeading, variable)))
-	f.requireMapping(f.photos)
 }

@@ -22,29 +22,24 @@ func formatIDs(photos ...*harness.Photo) (text string) {
 }
 
 func TestReconciliationSparesAnUploadInFlight(t *testing.T) {
-	t.Parallel()
-	cluster, directory := harness.Start(t, localcluster.Config{MasterCount: 1}), t.TempDir()
-	photos := cluster.UploadPhotos(30)
-	orphan, inFlight, lost, recorded := photos[0], photos[1], photos[2], photos[2:]
-	cluster.DeletePhotos(lost)
-	// The application commits the ID of inFlight only after the listing has shown it.
-	writeExport := func(lastLine string) {
-		script := fmt.Sprintf("#!/bin/sh\nprintf '%%s\\r\\n' id %s\n%s\n", strings.ToUpper(strings.ReplaceAll(formatIDs(recorded...), "\n", " ")), lastLine)
-		require.NoError(t, os.WriteFile(filepath.Join(directory, "export-ids"), []byte(script), 0o700))
-	}
-	writeExport(fmt.Sprintf("if grep -qs %[1]s live.tsv; then echo %[1]s; fi", inFlight.ID))
-	require.NoError(t, runDocumentedScript(cluster, directory, "Reconcile with a database", "GRACE_SECONDS=0"))
-	require.Equal(t, formatIDs(orphan), readFile(t, directory, "orphans.txt"))
-	require.Equal(t, formatIDs(lost), readFile(t, directory, "missing.txt"))
-	require.NoError(t, newCommand(cluster, directory, "sh", "-c", "bellstore delete - < orphans.txt").Run())
-	requireListing(cluster, append([]*harness.Photo{inFlight}, recorded[1:]...))
+	f := startScriptFixture(t)
+	orphan, inFlight, lost, recorded := f.photos[0], f.photos[1], f.photos[2], f.photos[2:]
+	f.DeletePhotos(lost)
+	// The application commits the ID of inFlight only after the first export.
+	f.writeFile("database.txt", formatIDs(recorded...))
+	f.writeFile("export-ids", fmt.Sprintf("#!/bin/sh\ncat database.txt\necho %s >> database.txt\n", inFlight.ID))
+	require.NoError(t, runScriptOfPage(f.Cluster, f.directory, "bulk.md", "Reconcile with a database", f.wrapProgram("bellstore", `exec bellstore "${@/1h/1ms}"`)))
+	require.Equal(t, formatIDs(orphan), readFile(t, f.directory, "result", "orphans.txt"))
+	require.Equal(t, formatIDs(lost), readFile(t, f.directory, "result", "missing.txt"))
+	requireListing(f.Cluster, append([]*harness.Photo{inFlight}, recorded[1:]...))
 
-	writeExport("exit 1")
-	require.Error(t, runDocumentedScript(cluster, directory, "Reconcile with a database", "GRACE_SECONDS=0"))
-	require.NoFileExists(t, filepath.Join(directory, "orphans.txt"), "a failed export must name no orphan")
+	_, err := f.TryCommand("reconcile", "--grace=1ms", "--output-directory", f.getPath("result"), "--", "sh", "-c", "echo "+inFlight.ID.String()+"; exit 1")
+	require.ErrorContains(t, err, "exit status 1")
+	require.NoFileExists(t, f.getPath("result/orphans.txt"), "a failed export must name no orphan")
 }
 
-func TestIncrementalBackupAndRestore(t *testing.T) {
+// The backup script of earlier releases wrote photos/ with get --output-directory.
+func TestExportIsResumedAndImported(t *testing.T) {
 	source, photos := harness.StartSealed(t, localcluster.Config{MasterCount: 1}, 300)
 	directory := t.TempDir()
 	getPath := func(photo *harness.Photo) string { return filepath.Join(directory, "photos", photo.ID.String()) }
@@ -55,30 +50,31 @@ func TestIncrementalBackupAndRestore(t *testing.T) {
 	_, err = input.Write([]byte(formatIDs(photos...)))
 	require.NoError(t, err)
 	killAfterLines(t, download, 50)
-	require.NoError(t, runDocumentedScript(source, directory, "Back up"))
+	require.NoError(t, runDocumentedScript(source, directory, "Export"))
 
-	source.DeletePhotos(photos[:10]...)
-	photos = append(photos[10:], source.UploadPhotos(20)...)
 	twinID, err := source.Client.Put(t.Context(), photos[0].Content, "")
 	require.NoError(t, err)
 	photos = append(photos, source.RecordPhoto(twinID, photos[0].Content))
 	unchanged, damaged, oldTime := photos[0], photos[1], time.Unix(1, 0)
 	require.NoError(t, os.Chtimes(getPath(unchanged), oldTime, oldTime))
 	require.NoError(t, os.WriteFile(getPath(damaged), harness.GenerateContent(len(damaged.Content)), 0o600))
-	require.NoError(t, runDocumentedScript(source, directory, "Back up"))
+	require.NoError(t, runDocumentedScript(source, directory, "Export"))
 	info, err := os.Stat(getPath(unchanged))
 	require.NoError(t, err)
 	require.True(t, info.ModTime().Equal(oldTime), "an intact file is not downloaded again")
 
 	target := harness.Start(t, localcluster.Config{MasterCount: 1})
-	for range 2 {
-		require.NoError(t, runDocumentedScript(target, directory, "Restore"))
-	}
-	newIDs := parseTable(t, readFile(t, directory, "old-to-new.tsv"))
-	require.Len(t, newIDs, len(photos))
+	require.NoError(t, os.WriteFile(getPath(damaged), []byte("damaged"), 0o600))
+	require.ErrorContains(t, runDocumentedScript(target, directory, "Import an export"), damaged.ID.String()+": the file is damaged")
+	require.NoError(t, os.WriteFile(getPath(damaged), damaged.Content, 0o600))
+	require.NoError(t, os.MkdirAll(filepath.Join(directory, "photos", ".partial"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "photos", ".partial", "download"), []byte("incomplete"), 0o600))
+	require.NoError(t, runDocumentedScript(target, directory, "Import an export"))
+	paths := parseTable(t, readFile(t, directory, "new-ids.tsv"))
+	require.Len(t, paths, len(photos))
 	require.Len(t, parseTable(t, target.RunCommand("list")), len(photos))
-	for _, photo := range photos {
-		require.Equal(t, photo.Content, getPhoto(target, newIDs[photo.ID.String()]).Content)
+	for newID, path := range paths {
+		require.Equal(t, readFile(t, directory, path), string(getPhoto(target, newID).Content))
 	}
 }
 

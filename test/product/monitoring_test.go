@@ -25,7 +25,7 @@ var seriesPattern = regexp.MustCompile(`bellstore_\w+(\{\w+="\w+"\})?`)
 
 func TestMonitoringFilesNameOnlyExportedMetrics(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, localcluster.Config{MasterCount: 1})
+	cluster := harness.Start(t, localcluster.Config{MasterCount: 1, MasterArguments: []string{"--backup-url=file://" + t.TempDir()}})
 	cluster.RunCommand("status")
 	exported := map[string]bool{}
 	for _, node := range append(cluster.Masters(), cluster.Servers()[0]) {

@@ -117,12 +117,15 @@ func (c *Coordinator) Run(ctx context.Context) {
 		}
 		if errors.Is(err, errTakeoverPending) {
 			failures = failure{}
+			c.publish(func() { c.failure, c.status.WaitReason = failures, err.Error() })
+			c.wake.Wait(ctx, checkpointInterval/2)
+			continue
 		}
 		if err.Error() != failures.message {
 			c.Logger.Warn("the backup does not advance", "error", err)
 		}
 		failures.recordAttempt(startTime, err.Error(), isFinal)
-		c.publish(func() { c.failure = failures })
+		c.publish(func() { c.failure, c.status.WaitReason = failures, "" })
 		c.wake.Wait(ctx, min(time.Duration(failures.count)*time.Second, checkpointInterval))
 	}
 }

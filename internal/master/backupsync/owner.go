@@ -10,14 +10,13 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/backup"
 	"github.com/bellhaven-photos/bellstore/internal/backup/metadata"
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
-	"github.com/bellhaven-photos/bellstore/internal/errcode"
 )
 
 // takeoverDelay is the time for which the owner of a backup must have written no checkpoint. It keeps the restore
 // of a running cluster's backup, as in a drill, from ending that backup.
 const takeoverDelay = 3 * checkpointInterval
 
-var errTakeoverPending = errors.New("the restored cluster continues the backup once its previous owner has been silent for " + takeoverDelay.String())
+var errTakeoverPending = errors.New("this cluster continues the backup")
 
 // foreignCheckpoint is the newest checkpoint of another cluster, which this leader first read at firstReadTime.
 type foreignCheckpoint struct {
@@ -69,9 +68,9 @@ func (c *Coordinator) checkTakeover(id metadata.ID, checkpoint *backup.Checkpoin
 	case restored.Number != checkpoint.Number:
 		return fmt.Errorf("%w: the owner has written to it since the restore started", refusal)
 	case slices.ContainsFunc(checkpoint.ListUnretiredVolumes(), isUnrestored):
-		return errcode.Conflict.Errorf("the backup at %s continues once every volume is restored", c.Location)
+		return fmt.Errorf("%w once every volume is restored", errTakeoverPending)
 	case time.Since(c.foreign.firstReadTime) < takeoverDelay:
-		return errTakeoverPending
+		return fmt.Errorf("%w once its previous owner has been silent for %s", errTakeoverPending, takeoverDelay)
 	}
 	return nil
 }

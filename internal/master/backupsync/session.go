@@ -259,6 +259,6 @@ func (s *session) publishProgress() {
 	}
 	s.publish(func() {
 		s.status.CoveredTime, s.status.PendingVolumeCount = s.checkpoint.CoveredTime, staleCount
-		s.coveredTime, s.failure = s.committedTime, reported
+		s.coveredTime, s.failure, s.status.WaitReason = s.committedTime, reported, ""
 	})
 }

@@ -42,7 +42,7 @@ func (s *Scheduler) buildStatus(request *protocol.StatusRequest) (status *protoc
 			continue
 		}
 		addVolumeTotals(status, &entry.status)
-		if entry.status.Health == protocol.Unreadable && request.MaxVolumeCount > 0 {
+		if entry.status.Health == protocol.Unreadable && !entry.status.IsUnrestored && request.MaxVolumeCount > 0 {
 			outages = append(outages, s.describeOutage(entry))
 		}
 	}
@@ -104,7 +104,9 @@ func addVolumeTotals(status *protocol.ClusterStatus, volume *protocol.VolumeStat
 	case protocol.Degraded:
 		counts.Degraded++
 	case protocol.Unreadable:
-		if counts.Unreadable++; volume.NeedleCount == 0 && !volume.IsSizeUnknown && !volume.MayLackPhotos {
+		if counts.Unreadable++; volume.IsUnrestored {
+			counts.Unrestored++
+		} else if volume.NeedleCount == 0 && !volume.IsSizeUnknown && !volume.MayLackPhotos {
 			counts.UnreadableEmpty++
 		}
 	}

@@ -77,6 +77,8 @@ type BackupStatus struct {
 	PendingVolumeCount int `json:"pending_volume_count"`
 	// Failure is the reason why the backup does not advance, or keeps deleted bytes.
 	Failure string `json:"failure,omitempty"`
+	// WaitReason is set instead while a restored cluster has yet to take the backup over.
+	WaitReason string `json:"wait_reason,omitempty"`
 }
 
 // BackupJob holds the arguments of JobBackup.

@@ -141,6 +141,8 @@ type VolumeCounts struct {
 	// ScrubOverdue those whose last scrub ended well over the scrub interval ago.
 	ErasureOverdue int `json:"erasure_overdue"`
 	ScrubOverdue   int `json:"scrub_overdue"`
+	// Unrestored is the part of Unreadable that waits for its first import.
+	Unrestored int `json:"unrestored,omitempty"`
 	// UnreadableEmpty is the part of Unreadable that is known to hold no photo.
 	UnreadableEmpty int `json:"unreadable_empty"`
 	// UnknownSize counts the volumes with VolumeStatus.IsSizeUnknown.
@@ -200,6 +202,8 @@ type VolumeStatus struct {
 	// tombstones that their encoder applied, and the volume has later ones, or until a server has matched the canceled uploads.
 	GarbageCount            int64 `json:"garbage_count"`
 	IsGarbageCountEstimated bool  `json:"garbage_count_estimated,omitempty"`
+	// IsUnrestored is set while only the source of an import has the photos.
+	IsUnrestored bool `json:"unrestored,omitempty"`
 	// IsSizeUnknown is set if no live server has a shard or a complete log, so that the counts of needles and garbage are not those of the volume.
 	IsSizeUnknown bool `json:"size_unknown,omitempty"`
 	// DependsOnRack is set if the loss of one rack can make the volume unreadable.

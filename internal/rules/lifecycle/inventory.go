@@ -205,6 +205,10 @@ func (v *inventory) getStatus() protocol.VolumeStatus {
 		}
 	}
 	v.correctGarbageCount(&status, generation.ExcludedCount)
+	// The tombstones of an import precede its needles, which omit the deleted ones.
+	if status.IsUnrestored = v.placement.IsAwaitingImport() && !v.placement.IsFenced(); status.IsUnrestored {
+		status.GarbageBytes, status.GarbageCount = 0, 0
+	}
 	// A volume whose replica died at its creation has an incomplete index too, but no photo to lack.
 	status.MayLackPhotos = status.IsIncomplete && v.mayHaveUpload()
 	if !v.isSealed() {

@@ -27,8 +27,11 @@ func JudgeCluster(status *protocol.ClusterStatus) Verdict {
 	verdict := Verdict{Health: status.Health, Notes: []string{}}
 	tolerance := DescribeTolerance(status.FailureTolerance)
 	switch {
-	case status.Health == protocol.Unreadable && slices.ContainsFunc(status.Operations, isRestore):
-		verdict.Summary = fmt.Sprintf("%s cannot be read while the restore runs.", formatCount(counts.Unreadable, "volume"))
+	case counts.Unrestored > 0 && counts.Unrestored == counts.Unreadable:
+		verdict.Summary = fmt.Sprintf("%s of %s cannot be read until the restore reaches them. The others serve.",
+			humanize.Comma(int64(counts.Unrestored)), formatCount(counts.Writable+counts.Sealing+counts.Sealed, "volume"))
+	case status.Health == protocol.Unreadable && slices.ContainsFunc(status.Operations, isRecovery):
+		verdict.Summary = fmt.Sprintf("%s cannot be read. A restore or a salvage is running.", formatCount(counts.Unreadable, "volume"))
 	case status.Health == protocol.Unreadable:
 		verdict.Summary = fmt.Sprintf("%s cannot be read until servers return.", formatCount(counts.Unreadable, "volume"))
 		if counts.UnreadableEmpty > 0 {
@@ -63,13 +66,13 @@ func JudgeCluster(status *protocol.ClusterStatus) Verdict {
 		verdict.Notes = append(verdict.Notes, fmt.Sprintf("The scrub has missed --scrub-interval in %s.", formatCount(count, "volume")))
 	}
 	if status.Backup != nil && status.Backup.Failure != "" {
-		verdict.Notes = append(verdict.Notes, "The backup is not current.")
+		verdict.Notes = append(verdict.Notes, "The backup is failing: 'bellstore backup' prints the cause.")
 	}
 	return verdict
 }
 
-func isRestore(operation protocol.OperationProgress) bool {
-	return operation.Kind == protocol.OperationRestore
+func isRecovery(operation protocol.OperationProgress) bool {
+	return operation.Kind == protocol.OperationRestore || operation.Kind == protocol.OperationSalvage
 }
 
 // listFaults returns a clause for each kind of fault that the health of the volumes does not show.

@@ -49,8 +49,8 @@ function createTotal(label, value, detail) {
     createElement("dd", { class: "muted" }, detail));
 }
 
-function createBackupTotal({ covered_time: coveredTime, age_seconds: age, pending_volume_count: pendingCount, failure }) {
-  return createTotal("Backup age", coveredTime ? formatDuration(age ?? 0) : "unknown", failure || `${formatCount(pendingCount, "volume")} to copy`);
+function createBackupTotal({ covered_time: coveredTime, age_seconds: age, pending_volume_count: pendingCount, failure, wait_reason: waitReason }) {
+  return createTotal("Backup age", coveredTime ? formatDuration(age ?? 0) : "unknown", failure || waitReason || `${formatCount(pendingCount, "volume")} to copy`);
 }
 
 function renderTotals(status) {
