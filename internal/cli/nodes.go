@@ -143,13 +143,14 @@ func newMasterCommand(output *printer) *cobra.Command {
 
 func newServerCommand(output *printer) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "server --dir DIR [--dir DIR]... --listen ADDR --masters ADDR,...",
+		Use:   "server --dir DIR [--dir DIR]... [--log-dir DIR] --listen ADDR --masters ADDR,...",
 		Short: "Run a storage server",
 		Args:  cobra.NoArgs,
 	}
 	var config server.Config
 	flags := command.Flags()
 	flags.StringArrayVar(&config.Directories, "dir", nil, "data `directory`; repeat for each disk")
+	flags.StringVar(&config.LogDirectory, "log-dir", "", "`directory` for logs and journals, on a device with fast syncs such as NVMe")
 	addClusterIDFlag(flags, &config.Cluster, nodeClusterIDUsage)
 	addListenFlags(flags, &config.Listen, &config.Advertise)
 	addAddressListFlag(flags, &config.Masters, "masters", "addresses of the masters")

@@ -55,7 +55,9 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, node *Node) error {
 		return err
 	}
 	id, err := datadir.ReadServerID(node.Directory)
-	if err != nil {
+	if errors.Is(err, os.ErrNotExist) {
+		return nil // The server is ready on other directories, so its ID is the same.
+	} else if err != nil {
 		return err
 	}
 	c.mutex.Lock()

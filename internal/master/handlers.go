@@ -49,6 +49,7 @@ func (m *master) registerMethods(processCtx context.Context) {
 	handleOnLeader(m, protocol.StartOperation, m.startOperation)
 	handleOnLeader(m, protocol.WaitForOperation, (*scheduler.Scheduler).WaitForOperation)
 	handleOnLeader(m, protocol.SetJobShare, (*scheduler.Scheduler).SetJobShare)
+	handleOnLeader(m, protocol.FindServer, (*scheduler.Scheduler).FindServer)
 	handleOnLeader(m, protocol.CheckStop, (*scheduler.Scheduler).CheckStop)
 	m.registerBackupMethods()
 }

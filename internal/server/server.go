@@ -20,6 +20,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/maptransfer"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/server/disks"
 	"github.com/bellhaven-photos/bellstore/internal/server/filecheck"
 	"github.com/bellhaven-photos/bellstore/internal/server/filedrop"
 	"github.com/bellhaven-photos/bellstore/internal/server/gossip"
@@ -50,6 +51,7 @@ type server struct {
 	jobs     *shardjob.Runner
 	drops    *filedrop.Service
 	files    *filecheck.Checker
+	disks    *disks.Service
 	counter  *photocount.Counter
 	photos   *photoservice.Service
 	// renewalRequests is notified by each response with MustRenewID.
@@ -201,6 +203,8 @@ func (s *server) openServices(config *Config) (err error) {
 	s.counter = &photocount.Counter{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards}
 	s.jobs = shardjob.New(s.Node, s.shards, s.members, s.replicas)
 	s.closers = append(s.closers, s.shards.Close, adaptCloser(s.jobs.Close))
+	s.disks = &disks.Service{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards, Jobs: s.jobs}
+	s.disks.Register()
 	(&listing.Service{Node: s.Node, Members: s.members, Replicas: s.replicas, Shards: s.shards}).Register()
 	photoConfig := photoservice.Config{ReconstructionCacheSize: config.ReconstructionCacheSize, GetMasters: s.masters.Addresses}
 	if s.photos, err = photoservice.New(s.Node, s.members, s.replicas, s.shards, photoConfig); err != nil {
@@ -267,6 +271,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener, handler http.
 			return
 		}
 		loops.Go(func() { s.replicas.Run(reportCtx) })
+		loops.Go(func() { s.disks.Run(reportCtx) })
 		s.reporter.Run(reportCtx, s)
 	})
 	loops.Go(func() {

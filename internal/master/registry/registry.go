@@ -44,12 +44,6 @@ type Server struct {
 	volumes              map[clustermap.VolumeID]struct{}
 }
 
-// GetCapacity returns the totals of the file systems of the directories that are in service.
-func (s *Server) GetCapacity() (freeBytes, capacityBytes int64) {
-	space := protocol.SumRawSpace(s.Directories)
-	return space.FreeBytes, space.CapacityBytes
-}
-
 // Changes is what happened to the servers since the last call of Registry.TakeChanges.
 type Changes struct {
 	// Servers holds the servers whose state changed, with true if the change must be committed.
@@ -130,7 +124,7 @@ func (r *Registry) GetServerState(id clustermap.ServerID) lifecycle.ServerState 
 	state := lifecycle.ServerState{IsLive: server.IsLive, IsDraining: server.IsDraining, IsReplaced: server.IsReplaced, DownTime: server.DownTime, FreeBytes: server.maxFileBytes}
 	state.Rack, state.Fault, state.ReportTime = server.Entry.Rack, server.Fault, server.reportTime
 	state.HasUnknownFiles, state.CutPeers = !server.HasReported(), server.links.cutPeers
-	state.DirectoryCount = len(server.Directories)
+	state.DirectoryCount = server.CountShardDirectories()
 	state.HasFailedDirectory = slices.ContainsFunc(server.Directories, func(directory clustermap.DirectoryReport) bool { return directory.Failure != "" })
 	if state.DownTime.IsZero() {
 		state.DownTime = server.heartbeatTime

@@ -101,7 +101,7 @@ func (s *Scheduler) getPolicy(now time.Time) *placement.Policy {
 		cutPeers, _ := s.registry.ListCutPeers(server)
 		candidates = append(candidates, placement.Candidate{
 			ID: server.Entry.ID, Rack: server.Entry.Rack, FreeBytes: freeBytes, CapacityBytes: capacityBytes,
-			StoredBytes: server.Inventory.StoredBytes, DirectoryCount: len(server.Directories),
+			StoredBytes: server.Inventory.StoredBytes, DirectoryCount: server.CountShardDirectories(), LogDirectory: server.GetLogDirectory(),
 			SlotCount: load.SlotCount, DataSlotCount: load.DataSlotCount, ReplicaCount: load.ReplicaCount, IsLive: server.IsLive, CutPeers: cutPeers,
 		})
 	}

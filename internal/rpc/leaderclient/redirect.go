@@ -16,6 +16,7 @@ func RedirectCommands(server *transport.Server, message string, listAddresses fu
 	refuseMethod(server, protocol.GetStatus, newRedirect)
 	refuseMethod(server, protocol.StartOperation, newRedirect)
 	refuseMethod(server, protocol.WaitForOperation, newRedirect)
+	refuseMethod(server, protocol.FindServer, newRedirect)
 	refuseMethod(server, protocol.CheckStop, newRedirect)
 }
 

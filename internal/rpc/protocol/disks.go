@@ -5,6 +5,9 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
 )
 
+// FindServer asks the leader for the server with an ID or an address.
+var FindServer = transport.Method[string, transport.Peer]{ID: 113, Name: "FindServer", Scope: auth.ScopeAdmin}
+
 // The operator methods of a server. A request is the path of a directory, and each may be repeated.
 var (
 	// ListDisks describes the directories, the drained ones too. A path that is not empty selects one.

@@ -6,10 +6,9 @@ import (
 	"os"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/parallel"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
 	"github.com/bellhaven-photos/bellstore/internal/server/filecheck"
 	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
@@ -18,8 +17,8 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
 
-// maxConcurrentLoads overlaps the header reads of a cold start.
-const maxConcurrentLoads = 32
+// maxConcurrentLoads is the number of headers that a start reads from one directory at once. The disk can reorder them.
+const maxConcurrentLoads = 16
 
 var errOtherCluster = errors.New("shard file belongs to another cluster")
 
@@ -30,19 +29,16 @@ func isForeignFile(err error) bool {
 
 func (s *Store) loadFiles() error {
 	cluster := s.node.Directories.Cluster()
-	var loads errgroup.Group
-	loads.SetLimit(maxConcurrentLoads)
 	fileNames, err := s.listShardFiles()
-	for _, directory := range s.node.Directories.List() {
-		for _, fileName := range fileNames[directory] {
+	loadErrs := parallel.Map(s.node.Directories.List(), func(directory *datadir.Directory) error {
+		return parallel.RunAll(fileNames[directory], maxConcurrentLoads, func(fileName string) error {
 			if name, isValid := shard.ParseName(fileName); isValid && !s.isKnown(name, directory) {
-				loads.Go(func() error {
-					return s.loadFile(&storedCopy{name: name, directory: directory}, hasMarkFile(fileNames[directory], fileName))
-				})
+				return s.loadFile(&storedCopy{name: name, directory: directory}, hasMarkFile(fileNames[directory], fileName))
 			}
-		}
-	}
-	if err := errors.Join(err, loads.Wait()); err != nil {
+			return nil
+		})
+	})
+	if err := errors.Join(append(loadErrs, err)...); err != nil {
 		return err
 	}
 	s.loadedCluster = cluster
@@ -64,7 +60,7 @@ func (s *Store) loadFile(stored *storedCopy, isMarkedByFile bool) (err error) {
 		return err
 	})
 	if err == nil {
-		stored.file = file
+		s.setFile(stored, file)
 	} else if stored.directory.IsFailed() {
 		return nil
 	}
@@ -150,10 +146,6 @@ func (s *Store) ListFiles(directory *datadir.Directory) (files []filecheck.File)
 		})
 	}
 	return files
-}
-
-func (s *Store) listDirectoryCopies(directory *datadir.Directory) []*storedCopy {
-	return slices.DeleteFunc(s.listAllCopies(), func(stored *storedCopy) bool { return stored.directory != directory })
 }
 
 func (s *Store) forgetDirectory(directory *datadir.Directory) {

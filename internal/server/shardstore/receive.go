@@ -12,7 +12,6 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
-	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
 	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 )
 
@@ -49,7 +48,7 @@ func (s *Store) beginTransfer(request *protocol.BeginTransferRequest) (*protocol
 	if cluster := s.node.Directories.Cluster(); header.Cluster != cluster {
 		return nil, errcode.Conflict.Errorf("shard belongs to cluster %s, expected %s", header.Cluster, cluster)
 	}
-	directory, err := s.node.Directories.Choose(datadir.Shards, header.GetBodySize(header.ShardIndex))
+	directory, err := s.chooseDirectory(header)
 	if err != nil {
 		return nil, err
 	}
@@ -142,11 +141,13 @@ func (s *Store) writeBlocks(ctx context.Context, request *protocol.WriteBlocksRe
 }
 
 func (s *Store) commitTransfer(request *protocol.TransferRequest) (*protocol.Empty, error) {
-	return &protocol.Empty{}, s.endTransfer(request.InstallID, func(transfer *incomingTransfer) (err error) {
+	return &protocol.Empty{}, s.endTransfer(request.InstallID, func(transfer *incomingTransfer) error {
 		stored := transfer.stored
-		if stored.file, err = transfer.writer.Install(); err != nil {
+		file, err := transfer.writer.Install()
+		if err != nil {
 			return errors.Join(err, transfer.writer.Abort())
 		}
+		s.setFile(stored, file)
 		stored.isVerified.Store(true)
 		if !s.addCopy(stored) {
 			return newFailedDirectoryError(stored)

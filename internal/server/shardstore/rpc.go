@@ -130,7 +130,7 @@ type Transfer struct {
 
 // NewTransfer returns a transfer that has not begun.
 func (s *Store) NewTransfer(server clustermap.ServerID, header *shard.Header) *Transfer {
-	return &Transfer{Header: header, store: s, Server: server, installID: clustermap.NewRandomID[clustermap.InstallID]()}
+	return &Transfer{Header: header, store: s, Server: server, installID: s.newInstallID(server, header)}
 }
 
 // Begin creates the temporary file.

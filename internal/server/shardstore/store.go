@@ -13,7 +13,10 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/server/filecheck"
 	"github.com/bellhaven-photos/bellstore/internal/server/node"
+	"github.com/bellhaven-photos/bellstore/internal/storage/datadir"
+	"github.com/bellhaven-photos/bellstore/internal/storage/shard"
 	"github.com/bellhaven-photos/bellstore/internal/wait"
 )
 
@@ -23,29 +26,48 @@ const maintenanceInterval = 2 * time.Second
 type Store struct {
 	node            *node.Node
 	writeErrorCount prometheus.Counter
+	caches          shard.Caches
+	// relocations maps a selector to its relocation.
+	relocations sync.Map
+	// maintenanceCount is the number of calls of runMaintenance.
+	maintenanceCount int
 	// loadedCluster is the cluster whose files have been loaded. After Open, only Run uses it.
 	loadedCluster clustermap.ClusterID
 
 	// mutex is never held during I/O.
 	mutex sync.RWMutex
-	// volumes lists the copies of each volume, newest first. A slice is immutable once stored.
-	volumes   map[clustermap.VolumeID][]*storedCopy
-	transfers map[clustermap.InstallID]*incomingTransfer
+	// volumes lists the copies of each volume, newest first, but last those in a directory that took no shards when they
+	// were added. The leader keeps the first of two unverified copies. A slice is immutable once stored.
+	volumes     map[clustermap.VolumeID][]*storedCopy
+	directories map[*datadir.Directory]directoryInventory
+	transfers   map[clustermap.InstallID]*incomingTransfer
 }
 
 // Open reads the header of every shard file, and registers the transfer methods on n.Server.
 func Open(n *node.Node) (*Store, error) {
+	caches, err := newCaches()
+	if err != nil {
+		return nil, err
+	}
+	return openWithCaches(n, caches)
+}
+
+func openWithCaches(n *node.Node, caches shard.Caches) (*Store, error) {
 	store := &Store{
-		node:      n,
-		volumes:   map[clustermap.VolumeID][]*storedCopy{},
-		transfers: map[clustermap.InstallID]*incomingTransfer{},
+		node:        n,
+		caches:      caches,
+		directories: map[*datadir.Directory]directoryInventory{},
+		volumes:     map[clustermap.VolumeID][]*storedCopy{},
+		transfers:   map[clustermap.InstallID]*incomingTransfer{},
 	}
 	store.writeErrorCount = prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "bellstore_shard_write_errors_total", Help: "Writes of shard files that a disk or a quota refused.",
 	})
-	// Like the handlers, the counter replaces that of an earlier store of n.
-	n.Metrics.Unregister(store.writeErrorCount)
-	n.Metrics.MustRegister(store.writeErrorCount)
+	// Like the handlers, the metrics replace those of an earlier store of n.
+	for _, metric := range append(store.listCacheMetrics(), store.writeErrorCount) {
+		n.Metrics.Unregister(metric)
+		n.Metrics.MustRegister(metric)
+	}
 	n.Directories.OnFailure(store.forgetDirectory)
 	if err := store.loadFiles(); err != nil {
 		return nil, errors.Join(err, store.Close())
@@ -75,8 +97,12 @@ func (s *Store) runMaintenance(now time.Time) {
 	if err != nil {
 		s.node.Logger.Warn("shard maintenance failed", "error", err)
 	}
+	s.maintenanceCount++
 	for _, directory := range s.node.Directories.List() {
-		s.detectRemovedFiles(directory)
+		// A larger directory is listed less often, so the cost for each interval is constant.
+		if fileCount, _ := s.CountFiles(directory); s.maintenanceCount%(fileCount/filecheck.BatchSize+1) == 0 {
+			s.detectRemovedFiles(directory)
+		}
 	}
 }
 
@@ -154,7 +180,14 @@ func (s *Store) replaceCopy(volume clustermap.VolumeID, removed, added *storedCo
 		if added.directory.IsFailed() || findCopy(copies, added.name) != nil {
 			return false
 		}
-		copies = append([]*storedCopy{added}, copies...)
+		if s.indexCopy(added); added.directory.Accepts(datadir.Shards) {
+			copies = append([]*storedCopy{added}, copies...)
+		} else {
+			copies = append(slices.Clip(copies), added)
+		}
+	}
+	if removed != nil {
+		s.unindexCopy(removed)
 	}
 	if s.volumes[volume] = copies; len(copies) == 0 {
 		delete(s.volumes, volume)

@@ -46,7 +46,7 @@ func (s *Store) Adopt(ctx context.Context, volume clustermap.VolumeID, generatio
 func (s *Store) renewInstallID(stored *storedCopy) error {
 	adopted := &storedCopy{name: stored.name, directory: stored.directory, file: stored.file}
 	adopted.name.InstallID = clustermap.NewRandomID[clustermap.InstallID]()
-	if err := s.node.Directories.FS.Rename(stored.getPath(), adopted.getPath()); err != nil {
+	if err := stored.file.Rename(adopted.getPath()); err != nil {
 		stored.isClaimed.Store(false)
 		stored.directory.ReportError(err)
 		return err

@@ -58,7 +58,8 @@ type Directory struct {
 	// locks is guarded by the mutex of set.
 	locks []io.Closer
 	// failure is set once, also by the end of a drain.
-	failure               atomic.Pointer[error]
+	failure atomic.Pointer[error]
+	// isDraining is cleared only once the end of the drain is durable.
 	isDraining, isDrained atomic.Bool
 	// replacementErr is the reason why the latest attempt to use a new disk at the path has failed.
 	replacementErr atomic.Pointer[error]

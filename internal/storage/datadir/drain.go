@@ -17,6 +17,9 @@ func (d *Directory) IsDraining() bool { return d.isDraining.Load() && !d.IsFaile
 // IsDrained reports whether d has left service at the operator's request. IsFailed is then true too.
 func (d *Directory) IsDrained() bool { return d.isDrained.Load() }
 
+// IsRemovable reports whether d is drained, also for later starts, and no longer uses its disk.
+func (d *Directory) IsRemovable() bool { return d.IsDrained() && !d.isDraining.Load() }
+
 func (d *Directory) markDrained() {
 	d.isDrained.Store(true)
 	d.MarkFailed(errDrained)
@@ -33,10 +36,11 @@ func (s *Set) StartDrain(d *Directory) error {
 		return nil
 	case !slices.ContainsFunc(s.ListAll(), func(other *Directory) bool { return other != d && other.Accepts(Shards) }):
 		return errcode.Conflict.Errorf("no other data directory than %s can take shards: add one, or drain the whole server", d.Path)
-	case d.IsFailed():
+	}
+	if d.isDraining.Store(true); d.IsFailed() {
+		defer d.isDraining.Store(false)
 		return s.removeDirectory(d)
 	}
-	d.isDraining.Store(true)
 	return s.storeDiskState(d, diskDraining)
 }
 
@@ -66,6 +70,7 @@ func (s *Set) FinishDrain(d *Directory) (remainingPath string, err error) {
 	if !slices.ContainsFunc(s.List(), func(other *Directory) bool { return other.Accepts(Shards) }) {
 		return "", errcode.Conflict.Errorf("no other data directory than %s is in service", d.Path)
 	}
+	defer d.isDraining.Store(false)
 	if err := s.removeDirectory(d); err != nil {
 		return "", err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/bellhaven-photos/bellstore/internal/clustermap"
 	"github.com/bellhaven-photos/bellstore/internal/errcode"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/clockcache"
 	"github.com/bellhaven-photos/bellstore/internal/storage/ioscheduler"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
@@ -22,6 +23,8 @@ type File struct {
 	ownPages        ownPages
 	bodyOffset      int64
 	checksumsOffset int64
+	// offsetTables is nil before UseCaches.
+	offsetTables *clockcache.Cache
 }
 
 // Open reads only the header of the file at path. A damaged header is errcode.Corrupt.
@@ -61,7 +64,10 @@ func newFile(file vfs.File, header *Header, headerSize int64) *File {
 }
 
 // Close invalidates the sections that f has returned.
-func (f *File) Close() error { return f.file.Close() }
+func (f *File) Close() error {
+	f.releaseTables()
+	return f.file.Close()
+}
 
 // Size returns the file length that the header implies.
 func (f *File) Size() int64 {

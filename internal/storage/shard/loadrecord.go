@@ -10,6 +10,7 @@ import (
 
 	"github.com/bellhaven-photos/bellstore/internal/buffer"
 	"github.com/bellhaven-photos/bellstore/internal/photoid"
+	"github.com/bellhaven-photos/bellstore/internal/storage/clockcache"
 	"github.com/bellhaven-photos/bellstore/internal/storage/needle"
 	"github.com/bellhaven-photos/bellstore/internal/storage/vfs"
 )
@@ -22,6 +23,7 @@ const segmentPageCount = 64
 type indexSegment struct {
 	buildMutex sync.Mutex
 	table      atomic.Pointer[offsetTable]
+	cacheEntry clockcache.Entry
 }
 
 // ownPages is the part of the index that has the entries of the file's own shard. It is empty in a parity shard.
@@ -83,16 +85,20 @@ func (f *File) getOffsetTable(key photoid.Key) (*offsetTable, error) {
 	}
 	segmentIndex := (pageIndex - f.ownPages.firstIndex) / segmentPageCount
 	segment := &f.ownPages.segments[segmentIndex]
-	if segment.table.Load() == nil && segment.buildMutex.TryLock() {
+	table := segment.table.Load()
+	if table != nil {
+		segment.cacheEntry.MarkUsed()
+	} else if segment.buildMutex.TryLock() {
 		defer segment.buildMutex.Unlock()
 		firstIndex := f.ownPages.firstIndex + segmentIndex*segmentPageCount
 		entries, err := f.listOwnEntries(firstIndex, min(firstIndex+segmentPageCount, f.ownPages.endIndex))
 		if err != nil {
 			return nil, err
 		}
-		segment.table.Store(newOffsetTable(entries))
+		table = newOffsetTable(entries)
+		f.storeTable(segment, table)
 	}
-	return segment.table.Load(), nil
+	return table, nil
 }
 
 // listOwnEntries reads the pages from firstIndex up to endIndex in one operation of the device.

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/bellhaven-photos/bellstore/internal/errcode"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/leaderclient"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/protocol"
+	"github.com/bellhaven-photos/bellstore/internal/rpc/transport"
+	"github.com/bellhaven-photos/bellstore/internal/wait"
+)
+
+const (
+	diskPollInterval = 250 * time.Millisecond
+	// diskOutageTimeout lets --wait outlast a restart of the server.
+	diskOutageTimeout = 5 * time.Minute
+)
+
+func newDiskCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "disk",
+		Short: "List, add and drain the disks of a running server",
+		Long:  "List, add and drain the disks of a running server.\n\nSERVER is an ID or an address, and PATH is a directory on that server.",
+	}
+	command.AddCommand(newDiskListCommand(output), newDiskChangeCommand(output, protocol.AddDisk, protocol.DiskActive, &cobra.Command{
+		Use:   "add SERVER PATH",
+		Short: "Put an empty directory into service",
+		Long: `Put an empty directory into service, also for later starts. The server fills it from its other disks.
+
+PATH must exist, and be writable by the server. For a disk that is draining, this cancels the drain.`,
+		Example: "  bellstore disk add 10.0.0.7:9310 /srv/disk13/bellstore",
+	}, "return when the disk has its share of the server's shards"), newDiskChangeCommand(output, protocol.DrainDisk, protocol.DiskDrained, &cobra.Command{
+		Use:   "drain SERVER PATH",
+		Short: "Move the files of a disk to the server's others",
+		Long: `Move the files of a disk to the server's others, and take it out of service, also for later starts.
+
+The volumes whose logs it holds are sealed. A failed disk is given up at once, with its files.`,
+		Example: "  bellstore disk drain 10.0.0.7:9310 /srv/disk3/bellstore --wait",
+	}, "return when the disk can be removed"))
+	return command
+}
+
+func newDiskListCommand(output *printer) *cobra.Command {
+	command := &cobra.Command{
+		Use:               "list SERVER [PATH]",
+		Short:             "Show the state, space and files of each disk",
+		Args:              cobra.RangeArgs(1, 2),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		server, err := openServerClient(command.Context(), connection, arguments[0])
+		if err != nil {
+			return err
+		}
+		defer server.close()
+		disks, err := callServer(command.Context(), server, protocol.ListDisks, append(arguments, "")[1])
+		if err != nil {
+			return err
+		}
+		rows, reasons := [][]any{{"PATH", "ROLE", "STATE", "CAPACITY", "FREE", "SHARDS", "LOGS", "I/O ERRORS"}}, ""
+		for _, disk := range *disks {
+			rows = append(rows, []any{disk.Path, disk.Role, disk.State, formatBytes(disk.CapacityBytes), formatBytes(disk.FreeBytes), disk.ShardCount, disk.LogCount, disk.IOErrorCount})
+			if disk.Reason != "" {
+				reasons += fmt.Sprintf("\n%s: %s", quoteIfNeeded(disk.Path), quoteIfNeeded(disk.Reason))
+			}
+		}
+		return output.printResult(map[string]any{"server": server.peer.ID, "address": server.peer.Address, "disks": disks}, formatTable(rows)+reasons)
+	}
+	return command
+}
+
+// newDiskChangeCommand completes command, which calls method and may wait for finalState.
+func newDiskChangeCommand(
+	output *printer, method transport.Method[string, protocol.DiskStatus], finalState protocol.DiskState, command *cobra.Command, waitUsage string,
+) *cobra.Command {
+	command.Args, command.ValidArgsFunction = cobra.ExactArgs(2), cobra.NoFileCompletions
+	connection := addConnectionFlags(command.Flags(), defaultAdminTimeout)
+	shouldWait := command.Flags().Bool("wait", false, waitUsage)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		server, err := openServerClient(command.Context(), connection, arguments[0])
+		if err != nil {
+			return err
+		}
+		defer server.close()
+		disk, err := callServer(command.Context(), server, method, arguments[1])
+		if err == nil && *shouldWait {
+			err = waitForDisk(command.Context(), output, server, disk, finalState)
+		}
+		if err != nil {
+			return err
+		}
+		return output.printResult(disk, fmt.Sprintf("Disk %s of server %s is %s, and has %s.", quoteIfNeeded(disk.Path), server.peer.ID, disk.State, formatCount(disk.ShardCount, "shard")))
+	}
+	return command
+}
+
+// waitForDisk updates disk until it has finalState.
+func waitForDisk(ctx context.Context, output *printer, server *serverClient, disk *protocol.DiskStatus, finalState protocol.DiskState) error {
+	initial, responseTime := *disk, time.Now()
+	bar := output.startProgress(fmt.Sprintf("Shards moved while %s ", initial.State))
+	defer bar.removeBar()
+	for disk.State != finalState {
+		if disk.State != initial.State || disk.IsBlocked || disk.State == protocol.DiskFailed {
+			return errcode.Unavailable.Errorf("disk %s is %s, expected %s: %s", disk.Path, disk.State, finalState, cmp.Or(disk.Reason, "another command has changed it"))
+		}
+		bar.setProgress(int64(max(disk.ShardCount-initial.ShardCount, initial.ShardCount-disk.ShardCount)), int64(initial.ShardCount))
+		if !wait.Sleep(ctx, diskPollInterval) {
+			return context.Cause(ctx)
+		}
+		if disks, err := callServer(ctx, server, protocol.ListDisks, disk.Path); err == nil && len(*disks) == 1 {
+			*disk, responseTime = (*disks)[0], time.Now()
+		} else if errors.Is(err, errcode.InvalidArgument) || errors.Is(err, errcode.Unauthorized) || time.Since(responseTime) > diskOutageTimeout {
+			return err
+		}
+	}
+	return nil
+}
+
+// serverClient calls the operator methods of one server.
+type serverClient struct {
+	flags       *connectionFlags
+	connections *transport.Client
+	peer        transport.Peer
+	close       func()
+}
+
+// openServerClient asks the leader for the server with the ID or address name.
+func openServerClient(ctx context.Context, flags *connectionFlags, name string) (*serverClient, error) {
+	leader, closeLeader, err := flags.openLeaderClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	peer, err := runRequest(ctx, flags, func(ctx context.Context) (*transport.Peer, error) {
+		return leaderclient.Call(ctx, leader, protocol.FindServer, new(normalizeServerName(name)))
+	})
+	if err != nil {
+		closeLeader()
+		return nil, err
+	}
+	return &serverClient{flags: flags, connections: leader.GetTransport(), peer: *peer, close: closeLeader}, nil
+}
+
+func callServer[Response any](ctx context.Context, server *serverClient, method transport.Method[string, Response], path string) (*Response, error) {
+	response, err := runRequest(ctx, server.flags, func(ctx context.Context) (*Response, error) {
+		return method.Call(ctx, server.connections, server.peer, &path)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("server %s at %s: %w", server.peer.ID, server.peer.Address, err)
+	}
+	return response, nil
+}
